@@ -1,0 +1,119 @@
+//! Everything that can be written in a shard's log, and what applying it can give.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Account, AccountId, Amount, Currency, Delivery, Handoff, Marker, Outcome, Prefix, Stream, Transfer};
+
+/// Any command may be applied late, twice, or in the wrong group: it is then refused, and changes nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// Creates a currency's reserve, holding its whole supply.
+    Issue {
+        currency: Currency,
+        supply: Amount,
+    },
+    /// Opens an empty account. The proposer has seen that the currency exists.
+    Open {
+        account: AccountId,
+        currency: Currency,
+    },
+    Pay {
+        transfer: Transfer,
+        payee: Payee,
+    },
+    /// Credits the receipts that this shard serves and has not seen.
+    Deliver(Delivery),
+    /// Drops receipts that their payees' owners have credited.
+    Acknowledge {
+        stream: Stream,
+        numbers: Vec<u64>,
+    },
+    Handoff(Step),
+}
+
+/// What the proposer knew of a payee. If the shard serves the payee when the command is applied, it looks itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Payee {
+    /// Accounts are never deleted and never change currency, so this stays true.
+    Holds(Currency),
+    /// A confirmed read, made after the transfer arrived, found no such account.
+    Missing,
+    /// Enough for a replay, or for a payee that is served here.
+    Unchecked,
+}
+
+/// The steps of a handoff, in order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Step {
+    /// Giver: becomes busy. `address` says where the receiver is, for whoever leads next; the ledger only keeps it.
+    Begin { handoff: Handoff, address: Bytes },
+    /// Receiver: becomes busy.
+    Expect(Handoff),
+    /// Giver: drops the parcels before `imported`, and packs another: what has changed among the records
+    /// already packed, and about `records` more. Once sealed, it packs only to finish a `Repack`.
+    Pack { handoff: Handoff, imported: u64, records: u32 },
+    /// Receiver: stages the next parcel. The closing parcel activates it: it takes its new marker and serves.
+    Import { handoff: Handoff, parcel: Parcel },
+    /// Giver: the fence, and the point of no return. Packs the closing parcel. Refused until every record is packed.
+    Seal(Handoff),
+    /// Giver: the receiver found parcel `spoiled` wrong, so pack everything afresh. Refused if that has been done.
+    Repack { handoff: Handoff, spoiled: u64 },
+    /// Giver: gives up, and raises its epoch so that everybody can tell. Refused once sealed.
+    Abort(Handoff),
+    /// Either side: this marker shows that the handoff has ended. A sealed giver drops its frozen records,
+    /// and a receiver that was never activated drops its staging.
+    Release(Marker),
+}
+
+/// A slice of the moving records and of the changes to them. The giver's log decides what each holds, so every
+/// replica packs the same, and a new leader carries on where the last one stopped.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parcel {
+    /// From 0, without gaps, and rising across a `Repack`.
+    pub number: u64,
+    /// Opens a copy: the receiver empties its staging and needs no earlier parcel.
+    pub opens: bool,
+    /// Packed after the seal, with nothing left to follow.
+    pub closes: bool,
+    pub contents: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Applied {
+    /// The account or reserve, and whether this command made it.
+    Opened {
+        account: Account,
+        created: bool,
+    },
+    Paid {
+        outcome: Outcome,
+        replayed: bool,
+    },
+    /// Every receipt of the delivery under this prefix is credited.
+    Delivered(Prefix),
+    /// The receiver is busy with the handoff, and needs this parcel next. Also the answer to a repeat or a gap.
+    Staged {
+        next: u64,
+    },
+    Done,
+}
+
+/// Why a command changed nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("this shard does not serve that key")]
+    NotOwner,
+    #[error("the payee is served elsewhere, and has not been checked")]
+    PayeeUnchecked,
+    #[error("that id is reserved, or already exists with another currency or supply")]
+    Taken,
+    #[error("the shard is busy with another split or merge")]
+    Busy,
+    #[error("the shard's prefix or epoch has changed, or the step does not fit its state")]
+    Stale,
+    #[error("the shard is as small as a shard can be")]
+    TooDeep,
+    #[error("the staged records did not match the giver's digest at parcel {parcel}")]
+    Spoiled { parcel: u64 },
+}

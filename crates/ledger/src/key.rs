@@ -1,0 +1,124 @@
+//! The key space, and the prefixes that shards own.
+
+use std::{fmt, str::FromStr};
+
+use serde::{Deserialize, Serialize};
+
+use crate::Invalid;
+
+/// Where a record is filed. It never changes, whichever shard holds it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Key(pub u64);
+
+impl fmt::Display for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+/// Every key that starts with some bits. Two prefixes are either disjoint or one covers the other.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "(u64, u8)", into = "(u64, u8)")]
+pub struct Prefix {
+    first: Key,
+    depth: u8,
+}
+
+impl Prefix {
+    pub const ROOT: Prefix = Prefix { first: Key(0), depth: 0 };
+
+    /// The first `depth` bits of `key`.
+    pub fn of(key: Key, depth: u8) -> Prefix {
+        assert!(depth <= 64);
+        Prefix { first: Key(key.0 & !free_bits(depth)), depth }
+    }
+
+    pub fn depth(self) -> u8 {
+        self.depth
+    }
+
+    pub fn first(self) -> Key {
+        self.first
+    }
+
+    pub fn last(self) -> Key {
+        Key(self.first.0 | free_bits(self.depth))
+    }
+
+    pub fn contains(self, key: Key) -> bool {
+        key.0 & !free_bits(self.depth) == self.first.0
+    }
+
+    pub fn covers(self, other: Prefix) -> bool {
+        self.depth <= other.depth && self.contains(other.first)
+    }
+
+    pub fn overlaps(self, other: Prefix) -> bool {
+        self.covers(other) || other.covers(self)
+    }
+
+    /// The keys under both prefixes.
+    pub fn intersection(self, other: Prefix) -> Option<Prefix> {
+        self.overlaps(other).then_some(if self.depth > other.depth { self } else { other })
+    }
+
+    /// The 0-half and the 1-half.
+    pub fn halves(self) -> Option<[Prefix; 2]> {
+        (self.depth < 64).then(|| [self.first, self.last()].map(|key| Prefix::of(key, self.depth + 1)))
+    }
+
+    pub fn parent(self) -> Option<Prefix> {
+        self.depth.checked_sub(1).map(|depth| Prefix::of(self.first, depth))
+    }
+
+    pub fn sibling(self) -> Option<Prefix> {
+        self.parent()?.halves()?.into_iter().find(|half| *half != self)
+    }
+
+    /// Whether the last bit is 1. In a merge, this is the sibling that gives.
+    pub fn is_upper(self) -> bool {
+        self.parent().is_some_and(|parent| parent.first != self.first)
+    }
+}
+
+fn free_bits(depth: u8) -> u64 {
+    u64::MAX.checked_shr(depth.into()).unwrap_or(0)
+}
+
+impl From<Prefix> for (u64, u8) {
+    fn from(prefix: Prefix) -> Self {
+        (prefix.first.0.reverse_bits(), prefix.depth)
+    }
+}
+
+impl TryFrom<(u64, u8)> for Prefix {
+    type Error = Invalid;
+
+    fn try_from((bits, depth): (u64, u8)) -> Result<Self, Invalid> {
+        let first = Key(bits.reverse_bits());
+        let valid = depth <= 64 && first.0 & free_bits(depth) == 0;
+        valid.then_some(Prefix { first, depth }).ok_or(Invalid("a prefix has no bits beyond its depth"))
+    }
+}
+
+impl FromStr for Prefix {
+    type Err = Invalid;
+
+    fn from_str(text: &str) -> Result<Self, Invalid> {
+        let prefix =
+            text.chars().try_fold(Prefix::ROOT, |prefix, bit| Some(prefix.halves()?[bit.to_digit(2)? as usize]));
+        prefix.ok_or(Invalid("a prefix is a string of up to 64 bits, such as \"01\"; \"\" is every key"))
+    }
+}
+
+impl fmt::Display for Prefix {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&format!("{:064b}", self.first.0)[..self.depth.into()])
+    }
+}
+
+impl fmt::Debug for Prefix {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{self}*")
+    }
+}

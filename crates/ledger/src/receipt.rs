@@ -1,0 +1,37 @@
+//! Receipts carry credits between shards.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountId, Amount, Currency, Key, Prefix, TransferId};
+
+/// A numbered series of receipts, named for the key that it is filed under: the lowest key of the shard that
+/// writes it. It moves with that key and keeps counting for ever.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Stream(pub Key);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ReceiptId {
+    pub stream: Stream,
+    /// From 1.
+    pub number: u64,
+}
+
+/// Money that has left its payer. It names no shard or epoch, so it cannot point at a retired one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Receipt {
+    pub number: u64,
+    pub transfer: TransferId,
+    pub from: AccountId,
+    pub to: AccountId,
+    pub amount: Amount,
+    pub currency: Currency,
+}
+
+/// "Of this stream, here is every unacknowledged receipt under this prefix, up to this number."
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delivery {
+    pub stream: Stream,
+    pub prefix: Prefix,
+    pub through: u64,
+    pub receipts: Vec<Receipt>,
+}

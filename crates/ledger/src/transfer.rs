@@ -1,0 +1,147 @@
+//! A transfer, and what can become of it.
+
+use std::{fmt, str::FromStr, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use uuid::{Uuid, Variant};
+
+use crate::{AccountId, Invalid, ReceiptId};
+
+/// Milliseconds since 1970. No right answer depends on one being true.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Timestamp(pub u64);
+
+impl Timestamp {
+    pub fn plus(self, span: Duration) -> Timestamp {
+        Timestamp(self.0.saturating_add(span.as_millis() as u64))
+    }
+
+    pub fn minus(self, span: Duration) -> Timestamp {
+        Timestamp(self.0.saturating_sub(span.as_millis() as u64))
+    }
+}
+
+/// A positive sum in a currency's smallest unit, small enough for any JSON reader to hold exactly.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "u64", into = "u64")]
+pub struct Amount(u64);
+
+impl Amount {
+    pub const MAX: Amount = Amount((1 << 53) - 1);
+
+    pub fn get(self) -> u64 {
+        self.0
+    }
+}
+
+impl From<Amount> for u64 {
+    fn from(amount: Amount) -> u64 {
+        amount.0
+    }
+}
+
+impl TryFrom<u64> for Amount {
+    type Error = Invalid;
+
+    fn try_from(units: u64) -> Result<Self, Invalid> {
+        let invalid = Invalid("an amount is a whole number of the currency's smallest unit, from 1 to 2^53 - 1");
+        (1..=Amount::MAX.0).contains(&units).then_some(Amount(units)).ok_or(invalid)
+    }
+}
+
+/// A transfer's idempotency key: a UUIDv7, scoped to the paying account. Ids sort by their date.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TransferId(#[serde(with = "postcard::fixint::le")] u64, #[serde(with = "postcard::fixint::le")] u64);
+
+impl TransferId {
+    /// The UUIDv7 of this date and 74 of these bits.
+    pub fn new(date: Timestamp, random: u128) -> TransferId {
+        TransferId(date.0 << 16 | 0x7000 | (random >> 64) as u64 & 0xfff, 1 << 63 | random as u64 & u64::MAX >> 2)
+    }
+
+    pub fn date(self) -> Timestamp {
+        Timestamp(self.0 >> 16)
+    }
+}
+
+impl From<u128> for TransferId {
+    fn from(id: u128) -> Self {
+        TransferId((id >> 64) as u64, id as u64)
+    }
+}
+
+impl From<TransferId> for u128 {
+    fn from(id: TransferId) -> u128 {
+        u128::from(id.0) << 64 | u128::from(id.1)
+    }
+}
+
+impl FromStr for TransferId {
+    type Err = Invalid;
+
+    fn from_str(text: &str) -> Result<Self, Invalid> {
+        let is_v7 = |uuid: &Uuid| uuid.get_version_num() == 7 && uuid.get_variant() == Variant::RFC4122;
+        Uuid::try_parse(text).ok().filter(is_v7).map(|uuid| uuid.as_u128().into()).ok_or(Invalid(
+            "an idempotency key is a UUIDv7, such as 01a2f0c8-7b10-7c3e-9d41-5be0a6f2c917: \
+             its date lets the ledger tell a new payment from an old retry for ever",
+        ))
+    }
+}
+
+impl fmt::Display for TransferId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        Uuid::from_u64_pair(self.0, self.1).fmt(f)
+    }
+}
+
+impl fmt::Debug for TransferId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Transfer {
+    pub id: TransferId,
+    pub from: AccountId,
+    pub to: AccountId,
+    pub amount: Amount,
+}
+
+impl Transfer {
+    /// What the types alone cannot rule out.
+    pub fn validate(&self) -> Result<(), Invalid> {
+        if self.from == self.to { Err(Invalid("the payer and the payee must be different accounts")) } else { Ok(()) }
+    }
+}
+
+/// What became of a transfer. It is final: every retry gets the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Outcome {
+    /// The payer was debited, which left it with this balance at this sequence number.
+    Committed {
+        sequence: u64,
+        balance: u64,
+        /// What carries the credit. With none, the payee was credited in the same step.
+        receipt: Option<ReceiptId>,
+    },
+    Rejected(Rejection),
+}
+
+/// Why a transfer, with these contents, has not moved money and never will.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+pub enum Rejection {
+    /// The payer had this balance, at this sequence number.
+    #[error("the payer's balance was {balance}, which is less than the amount; top it up and pay with a new key")]
+    InsufficientFunds { sequence: u64, balance: u64 },
+    #[error("the paying account does not exist; open it and pay with a new key")]
+    UnknownPayer,
+    #[error("the receiving account does not exist; open it and pay with a new key")]
+    UnknownPayee,
+    #[error("the two accounts hold different currencies")]
+    CurrencyMismatch,
+    #[error("this payer has used this key for a transfer with other contents; use a new key")]
+    IdempotencyConflict,
+    #[error("this key was never used, and is too old to be used now; pay with a new key")]
+    IdTooOld,
+}

@@ -1,0 +1,73 @@
+//! What a node is told when it starts, and every bound that it keeps.
+
+use std::{sync::Arc, time::Duration};
+
+use wire::{Addr, Boot, DiskId};
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub name: Arc<str>,
+    /// Where others reach this node.
+    pub addr: Addr,
+    /// Nodes with the same label never hold two voters of one group.
+    pub machine: Arc<str>,
+    /// Nodes to join through.
+    pub seeds: Vec<Addr>,
+    /// What this node may use.
+    pub memory_bytes: u64,
+    /// Decides all of this run's random choices, ids among them. No two runs may share one.
+    pub entropy: u64,
+    pub limits: Limits,
+}
+
+/// What the disk says about itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Identity {
+    pub disk: DiskId,
+    pub boot: Boot,
+}
+
+/// The simulator shrinks these, so that small runs reach what only large ones would.
+#[derive(Clone, Debug)]
+pub struct Limits {
+    /// Raft's unit of time. Heartbeats take 5, and an election starts after 27 to 40 without one.
+    pub tick: Duration,
+    /// Requests that one node holds unanswered. Beyond this it says "try again".
+    pub open_requests: usize,
+    /// Commands in one log entry.
+    pub batch_commands: usize,
+    /// Receipts in one delivery.
+    pub delivery_receipts: usize,
+    /// Unacknowledged receipts on one shard, beyond which it refuses transfers to other shards.
+    pub outbox_receipts: u64,
+    /// Records in one parcel or one slice of a snapshot. This is how long a copy can hold the thread.
+    pub slice_records: u32,
+    /// Applied entries that a replica keeps in memory for a member that lags. One further behind needs a snapshot.
+    pub tail_bytes: usize,
+    /// A checkpoint starts when the log outgrows both this and the snapshots.
+    pub log_bytes: u64,
+    /// Payees whose currency is remembered.
+    pub cached_payees: usize,
+    /// A member that is silent for this long is replaced.
+    pub replace_after: Duration,
+    /// An unsealed handoff that makes no progress for this long is aborted.
+    pub abort_after: Duration,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Limits {
+            tick: Duration::from_millis(10),
+            open_requests: 100_000,
+            batch_commands: 4096,
+            delivery_receipts: 4096,
+            outbox_receipts: 2_000_000,
+            slice_records: 4096,
+            tail_bytes: 64 << 20,
+            log_bytes: 256 << 20,
+            cached_payees: 1 << 19,
+            replace_after: Duration::from_secs(10),
+            abort_after: Duration::from_secs(5),
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! All that passes between a node and the world. The server and the simulator are two drivers of this.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledger::Timestamp;
+use serde::{Deserialize, Serialize};
+use wire::{Addr, Hold, Note, Packet, Request, Response};
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Now {
+    /// Since any fixed moment of this run. It never goes back.
+    pub elapsed: Duration,
+    /// May be wrong, and may jump.
+    pub wall: Timestamp,
+}
+
+/// One client connection. The driver never uses an id twice in a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ClientId(pub u64);
+
+/// One snapshot file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SnapshotId(pub u64);
+
+#[derive(Debug)]
+pub enum Event {
+    Request(ClientId, Request),
+    Packet(Addr, Packet),
+    /// Every [`LogWrite`] up to this number is synced, and the witness says so.
+    Logged(u64),
+    /// One [`SnapshotWrite::Append`] has been written, though perhaps not synced.
+    SnapshotAppended(SnapshotId),
+    /// [`SnapshotWrite::Finish`] is done: the file and its name are synced.
+    SnapshotFinished(SnapshotId),
+    /// The share of recent time that the driver's thread was at work. About twice a second.
+    Busy(f32),
+    /// Replaces the holds. Only a drill or a test sends it.
+    Holds(Vec<Hold>),
+}
+
+#[derive(Debug)]
+pub enum Effect {
+    Respond(ClientId, Response),
+    Send(Addr, Packet),
+    Log(LogWrite),
+    /// Deletes the log before the last write that `restates`, which has been synced.
+    TrimLog,
+    /// Writes to one file are done in order, but in no order with the log.
+    Snapshot(SnapshotId, SnapshotWrite),
+    Note(Note),
+    /// The node cannot go on. The text tells the operator what to do.
+    Stop(String),
+}
+
+/// After a crash, a write is there whole or not at all, and only if every earlier one is.
+#[derive(Debug)]
+pub struct LogWrite {
+    /// From 1 in each run.
+    pub number: u64,
+    /// It starts a checkpoint, after which earlier writes will not be needed: it should begin a new file.
+    pub restates: bool,
+    pub bytes: Vec<u8>,
+}
+
+#[derive(Debug)]
+pub enum SnapshotWrite {
+    /// Adds a slice, which is read back as one piece. The first creates the file.
+    Append(Bytes),
+    Finish,
+    /// Finished or not.
+    Delete,
+}

@@ -1,0 +1,59 @@
+//! Frames: a length (4 bytes, little-endian), a version (1 byte), and a postcard body.
+//!
+//! A connection opens with a [`Hello`]. A client then sends `Vec<Request>` and gets `Vec<Response>`, in any order
+//! and grouping. A node sends [`Packet`](crate::Packet)s, and hears back on the other node's own connection.
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::Addr;
+
+/// Postcard has no field tags, so any change to a message needs a new version.
+pub const VERSION: u8 = 1;
+
+/// The most that one node sends another at once. Clients are held to less.
+pub const MAX_FRAME_BYTES: usize = 64 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Hello {
+    Client,
+    Node(Addr),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FrameError {
+    #[error("a frame of {bytes} bytes is over the limit of {limit}; send less at once, and HTTP to the HTTP port")]
+    TooLong { bytes: usize, limit: usize },
+    #[error("the frame has version {0} and this program speaks version {VERSION}; use matching releases")]
+    Version(u8),
+    #[error("the frame is not a Pennyrail message; check the address, and send HTTP to the HTTP port")]
+    Garbage,
+}
+
+/// Appends one frame to `out`.
+pub fn encode<T: Serialize + ?Sized>(message: &T, out: &mut Vec<u8>) {
+    let start = out.len();
+    out.extend_from_slice(&[0, 0, 0, 0, VERSION]);
+    *out = postcard::to_extend(message, std::mem::take(out)).expect("a message can be written to memory");
+    let length = u32::try_from(out.len() - start - 4).expect("a message is far below 4 GiB");
+    out[start..start + 4].copy_from_slice(&length.to_le_bytes());
+}
+
+/// Takes one frame off the front of `input`, if all of it has arrived.
+pub fn decode<T: DeserializeOwned>(input: &mut &[u8], limit: usize) -> Result<Option<T>, FrameError> {
+    let Some((length, rest)) = input.split_first_chunk() else { return Ok(None) };
+    let bytes = u32::from_le_bytes(*length) as usize;
+    if bytes > limit {
+        return Err(FrameError::TooLong { bytes, limit });
+    }
+    let Some((frame, rest)) = rest.split_at_checked(bytes) else { return Ok(None) };
+    let message = match frame.split_first() {
+        Some((&VERSION, body)) => match postcard::take_from_bytes(body) {
+            Ok((message, [])) => message,
+            _ => return Err(FrameError::Garbage),
+        },
+        Some((&version, _)) => return Err(FrameError::Version(version)),
+        None => return Err(FrameError::Garbage),
+    };
+    *input = rest;
+    Ok(Some(message))
+}

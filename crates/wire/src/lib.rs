@@ -1,0 +1,17 @@
+//! What clients and nodes say to each other, and how it is framed. Nothing here decides anything.
+
+mod frame;
+mod member;
+mod note;
+mod peer;
+mod request;
+mod settings;
+mod status;
+
+pub use frame::{FrameError, Hello, MAX_FRAME_BYTES, VERSION, decode, encode};
+pub use member::{Addr, Boot, ClusterId, DiskId, Member, ReplicaId, Roster, Route};
+pub use note::{Hold, Note, Stage};
+pub use peer::{Birth, Create, Gossip, Packet, PeerMessage, RaftEntry, RaftMessage, SnapshotEnd, SnapshotSlice};
+pub use request::{Answer, Op, PeerOp, Request, Response, Room, Unavailable};
+pub use settings::{Charter, Policy};
+pub use status::{NodeStatus, ReplicaStatus, Role};

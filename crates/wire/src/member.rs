@@ -1,0 +1,109 @@
+//! Names for nodes and replicas, and the route to a shard.
+
+use std::{fmt, sync::Arc};
+
+use ledger::Marker;
+use serde::{Deserialize, Serialize};
+
+/// Where a node listens, as `host:port`.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Addr(Arc<str>);
+
+impl Addr {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl From<&str> for Addr {
+    fn from(text: &str) -> Addr {
+        Addr(text.into())
+    }
+}
+
+impl fmt::Display for Addr {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&self.0)
+    }
+}
+
+impl fmt::Debug for Addr {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&self.0)
+    }
+}
+
+/// Drawn once, when a cluster is founded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ClusterId(pub u64);
+
+/// Drawn when a node starts on an empty disk. A wiped node is a new node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct DiskId(pub u64);
+
+/// A stretch of time over which a disk is known to have forgotten nothing. It outlasts restarts of the process,
+/// and is drawn anew when a node starts without its witness.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Boot(pub u64);
+
+/// One copy of one shard, and its id in Raft. Drawn at random, never 0, and never used again.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ReplicaId(pub u64);
+
+impl fmt::Debug for ReplicaId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "r{:06x}", self.0 >> 40)
+    }
+}
+
+/// A replica, and the node that it was placed on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub replica: ReplicaId,
+    pub name: Arc<str>,
+    pub addr: Addr,
+    /// No two voters of a group share a machine.
+    pub machine: Arc<str>,
+    pub disk: DiskId,
+    pub boot: Boot,
+}
+
+/// A group's members, as committed in its log.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roster {
+    /// Rises with every change.
+    pub version: u64,
+    pub voters: Vec<Member>,
+    pub learners: Vec<Member>,
+}
+
+impl Roster {
+    pub fn members(&self) -> impl Iterator<Item = &Member> {
+        self.voters.iter().chain(&self.learners)
+    }
+
+    pub fn member(&self, replica: ReplicaId) -> Option<&Member> {
+        self.members().find(|member| member.replica == replica)
+    }
+}
+
+/// Where a shard was once found. All of it was true; any of it may be stale.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Route {
+    pub marker: Marker,
+    pub roster: Roster,
+    pub term: u64,
+    /// Who led in `term`.
+    pub leader: ReplicaId,
+}
+
+impl Route {
+    pub fn leader(&self) -> Option<&Member> {
+        self.roster.member(self.leader)
+    }
+
+    /// Of two routes to one key, the one with the greater version is the later.
+    pub fn version(&self) -> impl Ord + use<> {
+        (self.marker.epoch, self.term, self.roster.version)
+    }
+}

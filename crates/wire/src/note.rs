@@ -1,0 +1,74 @@
+//! What a node reports as it happens. Logs print notes, drills time handoffs by them, and the simulator counts them.
+
+use ledger::{GroupId, Handoff, Marker, Prefix};
+use serde::{Deserialize, Serialize};
+
+use crate::{ReplicaId, Roster};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Note {
+    /// A leader saw a handoff reach a stage. The next leader may say it again.
+    Handoff {
+        handoff: Handoff,
+        stage: Stage,
+    },
+    /// Why a leader began or aborted a handoff, or changed its group.
+    Decided {
+        group: GroupId,
+        reason: String,
+    },
+    /// A replica here leads, and has committed in its term. `unanimous`: it needed unvouched votes.
+    Leads {
+        group: GroupId,
+        marker: Option<Marker>,
+        term: u64,
+        unanimous: bool,
+    },
+    /// A leader applied a change of members.
+    Roster {
+        group: GroupId,
+        roster: Roster,
+    },
+    Created {
+        group: GroupId,
+        replica: ReplicaId,
+    },
+    /// The replica left a tombstone.
+    Dropped {
+        group: GroupId,
+        replica: ReplicaId,
+    },
+    Vouched {
+        group: GroupId,
+        replica: ReplicaId,
+    },
+    /// The replica took its state from the leader's snapshot.
+    Restored {
+        group: GroupId,
+        replica: ReplicaId,
+    },
+    /// Every replica here has a new snapshot, and the older log is gone.
+    Checkpointed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Stage {
+    /// The giver is busy.
+    Begun,
+    /// Both groups are busy, and the giver serves.
+    Copying,
+    /// Nobody serves.
+    Sealed,
+    /// The receiver serves.
+    Activated,
+    /// The giver has dropped its frozen records.
+    Released,
+    Aborted,
+}
+
+/// For drills: keeps any handoff that touches `prefix` from going past `stage` (`Copying`, `Sealed` or `Activated`).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hold {
+    pub prefix: Prefix,
+    pub stage: Stage,
+}

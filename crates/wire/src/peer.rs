@@ -1,0 +1,137 @@
+//! What nodes send each other. Any packet may be lost, delayed, repeated or overtaken.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use ledger::{Epoch, GroupId, Handoff, Key, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::{Addr, Charter, ClusterId, Member, Policy, ReplicaId, Request, Response, Roster, Route};
+
+/// What one node has for another in one turn.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Packet {
+    /// None from a node that has not joined yet.
+    pub cluster: Option<ClusterId>,
+    /// The sender's wall clock. Nodes go by the median, so that one wrong clock costs nothing.
+    pub clock: Timestamp,
+    /// The weight of the shards that the sender leads.
+    pub led: u32,
+    pub messages: Vec<PeerMessage>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum PeerMessage {
+    Raft(RaftMessage),
+    /// To a leader: this replica will not follow it, and must be replaced.
+    Unvouched {
+        from: ReplicaId,
+        to: ReplicaId,
+    },
+    Create(Box<Create>),
+    Snapshot(Box<SnapshotSlice>),
+    /// The slices before `next` are written.
+    SnapshotAck {
+        to: ReplicaId,
+        copy: u64,
+        next: u64,
+    },
+    Request(Request),
+    Response(Response),
+    /// "Which cluster is this?"
+    Join,
+    Welcome(Charter),
+    Gossip(Box<Gossip>),
+}
+
+impl PeerMessage {
+    /// Whether it keeps a replica's log or state up to date.
+    pub fn is_replication(&self) -> bool {
+        matches!(self, PeerMessage::Snapshot(_)) || matches!(self, PeerMessage::Raft(raft) if !raft.entries.is_empty())
+    }
+}
+
+/// A message of the `raft` crate in our own encoding, and what our rules add to it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RaftMessage {
+    pub from: ReplicaId,
+    pub to: ReplicaId,
+    pub kind: u8,
+    pub term: u64,
+    pub log_term: u64,
+    pub index: u64,
+    pub commit: u64,
+    pub commit_term: u64,
+    pub reject: bool,
+    pub reject_hint: u64,
+    pub context: Bytes,
+    pub entries: Vec<RaftEntry>,
+    /// Whether the sender's disk is vouched for.
+    pub vouched: bool,
+    /// From a leader: every voter voted for it.
+    pub unanimous: bool,
+    /// Names the candidate's run, in a request for a vote and in the answer.
+    pub ballot: u64,
+    /// From a leader: every member has the log up to here.
+    pub replicated: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RaftEntry {
+    pub term: u64,
+    pub index: u64,
+    pub data: Bytes,
+    /// `data` is a new roster, not a batch of commands.
+    pub changes_roster: bool,
+}
+
+/// Makes a replica, unless it exists or ever did.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Create {
+    pub member: Member,
+    pub group: GroupId,
+    /// A roster that holds the member.
+    pub roster: Roster,
+    pub birth: Birth,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Birth {
+    /// The cluster's first replica, which owns every key. Never sent.
+    Root,
+    /// One of the first members of a group that a split makes.
+    Split(Handoff),
+    /// It waits for a snapshot of a group whose lowest key is `anchor`, in `epoch` or later.
+    Blank { anchor: Key, epoch: Epoch },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SnapshotSlice {
+    pub from: ReplicaId,
+    pub to: ReplicaId,
+    /// The sender's term, and a random name for this attempt.
+    pub term: u64,
+    pub copy: u64,
+    pub number: u64,
+    pub contents: Bytes,
+    pub end: Option<SnapshotEnd>,
+}
+
+/// The place in the log that a finished snapshot stands for.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SnapshotEnd {
+    pub index: u64,
+    pub term: u64,
+    pub commands: u64,
+    pub roster: Roster,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Gossip {
+    pub nodes: Vec<Addr>,
+    pub routes: Vec<Arc<Route>>,
+    /// The policy, and how many times it has been set.
+    pub policy: Option<(u64, Policy)>,
+    /// Hashes of all that the sender knows, slot by slot. The answer holds the slots that differ.
+    pub summary: Vec<u32>,
+}

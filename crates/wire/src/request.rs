@@ -1,0 +1,176 @@
+//! Requests and their answers. Every request is safe to send again, to any node.
+
+use std::sync::Arc;
+
+use ledger::{
+    Account, AccountId, Amount, Currency, Delivery, Handoff, Key, Marker, Outcome, Parcel, Prefix, ReceiptId, Transfer,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{Addr, Boot, DiskId, NodeStatus, Policy, Route};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Request {
+    /// The caller's own number, repeated in the response.
+    pub id: u64,
+    /// The caller cannot reach the leader: pass the request on, instead of redirecting it.
+    pub relay: bool,
+    pub op: Op,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Response {
+    pub id: u64,
+    pub answer: Answer,
+}
+
+/// Each variant names its answer. `Redirect`, `Retry` and `Invalid` can answer any.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Op {
+    /// `Paid`, once the transfer is committed or rejected.
+    Pay(Transfer),
+    /// `Done`, once the payee has been credited with this receipt: its transfer is then settled.
+    AwaitCredit { payee: AccountId, receipt: ReceiptId },
+    /// `Account`: a linearizable read.
+    Read(AccountId),
+    /// `Opened`, `UnknownCurrency`, or `Conflict` if it exists with another currency.
+    Open { account: AccountId, currency: Currency },
+    /// `Opened` with the reserve, or `Conflict` if the currency exists with another supply.
+    Issue { currency: Currency, supply: Amount },
+    /// `Begun` or `Conflict`. The prefix must be exactly a shard's.
+    Split(Prefix),
+    /// `Begun` or `Conflict`. The prefix must be exactly that of either sibling.
+    Merge(Prefix),
+    /// `Routes`: this node's hints.
+    Routes,
+    /// `Status` of this node.
+    Status,
+    /// `Done`. Gossip spreads it.
+    SetPolicy(Policy),
+    /// `Trusted`: this node's leaderless replicas may vote again, though nothing vouches for its disk.
+    Trust,
+    /// Refused from clients.
+    Peer(PeerOp),
+}
+
+/// What one shard asks of another.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum PeerOp {
+    /// `Holds` from any replica that has the account. Otherwise it is a `Read`.
+    CurrencyOf(AccountId),
+    /// `Delivered`.
+    Deliver(Arc<Delivery>),
+    /// `Staged`, or `Conflict` if the receiver will not take it.
+    Expect(Handoff),
+    /// `Staged`, `Spoiled`, `Routes` with the receiver's own once the handoff has ended, or `Conflict`.
+    Import { handoff: Handoff, parcel: Parcel },
+    /// `Load` of the shard that owns this key.
+    Load(Key),
+    /// `Room` on this node.
+    Room,
+}
+
+impl Op {
+    /// The key whose owner must answer. With none, the request is for one node or one group, which the caller names.
+    pub fn key(&self) -> Option<Key> {
+        match self {
+            Op::Pay(Transfer { from: account, .. })
+            | Op::AwaitCredit { payee: account, .. }
+            | Op::Read(account)
+            | Op::Open { account, .. }
+            | Op::Peer(PeerOp::CurrencyOf(account)) => Some(account.key()),
+            Op::Issue { currency, .. } => Some(AccountId::reserve(*currency).key()),
+            Op::Split(prefix) => Some(prefix.first()),
+            // The 1-sibling gives, so it decides.
+            Op::Merge(prefix) => Some(prefix.parent().unwrap_or(*prefix).last()),
+            Op::Peer(PeerOp::Deliver(delivery)) => Some(delivery.prefix.first()),
+            Op::Peer(PeerOp::Load(key)) => Some(*key),
+            Op::Routes | Op::Status | Op::SetPolicy(_) | Op::Trust => None,
+            Op::Peer(PeerOp::Expect(_) | PeerOp::Import { .. } | PeerOp::Room) => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Answer {
+    /// Try there. It says nothing about earlier attempts.
+    Redirect(Arc<Route>),
+    /// Try again. It says nothing about this attempt or earlier ones.
+    Retry(Unavailable),
+    /// The request could never succeed. With id 0, the frame was unreadable and the connection is closing.
+    Invalid(String),
+    /// The request does not fit the ledger's state, for this reason.
+    Conflict(String),
+    Paid {
+        outcome: Outcome,
+        replayed: bool,
+    },
+    Account(Option<Account>),
+    Opened {
+        account: Account,
+        created: bool,
+    },
+    UnknownCurrency,
+    /// Both groups are busy with it.
+    Begun(Box<Handoff>),
+    Routes(Vec<Arc<Route>>),
+    Status(Box<NodeStatus>),
+    /// How many replicas.
+    Trusted(u32),
+    Done,
+
+    Holds(Currency),
+    /// The part of the delivery that is credited.
+    Delivered(Prefix),
+    /// The parcel needed next, and whether every replica that is keeping up has the ones before it.
+    Staged {
+        next: u64,
+        ready: bool,
+    },
+    Spoiled {
+        parcel: u64,
+    },
+    /// `cold` is false until the shard has been free of handoffs, and measured, for the policy's `merge_after`.
+    Load {
+        marker: Marker,
+        peak_ops: u32,
+        peak_busy: f32,
+        accounts: u64,
+        cold: bool,
+    },
+    Room(Box<Room>),
+}
+
+/// Why a request cannot be answered now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Unavailable {
+    #[error("the shard has no leader just now, or its keys are being moved")]
+    NoOwner,
+    #[error("the node has more work than it can take")]
+    Overloaded,
+    #[error("the cluster does not yet have enough nodes to keep every copy")]
+    TooFewNodes,
+    #[error("the shard of the payee or of the currency cannot be reached")]
+    Unreachable,
+    #[error("the credit has not arrived yet")]
+    NotCredited,
+    #[error("the key is dated in the future; check the caller's clock")]
+    FutureId,
+}
+
+/// A node's answer to "could you hold another replica?"
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Room {
+    pub name: Arc<str>,
+    pub addr: Addr,
+    pub machine: Arc<str>,
+    pub disk: DiskId,
+    pub boot: Boot,
+    /// The share of its time that it works.
+    pub busy: f32,
+    pub replicas: u32,
+    /// The weight of the shards that it leads.
+    pub led: u32,
+    /// How many more accounts fit in its memory.
+    pub spare_accounts: u64,
+}

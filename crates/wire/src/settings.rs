@@ -1,0 +1,35 @@
+//! What is the same on every node of a cluster.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ClusterId;
+
+/// Fixed when the cluster is founded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Charter {
+    pub cluster: ClusterId,
+    /// Voters in each group.
+    pub replicas: u8,
+    /// Records are kept in buckets by this many bits of their key, so no prefix can be longer.
+    pub max_depth: u8,
+}
+
+/// When shards split and merge by themselves. It can be changed while the cluster runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Policy {
+    pub autoscale: bool,
+    /// Transfers and reads a second on one shard. With none, a shard is hot when it keeps its node busy.
+    pub split_above: Option<u32>,
+    /// The same, on two siblings together. With none, they are cold when one node would hardly notice both.
+    pub merge_below: Option<u32>,
+    /// How long two siblings must stay cold.
+    pub merge_after: Duration,
+}
+
+impl Default for Policy {
+    fn default() -> Self {
+        Policy { autoscale: true, split_above: None, merge_below: None, merge_after: Duration::from_secs(120) }
+    }
+}

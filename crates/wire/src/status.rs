@@ -1,0 +1,53 @@
+//! What a node says about itself. For people and drills: no node acts on it.
+
+use std::sync::Arc;
+
+use ledger::{GroupId, Handoff, Marker};
+use serde::{Deserialize, Serialize};
+
+use crate::{Addr, Charter, DiskId, Policy, ReplicaId, Roster, Stage};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub name: Arc<str>,
+    pub addr: Addr,
+    pub disk: DiskId,
+    /// None until it has joined.
+    pub charter: Option<Charter>,
+    pub policy: Policy,
+    /// The share of its time that it works.
+    pub busy: f32,
+    /// Every node that it has heard of, itself included.
+    pub nodes: Vec<Addr>,
+    pub replicas: Vec<ReplicaStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub replica: ReplicaId,
+    pub group: GroupId,
+    /// None while it waits for a split to activate it, or for its first snapshot.
+    pub marker: Option<Marker>,
+    pub roster: Roster,
+    pub role: Role,
+    pub vouched: bool,
+    pub term: u64,
+    /// The index of the last entry applied.
+    pub applied: u64,
+    /// Commands applied since the group began, however they were batched.
+    pub commands: u64,
+    pub accounts: u64,
+    /// Receipts not yet acknowledged.
+    pub receipts: u64,
+    /// Transfers and reads a second, if it leads.
+    pub ops: u32,
+    pub handoff: Option<(Handoff, Stage)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    Leader,
+    Follower,
+    Candidate,
+    Learner,
+}
