@@ -1,0 +1,125 @@
+//! What clients sent and got back.
+
+use std::{fmt, time::Duration};
+
+use ledger::{Account, AccountId, Currency, Outcome, Transfer};
+use serde::{Deserialize, Serialize};
+
+/// Microseconds since a moment that every client of the run agrees on.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Time(pub u64);
+
+impl Time {
+    pub const NEVER: Time = Time(u64::MAX);
+
+    pub fn plus(self, span: Duration) -> Time {
+        Time(self.0.saturating_add(Time::from(span).0))
+    }
+
+    /// Zero if `earlier` is not.
+    pub fn since(self, earlier: Time) -> Duration {
+        Duration::from_micros(self.0.saturating_sub(earlier.0))
+    }
+}
+
+impl From<Duration> for Time {
+    fn from(elapsed: Duration) -> Time {
+        Time(elapsed.as_micros().try_into().unwrap_or(u64::MAX))
+    }
+}
+
+impl fmt::Debug for Time {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Time::NEVER => f.write_str("never"),
+            Time(micros) => write!(f, "{}.{:06}s", micros / 1_000_000, micros % 1_000_000),
+        }
+    }
+}
+
+/// Every operation of a run, in any order.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct History {
+    pub payments: Vec<Payment>,
+    pub reads: Vec<Read>,
+    /// Accounts opened during the run. Those opened before it are in [`Run::opening`](crate::Run).
+    pub opens: Vec<Open>,
+    /// One for each currency of each audit that was answered.
+    pub audits: Vec<Audit>,
+    /// A read of every account that exists and was touched, made once every receipt should have arrived.
+    pub finals: Vec<Account>,
+}
+
+impl History {
+    /// Adds what another process recorded.
+    pub fn append(&mut self, mut other: History) {
+        self.payments.append(&mut other.payments);
+        self.reads.append(&mut other.reads);
+        self.opens.append(&mut other.opens);
+        self.audits.append(&mut other.audits);
+        self.finals.append(&mut other.finals);
+    }
+
+    /// The accounts that need a final read, each once.
+    pub fn touched(&self) -> Vec<AccountId> {
+        let paid = self.payments.iter().flat_map(|payment| [payment.transfer.from, payment.transfer.to]);
+        let read = self.reads.iter().map(|read| read.account);
+        let mut accounts: Vec<_> = paid.chain(read).chain(self.opens.iter().map(|open| open.account)).collect();
+        crate::spread::sort_by_key(&mut accounts, |account| *account);
+        accounts.dedup();
+        accounts
+    }
+}
+
+/// One client's attempt at a transfer, from its first try to its final answer. Several may share an id.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Payment {
+    pub transfer: Transfer,
+    /// When it was due to start. Nothing was sent before.
+    pub start: Time,
+    /// The commit or the rejection, without the wait for settlement.
+    pub answer: Option<Paid>,
+    pub settlement: Settlement,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Paid {
+    pub at: Time,
+    pub outcome: Outcome,
+    pub replayed: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Settlement {
+    NotAsked,
+    /// Asked for and never confirmed. That is right for a rejection, and for a commit without a receipt.
+    Awaited,
+    /// The payee had been credited by this time.
+    Known(Time),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Read {
+    pub account: AccountId,
+    pub start: Time,
+    /// When, and what it found: `None` is "no such account".
+    pub answer: Option<(Time, Option<Account>)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Open {
+    pub account: AccountId,
+    pub currency: Currency,
+    pub start: Time,
+    /// When, and whether the account then existed with this currency.
+    pub answer: Option<(Time, bool)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Audit {
+    pub at: Time,
+    pub currency: Currency,
+    pub supply: u64,
+    pub balances: u64,
+    pub in_flight: u64,
+}

@@ -1,0 +1,46 @@
+//! What the tester knows besides the history: how the run began, the faults that it caused, and the handoffs.
+
+use std::time::Duration;
+
+use ledger::{Account, AccountId, Currency, Handoff, Prefix, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::Time;
+
+pub struct Run<'a> {
+    /// Each account as it was before the first operation, with no receipt in flight. `None` if it did not exist.
+    pub opening: &'a (dyn Fn(AccountId) -> Option<Account> + Sync),
+    /// The date of the newest transfer id used before the run, as in funding the accounts.
+    pub newest_earlier_id: Timestamp,
+    pub supplies: Vec<(Currency, u64)>,
+    /// How far apart two clients' clocks may be. Zero on one machine.
+    pub clock_error: Duration,
+    /// When the clients stopped waiting.
+    pub end: Time,
+    /// The shards at the start.
+    pub shards: Vec<Prefix>,
+    pub moves: Vec<Move>,
+    pub outages: Vec<Outage>,
+}
+
+/// One handoff.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Move {
+    pub handoff: Handoff,
+    pub begun: Time,
+    /// When it was activated or aborted, or [`Time::NEVER`].
+    pub ended: Time,
+    pub aborted: bool,
+}
+
+/// A time in which a prefix owed no progress: its shard, or either group of its handoff, had no majority that was
+/// up, connected, reachable and able to vote, or the tester itself held the handoff. The checker adds the grace.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Outage {
+    pub prefix: Prefix,
+    pub from: Time,
+    /// [`Time::NEVER`] if it never ended.
+    pub until: Time,
+    /// Not even one replica could be relied on to answer, so transfers *to* the prefix may wait as well.
+    pub total: bool,
+}

@@ -1,0 +1,127 @@
+//! The promises, and the evidence that one was broken.
+
+use std::{collections::BTreeMap, fmt, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+/// Violations kept for each promise, and operations for each violation. The rest are only counted.
+const KEPT: usize = 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Promise {
+    Durable,
+    AtMostOnce,
+    SameOutcome,
+    NoOverdraft,
+    JustRejection,
+    Linearizable,
+    Conserved,
+    Answered,
+    Progress,
+}
+
+impl Promise {
+    pub const ALL: [Promise; 9] = [
+        Promise::Durable,
+        Promise::AtMostOnce,
+        Promise::SameOutcome,
+        Promise::NoOverdraft,
+        Promise::JustRejection,
+        Promise::Linearizable,
+        Promise::Conserved,
+        Promise::Answered,
+        Promise::Progress,
+    ];
+}
+
+impl fmt::Display for Promise {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Promise::Durable => "nothing acknowledged is lost",
+            Promise::AtMostOnce => "no transfer is applied twice, or after a rejection",
+            Promise::SameOutcome => "every retry gets the same outcome",
+            Promise::NoOverdraft => "no balance goes negative",
+            Promise::JustRejection => "no transfer is rejected without cause",
+            Promise::Linearizable => "each account is linearizable",
+            Promise::Conserved => "the total of money is constant",
+            Promise::Answered => "every operation is answered",
+            Promise::Progress => "no range with a majority stalls for 2 seconds",
+        })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Violation {
+    pub promise: Promise,
+    pub what: String,
+    /// The operations that show it.
+    pub operations: Vec<String>,
+}
+
+impl Violation {
+    pub(crate) fn new(promise: Promise, what: String, shown_by: impl IntoIterator<Item = impl fmt::Debug>) -> Self {
+        let operations = shown_by.into_iter().take(KEPT).map(|operation| format!("{operation:?}")).collect();
+        Violation { promise, what, operations }
+    }
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "broken: {}: {}", self.promise, self.what)?;
+        self.operations.iter().try_for_each(|operation| write!(f, "\n    {operation}"))
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Verdict {
+    /// The first few for each promise.
+    pub violations: Vec<Violation>,
+    /// How many there were in all, for each promise that was broken.
+    pub broken: BTreeMap<Promise, u64>,
+    pub transfers: Transfers,
+    /// The longest that a moving range had writes waiting and gave none an answer, excused or not.
+    pub longest_gap: Duration,
+    /// Stretches of credits between two sightings of an account that were matched to transfers one by one...
+    pub exact_windows: u64,
+    /// ...and those too crowded for that, whose count was checked exactly and whose sum only against bounds.
+    pub bounded_windows: u64,
+}
+
+/// Counts of distinct transfers: attempts with one payer and id count once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transfers {
+    pub offered: u64,
+    pub committed: u64,
+    pub rejected: u64,
+    pub unanswered: u64,
+}
+
+impl Verdict {
+    pub fn holds(&self) -> bool {
+        self.broken.is_empty()
+    }
+
+    pub(crate) fn report(&mut self, violation: Violation) {
+        *self.broken.entry(violation.promise).or_default() += 1;
+        self.keep(violation);
+    }
+
+    fn keep(&mut self, violation: Violation) {
+        if self.violations.iter().filter(|kept| kept.promise == violation.promise).count() < KEPT {
+            self.violations.push(violation);
+        }
+    }
+
+    pub(crate) fn absorb(&mut self, other: Verdict) {
+        other.violations.into_iter().for_each(|violation| self.keep(violation));
+        other.broken.into_iter().for_each(|(promise, count)| *self.broken.entry(promise).or_default() += count);
+        self.transfers.offered += other.transfers.offered;
+        self.transfers.committed += other.transfers.committed;
+        self.transfers.rejected += other.transfers.rejected;
+        self.transfers.unanswered += other.transfers.unanswered;
+        self.longest_gap = self.longest_gap.max(other.longest_gap);
+        self.exact_windows += other.exact_windows;
+        self.bounded_windows += other.bounded_windows;
+    }
+}
