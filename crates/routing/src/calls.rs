@@ -1,0 +1,298 @@
+//! Open calls, and when each is sent again.
+//!
+//! Invariant: a call ends exactly once, with an answer or at its deadline, and until then has exactly one timer.
+//! Every attempt carries the same id, so the answer to any of them ends it, however late.
+//!
+//! There are no hot loops. A call is sent again at once only for a later route, for a node newly found silent,
+//! or to turn a plain attempt into a relayed one. Anything else waits for the timer.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use rustc_hash::FxHashMap;
+use wire::{Addr, Answer, Op, Request, Response, Unavailable};
+
+use crate::{Routes, Target, contacts::Contacts, search::Search};
+
+/// A node that owes an answer and says nothing at all for this long is silent. Nodes hold a request for less.
+const SILENCE: Duration = Duration::from_millis(150);
+
+/// A node that answers other calls gets this long for one, before it is taken as lost.
+const PATIENCE: Duration = Duration::from_millis(400);
+
+/// The first and the longest pause after "try again".
+const BACKOFF: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(100)];
+
+/// The same after "overloaded". Retries are load too.
+const OVERLOAD_BACKOFF: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(1000)];
+
+/// Room for more calls than this is given back when the last one ends.
+const IDLE_CAPACITY: usize = 4096;
+
+/// Calls under way. `T` is the caller's tag for each.
+pub struct Calls<T> {
+    open: FxHashMap<u64, Call<T>>,
+    timers: BTreeSet<(Duration, u64)>,
+    contacts: Contacts,
+    seeds: Vec<Addr>,
+    outgoing: Vec<(Addr, Request)>,
+    last_id: u64,
+    rng: SmallRng,
+}
+
+/// Out of `Calls::open` and without a timer while it is being worked on, until `park` puts it back.
+struct Call<T> {
+    id: u64,
+    op: Op,
+    tag: T,
+    search: Search,
+    may_relay: bool,
+    deadline: Duration,
+    timer: Duration,
+    /// None during a pause.
+    attempt: Option<Attempt>,
+    pauses: u8,
+    timeouts: u8,
+    reason: Option<Unavailable>,
+}
+
+struct Attempt {
+    node: Addr,
+    sent: Duration,
+    relay: bool,
+}
+
+impl<T> Call<T> {
+    fn is_asking(&self, node: &Addr) -> bool {
+        self.attempt.as_ref().is_some_and(|attempt| attempt.node == *node)
+    }
+
+    /// Stays short for as long as two elections take.
+    fn silence(&self) -> Duration {
+        SILENCE * (1 << (self.timeouts / 8).min(2))
+    }
+
+    fn patience(&self) -> Duration {
+        (PATIENCE * (1 << self.timeouts.min(2))).max(self.silence())
+    }
+}
+
+impl<T> Calls<T> {
+    /// `entropy` must differ from run to run, so that an answer meant for an earlier run matches no call.
+    pub fn new(entropy: u64) -> Self {
+        let mut rng = SmallRng::seed_from_u64(entropy);
+        Calls {
+            open: FxHashMap::default(),
+            timers: BTreeSet::new(),
+            contacts: Contacts::default(),
+            seeds: Vec::new(),
+            outgoing: Vec::new(),
+            last_id: rng.random::<u64>() >> 1,
+            rng,
+        }
+    }
+
+    /// Whom to ask when no route is known, or a route leads nowhere.
+    pub fn set_seeds(&mut self, seeds: Vec<Addr>) {
+        self.seeds = seeds;
+    }
+
+    /// `deadline` is a time, like `now`.
+    pub fn start(&mut self, now: Duration, routes: &Routes, op: Op, target: Target, deadline: Duration, tag: T) {
+        let call = self.new_call(op, target, deadline, tag);
+        self.send(now, routes, call);
+    }
+
+    /// Like `start`, but never asks a node to relay. For calls that are themselves relays, so that none loops.
+    pub fn start_direct(&mut self, now: Duration, routes: &Routes, op: Op, target: Target, deadline: Duration, tag: T) {
+        let call = Call { may_relay: false, ..self.new_call(op, target, deadline, tag) };
+        self.send(now, routes, call);
+    }
+
+    /// Returns the call that this response ends, if any. The answer is never `Redirect` or `Retry`.
+    pub fn handle(
+        &mut self,
+        now: Duration,
+        routes: &mut Routes,
+        from: &Addr,
+        response: Response,
+    ) -> Option<(T, Answer)> {
+        self.contacts.hear(now, from);
+        if let Answer::Redirect(route) = &response.answer {
+            routes.learn(route.clone());
+        }
+        let call = self.take(response.id)?;
+        match response.answer {
+            Answer::Redirect(_) => self.redirected(now, routes, from, call),
+            Answer::Retry(reason) => self.refused(now, routes, from, reason, call),
+            answer => {
+                if matches!(call.search.target, Target::Group(_)) {
+                    self.contacts.note_served(now, from);
+                }
+                if self.open.is_empty() {
+                    self.open.shrink_to(IDLE_CAPACITY);
+                }
+                return Some((call.tag, answer));
+            }
+        }
+        None
+    }
+
+    /// The connection to `node` broke, so calls that wait on it move on at once.
+    pub fn unreachable(&mut self, now: Duration, routes: &Routes, node: &Addr) {
+        if !self.contacts.note_silent(node) {
+            return;
+        }
+        let stranded: Vec<u64> = self.open.values().filter(|call| call.is_asking(node)).map(|call| call.id).collect();
+        for id in stranded {
+            let mut call = self.take(id).expect("it was just seen");
+            call.search.move_on_from(node);
+            self.send(now, routes, call);
+        }
+    }
+
+    /// Sends again what is due. Returns the calls that are past their deadline, each with the last reason given.
+    pub fn tick(&mut self, now: Duration, routes: &Routes) -> Vec<(T, Option<Unavailable>)> {
+        let mut expired = Vec::new();
+        while let Some(&(_, id)) = self.timers.first().filter(|(timer, _)| *timer <= now) {
+            let call = self.take(id).expect("every timer has its call");
+            if call.deadline <= now {
+                expired.push((call.tag, call.reason));
+            } else {
+                self.wake(now, routes, call);
+            }
+        }
+        expired
+    }
+
+    pub fn next_tick(&self) -> Option<Duration> {
+        self.timers.first().map(|(timer, _)| *timer)
+    }
+
+    /// The requests to send.
+    pub fn drain(&mut self) -> impl Iterator<Item = (Addr, Request)> {
+        self.outgoing.drain(..)
+    }
+
+    pub fn len(&self) -> usize {
+        self.open.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.open.is_empty()
+    }
+
+    fn new_call(&mut self, op: Op, target: Target, deadline: Duration, tag: T) -> Call<T> {
+        self.last_id += 1;
+        Call {
+            id: self.last_id,
+            search: Search::new(target, op.key(), self.rng.random()),
+            op,
+            tag,
+            may_relay: true,
+            deadline,
+            timer: deadline,
+            attempt: None,
+            pauses: 0,
+            timeouts: 0,
+            reason: None,
+        }
+    }
+
+    fn redirected(&mut self, now: Duration, routes: &Routes, from: &Addr, mut call: Call<T>) {
+        let has_moved = call.search.follow(routes);
+        let is_cut_off = call.search.leader().is_some_and(|leader| self.contacts.note_named(now, leader));
+        let is_relayed = call.attempt.as_ref().is_some_and(|attempt| attempt.relay);
+        if has_moved {
+            self.send(now, routes, call);
+        } else if is_cut_off && call.may_relay && !is_relayed {
+            self.send_to(now, from.clone(), true, call);
+        } else if call.is_asking(from) {
+            call.search.move_on_from(from);
+            self.pause(now, BACKOFF, call);
+        } else {
+            self.park(call.timer, call);
+        }
+    }
+
+    fn refused(&mut self, now: Duration, routes: &Routes, from: &Addr, reason: Unavailable, mut call: Call<T>) {
+        call.reason = Some(reason);
+        if !call.is_asking(from) {
+            self.park(call.timer, call);
+        } else if call.search.follow(routes) {
+            self.send(now, routes, call);
+        } else {
+            if matches!(reason, Unavailable::NoOwner | Unavailable::TooFewNodes) {
+                call.search.move_on_from(from);
+            }
+            self.pause(now, if reason == Unavailable::Overloaded { OVERLOAD_BACKOFF } else { BACKOFF }, call);
+        }
+    }
+
+    /// The call's timer has fired.
+    fn wake(&mut self, now: Duration, routes: &Routes, mut call: Call<T>) {
+        let Some(attempt) = &call.attempt else { return self.send(now, routes, call) };
+        let quiet_since = self.contacts.last_heard(&attempt.node).unwrap_or_default().max(attempt.sent);
+        let (silent_at, lost_at) = (quiet_since + call.silence(), attempt.sent + call.patience());
+        if silent_at <= now {
+            self.contacts.note_silent(&attempt.node);
+            call.search.move_on_from(&attempt.node);
+        } else if now < lost_at {
+            let has_moved = call.search.follow(routes) && call.search.leader() != Some(&attempt.node);
+            if !has_moved {
+                return self.park(silent_at.min(lost_at), call);
+            }
+        }
+        call.timeouts = call.timeouts.saturating_add(1);
+        self.send(now, routes, call);
+    }
+
+    /// Asks the best node that is not silent. The silent ones passed over get a copy now and then, as a probe.
+    fn send(&mut self, now: Duration, routes: &Routes, mut call: Call<T>) {
+        call.search.follow(routes);
+        let search = &call.search;
+        let is_for_group = call.may_relay && matches!(search.target, Target::Group(_));
+        if let Some(node) = search.first_choice().filter(|node| !self.contacts.is_silent(node)) {
+            return self.send_to(now, node.clone(), false, call);
+        }
+
+        let others = search.other_choices(routes, &self.seeds, &self.contacts);
+        let last_resort = search.first_choice().or(search.leader());
+        let choices = || others.iter().copied().chain(last_resort);
+        let Some(node) = choices().find(|node| !self.contacts.is_silent(node)).or(choices().next()) else {
+            return self.pause(now, BACKOFF, call);
+        };
+        for passed in last_resort.into_iter().chain(choices().take_while(|choice| *choice != node)) {
+            if passed != node && self.contacts.take_probe(now, passed) {
+                self.outgoing.push((passed.clone(), Request { id: call.id, relay: is_for_group, op: call.op.clone() }));
+            }
+        }
+        let is_cut_off = search.leader().is_some_and(|leader| self.contacts.needs_relay(now, leader));
+        self.send_to(now, node.clone(), is_for_group || call.may_relay && is_cut_off, call);
+    }
+
+    fn send_to(&mut self, now: Duration, node: Addr, relay: bool, mut call: Call<T>) {
+        self.outgoing.push((node.clone(), Request { id: call.id, relay, op: call.op.clone() }));
+        call.attempt = Some(Attempt { node, sent: now, relay });
+        self.park(now + call.silence(), call);
+    }
+
+    fn pause(&mut self, now: Duration, [first, longest]: [Duration; 2], mut call: Call<T>) {
+        let span = (first * (1 << call.pauses.min(8))).min(longest);
+        (call.attempt, call.pauses) = (None, call.pauses.saturating_add(1));
+        let jittered = span * self.rng.random_range(50..=100) / 100;
+        self.park(now + jittered, call);
+    }
+
+    fn park(&mut self, until: Duration, mut call: Call<T>) {
+        call.timer = until.min(call.deadline);
+        self.timers.insert((call.timer, call.id));
+        self.open.insert(call.id, call);
+    }
+
+    fn take(&mut self, id: u64) -> Option<Call<T>> {
+        let call = self.open.remove(&id)?;
+        self.timers.remove(&(call.timer, id));
+        Some(call)
+    }
+}

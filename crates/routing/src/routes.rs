@@ -1,0 +1,82 @@
+//! The routing map.
+//!
+//! Invariant: the spans are disjoint and in key order, and each key has the latest route ever learned for it.
+//! So the map depends on what was heard, not on the order of hearing.
+
+use std::sync::Arc;
+
+use ledger::{Key, Prefix};
+use wire::Route;
+
+type Span = (Prefix, Arc<Route>);
+
+/// Hints about who owns each key.
+#[derive(Clone, Debug, Default)]
+pub struct Routes {
+    spans: Vec<Span>,
+}
+
+impl Routes {
+    /// Takes `route` for every key that has no later one. Returns whether anything changed.
+    pub fn learn(&mut self, route: Arc<Route>) -> bool {
+        let prefix = route.marker.prefix;
+        let start = self.spans.partition_point(|(span, _)| span.last() < prefix.first());
+        let end = self.spans.partition_point(|(span, _)| span.first() <= prefix.last());
+        let overlapped = &self.spans[start..end];
+
+        let mut tiles = Vec::new();
+        match overlapped {
+            [(span, known)] if span.covers(prefix) => {
+                if known.version() >= route.version() {
+                    return false;
+                }
+                tile(*span, known, &[(prefix, route)], &mut tiles);
+            }
+            _ => {
+                let later: Vec<Span> =
+                    overlapped.iter().filter(|(_, known)| known.version() >= route.version()).cloned().collect();
+                tile(prefix, &route, &later, &mut tiles);
+                if tiles.len() == later.len() {
+                    return false;
+                }
+            }
+        }
+        self.spans.splice(start..end, tiles);
+        true
+    }
+
+    pub fn get(&self, key: Key) -> Option<&Arc<Route>> {
+        let (span, route) = self.spans.get(self.spans.partition_point(|(span, _)| span.last() < key))?;
+        span.contains(key).then_some(route)
+    }
+
+    /// Disjoint prefixes in key order. A prefix is narrower than its route's where a later route hides a part.
+    pub fn spans(&self) -> impl Iterator<Item = (Prefix, &Arc<Route>)> {
+        self.spans.iter().map(|(span, route)| (*span, route))
+    }
+
+    /// Whether every key has a route, and no route is known to be partly out of date.
+    pub fn is_complete(&self) -> bool {
+        let keys: u128 = self.spans().map(|(span, _)| 1 << (64 - span.depth())).sum();
+        keys == 1 << 64 && self.spans().all(|(span, route)| span == route.marker.prefix)
+    }
+
+    /// Some route or other.
+    pub(crate) fn pick(&self, number: usize) -> Option<&Arc<Route>> {
+        Some(&self.spans[number.checked_rem(self.spans.len())?].1)
+    }
+}
+
+/// Covers `prefix` with the spans in `later`, which all lie under it, and gives the gaps to `route`.
+fn tile(prefix: Prefix, route: &Arc<Route>, later: &[Span], tiles: &mut Vec<Span>) {
+    match later {
+        [] => tiles.push((prefix, route.clone())),
+        [only] if only.0 == prefix => tiles.push(only.clone()),
+        _ => {
+            let [lower, upper] = prefix.halves().expect("a narrower prefix lies under it");
+            let (below, above) = later.split_at(later.partition_point(|(span, _)| lower.covers(*span)));
+            tile(lower, route, below, tiles);
+            tile(upper, route, above, tiles);
+        }
+    }
+}
