@@ -1,0 +1,145 @@
+//! How a call can end. The types keep "no" apart from "don't know".
+
+use std::sync::Arc;
+
+use ledger::{Account, Handoff, Outcome, ReceiptId, Rejection};
+use wire::{Answer, NodeStatus, Route, Unavailable};
+
+/// What a [`Session`](crate::Session) reports. Each [`Ask`](crate::Ask) names its own.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Reply {
+    Paid(Result<Commit, PayError>),
+    /// An error only means that the credit was not seen in time. It will arrive.
+    Settled(Result<(), Error>),
+    Read(Result<Option<Account>, Error>),
+    Opened(Result<Opened, Error>),
+    Begun(Result<Handoff, Error>),
+    Routes(Result<Vec<Arc<Route>>, Error>),
+    Status(Result<Box<NodeStatus>, Error>),
+    PolicySet(Result<(), Error>),
+    /// How many replicas may now vote.
+    Trusted(Result<u32, Error>),
+}
+
+/// The payer has been debited, for good, and the payee has been or will be credited.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Commit {
+    /// The payer's sequence number and balance just after the debit.
+    pub sequence: u64,
+    pub balance: u64,
+    /// What carries the credit. With none, the payee was credited in the same step.
+    pub receipt: Option<ReceiptId>,
+    /// Whether the payee is known to have the money already.
+    pub settled: bool,
+    /// An earlier attempt had committed it.
+    pub replayed: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Opened {
+    pub account: Account,
+    /// False if it existed just so, perhaps through an earlier attempt of this same call.
+    pub created: bool,
+}
+
+/// Why a transfer is not known to be committed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PayError {
+    /// Final: this transfer has not moved money and never will.
+    #[error("{reason}")]
+    Rejected { reason: Rejection, replayed: bool },
+    /// Final too: no ledger would take it.
+    #[error("{0}")]
+    Invalid(String),
+    /// It may have moved money, or may yet. Send it again **with the same id** to find out.
+    #[error("the transfer may or may not have been made, because {0}; send it again with the same key")]
+    Unknown(Unknown),
+}
+
+/// Why any other call failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The request could never succeed.
+    #[error("{0}")]
+    Invalid(String),
+    /// The request does not fit the ledger's state.
+    #[error("{0}")]
+    Conflict(String),
+    #[error("there is no such currency; create it first")]
+    UnknownCurrency,
+    /// It may have taken effect. It is safe to ask again.
+    #[error("there is no answer, because {0}; it is safe to try again")]
+    Unknown(#[from] Unknown),
+}
+
+/// Why a call's outcome is not known.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unknown {
+    #[error("no node that could tell answered before the deadline")]
+    Silence,
+    /// The last reason given before the deadline.
+    #[error("{0}")]
+    Unavailable(Unavailable),
+    #[error("a node's answer did not fit the question")]
+    Misunderstood,
+    #[error("the client has stopped")]
+    Stopped,
+}
+
+/// The kind of reply that a call awaits.
+#[derive(Clone, Copy)]
+pub(crate) enum Kind {
+    Paid,
+    Settled,
+    Read,
+    Opened,
+    Begun,
+    Routes,
+    Status,
+    PolicySet,
+    Trusted,
+}
+
+impl Kind {
+    pub fn answered(self, answer: Answer) -> Reply {
+        match (self, answer) {
+            (Kind::Paid, Answer::Paid { outcome, replayed }) => Reply::Paid(match outcome {
+                Outcome::Committed { sequence, balance, receipt } => {
+                    Ok(Commit { sequence, balance, receipt, settled: receipt.is_none(), replayed })
+                }
+                Outcome::Rejected(reason) => Err(PayError::Rejected { reason, replayed }),
+            }),
+            (Kind::Settled, Answer::Done) => Reply::Settled(Ok(())),
+            (Kind::Read, Answer::Account(account)) => Reply::Read(Ok(account)),
+            (Kind::Opened, Answer::Opened { account, created }) => Reply::Opened(Ok(Opened { account, created })),
+            (Kind::Opened, Answer::UnknownCurrency) => self.failed(Error::UnknownCurrency),
+            (Kind::Begun, Answer::Begun(handoff)) => Reply::Begun(Ok(*handoff)),
+            (Kind::Routes, Answer::Routes(routes)) => Reply::Routes(Ok(routes)),
+            (Kind::Status, Answer::Status(status)) => Reply::Status(Ok(status)),
+            (Kind::PolicySet, Answer::Done) => Reply::PolicySet(Ok(())),
+            (Kind::Trusted, Answer::Trusted(replicas)) => Reply::Trusted(Ok(replicas)),
+            (_, Answer::Invalid(why)) => self.failed(Error::Invalid(why)),
+            (_, Answer::Conflict(why)) => self.failed(Error::Conflict(why)),
+            _ => self.failed(Unknown::Misunderstood.into()),
+        }
+    }
+
+    pub fn failed(self, error: Error) -> Reply {
+        match self {
+            Kind::Paid => Reply::Paid(Err(match error {
+                Error::Invalid(why) => PayError::Invalid(why),
+                Error::Unknown(why) => PayError::Unknown(why),
+                // Only an outcome may be taken as a rejection.
+                Error::Conflict(_) | Error::UnknownCurrency => PayError::Unknown(Unknown::Misunderstood),
+            })),
+            Kind::Settled => Reply::Settled(Err(error)),
+            Kind::Read => Reply::Read(Err(error)),
+            Kind::Opened => Reply::Opened(Err(error)),
+            Kind::Begun => Reply::Begun(Err(error)),
+            Kind::Routes => Reply::Routes(Err(error)),
+            Kind::Status => Reply::Status(Err(error)),
+            Kind::PolicySet => Reply::PolicySet(Err(error)),
+            Kind::Trusted => Reply::Trusted(Err(error)),
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! The client's protocol, with no sockets and no clock, so that the simulator runs what applications run.
+//!
+//! To drive it: feed it calls, responses and broken connections, `tick` it by `next_tick`, and after any of those
+//! drain `requests` and `replies`. A connection opens with `Hello::Client`, then carries `Vec<Request>` frames.
+
+use std::{sync::Arc, time::Duration};
+
+use ledger::{AccountId, Amount, Currency, Prefix, ReceiptId, Transfer};
+use routing::{Calls, Routes, Target};
+use wire::{Addr, Op, Policy, Request, Response, Route};
+
+use crate::{Commit, Error, Reply, Unknown, reply::Kind};
+
+/// How far a transfer must get.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wait {
+    /// The payer is debited, and the credit is certain.
+    Committed,
+    /// The payee has been credited too.
+    Settled,
+}
+
+/// A call. Each names the [`Reply`] that ends it.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Ask {
+    /// `Paid`. With `Wait::Settled`, a commit is always followed by `Settled`, under the same tag and deadline.
+    Pay(Transfer, Wait),
+    /// `Settled`.
+    Settle { payee: AccountId, receipt: ReceiptId },
+    /// `Read`.
+    Read(AccountId),
+    /// `Opened`.
+    Open(AccountId, Currency),
+    /// `Opened`, with the currency's reserve.
+    Issue(Currency, Amount),
+    /// `Begun`.
+    Split(Prefix),
+    /// `Begun`. The prefix is either sibling's.
+    Merge(Prefix),
+    /// `Routes`, from that node or from any. The session learns them.
+    Routes(Option<Addr>),
+    /// `Status`, of that node or of any.
+    Status(Option<Addr>),
+    /// `PolicySet`.
+    SetPolicy(Policy),
+    /// `Trusted`.
+    Trust(Addr),
+}
+
+impl Ask {
+    fn into_call(self) -> (Op, Option<Addr>, Kind) {
+        match self {
+            Ask::Pay(transfer, _) => (Op::Pay(transfer), None, Kind::Paid),
+            Ask::Settle { payee, receipt } => (Op::AwaitCredit { payee, receipt }, None, Kind::Settled),
+            Ask::Read(account) => (Op::Read(account), None, Kind::Read),
+            Ask::Open(account, currency) => (Op::Open { account, currency }, None, Kind::Opened),
+            Ask::Issue(currency, supply) => (Op::Issue { currency, supply }, None, Kind::Opened),
+            Ask::Split(prefix) => (Op::Split(prefix), None, Kind::Begun),
+            Ask::Merge(prefix) => (Op::Merge(prefix), None, Kind::Begun),
+            Ask::Routes(node) => (Op::Routes, node, Kind::Routes),
+            Ask::Status(node) => (Op::Status, node, Kind::Status),
+            Ask::SetPolicy(policy) => (Op::SetPolicy(policy), None, Kind::PolicySet),
+            Ask::Trust(node) => (Op::Trust, Some(node), Kind::Trusted),
+        }
+    }
+}
+
+/// One client's routing map and open calls. `T` is the caller's tag for each call.
+/// Times, deadlines included, are durations since any fixed moment.
+pub struct Session<T> {
+    routes: Routes,
+    calls: Calls<Pending<T>>,
+    replies: Vec<(T, Reply)>,
+}
+
+struct Pending<T> {
+    tag: T,
+    kind: Kind,
+    /// The payee whose credit is to be awaited after a commit, and until when.
+    settle: Option<(AccountId, Duration)>,
+}
+
+impl<T: Clone> Session<T> {
+    /// Starts with no routes, and learns them from redirects. `entropy` must differ from run to run.
+    pub fn new(entropy: u64, seeds: Vec<Addr>) -> Self {
+        let mut calls = Calls::new(entropy);
+        calls.set_seeds(seeds);
+        Session { routes: Routes::default(), calls, replies: Vec::new() }
+    }
+
+    pub fn start(&mut self, now: Duration, ask: Ask, deadline: Duration, tag: T) {
+        let mut settle = None;
+        if let Ask::Pay(transfer, wait) = &ask {
+            if let Err(invalid) = transfer.validate() {
+                return self.replies.push((tag, Kind::Paid.failed(Error::Invalid(invalid.to_string()))));
+            }
+            settle = (*wait == Wait::Settled).then_some((transfer.to, deadline));
+        }
+        let (op, node, kind) = ask.into_call();
+        let target = node.map_or(Target::Owner, Target::Node);
+        self.calls.start(now, &self.routes, op, target, deadline, Pending { tag, kind, settle });
+    }
+
+    pub fn handle(&mut self, now: Duration, from: &Addr, response: Response) {
+        let Some((pending, answer)) = self.calls.handle(now, &mut self.routes, from, response) else { return };
+        let Pending { tag, kind, settle } = pending;
+        let reply = kind.answered(answer);
+        if let Reply::Routes(Ok(routes)) = &reply {
+            routes.iter().for_each(|route| self.learn(route.clone()));
+        }
+        match (&reply, settle) {
+            (&Reply::Paid(Ok(Commit { receipt, .. })), Some((payee, deadline))) => {
+                self.replies.push((tag.clone(), reply));
+                match receipt {
+                    Some(receipt) => self.start(now, Ask::Settle { payee, receipt }, deadline, tag),
+                    None => self.replies.push((tag, Reply::Settled(Ok(())))),
+                }
+            }
+            _ => self.replies.push((tag, reply)),
+        }
+    }
+
+    /// The connection to `node` broke, or could not be made.
+    pub fn unreachable(&mut self, now: Duration, node: &Addr) {
+        self.calls.unreachable(now, &self.routes, node);
+    }
+
+    pub fn tick(&mut self, now: Duration) {
+        for (Pending { tag, kind, .. }, reason) in self.calls.tick(now, &self.routes) {
+            self.replies.push((tag, kind.failed(reason.map_or(Unknown::Silence, Unknown::Unavailable).into())));
+        }
+    }
+
+    pub fn next_tick(&self) -> Option<Duration> {
+        self.calls.next_tick()
+    }
+
+    /// What to send. Any of it may be dropped: it will be sent again.
+    pub fn requests(&mut self) -> impl Iterator<Item = (Addr, Request)> {
+        self.calls.drain()
+    }
+
+    pub fn replies(&mut self) -> impl Iterator<Item = (T, Reply)> {
+        self.replies.drain(..)
+    }
+
+    pub fn open_calls(&self) -> usize {
+        self.calls.len()
+    }
+
+    pub fn routes(&self) -> &Routes {
+        &self.routes
+    }
+
+    /// Takes a hint from elsewhere.
+    pub fn learn(&mut self, route: Arc<Route>) {
+        self.routes.learn(route);
+    }
+}
