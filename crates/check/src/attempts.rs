@@ -3,12 +3,14 @@
 //! The first contents to be applied decide an id for ever. So every answer but a conflict must be the same answer
 //! to the same contents, and a conflict needs other contents that could have come first.
 
+use std::time::Duration;
+
 use ledger::{Outcome, Rejection, Transfer};
 
 use crate::{Paid, Payment, Promise, Settlement, Time, Verdict, Violation};
 
 const CONFLICT: Outcome = Outcome::Rejected(Rejection::IdempotencyConflict);
-const TOO_OLD: Outcome = Outcome::Rejected(Rejection::IdTooOld);
+pub const TOO_OLD: Outcome = Outcome::Rejected(Rejection::IdTooOld);
 
 /// What all attempts with the same contents show together.
 #[derive(Clone, Copy)]
@@ -25,7 +27,7 @@ impl<'a> Fate<'a> {
     fn of(transfer: Transfer, attempts: impl Iterator<Item = &'a Payment> + Clone) -> Option<Fate<'a>> {
         let alike = attempts.filter(move |attempt| attempt.transfer == transfer);
         Some(Fate {
-            payment: alike.clone().min_by_key(|attempt| attempt.answer.map_or(Time::NEVER, |paid| paid.at))?,
+            payment: alike.clone().min_by_key(|attempt| attempt.answered())?,
             start: alike.clone().map(|attempt| attempt.start).min()?,
             settled: alike.map(settled).min()?,
         })
@@ -58,7 +60,7 @@ fn is_open(payment: &Payment) -> bool {
 /// Judges the attempts of one id. Adds its fate or, if no answer decided it, one for each contents that may have won.
 pub fn judge<'a>(
     attempts: impl Iterator<Item = &'a Payment> + Clone,
-    clock_error: std::time::Duration,
+    clock_error: Duration,
     fates: &mut Vec<Fate<'a>>,
     verdict: &mut Verdict,
 ) {
@@ -109,7 +111,7 @@ pub fn judge<'a>(
     }
 
     let has_cause = |conflict: &Payment| {
-        let by = conflict.answer.map_or(Time::NEVER, |paid| paid.at).plus(clock_error);
+        let by = conflict.answered().plus(clock_error);
         fates[first_fate..].iter().any(|fate| {
             fate.payment.transfer != conflict.transfer && fate.start <= by && fate.outcome() != Some(TOO_OLD)
         })

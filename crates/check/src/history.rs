@@ -82,6 +82,12 @@ pub struct Payment {
     pub settlement: Settlement,
 }
 
+impl Payment {
+    pub fn answered(&self) -> Time {
+        self.answer.map_or(Time::NEVER, |paid| paid.at)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Paid {
     pub at: Time,

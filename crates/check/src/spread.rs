@@ -1,5 +1,7 @@
 //! Spreads a big history over every core, and leaves a small one on the caller's thread.
 
+use std::{iter::Map, slice::Iter};
+
 use rayon::prelude::*;
 
 /// Items in one piece of work.
@@ -9,22 +11,26 @@ pub fn sort_by_key<T: Send, K: Ord>(items: &mut [T], key: impl Fn(&T) -> K + Syn
     if items.len() <= PIECE { items.sort_unstable_by_key(key) } else { items.par_sort_unstable_by_key(key) }
 }
 
-/// Folds each group of neighbours with the same key into the state of its piece. Gives the states in order.
-pub fn fold_groups<'a, T: Sync, K: Eq, S: Default + Send>(
-    items: &'a [T],
-    key: impl Fn(&T) -> K + Sync,
-    fold: impl Fn(&mut S, &'a [T]) + Sync,
+/// The values that share a key.
+pub type Group<'a, K, V> = Map<Iter<'a, (K, V)>, fn(&(K, V)) -> V>;
+
+/// Folds each group of sorted `items` into the state of its piece. Gives the states in order.
+pub fn fold_groups<K: Copy + Eq + Sync, V: Copy + Sync, S: Default + Send>(
+    items: &[(K, V)],
+    fold: impl Fn(&mut S, K, Group<K, V>) + Sync,
 ) -> Vec<S> {
     let mut pieces = Vec::new();
     let mut rest = items;
     while !rest.is_empty() {
-        let end = (PIECE..rest.len()).find(|&at| key(&rest[at - 1]) != key(&rest[at])).unwrap_or(rest.len());
+        let end = (PIECE..rest.len()).find(|&at| rest[at - 1].0 != rest[at].0).unwrap_or(rest.len());
         pieces.push(&rest[..end]);
         rest = &rest[end..];
     }
     map(&pieces, items.len(), |piece| {
         let mut state = S::default();
-        piece.chunk_by(|a, b| key(a) == key(b)).for_each(|group| fold(&mut state, group));
+        for group in piece.chunk_by(|a, b| a.0 == b.0) {
+            fold(&mut state, group[0].0, group.iter().map(|(_, value)| *value));
+        }
         state
     })
 }

@@ -1,0 +1,79 @@
+//! Checks every answer that says whether an account exists, or what currency it holds.
+//!
+//! Accounts are never deleted and never change currency. So an account comes into being at one moment, after an
+//! `Open` of it has started, and nothing that starts after it was first seen may miss it.
+
+use std::time::Duration;
+
+use ledger::{Account, AccountId, Currency, Outcome, Rejection};
+
+use crate::{Promise, Time, Violation, mention::Mention};
+
+/// Whether the answer says that the account exists, if it says either.
+fn says_exists(mention: Mention) -> Option<bool> {
+    match mention {
+        Mention::Payer(fate) | Mention::Payee(fate) => match (mention, fate.outcome()?) {
+            (_, Outcome::Committed { .. } | Outcome::Rejected(Rejection::CurrencyMismatch))
+            | (Mention::Payer(_), Outcome::Rejected(Rejection::InsufficientFunds { .. })) => Some(true),
+            (Mention::Payer(_), Outcome::Rejected(Rejection::UnknownPayer))
+            | (Mention::Payee(_), Outcome::Rejected(Rejection::UnknownPayee)) => Some(false),
+            _ => None,
+        },
+        Mention::Read(read) => read.answer.map(|(_, found)| found.is_some()),
+        Mention::Open(open) => open.answer.and_then(|(_, opened)| opened.then_some(true)),
+        Mention::Final(_) => Some(true),
+    }
+}
+
+/// Gives the states in which the account began and ended, or `None` if it never existed.
+pub fn judge<'a>(
+    id: AccountId,
+    opening: Option<Account>,
+    mentions: impl Iterator<Item = Mention<'a>> + Clone,
+    clock_error: Duration,
+) -> Result<Option<(Account, Account)>, Violation> {
+    let saying = |exists| mentions.clone().filter(move |mention| says_exists(*mention) == Some(exists));
+    let first_seen = saying(true).min_by_key(|mention| mention.span().1);
+    let seen_by = first_seen.map_or(Time::NEVER, |mention| mention.span().1.plus(clock_error));
+    let broken = |promise, what, shown_by: Option<Mention>| {
+        Violation::new(promise, format!("account {id} {what}"), first_seen.into_iter().chain(shown_by))
+    };
+
+    if let Some(missed) = saying(false).find(|mention| opening.is_some() || mention.span().0 > seen_by) {
+        let promise = if matches!(missed, Mention::Read(_)) { Promise::Linearizable } else { Promise::JustRejection };
+        return Err(broken(promise, "was not found, though it existed", Some(missed)));
+    }
+    if opening.is_none() && first_seen.is_none() {
+        return Ok(None);
+    }
+    let last = mentions.clone().find(|mention| matches!(mention, Mention::Final(_))).and_then(Mention::found);
+    let last = last.ok_or_else(|| broken(Promise::Durable, "was not found in the end", None))?;
+    let began = opening.unwrap_or(Account { id, currency: last.currency, balance: 0, sequence: 0 });
+
+    let opens_it =
+        |mention| matches!(mention, Mention::Open(open) if open.currency == began.currency && open.start <= seen_by);
+    if opening.is_none() && !mentions.clone().any(opens_it) {
+        return Err(broken(Promise::Linearizable, "was found before anybody had opened it", None));
+    }
+    let disagrees = |mention: &Mention| match mention {
+        Mention::Open(open) => open.answer.is_some_and(|(_, opened)| opened != (open.currency == began.currency)),
+        _ => mention.found().is_some_and(|found| (found.id, found.currency) != (id, began.currency)),
+    };
+    match mentions.clone().find(disagrees) {
+        Some(mention) => Err(broken(Promise::Linearizable, "changed its id or currency", Some(mention))),
+        None => Ok(Some((began, last))),
+    }
+}
+
+/// Money moves only within a currency, and a mismatch needs two.
+pub fn judge_currencies(mention: Mention, currency_of: impl Fn(AccountId) -> Option<Currency>) -> Option<Violation> {
+    let Mention::Payer(fate) = mention else { return None };
+    let (promise, what, alike) = match fate.outcome()? {
+        Outcome::Committed { .. } => (Promise::Conserved, "money moved between currencies", true),
+        Outcome::Rejected(Rejection::CurrencyMismatch) => (Promise::JustRejection, "the currencies match", false),
+        Outcome::Rejected(_) => return None,
+    };
+    let transfer = fate.payment.transfer;
+    ((currency_of(transfer.from)? == currency_of(transfer.to)?) != alike)
+        .then(|| Violation::new(promise, what.into(), [mention]))
+}

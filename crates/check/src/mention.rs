@@ -1,0 +1,48 @@
+//! One operation, as it bears on one account.
+
+use std::fmt;
+
+use ledger::Account;
+
+use crate::{Open, Read, Time, attempts::Fate};
+
+#[derive(Clone, Copy)]
+pub enum Mention<'a> {
+    Payer(&'a Fate<'a>),
+    Payee(&'a Fate<'a>),
+    Read(&'a Read),
+    Open(&'a Open),
+    Final(&'a Account),
+}
+
+impl Mention<'_> {
+    /// The operation took effect, if at all, between these times. Final reads follow everything.
+    pub fn span(self) -> (Time, Time) {
+        match self {
+            Mention::Payer(fate) | Mention::Payee(fate) => (fate.start, fate.payment.answered()),
+            Mention::Read(read) => (read.start, read.answer.map_or(Time::NEVER, |(at, _)| at)),
+            Mention::Open(open) => (open.start, open.answer.map_or(Time::NEVER, |(at, _)| at)),
+            Mention::Final(_) => (Time::NEVER, Time::NEVER),
+        }
+    }
+
+    /// The account, if this was a read that found it.
+    pub fn found(self) -> Option<Account> {
+        match self {
+            Mention::Read(read) => read.answer?.1,
+            Mention::Final(account) => Some(*account),
+            _ => None,
+        }
+    }
+}
+
+impl fmt::Debug for Mention<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Mention::Payer(fate) | Mention::Payee(fate) => fate.payment.fmt(f),
+            Mention::Read(read) => read.fmt(f),
+            Mention::Open(open) => open.fmt(f),
+            Mention::Final(account) => write!(f, "in the end, {account:?}"),
+        }
+    }
+}
