@@ -51,7 +51,8 @@ pub enum Step {
     /// Receiver: becomes busy.
     Expect(Handoff),
     /// Giver: drops the parcels before `imported`, and packs another: what has changed among the records
-    /// already packed, and about `records` more. Once sealed, it packs only to finish a `Repack`.
+    /// already packed, and about `records` more. Megabytes of changes make several parcels.
+    /// Once sealed, it packs only to finish a `Repack`.
     Pack { handoff: Handoff, imported: u64, records: u32 },
     /// Receiver: stages the next parcel. The closing parcel activates it: it takes its new marker and serves.
     Import { handoff: Handoff, parcel: Parcel },
@@ -68,7 +69,7 @@ pub enum Step {
 
 /// A slice of the moving records and of the changes to them. The giver's log decides what each holds, so every
 /// replica packs the same, and a new leader carries on where the last one stopped.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Parcel {
     /// From 0, without gaps, and rising across a `Repack`.
     pub number: u64,

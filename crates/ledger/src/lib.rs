@@ -1,19 +1,34 @@
 //! One shard's state machine. It knows nothing of Raft, sockets, disks or clocks.
+//!
+//! Start at `shard`, which decides who may do what. `books` moves money, `handoff` moves keys, and `store` holds
+//! the records. Replicas that apply the same commands reach the same state, down to the bytes of every parcel.
 
 mod account;
+mod books;
 mod command;
 mod currency;
+mod cursors;
+mod digest;
+mod handoff;
 mod key;
 mod marker;
 mod receipt;
+mod record;
+mod shard;
+mod snapshot;
+mod store;
 mod transfer;
 
 pub use account::{Account, AccountId};
 pub use command::{Applied, Command, Parcel, Payee, Refusal, Step};
 pub use currency::Currency;
+pub use handoff::{Giving, Taking};
 pub use key::{Key, Prefix};
 pub use marker::{Epoch, GroupId, Handoff, Marker, Receiver};
-pub use receipt::{Delivery, Receipt, ReceiptId, Stream};
+pub use receipt::{Delivery, Outbox, Receipt, ReceiptId, Stream};
+pub use record::{Entry, Fact, FileId, Link, Record, Row};
+pub use shard::Shard;
+pub use snapshot::{CopyId, Restore, Slice};
 pub use transfer::{Amount, Outcome, Rejection, Timestamp, Transfer, TransferId};
 
 /// Input that could never be valid. The text says what is wanted instead.

@@ -1,0 +1,175 @@
+//! The rules that move money.
+//!
+//! **Invariant:** balances plus uncredited receipts add up to the supply. A debit and its credit, or a debit
+//! and its receipt, are one step; a receipt passes its payee's cursor once; and a credit cannot fail, because
+//! the payee was known to exist, accounts are never deleted, and no balance can exceed the supply.
+//!
+//! **The fence** is here: every command checks its key against `served` as it is applied, and a shard that
+//! serves nothing has no `Books`.
+
+use crate::{
+    AccountId, Amount, Applied, Currency, Delivery, Entry, Fact, Key, Outcome, Payee, Prefix, Receipt, ReceiptId,
+    Record, Refusal, Rejection, Stream, Timestamp, Transfer, TransferId,
+    cursors::Cursors,
+    store::{Change, Store, StoredAccount, StoredRecord, U56},
+};
+
+/// A serving shard's records, open for one command.
+pub(crate) struct Books<'a> {
+    pub served: Prefix,
+    pub store: &'a mut Store,
+    pub cursors: &'a mut Cursors,
+    pub at: Timestamp,
+}
+
+impl Books<'_> {
+    pub fn issue(&mut self, currency: Currency, supply: Amount) -> Result<Applied, Refusal> {
+        let id = AccountId::reserve(currency);
+        self.own(id.key())?;
+        if let Some(reserve) = self.store.account(id) {
+            let issued = self.store.bucket(id.key()).and_then(|bucket| bucket.supplies.get(&currency));
+            let is_same = issued == Some(&supply);
+            return is_same.then(|| Applied::Opened { account: reserve.into(), created: false }).ok_or(Refusal::Taken);
+        }
+        self.store.change(Change::Supply(currency, supply));
+        let transfer = Transfer { id: TransferId::from(0), from: id, to: id, amount: supply };
+        let reserve = self.post(self.empty_account(id, currency), supply.get(), transfer, Fact::Issued);
+        Ok(Applied::Opened { account: reserve.into(), created: true })
+    }
+
+    pub fn open(&mut self, id: AccountId, currency: Currency) -> Result<Applied, Refusal> {
+        self.own(id.key())?;
+        let found = self.store.account(id);
+        let account = found.unwrap_or_else(|| self.empty_account(id, currency));
+        if id.is_reserve() || { account.currency } != currency {
+            return Err(Refusal::Taken);
+        }
+        if found.is_none() {
+            self.store.change(Change::Account(account));
+        }
+        Ok(Applied::Opened { account: account.into(), created: found.is_none() })
+    }
+
+    pub fn pay(&mut self, transfer: Transfer, payee: Payee) -> Result<Applied, Refusal> {
+        let key = transfer.from.key();
+        self.own(key)?;
+        if let Some(first) = self.store.bucket(key).and_then(|it| it.history.outcome(transfer.from, transfer.id)) {
+            let (outcome, replayed) = first.answer(&transfer);
+            return Ok(Applied::Paid { outcome, replayed });
+        }
+        let verdict = match self.store.account(transfer.from) {
+            Some(payer) => judge(payer, self.currency_of(transfer.to, payee)?, transfer.amount),
+            None => Err(Rejection::UnknownPayer),
+        };
+        let outcome = match verdict {
+            Ok(payer) => self.debit(payer, transfer),
+            Err(rejection) => {
+                // Remembered, so that a late duplicate cannot succeed after the caller was told no.
+                self.append(Record { at: self.at, transfer, fact: Fact::Rejected(rejection) }, 0);
+                Outcome::Rejected(rejection)
+            }
+        };
+        Ok(Applied::Paid { outcome, replayed: false })
+    }
+
+    pub fn deliver(&mut self, delivery: &Delivery) -> Result<Applied, Refusal> {
+        let part = delivery.prefix.intersection(self.served).ok_or(Refusal::NotOwner)?;
+        for &Receipt { number, transfer: id, from, to, amount, currency } in &delivery.receipts {
+            let is_new = |key| number > self.cursors.get(delivery.stream, key) && number <= delivery.through;
+            if part.contains(to.key()) && is_new(to.key()) {
+                self.credit(Transfer { id, from, to, amount }, currency);
+            }
+        }
+        self.cursors.raise(delivery.stream, part, delivery.through);
+        Ok(Applied::Delivered(part))
+    }
+
+    pub fn acknowledge(&mut self, stream: Stream, numbers: &[u64]) -> Result<Applied, Refusal> {
+        self.own(stream.0)?;
+        for &number in numbers {
+            if self.store.outbox(stream).is_some_and(|outbox| outbox.get(number).is_some()) {
+                self.store.change(Change::Acknowledged(stream, number));
+            }
+        }
+        Ok(Applied::Done)
+    }
+
+    pub fn own(&self, key: Key) -> Result<(), Refusal> {
+        if self.served.contains(key) { Ok(()) } else { Err(Refusal::NotOwner) }
+    }
+
+    /// None if the payee does not exist.
+    fn currency_of(&self, id: AccountId, checked: Payee) -> Result<Option<Currency>, Refusal> {
+        match checked {
+            _ if self.served.contains(id.key()) => Ok(self.store.account(id).map(|account| account.currency)),
+            Payee::Holds(currency) => Ok(Some(currency)),
+            Payee::Missing => Ok(None),
+            Payee::Unchecked => Err(Refusal::PayeeUnchecked),
+        }
+    }
+
+    fn debit(&mut self, payer: StoredAccount, transfer: Transfer) -> Outcome {
+        let is_local = self.served.contains(transfer.to.key());
+        let receipt = (!is_local).then(|| self.write_receipt(transfer, payer.currency));
+        let balance = payer.balance.get() - transfer.amount.get();
+        let payer = self.post(payer, balance, transfer, |entry| Fact::Debited(entry, receipt));
+        if is_local {
+            self.credit(transfer, payer.currency);
+        }
+        Outcome::Committed { sequence: payer.sequence.get(), balance, receipt }
+    }
+
+    fn credit(&mut self, transfer: Transfer, currency: Currency) {
+        let payee = self.store.account(transfer.to).expect("a payee existed before its debit, and is never deleted");
+        let balance = payee.balance.get() + transfer.amount.get();
+        assert!({ payee.currency } == currency, "an account never changes currency");
+        assert!(balance <= Amount::MAX.get(), "no balance exceeds the supply");
+        self.post(payee, balance, transfer, Fact::Credited);
+    }
+
+    fn write_receipt(&mut self, Transfer { id, from, to, amount }: Transfer, currency: Currency) -> ReceiptId {
+        let stream = Stream(self.served.first());
+        let number = self.store.outbox(stream).map_or(0, |outbox| outbox.last()) + 1;
+        self.store.change(Change::Stream(stream, number));
+        self.store.change(Change::Receipt(stream, Receipt { number, transfer: id, from, to, amount, currency }));
+        ReceiptId { stream, number }
+    }
+
+    /// The only place where a balance changes, so every change has its entry.
+    fn post(
+        &mut self,
+        account: StoredAccount,
+        balance: u64,
+        transfer: Transfer,
+        fact: impl FnOnce(Entry) -> Fact,
+    ) -> StoredAccount {
+        let sequence = account.sequence.get() + 1;
+        let fact = fact(Entry { currency: account.currency, sequence, balance });
+        let latest = self.append(Record { at: self.at, transfer, fact }, account.latest) as u32;
+        let account = StoredAccount { balance: U56::new(balance), sequence: U56::new(sequence), latest, ..account };
+        self.store.change(Change::Account(account));
+        account
+    }
+
+    fn append(&mut self, record: Record, previous: u32) -> u64 {
+        let position = self.store.bucket(record.account().key()).map_or(0, |bucket| bucket.history.positions().end);
+        self.store.change(Change::Record(position, StoredRecord::new(record, previous)));
+        position
+    }
+
+    fn empty_account(&self, id: AccountId, currency: Currency) -> StoredAccount {
+        // Ids that it used before it existed may have been forgotten already.
+        let floor = self.store.header(id.key()).floor;
+        StoredAccount { id, currency, latest: 0, file: None, balance: U56::new(0), sequence: U56::new(0), floor }
+    }
+}
+
+fn judge(payer: StoredAccount, payee: Option<Currency>, amount: Amount) -> Result<StoredAccount, Rejection> {
+    let (sequence, balance) = (payer.sequence.get(), payer.balance.get());
+    match payee {
+        None => Err(Rejection::UnknownPayee),
+        Some(currency) if currency != { payer.currency } => Err(Rejection::CurrencyMismatch),
+        Some(_) if balance < amount.get() => Err(Rejection::InsufficientFunds { sequence, balance }),
+        Some(_) => Ok(payer),
+    }
+}

@@ -1,0 +1,68 @@
+//! What a shard has credited, of each stream.
+//!
+//! **Invariant:** if a stream's cursor at a key is n, then every receipt of that stream to that key has been
+//! credited if its number is at most n, and not otherwise. A cursor belongs to a key, not to a shard: after a
+//! merge the two halves keep their own, since the higher would lose money and the lower would double it.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Key, Prefix, Stream};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Cursors(BTreeMap<Stream, Steps>);
+
+/// A number for every key: that of the last step at or below it, or 0. No step repeats the number before it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Steps(BTreeMap<Key, u64>);
+
+impl Cursors {
+    pub fn get(&self, stream: Stream, key: Key) -> u64 {
+        self.0.get(&stream).map_or(0, |steps| steps.get(key))
+    }
+
+    /// Raises the cursors under `prefix` to at least `number`.
+    pub fn raise(&mut self, stream: Stream, prefix: Prefix, number: u64) {
+        let steps = self.0.entry(stream).or_default();
+        *steps = steps.combine(&Steps::only(prefix, number), u64::max);
+    }
+
+    /// The cursors under `prefix`, and none elsewhere.
+    pub fn clipped(&self, prefix: Prefix) -> Cursors {
+        let mask = Steps::only(prefix, u64::MAX);
+        let clipped = self.0.iter().map(|(&stream, steps)| (stream, steps.combine(&mask, u64::min)));
+        Cursors(clipped.filter(|(_, steps)| !steps.0.is_empty()).collect())
+    }
+
+    /// Takes over the cursors of keys that had none here.
+    pub fn adopt(&mut self, other: &Cursors) {
+        for (&stream, theirs) in &other.0 {
+            let ours = self.0.entry(stream).or_default();
+            *ours = ours.combine(theirs, |ours, theirs| {
+                assert!(ours == 0 || theirs == 0, "a key's cursor is in one shard only");
+                ours + theirs
+            });
+        }
+    }
+}
+
+impl Steps {
+    fn only(prefix: Prefix, number: u64) -> Steps {
+        let end = prefix.last().0.checked_add(1).map(|end| (Key(end), 0));
+        Steps([(prefix.first(), number)].into_iter().chain(end).collect())
+    }
+
+    fn get(&self, key: Key) -> u64 {
+        self.0.range(..=key).next_back().map_or(0, |(_, &number)| number)
+    }
+
+    /// Applies `both` at every key. It must make 0 of two zeros.
+    fn combine(&self, other: &Steps, both: impl Fn(u64, u64) -> u64) -> Steps {
+        let edges = self.0.keys().chain(other.0.keys());
+        let mut steps: BTreeMap<_, _> = edges.map(|&key| (key, both(self.get(key), other.get(key)))).collect();
+        let mut before = 0;
+        steps.retain(|_, &mut number| std::mem::replace(&mut before, number) != number);
+        Steps(steps)
+    }
+}

@@ -1,0 +1,161 @@
+//! Splits and merges: copy, seal, activate.
+//!
+//! **Invariant:** no key is ever served by two groups, and the next owner starts from exactly what the last one
+//! left. A receiver serves only once it has imported a closing parcel. That parcel exists only after `Seal` is in
+//! the giver's log, from where on the giver changes nothing under the prefix; and no step undoes a seal. The
+//! parcel carries the digest of the frozen records, which the staged ones must match.
+//!
+//! Nothing here depends on a step arriving once, in order, or at the right group: each names its handoff, and no
+//! marker ever gives twice.
+
+mod giving;
+mod taking;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+pub use self::{giving::Giving, taking::Taking};
+use crate::{
+    Applied, Handoff, Marker, Parcel, Receiver, Refusal, Shard, Step,
+    cursors::Cursors,
+    shard::Life,
+    store::{Batch, Change},
+};
+
+/// What a parcel holds.
+#[derive(Serialize, Deserialize)]
+struct Contents {
+    batch: Batch,
+    /// In a closing parcel: the cursors of the moving keys, and their digest.
+    cursors: Option<(Cursors, u64)>,
+}
+
+/// A serving shard takes part in one handoff at most, which is why a split cannot start in the middle of a merge.
+#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
+pub(crate) enum Duty {
+    Free,
+    /// Sealed only in a split, when the shard's marker is already the half that it keeps.
+    Giving(Giving),
+    Taking(Taking),
+}
+
+impl Shard {
+    pub(crate) fn step(&mut self, step: Step) -> Result<Applied, Refusal> {
+        match step {
+            Step::Begin { handoff, address } => self.begin(handoff, address)?,
+            Step::Expect(handoff) => return self.expect(handoff),
+            Step::Pack { handoff, imported, records } => {
+                self.life.giving_of(handoff)?.pack(&self.store, &self.cursors, imported, records)
+            }
+            Step::Import { handoff, parcel } => return self.import(handoff, &parcel),
+            Step::Seal(handoff) => self.seal(handoff)?,
+            Step::Repack { handoff, spoiled } => self.life.giving_of(handoff)?.repack(&self.store, spoiled)?,
+            Step::Abort(handoff) => self.abort(handoff)?,
+            Step::Release(marker) => self.release(marker)?,
+        }
+        Ok(Applied::Done)
+    }
+
+    fn begin(&mut self, handoff: Handoff, address: Bytes) -> Result<(), Refusal> {
+        if self.life.giving_of(handoff).is_ok() {
+            return Ok(());
+        }
+        let Life::Serving(marker, duty) = &mut self.life else { return Err(Refusal::Stale) };
+        match duty {
+            Duty::Giving(_) | Duty::Taking(_) => Err(Refusal::Busy),
+            Duty::Free if handoff.giver != *marker || !is_well_formed(handoff) => Err(Refusal::Stale),
+            Duty::Free if handoff.is_split() && marker.prefix.depth() >= self.store.depth() => Err(Refusal::TooDeep),
+            Duty::Free => {
+                *duty = Duty::Giving(Giving::new(&self.store, handoff, address));
+                Ok(())
+            }
+        }
+    }
+
+    fn expect(&mut self, handoff: Handoff) -> Result<Applied, Refusal> {
+        // A group made for a split is taking from birth, and only a merge can make it take again.
+        if let Life::Serving(marker, duty) = &mut self.life
+            && handoff.receiver == Receiver::Sibling(*marker)
+            && is_well_formed(handoff)
+        {
+            match duty {
+                Duty::Free => *duty = Duty::Taking(Taking::new(handoff)),
+                Duty::Taking(taking) if taking.handoff() == handoff => {}
+                Duty::Giving(_) | Duty::Taking(_) => return Err(Refusal::Busy),
+            }
+        }
+        Ok(Applied::Staged { next: self.life.taking_of(handoff)?.next() })
+    }
+
+    fn import(&mut self, handoff: Handoff, parcel: &Parcel) -> Result<Applied, Refusal> {
+        let taking = self.life.taking_of(handoff)?;
+        let Some(cursors) = taking.import(&mut self.store, parcel)? else {
+            return Ok(Applied::Staged { next: taking.next() });
+        };
+        self.cursors.adopt(&cursors);
+        let marker = match handoff.receiver {
+            Receiver::New(group) => Marker { prefix: handoff.moving(), epoch: handoff.giver.epoch.next(), group },
+            Receiver::Sibling(mine) => Marker {
+                prefix: mine.prefix.parent().expect("a sibling has a parent"),
+                epoch: mine.epoch.max(handoff.giver.epoch).next(),
+                group: mine.group,
+            },
+        };
+        self.life = Life::Serving(marker, Duty::Free);
+        Ok(Applied::Done)
+    }
+
+    fn seal(&mut self, handoff: Handoff) -> Result<(), Refusal> {
+        let giving = self.life.giving_of(handoff)?;
+        if giving.is_sealed() {
+            return Ok(());
+        }
+        giving.seal(&self.store, &self.cursors)?;
+        let giving = giving.clone();
+        self.life = match handoff.receiver {
+            Receiver::New(_) => {
+                let prefix = handoff.moving().sibling().expect("a half has a sibling");
+                let kept = Marker { prefix, epoch: handoff.giver.epoch.next(), ..handoff.giver };
+                Life::Serving(kept, Duty::Giving(giving))
+            }
+            Receiver::Sibling(_) => Life::Sealed(giving),
+        };
+        Ok(())
+    }
+
+    fn abort(&mut self, handoff: Handoff) -> Result<(), Refusal> {
+        if self.life.giving_of(handoff)?.is_sealed() {
+            return Err(Refusal::Stale);
+        }
+        self.life = Life::Serving(Marker { epoch: handoff.giver.epoch.next(), ..handoff.giver }, Duty::Free);
+        Ok(())
+    }
+
+    /// A group that serves nothing needs no release: its replicas are dropped once it is superseded.
+    fn release(&mut self, proof: Marker) -> Result<(), Refusal> {
+        let Life::Serving(marker, duty) = &mut self.life else { return Err(Refusal::Stale) };
+        let handoff = match duty {
+            Duty::Giving(giving) if giving.is_sealed() => giving.handoff(),
+            Duty::Taking(taking) => taking.handoff(),
+            Duty::Giving(_) | Duty::Free => return Err(Refusal::Stale),
+        };
+        if !handoff.is_ended_by(proof) {
+            return Err(Refusal::Stale);
+        }
+        assert!(!handoff.moving().overlaps(marker.prefix), "served records are never dropped");
+        *duty = Duty::Free;
+        self.store.change(Change::Clear(handoff.moving()));
+        self.cursors = self.cursors.clipped(marker.prefix);
+        Ok(())
+    }
+}
+
+/// In a merge, the 1-sibling gives to the 0-sibling.
+fn is_well_formed(handoff: Handoff) -> bool {
+    let giver = handoff.giver;
+    handoff.receiving_group() != giver.group
+        && match handoff.receiver {
+            Receiver::New(_) => true,
+            Receiver::Sibling(sibling) => giver.prefix.is_upper() && giver.prefix.sibling() == Some(sibling.prefix),
+        }
+}

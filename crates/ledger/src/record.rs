@@ -1,0 +1,110 @@
+//! History: one record for each change of a balance and for each rejection, and the rows that the archive makes of them.
+
+use std::{fmt, num::NonZeroU64};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountId, Currency, Outcome, ReceiptId, Rejection, Timestamp, Transfer};
+
+/// What a transfer did to one account. A record never changes, and is the same on every replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Record {
+    /// By the clock of the leader that proposed it.
+    pub at: Timestamp,
+    pub transfer: Transfer,
+    pub fact: Fact,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Fact {
+    /// A reserve's first entry. Its transfer has the nil id, and moves the supply from the reserve to itself.
+    Issued(Entry),
+    /// With no receipt, the payee was credited in the same step.
+    Debited(Entry, Option<ReceiptId>),
+    Credited(Entry),
+    Rejected(Rejection),
+}
+
+/// An account as one change of its balance left it. The account and the sequence number name an entry for ever.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Entry {
+    pub currency: Currency,
+    pub sequence: u64,
+    pub balance: u64,
+}
+
+impl Record {
+    /// Whose record it is. It is filed under that account's key.
+    pub fn account(&self) -> AccountId {
+        match self.fact {
+            Fact::Issued(_) | Fact::Credited(_) => self.transfer.to,
+            Fact::Debited(..) | Fact::Rejected(_) => self.transfer.from,
+        }
+    }
+
+    /// None for a rejection.
+    pub fn entry(&self) -> Option<Entry> {
+        match self.fact {
+            Fact::Issued(entry) | Fact::Debited(entry, _) | Fact::Credited(entry) => Some(entry),
+            Fact::Rejected(_) => None,
+        }
+    }
+
+    /// What it added to the account's balance.
+    pub fn signed_amount(&self) -> i64 {
+        let amount = self.transfer.amount.get() as i64;
+        match self.fact {
+            Fact::Issued(_) | Fact::Credited(_) => amount,
+            Fact::Debited(..) => -amount,
+            Fact::Rejected(_) => 0,
+        }
+    }
+
+    /// What the payer was told, if this is the payer's record.
+    pub fn outcome(&self) -> Option<Outcome> {
+        match self.fact {
+            Fact::Debited(Entry { sequence, balance, .. }, receipt) => {
+                Some(Outcome::Committed { sequence, balance, receipt })
+            }
+            Fact::Rejected(rejection) => Some(Outcome::Rejected(rejection)),
+            Fact::Issued(_) | Fact::Credited(_) => None,
+        }
+    }
+
+    /// What a later transfer with this payer and id is told, and whether that is a replay.
+    pub fn answer(&self, retry: &Transfer) -> (Outcome, bool) {
+        match self.outcome() {
+            Some(outcome) if self.transfer == *retry => (outcome, true),
+            _ => (Outcome::Rejected(Rejection::IdempotencyConflict), false),
+        }
+    }
+}
+
+/// Names one file of the archive. Drawn at random; a file is written once and never replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FileId(pub NonZeroU64);
+
+impl fmt::Display for FileId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+/// Where an account's older records are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Link {
+    pub file: FileId,
+    /// No debit or rejection there, or further back, has an id dated later than this.
+    pub newest: Timestamp,
+}
+
+/// One row of an archive file. The archive has only to write a file of rows, given in any order, and to read
+/// back, exactly, those of one file whose account's key lies under a prefix.
+///
+/// A leader that fails between writing a file and committing its name leaves records that the next will write
+/// again. So a record can be in several files, the same in each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Row {
+    pub record: Record,
+    pub previous: Option<Link>,
+}

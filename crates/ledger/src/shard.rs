@@ -1,0 +1,195 @@
+//! A shard: what it owns, and what it holds.
+//!
+//! **Invariant:** a shard changes and answers for only the keys that its own log says it serves. Ownership is
+//! checked when a command is applied, so it does not matter who proposed the command, or when.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Account, AccountId, Applied, Command, Currency, Epoch, Giving, GroupId, Handoff, Key, Marker, Outbox, Prefix,
+    ReceiptId, Refusal, Stream, Taking, Timestamp, books::Books, cursors::Cursors, digest::digest, handoff::Duty,
+    snapshot::Copies, store::Store,
+};
+
+pub struct Shard {
+    pub(crate) life: Life,
+    pub(crate) cursors: Cursors,
+    pub(crate) store: Store,
+    /// Snapshots under way. They are this replica's own business.
+    pub(crate) copies: Copies,
+}
+
+#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
+pub(crate) enum Life {
+    /// A replica that has yet to be sent its group's state.
+    Blank {
+        group: GroupId,
+        anchor: Key,
+        epoch: Epoch,
+    },
+    /// Made for a split, and not yet activated.
+    Waiting(Taking),
+    Serving(Marker, Duty),
+    /// It has given all of its keys to its sibling, and will never serve again.
+    Sealed(Giving),
+}
+
+impl Life {
+    pub fn giving_of(&mut self, handoff: Handoff) -> Result<&mut Giving, Refusal> {
+        self.giving_mut().filter(|giving| giving.handoff() == handoff).ok_or(Refusal::Stale)
+    }
+
+    pub fn taking_of(&mut self, handoff: Handoff) -> Result<&mut Taking, Refusal> {
+        match self {
+            Life::Waiting(taking) | Life::Serving(_, Duty::Taking(taking)) if taking.handoff() == handoff => Ok(taking),
+            _ => Err(Refusal::Stale),
+        }
+    }
+
+    fn giving_mut(&mut self) -> Option<&mut Giving> {
+        match self {
+            Life::Serving(_, Duty::Giving(giving)) | Life::Sealed(giving) => Some(giving),
+            _ => None,
+        }
+    }
+}
+
+impl Shard {
+    /// A cluster's first shard, which owns every key. No prefix will be longer than `max_depth`.
+    pub fn root(group: GroupId, max_depth: u8) -> Shard {
+        Shard::empty(Life::Serving(Marker { prefix: Prefix::ROOT, epoch: Epoch(1), group }, Duty::Free), max_depth)
+    }
+
+    /// The receiver of a split.
+    pub fn waiting(handoff: Handoff, max_depth: u8) -> Shard {
+        assert!(handoff.is_split(), "the receiver of a merge exists already");
+        Shard::empty(Life::Waiting(Taking::new(handoff)), max_depth)
+    }
+
+    /// It refuses everything, until a [`Restore`](crate::Restore) replaces it.
+    pub fn blank(group: GroupId, anchor: Key, epoch: Epoch, max_depth: u8) -> Shard {
+        Shard::empty(Life::Blank { group, anchor, epoch }, max_depth)
+    }
+
+    fn empty(life: Life, max_depth: u8) -> Shard {
+        Shard { life, cursors: Cursors::default(), store: Store::new(max_depth), copies: Copies::default() }
+    }
+
+    /// Applies a committed command. `at` comes from the log too, and only dates the history.
+    pub fn apply(&mut self, at: Timestamp, command: Command) -> Result<Applied, Refusal> {
+        let result = match command {
+            Command::Issue { currency, supply } => self.books(at)?.issue(currency, supply),
+            Command::Open { account, currency } => self.books(at)?.open(account, currency),
+            Command::Pay { transfer, payee } => self.books(at)?.pay(transfer, payee),
+            Command::Deliver(delivery) => self.books(at)?.deliver(&delivery),
+            Command::Acknowledge { stream, numbers } => self.books(at)?.acknowledge(stream, &numbers),
+            Command::Handoff(step) => self.step(step),
+        };
+        let handoff = self.life.giving_mut().and_then(|giving| giving.copier.as_mut());
+        self.store.publish(handoff.into_iter().chain(self.copies.copiers()));
+        result
+    }
+
+    fn books(&mut self, at: Timestamp) -> Result<Books<'_>, Refusal> {
+        let served = self.served().ok_or(Refusal::NotOwner)?;
+        Ok(Books { served, store: &mut self.store, cursors: &mut self.cursors, at })
+    }
+
+    /// The last marker committed here. The sealed giver of a merge keeps its old one.
+    pub fn marker(&self) -> Option<Marker> {
+        match &self.life {
+            Life::Serving(marker, _) => Some(*marker),
+            Life::Sealed(giving) => Some(giving.handoff().giver),
+            Life::Blank { .. } | Life::Waiting(_) => None,
+        }
+    }
+
+    pub fn served(&self) -> Option<Prefix> {
+        match &self.life {
+            Life::Serving(marker, _) => Some(marker.prefix),
+            Life::Blank { .. } | Life::Waiting(_) | Life::Sealed(_) => None,
+        }
+    }
+
+    pub fn serves(&self, key: Key) -> bool {
+        self.served().is_some_and(|prefix| prefix.contains(key))
+    }
+
+    /// The group's lowest key, which it keeps all its life, and the latest epoch in which nobody else took it.
+    pub fn anchor(&self) -> (Key, Epoch) {
+        let (_, anchor, epoch) = self.identity();
+        (anchor, epoch)
+    }
+
+    /// Whether `marker` proves that this group is finished: merged away, or made for a split that was aborted.
+    pub fn is_superseded_by(&self, marker: Marker) -> bool {
+        let (group, anchor, epoch) = self.identity();
+        marker.group != group && marker.prefix.contains(anchor) && marker.epoch > epoch
+    }
+
+    fn identity(&self) -> (GroupId, Key, Epoch) {
+        let of = |marker: Marker| (marker.group, marker.prefix.first(), marker.epoch);
+        match &self.life {
+            Life::Blank { group, anchor, epoch } => (*group, *anchor, *epoch),
+            Life::Waiting(taking) => {
+                let handoff = taking.handoff();
+                (handoff.receiving_group(), handoff.moving().first(), handoff.giver.epoch)
+            }
+            Life::Serving(marker, _) => of(*marker),
+            Life::Sealed(giving) => of(giving.handoff().giver),
+        }
+    }
+
+    pub fn account(&self, id: AccountId) -> Result<Option<Account>, Refusal> {
+        self.serves(id.key()).then(|| self.store.account(id).map(Account::from)).ok_or(Refusal::NotOwner)
+    }
+
+    /// Of a served or frozen account. However stale this replica, the answer stays true.
+    pub fn currency_of(&self, id: AccountId) -> Option<Currency> {
+        let is_staged = self.taking().is_some_and(|taking| taking.handoff().moving().contains(id.key()));
+        self.store.account(id).filter(|_| !is_staged).map(|account| account.currency)
+    }
+
+    pub fn is_credited(&self, payee: AccountId, receipt: ReceiptId) -> bool {
+        self.serves(payee.key()) && self.cursors.get(receipt.stream, payee.key()) >= receipt.number
+    }
+
+    /// Served, frozen and staged.
+    pub fn accounts(&self) -> u64 {
+        self.store.counts().accounts
+    }
+
+    /// Unacknowledged: served, frozen and staged.
+    pub fn receipts(&self) -> u64 {
+        self.store.counts().receipts
+    }
+
+    /// The streams that this shard has to deliver: its own, and those that merges brought.
+    pub fn outboxes(&self) -> impl Iterator<Item = (Stream, &Outbox)> {
+        self.served().into_iter().flat_map(|prefix| self.store.outboxes(prefix))
+    }
+
+    pub fn giving(&self) -> Option<&Giving> {
+        match &self.life {
+            Life::Serving(_, Duty::Giving(giving)) | Life::Sealed(giving) => Some(giving),
+            _ => None,
+        }
+    }
+
+    pub fn taking(&self) -> Option<&Taking> {
+        match &self.life {
+            Life::Serving(_, Duty::Taking(taking)) | Life::Waiting(taking) => Some(taking),
+            _ => None,
+        }
+    }
+
+    /// Of all replicated state: equal on replicas that have applied the same commands.
+    pub fn digest(&self) -> u64 {
+        digest(&(&self.life, &self.cursors, self.store.depth(), self.store.digest()))
+    }
+
+    /// Frees a little of what was dropped, and says whether there is more.
+    pub fn sweep(&mut self) -> bool {
+        self.store.sweep()
+    }
+}

@@ -1,0 +1,104 @@
+//! Snapshots, taken in small slices while the shard goes on applying commands.
+//!
+//! **Invariant:** the slices together give the shard exactly as it was when the last was cut. The store is copied
+//! as a handoff copies it, but whole; the rest is small, and goes in the last slice with the shard's digest.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Invalid, Prefix, Shard,
+    cursors::Cursors,
+    shard::Life,
+    store::{Batch, Copier, Store},
+};
+
+/// One snapshot under way, of one [`Shard`] value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CopyId(u64);
+
+#[derive(Clone, Debug)]
+pub struct Slice {
+    pub contents: Bytes,
+    pub last: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Contents {
+    batch: Batch,
+    ending: Option<Ending>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Ending {
+    life: Life,
+    cursors: Cursors,
+    digest: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Copies {
+    started: u64,
+    running: BTreeMap<CopyId, Copier>,
+}
+
+impl Copies {
+    pub fn copiers(&mut self) -> impl Iterator<Item = &mut Copier> {
+        self.running.values_mut()
+    }
+}
+
+impl Shard {
+    /// The copy gathers changes in memory between slices, so it must be either driven to its end or cancelled.
+    pub fn start_copy(&mut self) -> CopyId {
+        self.copies.started += 1;
+        let copy = CopyId(self.copies.started);
+        self.copies.running.insert(copy, Copier::new(&self.store, Prefix::ROOT));
+        copy
+    }
+
+    /// What has changed among the records already copied, and up to `records` more. The last slice ends the copy.
+    pub fn next_slice(&mut self, copy: CopyId, records: u32) -> Slice {
+        let copier = self.copies.running.get_mut(&copy).expect("the copy has neither ended nor been cancelled");
+        let is_behind = copier.is_behind();
+        let batch = copier.step(&self.store, records);
+        let last = !is_behind && copier.has_walked_all();
+        let ending = last.then(|| {
+            self.cancel_copy(copy);
+            Ending { life: self.life.clone(), cursors: self.cursors.clone(), digest: self.digest() }
+        });
+        Slice { contents: postcard::to_stdvec(&Contents { batch, ending }).expect("a slice encodes").into(), last }
+    }
+
+    pub fn cancel_copy(&mut self, copy: CopyId) {
+        self.copies.running.remove(&copy);
+    }
+}
+
+/// Rebuilds a shard from its slices.
+pub struct Restore {
+    store: Store,
+}
+
+impl Restore {
+    pub fn new(max_depth: u8) -> Restore {
+        Restore { store: Store::new(max_depth) }
+    }
+
+    /// Takes the next slice, and gives the shard after the last. After an error, start again with a new `Restore`.
+    pub fn absorb(&mut self, contents: &[u8]) -> Result<Option<Shard>, Invalid> {
+        let contents: Contents = postcard::from_bytes(contents).map_err(|_| Invalid("a snapshot's slice decodes"))?;
+        self.store.absorb(Prefix::ROOT, &contents.batch)?;
+        self.store.publish([]);
+        self.store.sweep();
+        let Some(Ending { life, cursors, digest }) = contents.ending else { return Ok(None) };
+        let store = std::mem::replace(&mut self.store, Store::new(0));
+        let shard = Shard { life, cursors, store, copies: Copies::default() };
+        if shard.digest() != digest {
+            return Err(Invalid("a restored shard has the same digest as its source"));
+        }
+        Ok(Some(shard))
+    }
+}

@@ -1,0 +1,82 @@
+//! Everything that is filed under one longest prefix. A bucket is never divided between shards.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Change,
+    accounts::Accounts,
+    history::History,
+    narrow::{U48, U56},
+};
+use crate::{Amount, Currency, Key, Link, Outbox, Stream, Timestamp};
+
+#[derive(Default)]
+pub(crate) struct Bucket {
+    pub header: Header,
+    pub supplies: BTreeMap<Currency, Amount>,
+    pub(super) accounts: Accounts,
+    pub history: History,
+    pub outboxes: BTreeMap<Stream, Outbox>,
+}
+
+/// How much of a bucket's history has left it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Header {
+    /// Records before this position have been dropped.
+    pub forgotten: U56,
+    /// Records before this position are in the archive.
+    pub archived: U56,
+    /// The date of the newest id among the archived debits and rejections.
+    pub newest: Timestamp,
+    /// The floor of the payers that do not exist. A new account inherits it.
+    pub floor: U48,
+    /// Where their rejections are archived.
+    pub strangers: Option<Link>,
+}
+
+/// A place in a bucket, in the order that a copy walks it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(super) enum Part {
+    Header,
+    Supply(Currency),
+    /// By slot.
+    Account(u32),
+    /// By position.
+    Record(u64),
+    /// By receipt number. Number 0 is the stream's count.
+    Outbox(Stream, u64),
+}
+
+impl Bucket {
+    /// The changes that would rebuild the bucket at `key`, from one place on.
+    pub(super) fn walk(&self, key: Key, from: Part) -> impl Iterator<Item = (Part, Change)> {
+        let first = Stream(key);
+        let (slot, position, reached, number) = match from {
+            Part::Header | Part::Supply(_) => (0, 0, first, 0),
+            Part::Account(slot) => (slot, 0, first, 0),
+            Part::Record(position) => (u32::MAX, position, first, 0),
+            Part::Outbox(stream, number) => (u32::MAX, u64::MAX, stream, number),
+        };
+        let header = [(Part::Header, Change::Header(key, self.header))];
+        let supplies = self.supplies.iter().map(|(&code, &supply)| (Part::Supply(code), Change::Supply(code, supply)));
+        let accounts = self.accounts.from(slot).map(|(slot, account)| (Part::Account(slot), Change::Account(account)));
+        let records = self.history.from(position).map(|(at, &record)| (Part::Record(at), Change::Record(at, record)));
+        let outboxes = self.outboxes.range(reached..).flat_map(move |(&stream, outbox)| {
+            let receipts = outbox.after(if stream == reached { number.saturating_sub(1) } else { 0 });
+            std::iter::once((Part::Outbox(stream, 0), Change::Stream(stream, outbox.last()))).chain(
+                receipts.map(move |&receipt| (Part::Outbox(stream, receipt.number), Change::Receipt(stream, receipt))),
+            )
+        });
+        let all = header.into_iter().chain(supplies).chain(accounts).chain(records).chain(outboxes);
+        all.filter(move |(part, _)| *part >= from)
+    }
+
+    /// Frees one allocation or so. False once what is left is quick to drop.
+    pub(super) fn shed(&mut self) -> bool {
+        self.accounts.shed()
+            || self.history.shed()
+            || self.outboxes.values_mut().any(|outbox| outbox.receipts.pop_first().is_some())
+    }
+}

@@ -1,0 +1,79 @@
+//! A hash index that grows and shrinks one small table at a time (linear hashing), so that no insert pays for
+//! the millions before it.
+
+use hashbrown::HashTable;
+
+use crate::account::mix;
+
+/// The mean size of a table, at most.
+const TABLE: usize = 1024;
+
+/// Maps 32-bit hashes to 32-bit values. The caller tells apart values whose hashes collide.
+#[derive(Default)]
+pub(super) struct Index {
+    tables: Vec<HashTable<Slot>>,
+    len: usize,
+}
+
+/// The hash is kept, so that moving a slot does not touch the record that it points to.
+#[derive(Clone, Copy, PartialEq)]
+struct Slot {
+    hash: u32,
+    value: u32,
+}
+
+impl Slot {
+    fn spread(&self) -> u64 {
+        mix(self.hash.into())
+    }
+}
+
+impl Index {
+    pub fn find(&self, hash: u32, matches: impl Fn(u32) -> bool) -> Option<u32> {
+        let table = self.tables.get(self.table_of(hash))?;
+        table.find(mix(hash.into()), |slot| slot.hash == hash && matches(slot.value)).map(|slot| slot.value)
+    }
+
+    pub fn insert(&mut self, hash: u32, value: u32) {
+        if self.len >= self.tables.len() * TABLE {
+            self.grow();
+        }
+        self.place(Slot { hash, value });
+        self.len += 1;
+    }
+
+    pub fn remove(&mut self, hash: u32, value: u32) {
+        let (slot, table) = (Slot { hash, value }, self.table_of(hash));
+        let entry = self.tables[table].find_entry(slot.spread(), |found| *found == slot);
+        entry.ok().expect("only what was inserted is removed").remove();
+        self.len -= 1;
+        if self.len <= (self.tables.len() - 1) * TABLE / 4 {
+            self.tables.pop().into_iter().flatten().for_each(|slot| self.place(slot));
+        }
+    }
+
+    /// Frees the last table, if there is one. The index is of no more use.
+    pub fn shed(&mut self) -> bool {
+        self.tables.pop().is_some()
+    }
+
+    /// Adds a table, which takes its share from the one whose number differs only in the top bit.
+    fn grow(&mut self) {
+        let new = self.tables.len();
+        self.tables.push(HashTable::new());
+        if let Some(bit) = new.checked_ilog2() {
+            std::mem::take(&mut self.tables[new ^ 1 << bit]).into_iter().for_each(|slot| self.place(slot));
+        }
+    }
+
+    fn place(&mut self, slot: Slot) {
+        let table = self.table_of(slot.hash);
+        self.tables[table].insert_unique(slot.spread(), slot, Slot::spread);
+    }
+
+    fn table_of(&self, hash: u32) -> usize {
+        let mask = self.tables.len().next_power_of_two() - 1;
+        let table = hash as usize & mask;
+        if table < self.tables.len() { table } else { table & mask >> 1 }
+    }
+}
