@@ -1,7 +1,36 @@
-//! The Pennyrail client library. [`Session`] is the protocol alone, with no sockets and no clock.
+//! The Pennyrail client library.
+//!
+//! [`Client`] keeps its own routing map, follows redirects, and retries each call with the same key until a deadline.
+//! [`Session`] is the same protocol with no sockets and no clock.
+//!
+//! ```no_run
+//! use client::{Client, PayError, Wait, new_transfer_id};
+//! use ledger::Transfer;
+//!
+//! # async fn pay() -> Result<(), Box<dyn std::error::Error>> {
+//! let client = Client::connect(vec!["127.0.0.1:7001".into()]).await?;
+//! // Store the id before the first attempt: it is the only way to ask what became of the transfer.
+//! let transfer = Transfer { id: new_transfer_id(), from: 1001.into(), to: 1002.into(), amount: 250.try_into()? };
+//! loop {
+//!     match client.transfer(transfer, Wait::Committed).await {
+//!         Ok(commit) => break println!("paid; {} left", commit.balance),
+//!         Err(PayError::Unknown(_)) => continue,
+//!         Err(refusal) => break println!("not paid: {refusal}"),
+//!     }
+//! }
+//! # Ok(()) }
+//! ```
 
+mod admin;
+mod bulk;
+mod client;
+mod driver;
+mod link;
 mod reply;
 mod session;
 
+pub use bulk::{Bulk, BulkError};
+pub use client::{Client, ConnectError, new_transfer_id};
 pub use reply::{Commit, Error, Opened, PayError, Reply, Unknown};
+pub use routing::Routes;
 pub use session::{Ask, Session, Wait};

@@ -48,19 +48,34 @@ pub enum Ask {
 }
 
 impl Ask {
-    fn into_call(self) -> (Op, Option<Addr>, Kind) {
+    pub(crate) fn kind(&self) -> Kind {
         match self {
-            Ask::Pay(transfer, _) => (Op::Pay(transfer), None, Kind::Paid),
-            Ask::Settle { payee, receipt } => (Op::AwaitCredit { payee, receipt }, None, Kind::Settled),
-            Ask::Read(account) => (Op::Read(account), None, Kind::Read),
-            Ask::Open(account, currency) => (Op::Open { account, currency }, None, Kind::Opened),
-            Ask::Issue(currency, supply) => (Op::Issue { currency, supply }, None, Kind::Opened),
-            Ask::Split(prefix) => (Op::Split(prefix), None, Kind::Begun),
-            Ask::Merge(prefix) => (Op::Merge(prefix), None, Kind::Begun),
-            Ask::Routes(node) => (Op::Routes, node, Kind::Routes),
-            Ask::Status(node) => (Op::Status, node, Kind::Status),
-            Ask::SetPolicy(policy) => (Op::SetPolicy(policy), None, Kind::PolicySet),
-            Ask::Trust(node) => (Op::Trust, Some(node), Kind::Trusted),
+            Ask::Pay(..) => Kind::Paid,
+            Ask::Settle { .. } => Kind::Settled,
+            Ask::Read(_) => Kind::Read,
+            Ask::Open(..) | Ask::Issue(..) => Kind::Opened,
+            Ask::Split(_) | Ask::Merge(_) => Kind::Begun,
+            Ask::Routes(_) => Kind::Routes,
+            Ask::Status(_) => Kind::Status,
+            Ask::SetPolicy(_) => Kind::PolicySet,
+            Ask::Trust(_) => Kind::Trusted,
+        }
+    }
+
+    /// The operation, and the node that must answer it if its owner need not.
+    fn into_call(self) -> (Op, Option<Addr>) {
+        match self {
+            Ask::Pay(transfer, _) => (Op::Pay(transfer), None),
+            Ask::Settle { payee, receipt } => (Op::AwaitCredit { payee, receipt }, None),
+            Ask::Read(account) => (Op::Read(account), None),
+            Ask::Open(account, currency) => (Op::Open { account, currency }, None),
+            Ask::Issue(currency, supply) => (Op::Issue { currency, supply }, None),
+            Ask::Split(prefix) => (Op::Split(prefix), None),
+            Ask::Merge(prefix) => (Op::Merge(prefix), None),
+            Ask::Routes(node) => (Op::Routes, node),
+            Ask::Status(node) => (Op::Status, node),
+            Ask::SetPolicy(policy) => (Op::SetPolicy(policy), None),
+            Ask::Trust(node) => (Op::Trust, Some(node)),
         }
     }
 }
@@ -96,7 +111,7 @@ impl<T: Clone> Session<T> {
             }
             settle = (*wait == Wait::Settled).then_some((transfer.to, deadline));
         }
-        let (op, node, kind) = ask.into_call();
+        let (kind, (op, node)) = (ask.kind(), ask.into_call());
         let target = node.map_or(Target::Owner, Target::Node);
         self.calls.start(now, &self.routes, op, target, deadline, Pending { tag, kind, settle });
     }

@@ -55,10 +55,13 @@ impl Routes {
         self.spans.iter().map(|(span, route)| (*span, route))
     }
 
+    pub fn covers_every_key(&self) -> bool {
+        self.spans().map(|(span, _)| 1 << (64 - span.depth())).sum::<u128>() == 1 << 64
+    }
+
     /// Whether every key has a route, and no route is known to be partly out of date.
     pub fn is_complete(&self) -> bool {
-        let keys: u128 = self.spans().map(|(span, _)| 1 << (64 - span.depth())).sum();
-        keys == 1 << 64 && self.spans().all(|(span, route)| span == route.marker.prefix)
+        self.covers_every_key() && self.spans().all(|(span, route)| span == route.marker.prefix)
     }
 
     /// Some route or other.

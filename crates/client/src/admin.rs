@@ -1,0 +1,83 @@
+//! What operators ask of a cluster.
+
+use std::{sync::Arc, time::Duration};
+
+use ledger::{Handoff, Prefix};
+use routing::Routes;
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep},
+};
+use wire::{Addr, NodeStatus, Policy, Route, Unavailable};
+
+use crate::{
+    Ask, Client, Error, Reply, Unknown,
+    client::{ask, ask_all},
+    driver::Job,
+};
+
+/// Between a split's seal and its activation only one half has a new route. This is how long to wait for the other.
+const SPLIT_NEWS: Duration = Duration::from_secs(1);
+const ASK_AGAIN: Duration = Duration::from_millis(20);
+
+impl Client {
+    /// The hints of one node, or of any.
+    pub async fn routes(&self, node: Option<Addr>) -> Result<Vec<Arc<Route>>, Error> {
+        ask!(self, Ask::Routes(node), Reply::Routes)
+    }
+
+    /// A map whose spans tile the key space. It may trail the latest split or merge by a moment.
+    pub async fn shards(&self) -> Result<Routes, Error> {
+        let started = Instant::now();
+        loop {
+            self.routes(None).await?;
+            let (sender, map) = oneshot::channel();
+            _ = self.jobs.send(Job::Map(sender)).await;
+            let map = map.await.map_err(|_| Unknown::Stopped)?;
+            if map.is_complete() || map.covers_every_key() && started.elapsed() > SPLIT_NEWS.min(self.timeout) {
+                return Ok(map);
+            }
+            if started.elapsed() > self.timeout {
+                return Err(Unknown::Unavailable(Unavailable::NoOwner).into());
+            }
+            sleep(ASK_AGAIN).await;
+        }
+    }
+
+    /// The status of one node, or of any.
+    pub async fn status(&self, node: Option<Addr>) -> Result<NodeStatus, Error> {
+        ask!(self, Ask::Status(node), Reply::Status).map(|status| *status)
+    }
+
+    /// The status of every node. A dead one makes it take the whole timeout.
+    pub async fn statuses(&self) -> Result<Vec<(Addr, Result<NodeStatus, Error>)>, Error> {
+        let nodes = self.status(None).await?.nodes;
+        let statuses = ask_all!(self, nodes.iter().map(|node| Ask::Status(Some(node.clone()))), Reply::Status);
+        Ok(nodes.into_iter().zip(statuses.map(|status| status.map(|status| *status))).collect())
+    }
+
+    /// Returns once the split of the shard with exactly this prefix has begun.
+    pub async fn split(&self, prefix: Prefix) -> Result<Handoff, Error> {
+        ask!(self, Ask::Split(prefix), Reply::Begun)
+    }
+
+    /// Returns once the merge of the shard with exactly this prefix and its sibling has begun.
+    pub async fn merge(&self, prefix: Prefix) -> Result<Handoff, Error> {
+        ask!(self, Ask::Merge(prefix), Reply::Begun)
+    }
+
+    pub async fn set_policy(&self, policy: Policy) -> Result<(), Error> {
+        ask!(self, Ask::SetPolicy(policy), Reply::PolicySet)
+    }
+
+    /// Lets leaderless replicas on every node vote although nothing vouches for their disks, and says how many there
+    /// were on each. **A disk that was restored from an old copy may then undo committed transfers.**
+    pub async fn trust(&self) -> Result<Vec<(Addr, Result<u32, Error>)>, Error> {
+        let mut nodes = self.status(None).await?.nodes;
+        nodes.extend_from_slice(self.seeds());
+        nodes.sort();
+        nodes.dedup();
+        let trusted = ask_all!(self, nodes.iter().cloned().map(Ask::Trust), Reply::Trusted);
+        Ok(nodes.into_iter().zip(trusted).collect())
+    }
+}

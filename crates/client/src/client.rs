@@ -1,0 +1,174 @@
+//! The client that applications use, on tokio.
+
+use std::{
+    io,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use ledger::{Account, AccountId, Amount, Currency, Timestamp, Transfer, TransferId};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::{Instant, timeout_at},
+};
+use wire::{Addr, Unavailable};
+
+use crate::{
+    Ask, Commit, Error, Opened, PayError, Reply, Unknown, Wait,
+    driver::{self, Job},
+    link,
+};
+
+/// Outlasts any failover or handoff in which the shards keep their majorities.
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
+const DEFAULT_SETTLE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A fresh idempotency key. Make one for each payment, and keep it for every retry of that payment.
+pub fn new_transfer_id() -> TransferId {
+    let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    TransferId::new(Timestamp(0).plus(since_1970), rand::random())
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConnectError {
+    #[error("no node's address was given")]
+    NoSeeds,
+    #[error("cannot connect to {node}: {reason}; check the address, and that the node is running")]
+    Unreachable { node: Addr, reason: io::Error },
+    #[error("{0} takes connections but does not answer; check that this is a node's own port, not its HTTP port")]
+    Mute(Addr),
+}
+
+/// A handle to a cluster. Clones are cheap, and share one routing map and one connection to each node.
+///
+/// Dropping a call's future does not take the call back: it may still have its effect.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) jobs: mpsc::Sender<Job>,
+    seeds: Arc<[Addr]>,
+    pub(crate) timeout: Duration,
+    settle_timeout: Duration,
+}
+
+/// Makes calls that all end in one kind of [`Reply`], and unwraps it from each.
+macro_rules! ask_all {
+    ($client:expr, $asks:expr, $kind:path) => {
+        $client.call($asks.into_iter().collect()).await.into_iter().map(|reply| match reply {
+            $kind(result) => result,
+            other => unreachable!("each ask has its own kind of reply, but got {other:?}"),
+        })
+    };
+}
+
+macro_rules! ask {
+    ($client:expr, $ask:expr, $kind:path) => {
+        ask_all!($client, [$ask], $kind).next().expect("each ask has a reply")
+    };
+}
+
+pub(crate) use {ask, ask_all};
+
+impl Client {
+    /// Connects to nobody until the first call. Any one node is seed enough. Must be called inside a tokio runtime.
+    pub fn new(seeds: Vec<Addr>) -> Client {
+        Client {
+            jobs: driver::spawn(seeds.clone()),
+            seeds: seeds.into(),
+            timeout: DEFAULT_TIMEOUT,
+            settle_timeout: DEFAULT_SETTLE_TIMEOUT,
+        }
+    }
+
+    /// Like [`Client::new`], but fetches the routes now, and says what is wrong if no seed answers.
+    pub async fn connect(seeds: Vec<Addr>) -> Result<Client, ConnectError> {
+        let client = Client::new(seeds);
+        let mut failure = ConnectError::NoSeeds;
+        for node in client.seeds.iter().cloned() {
+            failure = match link::dial(&node).await {
+                Err(reason) => ConnectError::Unreachable { node, reason },
+                Ok(_) if client.routes(None).await.is_ok() => return Ok(client.clone()),
+                Ok(_) => return Err(ConnectError::Mute(node)),
+            };
+        }
+        Err(failure)
+    }
+
+    pub fn seeds(&self) -> &[Addr] {
+        &self.seeds
+    }
+
+    /// A handle whose calls are given up after `timeout`, instead of 5 s.
+    pub fn with_timeout(&self, timeout: Duration) -> Client {
+        Client { timeout, ..self.clone() }
+    }
+
+    /// A handle that waits this long after a commit for its credit, instead of 1 s.
+    pub fn with_settle_timeout(&self, settle_timeout: Duration) -> Client {
+        Client { settle_timeout, ..self.clone() }
+    }
+
+    /// Pays, at most once for this payer and id, however often it is called.
+    /// A credit that is slow to arrive is no error: [`Commit::settled`] is then false.
+    pub async fn transfer(&self, transfer: Transfer, wait: Wait) -> Result<Commit, PayError> {
+        self.transfer_batch(&[transfer], wait).await.pop().expect("each transfer has an outcome")
+    }
+
+    /// Sends many transfers at once, and gives their outcomes in the same order.
+    /// Each stands alone: they are not atomic, and may be applied in any order.
+    pub async fn transfer_batch(&self, transfers: &[Transfer], wait: Wait) -> Vec<Result<Commit, PayError>> {
+        let asks = transfers.iter().map(|&transfer| Ask::Pay(transfer, Wait::Committed));
+        let mut outcomes: Vec<_> = ask_all!(self, asks, Reply::Paid).collect();
+        if wait == Wait::Settled {
+            let (mut commits, mut asks) = (Vec::new(), Vec::new());
+            for (transfer, outcome) in transfers.iter().zip(&mut outcomes) {
+                if let Ok(commit) = outcome
+                    && let Some(receipt) = commit.receipt
+                {
+                    asks.push(Ask::Settle { payee: transfer.to, receipt });
+                    commits.push(commit);
+                }
+            }
+            let credits = ask_all!(self.with_timeout(self.settle_timeout), asks, Reply::Settled);
+            commits.into_iter().zip(credits).for_each(|(commit, credit)| commit.settled = credit.is_ok());
+        }
+        outcomes
+    }
+
+    /// A linearizable read. None if there is no such account.
+    pub async fn account(&self, id: AccountId) -> Result<Option<Account>, Error> {
+        ask!(self, Ask::Read(id), Reply::Read)
+    }
+
+    /// Many reads at once, each linearizable by itself.
+    pub async fn account_batch(&self, ids: &[AccountId]) -> Vec<Result<Option<Account>, Error>> {
+        ask_all!(self, ids.iter().copied().map(Ask::Read), Reply::Read).collect()
+    }
+
+    /// Opens an empty account, unless it exists with this currency.
+    pub async fn open(&self, id: AccountId, currency: Currency) -> Result<Opened, Error> {
+        ask!(self, Ask::Open(id, currency), Reply::Opened)
+    }
+
+    /// Creates a currency, unless it exists with this supply. Gives the reserve account, where the supply starts.
+    pub async fn issue(&self, currency: Currency, supply: Amount) -> Result<Opened, Error> {
+        ask!(self, Ask::Issue(currency, supply), Reply::Opened)
+    }
+
+    pub(crate) async fn call(&self, asks: Vec<Ask>) -> Vec<Reply> {
+        if asks.is_empty() {
+            return Vec::new();
+        }
+        let kinds: Vec<_> = asks.iter().map(Ask::kind).collect();
+        // The clamp lets a caller say "for ever" with `Duration::MAX`.
+        let deadline = Instant::now() + self.timeout.min(Duration::from_secs(u32::MAX.into()));
+        let (sender, replies) = oneshot::channel();
+        let why = match timeout_at(deadline, self.jobs.send(Job::Calls { asks, deadline, replies: sender })).await {
+            Err(_queue_stayed_full) => Unknown::Unavailable(Unavailable::Overloaded),
+            Ok(_) => match replies.await {
+                Ok(replies) => return replies,
+                Err(_) => Unknown::Stopped,
+            },
+        };
+        kinds.into_iter().map(|kind| kind.failed(why.into())).collect()
+    }
+}

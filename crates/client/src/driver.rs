@@ -1,0 +1,150 @@
+//! The task behind a [`Client`](crate::Client): it runs one [`Session`] on real sockets and the real clock.
+
+use std::{collections::HashMap, time::Duration};
+
+use routing::Routes;
+use slab::Slab;
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::{Instant, sleep_until},
+};
+use wire::{Addr, Request};
+
+use crate::{
+    Ask, Reply, Session,
+    link::{Heard, Link},
+};
+
+/// No new job starts while this many calls are open. It is half of what one node will hold.
+const MAX_OPEN_CALLS: usize = 50_000;
+
+/// The length of the driver's two queues. Their senders wait when they are full.
+const QUEUED: usize = 1024;
+
+pub(crate) enum Job {
+    /// Calls that give one reply each.
+    Calls {
+        asks: Vec<Ask>,
+        deadline: Instant,
+        replies: oneshot::Sender<Vec<Reply>>,
+    },
+    Map(oneshot::Sender<Routes>),
+}
+
+struct Batch {
+    replies: Vec<Option<Reply>>,
+    missing: usize,
+    caller: oneshot::Sender<Vec<Reply>>,
+}
+
+struct Driver {
+    started: Instant,
+    /// A call's tag is its batch and its place there.
+    session: Session<(usize, usize)>,
+    batches: Slab<Batch>,
+    links: HashMap<Addr, Link>,
+    heard: mpsc::Sender<(Addr, Heard)>,
+}
+
+/// The task ends when the last sender is dropped.
+pub(crate) fn spawn(seeds: Vec<Addr>) -> mpsc::Sender<Job> {
+    let (job_sender, jobs) = mpsc::channel(QUEUED);
+    let (heard_sender, heard) = mpsc::channel(QUEUED);
+    let driver = Driver {
+        started: Instant::now(),
+        session: Session::new(rand::random(), seeds),
+        batches: Slab::new(),
+        links: HashMap::new(),
+        heard: heard_sender,
+    };
+    tokio::spawn(driver.run(jobs, heard));
+    job_sender
+}
+
+impl Driver {
+    async fn run(mut self, mut jobs: mpsc::Receiver<Job>, mut heard: mpsc::Receiver<(Addr, Heard)>) {
+        loop {
+            let next_tick = self.session.next_tick();
+            tokio::select! {
+                Some((node, news)) = heard.recv() => self.hear(&node, news),
+                job = jobs.recv(), if self.has_room() => match job {
+                    Some(job) => self.start(job),
+                    None => return,
+                },
+                () = sleep_until(self.started + next_tick.unwrap_or_default()), if next_tick.is_some() => {}
+            }
+            // Take all that is waiting, so that it shares frames, and so that no node is called silent unheard.
+            for _ in 0..heard.len() {
+                let Ok((node, news)) = heard.try_recv() else { break };
+                self.hear(&node, news);
+            }
+            while self.has_room()
+                && let Ok(job) = jobs.try_recv()
+            {
+                self.start(job);
+            }
+            self.session.tick(self.now());
+            self.send_requests();
+            self.return_replies();
+        }
+    }
+
+    fn now(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    fn has_room(&self) -> bool {
+        self.session.open_calls() < MAX_OPEN_CALLS
+    }
+
+    fn start(&mut self, job: Job) {
+        match job {
+            Job::Map(caller) => _ = caller.send(self.session.routes().clone()),
+            Job::Calls { asks, deadline, replies: caller } => {
+                let (now, deadline) = (self.now(), deadline - self.started);
+                let batch = self.batches.insert(Batch { replies: vec![None; asks.len()], missing: asks.len(), caller });
+                for (place, ask) in asks.into_iter().enumerate() {
+                    self.session.start(now, ask, deadline, (batch, place));
+                }
+            }
+        }
+    }
+
+    fn hear(&mut self, node: &Addr, news: Heard) {
+        let now = self.now();
+        match news {
+            Heard::Responses(responses) => {
+                responses.into_iter().for_each(|response| self.session.handle(now, node, response));
+            }
+            Heard::Broken => {
+                self.links.remove(node);
+                self.session.unreachable(now, node);
+            }
+        }
+    }
+
+    fn send_requests(&mut self) {
+        let mut by_node: HashMap<Addr, Vec<Request>> = HashMap::new();
+        for (node, request) in self.session.requests() {
+            by_node.entry(node).or_default().push(request);
+        }
+        for (node, requests) in by_node {
+            self.links
+                .entry(node)
+                .or_insert_with_key(|node| Link::open(node.clone(), self.heard.clone()))
+                .send(requests);
+        }
+    }
+
+    fn return_replies(&mut self) {
+        for ((key, place), reply) in self.session.replies() {
+            let batch = &mut self.batches[key];
+            batch.replies[place] = Some(reply);
+            batch.missing -= 1;
+            if batch.missing == 0 {
+                let Batch { replies, caller, .. } = self.batches.remove(key);
+                _ = caller.send(replies.into_iter().flatten().collect());
+            }
+        }
+    }
+}

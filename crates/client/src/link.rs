@@ -1,0 +1,124 @@
+//! One connection to one node. It is opened by the first request and ends at the first fault; calls outlive it.
+
+use std::{
+    io,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
+
+use bytes::{Buf, BytesMut};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{
+        TcpStream,
+        tcp::{ReadHalf, WriteHalf},
+    },
+    sync::mpsc,
+    time::timeout,
+};
+use wire::{Addr, Hello, MAX_FRAME_BYTES, Request, Response};
+
+/// A request takes under 100 bytes, so this keeps a frame well below the 1 MiB that nodes accept.
+const REQUESTS_PER_FRAME: usize = 4096;
+
+/// Batches waiting to be written. More are dropped, like packets, and their calls go elsewhere or again.
+const QUEUED_BATCHES: usize = 1024;
+
+/// After a partition TCP may back off for minutes, so a connection that owes an answer this long is given up.
+const STALLED: Duration = Duration::from_secs(2);
+
+pub(crate) enum Heard {
+    Responses(Vec<Response>),
+    Broken,
+}
+
+/// Dropping it closes the connection.
+pub(crate) struct Link(mpsc::Sender<Vec<Request>>);
+
+impl Link {
+    pub fn open(node: Addr, heard: mpsc::Sender<(Addr, Heard)>) -> Link {
+        let (sender, batches) = mpsc::channel(QUEUED_BATCHES);
+        tokio::spawn(async move {
+            if talk(&node, batches, &heard).await.is_err() {
+                _ = heard.send((node, Heard::Broken)).await;
+            }
+        });
+        Link(sender)
+    }
+
+    pub fn send(&self, batch: Vec<Request>) {
+        _ = self.0.try_send(batch);
+    }
+}
+
+pub(crate) async fn dial(node: &Addr) -> io::Result<TcpStream> {
+    let stream = timeout(STALLED, TcpStream::connect(node.as_str())).await??;
+    stream.set_nodelay(true)?;
+    Ok(stream)
+}
+
+async fn talk(
+    node: &Addr,
+    batches: mpsc::Receiver<Vec<Request>>,
+    heard: &mpsc::Sender<(Addr, Heard)>,
+) -> io::Result<()> {
+    let mut stream = dial(node).await?;
+    let (reader, writer) = stream.split();
+    let owes_answer = AtomicBool::new(false);
+    tokio::select! {
+        ended = write(writer, batches, &owes_answer) => ended,
+        ended = read(reader, node, heard, &owes_answer) => ended,
+    }
+}
+
+async fn write(
+    mut writer: WriteHalf<'_>,
+    mut batches: mpsc::Receiver<Vec<Request>>,
+    owes_answer: &AtomicBool,
+) -> io::Result<()> {
+    let mut bytes = Vec::new();
+    wire::encode(&Hello::Client, &mut bytes);
+    while let Some(mut requests) = batches.recv().await {
+        while requests.len() < REQUESTS_PER_FRAME
+            && let Ok(more) = batches.try_recv()
+        {
+            requests.extend(more);
+        }
+        for frame in requests.chunks(REQUESTS_PER_FRAME) {
+            wire::encode(frame, &mut bytes);
+            owes_answer.store(true, Relaxed);
+            writer.write_all(&bytes).await?;
+            bytes.clear();
+        }
+    }
+    Ok(())
+}
+
+async fn read(
+    mut reader: ReadHalf<'_>,
+    node: &Addr,
+    heard: &mpsc::Sender<(Addr, Heard)>,
+    owes_answer: &AtomicBool,
+) -> io::Result<()> {
+    let mut bytes = BytesMut::new();
+    loop {
+        bytes.reserve(4096);
+        let owed = owes_answer.load(Relaxed);
+        match timeout(STALLED, reader.read_buf(&mut bytes)).await {
+            Err(stalled) if owed => return Err(stalled.into()),
+            Err(_idle) => continue,
+            Ok(Ok(0)) => return Err(io::ErrorKind::UnexpectedEof.into()),
+            Ok(count) => count?,
+        };
+        owes_answer.store(false, Relaxed);
+
+        let (mut rest, mut responses) = (&bytes[..], Vec::new());
+        while let Some(frame) = wire::decode::<Vec<Response>>(&mut rest, MAX_FRAME_BYTES).map_err(io::Error::other)? {
+            responses.extend(frame);
+        }
+        bytes.advance(bytes.len() - rest.len());
+        if !responses.is_empty() && heard.send((node.clone(), Heard::Responses(responses))).await.is_err() {
+            return Ok(());
+        }
+    }
+}

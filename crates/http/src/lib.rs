@@ -1,0 +1,60 @@
+//! The HTTP API. It is an ordinary client of the cluster: it holds no state, so any node can take any request.
+
+mod money;
+pub mod parse;
+mod problem;
+mod shards;
+pub mod view;
+
+use axum::{
+    Json, Router,
+    body::Bytes,
+    extract::{
+        DefaultBodyLimit, Path,
+        rejection::{BytesRejection, PathRejection},
+    },
+    routing::{get, post, put},
+};
+use client::Client;
+use utoipa::OpenApi;
+
+pub use crate::problem::Problem;
+
+const MAX_BODY_BYTES: usize = 16 << 10;
+
+/// Handlers take their input as results, so that a rejection becomes a [`Problem`] like any other error.
+type Body = Result<Bytes, BytesRejection>;
+type Segment = Result<Path<String>, PathRejection>;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Pennyrail", description = "A prepaid-wallet ledger. Any node takes any request."),
+    paths(
+        money::put_currency,
+        money::put_account,
+        money::get_account,
+        money::post_transfer,
+        shards::list,
+        shards::split,
+        shards::merge,
+        shards::health,
+    )
+)]
+struct Api;
+
+/// The client's first seed should be the node that serves this: `/healthz` reports on it.
+pub fn router(client: Client) -> Router {
+    Router::new()
+        .route("/v1/currencies/{code}", put(money::put_currency))
+        .route("/v1/accounts/{id}", put(money::put_account).get(money::get_account))
+        .route("/v1/transfers", post(money::post_transfer))
+        .route("/v1/shards", get(shards::list))
+        .route("/v1/shards/split", post(shards::split))
+        .route("/v1/shards/merge", post(shards::merge))
+        .route("/healthz", get(shards::health))
+        .route("/openapi.json", get(async || Json(Api::openapi())))
+        .fallback(async || Problem::no_such_path())
+        .method_not_allowed_fallback(async || Problem::wrong_method())
+        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .with_state(client)
+}

@@ -1,0 +1,105 @@
+//! Currencies, accounts and transfers.
+
+use axum::{
+    Json,
+    extract::State,
+    http::{HeaderMap, HeaderValue, StatusCode},
+    response::{IntoResponse, Response},
+};
+use client::{Client, Commit, Opened, PayError};
+
+use crate::{Body, Problem, Segment, parse, problem::MEDIA_TYPE, view};
+
+/// Create a currency
+#[utoipa::path(
+    put, path = "/v1/currencies/{code}",
+    params(("code" = String, Path, description = "3 to 6 capital letters or digits", example = "PNY")),
+    request_body = parse::NewCurrency,
+    responses(
+        (status = 201, description = "Created", body = view::Currency),
+        (status = 200, description = "It exists just so", body = view::Currency),
+        (status = 409, description = "It exists with another supply", body = Problem, content_type = MEDIA_TYPE),
+        (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
+    )
+)]
+pub async fn put_currency(
+    State(client): State<Client>,
+    code: Segment,
+    body: Body,
+) -> Result<(StatusCode, Json<view::Currency>), Problem> {
+    let (code, supply) = (parse::text("code", &code?)?, parse::supply(&body?)?);
+    let opened = client.issue(code, supply).await?;
+    Ok((status_of(opened), Json(view::Currency::new(code, supply))))
+}
+
+/// Open an account
+#[utoipa::path(
+    put, path = "/v1/accounts/{id}",
+    params(("id" = String, Path, description = "A UUID or a decimal number, of the caller's choosing")),
+    request_body = parse::NewAccount,
+    responses(
+        (status = 201, description = "Opened, and empty", body = view::Account),
+        (status = 200, description = "It exists with this currency", body = view::Account),
+        (status = 409, description = "It exists with another currency", body = Problem, content_type = MEDIA_TYPE),
+        (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
+    )
+)]
+pub async fn put_account(
+    State(client): State<Client>,
+    id: Segment,
+    body: Body,
+) -> Result<(StatusCode, Json<view::Account>), Problem> {
+    let opened = client.open(parse::text("id", &id?)?, parse::currency(&body?)?).await?;
+    Ok((status_of(opened), Json(opened.account.into())))
+}
+
+/// Read a balance
+///
+/// The read is linearizable: it reflects everything that was applied to the account before it was sent.
+#[utoipa::path(
+    get, path = "/v1/accounts/{id}",
+    params(("id" = String, Path, description = "A UUID or a decimal number")),
+    responses(
+        (status = 200, description = "The account", body = view::Account),
+        (status = 404, description = "There is no such account", body = Problem, content_type = MEDIA_TYPE),
+        (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
+    )
+)]
+pub async fn get_account(State(client): State<Client>, id: Segment) -> Result<Json<view::Account>, Problem> {
+    let id = parse::text("id", &id?)?;
+    let account = client.account(id).await?.ok_or_else(|| Problem::no_such_account(id))?;
+    Ok(Json(account.into()))
+}
+
+/// Pay
+///
+/// Only a 201, a 400 or a 422 is final. After anything else, or no answer, send the same key again.
+#[utoipa::path(
+    post, path = "/v1/transfers",
+    params(("Idempotency-Key" = String, Header, description = "A UUIDv7: new for each payment, the same for its retries")),
+    request_body = parse::NewTransfer,
+    responses(
+        (status = 201, description = "Paid", body = view::Transfer,
+            headers(("Idempotent-Replayed" = bool, description = "An earlier attempt had this outcome"))),
+        (status = 400, description = "Malformed", body = Problem, content_type = MEDIA_TYPE),
+        (status = 422, description = "Rejected for good", body = Problem, content_type = MEDIA_TYPE),
+        (status = "default", description = "The outcome is unknown", body = Problem, content_type = MEDIA_TYPE),
+    )
+)]
+pub async fn post_transfer(State(client): State<Client>, headers: HeaderMap, body: Body) -> Result<Response, Problem> {
+    let keys: Vec<_> = headers.get_all("idempotency-key").iter().map(HeaderValue::as_bytes).collect();
+    let (transfer, wait) = parse::transfer(&keys, &body?)?;
+    let outcome = client.transfer(transfer, wait).await;
+
+    let replayed =
+        matches!(outcome, Ok(Commit { replayed: true, .. }) | Err(PayError::Rejected { replayed: true, .. }));
+    let mark = replayed.then_some([("idempotent-replayed", "true")]);
+    Ok(match outcome {
+        Ok(commit) => (StatusCode::CREATED, mark, Json(view::Transfer::new(transfer, wait, commit))).into_response(),
+        Err(error) => (mark, Problem::from(error)).into_response(),
+    })
+}
+
+fn status_of(opened: Opened) -> StatusCode {
+    if opened.created { StatusCode::CREATED } else { StatusCode::OK }
+}

@@ -1,0 +1,165 @@
+//! From the bytes of a request to the ledger's types. Every function here is pure, and refuses with a 400.
+//!
+//! Fields are read as any JSON first, so that the message can name the field and say what it should be.
+
+use std::str::FromStr;
+
+use client::Wait;
+use ledger::{Amount, Currency, Invalid, Prefix, Transfer};
+use serde::{Deserialize, de::DeserializeOwned};
+use serde_json::Value;
+use utoipa::ToSchema;
+
+use crate::Problem;
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct NewCurrency {
+    /// All that there will ever be, in the smallest unit. It starts in the reserve account.
+    #[schema(value_type = u64, minimum = 1, maximum = 9007199254740991u64, example = 1000000000)]
+    supply: Value,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct NewAccount {
+    #[schema(value_type = String, example = "PNY")]
+    currency: Value,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct NewTransfer {
+    #[schema(value_type = String, example = "1001")]
+    from: Value,
+    #[schema(value_type = String, example = "1002")]
+    to: Value,
+    /// In the currency's smallest unit.
+    #[schema(value_type = u64, minimum = 1, maximum = 9007199254740991u64, example = 250)]
+    amount: Value,
+    /// `committed` answers once the payer is debited. `settled`, the default, waits up to 1 s more for the credit.
+    #[schema(value_type = Option<String>, pattern = "^(committed|settled)$")]
+    wait: Option<Value>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct ShardName {
+    /// Exactly a shard's prefix, in bits.
+    #[schema(value_type = String, example = "01")]
+    prefix: Value,
+}
+
+/// The body of `PUT /v1/currencies/{code}`.
+pub fn supply(body: &[u8]) -> Result<Amount, Problem> {
+    let NewCurrency { supply } = object(body, r#"{"supply": 1000000000}"#)?;
+    amount("supply", &supply)
+}
+
+/// The body of `PUT /v1/accounts/{id}`.
+pub fn currency(body: &[u8]) -> Result<Currency, Problem> {
+    let NewAccount { currency } = object(body, r#"{"currency": "PNY"}"#)?;
+    string("currency", &currency)
+}
+
+/// The body of a split or a merge.
+pub fn prefix(body: &[u8]) -> Result<Prefix, Problem> {
+    let ShardName { prefix } = object(body, r#"{"prefix": "01"}"#)?;
+    string("prefix", &prefix)
+}
+
+/// The `Idempotency-Key` headers and the body of `POST /v1/transfers`.
+pub fn transfer(keys: &[&[u8]], body: &[u8]) -> Result<(Transfer, Wait), Problem> {
+    let [key] = keys else {
+        return Err(Problem::invalid(
+            "send one Idempotency-Key header with a UUIDv7: a new one for each payment, the same for its retries",
+        ));
+    };
+    // The IETF draft writes the key in quotes, and most callers do not.
+    let id = text("Idempotency-Key", String::from_utf8_lossy(key).trim_matches('"'))?;
+
+    let fields: NewTransfer = object(body, r#"{"from": "1001", "to": "1002", "amount": 250}"#)?;
+    let (from, to) = (string("from", &fields.from)?, string("to", &fields.to)?);
+    let transfer = Transfer { id, from, to, amount: amount("amount", &fields.amount)? };
+    transfer.validate().map_err(Problem::invalid)?;
+    match fields.wait.as_ref().map(Value::as_str) {
+        None | Some(Some("settled")) => Ok((transfer, Wait::Settled)),
+        Some(Some("committed")) => Ok((transfer, Wait::Committed)),
+        Some(_) => Err(Problem::invalid(r#"wait: give "committed" or "settled", or leave it out"#)),
+    }
+}
+
+/// A segment of the path, or any other text that has a `name`.
+pub fn text<T: FromStr<Err = Invalid>>(name: &str, text: &str) -> Result<T, Problem> {
+    text.parse().map_err(|invalid| Problem::invalid(format!("{name}: {invalid}")))
+}
+
+fn object<T: DeserializeOwned>(body: &[u8], example: &str) -> Result<T, Problem> {
+    // Serde would take an array for a struct, and so pay by position.
+    if !body.trim_ascii_start().starts_with(b"{") {
+        return Err(Problem::invalid(format!("the body must be a JSON object like {example}")));
+    }
+    serde_json::from_slice(body)
+        .map_err(|error| Problem::invalid(format!("{error}; send a JSON object like {example}")))
+}
+
+fn string<T: FromStr<Err = Invalid>>(name: &str, value: &Value) -> Result<T, Problem> {
+    text(name, value.as_str().ok_or_else(|| Problem::invalid(format!("{name}: write it as a string, in quotes")))?)
+}
+
+fn amount(name: &str, value: &Value) -> Result<Amount, Problem> {
+    // Whatever is not a whole number is out of range, as 0 is.
+    Amount::try_from(value.as_u64().unwrap_or(0)).map_err(|invalid| Problem::invalid(format!("{name}: {invalid}")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const KEY: &[u8] = b"01a2f0c8-7b10-7c3e-9d41-5be0a6f2c917";
+
+    fn refusal(keys: &[&[u8]], body: &str) -> String {
+        let problem = transfer(keys, body.as_bytes()).expect_err(body);
+        assert_eq!((problem.status, problem.code), (400, "invalid_request"));
+        problem.detail
+    }
+
+    #[test]
+    fn a_transfer_waits_to_settle_unless_told_otherwise() {
+        let (parsed, wait) = transfer(&[KEY], br#" {"from": "1", "to": "2", "amount": 9007199254740991}"#).unwrap();
+        assert_eq!((parsed.from, parsed.to, parsed.amount, wait), (1.into(), 2.into(), Amount::MAX, Wait::Settled));
+        let body = br#"{"from": "1", "to": "2", "amount": 1, "wait": "committed"}"#;
+        assert_eq!(transfer(&[KEY], body).unwrap().1, Wait::Committed);
+    }
+
+    #[test]
+    fn only_whole_positive_amounts_pass() {
+        for amount in ["0", "-1", "1.5", "1.0", "1e2", "9007199254740992", "99999999999999999999999", "\"5\"", "null"] {
+            let detail = refusal(&[KEY], &format!(r#"{{"from": "1", "to": "2", "amount": {amount}}}"#));
+            assert!(detail.starts_with("amount: an amount is a whole number"), "{amount}: {detail}");
+        }
+    }
+
+    #[test]
+    fn nothing_ambiguous_passes() {
+        for (body, hint) in [
+            (r#"["1", "2", 5, null]"#, "JSON object"),
+            (r#"{"from": "1", "to": "2", "amount": 5, "amount": 500}"#, "duplicate field `amount`"),
+            (r#"{"from": "1", "to": "2", "amount": 5, "currency": "PNY"}"#, "unknown field `currency`"),
+            (r#"{"from": "1", "to": "2", "amount": 5} {}"#, "trailing"),
+            (r#"{"from": 1, "to": "2", "amount": 5}"#, "from: write it as a string"),
+            (r#"{"from": "1", "to": "01", "amount": 5}"#, "different accounts"),
+            (r#"{"from": "1", "to": "2", "amount": 5, "wait": "soon"}"#, "wait: "),
+        ] {
+            assert!(refusal(&[KEY], body).contains(hint), "{body}");
+        }
+    }
+
+    #[test]
+    fn a_transfer_needs_exactly_one_dated_key() {
+        let body = r#"{"from": "1", "to": "2", "amount": 5}"#;
+        for keys in [&[][..], &[KEY, KEY], &[b"\xff"], &[b"6f1d2c3e-7b10-4c3e-9d41-5be0a6f2c917"]] {
+            assert!(refusal(keys, body).contains("UUIDv7"));
+        }
+    }
+}
