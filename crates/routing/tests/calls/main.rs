@@ -1,0 +1,153 @@
+//! How long calls wait, and how much they send, when nodes misbehave.
+
+mod world;
+
+use routing::{Routes, Target};
+use wire::{Answer, Op, Unavailable};
+use world::{Mood, World, addr, route};
+
+/// Each story is played by a busy caller and by a sparse one, with several draws of the jitter.
+fn callers() -> impl Iterator<Item = (World, u64)> {
+    (0..10).flat_map(|entropy| [2, 200].map(|gap| (World::new(entropy), gap)))
+}
+
+/// Requires that a new call costs one request, straight to `leader`.
+fn assert_goes_straight_to(world: &mut World, leader: usize) {
+    world.sent.clear();
+    world.call(Target::Owner);
+    world.run(1000);
+    let sent: Vec<_> = world.sent.iter().map(|(node, request)| (*node, request.relay)).collect();
+    assert_eq!(sent, [(leader, false)]);
+}
+
+#[test]
+fn a_caller_with_no_routes_learns_them_from_a_redirect() {
+    let mut world = World::new(0);
+    world.routes = Routes::default();
+    world.call(Target::Owner);
+    assert_eq!(world.longest_wait(), 2);
+    assert_goes_straight_to(&mut world, 0);
+}
+
+#[test]
+fn a_lost_leader_costs_little_more_than_its_election() {
+    let deposed = [Answer::Retry(Unavailable::NoOwner), Answer::Redirect(route(1, [0, 1, 2]))].map(Mood::Says);
+    for mood in [Mood::Killed, Mood::Paused].into_iter().chain(deposed) {
+        for (mut world, gap) in callers() {
+            world.load(200, gap);
+            world.moods[0] = mood.clone();
+            world.load(400, gap);
+            world.truth = route(2, [1, 2, 0]);
+            world.load(2000, gap);
+            assert!(world.longest_wait() <= 700);
+            assert_goes_straight_to(&mut world, 1);
+        }
+    }
+}
+
+#[test]
+fn calls_go_through_followers_while_the_leader_is_cut_off_and_no_longer() {
+    for (mut world, gap) in callers() {
+        world.moods[0] = Mood::CutOffFromCaller;
+        world.load(200, gap);
+        assert!(world.longest_wait() <= 160);
+        world.load(2000, gap);
+        assert!(world.longest_wait() <= 2, "only the first calls wait to find out");
+
+        world.moods[0] = Mood::Well;
+        world.load(400, gap);
+        world.longest_wait();
+        assert_goes_straight_to(&mut world, 0);
+    }
+}
+
+#[test]
+fn a_direct_call_never_relays() {
+    let mut world = World::new(0);
+    world.moods[0] = Mood::CutOffFromCaller;
+    world.calls.start_direct(world.time(), &world.routes, Op::Read(1.into()), Target::Owner, world.deadline(), 0);
+    world.run(5000);
+    assert_eq!(world.expired, [None]);
+    assert!(world.sent.iter().all(|(_, request)| !request.relay));
+}
+
+#[test]
+fn a_group_that_has_moved_away_is_found_through_the_seed() {
+    for mood in [Mood::Killed, Mood::Paused, Mood::Says(Answer::Retry(Unavailable::NoOwner))] {
+        for (mut world, gap) in callers() {
+            world.moods[..3].fill(mood.clone());
+            world.truth = route(2, [3, 4, 2]);
+            world.load(1000, gap);
+            assert!(world.longest_wait() <= 500);
+        }
+    }
+}
+
+#[test]
+fn slow_links_are_slow_and_no_worse() {
+    for round_trip in [160, 500, 1000] {
+        for (mut world, gap) in callers() {
+            world.round_trip = round_trip;
+            world.load(2000, gap);
+            assert!(world.longest_wait() <= 2 * round_trip);
+            world.moods[0] = Mood::CutOffFromCaller;
+            world.load(2000, gap);
+            assert!(world.longest_wait() <= 3 * round_trip + 500);
+        }
+    }
+}
+
+#[test]
+fn a_lost_request_is_sent_again_to_a_leader_that_answers_others() {
+    let mut world = World::new(0);
+    world.losses = 1;
+    world.load(1000, 10);
+    assert_eq!(world.longest_wait(), 401);
+    assert_eq!(world.sent.len(), 101);
+    assert!(world.sent.iter().all(|(node, _)| *node == 0));
+}
+
+#[test]
+fn a_hopeless_call_sends_little_and_ends_with_the_last_reason() {
+    let retry = |reason| (Mood::Says(Answer::Retry(reason)), Some(reason));
+    for ((mood, reason), most) in [
+        (retry(Unavailable::NoOwner), 100),
+        (retry(Unavailable::Overloaded), 15),
+        ((Mood::Says(Answer::Redirect(route(1, [0, 1, 2]))), None), 100),
+        ((Mood::Killed, None), 60),
+        ((Mood::Paused, None), 60),
+    ] {
+        let mut world = World::new(0);
+        world.moods.fill(mood);
+        world.call(Target::Owner);
+        world.run(4999);
+        assert_eq!(world.expired, []);
+        world.run(1);
+        assert_eq!(world.expired, [reason]);
+        assert!(world.sent.len() <= most, "{} requests after {reason:?}", world.sent.len());
+    }
+}
+
+#[test]
+fn a_group_is_asked_first_where_it_last_answered() {
+    let group = Target::Group([1, 2, 3].map(addr).into());
+    let mut world = World::new(0);
+    world.moods[1] = Mood::Says(Answer::Retry(Unavailable::NoOwner));
+    for _ in 0..2 {
+        world.call(group.clone());
+        world.longest_wait();
+    }
+    let sent: Vec<_> = world.sent.iter().map(|(node, request)| (*node, request.relay)).collect();
+    assert_eq!(sent, [(1, true), (2, true), (2, true)]);
+}
+
+#[test]
+fn a_call_for_one_node_goes_to_no_other() {
+    let mut world = World::new(0);
+    world.moods[0] = Mood::Killed;
+    world.call(Target::Node(addr(0)));
+    world.run(1000);
+    world.moods[0] = Mood::Well;
+    assert!(world.longest_wait() <= 1300);
+    assert!(world.sent.iter().all(|(node, _)| *node == 0));
+}

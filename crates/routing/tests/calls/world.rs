@@ -1,0 +1,155 @@
+//! One shard on three of five pretend nodes, and a caller that starts a call now and then, on a fake clock.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use ledger::{Epoch, GroupId, Marker, Prefix};
+use routing::{Calls, Routes, Target};
+use wire::{Addr, Answer, Boot, DiskId, Member, Op, ReplicaId, Request, Response, Roster, Route, Unavailable};
+
+#[derive(Clone)]
+pub enum Mood {
+    /// Serves if it leads, relays if asked and the leader is alive, and otherwise redirects.
+    Well,
+    /// Refuses connections.
+    Killed,
+    Paused,
+    /// Only other nodes reach it.
+    CutOffFromCaller,
+    Says(Answer),
+}
+
+pub struct World {
+    /// In milliseconds, like every number here.
+    pub now: u64,
+    pub round_trip: u64,
+    pub calls: Calls<u64>,
+    pub routes: Routes,
+    pub truth: Arc<Route>,
+    pub moods: [Mood; 5],
+    /// Every request, and the node that it went to.
+    pub sent: Vec<(usize, Request)>,
+    /// How long each answered call took.
+    pub waits: Vec<u64>,
+    pub expired: Vec<Option<Unavailable>>,
+    /// Of the next requests, this many are lost.
+    pub losses: u32,
+    relays: Vec<(usize, u64)>,
+    /// None stands for a refused connection.
+    arriving: BTreeMap<u64, Vec<(usize, Option<Response>)>>,
+}
+
+pub fn addr(node: usize) -> Addr {
+    node.to_string().as_str().into()
+}
+
+/// The first voter leads.
+pub fn route(term: u64, voters: [usize; 3]) -> Arc<Route> {
+    let member = |node: usize| Member {
+        replica: ReplicaId(node as u64 + 1),
+        name: addr(node).as_str().into(),
+        addr: addr(node),
+        machine: addr(node).as_str().into(),
+        disk: DiskId(0),
+        boot: Boot(0),
+    };
+    let roster = Roster { version: 1, voters: voters.map(member).into(), learners: Vec::new() };
+    let marker = Marker { prefix: Prefix::ROOT, epoch: Epoch(1), group: GroupId(1) };
+    Arc::new(Route { marker, term, leader: roster.voters[0].replica, roster })
+}
+
+impl World {
+    /// Node 0 leads, and the caller knows it. Node 4 is its seed.
+    pub fn new(entropy: u64) -> World {
+        let mut world = World {
+            now: 0,
+            round_trip: 1,
+            calls: Calls::new(entropy),
+            routes: Routes::default(),
+            truth: route(1, [0, 1, 2]),
+            moods: std::array::from_fn(|_| Mood::Well),
+            sent: Vec::new(),
+            waits: Vec::new(),
+            expired: Vec::new(),
+            losses: 0,
+            relays: Vec::new(),
+            arriving: BTreeMap::new(),
+        };
+        world.calls.set_seeds(vec![addr(4)]);
+        world.routes.learn(world.truth.clone());
+        world
+    }
+
+    pub fn time(&self) -> Duration {
+        Duration::from_millis(self.now)
+    }
+
+    pub fn deadline(&self) -> Duration {
+        self.time() + Duration::from_secs(5)
+    }
+
+    pub fn call(&mut self, target: Target) {
+        self.calls.start(self.time(), &self.routes, Op::Read(1.into()), target, self.deadline(), self.now);
+    }
+
+    /// Runs for `span`, starting a call every `gap`.
+    pub fn load(&mut self, span: u64, gap: u64) {
+        for _ in 0..span / gap {
+            self.call(Target::Owner);
+            self.run(gap);
+        }
+    }
+
+    pub fn run(&mut self, span: u64) {
+        for _ in 0..span {
+            for (node, request) in self.calls.drain().collect::<Vec<_>>() {
+                self.receive(node.as_str().parse().unwrap(), request);
+            }
+            if matches!(self.moods[self.leader()], Mood::Well | Mood::CutOffFromCaller) {
+                std::mem::take(&mut self.relays).into_iter().for_each(|(node, id)| self.answer(node, id, Answer::Done));
+            }
+            self.now += 1;
+            for (node, response) in self.arriving.remove(&self.now).unwrap_or_default() {
+                match response {
+                    Some(response) => {
+                        let ended = self.calls.handle(self.time(), &mut self.routes, &addr(node), response);
+                        self.waits.extend(ended.map(|(started, _)| self.now - started));
+                    }
+                    None => self.calls.unreachable(self.time(), &self.routes, &addr(node)),
+                }
+            }
+            let expired = self.calls.tick(self.time(), &self.routes);
+            self.expired.extend(expired.into_iter().map(|(_, reason)| reason));
+        }
+    }
+
+    /// Lets every call end, and requires that each was answered.
+    pub fn longest_wait(&mut self) -> u64 {
+        self.run(5000);
+        assert_eq!((self.calls.len(), self.calls.next_tick(), &self.expired[..]), (0, None, &[][..]));
+        self.waits.drain(..).max().expect("there were calls")
+    }
+
+    fn leader(&self) -> usize {
+        self.truth.leader.0 as usize - 1
+    }
+
+    fn receive(&mut self, node: usize, request: Request) {
+        self.sent.push((node, request.clone()));
+        if self.losses > 0 {
+            self.losses -= 1;
+            return;
+        }
+        match self.moods[node].clone() {
+            Mood::Well if node == self.leader() => self.answer(node, request.id, Answer::Done),
+            Mood::Well if request.relay => self.relays.push((node, request.id)),
+            Mood::Well => self.answer(node, request.id, Answer::Redirect(self.truth.clone())),
+            Mood::Says(answer) => self.answer(node, request.id, answer),
+            Mood::Killed => self.arriving.entry(self.now + self.round_trip).or_default().push((node, None)),
+            Mood::Paused | Mood::CutOffFromCaller => {}
+        }
+    }
+
+    fn answer(&mut self, node: usize, id: u64, answer: Answer) {
+        self.arriving.entry(self.now + self.round_trip).or_default().push((node, Some(Response { id, answer })));
+    }
+}

@@ -1,0 +1,47 @@
+//! The routing map, against a table with one entry for each key.
+
+use std::sync::Arc;
+
+use ledger::{Epoch, GroupId, Key, Marker, Prefix};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use routing::Routes;
+use wire::{ReplicaId, Roster, Route};
+
+fn route(prefix: Prefix, epoch: u64, term: u64) -> Arc<Route> {
+    let marker = Marker { prefix, epoch: Epoch(epoch), group: GroupId(1) };
+    Arc::new(Route { marker, roster: Roster::default(), term, leader: ReplicaId(1) })
+}
+
+#[test]
+fn every_key_keeps_the_latest_route_that_it_was_given() {
+    let keys: Vec<Key> = (0..32).map(|bits| Key(bits << 59)).collect();
+    for seed in 0..300 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let (mut routes, mut table) = (Routes::default(), vec![None::<Arc<Route>>; keys.len()]);
+        for _ in 0..40 {
+            let prefix = Prefix::of(Key(rng.random()), rng.random_range(0..=5));
+            let new = route(prefix, rng.random_range(1..12), rng.random_range(1..3));
+            let before = table.clone();
+            for (key, known) in keys.iter().zip(&mut table) {
+                if prefix.contains(*key) && known.as_ref().is_none_or(|known| known.version() < new.version()) {
+                    *known = Some(new.clone());
+                }
+            }
+            assert_eq!(routes.learn(new), table != before);
+            assert!(keys.iter().zip(&table).all(|(key, known)| routes.get(*key) == known.as_ref()));
+            assert!(routes.spans().is_sorted_by(|(one, _), (next, _)| one.last() < next.first()));
+            assert_eq!(routes.covers_every_key(), table.iter().all(Option::is_some));
+        }
+    }
+}
+
+#[test]
+fn a_map_is_incomplete_between_the_two_halves_of_a_split() {
+    let [lower, upper] = Prefix::ROOT.halves().unwrap();
+    let mut routes = Routes::default();
+    let steps = [(Prefix::ROOT, 1), (lower, 2), (upper, 2), (Prefix::ROOT, 3)].map(|(prefix, epoch)| {
+        routes.learn(route(prefix, epoch, 1));
+        (routes.spans().count(), routes.is_complete())
+    });
+    assert_eq!(steps, [(1, true), (2, false), (2, true), (1, true)]);
+}
