@@ -1,0 +1,29 @@
+//! A node's durable state: one log shared by all of its replicas, their snapshots, and the witness that vouches for
+//! both. It runs over the [`Folder`] trait, so the server and the simulator use the same code.
+//!
+//! | file | holds |
+//! | --- | --- |
+//! | `head` | the disk's id, and which segments make up the log |
+//! | `log-N` | a segment of the log |
+//! | `snapshot-N` | one replica's state, in slices |
+//! | `rejected-N/` | files that could not be trusted. They are never erased |
+
+mod error;
+mod folder;
+mod format;
+mod log;
+mod memory;
+mod open;
+mod power;
+mod replay;
+mod segments;
+mod snapshots;
+mod witness;
+
+pub use error::{Error, Fault};
+pub use folder::{Directory, File, Folder};
+pub use log::{Chore, Log};
+pub use memory::{Memory, MemoryFile};
+pub use open::{Disk, Opened, Reader, Standing};
+pub use segments::Sizes;
+pub use snapshots::Snapshots;

@@ -1,0 +1,166 @@
+//! Writing the log. A sync is one write and one `fdatasync` of a file that was made ready beforehand; all slower
+//! work is handed out as [`Chore`]s, which the log never waits for.
+//!
+//! After any error the log must not be used again: a failed sync may have dropped writes that a second would not redo.
+
+use std::{
+    io,
+    sync::{Arc, Mutex},
+};
+
+use node::LogWrite;
+use wire::DiskId;
+
+use crate::{
+    File, Folder, Sizes,
+    format::{Kind, LABEL_BYTES, Record},
+    segments::{Place, Segment, Segments},
+    witness::{Run, Testimony},
+};
+
+pub struct Log<F: Folder> {
+    segments: Arc<Mutex<Segments<F>>>,
+    sizes: Sizes,
+    witness: Option<F::File>,
+    run: Run,
+    /// What the witness has been told, or would have been.
+    testimony: Testimony,
+    current: Segment<F>,
+    /// Where in `current` the buffer goes.
+    offset: u64,
+    buffer: Vec<u8>,
+    last_record: u64,
+    /// The node's own number for its last write, until that is synced.
+    unsynced_write: Option<u64>,
+    checkpoint: Option<Place>,
+    wants_spare: bool,
+    wants_trim: Option<Place>,
+}
+
+impl<F: Folder> Log<F> {
+    /// Starts a run after `last_record`, in a segment of its own. `first` is the write that founds a cluster.
+    pub(crate) fn begin(
+        mut segments: Segments<F>,
+        sizes: Sizes,
+        witness: Option<F::File>,
+        (disk, run): (DiskId, Run),
+        last_record: u64,
+        first: Option<&[u8]>,
+    ) -> io::Result<Log<F>> {
+        let mut log = Log {
+            current: segments.prepare(sizes.first_segment_bytes)?,
+            segments: Arc::new(Mutex::new(segments)),
+            sizes,
+            witness,
+            run,
+            testimony: Testimony { disk, nonce: run.nonce, synced: last_record },
+            offset: LABEL_BYTES as u64,
+            buffer: Vec::new(),
+            last_record,
+            unsynced_write: None,
+            checkpoint: None,
+            wants_spare: true,
+            wants_trim: None,
+        };
+        log.push(Kind::Mark, &run.encode());
+        if let Some(first) = first {
+            log.push(Kind::Contents, first);
+        }
+        log.flush()?;
+        log.current.file.sync()?;
+        // Only now does the head name the segment, so a disk is founded, and a run begun, wholly or not at all.
+        log.segments.lock().expect("no thread panics").publish()?;
+        log.testify()?;
+        Ok(log)
+    }
+
+    /// Adds a write in memory.
+    pub fn append(&mut self, write: &LogWrite) {
+        if write.restates {
+            // The log may come to begin here, and must then still say whose run this is.
+            self.push(Kind::Mark, &self.run.encode());
+            self.checkpoint = Some(Place { segment: self.current.number, record: self.last_record });
+        }
+        self.push(Kind::Contents, &write.bytes);
+        self.unsynced_write = Some(write.number);
+    }
+
+    /// Hands what was appended to the file system, which may keep any part of it in a crash.
+    pub fn flush(&mut self) -> io::Result<()> {
+        if !self.buffer.is_empty() {
+            self.current.file.write(self.offset, &self.buffer)?;
+            self.offset += self.buffer.len() as u64;
+            self.buffer.clear();
+        }
+        Ok(())
+    }
+
+    /// Makes every write durable and tells the witness. Returns the number for `Event::Logged`, if there was any.
+    pub fn sync(&mut self) -> io::Result<Option<u64>> {
+        let Some(write) = self.unsynced_write.take() else { return Ok(None) };
+        self.flush()?;
+        self.current.file.sync()?;
+        self.testify()?;
+        self.roll();
+        Ok(Some(write))
+    }
+
+    /// Gives up what lies before the last write that restates, by the next chore.
+    pub fn trim(&mut self) {
+        if let Some(checkpoint) = self.checkpoint.take_if(|place| place.record <= self.testimony.synced) {
+            self.wants_trim = Some(checkpoint);
+        }
+    }
+
+    /// Work to be done soon, on any thread. Ask after each sync or trim.
+    pub fn chore(&mut self) -> Option<Chore<F>> {
+        let spare_bytes = std::mem::take(&mut self.wants_spare)
+            .then(|| self.current.size.saturating_mul(2).min(self.sizes.largest_segment_bytes));
+        let trim = self.wants_trim.take();
+        (spare_bytes.is_some() || trim.is_some()).then(|| Chore { segments: self.segments.clone(), spare_bytes, trim })
+    }
+
+    fn push(&mut self, kind: Kind, body: &[u8]) {
+        self.last_record += 1;
+        let record = Record { kind, number: self.last_record, synced: self.testimony.synced, body };
+        record.encode(self.current.salt, &mut self.buffer);
+    }
+
+    fn testify(&mut self) -> io::Result<()> {
+        self.testimony.synced = self.last_record;
+        self.witness.as_ref().map_or(Ok(()), |witness| self.testimony.write(witness))
+    }
+
+    /// Leaves a segment that is nearly full. Until a spare is ready the file just grows, which is slower but as safe.
+    fn roll(&mut self) {
+        if self.offset >= self.current.size - self.current.size / 16
+            && let Some(spare) = self.segments.try_lock().ok().and_then(|mut segments| segments.spare.take())
+        {
+            self.current = spare;
+            self.offset = LABEL_BYTES as u64;
+            self.wants_spare = true;
+        }
+    }
+}
+
+#[must_use]
+pub struct Chore<F: Folder> {
+    segments: Arc<Mutex<Segments<F>>>,
+    spare_bytes: Option<u64>,
+    trim: Option<Place>,
+}
+
+impl<F: Folder> Chore<F> {
+    pub fn run(self) -> io::Result<()> {
+        let mut segments = self.segments.lock().expect("no thread panics");
+        if let Some(start) = self.trim {
+            segments.trim(start)?;
+        }
+        if let Some(size) = self.spare_bytes {
+            let spare = segments.prepare(size)?;
+            segments.publish()?;
+            segments.spare = Some(spare);
+        }
+        Ok(())
+    }
+}

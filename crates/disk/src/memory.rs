@@ -1,0 +1,213 @@
+//! A folder in memory that is as unkind as the [`Folder`] contract allows, for tests and the simulator.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{Arc, Mutex, MutexGuard},
+};
+
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+use crate::{File, Folder};
+
+/// A power cut keeps or loses each piece of this size on its own. Real sectors are larger, so tear less.
+const PIECE_BYTES: usize = 64;
+
+/// Clones share one folder.
+#[derive(Clone, Default)]
+pub struct Memory(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    names: BTreeMap<String, Inode>,
+    synced_names: BTreeMap<String, Inode>,
+    name_changes: Vec<NameChange>,
+    /// How many more changes succeed.
+    fuse: Option<u32>,
+}
+
+/// The name that went, and the name that came.
+type NameChange = (Option<String>, Option<(String, Inode)>);
+
+type Inode = Arc<Mutex<Contents>>;
+
+#[derive(Clone, Default)]
+struct Contents {
+    synced: Vec<u8>,
+    unsynced: Vec<(usize, Vec<u8>)>,
+}
+
+impl Contents {
+    fn settle(&mut self) {
+        for (offset, bytes) in self.unsynced.drain(..) {
+            overwrite(&mut self.synced, offset, &bytes);
+        }
+    }
+}
+
+fn overwrite(file: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
+    file.resize(file.len().max(offset + bytes.len()), 0);
+    file[offset..offset + bytes.len()].copy_from_slice(bytes);
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no thread panics")
+}
+
+impl Memory {
+    /// Opens a file, empty if there was none: what [`Disk::witness`](crate::Disk::witness) wants.
+    pub fn open_or_create(&self, name: &str) -> MemoryFile {
+        MemoryFile { folder: self.clone(), inode: lock(&self.0).names.entry(name.into()).or_default().clone() }
+    }
+
+    /// Keeps a random part of what was not synced, and loses the rest. Files that were open must not be used again.
+    pub fn lose_power(&self, seed: u64) {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let kept = [0.0, 0.5, 0.9, 1.0][rng.random_range(0..4)];
+        let mut state = lock(&self.0);
+        let mut names = std::mem::take(&mut state.synced_names);
+        for (went, came) in state.name_changes.drain(..).filter(|_| rng.random_bool(kept)) {
+            if let Some(went) = went {
+                names.remove(&went);
+            }
+            names.extend(came);
+        }
+        for inode in names.values() {
+            let Contents { synced, unsynced } = &mut *lock(inode);
+            for (offset, bytes) in unsynced.drain(..) {
+                for (n, piece) in bytes.chunks(PIECE_BYTES).enumerate().filter(|_| rng.random_bool(kept)) {
+                    overwrite(synced, offset + n * PIECE_BYTES, piece);
+                }
+            }
+        }
+        *state = State { synced_names: names.clone(), names, ..State::default() };
+    }
+
+    /// A separate folder with the same files, as a backup would see them now.
+    pub fn copy(&self) -> Memory {
+        let copy = |(name, inode): (&String, &Inode)| {
+            let mut contents = lock(inode).clone();
+            contents.settle();
+            (name.clone(), Arc::new(Mutex::new(contents)))
+        };
+        let names: BTreeMap<_, _> = lock(&self.0).names.iter().map(copy).collect();
+        Memory(Arc::new(Mutex::new(State { synced_names: names.clone(), names, ..State::default() })))
+    }
+
+    /// Flips one bit of a file that has not been set aside, short of the zeros at its end. Returns the file's name.
+    pub fn flip_bit(&self, seed: u64) -> Option<String> {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let state = lock(&self.0);
+        let files: Vec<_> = state.names.iter().filter(|(name, _)| !name.contains('/')).collect();
+        let &(name, inode) = files.get(rng.random_range(0..files.len().max(1)))?;
+        let mut contents = lock(inode);
+        contents.settle();
+        let last = contents.synced.iter().rposition(|&byte| byte != 0)?;
+        contents.synced[rng.random_range(0..=last)] ^= 1 << rng.random_range(0..8);
+        Some(name.clone())
+    }
+
+    /// Lets this many more writes, syncs and changes of names succeed, and fails the rest: a crash at that very step,
+    /// or a broken disk. `None` mends it, and so does a power cut.
+    pub fn fail_after(&self, changes: Option<u32>) {
+        lock(&self.0).fuse = changes;
+    }
+
+    fn change(&self) -> io::Result<MutexGuard<'_, State>> {
+        let mut state = lock(&self.0);
+        if let Some(left) = &mut state.fuse {
+            *left = left.checked_sub(1).ok_or(io::ErrorKind::StorageFull)?;
+        }
+        Ok(state)
+    }
+}
+
+impl Folder for Memory {
+    type File = MemoryFile;
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        let top = |name: &String| name.split_once('/').map_or(&name[..], |(subfolder, _)| subfolder).to_owned();
+        let mut names: Vec<String> = lock(&self.0).names.keys().map(top).collect();
+        names.dedup();
+        Ok(names)
+    }
+
+    fn create(&self, name: &str) -> io::Result<MemoryFile> {
+        let (mut state, inode) = (self.change()?, Inode::default());
+        state.names.insert(name.into(), inode.clone());
+        state.name_changes.push((None, Some((name.into(), inode.clone()))));
+        Ok(MemoryFile { folder: self.clone(), inode })
+    }
+
+    fn open(&self, name: &str) -> io::Result<MemoryFile> {
+        let inode = lock(&self.0).names.get(name).ok_or(io::ErrorKind::NotFound)?.clone();
+        Ok(MemoryFile { folder: self.clone(), inode })
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut state = self.change()?;
+        let inode = state.names.remove(from).ok_or(io::ErrorKind::NotFound)?;
+        state.names.insert(to.into(), inode.clone());
+        state.name_changes.push((Some(from.into()), Some((to.into(), inode))));
+        Ok(())
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let mut state = self.change()?;
+        state.names.remove(name).ok_or(io::ErrorKind::NotFound)?;
+        state.name_changes.push((Some(name.into()), None));
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let mut state = self.change()?;
+        state.synced_names = state.names.clone();
+        state.name_changes.clear();
+        Ok(())
+    }
+}
+
+pub struct MemoryFile {
+    folder: Memory,
+    inode: Inode,
+}
+
+impl File for MemoryFile {
+    fn size(&self) -> io::Result<u64> {
+        let contents = lock(&self.inode);
+        let ends = contents.unsynced.iter().map(|(offset, bytes)| offset + bytes.len());
+        Ok(ends.fold(contents.synced.len(), usize::max) as u64)
+    }
+
+    fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let (start, end) = (offset as usize, offset as usize + buffer.len());
+        if !buffer.is_empty() && end as u64 > self.size()? {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        buffer.fill(0);
+        let contents = lock(&self.inode);
+        let layers = contents.unsynced.iter().map(|(at, bytes)| (*at, bytes));
+        for (at, bytes) in [(0, &contents.synced)].into_iter().chain(layers) {
+            let (from, to) = (start.max(at), end.min(at + bytes.len()));
+            if from < to {
+                buffer[from - start..to - start].copy_from_slice(&bytes[from - at..to - at]);
+            }
+        }
+        Ok(())
+    }
+
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        drop(self.folder.change()?);
+        let (offset, unsynced) = (offset as usize, &mut lock(&self.inode).unsynced);
+        // The witness is rewritten for ever and never synced.
+        unsynced.pop_if(|(at, earlier)| *at == offset && earlier.len() == bytes.len());
+        unsynced.push((offset, bytes.to_vec()));
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        drop(self.folder.change()?);
+        lock(&self.inode).settle();
+        Ok(())
+    }
+}

@@ -1,0 +1,187 @@
+//! Opening a folder: deciding whether its files can be trusted, and beginning a run on them.
+//!
+//! | files | witness | the node starts as |
+//! | --- | --- | --- |
+//! | none | any | a new disk, which can only join |
+//! | whole | agrees | itself, in the same [`Boot`]: it votes at once |
+//! | whole | none | itself, in a new [`Boot`]: its replicas are unvouched |
+//! | whole | disagrees | a new disk; the files are set aside |
+//! | damaged | any | a new disk; the files are set aside |
+//!
+//! A crash at any step leaves a folder that this table still judges rightly. The head is the first file to be set
+//! aside and the last to be made, and files without a head count as damaged.
+
+use std::io;
+
+use node::{Identity, SnapshotId};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use wire::{Boot, DiskId};
+
+use crate::{
+    Error, Fault, Folder, Log, Sizes, Snapshots,
+    format::Name,
+    replay::replay,
+    segments::{Head, Segments},
+    snapshots,
+    witness::{Run, Testimony},
+};
+
+const REJECTED: &str = "rejected-";
+
+pub struct Disk<F: Folder> {
+    pub folder: F,
+    /// A file outside the folder that outlives the process but not the machine's power. Empty if there was none.
+    pub witness: Option<F::File>,
+    pub sizes: Sizes,
+}
+
+/// Makes something of a disk's contents. The calls come in this order.
+pub trait Reader {
+    type Output;
+
+    fn replay(&mut self, write: &[u8]) -> Result<(), Fault>;
+    fn snapshots(&self) -> Vec<SnapshotId>;
+    fn load(&mut self, id: SnapshotId, slice: &[u8]) -> Result<(), Fault>;
+    fn finish(self, identity: Identity) -> Result<Self::Output, Fault>;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// The folder was empty.
+    New,
+    Vouched,
+    Unvouched,
+    /// The files were moved to the subfolder `place`, and the disk is new.
+    SetAside {
+        reason: String,
+        place: String,
+    },
+}
+
+pub struct Opened<F: Folder, T> {
+    pub node: T,
+    pub identity: Identity,
+    pub standing: Standing,
+    pub log: Log<F>,
+    pub snapshots: Snapshots<F>,
+}
+
+/// A disk that has been judged, and the run about to begin on it.
+struct Admitted {
+    head: Head,
+    run: Run,
+    last_record: u64,
+    snapshots: Vec<SnapshotId>,
+}
+
+impl Admitted {
+    fn new_disk(rng: &mut SmallRng) -> Admitted {
+        let head = Head::empty(DiskId(rng.random()));
+        Admitted { head, run: unvouched_run(rng), last_record: 0, snapshots: Vec::new() }
+    }
+
+    fn identity(&self) -> Identity {
+        Identity { disk: self.head.disk, boot: self.run.boot }
+    }
+}
+
+fn unvouched_run(rng: &mut SmallRng) -> Run {
+    let nonce = rng.random();
+    Run { nonce, boot: Boot(rng.random()), after: nonce }
+}
+
+/// The node draws from the same entropy, and must not draw the same numbers.
+fn rng(entropy: u64) -> SmallRng {
+    SmallRng::seed_from_u64(entropy ^ u64::from_le_bytes(*b"the disk"))
+}
+
+impl<F: Folder> Disk<F> {
+    /// Gives a folder that was never used its first write. Any witness is of an earlier folder, and is replaced.
+    pub fn found_with(self, entropy: u64, first: impl FnOnce(Identity) -> Vec<u8>) -> Result<(), Error> {
+        if self.folder.list()?.iter().any(|name| Name::parse(name).is_some() || name.starts_with(REJECTED)) {
+            return Err(Error::Used);
+        }
+        let mut rng = rng(!entropy);
+        let admitted = Admitted::new_disk(&mut rng);
+        self.begin(&admitted, rng, Some(&first(admitted.identity())))?;
+        Ok(())
+    }
+
+    /// Begins a run. If the files are rejected, a second reader is made and is given nothing.
+    pub fn open_with<R: Reader>(self, entropy: u64, reader: impl Fn() -> R) -> Result<Opened<F, R::Output>, Error> {
+        let mut rng = rng(entropy);
+        let run = unvouched_run(&mut rng);
+        let mut start_anew = |standing| {
+            let admitted = Admitted::new_disk(&mut rng);
+            let node = reader().finish(admitted.identity()).expect("an empty disk cannot be damaged");
+            (admitted, node, standing)
+        };
+        let (admitted, node, standing) = if Name::list(&self.folder)?.is_empty() {
+            start_anew(Standing::New)
+        } else {
+            match self.admit(run, reader()) {
+                Ok(admitted) => admitted,
+                Err(Fault::Rejected(reason)) => start_anew(Standing::SetAside { reason, place: self.set_aside()? }),
+                Err(Fault::Stop(error)) => return Err(error),
+            }
+        };
+        let snapshots = Snapshots::new(self.folder.clone(), admitted.head.disk);
+        let log = self.begin(&admitted, rng, None)?;
+        Ok(Opened { node, identity: admitted.identity(), standing, log, snapshots })
+    }
+
+    fn admit<R: Reader>(&self, mut run: Run, mut reader: R) -> Result<(Admitted, R::Output, Standing), Fault> {
+        let head = Head::read(&self.folder)?;
+        let tail = replay(&self.folder, &head, |write| reader.replay(write))?;
+        let mut standing = Standing::Unvouched;
+        if let Some(testimony) = self.testimony()? {
+            testimony.vouch(head.disk, tail.run, tail.record)?;
+            (run.boot, run.after, standing) = (tail.run.boot, testimony.nonce, Standing::Vouched);
+        }
+        let needed = reader.snapshots();
+        for &id in &needed {
+            snapshots::read(&self.folder, head.disk, id, |slice| reader.load(id, slice))?;
+        }
+        let head = Head { last_segment: tail.segment, ..head };
+        let admitted = Admitted { head, run, last_record: tail.record, snapshots: needed };
+        let node = reader.finish(admitted.identity())?;
+        // The segments beyond the tail are about to be deleted, so the head must stop naming them.
+        head.write(&self.folder)?;
+        Ok((admitted, node, standing))
+    }
+
+    pub(crate) fn testimony(&self) -> io::Result<Option<Testimony>> {
+        self.witness.as_ref().map_or(Ok(None), Testimony::read)
+    }
+
+    fn begin(self, admitted: &Admitted, rng: SmallRng, first: Option<&[u8]>) -> io::Result<Log<F>> {
+        let Admitted { head, run, last_record, ref snapshots } = *admitted;
+        for name in Name::list(&self.folder)? {
+            let needed = match name {
+                Name::Head | Name::NewHead => true,
+                Name::Segment(number) => head.segments().contains(&number),
+                Name::Snapshot(id) => snapshots.contains(&id),
+            };
+            if !needed {
+                self.folder.remove(&name.text())?;
+            }
+        }
+        let segments = Segments::new(self.folder, head, rng);
+        Log::begin(segments, self.sizes, self.witness, (head.disk, run), last_record, first)
+    }
+
+    /// Moves our files into a new subfolder, and returns its name.
+    fn set_aside(&self) -> io::Result<String> {
+        let taken = self.folder.list()?;
+        let place = (1..).map(|n| format!("{REJECTED}{n}")).find(|place| !taken.contains(place));
+        let place = place.expect("some number is free");
+        for name in Name::list(&self.folder)? {
+            self.folder.rename(&name.text(), &format!("{place}/{}", name.text()))?;
+            if name == Name::Head {
+                self.folder.sync()?;
+            }
+        }
+        self.folder.sync()?;
+        Ok(place)
+    }
+}

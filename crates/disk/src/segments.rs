@@ -1,0 +1,152 @@
+//! Which files make up the log, and the slow work of making and retiring them.
+//!
+//! **The head names every segment that the log may have written to, and each of them exists.** A segment is labelled
+//! and synced before the head names it, and is reused only after the head has stopped naming it. So a segment that
+//! is missing has been lost, and a file that the head does not name can be deleted.
+//!
+//! A segment is filled before it is used, so that syncing a write changes none of the file system's own records.
+
+use std::io;
+
+use rand::{Rng, rngs::SmallRng};
+use wire::DiskId;
+
+use crate::{
+    Fault, File, Folder,
+    format::{self, Name},
+};
+
+/// The most that is written between two syncs off the log's path. The log's own sync may have to wait behind it.
+pub const BACKGROUND_SYNC_BYTES: u64 = 1 << 20;
+
+/// Segments start small and double as they fill, so that an idle node takes little space.
+#[derive(Clone, Copy, Debug)]
+pub struct Sizes {
+    pub first_segment_bytes: u64,
+    pub largest_segment_bytes: u64,
+}
+
+impl Default for Sizes {
+    fn default() -> Self {
+        Sizes { first_segment_bytes: 256 << 10, largest_segment_bytes: 16 << 20 }
+    }
+}
+
+/// A record, and the segment that holds it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place {
+    pub segment: u64,
+    pub record: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Head {
+    pub disk: DiskId,
+    pub start: Place,
+    pub last_segment: u64,
+}
+
+impl Head {
+    pub fn empty(disk: DiskId) -> Head {
+        Head { disk, start: Place { segment: 1, record: 1 }, last_segment: 0 }
+    }
+
+    pub fn read(folder: &impl Folder) -> Result<Head, Fault> {
+        let (_, [disk, segment, record, last_segment]) = Name::Head.open(folder)?;
+        // No real count comes near this, and those that follow from these can then never overflow.
+        if segment.max(record).max(last_segment) > u64::MAX / 2 {
+            return Err(Fault::Rejected("`head` makes no sense".into()));
+        }
+        Ok(Head { disk: DiskId(disk), start: Place { segment, record }, last_segment })
+    }
+
+    pub fn write(&self, folder: &impl Folder) -> io::Result<()> {
+        let file = folder.create(&Name::NewHead.text())?;
+        file.write(0, &format::label([self.disk.0, self.start.segment, self.start.record, self.last_segment]))?;
+        file.sync()?;
+        folder.rename(&Name::NewHead.text(), &Name::Head.text())?;
+        folder.sync()
+    }
+
+    pub fn segments(&self) -> std::ops::RangeInclusive<u64> {
+        self.start.segment..=self.last_segment
+    }
+}
+
+pub struct Segment<F: Folder> {
+    pub number: u64,
+    pub file: F::File,
+    pub salt: u64,
+    pub size: u64,
+}
+
+impl<F: Folder> Segment<F> {
+    pub fn open(folder: &F, disk: DiskId, number: u64) -> Result<Segment<F>, Fault> {
+        let name = Name::Segment(number);
+        let (file, [owner, labelled, salt, _]) = name.open(folder)?;
+        if (owner, labelled) != (disk.0, number) {
+            return Err(Fault::Rejected(format!("`{}` is a copy of another file", name.text())));
+        }
+        Ok(Segment { number, size: file.size()?, file, salt })
+    }
+}
+
+pub struct Segments<F: Folder> {
+    folder: F,
+    head: Head,
+    rng: SmallRng,
+    /// Segments that the head no longer names, kept to be used again.
+    retired: Vec<u64>,
+    /// Named by the head, and not yet written to.
+    pub spare: Option<Segment<F>>,
+}
+
+impl<F: Folder> Segments<F> {
+    pub fn new(folder: F, head: Head, rng: SmallRng) -> Segments<F> {
+        Segments { folder, head, rng, retired: Vec::new(), spare: None }
+    }
+
+    /// Makes the next segment, of at least `size` bytes. It is part of the log only after [`Segments::publish`].
+    pub fn prepare(&mut self, size: u64) -> io::Result<Segment<F>> {
+        let number = self.head.last_segment + 1;
+        let name = Name::Segment(number).text();
+        let file = match self.retired.pop() {
+            Some(old) => {
+                self.folder.rename(&Name::Segment(old).text(), &name)?;
+                self.folder.open(&name)?
+            }
+            None => self.folder.create(&name)?,
+        };
+        let filled = file.size()?;
+        let zeros = vec![0; size.saturating_sub(filled).min(BACKGROUND_SYNC_BYTES) as usize];
+        for offset in (filled..size).step_by(BACKGROUND_SYNC_BYTES as usize) {
+            file.write(offset, &zeros[..(size - offset).min(BACKGROUND_SYNC_BYTES) as usize])?;
+            file.sync()?;
+        }
+        let salt = self.rng.random();
+        file.write(0, &format::label([self.head.disk.0, number, salt, 0]))?;
+        file.sync()?;
+        self.folder.sync()?;
+        self.head.last_segment = number;
+        Ok(Segment { number, file, salt, size: size.max(filled) })
+    }
+
+    pub fn publish(&self) -> io::Result<()> {
+        self.head.write(&self.folder)
+    }
+
+    /// Makes the log begin at `start`.
+    pub fn trim(&mut self, start: Place) -> io::Result<()> {
+        if start <= self.head.start {
+            return Ok(());
+        }
+        let freed = self.head.start.segment..start.segment;
+        self.head.start = start;
+        self.publish()?;
+        // What a whole round from one checkpoint to the next did not need, the following round will not need either.
+        for unused in std::mem::replace(&mut self.retired, freed.collect()) {
+            self.folder.remove(&Name::Segment(unused).text())?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,72 @@
+//! The witness: a note, kept in memory-backed storage outside the data folder, of how far the log has been synced.
+//!
+//! **Whatever a node has said, the witness already knew the write that it rested on.** A run syncs its nonce to the
+//! log, then writes it to the witness, and only then starts. After each later sync it updates the witness before the
+//! node hears of that sync. So a disk whose last run is the witness's, and which reaches the witness's position, has
+//! forgotten nothing that anyone was told. An old copy of it lacks the nonce or the position.
+//!
+//! A run that dies between logging its nonce and writing the witness has said nothing. Its record names the nonce
+//! that it found in the witness, so the next run can still match the two.
+
+use std::io;
+
+use wire::{Boot, DiskId};
+
+use crate::{Fault, File, format};
+
+/// One start of a node on a disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Run {
+    pub nonce: u64,
+    pub boot: Boot,
+    /// The nonce of the witness that vouched for the disk when this run began; with none, its own.
+    pub after: u64,
+}
+
+impl Run {
+    pub fn encode(&self) -> Vec<u8> {
+        [self.nonce, self.boot.0, self.after].map(u64::to_le_bytes).concat()
+    }
+
+    pub fn decode(body: &[u8]) -> Option<Run> {
+        format::words(body).map(|[nonce, boot, after]| Run { nonce, boot: Boot(boot), after })
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Testimony {
+    pub disk: DiskId,
+    pub nonce: u64,
+    /// The number of the last record synced.
+    pub synced: u64,
+}
+
+impl Testimony {
+    /// A witness that is empty or unreadable vouches for nothing, and accuses nothing.
+    pub fn read(witness: &impl File) -> io::Result<Option<Testimony>> {
+        match format::read_label(witness, "witness") {
+            Ok([disk, nonce, synced, _]) => Ok(Some(Testimony { disk: DiskId(disk), nonce, synced })),
+            Err(Fault::Stop(crate::Error::Io(error))) => Err(error),
+            Err(_) => Ok(None),
+        }
+    }
+
+    /// One small write to memory, which the death of the process cannot tear.
+    pub fn write(&self, witness: &impl File) -> io::Result<()> {
+        witness.write(0, &format::label([self.disk.0, self.nonce, self.synced, 0]))
+    }
+
+    /// Whether a log that ends at `last_record`, in `run`, holds all that the witness saw.
+    pub fn vouch(&self, disk: DiskId, run: Run, last_record: u64) -> Result<(), Fault> {
+        let reason = if disk != self.disk {
+            "another disk has been used in this folder since the machine started".into()
+        } else if self.nonce != run.nonce && self.nonce != run.after {
+            "the log lacks the node's last run: it is an old copy".into()
+        } else if last_record < self.synced {
+            format!("the log ends at record {last_record}, but {} were synced: it is old or damaged", self.synced)
+        } else {
+            return Ok(());
+        };
+        Err(Fault::Rejected(reason))
+    }
+}
