@@ -1,5 +1,7 @@
 //! The command line. Each subcommand has a file of its own, and none holds any of the ledger's logic.
 
+mod remote;
+
 use std::{io::IsTerminal, process::ExitCode};
 
 use clap::{Parser, Subcommand};
@@ -15,11 +17,16 @@ struct Cli {
 }
 
 #[derive(Subcommand)]
-enum Command {}
+enum Command {
+    #[command(flatten)]
+    Remote(remote::Command),
+}
 
 impl Command {
     fn run(self) -> anyhow::Result<()> {
-        match self {}
+        match self {
+            Command::Remote(command) => command.run(),
+        }
     }
 }
 

@@ -1,0 +1,118 @@
+//! The commands that talk to a running cluster. With `--json` they print what the HTTP API would answer.
+
+mod load;
+mod money;
+mod policy;
+mod shards;
+
+use std::{io::Write, time::Duration};
+
+use clap::{Args, Subcommand};
+use client::Client;
+use http::Problem;
+use serde::Serialize;
+use wire::Addr;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Create a currency, with its whole supply in a reserve account
+    Currency(Remote<money::Issue>),
+    /// Open an empty account
+    Open(Remote<money::Open>),
+    /// Pay from one account to another
+    Pay(Remote<money::Pay>),
+    /// Show an account's balance
+    Balance(Remote<money::Balance>),
+    /// Open and fund many accounts
+    Load(Remote<load::Load>),
+    /// Show the shard tree
+    Shards(Remote<shards::Tree>),
+    /// Split a shard in two
+    Split(Remote<shards::Split>),
+    /// Merge a shard with its sibling
+    Merge(Remote<shards::Merge>),
+    /// Show or change when shards split and merge by themselves
+    Policy(Remote<policy::Change>),
+    /// After a power cut that a node did not survive, let the remaining disks vote
+    ///
+    /// Be sure that none of them has been restored from an older copy: such a disk may undo committed transfers.
+    Trust(Remote<policy::Trust>),
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<()> {
+        match self {
+            Command::Currency(remote) => remote.run(),
+            Command::Open(remote) => remote.run(),
+            Command::Pay(remote) => remote.run(),
+            Command::Balance(remote) => remote.run(),
+            Command::Load(remote) => remote.run(),
+            Command::Shards(remote) => remote.run(),
+            Command::Split(remote) => remote.run(),
+            Command::Merge(remote) => remote.run(),
+            Command::Policy(remote) => remote.run(),
+            Command::Trust(remote) => remote.run(),
+        }
+    }
+}
+
+/// What one command does, once it has a client.
+pub trait Action: Args {
+    async fn act(self, client: &Client) -> Result<Report, Problem>;
+}
+
+/// A result, for people and for programs.
+pub struct Report {
+    text: String,
+    json: serde_json::Value,
+}
+
+impl Report {
+    fn new(text: String, json: impl Serialize) -> Report {
+        Report { text, json: serde_json::json!(json) }
+    }
+}
+
+#[derive(Args)]
+pub struct Remote<A: Action> {
+    #[command(flatten)]
+    action: A,
+    /// Any node of the cluster, or several with commas. This is its own port, not its HTTP port
+    #[arg(
+        long,
+        env = "PENNYRAIL_NODE",
+        value_name = "HOST:PORT",
+        value_delimiter = ',',
+        default_value = "127.0.0.1:7001"
+    )]
+    node: Vec<String>,
+    /// How long to keep trying
+    #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+    /// Print the result, or the problem, as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+impl<A: Action> Remote<A> {
+    fn run(self) -> anyhow::Result<()> {
+        let Remote { action, node, timeout, json } = self;
+        let result = tokio::runtime::Runtime::new()?.block_on(async {
+            let client = Client::connect(node.iter().map(|node| Addr::from(node.as_str())).collect()).await;
+            let client = client.map_err(|error| {
+                Problem::unavailable(format!(
+                    "{error}. Name a node with --node, or start a cluster with `pennyrail up`"
+                ))
+            })?;
+            action.act(&client.with_timeout(timeout)).await
+        });
+        let mut out = std::io::stdout();
+        match &result {
+            Ok(report) if json => writeln!(out, "{}", report.json)?,
+            Ok(report) => writeln!(out, "{}", report.text)?,
+            Err(problem) if json => writeln!(out, "{}", serde_json::json!(problem))?,
+            Err(_) => {}
+        }
+        result.map(drop).map_err(|problem| anyhow::anyhow!(problem.detail))
+    }
+}

@@ -1,0 +1,109 @@
+//! `pennyrail currency`, `open`, `pay` and `balance`.
+
+use clap::Args;
+use client::{Client, PayError, Wait, new_transfer_id};
+use http::{Problem, view};
+use ledger::{AccountId, Amount, Currency, Invalid, Transfer, TransferId};
+
+use super::{Action, Report};
+
+#[derive(Args)]
+pub struct Issue {
+    /// 3 to 6 capital letters or digits, such as PNY
+    code: Currency,
+    /// All that there will ever be, in the smallest unit
+    #[arg(value_parser = amount, allow_negative_numbers = true)]
+    supply: Amount,
+}
+
+impl Action for Issue {
+    async fn act(self, client: &Client) -> Result<Report, Problem> {
+        let Issue { code, supply } = self;
+        let state = if client.issue(code, supply).await?.created { "created" } else { "already exists" };
+        let text = format!("{code} {state}, with a supply of {}; top accounts up from reserve:{code}", supply.get());
+        Ok(Report::new(text, view::Currency::new(code, supply)))
+    }
+}
+
+#[derive(Args)]
+pub struct Open {
+    /// A number or a UUID, of your choosing
+    account: AccountId,
+    currency: Currency,
+}
+
+impl Action for Open {
+    async fn act(self, client: &Client) -> Result<Report, Problem> {
+        let opened = client.open(self.account, self.currency).await?;
+        let state = if opened.created { "opened" } else { "is already open" };
+        let text = format!("account {} {state}, in {}", self.account, self.currency);
+        Ok(Report::new(text, view::Account::from(opened.account)))
+    }
+}
+
+#[derive(Args)]
+pub struct Pay {
+    /// An account, or reserve:CODE for a currency's reserve
+    #[arg(value_parser = account)]
+    from: AccountId,
+    #[arg(value_parser = account)]
+    to: AccountId,
+    /// In the currency's smallest unit
+    #[arg(value_parser = amount, allow_negative_numbers = true)]
+    amount: Amount,
+    /// The idempotency key, a UUIDv7. Repeat it to retry without paying twice [default: a new one]
+    #[arg(long)]
+    key: Option<TransferId>,
+    /// Return once the payer is debited, without waiting to see the credit
+    #[arg(long)]
+    no_settle: bool,
+}
+
+impl Action for Pay {
+    async fn act(self, client: &Client) -> Result<Report, Problem> {
+        let Pay { from, to, amount, key, no_settle } = self;
+        let transfer = Transfer { id: key.unwrap_or_else(new_transfer_id), from, to, amount };
+        let wait = if no_settle { Wait::Committed } else { Wait::Settled };
+        let commit = client.transfer(transfer, wait).await.map_err(|error| {
+            let is_unknown = matches!(error, PayError::Unknown(_));
+            let mut problem = Problem::from(error);
+            if is_unknown {
+                problem.detail += &format!(": --key {}", transfer.id);
+            }
+            problem
+        })?;
+        let view = view::Transfer::new(transfer, wait, commit);
+        let paid = if commit.replayed { "already paid" } else { "paid" };
+        let text = format!(
+            "{paid} {} from {from} to {to}, leaving {} ({}, key {})",
+            view.amount, view.balance, view.status, view.id
+        );
+        Ok(Report::new(text, view))
+    }
+}
+
+#[derive(Args)]
+pub struct Balance {
+    /// An account, or reserve:CODE for a currency's reserve
+    #[arg(value_parser = account)]
+    account: AccountId,
+}
+
+impl Action for Balance {
+    async fn act(self, client: &Client) -> Result<Report, Problem> {
+        let account = client.account(self.account).await?.ok_or_else(|| Problem::no_such_account(self.account))?;
+        Ok(Report::new(format!("{} {}", account.balance, account.currency), view::Account::from(account)))
+    }
+}
+
+fn account(text: &str) -> Result<AccountId, Invalid> {
+    match text.strip_prefix("reserve:") {
+        Some(code) => code.parse().map(AccountId::reserve),
+        None => text.parse(),
+    }
+}
+
+pub fn amount(text: &str) -> Result<Amount, Invalid> {
+    // Whatever is not a whole number is out of range, as 0 is.
+    Amount::try_from(text.parse().unwrap_or(0))
+}

@@ -1,0 +1,82 @@
+//! `pennyrail policy` and `trust`.
+
+use std::time::Duration;
+
+use clap::{Args, builder::BoolishValueParser};
+use client::Client;
+use http::Problem;
+use serde_json::json;
+use wire::Policy;
+
+use super::{Action, Report};
+
+#[derive(Args)]
+pub struct Change {
+    /// Whether shards split and merge by themselves
+    #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+    autoscale: Option<bool>,
+    /// Split a shard above this many transfers and reads a second, or `auto`: when it keeps its node busy
+    #[arg(long, value_name = "RATE", value_parser = rate)]
+    split_above: Option<Rate>,
+    /// Merge siblings that together stay below this rate, or `auto`: when one node would hardly notice both
+    #[arg(long, value_name = "RATE", value_parser = rate)]
+    merge_below: Option<Rate>,
+    /// How long they must stay below it, such as 2m
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    merge_after: Option<Duration>,
+}
+
+/// None is `auto`.
+type Rate = Option<u32>;
+
+fn rate(text: &str) -> Result<Rate, &'static str> {
+    if text == "auto" { Ok(None) } else { text.parse().map(Some).or(Err("give a whole number a second, or `auto`")) }
+}
+
+impl Action for Change {
+    async fn act(self, client: &Client) -> Result<Report, Problem> {
+        let old = client.status(None).await?.policy;
+        let new = Policy {
+            autoscale: self.autoscale.unwrap_or(old.autoscale),
+            split_above: self.split_above.unwrap_or(old.split_above),
+            merge_below: self.merge_below.unwrap_or(old.merge_below),
+            merge_after: self.merge_after.unwrap_or(old.merge_after),
+        };
+        if new != old {
+            client.set_policy(new).await?;
+        }
+
+        let show = |rate: Rate| rate.map_or("auto".into(), |rate| format!("{rate} a second"));
+        let text = format!(
+            "autoscale    {}\nsplit above  {}\nmerge below  {}\nmerge after  {}",
+            if new.autoscale { "on" } else { "off" },
+            show(new.split_above),
+            show(new.merge_below),
+            humantime::format_duration(new.merge_after),
+        );
+        let json = json!({
+            "autoscale": new.autoscale,
+            "split_above": new.split_above,
+            "merge_below": new.merge_below,
+            "merge_after_s": new.merge_after.as_secs_f64(),
+        });
+        Ok(Report::new(text, json))
+    }
+}
+
+#[derive(Args)]
+pub struct Trust {}
+
+impl Action for Trust {
+    async fn act(self, client: &Client) -> Result<Report, Problem> {
+        let (mut lines, mut nodes) = (Vec::new(), Vec::new());
+        for (node, trusted) in client.trust().await? {
+            lines.push(match &trusted {
+                Ok(replicas) => format!("{node}: {replicas} waiting replicas may now vote"),
+                Err(error) => format!("{node}: {error}"),
+            });
+            nodes.push(json!({ "node": node, "trusted": trusted.ok() }));
+        }
+        Ok(Report::new(lines.join("\n"), json!({ "nodes": nodes })))
+    }
+}
