@@ -84,10 +84,10 @@ impl Client {
         let client = Client::new(seeds);
         let mut failure = ConnectError::NoSeeds;
         for node in client.seeds.iter().cloned() {
-            failure = match link::dial(&node).await {
+            failure = match link::dial(&node).await.map(drop) {
                 Err(reason) => ConnectError::Unreachable { node, reason },
-                Ok(_) if client.routes(None).await.is_ok() => return Ok(client.clone()),
-                Ok(_) => return Err(ConnectError::Mute(node)),
+                Ok(()) if client.routes(None).await.is_ok() => return Ok(client.clone()),
+                Ok(()) => return Err(ConnectError::Mute(node)),
             };
         }
         Err(failure)

@@ -31,7 +31,8 @@ const IDLE_CAPACITY: usize = 4096;
 
 /// Calls under way. `T` is the caller's tag for each.
 pub struct Calls<T> {
-    open: FxHashMap<u64, Call<T>>,
+    /// Boxed, because calls are large and move often.
+    open: FxHashMap<u64, Box<Call<T>>>,
     timers: BTreeSet<(Duration, u64)>,
     contacts: Contacts,
     seeds: Vec<Addr>,
@@ -105,7 +106,8 @@ impl<T> Calls<T> {
 
     /// Like `start`, but never asks a node to relay. For calls that are themselves relays, so that none loops.
     pub fn start_direct(&mut self, now: Duration, routes: &Routes, op: Op, target: Target, deadline: Duration, tag: T) {
-        let call = Call { may_relay: false, ..self.new_call(op, target, deadline, tag) };
+        let mut call = self.new_call(op, target, deadline, tag);
+        call.may_relay = false;
         self.send(now, routes, call);
     }
 
@@ -182,9 +184,9 @@ impl<T> Calls<T> {
         self.open.is_empty()
     }
 
-    fn new_call(&mut self, op: Op, target: Target, deadline: Duration, tag: T) -> Call<T> {
+    fn new_call(&mut self, op: Op, target: Target, deadline: Duration, tag: T) -> Box<Call<T>> {
         self.last_id += 1;
-        Call {
+        Box::new(Call {
             id: self.last_id,
             search: Search::new(target, op.key(), self.rng.random()),
             op,
@@ -196,10 +198,10 @@ impl<T> Calls<T> {
             pauses: 0,
             timeouts: 0,
             reason: None,
-        }
+        })
     }
 
-    fn redirected(&mut self, now: Duration, routes: &Routes, from: &Addr, mut call: Call<T>) {
+    fn redirected(&mut self, now: Duration, routes: &Routes, from: &Addr, mut call: Box<Call<T>>) {
         let has_moved = call.search.follow(routes);
         let is_cut_off = call.search.leader().is_some_and(|leader| self.contacts.note_named(now, leader));
         let is_relayed = call.attempt.as_ref().is_some_and(|attempt| attempt.relay);
@@ -215,7 +217,7 @@ impl<T> Calls<T> {
         }
     }
 
-    fn refused(&mut self, now: Duration, routes: &Routes, from: &Addr, reason: Unavailable, mut call: Call<T>) {
+    fn refused(&mut self, now: Duration, routes: &Routes, from: &Addr, reason: Unavailable, mut call: Box<Call<T>>) {
         call.reason = Some(reason);
         if !call.is_asking(from) {
             self.park(call.timer, call);
@@ -230,7 +232,7 @@ impl<T> Calls<T> {
     }
 
     /// The call's timer has fired.
-    fn wake(&mut self, now: Duration, routes: &Routes, mut call: Call<T>) {
+    fn wake(&mut self, now: Duration, routes: &Routes, mut call: Box<Call<T>>) {
         let Some(attempt) = &call.attempt else { return self.send(now, routes, call) };
         let quiet_since = self.contacts.last_heard(&attempt.node).unwrap_or_default().max(attempt.sent);
         let (silent_at, lost_at) = (quiet_since + call.silence(), attempt.sent + call.patience());
@@ -248,7 +250,7 @@ impl<T> Calls<T> {
     }
 
     /// Asks the best node that is not silent. The silent ones passed over get a copy now and then, as a probe.
-    fn send(&mut self, now: Duration, routes: &Routes, mut call: Call<T>) {
+    fn send(&mut self, now: Duration, routes: &Routes, mut call: Box<Call<T>>) {
         call.search.follow(routes);
         let search = &call.search;
         let is_for_group = call.may_relay && matches!(search.target, Target::Group(_));
@@ -271,26 +273,26 @@ impl<T> Calls<T> {
         self.send_to(now, node.clone(), is_for_group || call.may_relay && is_cut_off, call);
     }
 
-    fn send_to(&mut self, now: Duration, node: Addr, relay: bool, mut call: Call<T>) {
+    fn send_to(&mut self, now: Duration, node: Addr, relay: bool, mut call: Box<Call<T>>) {
         self.outgoing.push((node.clone(), Request { id: call.id, relay, op: call.op.clone() }));
         call.attempt = Some(Attempt { node, sent: now, relay });
         self.park(now + call.silence(), call);
     }
 
-    fn pause(&mut self, now: Duration, [first, longest]: [Duration; 2], mut call: Call<T>) {
+    fn pause(&mut self, now: Duration, [first, longest]: [Duration; 2], mut call: Box<Call<T>>) {
         let span = (first * (1 << call.pauses.min(8))).min(longest);
         (call.attempt, call.pauses) = (None, call.pauses.saturating_add(1));
         let jittered = span * self.rng.random_range(50..=100) / 100;
         self.park(now + jittered, call);
     }
 
-    fn park(&mut self, until: Duration, mut call: Call<T>) {
+    fn park(&mut self, until: Duration, mut call: Box<Call<T>>) {
         call.timer = until.min(call.deadline);
         self.timers.insert((call.timer, call.id));
         self.open.insert(call.id, call);
     }
 
-    fn take(&mut self, id: u64) -> Option<Call<T>> {
+    fn take(&mut self, id: u64) -> Option<Box<Call<T>>> {
         let call = self.open.remove(&id)?;
         self.timers.remove(&(call.timer, id));
         Some(call)

@@ -1,0 +1,144 @@
+//! The client on real sockets, against a node that says what each test needs and a real one seldom would.
+
+use std::{
+    collections::HashSet,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use client::{Bulk, Client, Commit, ConnectError, PayError, Unknown, Wait, new_transfer_id};
+use ledger::{Account, Amount, Key, Outcome, ReceiptId, Rejection, Stream, Transfer};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+};
+use wire::{Addr, Answer, Hello, Op, Request, Response, Unavailable};
+
+/// Starts a node that answers by `script`, last request first. It hangs up when the script has no answer.
+async fn node(mut script: impl FnMut(Op) -> Option<Answer> + Send + 'static) -> Addr {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let addr = listener.local_addr().unwrap().to_string().as_str().into();
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            serve(stream, &mut script).await;
+        }
+    });
+    addr
+}
+
+async fn serve(mut stream: TcpStream, script: &mut impl FnMut(Op) -> Option<Answer>) -> Option<()> {
+    const LIMIT: usize = 1 << 20;
+    assert_eq!(wire::decode(&mut &frame(&mut stream).await?[..], LIMIT), Ok(Some(Hello::Client)));
+    loop {
+        let requests: Vec<Request> = wire::decode(&mut &frame(&mut stream).await?[..], LIMIT).unwrap().unwrap();
+        let respond = |Request { id, op, .. }| Some(Response { id, answer: script(op)? });
+        let mut bytes = Vec::new();
+        wire::encode(&requests.into_iter().rev().map(respond).collect::<Option<Vec<_>>>()?, &mut bytes);
+        stream.write_all(&bytes).await.ok()?;
+    }
+}
+
+async fn frame(stream: &mut TcpStream) -> Option<Vec<u8>> {
+    let length = stream.read_u32_le().await.ok()?;
+    let mut frame = length.to_le_bytes().to_vec();
+    frame.resize(4 + length as usize, 0);
+    stream.read_exact(&mut frame[4..]).await.ok()?;
+    Some(frame)
+}
+
+fn transfer(amount: u64) -> Transfer {
+    Transfer { id: new_transfer_id(), from: 1.into(), to: 2.into(), amount: amount.try_into().unwrap() }
+}
+
+fn committed(balance: u64, receipt: Option<u64>) -> Option<Answer> {
+    let receipt = receipt.map(|number| ReceiptId { stream: Stream(Key(0)), number });
+    Some(Answer::Paid { outcome: Outcome::Committed { sequence: 1, balance, receipt }, replayed: false })
+}
+
+#[tokio::test]
+async fn a_broken_connection_is_opened_again_for_the_same_transfer() {
+    let (sent, mut attempts) = (transfer(5), 0);
+    let node = node(move |op| {
+        assert_eq!(op, Op::Pay(sent));
+        attempts += 1;
+        committed(attempts, None).filter(|_| attempts == 3)
+    });
+    let commit = Client::new(vec![node.await]).transfer(sent, Wait::Settled).await.unwrap();
+    assert_eq!((commit.balance, commit.settled), (3, true));
+}
+
+#[tokio::test]
+async fn a_batch_too_big_for_one_frame_keeps_its_order() {
+    let node = node(|op| match op {
+        Op::Pay(transfer) => committed(transfer.amount.get(), None),
+        _ => None,
+    });
+    let transfers: Vec<_> = (1..=60_000).map(transfer).collect();
+    let outcomes = Client::new(vec![node.await]).transfer_batch(&transfers, Wait::Committed).await;
+    assert!(outcomes.into_iter().map(|outcome| outcome.unwrap().balance).eq(1..=60_000));
+}
+
+#[tokio::test]
+async fn a_late_credit_leaves_a_transfer_committed() {
+    let node = node(|op| match op {
+        Op::Pay(transfer) => committed(0, Some(transfer.amount.get())),
+        Op::AwaitCredit { receipt, .. } if receipt.number == 2 => Some(Answer::Done),
+        _ => Some(Answer::Retry(Unavailable::NotCredited)),
+    });
+    let client = Client::new(vec![node.await]).with_settle_timeout(Duration::from_millis(500));
+    let outcomes = client.transfer_batch(&[transfer(1), transfer(2)], Wait::Settled).await;
+    assert!(matches!(outcomes[..], [Ok(Commit { settled: false, .. }), Ok(Commit { settled: true, .. })]));
+}
+
+#[tokio::test]
+async fn nothing_but_an_outcome_is_taken_for_a_rejection() {
+    for (answer, why) in [
+        (None, Unknown::Silence),
+        (Some(Answer::Retry(Unavailable::NoOwner)), Unknown::Unavailable(Unavailable::NoOwner)),
+        (Some(Answer::Conflict("busy".into())), Unknown::Misunderstood),
+        (Some(Answer::Done), Unknown::Misunderstood),
+    ] {
+        let client = Client::new(vec![node(move |_| answer.clone()).await]).with_timeout(Duration::from_millis(500));
+        assert_eq!(client.transfer(transfer(5), Wait::Committed).await, Err(PayError::Unknown(why)));
+    }
+}
+
+#[tokio::test]
+async fn connecting_skips_a_dead_seed_and_names_it_if_there_is_no_other() {
+    let (dead, alive) = (Addr::from("127.0.0.1:1"), node(|_| Some(Answer::Routes(Vec::new()))).await);
+    assert!(Client::connect(vec![dead.clone(), alive]).await.is_ok());
+    assert!(
+        matches!(Client::connect(vec![dead.clone()]).await, Err(ConnectError::Unreachable { node, .. }) if node == dead)
+    );
+}
+
+#[tokio::test]
+async fn a_load_funds_each_new_account_once_even_when_ids_are_too_old() {
+    let funded = Arc::new(Mutex::new(HashSet::new()));
+    let mut refused = HashSet::new();
+    let node = node({
+        let funded = funded.clone();
+        move |op| match op {
+            Op::Open { account: id, currency } => {
+                let account = Account { id, currency, balance: 0, sequence: u64::from(u128::from(id) < 100) };
+                Some(Answer::Opened { account, created: false })
+            }
+            Op::Pay(Transfer { id, .. }) if refused.len() < 500 || refused.contains(&id) => {
+                refused.insert(id);
+                Some(Answer::Paid { outcome: Outcome::Rejected(Rejection::IdTooOld), replayed: false })
+            }
+            Op::Pay(Transfer { id, to, .. }) => {
+                funded.lock().unwrap().insert((u128::from(to), id));
+                committed(0, None)
+            }
+            _ => Some(Answer::Done),
+        }
+    });
+    let bulk = Bulk { accounts: 0..3000, currency: "PNY".parse().unwrap(), balance: Amount::try_from(7).ok() };
+    let mut done = 0;
+    Client::new(vec![node.await]).load(bulk, |accounts| done = accounts).await.unwrap();
+
+    let mut funded: Vec<u128> = funded.lock().unwrap().iter().map(|(account, _)| *account).collect();
+    funded.sort();
+    assert_eq!((done, funded), (3000, (100..3000).collect()));
+}
