@@ -1,0 +1,113 @@
+//! What is fixed when a local cluster is founded. Its file is also the proof that it has been, so that it never is again.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    net::{Ipv4Addr, TcpListener},
+    path::Path,
+    process::Command,
+};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use wire::Addr;
+
+use super::{Plan, Process};
+
+const FILE: &str = "layout.json";
+
+/// Below the ports that the system gives to outgoing connections.
+const ANY_PORT: std::ops::Range<u16> = 15_000..30_000;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Layout {
+    cluster: u64,
+    nodes: u16,
+    pub replicas: u8,
+    pub base_port: u16,
+}
+
+impl Layout {
+    pub fn read(dir: &Path) -> Result<Option<Layout>> {
+        let path = dir.join(FILE);
+        let layout = match fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            text => text.and_then(|text| Ok(serde_json::from_slice::<Layout>(&text)?)),
+        };
+        layout.with_context(|| format!("cannot read {}", path.display()))?.checked().map(Some)
+    }
+
+    pub fn choose(plan: &Plan) -> Result<Layout> {
+        let nodes = u16::try_from(plan.nodes).unwrap_or(u16::MAX);
+        let replicas = plan.replicas.min(nodes.try_into().unwrap_or(u8::MAX));
+        let at = |base_port| Layout { cluster: rand::random(), nodes, replicas, base_port }.checked()?.if_ports_free();
+        match plan.base_port {
+            Some(base_port) => at(base_port),
+            None => {
+                let anywhere = || at(rand::random_range(ANY_PORT));
+                (0..100).fold(anywhere(), |found, _| found.or_else(|_| anywhere()))
+            }
+        }
+    }
+
+    fn checked(self) -> Result<Layout> {
+        ensure!(self.nodes > 0 && self.replicas > 0, "a cluster needs at least one node and one replica");
+        let last_port = u32::from(self.base_port) + 2 * u32::from(self.nodes);
+        ensure!(last_port < u16::MAX.into(), "the ports would run past 65535; use fewer nodes or a lower --base-port");
+        Ok(self)
+    }
+
+    fn if_ports_free(self) -> Result<Layout> {
+        for port in self.base_port + 1..=self.base_port + 2 * self.nodes {
+            TcpListener::bind((Ipv4Addr::LOCALHOST, port))
+                .with_context(|| format!("cannot use port {port}; free it, or choose another --base-port"))?;
+        }
+        Ok(self)
+    }
+
+    pub fn processes(&self, plan: &Plan, dir: &Path) -> Vec<Process> {
+        let addr = |i: u16| format!("127.0.0.1:{}", self.base_port + self.nodes + i);
+        let memory = crate::memory_bytes() / u64::from(self.nodes);
+        let process = |i: u16| {
+            let (name, http) = (format!("n{i}"), format!("127.0.0.1:{}", self.base_port + i));
+            let data = dir.join(&name);
+            let mut command = vec![plan.program.display().to_string(), "node".into()];
+            let mut flag = |flag: &str, value: String| command.extend([format!("--{flag}"), value]);
+            flag("data", data.display().to_string());
+            flag("name", name.clone());
+            flag("machine", name.clone());
+            flag("listen", addr(i));
+            flag("http", http.clone());
+            flag("memory", memory.to_string());
+            flag("cluster", format!("{:016x}", self.cluster));
+            (1..=self.nodes).filter(|&seed| seed != i).take(4).for_each(|seed| flag("join", addr(seed)));
+            command.extend(plan.drill.then(|| "--drill".into()));
+            Process::new(name, Addr::from(&addr(i)[..]), format!("http://{http}"), data, command)
+        };
+        (1..=self.nodes).map(process).collect()
+    }
+
+    /// Founds the cluster on the first node's folder.
+    pub fn found(&self, dir: &Path, nodes: &[Process]) -> Result<()> {
+        for node in nodes {
+            ensure!(
+                fs::read_dir(&node.data).map_or(true, |mut files| files.next().is_none()),
+                "{} has been used, but {FILE} is not beside it; put that back, or use an empty folder",
+                node.data.display()
+            );
+            node.remove_witness()?;
+        }
+        let first = &nodes[0];
+        let output = Command::new(&first.command[0])
+            .args(["init", "--no-autoscale", "--name", &first.name, "--machine", &first.name])
+            .args(["--listen", first.addr.as_str(), "--replicas", &self.replicas.to_string()])
+            .args(["--cluster", &format!("{:016x}", self.cluster), "--data"])
+            .arg(&first.data)
+            .output()?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
+        let mut file = File::create(dir.join(FILE))?;
+        file.write_all(&serde_json::to_vec_pretty(self)?)?;
+        file.sync_all()?;
+        Ok(File::open(dir)?.sync_all()?)
+    }
+}

@@ -1,0 +1,141 @@
+//! A cluster of separate processes on this machine, as `up`, `drill` and `demo` run it. All calls block.
+
+mod layout;
+mod process;
+mod survey;
+
+use std::{
+    fs::File,
+    path::PathBuf,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, bail, ensure};
+use layout::Layout;
+pub use process::Process;
+pub use survey::{Shard, ask};
+use wire::{Answer, NodeStatus, Op, Policy};
+
+const POLL: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// The `pennyrail` binary.
+    pub program: PathBuf,
+    /// Holds the folders `n1`, `n2`, ... and the logs `n1.log`, `n2.log`, ...
+    pub dir: PathBuf,
+    pub nodes: usize,
+    /// No more than `nodes` are used.
+    pub replicas: u8,
+    /// Node `i` of `n` serves HTTP on this port plus `i`, and frames on this port plus `n + i`. With none, any free ports.
+    pub base_port: Option<u16>,
+    /// Whether the nodes take a drill's controls.
+    pub drill: bool,
+}
+
+/// Dropping it kills the nodes, and so does the end of this process, however that comes.
+pub struct Cluster {
+    pub nodes: Vec<Process>,
+    /// Whether this start founded it. It then has one shard, and does not scale by itself.
+    pub founded: bool,
+    layout: Layout,
+    _lock: File,
+}
+
+/// What a wait for the cluster returns when its time is up.
+#[derive(Debug, thiserror::Error)]
+#[error("the cluster is not ready: {0}")]
+pub struct NotReady(String);
+
+impl Cluster {
+    /// Starts the nodes. If `plan.dir` has held a cluster, it is that one again, with the nodes and ports that it had.
+    pub fn start(plan: &Plan) -> Result<Cluster> {
+        let (dir, lock) = crate::folder::lock(&plan.dir)?;
+        let earlier = Layout::read(&dir)?;
+        let layout = earlier.map_or_else(|| Layout::choose(plan), Ok)?;
+        let mut nodes = layout.processes(plan, &dir);
+        if earlier.is_none() {
+            layout.found(&dir, &nodes)?;
+        }
+        nodes.iter_mut().try_for_each(Process::start)?;
+        Ok(Cluster { nodes, founded: earlier.is_none(), layout, _lock: lock })
+    }
+
+    pub fn base_port(&self) -> u16 {
+        self.layout.base_port
+    }
+
+    /// Of the running nodes that answer.
+    pub fn statuses(&self) -> Vec<NodeStatus> {
+        let running = self.nodes.iter().filter(|node| node.pid().is_some());
+        running.filter_map(|node| survey::status(&node.addr)).collect()
+    }
+
+    /// Waits until every running node has joined, and every key has a leader with all of its voters and no handoff.
+    pub fn wait_until_serving(&mut self, patience: Duration) -> Result<Vec<Shard>> {
+        self.wait(patience, Cluster::shards_at_rest)
+    }
+
+    /// Splits the widest shards until there are `count`. `patience` is for each round of splits.
+    pub fn split_to(&mut self, count: usize, patience: Duration) -> Result<()> {
+        ensure!(count <= 1 << crate::MAX_DEPTH, "there can be at most {} shards", 1 << crate::MAX_DEPTH);
+        let mut have = self.wait_until_serving(patience)?.len();
+        while have < count {
+            have = self.wait(patience, |cluster| {
+                let shards = cluster.shards_at_rest()?;
+                if shards.len() > have {
+                    return Ok(shards.len());
+                }
+                let depth = shards.iter().map(|shard| shard.marker.prefix.depth()).min();
+                let widest = shards.iter().filter(|shard| Some(shard.marker.prefix.depth()) == depth);
+                let mut answer = None;
+                for shard in widest.take(count - have) {
+                    answer = ask(&shard.leader, Op::Split(shard.marker.prefix)).ok();
+                }
+                Err(NotReady(format!("no shard splits; the last answer was {answer:?}")))
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Waits until every running node has it.
+    pub fn set_policy(&mut self, policy: Policy, patience: Duration) -> Result<()> {
+        let mut taken = false;
+        self.wait(patience, |cluster| {
+            let statuses = cluster.statuses();
+            let Some(behind) = statuses.iter().find(|status| status.policy != policy) else { return Ok(()) };
+            taken = taken || matches!(ask(&behind.addr, Op::SetPolicy(policy)), Ok(Answer::Done));
+            Err(NotReady(format!("{} does not have the new policy", behind.name)))
+        })
+    }
+
+    /// Kills the nodes and deletes their folders and witnesses. Their logs stay.
+    pub fn destroy(mut self) -> Result<()> {
+        self.nodes.iter_mut().for_each(Process::kill);
+        self.nodes.iter_mut().try_for_each(Process::destroy)
+    }
+
+    fn shards_at_rest(&self) -> Result<Vec<Shard>, NotReady> {
+        let statuses = self.statuses();
+        let running = self.nodes.iter().filter(|node| node.pid().is_some()).count();
+        let joined = statuses.iter().filter(|status| status.charter.is_some() && status.nodes.len() >= running).count();
+        if joined < running {
+            return Err(NotReady(format!("{joined} of {running} nodes have joined and met the others")));
+        }
+        survey::shards_at_rest(&statuses, self.layout.replicas).map_err(NotReady)
+    }
+
+    fn wait<T>(&mut self, patience: Duration, mut check: impl FnMut(&Cluster) -> Result<T, NotReady>) -> Result<T> {
+        let deadline = Instant::now() + patience;
+        loop {
+            if let Some(death) = self.nodes.iter_mut().find_map(Process::died) {
+                bail!(death);
+            }
+            match check(self) {
+                Err(_) if Instant::now() < deadline => thread::sleep(POLL),
+                result => return Ok(result?),
+            }
+        }
+    }
+}

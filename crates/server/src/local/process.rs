@@ -1,0 +1,118 @@
+//! One node of a local cluster, and what can be done to it from outside.
+
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::process::CommandExt,
+    path::{Path, PathBuf},
+    process::{Child, Command, Stdio},
+};
+
+use anyhow::{Context, Result};
+use rustix::process::{Pid, Signal, kill_process};
+use wire::Addr;
+
+use crate::{DataFolder, WITNESS_DIR, drill::Remote, folder};
+
+pub struct Process {
+    pub name: String,
+    pub addr: Addr,
+    /// Like `http://127.0.0.1:7101`.
+    pub http: String,
+    pub data: PathBuf,
+    /// Where its output goes.
+    pub log: PathBuf,
+    /// Starts it, program first.
+    pub command: Vec<String>,
+    child: Option<Child>,
+}
+
+impl Process {
+    pub(super) fn new(name: String, addr: Addr, http: String, data: PathBuf, command: Vec<String>) -> Process {
+        Process { name, addr, http, log: data.with_extension("log"), data, command, child: None }
+    }
+
+    /// None once it has been killed, or seen to have died.
+    pub fn pid(&self) -> Option<u32> {
+        self.child.as_ref().map(Child::id)
+    }
+
+    pub fn remote(&self) -> Remote {
+        Remote::new(&self.http)
+    }
+
+    /// Starts it unless it is running, and does not wait for it to serve.
+    pub fn start(&mut self) -> Result<()> {
+        if self.child.is_none() {
+            let log = File::options().create(true).append(true).open(&self.log)?;
+            let mut command = Command::new(&self.command[0]);
+            // The pipe closes when this process ends, and the node then stops. In a process group of its own, a node
+            // that is paused at that moment gets SIGHUP instead.
+            command.args(&self.command[1..]).arg("--stop-with-stdin").stdin(Stdio::piped()).process_group(0);
+            let child = command.stdout(log.try_clone()?).stderr(log).spawn();
+            self.child = Some(child.with_context(|| format!("cannot start {}", self.command[0]))?);
+        }
+        Ok(())
+    }
+
+    /// SIGKILL. It is gone when this returns.
+    pub fn kill(&mut self) {
+        if let Some(mut child) = self.child.take() {
+            // Either can fail only if it has gone already.
+            let _ = child.kill();
+            let _ = child.wait();
+        }
+    }
+
+    pub fn pause(&self) -> Result<()> {
+        self.signal(Signal::STOP)
+    }
+
+    pub fn resume(&self) -> Result<()> {
+        self.signal(Signal::CONT)
+    }
+
+    /// Kills it, and loses what a machine loses with its power: unsynced writes and the witness.
+    pub fn lose_power(&mut self) -> Result<()> {
+        self.kill();
+        DataFolder::lock(&self.data, Path::new(WITNESS_DIR))?.lose_power()
+    }
+
+    /// Kills it, and deletes its folder. The witness stays, as it would.
+    pub fn wipe(&mut self) -> Result<()> {
+        self.kill();
+        match fs::remove_dir_all(&self.data) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// If it has stopped by itself since the last call: how, and its last words.
+    pub fn died(&mut self) -> Option<String> {
+        let status = self.child.as_mut()?.try_wait().ok()??;
+        self.child = None;
+        let log = fs::read_to_string(&self.log).unwrap_or_default();
+        let last_words = log.lines().next_back().filter(|_| status.code().is_some());
+        let last_words = last_words.map_or(String::new(), |line| format!(": {}", line.trim_start_matches("error: ")));
+        Some(format!("{} stopped ({status}; its log is {}){last_words}", self.name, self.log.display()))
+    }
+
+    pub fn remove_witness(&self) -> Result<()> {
+        Ok(folder::remove_witness(&folder::witness_path(&self.data, Path::new(WITNESS_DIR)))?)
+    }
+
+    pub(super) fn destroy(&mut self) -> Result<()> {
+        self.wipe()?;
+        self.remove_witness()
+    }
+
+    fn signal(&self, signal: Signal) -> Result<()> {
+        Ok(self.child.as_ref().map_or(Ok(()), |child| kill_process(Pid::from_child(child), signal))?)
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}
