@@ -1,0 +1,201 @@
+//! Rows as Parquet columns. Analysts read these names, so they can be added to but never changed.
+
+use std::num::NonZeroU64;
+
+use bytes::Bytes;
+use ledger::{Entry, Fact, FileId, Key, Link, ReceiptId, Record, Rejection, Row, Stream, Timestamp, Transfer};
+use parquet::{
+    basic::{Compression, Encoding, ZstdLevel},
+    column::reader::ColumnReader,
+    data_type::{ByteArray, ByteArrayType, DataType, FixedLenByteArray, FixedLenByteArrayType, Int64Type},
+    errors::{ParquetError, Result},
+    file::{
+        properties::{EnabledStatistics, WriterProperties},
+        writer::SerializedRowGroupWriter,
+    },
+};
+
+pub const SCHEMA: &str = "message history {
+    required fixed_len_byte_array(16) account (UUID);
+    required binary kind (STRING);
+    optional int64 sequence;
+    required int64 amount;
+    optional int64 balance;
+    optional binary currency (STRING);
+    required fixed_len_byte_array(16) transfer (UUID);
+    required fixed_len_byte_array(16) counterparty (UUID);
+    required int64 time (TIMESTAMP(MILLIS,true));
+    optional int64 receipt_stream (INTEGER(64,false));
+    optional int64 receipt_number;
+    optional int64 previous_file (INTEGER(64,false));
+    optional int64 previous_newest;
+}";
+
+pub fn properties() -> WriterProperties {
+    let mut properties = WriterProperties::builder()
+        .set_compression(Compression::ZSTD(ZstdLevel::try_new(3).expect("zstd has a level 3")))
+        .set_dictionary_enabled(false)
+        .set_statistics_enabled(EnabledStatistics::None)
+        .set_offset_index_disabled(true)
+        // Lets a query for one day skip the files of the others.
+        .set_column_statistics_enabled("time".into(), EnabledStatistics::Chunk);
+    for few_values in ["kind", "currency", "receipt_stream", "previous_file"] {
+        properties = properties.set_column_dictionary_enabled(few_values.into(), true);
+    }
+    for number in ["sequence", "amount", "balance", "time", "receipt_number", "previous_newest"] {
+        properties = properties.set_column_encoding(number.into(), Encoding::DELTA_BINARY_PACKED);
+    }
+    properties.build()
+}
+
+fn kind(fact: Fact) -> &'static str {
+    match fact {
+        Fact::Issued(_) => "issue",
+        Fact::Debited(..) => "debit",
+        Fact::Credited(_) => "credit",
+        Fact::Rejected(Rejection::InsufficientFunds { .. }) => "insufficient_funds",
+        Fact::Rejected(Rejection::UnknownPayer) => "unknown_payer",
+        Fact::Rejected(Rejection::UnknownPayee) => "unknown_payee",
+        Fact::Rejected(Rejection::CurrencyMismatch) => "currency_mismatch",
+        Fact::Rejected(Rejection::IdempotencyConflict) => "idempotency_conflict",
+        Fact::Rejected(Rejection::IdTooOld) => "id_too_old",
+    }
+}
+
+/// The sequence number and the balance that the record shows.
+pub fn state(record: &Record) -> Option<(u64, u64)> {
+    match record.fact {
+        Fact::Rejected(Rejection::InsufficientFunds { sequence, balance }) => Some((sequence, balance)),
+        _ => record.entry().map(|entry| (entry.sequence, entry.balance)),
+    }
+}
+
+/// Writes every column, in the schema's order.
+pub fn write(group: &mut SerializedRowGroupWriter<Vec<u8>>, rows: &[Row]) -> Result<()> {
+    let records = || rows.iter().map(|row| &row.record);
+    let is_payers = |record: &Record| record.outcome().is_some();
+    let receipt = |record: &Record| if let Fact::Debited(_, receipt) = record.fact { receipt } else { None };
+    let text = |text: &'static str| ByteArray::from(Bytes::from(text));
+
+    write_ids(group, records().map(|it| it.account().into()))?;
+    write_column::<ByteArrayType>(group, records().map(|it| Some(text(kind(it.fact)))))?;
+    write_numbers(group, records().map(|it| Some(state(it)?.0)))?;
+    let amounts = records().map(|it| Some(it.transfer.amount.get() as i64 * if is_payers(it) { -1 } else { 1 }));
+    write_column::<Int64Type>(group, amounts)?;
+    write_numbers(group, records().map(|it| Some(state(it)?.1)))?;
+    write_column::<ByteArrayType>(
+        group,
+        records().map(|it| Some(it.entry()?.currency.to_string().into_bytes().into())),
+    )?;
+    write_ids(group, records().map(|it| it.transfer.id.into()))?;
+    write_ids(group, records().map(|it| if is_payers(it) { it.transfer.to } else { it.transfer.from }.into()))?;
+    write_numbers(group, records().map(|it| Some(it.at.0)))?;
+    write_numbers(group, records().map(|it| Some(receipt(it)?.stream.0.0)))?;
+    write_numbers(group, records().map(|it| Some(receipt(it)?.number)))?;
+    write_numbers(group, rows.iter().map(|row| Some(row.previous?.file.0.get())))?;
+    write_numbers(group, rows.iter().map(|row| Some(row.previous?.newest.0)))
+}
+
+fn write_ids(group: &mut SerializedRowGroupWriter<Vec<u8>>, ids: impl Iterator<Item = u128>) -> Result<()> {
+    let all = Bytes::from_iter(ids.flat_map(u128::to_be_bytes));
+    let ids = all.chunks(16).map(|id| Some(FixedLenByteArray::from(ByteArray::from(all.slice_ref(id)))));
+    write_column::<FixedLenByteArrayType>(group, ids)
+}
+
+fn write_numbers(group: &mut SerializedRowGroupWriter<Vec<u8>>, all: impl Iterator<Item = Option<u64>>) -> Result<()> {
+    write_column::<Int64Type>(group, all.map(|number| number.map(u64::cast_signed)))
+}
+
+fn write_column<T: DataType>(
+    group: &mut SerializedRowGroupWriter<Vec<u8>>,
+    cells: impl Iterator<Item = Option<T::T>>,
+) -> Result<()> {
+    let mut present = Vec::new();
+    let values: Vec<_> = cells.inspect(|cell| present.push(cell.is_some().into())).flatten().collect();
+    let mut column = group.next_column()?.expect("the schema has a column for everything that is written");
+    column.typed::<T>().write_batch(&values, Some(&present), None)?;
+    column.close()
+}
+
+/// Reads one row group, and gives the rows whose account's key is wanted.
+pub fn read(
+    columns: impl Iterator<Item = Result<ColumnReader>>,
+    rows: usize,
+    is_wanted: impl Fn(Key) -> bool,
+) -> Result<Vec<Row>> {
+    let mut reader = Reader { columns, rows };
+    let accounts = reader.ids()?;
+    let kinds = reader.column::<ByteArrayType>()?;
+    let sequences = reader.numbers()?;
+    let amounts = reader.column::<Int64Type>()?;
+    let balances = reader.numbers()?;
+    let currencies = reader.column::<ByteArrayType>()?;
+    let (transfers, counterparties, times) = (reader.ids()?, reader.ids()?, reader.numbers()?);
+    let (streams, numbers) = (reader.numbers()?, reader.numbers()?);
+    let (files, newests) = (reader.numbers()?, reader.numbers()?);
+
+    let row = |at: usize| {
+        let (sequence, balance) = (sequences[at], balances[at]);
+        let currency = || currencies[at].as_ref()?.as_utf8().ok()?.parse().ok();
+        let entry = || Some(Entry { currency: currency()?, sequence: sequence?, balance: balance? });
+        let receipt = streams[at].zip(numbers[at]).map(|(key, number)| ReceiptId { stream: Stream(Key(key)), number });
+        let fact = match kinds[at].as_ref()?.data() {
+            b"issue" => Fact::Issued(entry()?),
+            b"debit" => Fact::Debited(entry()?, receipt),
+            b"credit" => Fact::Credited(entry()?),
+            b"insufficient_funds" => {
+                Fact::Rejected(Rejection::InsufficientFunds { sequence: sequence?, balance: balance? })
+            }
+            b"unknown_payer" => Fact::Rejected(Rejection::UnknownPayer),
+            b"unknown_payee" => Fact::Rejected(Rejection::UnknownPayee),
+            b"currency_mismatch" => Fact::Rejected(Rejection::CurrencyMismatch),
+            b"idempotency_conflict" => Fact::Rejected(Rejection::IdempotencyConflict),
+            b"id_too_old" => Fact::Rejected(Rejection::IdTooOld),
+            _ => return None,
+        };
+        let (account, other, amount) = (accounts[at].into(), counterparties[at].into(), amounts[at]?);
+        let (from, to) = if amount < 0 { (account, other) } else { (other, account) };
+        let transfer = Transfer { id: transfers[at].into(), from, to, amount: amount.unsigned_abs().try_into().ok()? };
+        let previous = match files[at] {
+            Some(file) => Some(Link { file: FileId(NonZeroU64::new(file)?), newest: Timestamp(newests[at]?) }),
+            None => None,
+        };
+        Some(Row { record: Record { at: Timestamp(times[at]?), transfer, fact }, previous })
+    };
+    let wanted = (0..rows).filter(|&at| is_wanted(ledger::AccountId::from(accounts[at]).key()));
+    wanted.map(row).collect::<Option<_>>().ok_or_else(|| malformed("a row makes no sense"))
+}
+
+struct Reader<I> {
+    columns: I,
+    rows: usize,
+}
+
+impl<I: Iterator<Item = Result<ColumnReader>>> Reader<I> {
+    fn ids(&mut self) -> Result<Vec<u128>> {
+        let id = |cell: Option<FixedLenByteArray>| Some(u128::from_be_bytes(cell?.data().try_into().ok()?));
+        let ids: Option<_> = self.column::<FixedLenByteArrayType>()?.into_iter().map(id).collect();
+        ids.ok_or_else(|| malformed("an id is not 16 bytes"))
+    }
+
+    fn numbers(&mut self) -> Result<Vec<Option<u64>>> {
+        Ok(self.column::<Int64Type>()?.into_iter().map(|cell| cell.map(i64::cast_unsigned)).collect())
+    }
+
+    fn column<T: DataType>(&mut self) -> Result<Vec<Option<T::T>>> {
+        let column = self.columns.next().transpose()?.and_then(T::get_column_reader);
+        let mut column = column.ok_or_else(|| malformed("a column is missing"))?;
+        let (mut present, mut values) = (Vec::new(), Vec::new());
+        if column.read_records(self.rows, Some(&mut present), None, &mut values)?.0 != self.rows {
+            return Err(malformed("a column is short"));
+        }
+        // A required column has no levels.
+        present.resize(self.rows, 1);
+        let mut values = values.into_iter();
+        Ok(present.into_iter().map(|present| if present == 1 { values.next() } else { None }).collect())
+    }
+}
+
+pub fn malformed(why: &str) -> ParquetError {
+    ParquetError::General(why.into())
+}

@@ -1,0 +1,151 @@
+//! The archive: immutable Parquet files of history, in a folder or an S3 bucket. It knows nothing of shards, and
+//! does not decide which files count: committed state does, by naming them.
+//!
+//! **Invariant:** a write that returns `Ok` is durable where every node of the cluster reads, and a read gives
+//! exactly the rows that were written or fails. It never gives fewer, for "no such row" is an answer about money.
+
+mod columns;
+mod file;
+mod location;
+
+use std::{ffi::OsString, sync::Arc};
+
+use bytes::Bytes;
+use ledger::{FileId, Prefix, Row};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, path::Path};
+
+use crate::file::Footer;
+pub use crate::location::Location;
+
+/// Holds the id of the cluster that the archive belongs to.
+const OWNER: &str = "cluster";
+
+/// Bytes read from the end of a file in the hope that they hold its footer: enough for 400,000 rows.
+const TAIL: u64 = 64 << 10;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(
+        "the archive at {0} is not the one that this cluster was founded with; \
+         give every node the same S3 URL, or a folder that all the machines share"
+    )]
+    NotShared(Location),
+    #[error("the archive at {0} belongs to another cluster; give this one an empty folder or prefix of its own")]
+    Foreign(Location),
+    #[error("archive file {0} is missing; restore it from a backup")]
+    Missing(FileId),
+    #[error("archive file {0} is damaged ({1}); restore it from a backup")]
+    Damaged(FileId, String),
+    #[error("archive file {0} already exists with other contents")]
+    Taken(FileId),
+    #[error("the archive cannot be reached: {0}")]
+    Unreachable(#[from] object_store::Error),
+    #[error("the archive's folder cannot be made: {0}")]
+    Folder(#[from] std::io::Error),
+}
+
+/// One cluster's archive. Clones share their connections.
+#[derive(Clone)]
+pub struct Archive {
+    store: Arc<dyn ObjectStore>,
+    location: Location,
+    owner: Bytes,
+}
+
+impl Archive {
+    /// Sends nothing, so a node can start while the store is down.
+    pub fn new(location: Location, cluster: u64) -> Result<Archive, Error> {
+        let text = |(name, value): (OsString, OsString)| name.into_string().ok().zip(value.into_string().ok());
+        Archive::with_variables(location, cluster, std::env::vars_os().filter_map(text))
+    }
+
+    /// Takes the `AWS_*` variables from the caller, not from the environment.
+    pub fn with_variables(
+        location: Location,
+        cluster: u64,
+        variables: impl IntoIterator<Item = (String, String)>,
+    ) -> Result<Archive, Error> {
+        Ok(Archive { store: location.connect(variables)?, location, owner: format!("{cluster:016x}\n").into() })
+    }
+
+    /// Marks the archive as this cluster's. Only founding does this, so that a node with a folder of its own
+    /// finds no mark there.
+    pub async fn claim(&self) -> Result<(), Error> {
+        let is_ours = self.create(&OWNER.into(), self.owner.clone()).await?;
+        is_ours.then_some(()).ok_or_else(|| Error::Foreign(self.location.clone()))
+    }
+
+    /// Checks that this is the archive which the cluster's founder claimed.
+    pub async fn verify(&self) -> Result<(), Error> {
+        match self.get(&OWNER.into()).await {
+            Ok(owner) if owner == self.owner => Ok(()),
+            Ok(_) => Err(Error::Foreign(self.location.clone())),
+            Err(object_store::Error::NotFound { .. }) => Err(Error::NotShared(self.location.clone())),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Writes a new file, and gives its size. It is safe to repeat with the same rows.
+    pub async fn write(&self, id: FileId, rows: Vec<Row>) -> Result<u64, Error> {
+        let contents = compute(|| file::encode(rows)).await;
+        let size = contents.len() as u64;
+        // A shared folder that was unmounted since the start looks just like an empty one.
+        self.verify().await?;
+        self.create(&path(id), contents).await?.then_some(size).ok_or(Error::Taken(id))
+    }
+
+    /// The file's rows whose account's key is under `prefix`, each account's oldest first.
+    /// However big the file, this takes four requests at most.
+    pub async fn read(&self, id: FileId, prefix: Prefix) -> Result<Vec<Row>, Error> {
+        let damaged = |error: parquet::errors::ParquetError| Error::Damaged(id, error.to_string());
+        let failed = |error| match error {
+            object_store::Error::NotFound { .. } => Error::Missing(id),
+            error => Error::Unreachable(error),
+        };
+        let path = path(id);
+        let get = async |range| self.store.get_range(&path, range).await.map_err(failed);
+
+        // Not every server can give "the last n bytes" of a shorter object, so ask for its size.
+        let size = self.store.head(&path).await.map_err(failed)?.size;
+        let mut tail = get(size.saturating_sub(TAIL)..size).await?;
+        let wanted = Footer::size(&tail).map_err(damaged)?;
+        if wanted > tail.len() as u64 {
+            tail = get(size.saturating_sub(wanted)..size).await?;
+        }
+        let footer = Footer::parse(&tail).map_err(damaged)?;
+        let Some(span) = footer.span(prefix) else { return Ok(Vec::new()) };
+        let bytes = match span.start.checked_sub(size - tail.len() as u64) {
+            Some(offset) => tail.slice(offset as usize..),
+            None => get(span).await?,
+        };
+        compute(move || footer.decode(prefix, bytes)).await.map_err(damaged)
+    }
+
+    async fn get(&self, path: &Path) -> object_store::Result<Bytes> {
+        self.store.get(path).await?.bytes().await
+    }
+
+    /// Whether the object now has these contents. One that exists is never replaced.
+    async fn create(&self, path: &Path, contents: Bytes) -> object_store::Result<bool> {
+        match self.store.put_opts(path, contents.clone().into(), PutMode::Create.into()).await {
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(self.get(path).await? == contents),
+            result => result.map(|_| true),
+        }
+    }
+}
+
+/// In 256 folders, so that none grows too long to list.
+fn path(id: FileId) -> Path {
+    let name = id.to_string();
+    format!("history/{}/{name}.parquet", &name[..2]).into()
+}
+
+/// Keeps compression off the threads that move bytes.
+async fn compute<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(result) => result,
+        // The runtime is shutting down, and is about to drop this task too.
+        Err(error) if error.is_cancelled() => std::future::pending().await,
+        Err(error) => std::panic::resume_unwind(error.into_panic()),
+    }
+}

@@ -1,0 +1,90 @@
+//! Where an archive is.
+
+use std::{fmt, path::PathBuf, str::FromStr, sync::Arc, time::Duration};
+
+use ledger::Invalid;
+use object_store::{ObjectStore, RetryConfig, aws::AmazonS3Builder, local::LocalFileSystem, prefix::PrefixStore};
+
+use crate::Error;
+
+/// A folder, `s3://BUCKET/PREFIX`, or `http(s)://HOST/BUCKET/PREFIX` for any other server that speaks S3.
+/// Credentials and the region come from the usual `AWS_*` variables.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Location {
+    Folder(PathBuf),
+    Bucket { endpoint: Option<String>, bucket: String, prefix: String },
+}
+
+impl Location {
+    pub(crate) fn connect(
+        &self,
+        variables: impl IntoIterator<Item = (String, String)>,
+    ) -> Result<Arc<dyn ObjectStore>, Error> {
+        Ok(match self {
+            Location::Folder(folder) => {
+                std::fs::create_dir_all(folder)?;
+                Arc::new(LocalFileSystem::new_with_prefix(folder)?.with_fsync(true))
+            }
+            Location::Bucket { endpoint, bucket, prefix } => {
+                // Callers try again by themselves, and must soon hear that the store is down.
+                let retry = RetryConfig { max_retries: 2, retry_timeout: Duration::from_secs(2), ..Default::default() };
+                let mut s3 = AmazonS3Builder::new();
+                for (name, value) in variables.into_iter().filter(|(name, _)| name.starts_with("AWS_")) {
+                    if let Ok(setting) = name.to_ascii_lowercase().parse() {
+                        s3 = s3.with_config(setting, value);
+                    }
+                }
+                s3 = s3.with_bucket_name(bucket).with_retry(retry);
+                if let Some(endpoint) = endpoint {
+                    s3 = s3.with_endpoint(endpoint).with_allow_http(endpoint.starts_with("http:"));
+                }
+                Arc::new(PrefixStore::new(s3.build()?, prefix.as_str()))
+            }
+        })
+    }
+}
+
+impl FromStr for Location {
+    type Err = Invalid;
+
+    fn from_str(text: &str) -> Result<Self, Invalid> {
+        let invalid = Invalid("an archive is a folder, s3://BUCKET/PREFIX, or http(s)://HOST/BUCKET/PREFIX");
+        let (endpoint, path) = match text.split_once("://") {
+            None if !text.is_empty() => return Ok(Location::Folder(text.into())),
+            Some(("s3", path)) => (None, path),
+            Some((scheme @ ("http" | "https"), rest)) => {
+                let (host, path) = rest.split_once('/').filter(|(host, _)| !host.is_empty()).ok_or(invalid)?;
+                (Some(format!("{scheme}://{host}")), path)
+            }
+            _ => return Err(invalid),
+        };
+        let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
+        let location = Location::Bucket { endpoint, bucket: bucket.into(), prefix: prefix.into() };
+        (!bucket.is_empty()).then_some(location).ok_or(invalid)
+    }
+}
+
+impl fmt::Display for Location {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Location::Folder(folder) => folder.display().fmt(f),
+            Location::Bucket { endpoint: Some(endpoint), bucket, prefix } => write!(f, "{endpoint}/{bucket}/{prefix}"),
+            Location::Bucket { endpoint: None, bucket, prefix } => write!(f, "s3://{bucket}/{prefix}"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_location_prints_as_it_was_written() {
+        for text in ["data/archive", "/srv/archive", "s3://ledger/eu/1", "http://127.0.0.1:9000/ledger/"] {
+            assert_eq!(text.parse::<Location>().unwrap().to_string(), text);
+        }
+        for text in ["", "s3://", "gs://ledger", "http://host", "http:///ledger", "https://host/"] {
+            assert!(text.parse::<Location>().is_err(), "{text}");
+        }
+    }
+}
