@@ -1,6 +1,6 @@
 //! All that passes between a node and the world. The server and the simulator are two drivers of this.
 
-use std::time::Duration;
+use std::{any::Any, time::Duration};
 
 use bytes::Bytes;
 use ledger::Timestamp;
@@ -49,6 +49,8 @@ pub enum Effect {
     /// Writes to one file are done in order, but in no order with the log.
     Snapshot(SnapshotId, SnapshotWrite),
     Note(Note),
+    /// A shard that is no longer needed. Freeing a large one takes too long for the thread that serves.
+    Free(Box<dyn Any + Send>),
     /// The node cannot go on. The text tells the operator what to do.
     Stop(String),
 }

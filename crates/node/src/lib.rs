@@ -1,7 +1,28 @@
 //! One node's logic. It does no I/O and reads no clock: events go in, effects come out.
+//!
+//! A payment enters at `dispatch`, is batched by `leader::proposals`, committed by `consensus`, applied by
+//! `replica`, and answered by `leader`. Its receipt leaves by `leader::courier`.
+//! A split is decided in `leader::scaler`, begun by `leader::planner`, and driven to its end by `leader::giver`.
 
+mod checkpoint;
 mod config;
+mod consensus;
+mod context;
+mod dispatch;
+mod gossip;
 mod io;
+mod join;
+mod leader;
+mod log;
+mod neighbours;
+mod node;
+mod outbox;
+mod payees;
+mod recovery;
+mod replica;
+mod snapshot;
 
 pub use config::{Config, Identity, Limits};
 pub use io::{ClientId, Effect, Event, LogWrite, Now, SnapshotId, SnapshotWrite};
+pub use node::Node;
+pub use recovery::{Damaged, Recovery, found};

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use ledger::{Epoch, GroupId, Handoff, Key, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{Addr, Charter, ClusterId, Member, Policy, ReplicaId, Request, Response, Roster, Route};
+use crate::{Addr, Charter, ClusterId, Member, Op, PeerOp, Policy, ReplicaId, Request, Response, Roster, Route};
 
 /// What one node has for another in one turn.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -23,7 +23,7 @@ pub struct Packet {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum PeerMessage {
     Raft(RaftMessage),
-    /// To a leader: this replica will not follow it, and must be replaced.
+    /// To a leader: this replica is unvouched or gone. It will not follow, and must be replaced.
     Unvouched {
         from: ReplicaId,
         to: ReplicaId,
@@ -49,6 +49,12 @@ impl PeerMessage {
     pub fn is_replication(&self) -> bool {
         matches!(self, PeerMessage::Snapshot(_)) || matches!(self, PeerMessage::Raft(raft) if !raft.entries.is_empty())
     }
+
+    /// Whether it may be large.
+    pub fn is_bulky(&self) -> bool {
+        let op = if let PeerMessage::Request(request) = self { Some(&request.op) } else { None };
+        self.is_replication() || matches!(op, Some(Op::Peer(PeerOp::Import { .. } | PeerOp::Deliver(_))))
+    }
 }
 
 /// A message of the `raft` crate in our own encoding, and what our rules add to it.
@@ -68,10 +74,10 @@ pub struct RaftMessage {
     pub entries: Vec<RaftEntry>,
     /// Whether the sender's disk is vouched for.
     pub vouched: bool,
-    /// From a leader: every voter voted for it.
-    pub unanimous: bool,
-    /// Names the candidate's run, in a request for a vote and in the answer.
-    pub ballot: u64,
+    /// Names the sender's run, in a request for a vote and in a vote.
+    pub run: Option<u64>,
+    /// Names the receiver's run: in a vote, the run that asked; from a unanimous leader, the run that voted.
+    pub echo: Option<u64>,
     /// From a leader: every member has the log up to here.
     pub replicated: u64,
 }

@@ -1,0 +1,80 @@
+//! The `raft` crate's messages in our own encoding. Its protobuf decoder never sees a byte from outside.
+
+use raft::eraftpb::{ConfState, Entry, EntryType, Message, MessageType};
+use wire::{Member, RaftEntry, RaftMessage, ReplicaId, Roster};
+
+/// The only kinds that cross the network, by their number on the wire. Nothing is forwarded to a leader.
+const KINDS: [MessageType; 9] = [
+    MessageType::MsgAppend,
+    MessageType::MsgAppendResponse,
+    MessageType::MsgHeartbeat,
+    MessageType::MsgHeartbeatResponse,
+    MessageType::MsgRequestPreVote,
+    MessageType::MsgRequestPreVoteResponse,
+    MessageType::MsgRequestVote,
+    MessageType::MsgRequestVoteResponse,
+    MessageType::MsgTimeoutNow,
+];
+
+/// Leaves the fields that our own rules add at their defaults.
+pub(super) fn encode(message: &Message) -> RaftMessage {
+    let kind = KINDS.iter().position(|&kind| kind == message.msg_type).expect("Raft sends only these kinds");
+    RaftMessage {
+        from: ReplicaId(message.from),
+        to: ReplicaId(message.to),
+        kind: kind as u8,
+        term: message.term,
+        log_term: message.log_term,
+        index: message.index,
+        commit: message.commit,
+        commit_term: message.commit_term,
+        reject: message.reject,
+        reject_hint: message.reject_hint,
+        context: message.context.clone(),
+        entries: message.entries.iter().map(encode_entry).collect(),
+        vouched: false,
+        run: None,
+        echo: None,
+        replicated: 0,
+    }
+}
+
+pub(super) fn decode(message: &RaftMessage) -> Option<Message> {
+    // Raft takes term 0 to mean "from this replica itself".
+    let msg_type = *KINDS.get(usize::from(message.kind)).filter(|_| message.term > 0)?;
+    Some(Message {
+        msg_type,
+        from: message.from.0,
+        to: message.to.0,
+        term: message.term,
+        log_term: message.log_term,
+        index: message.index,
+        commit: message.commit,
+        commit_term: message.commit_term,
+        reject: message.reject,
+        reject_hint: message.reject_hint,
+        context: message.context.clone(),
+        entries: message.entries.iter().cloned().map(decode_entry).collect(),
+        ..Message::default()
+    })
+}
+
+/// A roster rides in the entry's context, because Raft parses the data of a change of members.
+pub(super) fn encode_entry(entry: &Entry) -> RaftEntry {
+    let changes_roster = entry.entry_type == EntryType::EntryConfChange;
+    let data = if changes_roster { &entry.context } else { &entry.data };
+    RaftEntry { term: entry.term, index: entry.index, data: data.clone(), changes_roster }
+}
+
+pub(super) fn decode_entry(RaftEntry { term, index, data, changes_roster }: RaftEntry) -> Entry {
+    if changes_roster {
+        Entry { term, index, entry_type: EntryType::EntryConfChange, context: data, ..Entry::default() }
+    } else {
+        Entry { term, index, data, ..Entry::default() }
+    }
+}
+
+pub(super) fn conf_state(roster: &Roster) -> ConfState {
+    let ids = |members: &[Member]| members.iter().map(|member| member.replica.0).collect::<Vec<_>>();
+    (ids(&roster.voters), ids(&roster.learners)).into()
+}

@@ -1,0 +1,388 @@
+//! One replica's part in Raft, over the node's shared log. It knows nothing of accounts.
+//!
+//! **Invariant:** no vote or acknowledgement leaves the node before the write that it stands for is synced, and no
+//! entry is applied before it is both committed and synced here. Such messages wait in `unsynced`, behind this
+//! replica's latest write. A leader's appends do not wait: its own copy counts only once it is synced.
+//!
+//! The `raft` crate is used within these bounds, each of which avoids a fault that it has:
+//! appends are never merged (`batch_append`); there is no ReadIndex, since reads ride on entries; a leader never
+//! removes itself; a replica that may have lost data does not follow (`vouching`); timeouts are seeded (`timing`).
+
+mod codec;
+mod tail;
+mod timing;
+mod vouching;
+
+use std::{collections::VecDeque, time::Duration};
+
+use raft::{
+    RaftState, RawNode, StateRole,
+    eraftpb::{ConfChange, ConfChangeSingle, ConfChangeType, ConfChangeV2, HardState, Message, MessageType},
+};
+use rand::Rng;
+use rustc_hash::FxHashMap;
+use wire::{Addr, PeerMessage, RaftEntry, RaftMessage, ReplicaId, Role, Roster};
+
+pub(crate) use self::tail::Position;
+use self::{
+    tail::Tail,
+    timing::Timing,
+    vouching::{Verdict, Vouching},
+};
+use crate::{
+    context::Context,
+    log::{Promise, Record},
+};
+
+type Raft = raft::Raft<Tail>;
+
+/// The most that is sent in one append, or applied in one turn, unless a single entry is larger.
+const BURST_BYTES: u64 = 1 << 20;
+
+/// What a replica's part in Raft starts from.
+pub(crate) struct Start {
+    /// Where its state machine stands. At index 0 it is blank: it has no state yet, and never campaigns.
+    pub applied: Position,
+    pub roster: Roster,
+    pub promise: Promise,
+    pub entries: Vec<RaftEntry>,
+    pub vouched: bool,
+}
+
+pub(crate) struct Consensus {
+    raw: RawNode<Tail>,
+    roster: Roster,
+    vouching: Vouching,
+    timing: Timing,
+    /// The latest log write that holds anything of this replica, and the latest that holds its term and vote.
+    last_write: u64,
+    vote_write: u64,
+    unsynced: VecDeque<Unsynced>,
+    /// Who has written, from where and when. A lagging roster may not name them yet.
+    heard: FxHashMap<ReplicaId, (Addr, Duration)>,
+    /// When this replica last started, or won an election.
+    since: Duration,
+    /// When it last refused to follow a leader.
+    refused_at: Option<Duration>,
+    /// Every member has the log up to here.
+    replicated: u64,
+}
+
+struct Unsynced {
+    write: u64,
+    ready: u64,
+    messages: Vec<RaftMessage>,
+}
+
+/// What a leader knows of one member's log.
+pub(crate) struct Progress {
+    /// Whether it has acknowledged anything to this leader.
+    pub has_started: bool,
+    pub entries_behind: u64,
+    /// The entries that it needs are no longer in memory.
+    pub needs_snapshot: bool,
+}
+
+impl Consensus {
+    pub fn new(id: ReplicaId, start: Start, cx: &mut Context) -> Consensus {
+        let Start { applied, roster, promise, entries, vouched } = start;
+        let hard_state = HardState {
+            term: promise.term.max(applied.term),
+            vote: if promise.term < applied.term { raft::INVALID_ID } else { promise.vote },
+            commit: promise.commit.max(applied.index),
+            ..HardState::default()
+        };
+        let members = if applied.index == 0 { Default::default() } else { codec::conf_state(&roster) };
+        let mut tail = Tail::new(RaftState::new(hard_state, members), applied);
+        entries.into_iter().for_each(|entry| tail.push(codec::decode_entry(entry)));
+        let config = raft::Config {
+            id: id.0,
+            applied: applied.index,
+            heartbeat_tick: timing::HEARTBEAT_TICKS,
+            election_tick: timing::LOYALTY_TICKS,
+            max_election_tick: timing::MAX_ELECTION_TICKS,
+            pre_vote: true,
+            check_quorum: true,
+            // Followers learn of a commit from the next append or heartbeat, which halves the messages.
+            skip_bcast_commit: true,
+            max_size_per_msg: BURST_BYTES,
+            max_committed_size_per_ready: BURST_BYTES,
+            max_inflight_msgs: 64,
+            ..raft::Config::default()
+        };
+        let raw = RawNode::new(&config, tail, &slog::Logger::root(slog::Discard, slog::o!()));
+        let raw = raw.expect("the configuration is valid");
+        Consensus {
+            timing: Timing::new(raw.raft.term),
+            raw,
+            roster,
+            vouching: Vouching::new(vouched, cx.rng.random()),
+            // Whatever made this replica is in the log by now, though perhaps not synced.
+            last_write: cx.log.latest(),
+            vote_write: cx.log.latest(),
+            unsynced: VecDeque::new(),
+            heard: FxHashMap::default(),
+            since: cx.now,
+            refused_at: None,
+            replicated: 0,
+        }
+    }
+
+    pub fn id(&self) -> ReplicaId {
+        ReplicaId(self.raw.raft.id)
+    }
+
+    pub fn term(&self) -> u64 {
+        self.raw.raft.term
+    }
+
+    pub fn leads(&self) -> bool {
+        self.raw.raft.state == StateRole::Leader
+    }
+
+    pub fn leader(&self) -> Option<ReplicaId> {
+        Some(self.raw.raft.leader_id).filter(|&id| id != raft::INVALID_ID).map(ReplicaId)
+    }
+
+    pub fn role(&self) -> Role {
+        match self.raw.raft.state {
+            StateRole::Leader => Role::Leader,
+            StateRole::Candidate | StateRole::PreCandidate => Role::Candidate,
+            StateRole::Follower if self.raw.raft.promotable() => Role::Follower,
+            StateRole::Follower => Role::Learner,
+        }
+    }
+
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    pub fn is_vouched(&self) -> bool {
+        self.vouching.is_vouched()
+    }
+
+    /// Whether it is unvouched, and has listened for a second without hearing of a leader that would replace it.
+    pub fn is_stranded(&self, cx: &Context) -> bool {
+        !self.is_vouched() && cx.now - self.refused_at.unwrap_or(self.since) > Duration::from_secs(1)
+    }
+
+    pub fn won_unanimously(&self) -> bool {
+        self.vouching.won_unanimously(self.term())
+    }
+
+    pub fn promise(&self) -> Promise {
+        let raft = &self.raw.raft;
+        Promise { term: raft.term, vote: raft.vote, commit: raft.raft_log.committed }
+    }
+
+    pub fn entries_after(&self, index: u64) -> Vec<RaftEntry> {
+        self.raw.store().after(index).map(codec::encode_entry).collect()
+    }
+
+    /// Whether this log can reach `position` without a snapshot.
+    pub fn reaches(&self, position: Position) -> bool {
+        let log = &self.raw.raft.raft_log;
+        position.index <= log.committed || log.match_term(position.index, position.term)
+    }
+
+    pub fn addr_of(&self, replica: ReplicaId) -> Option<&Addr> {
+        let listed = self.roster.member(replica).map(|member| &member.addr);
+        listed.or_else(|| self.heard.get(&replica).map(|(addr, _)| addr))
+    }
+
+    /// How long a member has said nothing, counted from no earlier than `since`.
+    pub fn silence(&self, replica: ReplicaId, cx: &Context) -> Duration {
+        let heard = self.heard.get(&replica).map_or(self.since, |&(_, at)| at.max(self.since));
+        if replica == self.id() { Duration::ZERO } else { cx.now - heard }
+    }
+
+    pub fn progress(&self, replica: ReplicaId) -> Progress {
+        let raft = &self.raw.raft;
+        let progress = raft.prs().get(replica.0).expect("Raft tracks every member of the roster");
+        Progress {
+            has_started: progress.matched > 0,
+            entries_behind: raft.raft_log.committed.saturating_sub(progress.matched),
+            needs_snapshot: progress.next_idx < raft.raft_log.first_index(),
+        }
+    }
+
+    pub fn receive(&mut self, from: &Addr, envelope: RaftMessage, cx: &mut Context) {
+        let Some(message) = codec::decode(&envelope) else { return };
+        let raft = &self.raw.raft;
+        // Only a disk that an operator trusted wrongly can lack what it acknowledged. Raft would panic.
+        let lost_entries = message.msg_type == MessageType::MsgHeartbeat
+            && message.term >= raft.term
+            && message.commit > raft.raft_log.last_index();
+        // An unvouched replica campaigns while it waits to be replaced. That is no sign of health.
+        if envelope.vouched || !self.leads() || message.msg_type != MessageType::MsgRequestPreVote {
+            self.heard.insert(envelope.from, (from.clone(), cx.now));
+        }
+        self.replicated = self.replicated.max(envelope.replicated);
+        let raft = &self.raw.raft;
+        match if lost_entries { Verdict::Refuse } else { self.vouching.admit(raft, &envelope, message) } {
+            Verdict::Step(message) => self.step(message, cx),
+            Verdict::StepAll(messages) => messages.into_iter().for_each(|message| self.step(message, cx)),
+            Verdict::Ignore => {}
+            Verdict::Refuse => {
+                self.refused_at = Some(cx.now);
+                cx.outbox.send(from, PeerMessage::Unvouched { from: envelope.to, to: envelope.from });
+            }
+        }
+    }
+
+    fn step(&mut self, message: Message, cx: &Context) {
+        let led = self.leads();
+        // The only error is an answer from a replica that is no longer a member.
+        let _ = self.raw.step(message);
+        if self.leads() && !led {
+            self.since = cx.now;
+        }
+    }
+
+    /// Tells the leader that this log reaches `position`, as Raft would after a snapshot of its own.
+    pub fn report_snapshot(&mut self, leader: ReplicaId, term: u64, position: Position, cx: &Context) {
+        let Position { index, term: log_term } = position;
+        let (from, to, msg_type) = (leader.0, self.id().0, MessageType::MsgAppend);
+        self.step(Message { msg_type, from, to, term, index, log_term, commit: index, ..Message::default() }, cx);
+    }
+
+    pub fn campaign(&mut self) {
+        self.raw.campaign().expect("any replica may be asked to campaign");
+    }
+
+    pub fn vouch(&mut self, cx: &mut Context) {
+        self.last_write = cx.log.append(&Record::Vouched { replica: self.id(), boot: cx.identity.boot });
+        self.vouching.vouch();
+    }
+
+    /// Whether proposals would be accepted: it leads, and is not handing over.
+    pub fn can_propose(&self) -> bool {
+        self.leads() && self.raw.raft.lead_transferee.is_none()
+    }
+
+    /// Returns the entry's index.
+    pub fn propose(&mut self, data: Vec<u8>) -> u64 {
+        self.raw.propose(Vec::new(), data).expect("the caller checked can_propose");
+        self.raw.raft.raft_log.last_index()
+    }
+
+    pub fn can_change_roster(&self) -> bool {
+        self.can_propose() && !self.raw.raft.has_pending_conf()
+    }
+
+    /// The roster must differ from the present one in one member, who is not this leader.
+    pub fn propose_roster(&mut self, roster: &Roster) {
+        assert!(roster.voters.iter().any(|voter| voter.replica == self.id()));
+        let proposed = self.raw.propose_conf_change(crate::log::encode(roster), ConfChange::default());
+        proposed.expect("the caller checked can_change_roster");
+    }
+
+    pub fn hand_over(&mut self, successor: ReplicaId) {
+        self.raw.transfer_leader(successor.0);
+    }
+
+    /// Writes and sends what Raft has ready, and returns the entries to apply. Follow it with `applied`.
+    pub fn advance(&mut self, cx: &mut Context) -> Vec<RaftEntry> {
+        self.release_synced(cx);
+        if !self.raw.has_ready() {
+            return Vec::new();
+        }
+        let mut ready = self.raw.ready();
+        if ready.must_sync() {
+            let entries = ready.take_entries();
+            self.write(entries.iter().map(codec::encode_entry).collect(), cx);
+            entries.into_iter().for_each(|entry| self.raw.mut_store().push(entry));
+            if ready.ss().is_some() {
+                self.vote_write = self.last_write;
+            }
+        }
+        if self.leads() {
+            let matched = self.raw.raft.prs().iter().map(|(_, progress)| progress.matched).min();
+            self.replicated = matched.unwrap_or(0).min(self.raw.raft.raft_log.committed);
+        }
+
+        // A sole voter wins without waiting for anybody, so even a leader's term may not be synced yet.
+        let leader_may_send = self.leads() && cx.log.is_synced(self.vote_write);
+        let mut waiting = Vec::new();
+        for message in ready.take_messages().into_iter().chain(ready.take_persisted_messages()) {
+            let mut envelope = RaftMessage { replicated: self.replicated, ..codec::encode(&message) };
+            self.vouching.stamp(&message, &mut envelope);
+            // A heartbeat's answer promises nothing, so a slow disk need not look like a dead one.
+            let from_leader = matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgHeartbeat);
+            if message.msg_type == MessageType::MsgHeartbeatResponse || from_leader && leader_may_send {
+                self.send(envelope, cx);
+            } else {
+                waiting.push(envelope);
+            }
+        }
+        let committed = ready.committed_entries().iter().map(codec::encode_entry).collect();
+        self.unsynced.push_back(Unsynced { write: self.last_write, ready: ready.number(), messages: waiting });
+        self.raw.advance_append_async(ready);
+        self.release_synced(cx);
+        committed
+    }
+
+    /// Whether an unvouched replica has just earned its vote back.
+    pub fn is_due_vouching(&self) -> bool {
+        self.vouching.is_due(&self.raw.raft)
+    }
+
+    /// Whether `advance` has more to do at once.
+    pub fn has_work(&self) -> bool {
+        self.raw.has_ready()
+    }
+
+    fn write(&mut self, entries: Vec<RaftEntry>, cx: &mut Context) {
+        self.last_write = cx.log.append(&Record::Appended { replica: self.id(), promise: self.promise(), entries });
+    }
+
+    fn release_synced(&mut self, cx: &mut Context) {
+        while let Some(synced) = self.unsynced.pop_front_if(|first| cx.log.is_synced(first.write)) {
+            self.raw.on_persist_ready(synced.ready);
+            synced.messages.into_iter().for_each(|message| self.send(message, cx));
+        }
+    }
+
+    fn send(&self, message: RaftMessage, cx: &mut Context) {
+        if let Some(addr) = self.addr_of(message.to) {
+            cx.outbox.send(addr, PeerMessage::Raft(message));
+        }
+    }
+
+    pub fn apply_roster(&mut self, roster: Roster, cx: &mut Context) {
+        assert_eq!(roster.version, self.roster.version + 1, "each change starts from the one before");
+        let change = |change_type, replica: ReplicaId| ConfChangeSingle {
+            change_type,
+            node_id: replica.0,
+            ..Default::default()
+        };
+        let old = std::mem::replace(&mut self.roster, roster);
+        let new = &self.roster;
+        let promoted = new.voters.iter().filter(|voter| !old.voters.contains(voter));
+        let added = new.learners.iter().filter(|learner| !old.learners.contains(learner));
+        let removed = old.members().filter(|member| new.member(member.replica).is_none());
+        let changes = promoted
+            .map(|member| change(ConfChangeType::AddNode, member.replica))
+            .chain(added.clone().map(|member| change(ConfChangeType::AddLearnerNode, member.replica)))
+            .chain(removed.map(|member| change(ConfChangeType::RemoveNode, member.replica)))
+            .collect();
+        self.heard.retain(|&replica, _| new.member(replica).is_some());
+        self.heard.extend(added.map(|member| (member.replica, (member.addr.clone(), cx.now))));
+        self.raw
+            .apply_conf_change(&ConfChangeV2 { changes, ..Default::default() })
+            .expect("one member changes at a time");
+
+        // Its predecessor proposed this. A removed leader would go on leading, and panic at the next commit.
+        if self.leads() && self.roster.member(self.id()).is_none() {
+            let term = self.term();
+            self.raw.raft.become_follower(term, raft::INVALID_ID);
+        }
+        // Otherwise a power cut could bring back a voter that is gone, and every election would wait for it.
+        self.write(Vec::new(), cx);
+    }
+
+    pub fn applied(&mut self, index: u64, cx: &Context) {
+        self.raw.advance_apply_to(index);
+        self.raw.mut_store().trim(index, self.replicated, cx.config.limits.tail_bytes);
+    }
+}

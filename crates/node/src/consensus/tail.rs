@@ -1,0 +1,108 @@
+//! The end of one replica's log, in memory, as the `raft` crate reads it. The disk is read only at start-up.
+
+use std::collections::VecDeque;
+
+use raft::{
+    GetEntriesContext, RaftState, Storage, StorageError,
+    eraftpb::{Entry, Snapshot},
+};
+
+/// A place in a group's log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Position {
+    pub index: u64,
+    pub term: u64,
+}
+
+pub(super) struct Tail {
+    initial: RaftState,
+    /// The entry before the first that is held.
+    trimmed: Position,
+    entries: VecDeque<Entry>,
+    bytes: usize,
+}
+
+impl Tail {
+    pub fn new(initial: RaftState, trimmed: Position) -> Tail {
+        Tail { initial, trimmed, entries: VecDeque::new(), bytes: 0 }
+    }
+
+    /// Adds an entry, in place of any from its index on.
+    pub fn push(&mut self, entry: Entry) {
+        while let Some(overwritten) = self.entries.pop_back_if(|last| last.index >= entry.index) {
+            self.bytes -= size(&overwritten);
+        }
+        assert_eq!(entry.index, self.last() + 1, "a log has no gaps");
+        self.bytes += size(&entry);
+        self.entries.push_back(entry);
+    }
+
+    /// Of the entries up to `applied`, drops those that every member has, and any beyond the budget.
+    pub fn trim(&mut self, applied: u64, replicated: u64, budget_bytes: usize) {
+        while let Some(entry) = self
+            .entries
+            .pop_front_if(|first| first.index <= applied && (first.index <= replicated || self.bytes > budget_bytes))
+        {
+            self.bytes -= size(&entry);
+            self.trimmed = Position { index: entry.index, term: entry.term };
+        }
+    }
+
+    pub fn after(&self, index: u64) -> impl Iterator<Item = &Entry> {
+        self.entries.range((index - self.trimmed.index) as usize..)
+    }
+
+    fn last(&self) -> u64 {
+        self.trimmed.index + self.entries.len() as u64
+    }
+}
+
+fn size(entry: &Entry) -> usize {
+    size_of::<Entry>() + entry.data.len()
+}
+
+impl Storage for Tail {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        Ok(self.initial.clone())
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_bytes: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<Entry>> {
+        if low <= self.trimmed.index {
+            return Err(StorageError::Compacted.into());
+        }
+        // Raft wants at least one entry, so the one that crosses the limit is included.
+        let (max_bytes, mut bytes) = (max_bytes.into().unwrap_or(u64::MAX), 0);
+        let fits = |entry: &&Entry| {
+            let had_room = bytes <= max_bytes;
+            bytes += size(entry) as u64;
+            had_room && entry.index < high
+        };
+        Ok(self.after(low - 1).take_while(fits).cloned().collect())
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        match index.checked_sub(self.trimmed.index).ok_or(StorageError::Compacted)? {
+            0 => Ok(self.trimmed.term),
+            ahead => Ok(self.entries.get(ahead as usize - 1).ok_or(StorageError::Unavailable)?.term),
+        }
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.trimmed.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.last())
+    }
+
+    /// Snapshots are streamed beside Raft, not through it: see `crate::snapshot`.
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
+        Err(StorageError::SnapshotTemporarilyUnavailable.into())
+    }
+}

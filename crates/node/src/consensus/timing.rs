@@ -1,0 +1,63 @@
+//! When a replica campaigns, and when a leader gives up. Only how soon a group recovers depends on this.
+
+use rand::Rng;
+
+use super::{Consensus, Raft};
+use crate::context::Context;
+
+pub(super) const HEARTBEAT_TICKS: usize = 5;
+/// A follower that heard its leader this recently votes for nobody else.
+pub(super) const LOYALTY_TICKS: usize = 25;
+/// Two leaders may fail in turn during one seal, and both elections must fit in its two seconds.
+/// The range starts above `LOYALTY_TICKS`, so that the first campaign is not lost on a follower whose tick is later.
+const ELECTION_TICKS: std::ops::Range<usize> = 27..40;
+/// Elections that keep failing, on a slow network or disk, wait up to this many times longer.
+const MAX_BACKOFF: usize = 4;
+pub(super) const MAX_ELECTION_TICKS: usize = ELECTION_TICKS.end * MAX_BACKOFF;
+/// A leader that hears no majority for this long steps down. It is also the longest round trip that works.
+const DESERTED_TICKS: u32 = 45;
+
+pub(super) struct Timing {
+    election_ticks: usize,
+    last_term_with_leader: u64,
+}
+
+impl Timing {
+    pub fn new(term: u64) -> Timing {
+        Timing { election_ticks: ELECTION_TICKS.start, last_term_with_leader: term }
+    }
+
+    /// Raft would draw its own timeout from the thread's generator, which no seed can replay.
+    fn set_election_timeout(&mut self, raft: &mut Raft, cx: &mut Context) {
+        if raft.leader_id != raft::INVALID_ID {
+            self.last_term_with_leader = raft.term;
+        }
+        if raft.election_elapsed == 0 {
+            let backoff = ((raft.term - self.last_term_with_leader) as usize).clamp(1, MAX_BACKOFF);
+            self.election_ticks = cx.rng.random_range(ELECTION_TICKS) * backoff;
+        }
+        raft.set_randomized_election_timeout(self.election_ticks);
+    }
+}
+
+impl Consensus {
+    pub fn tick(&mut self, cx: &mut Context) {
+        if self.leads() {
+            self.step_down_if_deserted(cx);
+        }
+        self.timing.set_election_timeout(&mut self.raw.raft, cx);
+        self.raw.tick();
+    }
+
+    /// Replaces Raft's own check, whose period is tied to `LOYALTY_TICKS` and would depose every new leader on a
+    /// link slower than that.
+    fn step_down_if_deserted(&mut self, cx: &Context) {
+        let is_near = |replica| self.silence(replica, cx) < cx.config.limits.tick * DESERTED_TICKS;
+        let near = self.roster.voters.iter().filter(|voter| is_near(voter.replica)).count();
+        let raft = &mut self.raw.raft;
+        if near <= self.roster.voters.len() / 2 {
+            raft.become_follower(raft.term, raft::INVALID_ID);
+        }
+        raft.mut_prs().iter_mut().for_each(|(_, progress)| progress.recent_active = true);
+    }
+}

@@ -1,0 +1,146 @@
+//! A disk must be vouched for before it counts.
+//!
+//! **Invariant:** no quorum rests on a replica that may have forgotten a vote or an entry.
+//!
+//! After a reboot nothing shows that a disk is not an old copy, so its replicas are *unvouched*. They ignore
+//! leaders, which therefore commit without them and replace them. They may vote, but an election that counts such
+//! a vote (the candidate's own included) must be **unanimous**. Every committed entry is on a majority of disks, so
+//! on at least one that has forgotten nothing, and that voter refuses a candidate who lacks it: the winner has
+//! everything. Its voters follow it, and each is vouched for again once it holds the winner's first entry.
+//!
+//! Messages from before the reboot may still be in flight, so each step names a *run* of a replica:
+//! - A vote counts only for the run that asked for it.
+//! - An unvouched candidate gets votes only in a term that is new to the voter. It may have led the voter's
+//!   present term before, and forgotten what it wrote there.
+//! - An unvouched voter follows only if the winner names its present run. An earlier run may have acknowledged
+//!   entries in this very term.
+
+use raft::{
+    StateRole,
+    eraftpb::{Message, MessageType},
+};
+use wire::RaftMessage;
+
+use super::Raft;
+
+pub(super) struct Vouching {
+    vouched: bool,
+    run: u64,
+    /// The last request for a vote that Raft was given.
+    asker: Option<Asker>,
+    poll: Poll,
+}
+
+struct Asker {
+    term: u64,
+    replica: u64,
+    run: Option<u64>,
+}
+
+/// The votes, or pre-votes, that this replica was granted in one term, each with the voter's run.
+#[derive(Default)]
+struct Poll {
+    round: Option<(u64, MessageType)>,
+    grants: Vec<(Message, Option<u64>)>,
+    unanimous: bool,
+}
+
+pub(super) enum Verdict {
+    Step(Message),
+    /// Every voter has agreed: Raft may count them all.
+    StepAll(Vec<Message>),
+    Ignore,
+    /// Tell this leader that we will not follow it.
+    Refuse,
+}
+
+impl Vouching {
+    pub fn new(vouched: bool, run: u64) -> Vouching {
+        Vouching { vouched, run, asker: None, poll: Poll::default() }
+    }
+
+    pub fn is_vouched(&self) -> bool {
+        self.vouched
+    }
+
+    pub fn vouch(&mut self) {
+        self.vouched = true;
+    }
+
+    /// An unvouched replica knows a leader only through a unanimous election, so an entry of that term is enough.
+    pub fn is_due(&self, raft: &Raft) -> bool {
+        !self.vouched && raft.leader_id != raft::INVALID_ID && raft.raft_log.last_term() == raft.term
+    }
+
+    pub fn won_unanimously(&self, term: u64) -> bool {
+        self.poll.unanimous && self.poll.round == Some((term, MessageType::MsgRequestVoteResponse))
+    }
+
+    /// Decides what Raft may see of a message.
+    pub fn admit(&mut self, raft: &Raft, envelope: &RaftMessage, message: Message) -> Verdict {
+        use MessageType::*;
+        match message.msg_type {
+            MsgAppend | MsgHeartbeat | MsgTimeoutNow if !self.vouched && envelope.echo != Some(self.run) => {
+                Verdict::Refuse
+            }
+            MsgRequestVote if !envelope.vouched && message.term <= raft.term => Verdict::Ignore,
+            MsgRequestVote => {
+                self.asker = Some(Asker { term: message.term, replica: message.from, run: envelope.run });
+                Verdict::Step(message)
+            }
+            MsgRequestVoteResponse if !message.reject => {
+                let asked = raft.state == StateRole::Candidate && message.term == raft.term;
+                if asked && envelope.echo == Some(self.run) {
+                    self.count(raft, envelope, message)
+                } else {
+                    Verdict::Ignore
+                }
+            }
+            // Pre-votes follow the same rule, so that an election that cannot be won raises no term.
+            MsgRequestPreVoteResponse if !message.reject => {
+                let asked = raft.state == StateRole::PreCandidate && message.term == raft.term + 1;
+                if asked { self.count(raft, envelope, message) } else { Verdict::Ignore }
+            }
+            _ => Verdict::Step(message),
+        }
+    }
+
+    fn count(&mut self, raft: &Raft, envelope: &RaftMessage, grant: Message) -> Verdict {
+        let round = Some((grant.term, grant.msg_type));
+        if self.poll.round != round {
+            self.poll = Poll { round, ..Poll::default() };
+        }
+        let grants = &mut self.poll.grants;
+        grants.retain(|(earlier, _)| earlier.from != grant.from);
+        grants.push((grant.clone(), envelope.run));
+
+        let agrees = |voter| voter == raft.id || grants.iter().any(|(grant, _)| grant.from == voter);
+        self.poll.unanimous = raft.prs().conf().voters().ids().iter().all(agrees);
+        if self.poll.unanimous {
+            Verdict::StepAll(grants.iter().map(|(grant, _)| grant.clone()).collect())
+        } else if self.vouched && envelope.vouched {
+            Verdict::Step(grant)
+        } else {
+            Verdict::Ignore
+        }
+    }
+
+    /// Adds what the receiver needs to apply the same rules.
+    pub fn stamp(&self, message: &Message, envelope: &mut RaftMessage) {
+        use MessageType::*;
+        envelope.vouched = self.vouched;
+        match message.msg_type {
+            MsgRequestVote => envelope.run = Some(self.run),
+            MsgRequestVoteResponse => {
+                let asker =
+                    self.asker.as_ref().filter(|asker| (asker.term, asker.replica) == (message.term, message.to));
+                (envelope.run, envelope.echo) = (Some(self.run), asker.and_then(|asker| asker.run));
+            }
+            MsgAppend | MsgHeartbeat if self.won_unanimously(message.term) => {
+                let vote = self.poll.grants.iter().find(|(grant, _)| grant.from == message.to);
+                envelope.echo = vote.and_then(|(_, run)| *run);
+            }
+            _ => {}
+        }
+    }
+}

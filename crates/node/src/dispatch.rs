@@ -1,0 +1,265 @@
+//! Takes each request to the leader that can answer it, here or elsewhere.
+//!
+//! **Invariant:** nothing decided here is final. Dispatch goes by hints, and can only pass a request on, redirect
+//! it, or say "try again". The owner checks for itself when it applies the entry. (The exceptions are facts that
+//! stay true once they are: that a request is malformed, that an account exists, that a credit has arrived.)
+
+use std::{sync::Arc, time::Duration};
+
+use ledger::{AccountId, GroupId, Handoff, Key, Payee};
+use routing::Target;
+use wire::{Addr, Answer, Op, PeerOp, Request, Response, Room, Unavailable};
+
+use crate::{
+    Node,
+    context::{CALL_DEADLINE, Purpose},
+    leader::accounts_that_fit,
+    outbox::Caller,
+    replica::Replica,
+};
+
+/// How long a request may wait for an owner or a credit. A seal or a handover is over well within it.
+const PATIENCE: Duration = Duration::from_millis(100);
+
+/// A request, and what has been found out for it.
+pub(crate) struct Ask {
+    pub caller: Caller,
+    pub op: Op,
+    relay: bool,
+    pub patience_ends: Duration,
+    /// The result of asking after its payee or currency. `Unchecked`: nobody answered.
+    pub checked: Option<Payee>,
+}
+
+#[derive(Default)]
+pub(crate) struct Waiting {
+    /// Requests that have nowhere to go just now.
+    asks: Vec<Ask>,
+    /// About how many requests the whole node holds.
+    open: usize,
+}
+
+impl Node {
+    pub(crate) fn admit(&mut self, caller: Caller, Request { relay, op, .. }: Request) {
+        // Handoffs and deliveries are how an overloaded node gets out of it, so they are refused last.
+        let is_between_shards = matches!(op, Op::Peer(_));
+        let limit = self.cx.config.limits.open_requests * if is_between_shards { 2 } else { 1 };
+        let invalid = match &op {
+            Op::Pay(transfer) => transfer.validate().err().map(|invalid| invalid.0),
+            Op::Open { account, .. } if account.is_reserve() => Some("that id is kept for a reserve; choose another"),
+            Op::Peer(_) if matches!(caller, Caller::Client(..)) => Some("only a node may ask that"),
+            _ => None,
+        };
+        let answer = match (invalid, &op) {
+            (Some(problem), _) => Answer::Invalid(problem.into()),
+            (_, Op::Status) => Answer::Status(Box::new(self.status())),
+            (_, Op::Routes) => Answer::Routes(self.cx.hints.routes().spans().map(|(_, route)| route.clone()).collect()),
+            (_, Op::Trust) => Answer::Trusted(self.trust()),
+            (_, Op::Peer(PeerOp::Room)) => Answer::Room(Box::new(self.room())),
+            _ if self.cx.charter.is_none() => Answer::Retry(Unavailable::NoOwner),
+            (_, Op::SetPolicy(policy)) => {
+                self.cx.set_policy(*policy);
+                Answer::Done
+            }
+            _ if self.waiting.open >= limit => Answer::Retry(Unavailable::Overloaded),
+            _ => {
+                self.waiting.open += 1;
+                return self.dispatch(Ask { caller, op, relay, patience_ends: self.cx.now + PATIENCE, checked: None });
+            }
+        };
+        self.cx.outbox.answer(caller, answer);
+    }
+
+    fn dispatch(&mut self, ask: Ask) {
+        match ask.op {
+            Op::Peer(PeerOp::Expect(handoff) | PeerOp::Import { handoff, .. }) => {
+                self.dispatch_to_receiver(handoff, ask)
+            }
+            Op::Peer(PeerOp::CurrencyOf(account)) if let Some(currency) = self.currency_held_here(account) => {
+                self.cx.outbox.answer(ask.caller, Answer::Holds(currency))
+            }
+            _ => self.dispatch_to_owner(ask.op.key().expect("every other request was answered on arrival"), ask),
+        }
+    }
+
+    fn dispatch_to_owner(&mut self, key: Key, mut ask: Ask) {
+        let Some(route) = self.cx.hints.routes().get(key) else { return self.waiting.asks.push(ask) };
+        let group = route.marker.group;
+        let local = self.replica_of(group);
+        // An operator gets a refusal from a sealed shard. Everybody else waits for the new owner.
+        let is_for_operator = matches!(ask.op, Op::Split(_) | Op::Merge(_));
+        if local.is_some_and(|replica| replica.leader.is_some() && (is_for_operator || replica.group.shard.serves(key)))
+        {
+            if let Some(account) = self.must_check(group, &mut ask) {
+                return self.cx.call(PeerOp::CurrencyOf(account), Target::Owner, Purpose::Check(Box::new(ask)));
+            }
+            return self.hand_to_leader(group, ask);
+        }
+
+        let is_electing = local.is_some_and(|replica| {
+            let consensus = &replica.group.consensus;
+            consensus.is_vouched() && consensus.role() == wire::Role::Candidate
+        });
+        if is_electing || route.leader().is_none_or(|leader| leader.addr == self.cx.config.addr) {
+            self.waiting.asks.push(ask);
+        } else if ask.relay {
+            self.relay(ask, Target::Owner);
+        } else {
+            self.cx.outbox.answer(ask.caller, Answer::Redirect(Arc::clone(route)));
+        }
+    }
+
+    /// A new group has no marker to be found by, so the giver writes to its members.
+    fn dispatch_to_receiver(&mut self, handoff: Handoff, ask: Ask) {
+        if let Some(route) = self.cx.hints.ending(handoff) {
+            return self.cx.outbox.answer(ask.caller, Answer::Routes(vec![route.clone()]));
+        }
+        let Some(replica) = self.replica_of(handoff.receiving_group()) else { return self.waiting.asks.push(ask) };
+        let consensus = &replica.group.consensus;
+        let leader = consensus.leader().and_then(|leader| consensus.addr_of(leader));
+        match leader.filter(|&addr| ask.relay && *addr != self.cx.config.addr) {
+            _ if replica.leader.is_some() => self.hand_to_leader(handoff.receiving_group(), ask),
+            Some(addr) => self.relay(ask, Target::Node(addr.clone())),
+            None => self.waiting.asks.push(ask),
+        }
+    }
+
+    /// A node has two replicas of one group only while one replaces the other. The one that knows a leader counts.
+    fn replica_of(&self, group: GroupId) -> Option<&Replica> {
+        let replicas = self.replicas.values().filter(|replica| replica.group.id == group);
+        replicas.max_by_key(|replica| (replica.leader.is_some(), replica.group.consensus.leader().is_some()))
+    }
+
+    fn hand_to_leader(&mut self, group: GroupId, ask: Ask) {
+        let replica = self.replicas.values_mut().find(|replica| replica.group.id == group && replica.leader.is_some());
+        let Some(Replica { leader: Some(leader), group, .. }) = replica else {
+            unreachable!("the caller found this leader")
+        };
+        leader.take(ask, group, &mut self.cx);
+    }
+
+    fn relay(&mut self, ask: Ask, target: Target) {
+        let cx = &mut self.cx;
+        cx.calls.start_direct(
+            cx.now,
+            cx.hints.routes(),
+            ask.op,
+            target,
+            cx.now + CALL_DEADLINE,
+            Purpose::Relay(ask.caller),
+        );
+    }
+
+    /// A credit can never fail, so its payee must be known to exist before the debit; and an account's currency
+    /// before it is opened. Returns the account to ask another node about, if this one cannot tell.
+    fn must_check(&self, group: GroupId, ask: &mut Ask) -> Option<AccountId> {
+        let account = subject(&ask.op).filter(|_| ask.checked.is_none())?;
+        let is_served_here = self.replica_of(group).is_some_and(|replica| replica.group.shard.serves(account.key()));
+        if is_served_here && matches!(ask.op, Op::Pay(_)) {
+            return None;
+        }
+        ask.checked = self.payees.get(account).or_else(|| self.currency_held_here(account)).map(Payee::Holds);
+        ask.checked.is_none().then_some(account)
+    }
+
+    fn currency_held_here(&self, account: AccountId) -> Option<ledger::Currency> {
+        self.replicas.values().find_map(|replica| replica.group.shard.currency_of(account))
+    }
+
+    pub(crate) fn answered(&mut self, from: &Addr, response: Response) {
+        let cx = &mut self.cx;
+        match &response.answer {
+            Answer::Redirect(route) => cx.learn(route.clone()),
+            Answer::Routes(routes) => routes.iter().for_each(|route| cx.learn(route.clone())),
+            _ => {}
+        }
+        if let Some((purpose, answer)) = cx.calls.handle(cx.now, cx.hints.routes_mut(), from, response) {
+            self.conclude(purpose, answer);
+        }
+    }
+
+    pub(crate) fn expire_calls(&mut self) {
+        for (purpose, reason) in self.cx.calls.tick(self.cx.now, self.cx.hints.routes()) {
+            self.conclude(purpose, Answer::Retry(reason.unwrap_or(Unavailable::NoOwner)));
+        }
+    }
+
+    fn conclude(&mut self, purpose: Purpose, answer: Answer) {
+        match purpose {
+            Purpose::Relay(caller) => self.cx.outbox.answer(caller, answer),
+            Purpose::Check(mut ask) => {
+                let payee = match answer {
+                    Answer::Holds(currency) | Answer::Account(Some(ledger::Account { currency, .. })) => {
+                        subject(&ask.op).into_iter().for_each(|account| self.payees.insert(account, currency));
+                        Payee::Holds(currency)
+                    }
+                    Answer::Account(None) => Payee::Missing,
+                    _ => Payee::Unchecked,
+                };
+                ask.checked = Some(payee);
+                self.dispatch(*ask);
+            }
+            Purpose::Leader { replica, term, errand } => {
+                let Some(Replica { leader: Some(leader), group, .. }) = self.replicas.get_mut(&replica) else { return };
+                if leader.term() == term {
+                    leader.answered(errand, answer, group, &mut self.cx);
+                }
+            }
+        }
+    }
+
+    pub(crate) fn retry_waiting(&mut self) {
+        std::mem::take(&mut self.waiting.asks).into_iter().for_each(|ask| self.dispatch(ask));
+    }
+
+    /// Runs at the end of each turn, so it also recounts what is open.
+    pub(crate) fn dispatch_returned(&mut self) {
+        for ask in std::mem::take(&mut self.cx.returned) {
+            self.dispatch(ask);
+            self.cx.wake_by(self.cx.now);
+        }
+        let leaders = self.replicas.values().filter_map(|replica| replica.leader.as_ref());
+        let with_leaders: usize = leaders.map(|leader| leader.open_requests()).sum();
+        self.waiting.open = with_leaders + self.waiting.asks.len() + self.cx.calls.len();
+    }
+
+    pub(crate) fn expire_waiting(&mut self) {
+        for ask in self.waiting.asks.extract_if(.., |ask| ask.patience_ends <= self.cx.now) {
+            self.cx.outbox.answer(ask.caller, Answer::Retry(Unavailable::NoOwner));
+        }
+    }
+
+    /// Where a group has a leader, that replaces its unvouched replicas, and nothing need be taken on trust.
+    fn trust(&mut self) -> u32 {
+        let stranded = |replica: &&mut Replica| replica.group.consensus.is_stranded(&self.cx);
+        let stranded: Vec<_> = self.replicas.values_mut().filter(stranded).collect();
+        let count = stranded.len() as u32;
+        stranded.into_iter().for_each(|replica| replica.vouch(&mut self.cx));
+        count
+    }
+
+    fn room(&self) -> Room {
+        let cx = &self.cx;
+        let accounts: u64 = self.replicas.values().map(|replica| replica.group.shard.accounts()).sum();
+        Room {
+            name: cx.config.name.clone(),
+            addr: cx.config.addr.clone(),
+            machine: cx.config.machine.clone(),
+            disk: cx.identity.disk,
+            boot: cx.identity.boot,
+            busy: cx.load.busy,
+            replicas: self.replicas.len() as u32,
+            led: cx.load.led,
+            spare_accounts: accounts_that_fit(&cx.config).saturating_sub(accounts),
+        }
+    }
+}
+
+/// The account that must exist for the request to succeed, other than the one that it is routed by.
+fn subject(op: &Op) -> Option<AccountId> {
+    match op {
+        Op::Pay(transfer) => Some(transfer.to),
+        Op::Open { currency, .. } => Some(AccountId::reserve(*currency)),
+        _ => None,
+    }
+}

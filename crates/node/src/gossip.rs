@@ -1,0 +1,181 @@
+//! Hints: which nodes exist, where each shard is, and the policy.
+//!
+//! **Invariant:** every hint was once true, and hints only move forward: nodes are added, and a route or policy
+//! gives way only to a later one. So they can be merged in any order, and may be arbitrarily stale. No answer
+//! about money depends on one.
+//!
+//! News is pushed to the nodes 1, 2, 4, ... places on in address order, which reaches everybody in log n hops over
+//! log n connections each. Whatever that misses is pulled: a node regularly sends another a summary of what it
+//! knows, and gets back the parts that differ.
+
+use std::{
+    collections::BTreeSet,
+    hash::{BuildHasher, Hash},
+    sync::Arc,
+};
+
+use ledger::{Handoff, Prefix};
+use rand::{Rng, seq::IndexedRandom};
+use routing::Routes;
+use rustc_hash::FxBuildHasher;
+use wire::{Addr, Gossip, PeerMessage, Policy, Route};
+
+use crate::{context::Context, log::Record};
+
+const SLOTS: usize = 64;
+
+pub(crate) struct Hints {
+    nodes: BTreeSet<Addr>,
+    routes: Routes,
+    policy: (u64, Policy),
+    /// Rises whenever the prefixes or owners in `routes` may have changed.
+    layout: u64,
+    /// Learned this turn, and not yet passed on.
+    news: Gossip,
+}
+
+impl Hints {
+    pub fn new(nodes: impl IntoIterator<Item = Addr>, policy: Option<(u64, Policy)>) -> Hints {
+        let (nodes, policy) = (nodes.into_iter().collect(), policy.unwrap_or_default());
+        Hints { nodes, routes: Routes::default(), policy, layout: 0, news: Gossip::default() }
+    }
+
+    pub fn nodes(&self) -> &BTreeSet<Addr> {
+        &self.nodes
+    }
+
+    pub fn routes(&self) -> &Routes {
+        &self.routes
+    }
+
+    /// For `Calls`, which learns from redirects. Pass each to `Context::learn` first, so that it counts as news.
+    pub fn routes_mut(&mut self) -> &mut Routes {
+        &mut self.routes
+    }
+
+    pub fn policy(&self) -> Policy {
+        self.policy.1
+    }
+
+    pub fn layout(&self) -> u64 {
+        self.layout
+    }
+
+    /// The route that shows a handoff to have been activated or aborted.
+    pub fn ending(&self, handoff: Handoff) -> Option<&Arc<Route>> {
+        self.routes.get(handoff.moving().first()).filter(|route| handoff.is_ended_by(route.marker))
+    }
+
+    /// Routes are not logged: every replica publishes its own when it starts.
+    pub fn restate(&self) -> [Record; 2] {
+        [Record::Met(self.nodes.iter().cloned().collect()), Record::Policy(self.policy.0, self.policy.1)]
+    }
+
+    fn fingers(&self, own: &Addr) -> Vec<Addr> {
+        let ring: Vec<&Addr> = self.nodes.range(own..).chain(self.nodes.range(..own)).collect();
+        (0..).map_while(|hop| ring.get(1 << hop)).map(|&addr| addr.clone()).collect()
+    }
+
+    fn summary(&self) -> Vec<u32> {
+        let mut summary = vec![0; SLOTS];
+        summary[0] = hash(self.policy.0);
+        self.nodes.iter().for_each(|node| summary[slot(node)] ^= hash(node));
+        for (prefix, route) in self.routes.spans() {
+            summary[slot(prefix)] ^= hash((prefix, route.marker, route.term, route.roster.version));
+        }
+        summary
+    }
+
+    /// What this node knows in the slots where `theirs` differs.
+    fn differences(&self, theirs: &[u32]) -> Gossip {
+        let ours = self.summary();
+        let differs = |slot: usize| theirs.get(slot) != Some(&ours[slot]);
+        let routes = self.routes.spans().filter(|(prefix, _)| differs(slot(prefix)));
+        Gossip {
+            nodes: self.nodes.iter().filter(|node| differs(slot(node))).cloned().collect(),
+            routes: routes.map(|(_, route)| route.clone()).collect(),
+            // Two policies may be set at once, with one version.
+            policy: Some(self.policy),
+            summary: Vec::new(),
+        }
+    }
+}
+
+fn hash(value: impl Hash) -> u32 {
+    FxBuildHasher.hash_one(value) as u32
+}
+
+fn slot(value: impl Hash) -> usize {
+    hash(value) as usize % SLOTS
+}
+
+impl Context {
+    pub fn learn(&mut self, route: Arc<Route>) {
+        let hints = &mut self.hints;
+        let prefix: Prefix = route.marker.prefix;
+        let is_known = |key| hints.routes.get(key).is_some_and(|known| known.marker == route.marker);
+        let same_layout = is_known(prefix.first()) && is_known(prefix.last());
+        if hints.routes.learn(route.clone()) {
+            hints.layout += u64::from(!same_layout);
+            hints.news.routes.push(route);
+            self.owners_changed = true;
+            self.wake_by(self.now);
+        }
+    }
+
+    pub fn meet(&mut self, node: &Addr) {
+        if !self.hints.nodes.contains(node) {
+            self.hints.nodes.insert(node.clone());
+            self.hints.news.nodes.push(node.clone());
+            self.log.append(&Record::Met(vec![node.clone()]));
+        }
+    }
+
+    pub fn set_policy(&mut self, policy: Policy) {
+        if policy != self.hints.policy() {
+            self.adopt((self.hints.policy.0 + 1, policy));
+        }
+    }
+
+    fn adopt(&mut self, policy: (u64, Policy)) {
+        if policy > self.hints.policy {
+            (self.hints.policy, self.hints.news.policy) = (policy, Some(policy));
+            self.log.append(&Record::Policy(policy.0, policy.1));
+        }
+    }
+
+    pub fn hear_gossip(&mut self, from: &Addr, gossip: Gossip) {
+        gossip.nodes.iter().chain([from]).for_each(|node| self.meet(node));
+        gossip.routes.into_iter().for_each(|route| self.learn(route));
+        gossip.policy.into_iter().for_each(|policy| self.adopt(policy));
+        if !gossip.summary.is_empty() && gossip.summary != self.hints.summary() {
+            self.outbox.send(from, PeerMessage::Gossip(Box::new(self.hints.differences(&gossip.summary))));
+        }
+    }
+
+    pub fn push_news(&mut self) {
+        let news = std::mem::take(&mut self.hints.news);
+        if news != Gossip::default() {
+            for finger in self.hints.fingers(&self.config.addr) {
+                self.outbox.send(&finger, PeerMessage::Gossip(Box::new(news.clone())));
+            }
+        }
+    }
+
+    /// Mostly from a finger, to which a connection is open. Sometimes from anybody, in case the fingers are dead.
+    pub fn pull_from_somebody(&mut self) {
+        let partners = if self.rng.random_ratio(1, 4) {
+            self.hints.nodes.iter().chain(&self.config.seeds).cloned().collect()
+        } else {
+            self.hints.fingers(&self.config.addr)
+        };
+        if let Some(partner) = partners.choose(&mut self.rng) {
+            self.pull(partner);
+        }
+    }
+
+    pub fn pull(&mut self, from: &Addr) {
+        let request = Gossip { summary: self.hints.summary(), policy: Some(self.hints.policy), ..Gossip::default() };
+        self.outbox.send(from, PeerMessage::Gossip(Box::new(request)));
+    }
+}

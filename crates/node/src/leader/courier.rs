@@ -1,0 +1,139 @@
+//! Carries receipts to their payees' owners.
+//!
+//! **Invariant:** a delivery for a prefix, up to a number, holds *every* receipt under that prefix and number that
+//! is not known to be credited. The receiver raises its cursor on that promise, so a receipt left out would be lost.
+//! It holds because lanes are filled in the stream's order, from its start, under one division of the key space,
+//! and are only ever taken from the front. When the division changes they are all filled afresh.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use ledger::{Command, Delivery, Key, Outbox, Prefix, Stream};
+use routing::Target;
+use wire::{Answer, PeerOp};
+
+use super::{
+    Errand,
+    proposals::{Proposals, Waiter},
+};
+use crate::{context::Context, replica::Group};
+
+/// Rounds are spaced by this much for each destination, so a shard makes about 2,000 deliveries a second at most,
+/// however many shards there are.
+const INTERVAL_PER_PREFIX: Duration = Duration::from_micros(500);
+/// Receipts sorted in one turn, so that a long backlog cannot hold the thread.
+const SORTED_PER_TURN: usize = 16_384;
+
+#[derive(Default)]
+pub(super) struct Courier {
+    /// The layout of the hints that `prefixes` was taken from.
+    layout: u64,
+    prefixes: Vec<Prefix>,
+    streams: BTreeMap<Stream, Lanes>,
+    /// Credited, and still to be dropped from the outbox.
+    credited: BTreeMap<Stream, Vec<u64>>,
+    next_round: Duration,
+}
+
+#[derive(Default)]
+struct Lanes {
+    /// Every receipt up to this number is in its lane, or credited.
+    sorted: u64,
+    by_prefix: BTreeMap<Prefix, Lane>,
+}
+
+#[derive(Default)]
+struct Lane {
+    numbers: VecDeque<u64>,
+    in_flight: bool,
+}
+
+/// One delivery on its way.
+pub(crate) struct Trip {
+    layout: u64,
+    delivery: Arc<Delivery>,
+}
+
+impl Courier {
+    pub fn advance(&mut self, proposals: &mut Proposals, group: &Group, cx: &mut Context) {
+        if group.shard.receipts() == 0 || !cx.is_due(self.next_round) {
+            return;
+        }
+        if self.layout != cx.hints.layout() {
+            self.layout = cx.hints.layout();
+            self.prefixes = cx.hints.routes().spans().map(|(prefix, _)| prefix).collect();
+            self.streams.clear();
+        }
+        for (stream, numbers) in std::mem::take(&mut self.credited) {
+            proposals.push(Command::Acknowledge { stream, numbers }, Waiter::Nobody);
+        }
+
+        let mut has_backlog = false;
+        for (stream, outbox) in group.shard.outboxes() {
+            let lanes = self.streams.entry(stream).or_default();
+            has_backlog |= lanes.sort(outbox, &self.prefixes);
+            for (&prefix, lane) in lanes.by_prefix.iter_mut().filter(|(_, lane)| !lane.in_flight) {
+                let Some(delivery) = lane.load(stream, prefix, outbox, cx.config.limits.delivery_receipts) else {
+                    continue;
+                };
+                has_backlog |= delivery.receipts.len() < lane.numbers.len();
+                let trip = Trip { layout: self.layout, delivery: Arc::new(delivery) };
+                group.call(PeerOp::Deliver(trip.delivery.clone()), Target::Owner, Errand::Deliver(trip), cx);
+            }
+        }
+        self.next_round =
+            cx.now + INTERVAL_PER_PREFIX * if has_backlog { 1 } else { self.prefixes.len().max(2) as u32 };
+        cx.wake_by(self.next_round);
+    }
+
+    pub fn answered(&mut self, Trip { layout, delivery }: Trip, answer: Answer) {
+        let part = if let Answer::Delivered(part) = answer { Some(part) } else { None };
+        let receipts =
+            delivery.receipts.iter().filter(|receipt| part.is_some_and(|part| part.contains(receipt.to.key())));
+        let credited: Vec<u64> = receipts.map(|receipt| receipt.number).collect();
+        let lanes = self.streams.get_mut(&delivery.stream).filter(|_| layout == self.layout);
+        if let Some(lane) = lanes.and_then(|lanes| lanes.by_prefix.get_mut(&delivery.prefix)) {
+            lane.in_flight = false;
+            let carried = lane.numbers.partition_point(|&number| number <= delivery.through);
+            let uncredited: Vec<u64> =
+                lane.numbers.drain(..carried).filter(|number| credited.binary_search(number).is_err()).collect();
+            uncredited.into_iter().rev().for_each(|number| lane.numbers.push_front(number));
+        }
+        if !credited.is_empty() {
+            self.credited.entry(delivery.stream).or_default().extend(credited);
+        }
+    }
+}
+
+impl Lanes {
+    /// Returns whether more are left. A receipt for a key with no route yet is picked up with the next layout.
+    fn sort(&mut self, outbox: &Outbox, prefixes: &[Prefix]) -> bool {
+        let mut receipts = outbox.after(self.sorted);
+        for receipt in receipts.by_ref().take(SORTED_PER_TURN) {
+            self.sorted = receipt.number;
+            if let Some(prefix) = prefix_of(receipt.to.key(), prefixes) {
+                self.by_prefix.entry(prefix).or_default().numbers.push_back(receipt.number);
+            }
+        }
+        receipts.next().is_some()
+    }
+}
+
+fn prefix_of(key: Key, prefixes: &[Prefix]) -> Option<Prefix> {
+    prefixes.get(prefixes.partition_point(|prefix| prefix.last() < key)).copied().filter(|prefix| prefix.contains(key))
+}
+
+impl Lane {
+    fn load(&mut self, stream: Stream, prefix: Prefix, outbox: &Outbox, most: usize) -> Option<Delivery> {
+        // An earlier leader, or a trip of an earlier layout, may have had some credited meanwhile.
+        while self.numbers.pop_front_if(|&mut number| outbox.get(number).is_none()).is_some() {}
+        let receipts: Vec<_> =
+            self.numbers.iter().take(most).filter_map(|&number| outbox.get(number).copied()).collect();
+        let through = receipts.last()?.number;
+        self.in_flight = true;
+        Some(Delivery { stream, prefix, through, receipts })
+    }
+}

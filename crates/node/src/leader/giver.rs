@@ -1,0 +1,242 @@
+//! Drives a handoff from the giving side: expect, copy, seal, activate, release.
+//!
+//! **Invariant:** only what the giver's log has committed is ever sent, and the closing parcel exists only after
+//! the seal. So the receiver cannot be activated while the giver serves, whoever drives, however late. Nothing
+//! here decides ownership: a wrong step is refused when it is applied, and a slow one only costs time.
+//!
+//! The range is unserved from the seal to the activation: two commits and one hop. To keep it so, the giver seals
+//! only straight after a full round trip through both logs, with little left to send.
+
+use std::{sync::Arc, time::Duration};
+
+use ledger::{Giving, Handoff, Receiver, Step};
+use routing::Target;
+use wire::{Addr, Answer, Birth, Create, Note, PeerMessage, PeerOp, Roster, Stage};
+
+use super::Errand;
+use crate::{context::Context, replica::Group};
+
+/// Parcels that may be packed before the oldest is imported.
+const WINDOW: u64 = 8;
+/// The pause between parcels, which leaves most of each replica's thread to payments.
+const PACK_INTERVAL: Duration = Duration::from_millis(1);
+/// The pause after a call that came to nothing, and between parcels while a drill holds the handoff.
+const IDLE_INTERVAL: Duration = Duration::from_millis(20);
+/// Once everything is packed, each round carries only what changed during the last. If that is still a lot after
+/// so many rounds it will not shrink, and the seal itself is the shortest way to throttle the range.
+const MAX_ROUNDS: u32 = 100;
+
+pub(crate) fn stage(giving: &Giving) -> Stage {
+    match giving {
+        _ if giving.is_sealed() => Stage::Sealed,
+        _ if giving.next_parcel() > 0 => Stage::Copying,
+        _ => Stage::Begun,
+    }
+}
+
+pub(super) struct Giver {
+    handoff: Handoff,
+    /// The latest stage reported.
+    stage: Stage,
+    receiver: ReceiverState,
+    /// The receiver has every parcel before `imported`. Those before `sent` are on their way.
+    imported: u64,
+    sent: u64,
+    calls: usize,
+    rounds: u32,
+    heard_at: Duration,
+    next_call: Duration,
+    next_pack: Duration,
+}
+
+/// What the receiver last said.
+enum ReceiverState {
+    Unasked,
+    Staging { ready: bool },
+    Spoiled { parcel: u64 },
+    Refused(String),
+}
+
+impl Giver {
+    /// Keeps `giver` in step with the handoff that the shard is giving, if any.
+    pub fn follow(giver: &mut Option<Giver>, group: &Group, cx: &mut Context) {
+        let giving = group.shard.giving();
+        if let Some(mut ended) = giver.take_if(|giver| giving.is_none_or(|giving| giving.handoff() != giver.handoff)) {
+            ended.reach(if ended.stage >= Stage::Sealed { Stage::Released } else { Stage::Aborted }, cx);
+        }
+        let Some(giving) = giving else { return };
+        let giver = giver.get_or_insert_with(|| Giver::new(giving, cx));
+        giver.reach(stage(giving), cx);
+        if giving.is_sealed() && cx.hints.ending(giver.handoff).is_some() {
+            giver.reach(Stage::Activated, cx);
+        }
+    }
+
+    fn new(giving: &Giving, cx: &mut Context) -> Giver {
+        let (handoff, stage) = (giving.handoff(), stage(giving));
+        cx.outbox.note(Note::Handoff { handoff, stage });
+        // Nothing is packed until the receiver has agreed.
+        let receiver =
+            if stage == Stage::Begun { ReceiverState::Unasked } else { ReceiverState::Staging { ready: false } };
+        let now = cx.now;
+        Giver {
+            handoff,
+            stage,
+            receiver,
+            imported: 0,
+            sent: 0,
+            calls: 0,
+            rounds: 0,
+            heard_at: now,
+            next_call: now,
+            next_pack: now,
+        }
+    }
+
+    fn reach(&mut self, stage: Stage, cx: &mut Context) {
+        if stage > self.stage {
+            self.stage = stage;
+            cx.outbox.note(Note::Handoff { handoff: self.handoff, stage });
+        }
+    }
+
+    pub fn handoff(&self) -> Handoff {
+        self.handoff
+    }
+
+    pub fn has_receiver(&self) -> bool {
+        self.stage >= Stage::Copying
+    }
+
+    pub fn refusal(&self) -> Option<&str> {
+        if let ReceiverState::Refused(reason) = &self.receiver { Some(reason) } else { None }
+    }
+
+    /// Sends the receiver what it lacks.
+    pub fn send(&mut self, group: &Group, cx: &mut Context) {
+        let Some(giving) = group.shard.giving() else { return };
+        if self.stage >= Stage::Activated || !cx.is_due(self.next_call) {
+            return;
+        }
+        if matches!(self.receiver, ReceiverState::Unasked) && self.calls == 0 {
+            create_receiver(giving, cx);
+            self.call(PeerOp::Expect(self.handoff), giving, group, cx);
+        }
+        // Whatever was sent and is neither imported nor on its way was lost or overtaken.
+        if self.calls == 0 {
+            self.sent = self.imported;
+        }
+        for parcel in giving.parcels() {
+            if parcel.number >= self.sent && !(parcel.closes && cx.is_held(self.handoff, Stage::Sealed)) {
+                self.sent = parcel.number + 1;
+                self.call(PeerOp::Import { handoff: self.handoff, parcel: parcel.clone() }, giving, group, cx);
+            }
+        }
+    }
+
+    fn call(&mut self, op: PeerOp, giving: &Giving, group: &Group, cx: &mut Context) {
+        let members = receiver_members(giving, cx);
+        if !members.is_empty() {
+            self.calls += 1;
+            group.call(op, Target::Group(members), Errand::Give(self.handoff), cx);
+        }
+    }
+
+    pub fn answered(&mut self, answer: &Answer, cx: &Context) {
+        self.calls -= 1;
+        match answer {
+            &Answer::Staged { next, ready } => {
+                (self.receiver, self.heard_at) = (ReceiverState::Staging { ready }, cx.now);
+                self.imported = self.imported.max(next);
+                return;
+            }
+            &Answer::Spoiled { parcel } => self.receiver = ReceiverState::Spoiled { parcel },
+            Answer::Conflict(reason) => self.receiver = ReceiverState::Refused(reason.clone()),
+            _ => {}
+        }
+        self.next_call = cx.now + IDLE_INTERVAL;
+    }
+
+    /// The next entry for the giver's own log. The last one has been applied.
+    pub fn next_step(&mut self, group: &Group, cx: &mut Context) -> Option<Step> {
+        let (giving, handoff) = (group.shard.giving()?, self.handoff);
+        if self.stage == Stage::Activated {
+            // A giver that was merged away is dropped whole, with no entry.
+            let ending =
+                cx.hints.ending(handoff).filter(|_| handoff.is_split() && !cx.is_held(handoff, Stage::Activated));
+            return ending.map(|route| Step::Release(route.marker));
+        }
+        if let Some(reason) = self.reason_to_abort(giving, cx) {
+            cx.decided(group.id, format!("abort the handoff of {:?}: {reason}", handoff.moving()));
+            return Some(Step::Abort(handoff));
+        }
+        let ready = match self.receiver {
+            ReceiverState::Staging { ready } => ready,
+            ReceiverState::Spoiled { parcel } => {
+                self.receiver = ReceiverState::Staging { ready: false };
+                return Some(Step::Repack { handoff, spoiled: parcel });
+            }
+            ReceiverState::Unasked | ReceiverState::Refused(_) => return None,
+        };
+
+        let records = cx.config.limits.slice_records;
+        let oldest = giving.parcels().front().map_or(giving.next_parcel(), |parcel| parcel.number).max(self.imported);
+        let unimported = giving.next_parcel().saturating_sub(oldest);
+        let mut pause = PACK_INTERVAL;
+        if giving.is_packed() {
+            if giving.is_sealed() || unimported > 0 {
+                return None;
+            }
+            let is_small = giving.unpacked_changes() <= records as usize;
+            let is_fresh = self.imported > 0 && cx.now - self.heard_at < IDLE_INTERVAL;
+            if cx.is_held(handoff, Stage::Copying) {
+                pause = IDLE_INTERVAL;
+            } else if is_fresh && (ready && is_small || self.rounds >= MAX_ROUNDS) {
+                return Some(Step::Seal(handoff));
+            }
+        }
+        if unimported >= WINDOW || !cx.is_due(self.next_pack) {
+            return None;
+        }
+        self.next_pack = cx.now + pause;
+        self.rounds += u32::from(giving.is_packed() && pause == PACK_INTERVAL);
+        Some(Step::Pack { handoff, imported: oldest, records })
+    }
+
+    /// No timeout undoes a seal.
+    fn reason_to_abort(&self, giving: &Giving, cx: &Context) -> Option<String> {
+        match &self.receiver {
+            _ if giving.is_sealed() => None,
+            ReceiverState::Refused(reason) => Some(reason.clone()),
+            _ if cx.now - self.heard_at > cx.config.limits.abort_after => Some("the receiver does not answer".into()),
+            _ => None,
+        }
+    }
+}
+
+/// The first members of the group that a split makes. `Begin` keeps them, so that every leader uses the same.
+fn first_roster(giving: &Giving) -> Roster {
+    postcard::from_bytes(giving.address()).expect("a split's address is a roster")
+}
+
+fn create_receiver(giving: &Giving, cx: &mut Context) {
+    let handoff = giving.handoff();
+    let Receiver::New(group) = handoff.receiver else { return };
+    let roster = first_roster(giving);
+    for member in &roster.voters {
+        let create = Create { member: member.clone(), group, roster: roster.clone(), birth: Birth::Split(handoff) };
+        cx.outbox.send(&member.addr, PeerMessage::Create(Box::new(create)));
+    }
+}
+
+/// The likeliest leader comes first.
+fn receiver_members(giving: &Giving, cx: &Context) -> Arc<[Addr]> {
+    match giving.handoff().receiver {
+        Receiver::New(_) => first_roster(giving).voters.into_iter().map(|member| member.addr).collect(),
+        Receiver::Sibling(marker) => {
+            let Some(route) = cx.hints.routes().get(marker.prefix.first()) else { return Arc::default() };
+            let followers = route.roster.voters.iter().filter(|member| member.replica != route.leader);
+            route.leader().into_iter().chain(followers).map(|member| member.addr.clone()).collect()
+        }
+    }
+}

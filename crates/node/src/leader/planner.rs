@@ -1,0 +1,162 @@
+//! Turns a wish to split or merge, an operator's or the scaler's, into a `Begin`.
+//! Its checks only give a good reason early: the ledger makes them again when it applies the entry.
+
+use bytes::Bytes;
+use ledger::{GroupId, Handoff, Marker, Receiver, Refusal, Step};
+use rand::Rng;
+use wire::{Answer, Op, Roster};
+
+use super::placement::{Need, Placement};
+use crate::{context::Context, dispatch::Ask, log::encode, replica::Group};
+
+pub(super) enum Wish {
+    /// The new group's leader must go to a node that is no busier than this.
+    Split { max_busy: f32 },
+    /// Into the sibling with this marker.
+    Merge(Marker),
+}
+
+#[derive(Default)]
+pub(super) struct Planner {
+    plan: Option<Plan>,
+    /// Operators hear once both groups are busy with their handoff, or it has failed.
+    operators: Vec<Ask>,
+}
+
+struct Plan {
+    giver: Marker,
+    reason: String,
+    state: State,
+}
+
+enum State {
+    Placing { placement: Placement, max_busy: f32 },
+    Decided { receiver: Receiver, address: Bytes },
+    Proposed(Handoff),
+}
+
+impl Plan {
+    fn is_split(&self) -> bool {
+        match self.state {
+            State::Placing { .. } => true,
+            State::Decided { receiver, .. } | State::Proposed(Handoff { receiver, .. }) => {
+                matches!(receiver, Receiver::New(_))
+            }
+        }
+    }
+}
+
+impl Planner {
+    pub fn is_idle(&self, group: &Group) -> bool {
+        self.plan.is_none() && group.shard.giving().is_none() && group.shard.taking().is_none()
+    }
+
+    pub fn placement(&mut self) -> Option<&mut Placement> {
+        if let State::Placing { placement, .. } = &mut self.plan.as_mut()?.state { Some(placement) } else { None }
+    }
+
+    pub fn into_asks(self) -> Vec<Ask> {
+        self.operators
+    }
+
+    /// Asking again for the handoff under way is no error: the first answer may have been lost.
+    pub fn request(&mut self, ask: Ask, group: &Group, cx: &mut Context) {
+        let giving = group.shard.giving().map(|giving| giving.handoff());
+        let marker = giving.map(|handoff| handoff.giver).or(group.shard.marker());
+        let prefix = marker.expect("a request reaches a shard by its marker").prefix;
+        let is_split = matches!(ask.op, Op::Split(_));
+        let is_under_way =
+            self.plan.as_ref().map(Plan::is_split).or(giving.map(|handoff| handoff.is_split())) == Some(is_split);
+        let sibling = prefix
+            .sibling()
+            .and_then(|sibling| cx.hints.routes().get(sibling.first()).filter(|route| route.marker.prefix == sibling));
+        let wish = match ask.op {
+            Op::Split(named) if named != prefix => {
+                Err(format!("no shard has the prefix \"{named}\"; its first key is in \"{prefix}\""))
+            }
+            Op::Merge(named) if named.parent().is_none() => Err("the prefix \"\" has no sibling to merge with".into()),
+            Op::Merge(named) if named.parent() != prefix.parent() => {
+                Err(format!("\"{named}\" and its sibling are not both shards; there is a shard \"{prefix}\""))
+            }
+            _ if is_under_way => {
+                if let (None, Some(handoff)) = (&self.plan, giving) {
+                    self.plan =
+                        Some(Plan { giver: handoff.giver, reason: String::new(), state: State::Proposed(handoff) });
+                }
+                return self.operators.push(ask);
+            }
+            _ if !self.is_idle(group) => Err(Refusal::Busy.to_string()),
+            Op::Split(_) if prefix.depth() >= cx.charter().max_depth => Err(Refusal::TooDeep.to_string()),
+            Op::Split(_) => Ok(Wish::Split { max_busy: f32::INFINITY }),
+            _ => sibling
+                .map(|route| Wish::Merge(route.marker))
+                .ok_or(format!("the sibling of \"{prefix}\" is split; merge its parts first")),
+        };
+        match wish {
+            Ok(wish) => {
+                self.plan(wish, "an operator asked".into(), group, cx);
+                self.operators.push(ask);
+            }
+            Err(reason) => cx.outbox.answer(ask.caller, Answer::Conflict(reason)),
+        }
+    }
+
+    /// The planner must be idle.
+    pub fn plan(&mut self, wish: Wish, reason: String, group: &Group, cx: &mut Context) {
+        let Some(giver) = group.shard.marker() else { return };
+        let state = match wish {
+            Wish::Merge(sibling) => State::Decided { receiver: Receiver::Sibling(sibling), address: Bytes::new() },
+            Wish::Split { max_busy } => {
+                let need = Need {
+                    replicas: cx.charter().replicas.into(),
+                    accounts: group.shard.accounts() / 2,
+                    avoid: Vec::new(),
+                };
+                State::Placing { placement: Placement::start(need, group, cx), max_busy }
+            }
+        };
+        self.plan = Some(Plan { giver, reason, state });
+    }
+
+    /// Returns the `Begin` once it is ready and no other step is in flight.
+    pub fn advance(
+        &mut self,
+        has_receiver: bool,
+        refusal: Option<&str>,
+        has_step: bool,
+        group: &Group,
+        cx: &mut Context,
+    ) -> Option<Step> {
+        let plan = self.plan.as_mut()?;
+        let outcome = match &mut plan.state {
+            State::Placing { placement, max_busy } => match placement.choose(cx)? {
+                Ok(chosen) if chosen.leader_busy > *max_busy => Err("no node has room to lead another shard".into()),
+                Ok(chosen) => {
+                    let address = encode(&Roster { version: 1, voters: chosen.members, learners: Vec::new() }).into();
+                    plan.state = State::Decided { receiver: Receiver::New(GroupId(cx.rng.random())), address };
+                    cx.wake_by(cx.now);
+                    return None;
+                }
+                Err(reason) => Err(reason),
+            },
+            _ if has_step && !has_receiver && refusal.is_none() => return None,
+            State::Decided { receiver, address } => {
+                let (handoff, address) = (Handoff { giver: plan.giver, receiver: *receiver }, address.clone());
+                let action = if handoff.is_split() { "split" } else { "merge" };
+                cx.decided(group.id, format!("{action} {:?}: {}", plan.giver.prefix, plan.reason));
+                plan.state = State::Proposed(handoff);
+                return Some(Step::Begin { handoff, address });
+            }
+            State::Proposed(handoff) => match refusal {
+                Some(reason) => Err(format!("the receiver refused: {reason}")),
+                None if has_receiver => Ok(*handoff),
+                None if group.shard.giving().is_some() => return None,
+                None => Err("the shard became busy, or the receiver did not answer".into()),
+            },
+        };
+        self.plan = None;
+        let answer = outcome.map_or_else(Answer::Conflict, |handoff| Answer::Begun(Box::new(handoff)));
+        self.operators.drain(..).for_each(|ask| cx.outbox.answer(ask.caller, answer.clone()));
+        None
+    }
+}

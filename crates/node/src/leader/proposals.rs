@@ -1,0 +1,119 @@
+//! Batches commands into log entries, and remembers who waits for each.
+//!
+//! Reads ride along. An entry proposed after a read arrived can commit only if this replica still led then, so
+//! the shard as that entry leaves it is a linearizable answer. Under load there is always an entry about to go, and
+//! a read costs no message of its own.
+
+use std::{collections::VecDeque, time::Duration};
+
+use ledger::{AccountId, Command, Step};
+
+use crate::{
+    context::Context,
+    dispatch::Ask,
+    log::encode,
+    replica::{Batch, Group},
+};
+
+/// While an entry is in flight the next one fills, for this long at most. Every entry costs each replica a write
+/// and a few messages whatever it holds.
+const LINGER: Duration = Duration::from_millis(1);
+const MAX_IN_FLIGHT: usize = 32;
+
+pub(super) enum Waiter {
+    Caller(Ask),
+    /// This leader's own step of a handoff. It takes one at a time, and looks at the shard to see what came of it.
+    Step,
+    Nobody,
+}
+
+pub(super) struct Proposal {
+    index: u64,
+    /// One for each command.
+    pub waiters: Vec<Waiter>,
+    pub reads: Vec<(AccountId, Ask)>,
+}
+
+#[derive(Default)]
+pub(super) struct Proposals {
+    commands: VecDeque<(Command, Waiter)>,
+    reads: Vec<(AccountId, Ask)>,
+    in_flight: VecDeque<Proposal>,
+    last_proposed: Duration,
+    has_step: bool,
+    len: usize,
+}
+
+impl Proposals {
+    pub fn push(&mut self, command: Command, waiter: Waiter) {
+        self.has_step |= matches!(waiter, Waiter::Step);
+        self.commands.push_back((command, waiter));
+        self.len += 1;
+    }
+
+    pub fn read(&mut self, account: AccountId, ask: Ask) {
+        self.reads.push((account, ask));
+        self.len += 1;
+    }
+
+    pub fn has_step(&self) -> bool {
+        self.has_step
+    }
+
+    /// Commands and reads that are not applied yet.
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn propose(&mut self, group: &mut Group, cx: &mut Context) {
+        let is_empty = self.commands.is_empty() && self.reads.is_empty();
+        if is_empty || self.in_flight.len() >= MAX_IN_FLIGHT || !group.consensus.can_propose() {
+            return;
+        }
+        let limits = &cx.config.limits;
+        let (most, slice) = (limits.batch_commands, limits.slice_records as usize);
+        if !self.in_flight.is_empty() && self.commands.len() < most && !cx.is_due(self.last_proposed + LINGER) {
+            return;
+        }
+
+        let (mut commands, mut waiters, mut work) = (Vec::new(), Vec::new(), 0);
+        while let Some((command, waiter)) = self.commands.pop_front_if(|_| work < most) {
+            work += match &command {
+                Command::Deliver(delivery) => 1 + delivery.receipts.len(),
+                Command::Handoff(Step::Import { .. }) => slice / 2,
+                _ => 1,
+            };
+            commands.push(command);
+            waiters.push(waiter);
+        }
+        let index = group.consensus.propose(encode(&Batch { at: cx.neighbours.time(cx.now), commands }));
+        self.in_flight.push_back(Proposal { index, waiters, reads: std::mem::take(&mut self.reads) });
+        self.last_proposed = cx.now;
+        if !self.commands.is_empty() {
+            cx.wake_by(cx.now);
+        }
+    }
+
+    /// Every batch that a leader applies is its own: it began only after applying an entry of its term.
+    pub fn applied(&mut self, index: u64) -> Proposal {
+        let proposal = self.in_flight.pop_front().filter(|proposal| proposal.index == index);
+        let proposal = proposal.expect("a leader's entries are applied in the order proposed");
+        self.has_step &= !proposal.waiters.iter().any(|waiter| matches!(waiter, Waiter::Step));
+        self.len -= proposal.waiters.len() + proposal.reads.len();
+        proposal
+    }
+
+    pub fn into_asks(self) -> impl Iterator<Item = Ask> {
+        let queued = Proposal {
+            index: 0,
+            waiters: self.commands.into_iter().map(|(_, waiter)| waiter).collect(),
+            reads: self.reads,
+        };
+        self.in_flight.into_iter().chain([queued]).flat_map(|Proposal { waiters, reads, .. }| {
+            let callers = waiters
+                .into_iter()
+                .filter_map(|waiter| if let Waiter::Caller(ask) = waiter { Some(ask) } else { None });
+            callers.chain(reads.into_iter().map(|(_, ask)| ask))
+        })
+    }
+}

@@ -1,0 +1,164 @@
+//! Keeps a group at full strength: sends snapshots to members that lag, and replaces those that are lost.
+//!
+//! **Invariant:** the roster changes by one member at a time, and never has fewer voters than before a repair. A
+//! replacement joins as a learner under a new id, is promoted once it has caught up, and only then does the lost
+//! voter leave. Each step is chosen from the roster as it stands, so a new leader simply carries on.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use wire::{Birth, Create, Member, PeerMessage, ReplicaId, Roster};
+
+use super::placement::{Need, Placement};
+use crate::{context::Context, replica::Group, snapshot::Sending};
+
+/// A member that has missed this many ticks of heartbeats is not relied on, and may never have been created.
+const RESPONSIVE_TICKS: u32 = 20;
+/// The pause between invitations, and between attempts to place a replacement.
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const CAUGHT_UP_ENTRIES: u64 = 16;
+
+pub(super) fn is_responsive(member: &Member, group: &Group, cx: &Context) -> bool {
+    group.consensus.silence(member.replica, cx) < cx.config.limits.tick * RESPONSIVE_TICKS
+}
+
+#[derive(Default)]
+pub(super) struct Repair {
+    /// When each member last said that it will not follow.
+    refusals: BTreeMap<ReplicaId, Duration>,
+    sending: Vec<Sending>,
+    placement: Option<Placement>,
+    next_attempt: Duration,
+}
+
+impl Repair {
+    pub fn placement(&mut self) -> Option<&mut Placement> {
+        self.placement.as_mut()
+    }
+
+    pub fn refused_by(&mut self, member: ReplicaId, cx: &Context) {
+        self.refusals.insert(member, cx.now);
+    }
+
+    pub fn slices_acknowledged(&mut self, copy: u64, next: u64, cx: &Context) {
+        self.sending.iter_mut().for_each(|sending| sending.acknowledged(copy, next, cx));
+    }
+
+    pub fn end(self, group: &mut Group) {
+        self.sending.into_iter().for_each(|sending| sending.end(group));
+    }
+
+    pub fn advance(&mut self, group: &mut Group, cx: &mut Context) {
+        self.sending.iter_mut().for_each(|sending| sending.advance(group, cx));
+    }
+
+    pub fn tick(&mut self, group: &mut Group, cx: &mut Context) {
+        self.refusals.retain(|&member, _| group.consensus.roster().member(member).is_some());
+        self.review_snapshots(group, cx);
+        let may_retry = cx.now >= self.next_attempt;
+        if may_retry {
+            self.next_attempt = cx.now + RETRY_INTERVAL;
+            invite(group, cx);
+        }
+        // The giver knows a new group only by its first members, so they stay until it is activated.
+        if !group.consensus.can_change_roster() || group.shard.marker().is_none() {
+            return;
+        }
+        if let Some((mut roster, reason)) = self.next_roster(may_retry, group, cx) {
+            roster.version += 1;
+            cx.decided(group.id, reason);
+            group.consensus.propose_roster(&roster);
+        }
+    }
+
+    fn review_snapshots(&mut self, group: &mut Group, cx: &mut Context) {
+        let consensus = &group.consensus;
+        let lagging = consensus.roster().members().filter(|member| member.replica != consensus.id());
+        let mut lagging: Vec<Member> =
+            lagging.filter(|member| consensus.progress(member.replica).needs_snapshot).cloned().collect();
+        let is_over = |sending: &mut Sending| !lagging.contains(&sending.to) || sending.has_stalled(cx);
+        self.sending.extract_if(.., is_over).for_each(|sending| sending.end(group));
+        lagging.retain(|member| {
+            is_responsive(member, group, cx) && self.sending.iter().all(|sending| sending.to != *member)
+        });
+        self.sending.extend(lagging.into_iter().map(|member| Sending::new(member, group, cx)));
+    }
+
+    fn is_lost(&self, member: &Member, group: &Group, cx: &Context) -> bool {
+        let silence = group.consensus.silence(member.replica, cx);
+        let has_refused = self.refusals.get(&member.replica).is_some_and(|&at| cx.now - at < silence);
+        silence > cx.config.limits.replace_after || has_refused && !is_responsive(member, group, cx)
+    }
+
+    fn next_roster(&mut self, may_place: bool, group: &Group, cx: &mut Context) -> Option<(Roster, String)> {
+        let consensus = &group.consensus;
+        let roster = consensus.roster();
+        let wanted = usize::from(cx.charter().replicas);
+        let sound = || roster.voters.iter().filter(|voter| !self.is_lost(voter, group, cx));
+        let is_short = sound().count() < wanted;
+
+        if roster.voters.len() > wanted {
+            // If the lost voter has come back, it may share a machine with its replacement.
+            let shares_machine =
+                |voter: &Member| roster.voters.iter().filter(|other| other.machine == voter.machine).count() > 1;
+            let others = roster.voters.iter().filter(|voter| voter.replica != consensus.id());
+            let worst = others.max_by_key(|voter| {
+                (self.is_lost(voter, group, cx), shares_machine(voter), consensus.silence(voter.replica, cx))
+            })?;
+            return Some((without(roster, worst), format!("remove the voter on {}: it has been replaced", worst.name)));
+        }
+        if let Some(learner) = roster.learners.first() {
+            let is_needless = !is_short || sound().any(|voter| voter.machine == learner.machine);
+            if is_needless || self.is_lost(learner, group, cx) {
+                return Some((
+                    without(roster, learner),
+                    format!("remove the learner on {}: it is lost or not needed", learner.name),
+                ));
+            }
+            let progress = consensus.progress(learner.replica);
+            if !progress.has_started
+                || progress.entries_behind > CAUGHT_UP_ENTRIES
+                || !is_responsive(learner, group, cx)
+            {
+                return None;
+            }
+            let mut promoted = without(roster, learner);
+            promoted.voters.push(learner.clone());
+            return Some((promoted, format!("promote the learner on {}: it has caught up", learner.name)));
+        }
+
+        let avoid: Vec<_> = sound().map(|voter| voter.machine.clone()).collect();
+        if !is_short {
+            self.placement = None;
+        } else if self.placement.is_none() && may_place {
+            self.placement =
+                Some(Placement::start(Need { replicas: 1, accounts: group.shard.accounts(), avoid }, group, cx));
+        }
+        let chosen = self.placement.as_ref()?.choose(cx)?;
+        self.placement = None;
+        let learners = chosen.ok()?.members;
+        let reason = format!("add a learner on {}: fewer than {wanted} voters are sound", learners[0].name);
+        Some((Roster { learners, ..roster.clone() }, reason))
+    }
+}
+
+fn without(roster: &Roster, member: &Member) -> Roster {
+    let others = |members: &[Member]| members.iter().filter(|other| *other != member).cloned().collect();
+    Roster { version: roster.version, voters: others(&roster.voters), learners: others(&roster.learners) }
+}
+
+/// Creates the members that do not answer, in case they do not exist. A node that cannot hold one says so.
+fn invite(group: &Group, cx: &mut Context) {
+    let (roster, (anchor, epoch)) = (group.consensus.roster(), group.shard.anchor());
+    for member in roster.members() {
+        let is_new_learner = roster.learners.contains(member) && !group.consensus.progress(member.replica).has_started;
+        if is_new_learner || !is_responsive(member, group, cx) {
+            let create = Create {
+                member: member.clone(),
+                group: group.id,
+                roster: roster.clone(),
+                birth: Birth::Blank { anchor, epoch },
+            };
+            cx.outbox.send(&member.addr, PeerMessage::Create(Box::new(create)));
+        }
+    }
+}

@@ -1,0 +1,52 @@
+//! What the nodes that wrote lately said of themselves: the time, and how much they lead.
+//!
+//! The ledger refuses ids dated in the future. Were that judged by the leader's own clock, one slow clock would
+//! stop a shard, so a node goes by the median of its neighbours' clocks and its own.
+
+use std::time::Duration;
+
+use ledger::Timestamp;
+use rustc_hash::FxHashMap;
+use wire::{Addr, Packet};
+
+use crate::Now;
+
+const FORGET_AFTER: Duration = Duration::from_secs(3);
+
+pub(crate) struct Neighbours {
+    nodes: FxHashMap<Addr, Neighbour>,
+    /// The agreed time when this run's `elapsed` was zero.
+    origin: Timestamp,
+}
+
+struct Neighbour {
+    heard: Duration,
+    origin: Timestamp,
+    led: u32,
+}
+
+impl Neighbours {
+    pub fn new(now: Now) -> Neighbours {
+        Neighbours { nodes: FxHashMap::default(), origin: now.wall.minus(now.elapsed) }
+    }
+
+    pub fn hear(&mut self, from: &Addr, packet: &Packet, now: Duration) {
+        self.nodes.insert(from.clone(), Neighbour { heard: now, origin: packet.clock.minus(now), led: packet.led });
+    }
+
+    pub fn review(&mut self, now: Now) {
+        self.nodes.retain(|_, node| now.elapsed - node.heard < FORGET_AFTER);
+        let mut origins: Vec<_> = self.nodes.values().map(|node| node.origin).collect();
+        origins.push(now.wall.minus(now.elapsed));
+        origins.sort_unstable();
+        self.origin = origins[origins.len() / 2];
+    }
+
+    pub fn time(&self, now: Duration) -> Timestamp {
+        self.origin.plus(now)
+    }
+
+    pub fn led(&self, node: &Addr) -> Option<u32> {
+        self.nodes.get(node).map(|node| node.led)
+    }
+}

@@ -1,0 +1,256 @@
+//! The node: hands each event to the part that it is for, and gives every part its turn.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use ledger::Shard;
+use rand::{SeedableRng, rngs::SmallRng};
+use routing::Calls;
+use wire::{Addr, Birth, Create, NodeStatus, Note, Packet, PeerMessage, ReplicaId};
+
+use crate::{
+    Config, Damaged, Effect, Event, Identity, Now, Recovery,
+    checkpoint::Checkpoint,
+    context::{Context, Load},
+    dispatch::Waiting,
+    gossip::Hints,
+    join::Joining,
+    log::{Log, Record},
+    neighbours::Neighbours,
+    outbox::{Caller, Outbox},
+    payees::Payees,
+    recovery::Recovered,
+    replica::Replica,
+};
+
+/// Ticks between rounds of gossip.
+const GOSSIP_TICKS: u64 = 20;
+
+pub struct Node {
+    pub(crate) cx: Context,
+    pub(crate) replicas: BTreeMap<ReplicaId, Replica>,
+    /// Replicas that were here. A late `Create` must not bring one back without its promises.
+    pub(crate) tombstones: BTreeSet<ReplicaId>,
+    pub(crate) waiting: Waiting,
+    pub(crate) payees: Payees,
+    pub(crate) checkpoint: Option<Checkpoint>,
+    joining: Joining,
+    /// Messages from this node to itself, for the next turn.
+    own_messages: Vec<PeerMessage>,
+    ticks: u64,
+    next_tick: Duration,
+}
+
+impl Node {
+    pub fn start(config: Config, identity: Identity, recovery: Recovery, now: Now) -> Result<Node, Damaged> {
+        if recovery.charter.is_none() && !recovery.replicas.is_empty() {
+            return Err(Damaged("the log has replicas but names no cluster".into()));
+        }
+        let mut calls = Calls::new(config.entropy);
+        calls.set_seeds(config.seeds.clone());
+        let mut cx = Context {
+            identity,
+            charter: recovery.charter,
+            now: now.elapsed,
+            rng: SmallRng::seed_from_u64(config.entropy),
+            log: Log::new(recovery.log_bytes),
+            outbox: Outbox::default(),
+            hints: Hints::new(recovery.nodes.into_iter().chain([config.addr.clone()]), recovery.policy),
+            neighbours: Neighbours::new(now),
+            calls,
+            load: Load::default(),
+            holds: Vec::new(),
+            returned: Vec::new(),
+            owners_changed: false,
+            next_turn: now.elapsed,
+            config,
+        };
+        let replicas =
+            recovery.replicas.into_iter().map(|(id, recovered)| Ok((id, Replica::start(recovered, &mut cx)?)));
+        Ok(Node {
+            replicas: replicas.collect::<Result<_, _>>()?,
+            tombstones: recovery.tombstones,
+            waiting: Waiting::default(),
+            payees: Payees::new(cx.config.limits.cached_payees),
+            checkpoint: None,
+            joining: Joining::Asking,
+            own_messages: Vec::new(),
+            ticks: 0,
+            next_tick: now.elapsed,
+            cx,
+        })
+    }
+
+    /// Takes in one event. Little happens until the next [`turn`](Node::turn), so that events are batched.
+    pub fn handle(&mut self, now: Now, event: Event) {
+        self.cx.now = now.elapsed;
+        self.cx.wake_by(now.elapsed);
+        match event {
+            Event::Request(client, request) => self.admit(Caller::Client(client, request.id), request),
+            Event::Packet(from, packet) => self.receive_packet(&from, packet),
+            Event::Logged(write) => self.cx.log.synced(write),
+            Event::SnapshotAppended(file) => {
+                self.replicas.values_mut().for_each(|replica| replica.snapshot_appended(file, &mut self.cx))
+            }
+            Event::SnapshotFinished(file) => {
+                self.replicas.values_mut().for_each(|replica| replica.snapshot_finished(file, &mut self.cx))
+            }
+            Event::Busy(share) => self.cx.load.busy = share,
+            Event::Holds(holds) => (self.cx.holds, self.cx.owners_changed) = (holds, true),
+        }
+    }
+
+    /// Does the work that events and time have made due.
+    pub fn turn(&mut self, now: Now) -> std::vec::Drain<'_, Effect> {
+        (self.cx.now, self.cx.next_turn) = (now.elapsed, Duration::MAX);
+        let own = self.cx.config.addr.clone();
+        std::mem::take(&mut self.own_messages).into_iter().for_each(|message| self.receive(&own, message));
+        if now.elapsed >= self.next_tick {
+            self.tick(now);
+        }
+        self.expire_calls();
+        if std::mem::take(&mut self.cx.owners_changed) {
+            self.drop_ended_replicas();
+            self.retry_waiting();
+        }
+        self.replicas.values_mut().for_each(|replica| replica.advance(&mut self.cx));
+        self.advance_checkpoint();
+        self.dispatch_returned();
+
+        let cx = &mut self.cx;
+        cx.push_news();
+        cx.calls.drain().for_each(|(to, request)| cx.outbox.send(&to, PeerMessage::Request(request)));
+        self.own_messages = cx.outbox.take_own(&own);
+        if !self.own_messages.is_empty() || cx.owners_changed {
+            cx.wake_by(cx.now);
+        }
+        cx.log.flush(false, &mut cx.outbox.effects);
+        let (cluster, led) = (cx.charter.map(|charter| charter.cluster), cx.load.led);
+        cx.outbox.flush(|messages| Packet { cluster, clock: now.wall, led, messages });
+        cx.outbox.effects.drain(..)
+    }
+
+    /// The `elapsed` by which to call [`turn`](Node::turn) again.
+    pub fn next_turn(&self) -> Duration {
+        self.cx.next_turn.min(self.next_tick).min(self.cx.calls.next_tick().unwrap_or(Duration::MAX))
+    }
+
+    pub fn status(&self) -> NodeStatus {
+        let cx = &self.cx;
+        NodeStatus {
+            name: cx.config.name.clone(),
+            addr: cx.config.addr.clone(),
+            disk: cx.identity.disk,
+            charter: cx.charter,
+            policy: cx.hints.policy(),
+            busy: cx.load.busy,
+            nodes: cx.hints.nodes().iter().cloned().collect(),
+            replicas: self.replicas.values().map(Replica::status).collect(),
+        }
+    }
+
+    /// Each replica's state, and the index of the last entry applied to it.
+    pub fn shards(&self) -> impl Iterator<Item = (ReplicaId, u64, &Shard)> {
+        self.replicas.iter().map(|(&id, replica)| (id, replica.group.applied.index, &replica.group.shard))
+    }
+
+    /// Ticks missed in a pause are not made up: a node that wakes has no cause to suspect everybody at once.
+    fn tick(&mut self, now: Now) {
+        let cx = &mut self.cx;
+        self.next_tick = (self.next_tick + cx.config.limits.tick).max(now.elapsed + cx.config.limits.tick / 2);
+        if self.ticks.is_multiple_of(GOSSIP_TICKS) {
+            cx.neighbours.review(now);
+            self.joining.poll(cx);
+            if cx.charter.is_some() {
+                cx.pull_from_somebody();
+            }
+        }
+        self.ticks += 1;
+
+        let leaders = || self.replicas.values().filter_map(|replica| replica.leader.as_ref());
+        cx.load.ops = leaders().map(|leader| leader.ops()).sum();
+        cx.load.hottest_ops = leaders().map(|leader| leader.ops()).max().unwrap_or(0);
+        cx.load.led = leaders().map(|leader| leader.weight()).sum();
+        self.replicas.values_mut().for_each(|replica| replica.tick(cx));
+        self.expire_waiting();
+    }
+
+    fn receive_packet(&mut self, from: &Addr, packet: Packet) {
+        let is_ours = packet.cluster.is_some() && packet.cluster == self.cx.charter.map(|charter| charter.cluster);
+        if is_ours {
+            self.cx.neighbours.hear(from, &packet, self.cx.now);
+        }
+        for message in packet.messages {
+            if is_ours || matches!(message, PeerMessage::Join | PeerMessage::Welcome(_)) {
+                self.receive(from, message);
+            }
+        }
+    }
+
+    fn receive(&mut self, from: &Addr, message: PeerMessage) {
+        let cx = &mut self.cx;
+        match message {
+            PeerMessage::Raft(message) => {
+                let Some(replica) = self.replicas.get_mut(&message.to) else { return };
+                replica.group.consensus.receive(from, message, cx);
+            }
+            PeerMessage::Unvouched { from, to } => {
+                let Some(leader) = self.replicas.get_mut(&to).and_then(|replica| replica.leader.as_mut()) else {
+                    return;
+                };
+                leader.refused_by(from, cx);
+            }
+            PeerMessage::Snapshot(slice) => {
+                let Some(replica) = self.replicas.get_mut(&slice.to) else { return };
+                replica.receive_slice(from, *slice, cx);
+            }
+            PeerMessage::SnapshotAck { to, copy, next } => {
+                let Some(leader) = self.replicas.get_mut(&to).and_then(|replica| replica.leader.as_mut()) else {
+                    return;
+                };
+                leader.slices_acknowledged(copy, next, cx);
+            }
+            PeerMessage::Create(create) => self.create(from, *create),
+            PeerMessage::Request(request) => self.admit(Caller::Node(from.clone(), request.id), request),
+            PeerMessage::Response(response) => self.answered(from, response),
+            PeerMessage::Join => {
+                let Some(charter) = cx.charter else { return };
+                cx.outbox.send(from, PeerMessage::Welcome(charter));
+            }
+            PeerMessage::Welcome(charter) => self.joining.welcomed(from, charter, cx),
+            PeerMessage::Gossip(gossip) => cx.hear_gossip(from, *gossip),
+        }
+    }
+
+    /// A replica meant for this disk in another boot may have lived here and been forgotten, so it starts unvouched.
+    fn create(&mut self, from: &Addr, create: Create) {
+        let (cx, id, group) = (&mut self.cx, create.member.replica, create.group);
+        if create.member.disk != cx.identity.disk || self.tombstones.contains(&id) {
+            for member in create.roster.members().filter(|member| member.addr == *from) {
+                cx.outbox.send(from, PeerMessage::Unvouched { from: id, to: member.replica });
+            }
+            return;
+        }
+        if self.replicas.contains_key(&id) || create.birth == Birth::Root {
+            return;
+        }
+        cx.log.append(&Record::Created(create.clone()));
+        let mut replica = Replica::start(Recovered::new(create), cx).expect("a new replica has nothing to be damaged");
+        replica.campaign_if_first();
+        self.replicas.insert(id, replica);
+        cx.outbox.note(Note::Created { group, replica: id });
+        // A late `Create` may be for a group that has ended already.
+        cx.owners_changed = true;
+    }
+
+    fn drop_ended_replicas(&mut self) {
+        let ended: Vec<_> = self.replicas.extract_if(.., |_, replica| replica.has_ended(&self.cx)).collect();
+        for (id, replica) in ended {
+            self.cx.log.append(&Record::Dropped(id));
+            self.tombstones.insert(id);
+            replica.discard(&mut self.cx);
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! Gathers one turn's effects, so that each other node gets one packet however many replicas wrote to it.
+
+use std::collections::BTreeMap;
+
+use wire::{Addr, Answer, Note, Packet, PeerMessage, Response};
+
+use crate::{ClientId, Effect, SnapshotId, SnapshotWrite};
+
+/// Who waits for an answer, and under which request id.
+#[derive(Clone, Debug)]
+pub(crate) enum Caller {
+    Client(ClientId, u64),
+    Node(Addr, u64),
+}
+
+/// Messages that carry entries, slices or parcels may be megabytes each. This many stay well within a frame.
+const PACKET_BULKY_MESSAGES: usize = 8;
+
+#[derive(Default)]
+pub(crate) struct Outbox {
+    pub effects: Vec<Effect>,
+    messages: BTreeMap<Addr, Vec<PeerMessage>>,
+    responses: Vec<Effect>,
+}
+
+impl Outbox {
+    pub fn send(&mut self, to: &Addr, message: PeerMessage) {
+        match self.messages.get_mut(to) {
+            Some(messages) => messages.push(message),
+            None => _ = self.messages.insert(to.clone(), vec![message]),
+        }
+    }
+
+    pub fn answer(&mut self, caller: Caller, answer: Answer) {
+        match caller {
+            Caller::Client(client, id) => self.responses.push(Effect::Respond(client, Response { id, answer })),
+            Caller::Node(addr, id) => self.send(&addr, PeerMessage::Response(Response { id, answer })),
+        }
+    }
+
+    pub fn note(&mut self, note: Note) {
+        self.effects.push(Effect::Note(note));
+    }
+
+    pub fn write_snapshot(&mut self, file: SnapshotId, write: SnapshotWrite) {
+        self.effects.push(Effect::Snapshot(file, write));
+    }
+
+    /// What the node has sent to itself, as when it leads both the payer's shard and the payee's.
+    pub fn take_own(&mut self, own: &Addr) -> Vec<PeerMessage> {
+        self.messages.remove(own).unwrap_or_default()
+    }
+
+    /// Clients come last: a write or a packet holds up a whole batch, and a response only one caller.
+    pub fn flush(&mut self, packet: impl Fn(Vec<PeerMessage>) -> Packet) {
+        for (to, mut messages) in std::mem::take(&mut self.messages) {
+            while !messages.is_empty() {
+                let mut bulky = messages.iter().enumerate().filter(|(_, message)| message.is_bulky());
+                let end = bulky.nth(PACKET_BULKY_MESSAGES).map_or(messages.len(), |(position, _)| position);
+                let rest = messages.split_off(end);
+                self.effects.push(Effect::Send(to.clone(), packet(std::mem::replace(&mut messages, rest))));
+            }
+        }
+        self.effects.append(&mut self.responses);
+    }
+}

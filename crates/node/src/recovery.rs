@@ -1,0 +1,145 @@
+//! Rebuilds a node's state from its log and snapshots.
+//!
+//! **Invariant:** a node starts with everything that it ever acknowledged, or not at all. Whatever does not add
+//! up is [`Damaged`], and the caller starts again as a new, empty node.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use ledger::{GroupId, Restore, Shard};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use wire::{Addr, Birth, Boot, Charter, Create, Member, Policy, RaftEntry, ReplicaId, Roster};
+
+use crate::{
+    Config, Identity, SnapshotId,
+    log::{Promise, Record, Saved, encode},
+};
+
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Damaged(pub String);
+
+/// The first write to the log of the node that founds a cluster: one group, whose only voter owns every key.
+pub fn found(config: &Config, identity: Identity, charter: Charter, policy: Policy) -> Vec<u8> {
+    // The same entropy may go on to start the node, which must not draw these ids again.
+    let mut rng = SmallRng::seed_from_u64(!config.entropy);
+    let member = Member {
+        replica: ReplicaId(rng.random_range(1..=u64::MAX)),
+        name: config.name.clone(),
+        addr: config.addr.clone(),
+        machine: config.machine.clone(),
+        disk: identity.disk,
+        boot: identity.boot,
+    };
+    let roster = Roster { version: 1, voters: vec![member.clone()], learners: Vec::new() };
+    let root = Create { member, group: GroupId(rng.random()), roster, birth: Birth::Root };
+    [Record::Joined(charter), Record::Policy(1, policy), Record::Created(root)].iter().flat_map(encode).collect()
+}
+
+#[derive(Default)]
+pub struct Recovery {
+    pub(crate) charter: Option<Charter>,
+    pub(crate) nodes: Vec<Addr>,
+    pub(crate) policy: Option<(u64, Policy)>,
+    pub(crate) replicas: BTreeMap<ReplicaId, Recovered>,
+    pub(crate) tombstones: BTreeSet<ReplicaId>,
+    pub(crate) log_bytes: u64,
+}
+
+/// One replica, as the log left it.
+pub(crate) struct Recovered {
+    pub origin: Create,
+    pub vouched_in: Boot,
+    pub promise: Promise,
+    pub entries: VecDeque<RaftEntry>,
+    pub snapshot: Option<Saved>,
+    pub contents: Contents,
+}
+
+/// How much of its snapshot has been read.
+pub(crate) enum Contents {
+    Unread,
+    Partial(Box<Restore>),
+    Whole(Box<Shard>),
+}
+
+impl Recovered {
+    pub fn new(origin: Create) -> Recovered {
+        let (vouched_in, promise, entries) = (origin.member.boot, Promise::default(), VecDeque::new());
+        Recovered { origin, vouched_in, promise, entries, snapshot: None, contents: Contents::Unread }
+    }
+}
+
+impl Recovery {
+    pub fn charter(&self) -> Option<Charter> {
+        self.charter
+    }
+
+    /// Takes each write of the log, oldest first.
+    pub fn replay(&mut self, mut write: &[u8]) -> Result<(), Damaged> {
+        self.log_bytes += write.len() as u64;
+        while !write.is_empty() {
+            let (record, rest) = postcard::take_from_bytes(write)
+                .map_err(|error| Damaged(format!("a log record is unreadable: {error}")))?;
+            self.apply(record);
+            write = rest;
+        }
+        Ok(())
+    }
+
+    /// A crash while trimming can leave records of a replica without its `Created`. They are skipped: the
+    /// checkpoint that allowed the trim restates all that still matters.
+    fn apply(&mut self, record: Record) {
+        match record {
+            Record::Joined(charter) => self.charter = Some(charter),
+            Record::Met(nodes) => self.nodes.extend(nodes),
+            Record::Policy(version, policy) => self.policy = Some((version, policy)),
+            Record::Created(origin) => {
+                self.replicas.entry(origin.member.replica).or_insert_with(|| Recovered::new(origin));
+            }
+            Record::Dropped(replica) => {
+                self.replicas.remove(&replica);
+                self.tombstones.insert(replica);
+            }
+            Record::Vouched { replica, boot } => {
+                let Some(replica) = self.replicas.get_mut(&replica) else { return };
+                replica.vouched_in = boot;
+            }
+            Record::Appended { replica, promise, entries } => {
+                let Some(replica) = self.replicas.get_mut(&replica) else { return };
+                replica.promise = promise;
+                for entry in entries {
+                    while replica.entries.pop_back_if(|last| last.index >= entry.index).is_some() {}
+                    replica.entries.push_back(entry);
+                }
+            }
+            Record::Saved { replica, snapshot, replaces_log } => {
+                let Some(replica) = self.replicas.get_mut(&replica) else { return };
+                replica.entries.retain(|entry| !replaces_log && entry.index > snapshot.end.index);
+                replica.snapshot = Some(snapshot);
+            }
+        }
+    }
+
+    /// The files that the log relies on. Any other is left over from a crash.
+    pub fn snapshots(&self) -> Vec<SnapshotId> {
+        self.replicas.values().filter_map(|replica| Some(replica.snapshot.as_ref()?.file)).collect()
+    }
+
+    /// Takes each slice of each of those files, in order.
+    pub fn load(&mut self, file: SnapshotId, slice: &[u8]) -> Result<(), Damaged> {
+        let damaged = |problem: &str| Damaged(format!("snapshot {:016x}: {problem}", file.0));
+        let max_depth = self.charter.ok_or_else(|| damaged("the log names no cluster"))?.max_depth;
+        let uses_file = |replica: &&mut Recovered| replica.snapshot.as_ref().is_some_and(|saved| saved.file == file);
+        let replica = self.replicas.values_mut().find(uses_file).ok_or_else(|| damaged("no replica uses it"))?;
+        let mut restore = match std::mem::replace(&mut replica.contents, Contents::Unread) {
+            Contents::Unread => Box::new(Restore::new(max_depth)),
+            Contents::Partial(restore) => restore,
+            Contents::Whole(_) => return Err(damaged("it goes on after its end")),
+        };
+        replica.contents = match restore.absorb(slice).map_err(|invalid| damaged(invalid.0))? {
+            Some(shard) => Contents::Whole(Box::new(shard)),
+            None => Contents::Partial(restore),
+        };
+        Ok(())
+    }
+}

@@ -1,0 +1,84 @@
+//! Streams a leader's shard to one member, sending again what is not acknowledged.
+
+use std::{collections::VecDeque, time::Duration};
+
+use ledger::CopyId;
+use rand::Rng;
+use wire::{Member, PeerMessage, SnapshotSlice};
+
+use super::{SLICE_INTERVAL, WINDOW};
+use crate::{context::Context, replica::Group};
+
+const RESEND_AFTER: Duration = Duration::from_millis(500);
+
+pub(crate) struct Sending {
+    pub to: Member,
+    /// None once the last slice is taken.
+    copy: Option<CopyId>,
+    name: u64,
+    taken: u64,
+    unacknowledged: VecDeque<SnapshotSlice>,
+    next_slice: Duration,
+    resend_at: Duration,
+    progress_at: Duration,
+}
+
+impl Sending {
+    pub fn new(to: Member, group: &mut Group, cx: &mut Context) -> Sending {
+        Sending {
+            to,
+            copy: Some(group.shard.start_copy()),
+            name: cx.rng.random(),
+            taken: 0,
+            unacknowledged: VecDeque::new(),
+            next_slice: cx.now,
+            resend_at: cx.now + RESEND_AFTER,
+            progress_at: cx.now,
+        }
+    }
+
+    pub fn advance(&mut self, group: &mut Group, cx: &mut Context) {
+        if cx.now >= self.resend_at {
+            self.resend_at = cx.now + RESEND_AFTER;
+            self.unacknowledged.iter().for_each(|slice| self.send(slice, cx));
+        }
+        let Some(copy) = self.copy else { return };
+        if (self.unacknowledged.len() as u64) < WINDOW && cx.is_due(self.next_slice) {
+            self.next_slice = cx.now + SLICE_INTERVAL;
+            cx.wake_by(self.next_slice);
+            let slice = group.shard.next_slice(copy, cx.config.limits.slice_records);
+            self.copy = self.copy.filter(|_| !slice.last);
+            let slice = SnapshotSlice {
+                from: group.consensus.id(),
+                to: self.to.replica,
+                term: group.consensus.term(),
+                copy: self.name,
+                number: self.taken,
+                contents: slice.contents,
+                end: slice.last.then(|| group.snapshot_end()),
+            };
+            self.taken += 1;
+            self.send(&slice, cx);
+            self.unacknowledged.push_back(slice);
+        }
+    }
+
+    fn send(&self, slice: &SnapshotSlice, cx: &mut Context) {
+        cx.outbox.send(&self.to.addr, PeerMessage::Snapshot(Box::new(slice.clone())));
+    }
+
+    pub fn acknowledged(&mut self, name: u64, next: u64, cx: &Context) {
+        while self.unacknowledged.pop_front_if(|slice| name == self.name && slice.number < next).is_some() {
+            (self.progress_at, self.resend_at) = (cx.now, cx.now + RESEND_AFTER);
+        }
+    }
+
+    /// The changes that a stalled copy has yet to send pile up, so it is given up and started afresh.
+    pub fn has_stalled(&self, cx: &Context) -> bool {
+        cx.now - self.progress_at > cx.config.limits.abort_after
+    }
+
+    pub fn end(self, group: &mut Group) {
+        self.copy.into_iter().for_each(|copy| group.shard.cancel_copy(copy));
+    }
+}
