@@ -8,7 +8,7 @@
 //! use ledger::Transfer;
 //!
 //! # async fn pay() -> Result<(), Box<dyn std::error::Error>> {
-//! let client = Client::connect(vec!["127.0.0.1:7001".into()]).await?;
+//! let client = Client::connect(vec!["127.0.0.1:7100".into()]).await?;
 //! // Store the id before the first attempt: it is the only way to ask what became of the transfer.
 //! let transfer = Transfer { id: new_transfer_id(), from: 1001.into(), to: 1002.into(), amount: 250.try_into()? };
 //! loop {
