@@ -1,0 +1,37 @@
+# A disk must be vouched for before it counts
+
+**Problem.** Raft assumes that a disk remembers. A disk restored from an old copy does not, and cannot tell. With one
+lagging peer it makes a majority that erases a committed payment.
+
+**Options.**
+
+1. *Declare old disks out of scope*, as most systems do. But a virtual machine restored from a snapshot is an everyday event.
+2. *Treat every restart as a lost disk.* Safe, but a power cut would lose the cluster.
+3. *A witness in memory-backed storage* tells a restart (the disk is checked, and trusted) from a reboot (nothing is
+   known). After a reboot a replica is replaced if its group has a leader, and otherwise only a unanimous election counts.
+
+**Chosen: 3.** The rules are at the top of `crates/node/src/consensus/vouching.rs`, and the witness is in `crates/disk`.
+
+## What the first version of the rules missed
+
+Each hole needs a message from before the reboot to arrive after it. All three were found on paper.
+
+| hole | rule that closes it |
+| --- | --- |
+| X asked for votes in term 5, was rolled back, and asks again. The old votes arrive, and X wins with a log that they never saw. | A vote names the run of the candidate that asked. |
+| X led term 5, was rolled back, and asks again. Its voters repeat their vote, as Raft allows, and term 5 gets two different entries at one index. | An unvouched candidate gets votes only in a term that is new to the voter. |
+| V voted for X, acknowledged entries, and was rolled back. A duplicate of X's request arrives, so V "voted in this run". V is vouched for at X's first entry, while X still counts the entries that V forgot. | The winner names the run of each voter that it counted, and counts only while it is a candidate. |
+
+## Simplification: a boot, not a flag
+
+The first idea was a flag on each replica, set at start-up when there is no witness, which must then survive any
+number of further crashes. Instead the disk has a `Boot`, drawn afresh when there is no witness, and each replica
+records the boot in which it was last vouched for. Unvouched means "not this boot", so there is nothing to set. A `Create`
+names the boot that it was meant for, and the same comparison covers a late one.
+
+## The price
+
+- A rebooted machine's replicas are copied afresh, though its disk is almost always fine. Where every other voter is up,
+  a leader could call an election instead, which would be unanimous. Not built: it would cost the shard a pause, where
+  the copy costs only bandwidth.
+- After a power cut, a group with a voter that never returns waits for `pennyrail trust`.
