@@ -86,3 +86,30 @@ pub struct Account {
     /// How many times the balance has changed. A reserve starts at 1: its supply is its first entry.
     pub sequence: u64,
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The values come from a separate implementation of the documented formula.
+    #[test]
+    fn keys_never_change() {
+        let key = |id: &str| id.parse::<AccountId>().unwrap().key().to_string();
+        assert_eq!(key("0"), "a706dd2f4d197e6f");
+        assert_eq!(key("1001"), "dcd5b6702d42b3f2");
+        assert_eq!(key("01a2f0c8-7b10-7c3e-9d41-5be0a6f2c917"), "42583917191d616c");
+    }
+
+    #[test]
+    fn an_id_is_read_as_it_is_written() {
+        let reserve = AccountId::reserve("PNY".parse().unwrap());
+        for id in [0, 1001, u64::MAX.into(), 1 << 64, u128::MAX, reserve.into()].map(AccountId::from) {
+            assert_eq!(id.to_string().parse(), Ok(id));
+            assert_eq!(u128::from(id).to_string().parse(), Ok(id));
+            assert_eq!(id.is_reserve(), id == reserve);
+        }
+        for text in ["", "-1", "+1", "1.0", "alice", "340282366920938463463374607431768211456"] {
+            assert!(text.parse::<AccountId>().is_err(), "{text}");
+        }
+    }
+}

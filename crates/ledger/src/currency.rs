@@ -66,3 +66,22 @@ impl fmt::Debug for Currency {
         fmt::Display::fmt(self, f)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_code_survives_packing() {
+        for code in ["000", "0000", "PNY", "0PNY", "ZZZ", "EUR2", "ZZZZZZ"] {
+            assert_eq!(code.parse::<Currency>().unwrap().to_string(), code);
+        }
+    }
+
+    #[test]
+    fn other_codes_are_refused() {
+        for code in ["", "ZZ", "pny", "P-Y", "PÑY", "0000000", "ZZZZZZZZZZZZZZ"] {
+            assert_eq!(code.parse::<Currency>(), Err(BAD_CODE), "{code}");
+        }
+    }
+}

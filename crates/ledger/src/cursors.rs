@@ -66,3 +66,34 @@ impl Steps {
         Steps(steps)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STREAM: Stream = Stream(Key(0));
+
+    fn cursors(raises: &[(&str, u64)]) -> Cursors {
+        let mut cursors = Cursors::default();
+        raises.iter().for_each(|(prefix, number)| cursors.raise(STREAM, prefix.parse().unwrap(), *number));
+        cursors
+    }
+
+    fn quarters(cursors: &Cursors) -> [u64; 4] {
+        [0, 1, 2, 3].map(|quarter| cursors.get(STREAM, Key(quarter << 62)))
+    }
+
+    #[test]
+    fn a_cursor_never_falls() {
+        assert_eq!(quarters(&cursors(&[("01", 9), ("0", 5), ("11", 2)])), [5, 9, 0, 2]);
+    }
+
+    #[test]
+    fn halves_stay_apart_until_a_delivery_levels_them() {
+        let mut merged = cursors(&[("", 7)]).clipped("0".parse().unwrap());
+        merged.adopt(&cursors(&[("1", 3)]));
+        assert_eq!(quarters(&merged), [7, 7, 3, 3]);
+        merged.raise(STREAM, Prefix::ROOT, 7);
+        assert_eq!(merged.0[&STREAM].0.len(), 1);
+    }
+}

@@ -122,3 +122,48 @@ impl fmt::Debug for Prefix {
         write!(f, "{self}*")
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn prefix(text: &str) -> Prefix {
+        text.parse().unwrap()
+    }
+
+    #[test]
+    fn a_prefix_spans_the_keys_that_start_with_it() {
+        let prefix = prefix("01");
+        assert_eq!((prefix.first(), prefix.last()), (Key(1 << 62), Key((1 << 63) - 1)));
+        assert!(prefix.contains(prefix.first()) && prefix.contains(prefix.last()));
+        assert!(!prefix.contains(Key((1 << 62) - 1)) && !prefix.contains(Key(1 << 63)));
+        assert_eq!(Prefix::ROOT.last(), Key(u64::MAX));
+    }
+
+    #[test]
+    fn prefixes_are_disjoint_or_nested() {
+        assert_eq!(prefix("0").intersection(prefix("001")), Some(prefix("001")));
+        assert_eq!(prefix("001").intersection(prefix("0")), Some(prefix("001")));
+        assert_eq!(prefix("00").intersection(prefix("01")), None);
+        assert!(!prefix("00").covers(prefix("0")));
+    }
+
+    #[test]
+    fn the_tree_ends_at_the_root_and_at_single_keys() {
+        assert_eq!(prefix("10").halves(), Some([prefix("100"), prefix("101")]));
+        assert_eq!(prefix("101").sibling(), Some(prefix("100")));
+        assert!(prefix("01").is_upper() && !prefix("10").is_upper() && !Prefix::ROOT.is_upper());
+        assert_eq!((Prefix::ROOT.parent(), Prefix::ROOT.sibling()), (None, None));
+        assert_eq!(Prefix::of(Key(5), 64).halves(), None);
+    }
+
+    #[test]
+    fn only_real_prefixes_are_read() {
+        for text in ["", "0", "0010", &"1".repeat(64)] {
+            assert_eq!(prefix(text).to_string(), text);
+            assert_eq!(Prefix::try_from(<(u64, u8)>::from(prefix(text))), Ok(prefix(text)));
+        }
+        assert!("012".parse::<Prefix>().is_err() && "1".repeat(65).parse::<Prefix>().is_err());
+        assert!(Prefix::try_from((0b100, 2)).is_err() && Prefix::try_from((0, 65)).is_err());
+    }
+}

@@ -145,3 +145,24 @@ pub enum Rejection {
     #[error("this key was never used, and is too old to be used now; pay with a new key")]
     IdTooOld,
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_id_is_a_uuid_v7_that_sorts_by_date() {
+        let date = Timestamp(1_800_000_000_000);
+        for id in [0, u128::MAX].map(|random| TransferId::new(date, random)) {
+            assert_eq!((id.date(), id.to_string().parse()), (date, Ok(id)));
+            assert!(id < TransferId::new(Timestamp(date.0 + 1), 0));
+        }
+        assert!("01a2f0c8-7b10-4c3e-9d41-5be0a6f2c917".parse::<TransferId>().is_err(), "version 4 has no date");
+    }
+
+    #[test]
+    fn an_amount_is_positive_and_exact_in_json() {
+        let valid = [0, 1, (1 << 53) - 1, 1 << 53].map(|units| Amount::try_from(units).is_ok());
+        assert_eq!(valid, [false, true, true, false]);
+    }
+}

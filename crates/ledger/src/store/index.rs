@@ -77,3 +77,21 @@ impl Index {
         if table < self.tables.len() { table } else { table & mask >> 1 }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tables_stay_small_as_the_index_grows_and_go_as_it_shrinks() {
+        let hash = |value: u32| mix(value.into()) as u32;
+        let holds = |index: &Index, value| index.find(hash(value), |found| found == value).is_some();
+        let mut index = Index::default();
+        (0..100_000).for_each(|value| index.insert(hash(value), value));
+        assert!(index.tables.iter().all(|table| table.len() < 3 * TABLE));
+        (0..99_000).for_each(|value| index.remove(hash(value), value));
+        assert!((0..100_000).all(|value| holds(&index, value) == (value >= 99_000)));
+        (99_000..100_000).for_each(|value| index.remove(hash(value), value));
+        assert!(index.tables.is_empty());
+    }
+}

@@ -76,7 +76,8 @@ pub(crate) struct Store {
     counts: Counts,
     /// What has changed since the copiers were last told.
     changed: Vec<(Place, Change)>,
-    garbage: Vec<Bucket>,
+    #[expect(clippy::vec_box, reason = "unboxing thousands of buckets at once would take milliseconds")]
+    garbage: Vec<Box<Bucket>>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -216,7 +217,7 @@ impl Store {
         for bucket in self.buckets[numbers].iter_mut().filter_map(Option::take) {
             self.counts.accounts -= bucket.accounts.len() as u64;
             self.counts.receipts -= bucket.outboxes.values().map(|outbox| outbox.receipts.len() as u64).sum::<u64>();
-            self.garbage.push(*bucket);
+            self.garbage.push(bucket);
         }
         Ok(())
     }

@@ -1,0 +1,44 @@
+//! A group: its first replica, and a second that is made from snapshots of the first.
+
+use ledger::*;
+
+pub struct Group {
+    pub shard: Shard,
+    depth: u8,
+    second: Option<Shard>,
+    snapshot: Option<(CopyId, Restore)>,
+}
+
+impl Group {
+    pub fn new(shard: Shard, depth: u8) -> Group {
+        Group { shard, depth, second: None, snapshot: None }
+    }
+
+    pub fn apply(&mut self, at: Timestamp, command: &Command) -> Result<Applied, Refusal> {
+        let before = self.shard.digest();
+        let result = self.shard.apply(at, command.clone());
+        if result.as_ref().is_err_and(|refusal| !matches!(refusal, Refusal::Spoiled { .. })) {
+            assert_eq!(self.shard.digest(), before, "{command:?} was refused, yet changed something");
+        }
+        if let Some(second) = &mut self.second {
+            assert_eq!(second.apply(at, command.clone()), result);
+            assert_eq!(second.digest(), self.shard.digest(), "replicas differ after {command:?}");
+            assert_eq!((second.accounts(), second.receipts()), (self.shard.accounts(), self.shard.receipts()));
+            second.sweep();
+        }
+        result
+    }
+
+    /// Copies one more slice. After the last, the restored replica takes the lead.
+    pub fn snapshot(&mut self, records: u32) -> bool {
+        let (copy, restore) = self.snapshot.get_or_insert_with(|| (self.shard.start_copy(), Restore::new(self.depth)));
+        let slice = self.shard.next_slice(*copy, records);
+        let restored = restore.absorb(&slice.contents).unwrap();
+        assert_eq!(restored.is_some(), slice.last);
+        if let Some(restored) = restored {
+            self.second = Some(std::mem::replace(&mut self.shard, restored));
+            self.snapshot = None;
+        }
+        slice.last
+    }
+}

@@ -1,0 +1,7 @@
+//! Each rule of the state machine, through its public interface.
+
+mod handoffs;
+mod payments;
+mod receipts;
+mod snapshots;
+mod support;

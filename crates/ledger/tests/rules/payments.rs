@@ -1,0 +1,72 @@
+use ledger::*;
+
+use crate::support::*;
+
+fn rejected(rejection: Rejection, replayed: bool) -> Result<(Outcome, bool), Refusal> {
+    Ok((Outcome::Rejected(rejection), replayed))
+}
+
+#[test]
+fn issuing_and_opening_can_be_repeated_but_not_changed() {
+    let (account, reserve) = (under("", 0), AccountId::reserve(pny()));
+    let mut shard = funded(&[account]);
+    let issue = |supply: u64| Command::Issue { currency: pny(), supply: supply.try_into().unwrap() };
+    let spent = Account { id: reserve, currency: pny(), balance: SUPPLY - 100, sequence: 2 };
+    assert_eq!(shard.run(issue(SUPPLY)), Ok(Applied::Opened { account: spent, created: false }));
+    assert_eq!(shard.run(issue(SUPPLY - 100)), Err(Refusal::Taken));
+
+    let euro = "EUR".parse().unwrap();
+    let again = shard.run(Command::Open { account, currency: pny() });
+    assert!(matches!(again, Ok(Applied::Opened { account: Account { balance: 100, .. }, created: false })));
+    assert_eq!(shard.run(Command::Open { account, currency: euro }), Err(Refusal::Taken));
+    assert_eq!(shard.run(Command::Open { account: AccountId::reserve(euro), currency: euro }), Err(Refusal::Taken));
+}
+
+#[test]
+fn an_id_moves_money_once_for_each_payer() {
+    let (a, b) = (under("", 0), under("", 1));
+    let mut shard = funded(&[a, b]);
+    let first = Outcome::Committed { sequence: 2, balance: 70, receipt: None };
+    assert_eq!(shard.pay(transfer(7, a, b, 30)), Ok((first, false)));
+    assert!(matches!(shard.pay(transfer(7, b, a, 5)), Ok((Outcome::Committed { .. }, false))));
+    assert_eq!(shard.pay(transfer(7, a, b, 31)), rejected(Rejection::IdempotencyConflict, false));
+    assert_eq!(shard.pay(transfer(7, a, b, 30)), Ok((first, true)));
+    assert_eq!((shard.balance(a), shard.balance(b)), (75, 125));
+}
+
+#[test]
+fn a_rejection_outlives_its_reason() {
+    let (a, b, late) = (under("", 0), under("", 1), under("", 2));
+    let mut shard = funded(&[a, b]);
+    let cases = [
+        (transfer(1, a, b, 101), Rejection::InsufficientFunds { sequence: 1, balance: 100 }),
+        (transfer(2, late, a, 1), Rejection::UnknownPayer),
+        (transfer(3, a, late, 1), Rejection::UnknownPayee),
+    ];
+    cases.iter().for_each(|&(transfer, why)| assert_eq!(shard.pay(transfer), rejected(why, false)));
+    shard.run(Command::Open { account: late, currency: pny() }).unwrap();
+    shard.pay(transfer(4, b, a, 50)).unwrap();
+    shard.pay(transfer(5, b, late, 50)).unwrap();
+    cases.iter().for_each(|&(transfer, why)| assert_eq!(shard.pay(transfer), rejected(why, true)));
+}
+
+#[test]
+fn a_payee_served_elsewhere_is_taken_as_the_proposer_found_it() {
+    let (a, b) = (under("0", 0), under("1", 0));
+    let mut low = funded(&[a, b]);
+    split(&mut low, 2);
+    let mut pay = |id, payee| low.run(Command::Pay { transfer: transfer(id, a, b, 1), payee });
+    let paid = |rejection, replayed| Ok(Applied::Paid { outcome: Outcome::Rejected(rejection), replayed });
+    assert_eq!(pay(1, Payee::Unchecked), Err(Refusal::PayeeUnchecked));
+    assert_eq!(pay(1, Payee::Missing), paid(Rejection::UnknownPayee, false));
+    assert_eq!(pay(1, Payee::Unchecked), paid(Rejection::UnknownPayee, true));
+    assert_eq!(pay(2, Payee::Holds("EUR".parse().unwrap())), paid(Rejection::CurrencyMismatch, false));
+}
+
+#[test]
+fn a_payee_served_here_is_looked_up_whatever_the_proposer_found() {
+    let (a, b) = (under("", 0), under("", 1));
+    let mut shard = funded(&[a, b]);
+    shard.run(Command::Pay { transfer: transfer(1, a, b, 100), payee: Payee::Missing }).unwrap();
+    assert_eq!((shard.balance(a), shard.balance(b)), (0, 200));
+}

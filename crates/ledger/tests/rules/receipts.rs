@@ -1,0 +1,70 @@
+use ledger::*;
+
+use crate::support::*;
+
+fn receipt_of(paid: Result<(Outcome, bool), Refusal>) -> ReceiptId {
+    let Ok((Outcome::Committed { receipt: Some(receipt), .. }, _)) = paid else { panic!("{paid:?}") };
+    receipt
+}
+
+#[test]
+fn a_receipt_is_credited_once_and_kept_until_acknowledged() {
+    let (a, b) = (under("0", 0), under("1", 0));
+    let mut low = funded(&[a, b]);
+    let mut high = split(&mut low, 2);
+    let receipt = receipt_of(low.pay(transfer(1, a, b, 10)));
+    assert!(!high.is_credited(b, receipt));
+    assert_eq!(low.run(Command::Deliver(low.delivery("1"))), Err(Refusal::NotOwner));
+    for _ in 0..2 {
+        assert_eq!(high.run(Command::Deliver(low.delivery("1"))), Ok(Applied::Delivered(prefix("1"))));
+    }
+    assert!(high.is_credited(b, receipt));
+    assert_eq!((high.balance(b), low.receipts()), (110, 1));
+
+    let acknowledge = Command::Acknowledge { stream: receipt.stream, numbers: vec![1, 1, 2] };
+    assert_eq!(high.run(acknowledge.clone()), Err(Refusal::NotOwner));
+    low.run(acknowledge).unwrap();
+    assert_eq!((low.receipts(), low.delivery("1").through), (0, 1));
+}
+
+#[test]
+fn a_merge_keeps_the_cursors_of_its_halves_apart() {
+    let (a, b, c) = (under("0", 0), under("10", 0), under("11", 0));
+    let mut low = funded(&[a, b, c]);
+    let mut high = split(&mut low, 2);
+    let top = split(&mut high, 3);
+    low.pay(transfer(1, a, c, 1)).unwrap();
+    low.pay(transfer(2, a, b, 2)).unwrap();
+    assert_eq!(high.run(Command::Deliver(low.delivery("1"))), Ok(Applied::Delivered(prefix("10"))));
+    merge(top, &mut high);
+    high.run(Command::Deliver(low.delivery("1"))).unwrap();
+    assert_eq!((high.balance(b), high.balance(c)), (102, 101));
+}
+
+#[test]
+fn a_split_gives_cursors_to_both_halves() {
+    let (a, c) = (under("0", 0), under("11", 0));
+    let mut low = funded(&[a, c]);
+    let mut high = split(&mut low, 2);
+    low.pay(transfer(1, a, c, 1)).unwrap();
+    high.run(Command::Deliver(low.delivery("1"))).unwrap();
+    let mut top = split(&mut high, 3);
+    top.run(Command::Deliver(low.delivery("1"))).unwrap();
+    assert_eq!(top.balance(c), 101);
+}
+
+#[test]
+fn a_stream_is_still_delivered_after_a_merge_and_counts_on_after_a_split() {
+    let (a, b) = (under("0", 0), under("1", 0));
+    let mut low = funded(&[a, b]);
+    let mut high = split(&mut low, 2);
+    let first = receipt_of(high.pay(transfer(1, b, a, 10)));
+    merge(high, &mut low);
+    assert_eq!(low.balance(a), 100);
+    low.run(Command::Deliver(low.delivery(""))).unwrap();
+    assert_eq!(low.balance(a), 110);
+
+    let mut high = split(&mut low, 3);
+    assert_eq!(receipt_of(high.pay(transfer(2, b, a, 10))), ReceiptId { number: 2, ..first });
+    assert_eq!(low.outboxes().count(), 0);
+}

@@ -1,0 +1,25 @@
+# Receipts
+
+**The problem.** A transfer between shards must be credited exactly once, though either shard may split or merge several
+times before the credit arrives, and the record of what was credited must not grow with the ledger's past.
+
+**Options.**
+
+- *Two-phase commit* holds the payer's money on another shard's health, and its locks would have to move in a handoff.
+- *A set of credited ids* at the payee grows without end, or needs a second protocol to say when one may go.
+- *A counter for each pair of shards* is small, but shards are not stable. NEAR's receipts named a shard, and broke after
+  two reshardings.
+- *A counter for each stream and key range*, as in TON's prefix-tagged watermarks. We chose this.
+
+**How it works.** A stream is filed under the lowest key of the shard that writes it, moves with that key, and never
+restarts. A receipt names only its payee. The receiver's cursor is a step function over the key space: a split clips it,
+and a merge lays two side by side, until one delivery over both levels them. There are at most as many streams as buckets,
+and a stream that is being delivered has about one step.
+
+A credit cannot fail, so nothing is ever refunded: the payee is checked before the debit, accounts are never deleted, and
+no balance can exceed the supply.
+
+**What does not work**, each shown by a search of a small model before the code was written: merging cursors by their
+maximum loses money, and by their minimum doubles it; crediting a receipt directly because a merge made its payee local
+doubles it; and an empty outbox does not mean that a transfer is settled, since a split can part an id from its receipt.
+`crates/ledger/tests/rules/receipts.rs` holds the cases.

@@ -1,0 +1,37 @@
+# How a shard keeps its records
+
+**The problem.** A shard may hold 40 million accounts, and its thread also serves payments. A trial with one big hash
+map stopped for 2.1 s when it grew, and took 2.0 s to divide. Whatever happens between a seal and an activation is a
+wait for every payer in the range. And load is not even: a currency's reserve funds every account, so one key can have
+millions of recent records.
+
+**What we chose.**
+
+- *One store over the whole key space*, in 16,384 buckets. Served, frozen and staged records lie at their own keys, and
+  the marker alone tells them apart. Sealing and activating move nothing. Dropped buckets are freed a little at a time.
+- *Accounts* are 52-byte records in chunks of 32, with a table of 4-byte slots beside them. The same trial put them in
+  per-bucket hash maps, which was simpler, and took 90 bytes an account.
+- *History* is a chunked queue of 96-byte records. Its index is linear hashing over tables of about 1,000 slots that keep
+  their hashes, so growth never reads a record.
+- *Every mutation is one `Change`.* The store keeps an additive digest for each bucket, and one copier serves handoffs
+  and snapshots: it walks in bounded steps and is told of later changes behind it. We did not use copy-on-write, which
+  would copy a hot bucket whole at the first write, nor `fork`, which a simulator cannot run.
+
+**Measured** with `cargo run --release -p ledger --example measure 40000000`, on one core of a shared virtual machine
+with other work running and no huge pages. Times include the page faults of a growing heap.
+
+| | 10M accounts | 40M accounts |
+| --- | --- | --- |
+| resident bytes an account | 65 | 62 |
+| resident bytes a remembered transfer (two records and an index slot) | 202-229 | 202-229 |
+| a transfer between two cached accounts | 0.7 µs | 1.0 µs |
+| a transfer between random accounts | 3.4 µs | 3.8 µs |
+| copying an account out / in (13 bytes with small ids) | 97 / 135 ns | 92 / 116 ns |
+| `Seal` / activation | 9 / 4 µs | 23 / 4 µs |
+| longest batch of 100 transfers, with 2M records in one bucket | 0.9 ms | 0.7 ms |
+| longest sweep | 0.6 ms | 0.6 ms |
+
+A cold transfer costs about four times a cached one: each account is some five dependent loads from memory.
+
+**What failed.** `Release` first took 4.3 ms, because it moved 8,192 buckets out of their boxes onto the garbage list.
+Moving the boxes takes 0.4 ms.
