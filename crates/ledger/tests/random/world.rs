@@ -151,7 +151,10 @@ impl<'a> World<'a> {
         let Some(answer) = self.step(receiver, Step::Expect(handoff)) else { return };
         let next = match answer {
             Ok(Applied::Staged { next }) if self.calm || self.rng.random_bool(0.99) => next,
-            _ => { self.step(giver, Step::Abort(handoff)); return; }
+            _ => {
+                self.step(giver, Step::Abort(handoff));
+                return;
+            }
         };
         let giving = self.groups[&giver].shard.giving().unwrap();
         let parcel = giving.parcels().iter().find(|parcel| parcel.number >= next).cloned();
