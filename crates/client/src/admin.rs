@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use ledger::{Handoff, Prefix};
+use ledger::{Handoff, Prefix, Total};
 use routing::Routes;
 use tokio::{
     sync::oneshot,
@@ -64,6 +64,11 @@ impl Client {
     /// Returns once the merge of the shard with exactly this prefix and its sibling has begun.
     pub async fn merge(&self, prefix: Prefix) -> Result<Handoff, Error> {
         ask!(self, Ask::Merge(prefix), Reply::Begun)
+    }
+
+    /// Each currency's totals, in a consistent cut across all shards that is taken during the call.
+    pub async fn audit(&self) -> Result<Vec<Total>, Error> {
+        ask!(self, Ask::Audit, Reply::Audited)
     }
 
     pub async fn set_policy(&self, policy: Policy) -> Result<(), Error> {

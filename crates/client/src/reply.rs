@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ledger::{Account, Handoff, Outcome, ReceiptId, Rejection};
+use ledger::{Account, Handoff, Outcome, Prefix, ReceiptId, Rejection, Total};
 use wire::{Answer, NodeStatus, Route, Unavailable};
 
 /// What a [`Session`](crate::Session) reports. Each [`Ask`](crate::Ask) names its own.
@@ -19,6 +19,7 @@ pub enum Reply {
     PolicySet(Result<(), Error>),
     /// How many replicas may now vote.
     Trusted(Result<u32, Error>),
+    Audited(Result<Vec<Total>, Error>),
 }
 
 /// The payer has been debited, for good, and the payee has been or will be credited.
@@ -67,6 +68,8 @@ pub enum Error {
     Conflict(String),
     #[error("there is no such currency; create it first")]
     UnknownCurrency,
+    #[error("the shards {0:?} could not be reached, or are behind with their credits; audit again once they serve")]
+    Unaudited(Vec<Prefix>),
     /// It may have taken effect. It is safe to ask again.
     #[error("there is no answer, because {0}; it is safe to try again")]
     Unknown(#[from] Unknown),
@@ -98,6 +101,7 @@ pub(crate) enum Kind {
     Status,
     PolicySet,
     Trusted,
+    Audited,
 }
 
 impl Kind {
@@ -118,6 +122,8 @@ impl Kind {
             (Kind::Status, Answer::Status(status)) => Reply::Status(Ok(status)),
             (Kind::PolicySet, Answer::Done) => Reply::PolicySet(Ok(())),
             (Kind::Trusted, Answer::Trusted(replicas)) => Reply::Trusted(Ok(replicas)),
+            (Kind::Audited, Answer::Audited(totals)) => Reply::Audited(Ok(totals)),
+            (Kind::Audited, Answer::Unaudited(shards)) => self.failed(Error::Unaudited(shards)),
             (_, Answer::Invalid(why)) => self.failed(Error::Invalid(why)),
             (_, Answer::Conflict(why)) => self.failed(Error::Conflict(why)),
             _ => self.failed(Unknown::Misunderstood.into()),
@@ -130,7 +136,9 @@ impl Kind {
                 Error::Invalid(why) => PayError::Invalid(why),
                 Error::Unknown(why) => PayError::Unknown(why),
                 // Only an outcome may be taken as a rejection.
-                Error::Conflict(_) | Error::UnknownCurrency => PayError::Unknown(Unknown::Misunderstood),
+                Error::Conflict(_) | Error::UnknownCurrency | Error::Unaudited(_) => {
+                    PayError::Unknown(Unknown::Misunderstood)
+                }
             })),
             Kind::Settled => Reply::Settled(Err(error)),
             Kind::Read => Reply::Read(Err(error)),
@@ -140,6 +148,7 @@ impl Kind {
             Kind::Status => Reply::Status(Err(error)),
             Kind::PolicySet => Reply::PolicySet(Err(error)),
             Kind::Trusted => Reply::Trusted(Err(error)),
+            Kind::Audited => Reply::Audited(Err(error)),
         }
     }
 }

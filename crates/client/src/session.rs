@@ -45,6 +45,8 @@ pub enum Ask {
     SetPolicy(Policy),
     /// `Trusted`.
     Trust(Addr),
+    /// `Audited`.
+    Audit,
 }
 
 impl Ask {
@@ -59,6 +61,7 @@ impl Ask {
             Ask::Status(_) => Kind::Status,
             Ask::SetPolicy(_) => Kind::PolicySet,
             Ask::Trust(_) => Kind::Trusted,
+            Ask::Audit => Kind::Audited,
         }
     }
 
@@ -76,6 +79,7 @@ impl Ask {
             Ask::Status(node) => (Op::Status, node),
             Ask::SetPolicy(policy) => (Op::SetPolicy(policy), None),
             Ask::Trust(node) => (Op::Trust, Some(node)),
+            Ask::Audit => (Op::Audit, None),
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The HTTP API. It is an ordinary client of the cluster: it holds no state, so any node can take any request.
 
+pub mod audit;
 mod money;
 pub mod parse;
 mod problem;
@@ -37,6 +38,7 @@ type Segment = Result<Path<String>, PathRejection>;
         shards::list,
         shards::split,
         shards::merge,
+        audit::audit,
         shards::health,
     )
 )]
@@ -51,6 +53,7 @@ pub fn router(client: Client) -> Router {
         .route("/v1/shards", get(shards::list))
         .route("/v1/shards/split", post(shards::split))
         .route("/v1/shards/merge", post(shards::merge))
+        .route("/v1/audit", get(audit::audit))
         .route("/healthz", get(shards::health))
         .route("/openapi.json", get(async || Json(Api::openapi())))
         .fallback(async || Problem::no_such_path())

@@ -82,7 +82,7 @@ impl From<Error> for Problem {
             Error::Invalid(_) => Problem::invalid(error),
             Error::Conflict(_) => Problem::new(StatusCode::CONFLICT, "conflict", error),
             Error::UnknownCurrency => Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "unknown_currency", error),
-            Error::Unknown(_) => Problem::unavailable(error),
+            Error::Unknown(_) | Error::Unaudited(_) => Problem::unavailable(error),
         }
     }
 }

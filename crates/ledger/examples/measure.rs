@@ -51,6 +51,9 @@ fn main() {
     run(&mut shard, "pay between two accounts", TRANSFERS, |number| pay(id(number % 2), id(1 - number % 2), 1));
     let scattered = |number: u64, limit| id(id(number).key().0 % limit);
     run(&mut shard, "pay between any accounts", TRANSFERS, |n| pay(scattered(n, funded), scattered(!n, accounts), 1));
+    let mut cutting = Watch::default();
+    cutting.time(|| shard.apply(NOW, Command::Cut(1)).unwrap());
+    cutting.report("take a cut", 1);
     split(&mut shard);
 }
 

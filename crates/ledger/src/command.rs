@@ -30,6 +30,8 @@ pub enum Command {
         numbers: Vec<u64>,
     },
     Handoff(Step),
+    /// Takes the audit's cut of this number, unless it has been taken.
+    Cut(u64),
 }
 
 /// What the proposer knew of a payee. If the shard serves the payee when the command is applied, it looks itself.

@@ -7,14 +7,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Account, AccountId, Applied, Command, Currency, Epoch, Giving, GroupId, Handoff, Key, Marker, Outbox, Prefix,
-    ReceiptId, Refusal, Stream, Taking, Timestamp, books::Books, cursors::Cursors, digest::digest, handoff::Duty,
-    snapshot::Copies, store::Store,
+    ReceiptId, Refusal, Stream, Taking, Timestamp, books::Books, cursors::Cursors, cut::Cuts, digest::digest,
+    handoff::Duty, snapshot::Copies, store::Store,
 };
 
 pub struct Shard {
     pub(crate) life: Life,
     pub(crate) cursors: Cursors,
     pub(crate) store: Store,
+    pub(crate) cuts: Cuts,
     /// Snapshots under way. They are this replica's own business.
     pub(crate) copies: Copies,
 }
@@ -72,7 +73,13 @@ impl Shard {
     }
 
     fn empty(life: Life, max_depth: u8) -> Shard {
-        Shard { life, cursors: Cursors::default(), store: Store::new(max_depth), copies: Copies::default() }
+        Shard {
+            life,
+            cursors: Cursors::default(),
+            store: Store::new(max_depth),
+            cuts: Cuts::default(),
+            copies: Copies::default(),
+        }
     }
 
     /// Applies a committed command. `at` comes from the log too, and only dates the history.
@@ -84,6 +91,10 @@ impl Shard {
             Command::Deliver(delivery) => self.books(at)?.deliver(&delivery),
             Command::Acknowledge { stream, numbers } => self.books(at)?.acknowledge(stream, &numbers),
             Command::Handoff(step) => self.step(step),
+            Command::Cut(number) => {
+                self.take_cut(number);
+                Ok(Applied::Done)
+            }
         };
         let handoff = self.life.giving_mut().and_then(|giving| giving.copier.as_mut());
         self.store.publish(handoff.into_iter().chain(self.copies.copiers()));
@@ -185,7 +196,7 @@ impl Shard {
 
     /// Of all replicated state: equal on replicas that have applied the same commands.
     pub fn digest(&self) -> u64 {
-        digest(&(&self.life, &self.cursors, self.store.depth(), self.store.digest()))
+        digest(&(&self.life, &self.cursors, self.cuts.number, self.store.depth(), self.store.digest()))
     }
 
     /// Frees a little of what was dropped, and says whether there is more.

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Invalid, Prefix, Shard,
     cursors::Cursors,
+    cut::Cuts,
     shard::Life,
     store::{Batch, Copier, Store},
 };
@@ -35,6 +36,7 @@ struct Contents {
 struct Ending {
     life: Life,
     cursors: Cursors,
+    cut: u64,
     digest: u64,
 }
 
@@ -67,7 +69,12 @@ impl Shard {
         let last = !is_behind && copier.has_walked_all();
         let ending = last.then(|| {
             self.cancel_copy(copy);
-            Ending { life: self.life.clone(), cursors: self.cursors.clone(), digest: self.digest() }
+            Ending {
+                life: self.life.clone(),
+                cursors: self.cursors.clone(),
+                cut: self.cuts.number,
+                digest: self.digest(),
+            }
         });
         Slice { contents: postcard::to_stdvec(&Contents { batch, ending }).expect("a slice encodes").into(), last }
     }
@@ -93,9 +100,9 @@ impl Restore {
         self.store.absorb(Prefix::ROOT, &contents.batch)?;
         self.store.publish([]);
         self.store.sweep();
-        let Some(Ending { life, cursors, digest }) = contents.ending else { return Ok(None) };
+        let Some(Ending { life, cursors, cut, digest }) = contents.ending else { return Ok(None) };
         let store = std::mem::replace(&mut self.store, Store::new(0));
-        let shard = Shard { life, cursors, store, copies: Copies::default() };
+        let shard = Shard { life, cursors, store, cuts: Cuts::after(cut), copies: Copies::default() };
         if shard.digest() != digest {
             return Err(Invalid("a restored shard has the same digest as its source"));
         }

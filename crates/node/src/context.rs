@@ -33,6 +33,8 @@ pub(crate) struct Context {
     pub neighbours: Neighbours,
     pub calls: Calls<Purpose>,
     pub load: Load,
+    /// The highest number of an audit's cut that it knows of.
+    pub cut: u64,
     pub holds: Vec<Hold>,
     /// Requests that a replica has handed back, to be dispatched afresh.
     pub returned: Vec<Ask>,
@@ -44,6 +46,7 @@ pub(crate) struct Context {
 /// Why a call was made.
 pub(crate) enum Purpose {
     Relay(Caller),
+    Audit,
     /// This request waits to hear whether an account exists.
     Check(Box<Ask>),
     Leader {

@@ -61,6 +61,7 @@ impl Node {
                 self.cx.set_policy(*policy);
                 Answer::Done
             }
+            (_, Op::Audit) => return self.auditor.request(caller, &mut self.cx),
             _ if self.waiting.open >= limit => Answer::Retry(Unavailable::Overloaded),
             _ => {
                 self.waiting.open += 1;
@@ -187,6 +188,7 @@ impl Node {
     fn conclude(&mut self, purpose: Purpose, answer: Answer) {
         match purpose {
             Purpose::Relay(caller) => self.cx.outbox.answer(caller, answer),
+            Purpose::Audit => self.auditor.answered(answer, &mut self.cx),
             Purpose::Check(mut ask) => {
                 let payee = match answer {
                     Answer::Holds(currency) | Answer::Account(Some(ledger::Account { currency, .. })) => {

@@ -4,6 +4,7 @@
 //! `replica`, and answered by `leader`. Its receipt leaves by `leader::courier`.
 //! A split is decided in `leader::scaler`, begun by `leader::planner`, and driven to its end by `leader::giver`.
 
+mod audit;
 mod checkpoint;
 mod config;
 mod consensus;

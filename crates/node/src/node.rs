@@ -12,6 +12,7 @@ use wire::{Addr, Birth, Create, NodeStatus, Note, Packet, PeerMessage, ReplicaId
 
 use crate::{
     Config, Damaged, Effect, Event, Identity, Now, Recovery,
+    audit::Auditor,
     checkpoint::Checkpoint,
     context::{Context, Load},
     dispatch::Waiting,
@@ -35,6 +36,7 @@ pub struct Node {
     pub(crate) tombstones: BTreeSet<ReplicaId>,
     pub(crate) waiting: Waiting,
     pub(crate) payees: Payees,
+    pub(crate) auditor: Auditor,
     pub(crate) checkpoint: Option<Checkpoint>,
     joining: Joining,
     /// Messages from this node to itself, for the next turn.
@@ -61,6 +63,7 @@ impl Node {
             neighbours: Neighbours::new(now),
             calls,
             load: Load::default(),
+            cut: 0,
             holds: Vec::new(),
             returned: Vec::new(),
             owners_changed: false,
@@ -74,6 +77,7 @@ impl Node {
             tombstones: recovery.tombstones,
             waiting: Waiting::default(),
             payees: Payees::new(cx.config.limits.cached_payees),
+            auditor: Auditor::default(),
             checkpoint: None,
             joining: Joining::Asking,
             own_messages: Vec::new(),
@@ -127,8 +131,8 @@ impl Node {
             cx.wake_by(cx.now);
         }
         cx.log.flush(false, &mut cx.outbox.effects);
-        let (cluster, led) = (cx.charter.map(|charter| charter.cluster), cx.load.led);
-        cx.outbox.flush(|messages| Packet { cluster, clock: now.wall, led, messages });
+        let (cluster, led, cut) = (cx.charter.map(|charter| charter.cluster), cx.load.led, cx.cut);
+        cx.outbox.flush(|messages| Packet { cluster, clock: now.wall, led, cut, messages });
         cx.outbox.effects.drain(..)
     }
 
@@ -181,6 +185,7 @@ impl Node {
         let is_ours = packet.cluster.is_some() && packet.cluster == self.cx.charter.map(|charter| charter.cluster);
         if is_ours {
             self.cx.neighbours.hear(from, &packet, self.cx.now);
+            self.cx.cut = self.cx.cut.max(packet.cut);
         }
         for message in packet.messages {
             if is_ours || matches!(message, PeerMessage::Join | PeerMessage::Welcome(_)) {

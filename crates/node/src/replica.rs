@@ -141,6 +141,7 @@ impl Replica {
             self.group.consensus.applied(self.group.applied.index, cx);
             self.review_leadership(cx);
         }
+        cx.cut = cx.cut.max(self.group.shard.cut_number());
         self.publish(cx);
     }
 

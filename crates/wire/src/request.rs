@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use ledger::{
-    Account, AccountId, Amount, Currency, Delivery, Handoff, Key, Marker, Outcome, Parcel, Prefix, ReceiptId, Transfer,
+    Account, AccountId, Amount, Currency, Cut, Delivery, Handoff, Key, Marker, Outcome, Parcel, Prefix, ReceiptId,
+    Total, Transfer,
 };
 use serde::{Deserialize, Serialize};
 
@@ -49,6 +50,8 @@ pub enum Op {
     SetPolicy(Policy),
     /// `Trusted`: this node's leaderless replicas may vote again, though nothing vouches for its disk.
     Trust,
+    /// `Audited` or `Unaudited`. Any node gathers it.
+    Audit,
     /// Refused from clients.
     Peer(PeerOp),
 }
@@ -66,6 +69,8 @@ pub enum PeerOp {
     Import { handoff: Handoff, parcel: Parcel },
     /// `Load` of the shard that owns this key.
     Load(Key),
+    /// `Cut` of the shard that owns this key.
+    Cut { key: Key, number: u64 },
     /// `Room` on this node.
     Room,
 }
@@ -84,8 +89,8 @@ impl Op {
             // The 1-sibling gives, so it decides.
             Op::Merge(prefix) => Some(prefix.parent().unwrap_or(*prefix).last()),
             Op::Peer(PeerOp::Deliver(delivery)) => Some(delivery.prefix.first()),
-            Op::Peer(PeerOp::Load(key)) => Some(*key),
-            Op::Routes | Op::Status | Op::SetPolicy(_) | Op::Trust => None,
+            Op::Peer(PeerOp::Load(key) | PeerOp::Cut { key, .. }) => Some(*key),
+            Op::Routes | Op::Status | Op::SetPolicy(_) | Op::Trust | Op::Audit => None,
             Op::Peer(PeerOp::Expect(_) | PeerOp::Import { .. } | PeerOp::Room) => None,
         }
     }
@@ -117,6 +122,9 @@ pub enum Answer {
     Status(Box<NodeStatus>),
     /// How many replicas.
     Trusted(u32),
+    Audited(Vec<Total>),
+    /// The shards that could not be counted.
+    Unaudited(Vec<Prefix>),
     Done,
 
     Holds(Currency),
@@ -139,6 +147,11 @@ pub enum Answer {
         cold: bool,
     },
     Room(Box<Room>),
+    /// What the shard serves now, and its cut if it has that one.
+    Cut {
+        serves: Prefix,
+        cut: Option<Arc<Cut>>,
+    },
 }
 
 /// Why a request cannot be answered now.

@@ -1,5 +1,7 @@
 //! One bucket's accounts: dense, in the order that they were opened, with a hash index beside them.
 
+use std::collections::BTreeMap;
+
 use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +38,8 @@ impl From<StoredAccount> for Account {
 pub(super) struct Accounts {
     slots: Queue<StoredAccount>,
     index: HashTable<u32>,
+    /// The sum of the balances in `slots`. It follows what is stored, and knows nothing of why.
+    pub balances: BTreeMap<Currency, u128>,
 }
 
 impl Accounts {
@@ -49,8 +53,11 @@ impl Accounts {
 
     /// Gives the account's slot, and what was there.
     pub fn put(&mut self, key: Key, account: StoredAccount) -> (u32, Option<StoredAccount>) {
+        *self.balances.entry(account.currency).or_default() += u128::from(account.balance.get());
         if let Some(slot) = self.slot(key, account.id) {
-            return (slot, Some(std::mem::replace(&mut self.slots[slot as usize], account)));
+            let old = std::mem::replace(&mut self.slots[slot as usize], account);
+            *self.balances.entry(old.currency).or_default() -= u128::from(old.balance.get());
+            return (slot, Some(old));
         }
         let slot = u32::try_from(self.slots.len()).expect("a bucket has under 2^32 accounts");
         self.slots.push(account);

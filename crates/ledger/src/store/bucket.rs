@@ -50,6 +50,11 @@ pub(super) enum Part {
 }
 
 impl Bucket {
+    /// What its accounts hold in each currency.
+    pub fn balances(&self) -> impl Iterator<Item = (Currency, u128)> {
+        self.accounts.balances.iter().map(|(&currency, &sum)| (currency, sum))
+    }
+
     /// The changes that would rebuild the bucket at `key`, from one place on.
     pub(super) fn walk(&self, key: Key, from: Part) -> impl Iterator<Item = (Part, Change)> {
         let first = Stream(key);

@@ -116,6 +116,10 @@ impl Store {
         self.buckets[self.number(key)].as_deref()
     }
 
+    pub fn buckets(&self, prefix: Prefix) -> impl Iterator<Item = &Bucket> {
+        self.buckets[self.numbers(prefix)].iter().filter_map(Option::as_deref)
+    }
+
     pub fn header(&self, key: Key) -> Header {
         self.bucket(key).map(|bucket| bucket.header).unwrap_or_default()
     }

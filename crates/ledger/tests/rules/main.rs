@@ -1,5 +1,6 @@
 //! Each rule of the state machine, through its public interface.
 
+mod audits;
 mod handoffs;
 mod payments;
 mod receipts;

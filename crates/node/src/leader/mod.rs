@@ -145,7 +145,8 @@ impl Leader {
                 Ok(Command::Handoff(Step::Import { handoff: *handoff, parcel: parcel.clone() }))
             }
             Op::Peer(PeerOp::Load(_)) => Err(scaler::report_load(&self.meter, group, cx)),
-            Op::Routes | Op::Status | Op::SetPolicy(_) | Op::Trust | Op::Peer(PeerOp::Room) => {
+            &Op::Peer(PeerOp::Cut { number, .. }) => Ok(Command::Cut(number)),
+            Op::Routes | Op::Audit | Op::Status | Op::SetPolicy(_) | Op::Trust | Op::Peer(PeerOp::Room) => {
                 unreachable!("the node answers these itself")
             }
         };
@@ -241,6 +242,10 @@ fn answer(ask: Ask, result: Result<Applied, Refusal>, group: &Group, cx: &mut Co
             cx.outbox.note(Note::Handoff { handoff, stage: Stage::Activated });
             Answer::Routes(group.route().into_iter().collect())
         }
+        (Ok(Applied::Done), &Op::Peer(PeerOp::Cut { key, number })) => match group.shard.served() {
+            Some(serves) if serves.contains(key) => Answer::Cut { serves, cut: group.shard.cut(number).cloned() },
+            _ => return cx.returned.push(ask),
+        },
         (Ok(Applied::Done), _) => Answer::Done,
         (Err(Refusal::Spoiled { parcel }), _) => Answer::Spoiled { parcel },
         (Err(Refusal::PayeeUnchecked), _) if ask.checked.is_some() => Answer::Retry(Unavailable::Unreachable),

@@ -40,6 +40,8 @@ pub(super) struct Proposals {
     reads: Vec<(AccountId, Ask)>,
     in_flight: VecDeque<Proposal>,
     last_proposed: Duration,
+    /// The last of the audit's cuts that was proposed.
+    cut: u64,
     has_step: bool,
     len: usize,
 }
@@ -76,6 +78,11 @@ impl Proposals {
             return;
         }
 
+        // Anything queued may have been caused after another shard took this cut.
+        if std::mem::replace(&mut self.cut, cx.cut) < cx.cut {
+            self.commands.push_front((Command::Cut(cx.cut), Waiter::Nobody));
+            self.len += 1;
+        }
         let (mut commands, mut waiters, mut work) = (Vec::new(), Vec::new(), 0);
         while let Some((command, waiter)) = self.commands.pop_front_if(|_| work < most) {
             work += match &command {

@@ -1,5 +1,6 @@
 //! The commands that talk to a running cluster. With `--json` they print what the HTTP API would answer.
 
+mod audit;
 mod load;
 mod money;
 mod policy;
@@ -25,6 +26,8 @@ pub enum Command {
     Balance(Remote<money::Balance>),
     /// Open and fund many accounts
     Load(Remote<load::Load>),
+    /// Check that balances and credits in flight add up to each supply
+    Audit(Remote<audit::Audit>),
     /// Show the shard tree
     Shards(Remote<shards::Tree>),
     /// Split a shard in two
@@ -47,6 +50,7 @@ impl Command {
             Command::Pay(remote) => remote.run(),
             Command::Balance(remote) => remote.run(),
             Command::Load(remote) => remote.run(),
+            Command::Audit(remote) => remote.run(),
             Command::Shards(remote) => remote.run(),
             Command::Split(remote) => remote.run(),
             Command::Merge(remote) => remote.run(),
@@ -65,11 +69,13 @@ pub trait Action: Args {
 pub struct Report {
     text: String,
     json: serde_json::Value,
+    /// The result is printed, and then the command fails with this.
+    failure: Option<&'static str>,
 }
 
 impl Report {
     fn new(text: String, json: impl Serialize) -> Report {
-        Report { text, json: serde_json::json!(json) }
+        Report { text, json: serde_json::json!(json), failure: None }
     }
 }
 
@@ -113,6 +119,7 @@ impl<A: Action> Remote<A> {
             Err(problem) if json => writeln!(out, "{}", serde_json::json!(problem))?,
             Err(_) => {}
         }
-        result.map(drop).map_err(|problem| anyhow::anyhow!(problem.detail))
+        let report = result.map_err(|problem| anyhow::anyhow!(problem.detail))?;
+        report.failure.map_or(Ok(()), |failure| Err(anyhow::anyhow!(failure)))
     }
 }

@@ -1,0 +1,89 @@
+//! The audit adds up when the ledger is right, and does not when it is wrong.
+
+use ledger::*;
+
+use crate::support::*;
+
+/// Two shards. The lower has debited 30, and has yet to deliver it to the upper.
+fn one_in_flight() -> (Shard, Shard) {
+    let (payer, payee) = (under("0", 0), under("1", 0));
+    let mut lower = funded(&[payer, payee]);
+    let upper = split(&mut lower, 2);
+    lower.pay(transfer(10, payer, payee, 30)).unwrap();
+    (lower, upper)
+}
+
+/// What is in flight in this cut, and the excess.
+fn audit_of<const N: usize>(number: u64, mut shards: [&mut Shard; N]) -> (u64, i128) {
+    shards.iter_mut().for_each(|shard| _ = shard.run(Command::Cut(number)).unwrap());
+    let [total] = audit(shards.iter().map(|shard| &**shard.cut(number).unwrap()))[..] else { panic!("one currency") };
+    assert_eq!((total.currency, total.supply), (pny(), SUPPLY));
+    (total.in_flight, total.excess())
+}
+
+fn acknowledge(shard: &mut Shard) {
+    let Delivery { stream, through, .. } = shard.delivery("1");
+    shard.run(Command::Acknowledge { stream, numbers: vec![through] }).unwrap();
+}
+
+#[test]
+fn a_receipt_is_in_flight_until_it_is_credited_not_until_it_is_acknowledged() {
+    let (mut lower, mut upper) = one_in_flight();
+    assert_eq!(audit_of(1, [&mut lower, &mut upper]), (30, 0));
+    upper.run(Command::Deliver(lower.delivery("1"))).unwrap();
+    assert_eq!(audit_of(2, [&mut lower, &mut upper]), (0, 0));
+    acknowledge(&mut lower);
+    assert_eq!(audit_of(3, [&mut lower, &mut upper]), (0, 0));
+    assert_eq!(audit_of(1, [&mut lower, &mut upper]), (30, 0), "a cut does not change");
+}
+
+#[test]
+fn a_doubled_credit_is_reported() {
+    let (mut lower, mut upper) = one_in_flight();
+    let delivery = lower.delivery("1");
+    upper.run(Command::Deliver(delivery.clone())).unwrap();
+    upper.run(Command::Deliver(Delivery { stream: Stream(Key(1)), ..delivery })).unwrap();
+    assert_eq!(audit_of(1, [&mut lower, &mut upper]), (0, 30));
+}
+
+#[test]
+fn a_receipt_dropped_before_its_credit_is_reported() {
+    let (mut lower, mut upper) = one_in_flight();
+    acknowledge(&mut lower);
+    assert_eq!(audit_of(1, [&mut lower, &mut upper]), (0, -30));
+}
+
+#[test]
+fn a_receipt_that_the_cursor_skipped_is_reported() {
+    let (mut lower, mut upper) = one_in_flight();
+    upper.run(Command::Deliver(Delivery { receipts: Vec::new(), ..lower.delivery("1") })).unwrap();
+    assert_eq!(audit_of(1, [&mut lower, &mut upper]), (0, -30));
+}
+
+#[test]
+fn frozen_and_staged_records_are_not_counted() {
+    let (mut lower, mut upper) = one_in_flight();
+    let handoff = begin_merge(&mut upper, &mut lower);
+    lower.import(handoff, [upper.pack(u32::MAX)]).unwrap();
+    assert_eq!(audit_of(1, [&mut lower, &mut upper]), (30, 0));
+    finish(&mut upper, &mut lower);
+    assert_eq!(audit_of(2, [&mut lower]), (30, 0));
+    upper.run(Command::Cut(2)).unwrap();
+    assert_eq!(upper.cut(2), None);
+
+    let (_, mut upper) = begin_split(&mut lower, 3);
+    finish(&mut lower, &mut upper);
+    assert_eq!(audit_of(3, [&mut lower, &mut upper]), (30, 0));
+}
+
+#[test]
+fn one_cut_stands_for_skipped_numbers_and_a_snapshot_keeps_only_the_number() {
+    let mut shard = funded(&[]);
+    [3, 7, 5].into_iter().for_each(|number| _ = shard.run(Command::Cut(number)).unwrap());
+    assert_eq!([0, 1, 4, 7, 8].map(|number| shard.cut(number).is_some()), [false, true, true, true, false]);
+
+    let copy = shard.start_copy();
+    let mut restored = Restore::new(DEPTH).absorb(&shard.next_slice(copy, u32::MAX).contents).unwrap().unwrap();
+    restored.run(Command::Cut(7)).unwrap();
+    assert_eq!((restored.cut_number(), restored.cut(7)), (7, None));
+}
