@@ -42,9 +42,19 @@ impl Client {
     ///
     /// An account whose balance has ever changed is not funded again, so a load that was interrupted can be run
     /// again once its credits have arrived. Two loads must not run on the same accounts at once.
-    pub async fn load(&self, bulk: Bulk, mut progress: impl FnMut(u64)) -> Result<(), BulkError> {
+    pub async fn load(&self, bulk: Bulk, progress: impl FnMut(u64)) -> Result<(), BulkError> {
+        self.load_each(bulk.accounts, bulk.currency, move |_| bulk.balance, progress).await
+    }
+
+    /// Like [`Client::load`], but each account is paid what `balance` gives for its number.
+    pub async fn load_each(
+        &self,
+        Range { start, end }: Range<u64>,
+        currency: Currency,
+        balance: impl Fn(u64) -> Option<Amount> + Clone + Send + 'static,
+        mut progress: impl FnMut(u64),
+    ) -> Result<(), BulkError> {
         let client = self.with_timeout(self.timeout.max(TIMEOUT));
-        let Range { start, end } = bulk.accounts;
         let mut chunks = (start..end).step_by(CHUNK as usize).map(|first| first..end.min(first.saturating_add(CHUNK)));
         let (mut running, mut done) = (JoinSet::new(), 0);
 
@@ -56,7 +66,7 @@ impl Client {
 
         loop {
             for accounts in chunks.by_ref().take(WINDOW - running.len()) {
-                running.spawn(load_chunk(client.clone(), Bulk { accounts, ..bulk }));
+                running.spawn(load_chunk(client.clone(), accounts, currency, balance.clone()));
             }
             let Some(chunk) = running.join_next().await else { break };
             let (count, credits) = chunk.expect("a chunk's task is never cancelled")?;
@@ -81,26 +91,33 @@ impl Client {
 }
 
 /// Gives the number of accounts, and the credits that are on their way.
-async fn load_chunk(client: Client, bulk: Bulk) -> Result<(u64, Vec<Credit>), BulkError> {
-    let ids = || bulk.accounts.clone().map(|number| AccountId::from(u128::from(number)));
+async fn load_chunk(
+    client: Client,
+    accounts: Range<u64>,
+    currency: Currency,
+    balance: impl Fn(u64) -> Option<Amount>,
+) -> Result<(u64, Vec<Credit>), BulkError> {
+    let ids = || accounts.clone().map(|number| AccountId::from(u128::from(number)));
     let mut unfunded = Vec::new();
-    for (opened, id) in ask_all!(client, ids().map(|id| Ask::Open(id, bulk.currency)), Reply::Opened).zip(ids()) {
+    for (opened, (id, number)) in
+        ask_all!(client, ids().map(|id| Ask::Open(id, currency)), Reply::Opened).zip(ids().zip(accounts.clone()))
+    {
         if opened.map_err(|error| BulkError::Open(id, error))?.account.sequence == 0 {
-            unfunded.push(id);
+            unfunded.extend(balance(number).map(|amount| (id, amount)));
         }
     }
 
-    let (from, mut credits) = (AccountId::reserve(bulk.currency), Vec::new());
-    while let Some(amount) = bulk.balance.filter(|_| !unfunded.is_empty()) {
+    let (from, mut credits) = (AccountId::reserve(currency), Vec::new());
+    while !unfunded.is_empty() {
         let transfers: Vec<_> =
-            unfunded.drain(..).map(|to| Transfer { id: new_transfer_id(), from, to, amount }).collect();
-        for (outcome, Transfer { to, .. }) in
+            unfunded.drain(..).map(|(to, amount)| Transfer { id: new_transfer_id(), from, to, amount }).collect();
+        for (outcome, Transfer { to, amount, .. }) in
             client.transfer_batch(&transfers, Wait::Committed).await.into_iter().zip(transfers)
         {
             match outcome {
                 Ok(commit) => credits.extend(commit.receipt.map(|receipt| (to, receipt))),
                 // That id never moved money and never will, so a new one cannot pay twice.
-                Err(PayError::Rejected { reason: Rejection::IdTooOld, .. }) => unfunded.push(to),
+                Err(PayError::Rejected { reason: Rejection::IdTooOld, .. }) => unfunded.push((to, amount)),
                 Err(PayError::Rejected { reason: Rejection::InsufficientFunds { balance, .. }, .. }) => {
                     return Err(BulkError::ReserveEmpty(balance));
                 }
@@ -108,5 +125,5 @@ async fn load_chunk(client: Client, bulk: Bulk) -> Result<(u64, Vec<Credit>), Bu
             }
         }
     }
-    Ok((bulk.accounts.end - bulk.accounts.start, credits))
+    Ok((accounts.end - accounts.start, credits))
 }
