@@ -1,5 +1,6 @@
 //! The command line. Each subcommand has a file of its own, and none holds any of the ledger's logic.
 
+mod drills;
 mod remote;
 
 use std::{io::IsTerminal, process::ExitCode};
@@ -20,12 +21,15 @@ struct Cli {
 enum Command {
     #[command(flatten)]
     Remote(remote::Command),
+    #[command(flatten)]
+    Drills(drills::Command),
 }
 
 impl Command {
     fn run(self) -> anyhow::Result<()> {
         match self {
             Command::Remote(command) => command.run(),
+            Command::Drills(command) => command.run(),
         }
     }
 }

@@ -1,0 +1,195 @@
+//! The life of one fault: it is aimed, it lands, and a thread of its own sees it through and heals it.
+
+use std::{
+    sync::Arc,
+    thread::{self, Scope},
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use ledger::{GroupId, Handoff};
+use rand::Rng;
+use wire::{Addr, ReplicaStatus};
+
+use super::Conductor;
+use crate::{
+    load::Book,
+    scenario::{Comeback, Fault, Nodes, Other},
+    site::{self, Backups, Site},
+    watch::{Ailment, Fact, Loss, Picture},
+};
+
+/// A fault whose nodes have been named.
+pub struct Blow {
+    fault: Fault,
+    lasts: Option<Duration>,
+    /// The group by whose leader they were named.
+    group: Option<GroupId>,
+    ailments: Vec<(Addr, Ailment)>,
+}
+
+impl Blow {
+    pub fn aim(
+        picture: &Picture,
+        fault: Fault,
+        on: Nodes,
+        lasts: Option<Duration>,
+        caught: Option<Handoff>,
+        random: &mut impl Rng,
+    ) -> Option<Blow> {
+        let nodes = picture.name(on, caught, random)?;
+        let each = match fault {
+            Fault::Kill(Comeback::Intact) => vec![Ailment::Down(Loss::Nothing)],
+            Fault::Kill(Comeback::Rebooted) => vec![Ailment::Down(Loss::Witness)],
+            Fault::Kill(_) => vec![Ailment::Down(Loss::Disk)],
+            Fault::Pause => vec![Ailment::Paused],
+            Fault::Cut { from: Other::Clients, one_way } => vec![Ailment::Unreachable { one_way }],
+            Fault::Cut { from: Other::Nodes(from), one_way } => {
+                let far = match from {
+                    // A node cannot be cut off from itself.
+                    Nodes::Any => {
+                        let others = Vec::from_iter(picture.nodes.keys().filter(|node| !nodes.contains(node)).cloned());
+                        picture.choose(1, others, random)
+                    }
+                    _ => picture.name(from, caught, random)?,
+                };
+                [Ailment::Mute(far.clone())].into_iter().chain((!one_way).then_some(Ailment::Deaf(far))).collect()
+            }
+            Fault::Lag { .. } => vec![Ailment::Lagging],
+            Fault::Slow { delay } => vec![Ailment::Slow(delay)],
+            Fault::Clock { skew_ms } => vec![Ailment::Skewed { ms: skew_ms }],
+        };
+        let ailments = nodes.iter().flat_map(|node| each.iter().map(|it| (node.clone(), it.clone()))).collect();
+        Some(Blow { fault, lasts, group: picture.group(on, caught), ailments })
+    }
+
+    fn nodes(&self) -> impl Iterator<Item = &Addr> {
+        self.ailments.chunk_by(|one, other| one.0 == other.0).map(|ailments| &ailments[0].0)
+    }
+}
+
+impl Conductor<'_> {
+    /// Returns once the fault has landed.
+    pub(super) fn strike<'s>(
+        &'s self,
+        scope: &'s Scope<'s, '_>,
+        number: usize,
+        blow: Blow,
+        backups: Option<Arc<Backups>>,
+    ) {
+        for (node, ailment) in &blow.ailments {
+            self.watch.tell(node, Fact::Ails(ailment.clone()));
+        }
+        match blow.fault {
+            Fault::Kill(_) => self.attempt(blow.nodes().try_for_each(|node| self.site()?.strike(node))),
+            Fault::Pause => self.attempt(blow.nodes().try_for_each(|node| self.site()?.node(node).pause())),
+            _ => _ = self.watch.sync(),
+        }
+        let (landed, end) = (self.watch.clock.elapsed(), self.scenario.end());
+        let names: Vec<_> = blow.nodes().map(|node| self.watch.state().picture.name_of(node)).collect();
+        let names = names.join(", ");
+        self.record(number, Some(landed.into()), names.clone());
+
+        let Fault::Kill(comeback) = blow.fault else {
+            scope.spawn(move || {
+                if let Fault::Lag { entries } = blow.fault
+                    && !self.wait_for_lag(&blow, entries)
+                {
+                    self.record(number, None, format!("{names} never fell {entries} operations behind"));
+                }
+                thread::sleep(blow.lasts.unwrap_or(end).min(self.watch.clock.until(end)));
+                blow.ailments.iter().for_each(|(node, ailment)| self.attempt(self.heal(node, ailment)));
+            });
+            return;
+        };
+        for (node, ailment) in blow.ailments {
+            let backups = backups.clone();
+            scope.spawn(move || {
+                self.attempt(self.damage(&node, comeback, backups, landed, number));
+                if let Some(lasts) = blow.lasts {
+                    thread::sleep(self.watch.clock.until(end.min(landed + lasts)));
+                    self.attempt(self.heal(&node, &ailment));
+                }
+            });
+        }
+    }
+
+    /// Copies the disks `age` before `due`. For an event that then waits for its moment, it keeps copying.
+    pub(super) fn back_up<'s>(
+        &'s self,
+        scope: &'s Scope<'s, '_>,
+        age: Duration,
+        due: Duration,
+        waits: bool,
+    ) -> Arc<Backups> {
+        let backups = Arc::new(Backups::new(age));
+        let (wanted, end) = (Arc::downgrade(&backups), self.scenario.end());
+        let times = std::iter::successors(Some(due.saturating_sub(age)), move |time| {
+            waits.then_some(*time + age.max(Duration::from_secs(1)))
+        });
+        scope.spawn(move || {
+            for time in times.take_while(|time| *time < end) {
+                thread::sleep(self.watch.clock.until(time));
+                let Some(backups) = wanted.upgrade() else { break };
+                self.attempt(self.site().and_then(|site| backups.take(site, time)));
+            }
+        });
+        backups
+    }
+
+    fn damage(
+        &self,
+        node: &Addr,
+        comeback: Comeback,
+        backups: Option<Arc<Backups>>,
+        now: Duration,
+        number: usize,
+    ) -> Result<()> {
+        let site = self.site()?;
+        site.node(node).kill();
+        match (comeback, backups) {
+            (Comeback::Rebooted, _) => site.node(node).lose_power(),
+            (Comeback::Wiped, _) => site.node(node).wipe(),
+            (Comeback::Corrupted, _) => {
+                site::corrupt(&site.node(node).data, &mut Book::new(self.scenario).random(number))
+            }
+            (Comeback::RolledBack { .. }, Some(backups)) => backups.restore(site, node, now),
+            _ => Ok(()),
+        }
+    }
+
+    /// Faults may overlap, so the process is put in the state that those which remain call for.
+    fn heal(&self, node: &Addr, ailment: &Ailment) -> Result<()> {
+        if !matches!(ailment, Ailment::Down(_) | Ailment::Paused) {
+            self.watch.tell(node, Fact::Heals(ailment.clone()));
+            return Ok(());
+        }
+        let mut process = self.site()?.node(node);
+        self.watch.tell(node, Fact::Heals(ailment.clone()));
+        let now = self.watch.state().picture.nodes[node].clone();
+        if matches!(ailment, Ailment::Down(_)) && !now.is_down() {
+            process.start()?;
+        }
+        if now.ailments.contains(&Ailment::Paused) { process.pause() } else { process.resume() }
+    }
+
+    /// Whether each node fell that far behind before the end: in the group that named it while it is a member,
+    /// and otherwise in any.
+    fn wait_for_lag(&self, blow: &Blow, entries: u32) -> bool {
+        self.watch.wait(self.watch.clock.until(self.scenario.end()), |state| {
+            let replicas = |node: &Addr| state.picture.nodes[node].status.iter().flat_map(|status| &status.replicas);
+            let is_behind = |replica: &ReplicaStatus| {
+                let group = state.picture.nodes.keys().flat_map(replicas).filter(|it| it.group == replica.group);
+                group.map(|peer| peer.commands).max() >= Some(replica.commands + u64::from(entries))
+            };
+            blow.nodes().all(|node| {
+                let named = replicas(node).find(|it| Some(it.group) == blow.group && it.role != wire::Role::Leader);
+                named.map_or_else(|| replicas(node).any(is_behind), is_behind)
+            })
+        })
+    }
+
+    fn site(&self) -> Result<&Site> {
+        self.site.context("a drill can kill and pause only nodes of its own")
+    }
+}

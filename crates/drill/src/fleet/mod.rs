@@ -1,0 +1,152 @@
+//! The clients. They run as several processes, because each has its own connection to each node, and one process
+//! may open only so many files.
+
+mod links;
+mod recorder;
+mod worker;
+
+use std::{
+    io::{Read, Write},
+    os::unix::process::CommandExt,
+    path::Path,
+    process::{Child, Command, Stdio},
+    sync::{Arc, Mutex, MutexGuard, mpsc},
+    thread::{self, JoinHandle},
+};
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Resource, getrlimit};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use wire::Addr;
+
+pub use recorder::Batch;
+pub use worker::work;
+
+use crate::{
+    clock::Clock,
+    load::Part,
+    scenario::{Scenario, Source},
+};
+
+/// The hidden subcommand that calls [`work`].
+pub const WORKER_COMMAND: &str = "fleet";
+
+/// About a third of what one core can start and hear, so that bursts do not queue in the generator.
+const OPS_PER_PROCESS: f64 = 20_000.0;
+
+/// Files that a process needs besides its connections.
+const SPARE_FILES: u64 = 64;
+
+#[derive(Serialize, Deserialize)]
+struct Orders {
+    source: Source,
+    part: Part,
+    nodes: Vec<Addr>,
+}
+
+/// Dropping it kills the processes.
+pub struct Fleet {
+    processes: Vec<Child>,
+    readers: Vec<JoinHandle<Result<()>>>,
+    batches: Arc<Mutex<Vec<Batch>>>,
+}
+
+impl Fleet {
+    /// Returns once every client of `part` is connected to every node. None has yet asked anything.
+    pub fn muster(program: &Path, source: &Source, part: Part, nodes: &[Addr]) -> Result<Fleet> {
+        let mut fleet = Fleet { processes: Vec::new(), readers: Vec::new(), batches: Arc::default() };
+        let mut readiness = Vec::new();
+        for part in part.divide(processes(&source.read()?, part, nodes.len())?) {
+            let mut command = Command::new(program);
+            // In a group of its own, it leaves Ctrl-C to the drill.
+            command.arg(WORKER_COMMAND).stdin(Stdio::piped()).stdout(Stdio::piped()).process_group(0);
+            let mut process = command.spawn().with_context(|| format!("cannot run {}", program.display()))?;
+            let (output, batches) = (process.stdout.take().expect("it is piped"), fleet.batches.clone());
+            let told = tell(&mut process, &Orders { source: source.clone(), part, nodes: nodes.to_vec() });
+            fleet.processes.push(process);
+            told?;
+
+            let (ready, is_ready) = mpsc::channel();
+            let mut ready = Some(ready);
+            readiness.push(is_ready);
+            fleet.readers.push(thread::spawn(move || {
+                read_frames(output, |batch| match ready.take() {
+                    Some(ready) => ready.send(()).unwrap_or_default(),
+                    None => batches.lock().expect("no holder panics").push(batch),
+                })
+            }));
+        }
+        for is_ready in readiness {
+            is_ready.recv().ok().context("a process of clients could not start")?;
+        }
+        Ok(fleet)
+    }
+
+    pub fn start(&mut self, clock: Clock) -> Result<()> {
+        self.processes.iter_mut().try_for_each(|process| tell(process, &clock))
+    }
+
+    /// All that the clients have recorded so far.
+    pub fn batches(&self) -> MutexGuard<'_, Vec<Batch>> {
+        self.batches.lock().expect("no holder panics")
+    }
+
+    /// Whether every operation has been answered or given up.
+    pub fn is_done(&self) -> bool {
+        self.readers.iter().all(JoinHandle::is_finished)
+    }
+
+    pub fn finish(mut self) -> Result<Vec<Batch>> {
+        for (reader, process) in self.readers.drain(..).zip(&mut self.processes) {
+            reader.join().expect("a reader does not panic")?;
+            let status = process.wait()?;
+            ensure!(status.success(), "a process of clients failed ({status}), so the history is incomplete");
+        }
+        Ok(std::mem::take(&mut self.batches()))
+    }
+}
+
+impl Drop for Fleet {
+    fn drop(&mut self) {
+        for process in &mut self.processes {
+            // An error means that it has already gone.
+            process.kill().and_then(|()| process.wait()).ok();
+        }
+    }
+}
+
+/// How many processes a part needs. They inherit this one's limit on open files.
+fn processes(scenario: &Scenario, part: Part, nodes: usize) -> Result<u32> {
+    let limit = getrlimit(Resource::Nofile).current;
+    let clients_each = limit.unwrap_or(u64::MAX).saturating_sub(SPARE_FILES) / nodes.max(1) as u64;
+    ensure!(clients_each > 0, "one client cannot connect to {nodes} nodes; raise `ulimit -Hn`");
+
+    let clients = part.clients(scenario.clients.count).len() as u64;
+    let peaks = scenario.flows.iter().map(|flow| flow.rate.iter().map(|(_, rate)| *rate).fold(0.0, f64::max));
+    let for_rate = (peaks.sum::<f64>() / f64::from(part.count) / OPS_PER_PROCESS).ceil() as u64;
+    let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u64);
+    Ok(for_rate.min(cores).min(clients).max(clients.div_ceil(clients_each)).max(1) as u32)
+}
+
+fn tell(process: &mut Child, message: &impl Serialize) -> Result<()> {
+    let input = process.stdin.as_mut().expect("it is piped");
+    writeln!(input, "{}", serde_json::to_string(message)?).context("a process of clients has stopped")
+}
+
+/// Passes on each frame of a pipe or a file, until its end.
+pub fn read_frames<T: DeserializeOwned>(mut input: impl Read, mut each: impl FnMut(T)) -> Result<()> {
+    let (mut unread, mut scratch) = (Vec::new(), vec![0; 1 << 20]);
+    loop {
+        let bytes = input.read(&mut scratch)?;
+        if bytes == 0 {
+            ensure!(unread.is_empty(), "the history stops in the middle of a record");
+            return Ok(());
+        }
+        unread.extend_from_slice(&scratch[..bytes]);
+        let mut rest = &unread[..];
+        while let Some(frame) = wire::decode(&mut rest, u32::MAX as usize)? {
+            each(frame);
+        }
+        unread.drain(..unread.len() - rest.len());
+    }
+}

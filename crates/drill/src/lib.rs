@@ -1,0 +1,161 @@
+//! Plays a scenario against real processes, records what every client sent and got back, and has it checked.
+//!
+//! | module | |
+//! | --- | --- |
+//! | `scenario`, `load` | the file, and the operations that it stands for |
+//! | `fleet` | the client processes |
+//! | `site`, `operator` | a cluster of the drill's own; setting up and reading back |
+//! | `watch`, `conduct` | what the nodes say, and the events |
+//! | `play`, `judge`, `report` | a run, its check, and its figures |
+
+mod clock;
+mod conduct;
+mod fleet;
+mod judge;
+mod load;
+mod operator;
+mod outside;
+mod play;
+mod report;
+mod scenario;
+mod site;
+mod view;
+mod watch;
+
+use std::{
+    fs::File,
+    path::{Path, PathBuf},
+    sync::Arc,
+    thread,
+    time::{Duration, SystemTime},
+};
+
+use anyhow::{Context, Result, ensure};
+use tokio::signal::unix::{SignalKind, signal};
+
+pub use fleet::{WORKER_COMMAND, work};
+pub use load::Part;
+pub use outside::Outside;
+pub use report::Report;
+pub use scenario::Source;
+
+use crate::{
+    load::Schedule,
+    operator::Operator,
+    play::{Play, Recording},
+    scenario::{Action, Fault, Scenario},
+    site::Site,
+    view::{Lines, Screen, View},
+};
+
+/// After the load, the cluster has this long to answer what is open and to deliver every receipt.
+const CALM: Duration = Duration::from_secs(30);
+
+/// The demo's full load is for a machine with this many cores.
+const DEMO_CORES: f64 = 24.0;
+
+/// Runs a scenario on a cluster of its own. `program` is the `pennyrail` binary. If `keep` is given, the nodes'
+/// folders and logs go there, and stay.
+pub fn run(program: &Path, source: &Source, keep: Option<&Path>) -> Result<Report> {
+    run_with(program, source, keep, &mut Lines::default())
+}
+
+/// Plays a day in a minute, with a load that suits this machine.
+pub fn demo(program: &Path) -> Result<Report> {
+    let cores = thread::available_parallelism().map_or(1, |cores| cores.get());
+    let scale = ((cores as f64 / DEMO_CORES).min(1.0) * 100.0).round() / 100.0;
+    let source = Source { text: include_str!("demo.toml").into(), scale, seed: None };
+    match Screen::new() {
+        Some(mut screen) => run_with(program, &source, None, &mut screen),
+        None => run(program, &source, None),
+    }
+}
+
+/// Gives a running cluster the scenario's shards and accounts. `urls` are the HTTP ports of all its nodes.
+pub fn prepare(source: &Source, urls: &[String]) -> Result<()> {
+    let (scenario, nodes) = (read_for_others(source)?, operator::find_nodes(urls)?);
+    Operator::new(nodes.keys().cloned().collect())?.prepare(&scenario, &nodes)
+}
+
+/// Plays one part of the load on a running cluster, and writes its history.
+pub fn play(
+    program: &Path,
+    source: &Source,
+    urls: &[String],
+    part: Part,
+    start: SystemTime,
+    history: &Path,
+) -> Result<()> {
+    read_for_others(source)?;
+    let file = File::create(history).with_context(|| format!("cannot create {}", history.display()))?;
+    let nodes = &operator::find_nodes(urls)?;
+    let operator = &Operator::new(nodes.keys().cloned().collect())?;
+    let play = Play { program, source, part, start: Some(start), nodes, operator, site: None };
+    play.run(&mut Lines::default())?.write(file).with_context(|| format!("cannot write {}", history.display()))
+}
+
+/// Reads the accounts of a running cluster, and checks the histories of all the parts together.
+pub fn judge(histories: &[PathBuf], outside: &Outside, clock_error: Duration) -> Result<Report> {
+    let read = |path: &PathBuf| {
+        let recording = File::open(path).map_err(Into::into).and_then(Recording::read);
+        recording.with_context(|| format!("cannot read the history {}", path.display()))
+    };
+    judge::judge(histories.iter().map(read).collect::<Result<_>>()?, outside, clock_error)
+}
+
+fn run_with(program: &Path, source: &Source, keep: Option<&Path>, view: &mut dyn View) -> Result<Report> {
+    let scenario = read(source)?;
+    let interrupted = catch_interrupts()?;
+    eprintln!("Starting {} nodes", scenario.cluster.nodes);
+    let site = Arc::new(Site::start(program, &scenario.cluster, keep)?);
+    let doomed = Arc::downgrade(&site);
+    thread::spawn(move || {
+        interrupted();
+        eprintln!("\nInterrupted");
+        let site = doomed.upgrade();
+        let _no_restarts = site.as_ref().map(|site| site.close(false));
+        std::process::exit(130);
+    });
+
+    let report = operator::find_nodes(&site.urls()).and_then(|nodes| {
+        let operator = &Operator::new(nodes.keys().cloned().collect())?;
+        operator.prepare(&scenario, &nodes)?;
+        let play = Play { program, source, part: Part::WHOLE, start: None, nodes: &nodes, operator, site: Some(&site) };
+        judge::judge(vec![play.run(view)?], &Outside::default(), Duration::ZERO)
+    });
+    drop(site.close(!report.as_ref().is_ok_and(|report| report.passed))?);
+    report
+}
+
+/// From now on SIGINT and SIGTERM do not end the process. Gives a function that waits for one.
+fn catch_interrupts() -> Result<impl FnOnce() + Send> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let (mut interrupt, mut terminate) = {
+        let _inside = runtime.enter();
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?)
+    };
+    Ok(move || {
+        runtime.block_on(async {
+            tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
+        })
+    })
+}
+
+/// Finds every error in the scenario before anything is started.
+fn read(source: &Source) -> Result<Scenario> {
+    let scenario = source.read().and_then(|scenario| Schedule::new(&scenario, Part::WHOLE).map(|_| scenario));
+    scenario.context("the scenario cannot be run")
+}
+
+fn read_for_others(source: &Source) -> Result<Scenario> {
+    let scenario = read(source)?;
+    for event in &scenario.events {
+        ensure!(
+            !matches!(event.action, Action::Fault { fault: Fault::Kill(_) | Fault::Pause, .. }),
+            "a drill cannot do \"{}\" to nodes that are not its own; take the event out, cause the fault yourself, \
+             and state it to `drill judge --faults`",
+            event.title
+        );
+    }
+    Ok(scenario)
+}

@@ -1,0 +1,8 @@
+//! The load that a scenario describes. Pure: the same seed always gives the same operations.
+
+mod accounts;
+mod arrivals;
+mod schedule;
+
+pub use accounts::{Book, SUPPLY};
+pub use schedule::{Part, Planned, Schedule, Task};

@@ -1,0 +1,245 @@
+//! What each client starts, and when.
+//!
+//! The seed alone decides the load, however many processes share it. Each runs through every arrival, which is
+//! cheap, and works out the accounts and the amount only for those of its own clients.
+
+use std::{cmp::Reverse, collections::BinaryHeap, str::FromStr, time::Duration};
+
+use ledger::{AccountId, Amount, Timestamp, Transfer, TransferId};
+use rand::{Rng, rngs::SmallRng};
+use serde::{Deserialize, Serialize};
+
+use super::{Book, accounts::Picker, arrivals::Arrivals};
+use crate::scenario::{Clients, Flow, Scenario, ScenarioError, Span, Work};
+
+/// One of `count` equal shares of the clients.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    pub index: u32,
+    pub count: u32,
+}
+
+impl Part {
+    pub const WHOLE: Part = Part { index: 0, count: 1 };
+
+    pub fn has(self, client: u32) -> bool {
+        client % self.count == self.index
+    }
+
+    pub fn clients(self, total: u32) -> impl ExactSizeIterator<Item = u32> {
+        (self.index..total).step_by(self.count as usize)
+    }
+
+    /// Where one of its clients stands among them.
+    pub fn position(self, client: u32) -> usize {
+        (client / self.count) as usize
+    }
+
+    pub fn divide(self, ways: u32) -> impl Iterator<Item = Part> {
+        (0..ways).map(move |way| Part { index: self.index + way * self.count, count: self.count * ways })
+    }
+}
+
+/// As people write it: `2/3` is the second of three.
+impl FromStr for Part {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let numbers = text.split_once('/').and_then(|(nth, count)| nth.parse::<u16>().ok().zip(count.parse().ok()));
+        let (nth, count) = numbers
+            .filter(|(nth, count)| (1..=*count).contains(nth))
+            .ok_or("write 2/3 for the second of three parts")?;
+        Ok(Part { index: u32::from(nth) - 1, count: count.into() })
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Planned {
+    pub at: Duration,
+    pub client: u32,
+    pub task: Task,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Task {
+    Read(AccountId),
+    Pay { transfer: Transfer, settled: bool, resend: bool },
+}
+
+/// Yields a part's operations in order of time.
+pub struct Schedule {
+    book: Book,
+    clients: Clients,
+    part: Part,
+    end: Duration,
+    date: Timestamp,
+    sources: Vec<Source>,
+    /// Each flow's next arrival, and this part's resends.
+    due: BinaryHeap<Reverse<Due>>,
+}
+
+struct Source {
+    arrivals: Arrivals,
+    random: SmallRng,
+    from: Picker,
+    payment: Option<Payment>,
+}
+
+struct Payment {
+    to: Picker,
+    amount: Span<Amount>,
+    settled: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Due {
+    at: Duration,
+    client: u32,
+    flow: usize,
+    /// When it was first sent, which is before `at` for a resend.
+    first_at: Duration,
+    /// Decides its contents.
+    seed: u64,
+    resend: bool,
+}
+
+impl Schedule {
+    pub fn new(scenario: &Scenario, part: Part) -> Result<Schedule, ScenarioError> {
+        let (book, end) = (Book::new(scenario), scenario.end());
+        let source = |(index, flow): (usize, &Flow)| {
+            Source::new(&book, index, flow, end)
+                .map_err(|reason| ScenarioError::Senseless(format!("flow {:?}: {reason}", flow.name)))
+        };
+        let sources = scenario.flows.iter().enumerate().map(source).collect::<Result<_, _>>()?;
+        let (clients, date) = (scenario.clients.clone(), Timestamp::default());
+        let mut schedule = Schedule { book, clients, part, end, date, sources, due: BinaryHeap::new() };
+        (0..scenario.flows.len()).for_each(|flow| schedule.advance(flow));
+        Ok(schedule)
+    }
+
+    /// Dates the transfers' ids from this start.
+    pub fn set_date(&mut self, date: Timestamp) {
+        self.date = date;
+    }
+
+    /// Moves a flow on to its next arrival in this part, noting the resends that fall to this part on the way.
+    fn advance(&mut self, flow: usize) {
+        let Source { arrivals, random, payment, .. } = &mut self.sources[flow];
+        let Clients { count, resend, resend_after, .. } = self.clients;
+        while let Some(at) = arrivals.next(random) {
+            let client = random.random_range(0..count);
+            let due = Due { at, client, flow, first_at: at, seed: random.random(), resend: false };
+            if payment.is_some() && random.random_bool(resend.0) {
+                let at = at + random.random_range(resend_after.low.0..=resend_after.high.0);
+                let client =
+                    ((u64::from(client) + random.random_range(1..count.max(2).into())) % u64::from(count)) as u32;
+                if at < self.end && self.part.has(client) {
+                    self.due.push(Reverse(Due { at, client, resend: true, ..due }));
+                }
+            }
+            if self.part.has(client) {
+                return self.due.push(Reverse(due));
+            }
+        }
+    }
+
+    fn task(&self, due: Due) -> Task {
+        let (source, random) = (&self.sources[due.flow], &mut self.book.random(due.seed));
+        let Some(Payment { to, amount, settled }) = &source.payment else {
+            return Task::Read(self.book.id(source.from.draw(random)));
+        };
+        let accounts = match to.sole() {
+            Some(payee) => source.from.draw_other(payee, random).zip(Some(payee)),
+            None => Some(source.from.draw(random)).and_then(|payer| Some((payer, to.draw_other(payer, random)?))),
+        };
+        let (payer, payee) = accounts.expect("a flow has two different accounts");
+        let amount = random.random_range(amount.low.get()..=amount.high.get());
+        let transfer = Transfer {
+            id: TransferId::new(self.date.plus(due.first_at), random.random()),
+            from: self.book.id(payer),
+            to: self.book.id(payee),
+            amount: amount.try_into().expect("it lies between two amounts"),
+        };
+        Task::Pay { transfer, settled: *settled, resend: due.resend }
+    }
+}
+
+impl Iterator for Schedule {
+    type Item = Planned;
+
+    fn next(&mut self) -> Option<Planned> {
+        let Reverse(due) = self.due.pop()?;
+        if !due.resend {
+            self.advance(due.flow);
+        }
+        Some(Planned { at: due.at, client: due.client, task: self.task(due) })
+    }
+}
+
+impl Source {
+    fn new(book: &Book, index: usize, flow: &Flow, end: Duration) -> Result<Source, String> {
+        let from = Picker::new(book, flow.from)?;
+        let payment = match flow.work {
+            Work::Read => None,
+            Work::Transfer { to, amount, settled } => Some(Payment { to: Picker::new(book, to)?, amount, settled }),
+        };
+        if from.sole().is_some() && payment.as_ref().is_some_and(|payment| payment.to.sole() == from.sole()) {
+            return Err("`from` and `to` keep the same single account, which cannot pay itself".into());
+        }
+        Ok(Source { arrivals: Arrivals::new(&flow.rate, end), random: book.random(("flow", index)), from, payment })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashMap;
+
+    use super::*;
+    use crate::scenario::tests::scenario;
+
+    fn plan(part: Part) -> Vec<Planned> {
+        let flows = r#"
+            [[flow]]
+            name = "contended"
+            op = "transfer"
+            rate = [[0, 100]]
+            from = { pool = "riders", count = 2 }
+            to = { pool = "riders", count = 2, zipf = 50 }
+            amount = [1, 9]
+
+            [[flow]]
+            name = "reads"
+            op = "read"
+            rate = [[0, 50]]
+            from = { pool = "merchants" }
+        "#;
+        Schedule::new(&scenario(flows), part).unwrap().collect()
+    }
+
+    #[test]
+    fn the_load_is_the_same_however_it_is_divided() {
+        let parts: Vec<_> = Part::WHOLE.divide(2).flat_map(|machine| machine.divide(3)).map(plan).collect();
+        assert!(parts.iter().all(|part| !part.is_empty() && part.is_sorted_by_key(|planned| planned.at)));
+        let mut together = parts.concat();
+        together.sort_by_key(|planned| planned.at);
+        assert_eq!(together, plan(Part::WHOLE));
+    }
+
+    #[test]
+    fn a_resend_is_the_same_transfer_from_another_client_a_little_later() {
+        let (mut firsts, mut resends) = (HashMap::new(), 0);
+        for planned in plan(Part::WHOLE) {
+            let Task::Pay { transfer, resend, .. } = planned.task else { continue };
+            assert_ne!(transfer.from, transfer.to);
+            if resend {
+                let first: &Planned = &firsts[&transfer];
+                assert_ne!(first.client, planned.client);
+                assert!((1.0..=2.5).contains(&(planned.at - first.at).as_secs_f64()));
+                resends += 1;
+            } else {
+                assert!(firsts.insert(transfer, planned).is_none());
+            }
+        }
+        assert!((850..1_100).contains(&resends), "{resends} of {}", firsts.len());
+    }
+}

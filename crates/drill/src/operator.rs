@@ -1,0 +1,192 @@
+//! What a drill does as an ordinary client and operator: setting up, and reading the accounts at the end.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use client::Client;
+use indicatif::{ProgressBar, ProgressStyle};
+use ledger::{Account, AccountId, Amount, Marker};
+use server::drill::Remote;
+use tokio::{runtime::Runtime, task::JoinSet};
+use wire::{Addr, NodeStatus, Policy, Role};
+
+use crate::{
+    load::{Book, SUPPLY},
+    scenario::{Pool, Scenario},
+};
+
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+/// How long the set-up waits for a round of splits, or for the last receipts.
+const REST_WITHIN: Duration = Duration::from_secs(60);
+
+/// Bulk work is shared among this many clients at most, each with its own thread's worth of work.
+const BULK_CLIENTS: usize = 4;
+
+/// Reads in one batch, and batches under way for each client.
+const READ_BATCH: usize = 4096;
+const READ_WINDOW: usize = 4;
+
+pub struct Operator {
+    runtime: Runtime,
+    pub client: Client,
+}
+
+/// Asks each node's HTTP port for the address that clients use.
+pub fn find_nodes(urls: &[String]) -> Result<BTreeMap<Addr, Remote>> {
+    let find = |url: &String| {
+        let remote = Remote::new(&if url.contains("://") { url.clone() } else { format!("http://{url}") });
+        let status =
+            remote.status().with_context(|| format!("{url} is not the HTTP port of a node run with --drill"))?;
+        Ok((status.addr, remote))
+    };
+    urls.iter().map(find).collect()
+}
+
+/// Waits until every key has a leader, and there is no handoff and no receipt. Gives the shards.
+pub fn shards_at_rest(nodes: &BTreeMap<Addr, Remote>) -> Result<Vec<Marker>> {
+    let began = Instant::now();
+    loop {
+        let statuses: Vec<NodeStatus> = nodes.values().map(Remote::status).collect::<Result<_>>()?;
+        let leaders = statuses.iter().flat_map(|status| &status.replicas).filter(|it| it.role == Role::Leader);
+        let markers: Option<Vec<_>> =
+            leaders.map(|it| it.marker.filter(|_| it.handoff.is_none() && it.receipts == 0)).collect();
+        let keys = |markers: &Vec<Marker>| markers.iter().map(|it| 1u128 << (64 - it.prefix.depth())).sum::<u128>();
+        if let Some(markers) = markers.filter(|markers| keys(markers) == 1 << 64) {
+            return Ok(markers);
+        }
+        ensure!(began.elapsed() < REST_WITHIN, "the shards do not come to rest; is every node listed, and idle?");
+        thread::sleep(Duration::from_millis(50));
+    }
+}
+
+impl Operator {
+    pub fn new(seeds: Vec<Addr>) -> Result<Operator> {
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(bulk_clients() + 1).enable_all().build()?;
+        let client = runtime.block_on(async { Client::new(seeds).with_timeout(TIMEOUT) });
+        Ok(Operator { runtime, client })
+    }
+
+    pub fn block_on<T>(&self, work: impl Future<Output = T>) -> T {
+        self.runtime.block_on(work)
+    }
+
+    pub fn set_policy(&self, policy: Policy) -> Result<()> {
+        self.block_on(self.client.set_policy(policy)).context("cannot set the scaling policy")
+    }
+
+    /// Stops the cluster from scaling, splits it to the scenario's shards, and opens and funds the accounts.
+    pub fn prepare(&self, scenario: &Scenario, nodes: &BTreeMap<Addr, Remote>) -> Result<()> {
+        self.set_policy(Policy { autoscale: false, ..scenario.policy() })?;
+        let (book, wanted) = (Book::new(scenario), scenario.cluster.shards as usize);
+        let mut grown = (0, Instant::now());
+        loop {
+            let shards = shards_at_rest(nodes)?;
+            if shards.len() >= wanted {
+                break;
+            }
+            grown = if shards.len() > grown.0 { (shards.len(), Instant::now()) } else { grown };
+            let depth = shards.iter().map(|shard| shard.prefix.depth()).min();
+            for shard in shards.iter().filter(|it| Some(it.prefix.depth()) == depth).take(wanted - shards.len()) {
+                let answer = self.block_on(self.client.split(shard.prefix));
+                ensure!(
+                    grown.1.elapsed() < REST_WITHIN,
+                    "cannot split {:?}; the last answer was {answer:?}",
+                    shard.prefix
+                );
+            }
+        }
+
+        let reserve = self.block_on(self.client.issue(book.currency, SUPPLY)).context("cannot create the currency")?;
+        ensure!(
+            reserve.account.sequence == 1,
+            "this cluster already has the accounts of this seed; give another --seed"
+        );
+        self.open_accounts(book)
+    }
+
+    fn open_accounts(&self, book: Book) -> Result<()> {
+        let (book, clients) = (Arc::new(book), bulk_clients() as u64);
+        let (first, count) = (book.first_id(), u64::from(book.numbers(Pool::Reserve).start));
+        let bar = progress_bar("Opening accounts", count);
+        self.block_on(async {
+            let mut loads = JoinSet::new();
+            for share in 0..clients {
+                let (client, book, bar) = (Client::new(self.client.seeds().to_vec()), book.clone(), bar.clone());
+                let (ids, currency) =
+                    (first + count * share / clients..first + count * (share + 1) / clients, book.currency);
+                let balance = move |id: u64| Amount::try_from(book.opening_balance((id - first) as u32)).ok();
+                let mut shown = 0;
+                let show = move |done| bar.inc(done - std::mem::replace(&mut shown, done));
+                loads.spawn(async move { client.load_each(ids, currency, balance, show).await });
+            }
+            loads.join_all().await.into_iter().collect::<Result<(), _>>()
+        })?;
+        finish(&bar);
+        Ok(())
+    }
+
+    /// Gives the accounts that were found, and the ids that got no answer.
+    pub fn read_all(&self, mut ids: Vec<AccountId>) -> (Vec<Account>, Vec<AccountId>) {
+        // In order of key, a shard that does not answer spoils only its own batches.
+        ids.sort_by_cached_key(|id| id.key());
+        let (bar, has_failed) = (progress_bar("Reading accounts", ids.len() as u64), Arc::new(AtomicBool::new(false)));
+        let read = self.block_on(async {
+            let clients: Vec<_> = (0..bulk_clients()).map(|_| Client::new(self.client.seeds().to_vec())).collect();
+            let (share, mut reads) = (ids.len().div_ceil(clients.len() * READ_WINDOW).max(1), JoinSet::new());
+            for (ids, client) in ids.chunks(share).zip(clients.iter().cycle()) {
+                reads.spawn(read_share(client.clone(), ids.to_vec(), bar.clone(), has_failed.clone()));
+            }
+            reads.join_all().await
+        });
+        finish(&bar);
+        let (found, unanswered): (Vec<_>, Vec<_>) = read.into_iter().unzip();
+        (found.concat(), unanswered.concat())
+    }
+}
+
+async fn read_share(
+    client: Client,
+    ids: Vec<AccountId>,
+    bar: ProgressBar,
+    has_failed: Arc<AtomicBool>,
+) -> (Vec<Account>, Vec<AccountId>) {
+    let (mut found, mut unanswered) = (Vec::with_capacity(ids.len()), Vec::new());
+    for batch in ids.chunks(READ_BATCH) {
+        // Once the run has failed, there is no point in waiting long for each batch.
+        let client = client.with_timeout(if has_failed.load(Relaxed) { TIMEOUT / 20 } else { TIMEOUT });
+        for (answer, id) in client.account_batch(batch).await.into_iter().zip(batch) {
+            match answer {
+                Ok(account) => found.extend(account),
+                Err(_) => unanswered.push(*id),
+            }
+        }
+        has_failed.fetch_or(!unanswered.is_empty(), Relaxed);
+        bar.inc(batch.len() as u64);
+    }
+    (found, unanswered)
+}
+
+fn bulk_clients() -> usize {
+    thread::available_parallelism().map_or(1, |cores| (cores.get() / 4).clamp(1, BULK_CLIENTS))
+}
+
+fn progress_bar(title: &'static str, length: u64) -> ProgressBar {
+    let style = ProgressStyle::with_template("{msg} {wide_bar} {human_pos}/{human_len}, {eta} left");
+    ProgressBar::new(length).with_message(title).with_style(style.expect("the template is valid"))
+}
+
+/// Leaves a plain line, which a log that is no terminal gets too.
+fn finish(bar: &ProgressBar) {
+    bar.finish_and_clear();
+    eprintln!("{}: {} in {:.1} s", bar.message(), bar.position(), bar.elapsed().as_secs_f64());
+}

@@ -1,0 +1,163 @@
+//! One machine's share of a run, from the start of the load to the end of the calm, and the record of it.
+
+use std::{
+    collections::BTreeMap,
+    fs::File,
+    io::{BufWriter, Write},
+    path::Path,
+    sync::Mutex,
+    thread,
+    time::{Duration, SystemTime},
+};
+
+use anyhow::{Context, Result, bail};
+use ledger::Marker;
+use serde::{Deserialize, Serialize};
+use server::drill::Remote;
+use wire::{Addr, Policy};
+
+use crate::{
+    CALM,
+    clock::Clock,
+    conduct::{Conductor, Occurrence},
+    fleet::{self, Batch, Fleet},
+    load::Part,
+    operator::{self, Operator},
+    scenario::Source,
+    site::{Site, Usage},
+    view::{Glimpse, View},
+    watch::{Entry, Watch},
+};
+
+/// How often the processes are measured and the view is drawn.
+const PULSE: Duration = Duration::from_millis(250);
+
+/// Time for the last threads and processes to get ready.
+const LEAD: Duration = Duration::from_millis(300);
+
+pub struct Recording {
+    pub heading: Heading,
+    pub batches: Vec<Batch>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Heading {
+    pub source: Source,
+    pub part: Part,
+    pub start: SystemTime,
+    pub nodes: Vec<Addr>,
+    /// Only the first part watches the nodes and fires the events.
+    pub watched: Option<Watched>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Watched {
+    /// The shards at the start.
+    pub markers: Vec<Marker>,
+    pub log: Vec<Entry>,
+    pub occurrences: Vec<Occurrence>,
+    /// None if the nodes are not the drill's own.
+    pub usage: Option<Usage>,
+}
+
+pub struct Play<'a> {
+    pub program: &'a Path,
+    pub source: &'a Source,
+    pub part: Part,
+    /// With none, as soon as the clients are ready.
+    pub start: Option<SystemTime>,
+    pub nodes: &'a BTreeMap<Addr, Remote>,
+    pub operator: &'a Operator,
+    pub site: Option<&'a Site>,
+}
+
+impl Play<'_> {
+    pub fn run(&self, view: &mut dyn View) -> Result<Recording> {
+        let nodes: Vec<_> = self.nodes.keys().cloned().collect();
+        let mut fleet = Fleet::muster(self.program, self.source, self.part, &nodes)?;
+        let markers = (self.part.index == 0).then(|| operator::shards_at_rest(self.nodes)).transpose()?;
+        let start = self.start.unwrap_or(SystemTime::now() + LEAD);
+        if let Ok(late) = start.elapsed() {
+            bail!("the clients were ready {late:.1?} after the start; give a later --start");
+        }
+        let clock = Clock::starting(start);
+        fleet.start(clock)?;
+        let watched = markers.map(|markers| self.lead(clock, &fleet, markers, view)).transpose()?;
+        let heading = Heading { source: self.source.clone(), part: self.part, start, nodes, watched };
+        Ok(Recording { heading, batches: fleet.finish()? })
+    }
+
+    fn lead(&self, clock: Clock, fleet: &Fleet, markers: Vec<Marker>, view: &mut dyn View) -> Result<Watched> {
+        let (scenario, watch) = (&self.source.read()?, &Watch::start(clock, self.nodes, &markers));
+        let (operator, site, end) = (self.operator, self.site, scenario.end());
+        let conductor =
+            Conductor { scenario, watch, operator, site, occurrences: Mutex::default(), failure: Mutex::default() };
+        let mut usage = Usage::default();
+        thread::scope(|scope| {
+            let events = scope.spawn(|| conductor.run());
+            // Nothing new is started after the load, splits and merges included. A cluster that cannot be told so
+            // has worse to answer for.
+            let policy = scope.spawn(|| {
+                thread::sleep(clock.until(Duration::ZERO));
+                operator.set_policy(scenario.policy())?;
+                thread::sleep(clock.until(end));
+                _ = operator.set_policy(Policy { autoscale: false, ..scenario.policy() });
+                anyhow::Ok(())
+            });
+            let (mut seen, mut calm_pulses) = (0, 0);
+            // A status may be a pulse old, so one calm picture is not enough.
+            for time in (0..).map(|pulse| PULSE * pulse).take_while(|time| *time <= end + CALM) {
+                thread::sleep(clock.until(time));
+                if let Some(site) = site {
+                    usage.note_deaths(site, watch);
+                    if time < end + PULSE {
+                        usage.sample(site);
+                    }
+                }
+                let (picture, occurrences) = (watch.state().picture.clone(), conductor.occurrences().clone());
+                let glimpse = Glimpse::new(time, &fleet.batches(), &mut seen, &picture, &occurrences);
+                view.show(scenario, &glimpse);
+                let is_over = fleet.is_done() && events.is_finished() && policy.is_finished();
+                calm_pulses = if is_over && picture.leftovers().is_empty() { calm_pulses + 1 } else { 0 };
+                if calm_pulses == 3 {
+                    break;
+                }
+            }
+            policy.join().expect("it does not panic")
+        })?;
+        let log = watch.stop();
+        if let Some(failure) = conductor.failure.into_inner().expect("no holder panics") {
+            return Err(failure.context("the drill could not do one of its events"));
+        }
+        let occurrences = conductor.occurrences.into_inner().expect("no holder panics");
+        Ok(Watched { markers, log, occurrences, usage: site.map(|_| usage) })
+    }
+}
+
+/// A history file is batches and then the heading, so one that was cut short is never taken for whole.
+#[derive(Serialize, Deserialize)]
+enum Frame {
+    Batch(Batch),
+    Heading(Box<Heading>),
+}
+
+impl Recording {
+    pub fn write(self, file: File) -> Result<()> {
+        let (mut file, mut bytes) = (BufWriter::new(file), Vec::new());
+        for frame in self.batches.into_iter().map(Frame::Batch).chain([Frame::Heading(self.heading.into())]) {
+            bytes.clear();
+            wire::encode(&frame, &mut bytes);
+            file.write_all(&bytes)?;
+        }
+        Ok(file.flush()?)
+    }
+
+    pub fn read(file: File) -> Result<Recording> {
+        let (mut heading, mut batches) = (None, Vec::new());
+        fleet::read_frames(file, |frame| match frame {
+            Frame::Batch(batch) => batches.push(batch),
+            Frame::Heading(last) => heading = Some(*last),
+        })?;
+        Ok(Recording { heading: heading.context("it is not a whole history")?, batches })
+    }
+}

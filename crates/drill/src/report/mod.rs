@@ -1,0 +1,264 @@
+//! The report of a run. `docs/drills.md` defines each field. Times are seconds from the start of the load.
+
+mod summary;
+mod waits;
+
+use check::{Outage, Promise, Time, Verdict};
+use serde::Serialize;
+use wire::Stage;
+
+pub use waits::{Percentiles, Tally, Waits};
+
+use crate::{
+    clock::seconds,
+    conduct::Occurrence,
+    play::Watched,
+    scenario::Scenario,
+    watch::{Picture, Progress},
+};
+
+/// The two promises that only a drill can judge: its name in the report, and its wording.
+const STAYS_UP: (&str, &str) = ("stays_up", "no node stops by itself");
+const TIDY: (&str, &str) = ("tidy", "no replica, handoff or receipt is left behind");
+
+pub struct Findings {
+    pub verdict: Verdict,
+    pub tally: Tally,
+    /// As it was at the end of the calm.
+    pub picture: Picture,
+    pub outages: Vec<Outage>,
+    pub watched: Watched,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Report {
+    pub name: String,
+    pub seed: u64,
+    pub scale: f64,
+    /// Every promise held, no event was missed, and every expectation was met.
+    pub passed: bool,
+    pub promises: Vec<Judged>,
+    pub violations: Vec<Violation>,
+    pub events_missed: Vec<Fired>,
+    pub expectations_unmet: Vec<String>,
+    pub majorities_lost: Vec<Lost>,
+    pub offered: u64,
+    pub committed: u64,
+    pub rejected: u64,
+    pub unanswered: u64,
+    pub commit_ms: Percentiles,
+    pub settle_ms: Percentiles,
+    pub read_ms: Percentiles,
+    pub handoff_ms: Percentiles,
+    pub handoff_whole_ms: Percentiles,
+    pub handoff_seal_ms: Percentiles,
+    pub worst_window_p99_ms: f64,
+    pub missed_taps_per_million: f64,
+    pub longest_gap_ms: f64,
+    pub splits: usize,
+    pub merges: usize,
+    pub shards_peak: usize,
+    pub shards_end: usize,
+    pub server_cpu_s: Option<f64>,
+    pub server_peak_rss_mb: Option<f64>,
+    pub generator_lag_ms: Percentiles,
+    pub events: Vec<Fired>,
+    pub handoffs: Vec<Moved>,
+    pub series: Vec<Point>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Judged {
+    pub promise: String,
+    pub says: String,
+    pub held: bool,
+    /// How many there were. Only the first few are listed.
+    pub violations: u64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Violation {
+    pub promise: String,
+    pub what: String,
+    pub operations: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Fired {
+    pub event: String,
+    pub due: f64,
+    pub fired: Option<f64>,
+    pub missed: bool,
+    pub detail: String,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Lost {
+    pub prefix: String,
+    pub from: f64,
+    pub until: Option<f64>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Moved {
+    pub kind: &'static str,
+    /// The moving range.
+    pub prefix: String,
+    pub accounts: u64,
+    pub begun: f64,
+    pub copying: Option<f64>,
+    pub sealed: Option<f64>,
+    pub activated: Option<f64>,
+    pub released: Option<f64>,
+    pub aborted: Option<f64>,
+    pub gap_ms: f64,
+    pub commit_ms: Percentiles,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Point {
+    pub second: usize,
+    pub offered: u64,
+    pub committed: u64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub shards: usize,
+}
+
+impl Report {
+    pub(crate) fn new(scenario: &Scenario, scale: f64, findings: Findings) -> Report {
+        let Findings { verdict, mut tally, picture, outages, watched } = findings;
+        let deaths = watched.usage.iter().flat_map(|usage| usage.deaths.clone()).collect();
+        let (promises, violations) = judgements(&verdict, [(STAYS_UP, deaths), (TIDY, picture.leftovers())]);
+        let events: Vec<_> = watched.occurrences.into_iter().map(|it| Fired::new(it, &picture)).collect();
+        let events_missed: Vec<_> = events.iter().filter(|event| event.missed).cloned().collect();
+
+        let done = |is_split, by| {
+            let of_kind = picture.handoffs.iter().filter(|it| it.handoff.is_split() == is_split);
+            of_kind.filter(|it| it.at(Stage::Activated).is_some_and(|at| at <= by)).count()
+        };
+        let shards = |time| (watched.markers.len() + done(true, time)).saturating_sub(done(false, time));
+        let (splits, merges) = (done(true, Time::NEVER), done(false, Time::NEVER));
+        let expected = [("splits", splits, scenario.expect.splits), ("merges", merges, scenario.expect.merges)];
+        let unmet = expected.into_iter().filter(|(_, done, wanted)| done < wanted);
+        let expectations_unmet: Vec<_> =
+            unmet.map(|(what, done, wanted)| format!("{done} {what} of {wanted}")).collect();
+
+        let moved = |(progress, moving): (&Progress, &mut waits::Moving)| {
+            Moved::new(progress, moving.gap().as_secs_f64() * 1e3, moving.commit.in_ms())
+        };
+        let handoffs = picture.handoffs.iter().zip(&mut tally.moves).map(moved).collect();
+        let point = |(second, waits::Second { offered, committed, commit }): (usize, &waits::Second)| {
+            let (Percentiles { p50, p99, .. }, shards) =
+                (commit.in_ms(), shards(Time((second as u64 + 1) * 1_000_000)));
+            Point { second, offered: *offered, committed: *committed, p50_ms: p50, p99_ms: p99, shards }
+        };
+        Report {
+            name: scenario.name.clone(),
+            seed: scenario.seed,
+            scale,
+            passed: promises.iter().all(|it| it.held) && events_missed.is_empty() && expectations_unmet.is_empty(),
+            promises,
+            violations,
+            events_missed,
+            expectations_unmet,
+            majorities_lost: Lost::join(outages),
+            offered: verdict.transfers.offered,
+            committed: verdict.transfers.committed,
+            rejected: verdict.transfers.rejected,
+            unanswered: verdict.transfers.unanswered,
+            commit_ms: tally.commit(),
+            settle_ms: tally.settle.in_ms(),
+            read_ms: tally.read.in_ms(),
+            handoff_ms: tally.handoff(),
+            handoff_whole_ms: tally.whole.in_ms(),
+            handoff_seal_ms: tally.seal.in_ms(),
+            worst_window_p99_ms: tally.worst_window_p99_ms(),
+            missed_taps_per_million: tally.missed_taps_per_million(),
+            longest_gap_ms: verdict.longest_gap.as_micros() as f64 / 1e3,
+            splits,
+            merges,
+            shards_peak: picture
+                .handoffs
+                .iter()
+                .filter_map(Progress::ended)
+                .map(shards)
+                .fold(watched.markers.len(), Ord::max),
+            shards_end: picture.shards.len(),
+            server_cpu_s: watched.usage.as_ref().map(|usage| usage.cpu_ms as f64 / 1e3),
+            server_peak_rss_mb: watched.usage.as_ref().map(|usage| (usage.peak_rss_bytes >> 20) as f64),
+            generator_lag_ms: tally.lag.in_ms(),
+            events,
+            handoffs,
+            series: tally.seconds.iter().enumerate().map(point).collect(),
+        }
+    }
+}
+
+/// The checker's promises, and then the drill's own, each with what broke it.
+fn judgements(verdict: &Verdict, own: [((&str, &str), Vec<String>); 2]) -> (Vec<Judged>, Vec<Violation>) {
+    let name = |promise: Promise| serde_json::json!(promise).as_str().unwrap_or_default().to_owned();
+    let judged = |promise, says, violations| Judged { promise, says, held: violations == 0, violations };
+    let count = |promise| verdict.broken.get(&promise).copied().unwrap_or(0);
+    let mut promises = Vec::from(Promise::ALL.map(|it| judged(name(it), it.to_string(), count(it))));
+    let checked = verdict.violations.iter().cloned();
+    let mut violations: Vec<_> =
+        checked.map(|it| Violation { promise: name(it.promise), what: it.what, operations: it.operations }).collect();
+    for ((promise, says), breaches) in own {
+        promises.push(judged(promise.into(), says.into(), breaches.len() as u64));
+        violations.extend(breaches.into_iter().map(|what| Violation {
+            promise: promise.into(),
+            what,
+            operations: Vec::new(),
+        }));
+    }
+    (promises, violations)
+}
+
+impl Fired {
+    /// The nodes' own notes decide whether the handoff was still at its stage when the event had landed.
+    fn new(Occurrence { title, due, fired, caught, mut detail }: Occurrence, picture: &Picture) -> Fired {
+        let moved_on = caught.zip(fired).and_then(|((handoff, stage), fired)| {
+            let progress = picture.handoffs.iter().find(|progress| progress.handoff == handoff)?;
+            progress.stages.iter().find(|(later, at)| **later > stage && **at < fired)
+        });
+        detail.extend(moved_on.map(|(stage, at)| format!("; but the handoff was {stage:?} at {at:?}")));
+        let missed = fired.is_none() || moved_on.is_some();
+        Fired { event: title, due: seconds(due), fired: fired.map(seconds), missed, detail }
+    }
+}
+
+impl Lost {
+    /// The checker's outages end and begin again whenever they become total or stop being so.
+    fn join(outages: Vec<Outage>) -> Vec<Lost> {
+        let mut all: Vec<Lost> = Vec::new();
+        for outage in outages {
+            let (prefix, from) = (outage.prefix.to_string(), seconds(outage.from));
+            let until = (outage.until != Time::NEVER).then(|| seconds(outage.until));
+            match all.iter_mut().find(|lost| lost.prefix == prefix && lost.until == Some(from)) {
+                Some(lost) => lost.until = until,
+                None => all.push(Lost { prefix, from, until }),
+            }
+        }
+        all
+    }
+}
+
+impl Moved {
+    fn new(progress: &Progress, gap_ms: f64, commit_ms: Percentiles) -> Moved {
+        let at = |stage| progress.at(stage).map(seconds);
+        Moved {
+            kind: if progress.handoff.is_split() { "split" } else { "merge" },
+            prefix: progress.handoff.moving().to_string(),
+            accounts: progress.accounts,
+            begun: seconds(progress.begun()),
+            copying: at(Stage::Copying),
+            sealed: at(Stage::Sealed),
+            activated: at(Stage::Activated),
+            released: at(Stage::Released),
+            aborted: at(Stage::Aborted),
+            gap_ms,
+            commit_ms,
+        }
+    }
+}

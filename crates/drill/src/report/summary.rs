@@ -1,0 +1,92 @@
+//! The report, for people.
+
+use std::fmt::{self, Display, Formatter};
+
+use indicatif::HumanCount;
+
+use super::{Percentiles, Report};
+
+impl Display for Report {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(f, "\n{} (seed {}, scale {})", self.name, self.seed, self.scale)?;
+        self.story(f)?;
+        self.figures(f)?;
+        self.verdict(f)
+    }
+}
+
+impl Report {
+    fn story(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        heading(f, "Events", &self.events)?;
+        for event in &self.events {
+            let missed = if event.missed { "MISSED " } else { "" };
+            writeln!(f, "  {:7.2} s  {missed}{}: {}", event.fired.unwrap_or(event.due), event.event, event.detail)?;
+        }
+        heading(f, "Handoffs", &self.handoffs)?;
+        for moved in &self.handoffs {
+            let ending = match (moved.activated, moved.aborted) {
+                (Some(activated), _) => format!("took {:.2} s", activated - moved.begun),
+                (None, Some(aborted)) => format!("was aborted after {:.2} s", aborted - moved.begun),
+                (None, None) => "never ended".into(),
+            };
+            let (kind, prefix, accounts) = (moved.kind, &moved.prefix, HumanCount(moved.accounts));
+            write!(f, "  {:7.2} s  {kind}: moving {prefix}* ({accounts} accounts) {ending}; ", moved.begun)?;
+            writeln!(f, "gap {:.1} ms, p99 {:.1} ms", moved.gap_ms, moved.commit_ms.p99)?;
+        }
+        heading(f, "Majorities lost", &self.majorities_lost)?;
+        for lost in &self.majorities_lost {
+            let span = lost.until.map_or("good".into(), |until| format!("{:.2} s", until - lost.from));
+            writeln!(f, "  {:7.2} s  {}* for {span}", lost.from, lost.prefix)?;
+        }
+        Ok(())
+    }
+
+    fn figures(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(f, "\n{:<22}{:>9}{:>9}{:>9}{:>9}{:>13}", "Waits, in ms", "p50", "p99", "p99.9", "max", "count")?;
+        for (name, Percentiles { p50, p99, p999, max, count }) in [
+            ("commit", self.commit_ms),
+            ("commit, while moving", self.handoff_ms),
+            ("settle", self.settle_ms),
+            ("read", self.read_ms),
+            ("generator's own lag", self.generator_lag_ms),
+        ] {
+            writeln!(f, "  {name:<20}{p50:9.2}{p99:9.2}{p999:9.2}{max:9.2}{:>13}", HumanCount(count).to_string())?;
+        }
+        let [offered, committed, rejected, unanswered] =
+            [self.offered, self.committed, self.rejected, self.unanswered].map(HumanCount);
+        writeln!(f, "\nTransfers  {offered}: {committed} committed, {rejected} rejected, {unanswered} unanswered")?;
+        write!(f, "Worst      p99 in 10 s {:.1} ms, gap {:.1} ms, ", self.worst_window_p99_ms, self.longest_gap_ms)?;
+        writeln!(f, "{:.0} missed taps a million", self.missed_taps_per_million)?;
+        write!(f, "Shards     {} splits, {} merges; ", self.splits, self.merges)?;
+        writeln!(f, "{} at the peak, {} at the end", self.shards_peak, self.shards_end)?;
+        if let Some((cpu, rss)) = self.server_cpu_s.zip(self.server_peak_rss_mb) {
+            writeln!(f, "Nodes      {cpu:.1} s of CPU, {rss} MiB at the peak")?;
+        }
+        Ok(())
+    }
+
+    fn verdict(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        heading(f, "Violations", &self.violations)?;
+        for violation in &self.violations {
+            writeln!(f, "  {}: {}", violation.promise, violation.what)?;
+            violation.operations.iter().try_for_each(|operation| writeln!(f, "      {operation}"))?;
+        }
+        writeln!(f, "\nPromises")?;
+        for promise in &self.promises {
+            match promise.violations {
+                0 => writeln!(f, "  held    {}", promise.says)?,
+                count => writeln!(f, "  BROKEN  {} ({count})", promise.says)?,
+            }
+        }
+        let count = |count: usize, what: &str| (count > 0).then(|| format!("{count} {what}"));
+        let broken = count(self.promises.iter().filter(|promise| !promise.held).count(), "promises broken");
+        let unmet = self.expectations_unmet.iter().map(|unmet| format!("only {unmet} expected"));
+        let reasons: Vec<_> =
+            broken.into_iter().chain(count(self.events_missed.len(), "events missed")).chain(unmet).collect();
+        if self.passed { write!(f, "\nPASSED") } else { write!(f, "\nFAILED: {}", reasons.join("; ")) }
+    }
+}
+
+fn heading<T>(f: &mut Formatter<'_>, title: &str, rows: &[T]) -> fmt::Result {
+    if rows.is_empty() { Ok(()) } else { writeln!(f, "\n{title}") }
+}

@@ -1,0 +1,277 @@
+//! How long operations waited. Every one counts from its scheduled start, and an unanswered one until the end.
+
+use std::{ops::RangeInclusive, time::Duration};
+
+use check::{Payment, Settlement, Time};
+use hdrhistogram::Histogram;
+use ledger::{Outcome, Prefix};
+use serde::Serialize;
+use wire::Stage;
+
+use crate::{fleet::Batch, watch::Progress};
+
+/// A gate that has waited this long has missed the tap.
+const TAP: Duration = Duration::from_millis(300);
+
+const AFTER_ACTIVATION: Duration = Duration::from_secs(2);
+const AROUND_SEAL: Duration = Duration::from_secs(1);
+const WINDOW_SECONDS: usize = 10;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Percentiles {
+    pub p50: f64,
+    pub p99: f64,
+    pub p999: f64,
+    pub max: f64,
+    pub count: u64,
+}
+
+/// Waits in microseconds, each rounded up by a thousandth at most.
+#[derive(Clone)]
+pub struct Waits(Histogram<u64>);
+
+impl Default for Waits {
+    fn default() -> Self {
+        Waits(Histogram::new(3).expect("3 digits are allowed"))
+    }
+}
+
+impl Waits {
+    pub fn record(&mut self, wait: Duration) {
+        self.0.record(Time::from(wait).0).expect("the histogram grows as needed");
+    }
+
+    pub fn add(&mut self, other: &Waits) {
+        self.0 += &other.0;
+    }
+
+    pub fn in_ms(&self) -> Percentiles {
+        let at = |quantile| self.0.value_at_quantile(quantile) as f64 / 1e3;
+        Percentiles { p50: at(0.5), p99: at(0.99), p999: at(0.999), max: at(1.0), count: self.0.len() }
+    }
+
+    fn sum<'a>(parts: impl IntoIterator<Item = &'a Waits>) -> Waits {
+        let mut sum = Waits::default();
+        parts.into_iter().for_each(|part| sum.add(part));
+        sum
+    }
+}
+
+/// All the waits of a run.
+#[derive(Default)]
+pub struct Tally {
+    pub seconds: Vec<Second>,
+    pub moves: Vec<Moving>,
+    pub settle: Waits,
+    pub read: Waits,
+    pub lag: Waits,
+    /// Of the transfers whose payer was moving, in any handoff: see [`Moving::whole`] and [`Moving::seal`].
+    pub whole: Waits,
+    pub seal: Waits,
+    missed_taps: u64,
+    end: Time,
+}
+
+#[derive(Clone, Default)]
+pub struct Second {
+    /// Distinct transfers that were due in it, and that were committed in it.
+    pub offered: u64,
+    pub committed: u64,
+    /// Of those due in it that asked for `committed`.
+    pub commit: Waits,
+}
+
+/// One handoff's part.
+pub struct Moving {
+    prefix: Prefix,
+    /// From `Begin` until 2 s after it ended.
+    whole: RangeInclusive<Time>,
+    /// Within 1 s of `Seal`.
+    seal: Option<RangeInclusive<Time>>,
+    open: RangeInclusive<Time>,
+    pub commit: Waits,
+    /// When each write that waited in `whole` was answered, and when it began.
+    writes: Vec<(Time, Time)>,
+}
+
+impl Tally {
+    /// The load lasted `duration`, and the clients stopped waiting at `end`.
+    pub fn of(batches: &[Batch], handoffs: &[Progress], duration: Duration, end: Time) -> Tally {
+        let seconds = vec![Second::default(); duration.as_secs_f64().ceil() as usize];
+        let moves = handoffs.iter().map(Moving::new).collect();
+        let mut tally = Tally { seconds, moves, end, ..Tally::default() };
+        for batch in batches {
+            // A batch is short, so few handoffs concern it.
+            let payments = || batch.payments.iter().chain(&batch.resends);
+            let first = payments().map(|payment| payment.start).min().unwrap_or_default();
+            let last = payments().map(|payment| tally.answered(payment)).max().unwrap_or_default();
+            let near: Vec<_> = (0..tally.moves.len()).filter(|it| tally.moves[*it].is_near(first, last)).collect();
+
+            payments().for_each(|payment| tally.time(payment, &near));
+            batch.payments.iter().for_each(|payment| tally.count(payment));
+            for read in &batch.reads {
+                tally.read.record(read.answer.map_or(end, |(at, _)| at).since(read.start));
+            }
+            batch.lags.iter().for_each(|lag| tally.lag.record(Duration::from_micros((*lag).into())));
+        }
+        tally
+    }
+
+    pub fn commit(&self) -> Percentiles {
+        Waits::sum(self.seconds.iter().map(|second| &second.commit)).in_ms()
+    }
+
+    /// The worse of the two windows, figure by figure.
+    pub fn handoff(&self) -> Percentiles {
+        let (whole, seal) = (self.whole.in_ms(), self.seal.in_ms());
+        Percentiles {
+            p50: whole.p50.max(seal.p50),
+            p99: whole.p99.max(seal.p99),
+            p999: whole.p999.max(seal.p999),
+            max: whole.max.max(seal.max),
+            count: if whole.p99 >= seal.p99 { whole.count } else { seal.count },
+        }
+    }
+
+    pub fn worst_window_p99_ms(&self) -> f64 {
+        let windows = self.seconds.windows(WINDOW_SECONDS.min(self.seconds.len()));
+        windows.map(|window| Waits::sum(window.iter().map(|second| &second.commit)).in_ms().p99).fold(0.0, f64::max)
+    }
+
+    pub fn missed_taps_per_million(&self) -> f64 {
+        self.missed_taps as f64 * 1e6 / self.commit().count.max(1) as f64
+    }
+
+    fn answered(&self, payment: &Payment) -> Time {
+        payment.answer.map_or(self.end, |paid| paid.at)
+    }
+
+    /// What ends after the load counts in its last second.
+    fn second(&mut self, time: Time) -> &mut Second {
+        let last = self.seconds.len() - 1;
+        &mut self.seconds[last.min(time.since(Time(0)).as_secs() as usize)]
+    }
+
+    fn count(&mut self, payment: &Payment) {
+        self.second(payment.start).offered += 1;
+        if let Some(paid) = payment.answer.filter(|paid| matches!(paid.outcome, Outcome::Committed { .. })) {
+            self.second(paid.at).committed += 1;
+        }
+    }
+
+    fn time(&mut self, payment: &Payment, near: &[usize]) {
+        let (start, answered, key) = (payment.start, self.answered(payment), payment.transfer.from.key());
+        let (wait, is_commit) = (answered.since(start), payment.settlement == Settlement::NotAsked);
+        let is_rejected = payment.answer.is_some_and(|paid| matches!(paid.outcome, Outcome::Rejected(_)));
+        match payment.settlement {
+            Settlement::NotAsked => self.second(start).commit.record(wait),
+            Settlement::Known(at) => self.settle.record(at.since(start)),
+            Settlement::Awaited if is_rejected => self.settle.record(wait),
+            Settlement::Awaited => self.settle.record(self.end.since(start)),
+        }
+        self.missed_taps += u64::from(is_commit && wait > TAP);
+
+        let (mut in_whole, mut in_seal) = (false, false);
+        for index in near {
+            let moving = &mut self.moves[*index];
+            if !moving.prefix.contains(key) {
+                continue;
+            }
+            if start <= *moving.whole.end() && moving.whole.start() <= &answered.plus(AFTER_ACTIVATION) {
+                moving.writes.push((answered, start));
+            }
+            if is_commit && moving.whole.contains(&start) {
+                moving.commit.record(wait);
+                in_whole = true;
+            }
+            in_seal |= is_commit && moving.seal.as_ref().is_some_and(|seal| seal.contains(&start));
+        }
+        if in_whole {
+            self.whole.record(wait);
+        }
+        if in_seal {
+            self.seal.record(wait);
+        }
+    }
+}
+
+impl Moving {
+    fn new(progress: &Progress) -> Moving {
+        let (begun, ended) = (progress.begun(), progress.ended().unwrap_or(Time::NEVER));
+        let sealed = progress.at(Stage::Sealed).or(progress.at(Stage::Activated));
+        Moving {
+            prefix: progress.handoff.moving(),
+            whole: begun..=ended.plus(AFTER_ACTIVATION),
+            seal: sealed.map(|at| Time::from(at.since(AROUND_SEAL.into()))..=at.plus(AROUND_SEAL)),
+            open: begun..=ended,
+            commit: Waits::default(),
+            writes: Vec::new(),
+        }
+    }
+
+    fn is_near(&self, first: Time, last: Time) -> bool {
+        first <= *self.whole.end() && *self.whole.start() <= last.plus(AFTER_ACTIVATION)
+    }
+
+    /// The longest that writes waited and none was answered, of the gaps that touch the handoff.
+    pub fn gap(&mut self) -> Duration {
+        self.writes.sort_unstable();
+        let (mut longest, mut first_start) = (Duration::ZERO, Time::NEVER);
+        for (index, &(answered, start)) in self.writes.iter().enumerate().rev() {
+            first_start = first_start.min(start);
+            let since = first_start.max(index.checked_sub(1).map_or(Time(0), |earlier| self.writes[earlier].0));
+            if since <= *self.open.end() && *self.open.start() <= answered {
+                longest = longest.max(answered.since(since));
+            }
+        }
+        longest
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use check::Paid;
+    use ledger::{AccountId, GroupId, Handoff, Receiver, Rejection, Transfer};
+
+    use super::*;
+    use crate::watch::sample::ROOT;
+
+    fn ms(ms: u64) -> Time {
+        Duration::from_millis(ms).into()
+    }
+
+    /// The root is split: begun at 10 s, sealed at 20 s and activated 100 ms later. Each write is
+    /// `(payer moves, start, wait)`, in milliseconds.
+    fn tally(writes: impl IntoIterator<Item = (bool, u64, Option<u64>)>) -> Tally {
+        let handoff = Handoff { giver: ROOT, receiver: Receiver::New(GroupId(2)) };
+        let stages = [(Stage::Begun, ms(10_000)), (Stage::Sealed, ms(20_000)), (Stage::Activated, ms(20_100))].into();
+        let payment = |(moves, start, wait): (bool, u64, Option<u64>)| {
+            let from = (0..).map(AccountId::from).find(|id| handoff.moving().contains(id.key()) == moves).unwrap();
+            let transfer = Transfer { id: 1.into(), from, to: 99.into(), amount: 1.try_into().unwrap() };
+            let outcome = Outcome::Rejected(Rejection::UnknownPayee);
+            let answer = wait.map(|wait| Paid { at: ms(start + wait), outcome, replayed: false });
+            Payment { transfer, start: ms(start), answer, settlement: Settlement::NotAsked }
+        };
+        let batch = Batch { payments: writes.into_iter().map(payment).collect(), ..Batch::default() };
+        Tally::of(&[batch], &[Progress { handoff, stages, accounts: 0 }], Duration::from_secs(40), ms(70_000))
+    }
+
+    #[test]
+    fn a_long_copy_does_not_dilute_the_wait_at_the_seal() {
+        let wait = |start| if (20_000..20_100).contains(&start) { 20_101 - start } else { 1 };
+        let moving = (0..40_000).map(|start| (true, start, Some(wait(start))));
+        let mut tally = tally(moving.chain([(false, 20_000, Some(900)), (true, 22_101, Some(900))]));
+        assert_eq!((tally.whole.in_ms().p99, tally.handoff().p99.floor()), (1.0, 81.0));
+        assert_eq!(tally.handoff().max.floor(), 101.0);
+        assert_eq!(tally.moves[0].gap(), Duration::from_millis(101));
+    }
+
+    #[test]
+    fn an_unanswered_transfer_waits_until_the_end() {
+        let tally = tally((0..99).map(|_| (false, 0, Some(1))).chain([(false, 30_000, None)]));
+        assert_eq!(tally.commit().p99, 1.0);
+        assert!((40_000.0..40_040.0).contains(&tally.commit().max));
+        assert_eq!(tally.worst_window_p99_ms(), tally.commit().max);
+        assert_eq!(tally.missed_taps_per_million(), 10_000.0);
+    }
+}

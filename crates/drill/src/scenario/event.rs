@@ -1,0 +1,244 @@
+//! An event: something that an operator asks for, or that goes wrong.
+
+use std::{str::FromStr, time::Duration};
+
+use ledger::Prefix;
+use serde::Deserialize;
+use wire::Stage;
+
+use super::{Seconds, require};
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(try_from = "Written")]
+pub struct Event {
+    /// For people: "pause leader:01 when sealed".
+    pub title: String,
+    pub action: Action,
+    /// It waits for a handoff to reach this stage.
+    pub when: Option<Stage>,
+    at: Duration,
+    every: Option<Duration>,
+    until: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Action {
+    /// The shard that owns the lowest key of the prefix.
+    Split(Prefix),
+    Merge(Prefix),
+    /// Without `lasts`, a killed node stays dead, and any other fault lasts as long as the load.
+    Fault {
+        fault: Fault,
+        on: Nodes,
+        lasts: Option<Duration>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fault {
+    Kill(Comeback),
+    Pause,
+    /// With `one_way`, only what the node sends is lost.
+    Cut {
+        from: Other,
+        one_way: bool,
+    },
+    Lag {
+        entries: u32,
+    },
+    Slow {
+        delay: Duration,
+    },
+    Clock {
+        skew_ms: i64,
+    },
+}
+
+/// What a killed node finds when it starts again.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Comeback {
+    Intact,
+    Rebooted,
+    Wiped,
+    RolledBack { age: Duration },
+    Corrupted,
+}
+
+/// The far side of a cut.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Other {
+    Nodes(Nodes),
+    Clients,
+}
+
+/// Nodes, by their part in the shard that owns the lowest key of a prefix.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Nodes {
+    Any,
+    All,
+    Leader(Prefix),
+    Follower(Prefix),
+    Followers(Prefix),
+    Majority(Prefix),
+    /// The leader of the receiving group of a handoff that touches the prefix.
+    Receiver(Prefix),
+}
+
+impl Event {
+    /// When it is due, if the load ends at `end`. The first time is given even if it is too late, to be reported.
+    pub fn times(&self, end: Duration) -> impl Iterator<Item = Duration> {
+        let in_time = move |time: &Duration| *time < end && self.until.is_none_or(|until| *time <= until);
+        std::iter::successors(Some(self.at), move |time| Some(*time + self.every?).filter(in_time))
+    }
+
+    /// A handoff must touch this for the event to fire in it.
+    pub fn prefix(&self) -> Prefix {
+        match self.action {
+            Action::Split(prefix) | Action::Merge(prefix) => prefix,
+            Action::Fault { on, .. } => on.prefix(),
+        }
+    }
+}
+
+impl Nodes {
+    pub fn prefix(self) -> Prefix {
+        match self {
+            Nodes::Any | Nodes::All => Prefix::ROOT,
+            Nodes::Leader(prefix)
+            | Nodes::Follower(prefix)
+            | Nodes::Followers(prefix)
+            | Nodes::Majority(prefix)
+            | Nodes::Receiver(prefix) => prefix,
+        }
+    }
+}
+
+impl FromStr for Nodes {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text.split_once(':') {
+            None if text == "any" => Ok(Nodes::Any),
+            None if text == "all" => Ok(Nodes::All),
+            Some(("leader", bits)) => prefix(bits).map(Nodes::Leader),
+            Some(("follower", bits)) => prefix(bits).map(Nodes::Follower),
+            Some(("followers", bits)) => prefix(bits).map(Nodes::Followers),
+            Some(("majority", bits)) => prefix(bits).map(Nodes::Majority),
+            Some(("receiver", bits)) => prefix(bits).map(Nodes::Receiver),
+            _ => Err(format!(
+                "nodes are named any, all, leader:BITS, follower:BITS, followers:BITS, majority:BITS or \
+                 receiver:BITS, not {text:?}"
+            )),
+        }
+    }
+}
+
+fn prefix(bits: &str) -> Result<Prefix, String> {
+    bits.parse::<Prefix>().map_err(|invalid| invalid.to_string())
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Written {
+    at: Seconds,
+    #[serde(rename = "do")]
+    verb: String,
+    on: String,
+    when: Option<When>,
+    every: Option<Seconds>,
+    until: Option<Seconds>,
+    // Each verb takes those of the rest that it uses. Any that is left over is an error.
+    #[serde(rename = "for")]
+    lasts: Option<Seconds>,
+    one_way: Option<bool>,
+    from: Option<String>,
+    age: Option<Seconds>,
+    entries: Option<u32>,
+    delay_ms: Option<f64>,
+    skew: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum When {
+    Copying,
+    Sealed,
+    Activated,
+}
+
+impl Written {
+    fn take_action(&mut self) -> Result<Action, String> {
+        let needs = |field: &str| format!("`{}` needs `{field}`", self.verb);
+        let shard = || match self.on.split_once(':') {
+            Some(("shard", bits)) => prefix(bits),
+            _ => Err(format!("`{}` is done on shard:BITS, not on {:?}", self.verb, self.on)),
+        };
+        let fault = match self.verb.as_str() {
+            "split" => return shard().map(Action::Split),
+            "merge" => return shard().map(Action::Merge),
+            "kill" => Fault::Kill(Comeback::Intact),
+            "reboot" => Fault::Kill(Comeback::Rebooted),
+            "wipe" => Fault::Kill(Comeback::Wiped),
+            "rollback" => Fault::Kill(Comeback::RolledBack { age: self.age.take().ok_or(needs("age"))?.0 }),
+            "corrupt" => Fault::Kill(Comeback::Corrupted),
+            "pause" => Fault::Pause,
+            "isolate" => Fault::Cut { from: Other::Nodes(Nodes::All), one_way: self.one_way.take() == Some(true) },
+            "cut" => {
+                let from = self.from.take().ok_or(needs("from"))?;
+                let from = if from == "clients" { Other::Clients } else { Other::Nodes(from.parse()?) };
+                Fault::Cut { from, one_way: self.one_way.take() == Some(true) }
+            }
+            "lag" => Fault::Lag { entries: self.entries.take().ok_or(needs("entries"))? },
+            "slow" => {
+                let delay = Seconds::try_from(self.delay_ms.take().ok_or(needs("delay_ms"))? / 1e3);
+                Fault::Slow { delay: delay.map_err(|_| "`delay_ms` must be 0 or more")?.0 }
+            }
+            "clock" => {
+                let skew = self.skew.take().ok_or(needs("skew"))?;
+                require(skew.abs() <= 1e12, "`skew` is a number of seconds, of either sign")?;
+                Fault::Clock { skew_ms: (skew * 1e3) as i64 }
+            }
+            other => {
+                return Err(format!(
+                    "`do` is split, merge, kill, reboot, pause, isolate, cut, wipe, rollback, corrupt, lag, slow or \
+                     clock, not {other:?}"
+                ));
+            }
+        };
+        Ok(Action::Fault { fault, on: self.on.parse()?, lasts: self.lasts.take().map(|span| span.0) })
+    }
+}
+
+impl TryFrom<Written> for Event {
+    type Error = String;
+
+    fn try_from(mut written: Written) -> Result<Self, String> {
+        let mut title = format!("{} {}", written.verb, written.on);
+        title.extend(written.from.iter().map(|from| format!(" from {from}")));
+        title.extend(written.when.map(|when| format!(" when {when:?}").to_lowercase()));
+
+        let action = written.take_action()?;
+        for (field, unused) in [
+            ("for", written.lasts.is_some()),
+            ("one_way", written.one_way.is_some()),
+            ("from", written.from.is_some()),
+            ("age", written.age.is_some()),
+            ("entries", written.entries.is_some()),
+            ("delay_ms", written.delay_ms.is_some()),
+            ("skew", written.skew.is_some()),
+        ] {
+            require(!unused, &format!("`{field}` means nothing to `{}`", written.verb))?;
+        }
+
+        let (at, every, until) = (written.at.0, written.every.map(|span| span.0), written.until.map(|time| time.0));
+        require(every.is_none_or(|every| every.as_millis() >= 10), "`every` must be at least 0.01")?;
+        require(until.is_none() || every.is_some(), "`until` needs `every`")?;
+        require(until.is_none_or(|until| until >= at), "`until` must not be before `at`")?;
+        let when = written.when.map(|when| match when {
+            When::Copying => Stage::Copying,
+            When::Sealed => Stage::Sealed,
+            When::Activated => Stage::Activated,
+        });
+        Ok(Event { title, action, when, at, every, until })
+    }
+}

@@ -1,0 +1,100 @@
+//! A flow: one kind of operation, at a rate that changes over time.
+
+use std::time::Duration;
+
+use ledger::{Amount, Prefix};
+use serde::{Deserialize, Deserializer, de::Error};
+
+use super::{Seconds, Span, require};
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(try_from = "Written")]
+pub struct Flow {
+    pub name: String,
+    /// Operations a second at each time: linear between, and level before the first and after the last.
+    pub rate: Vec<(Duration, f64)>,
+    pub from: Pick,
+    pub work: Work,
+}
+
+#[derive(Clone, Debug)]
+pub enum Work {
+    Read,
+    Transfer { to: Pick, amount: Span<Amount>, settled: bool },
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Pick {
+    pub pool: Pool,
+    #[serde(default = "every_key", deserialize_with = "bits")]
+    pub prefix: Prefix,
+    pub count: Option<u32>,
+    #[serde(default)]
+    pub zipf: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Pool {
+    Riders,
+    Merchants,
+    Reserve,
+}
+
+fn every_key() -> Prefix {
+    Prefix::ROOT
+}
+
+fn bits<'de, D: Deserializer<'de>>(text: D) -> Result<Prefix, D::Error> {
+    String::deserialize(text)?.parse().map_err(D::Error::custom)
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Written {
+    name: String,
+    op: Op,
+    rate: Vec<(Seconds, f64)>,
+    from: Pick,
+    to: Option<Pick>,
+    amount: Option<Span<Amount>>,
+    wait: Option<Wait>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Op {
+    Transfer,
+    Read,
+}
+
+#[derive(PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Wait {
+    Committed,
+    Settled,
+}
+
+impl TryFrom<Written> for Flow {
+    type Error = String;
+
+    fn try_from(Written { name, op, rate, from, to, amount, wait }: Written) -> Result<Self, String> {
+        require(!rate.is_empty(), "`rate` needs at least one [time, rate]")?;
+        require(rate.is_sorted_by_key(|(time, _)| time.0), "the points of `rate` must be in order of time")?;
+        require(rate.iter().all(|(_, rate)| (0.0..=1e9).contains(rate)), "a rate is from 0 to a billion a second")?;
+        for pick in to.iter().chain([&from]) {
+            require(pick.count != Some(0), "`count` must keep at least 1 account")?;
+            require((0.0..=100.0).contains(&pick.zipf), "`zipf` is from 0 (uniform) to 100")?;
+        }
+        let work = match (op, to, amount, wait) {
+            (Op::Read, None, None, None) => Work::Read,
+            (Op::Read, ..) => return Err("a read has no `to`, `amount` or `wait`".into()),
+            (Op::Transfer, Some(to), Some(amount), wait) => {
+                Work::Transfer { to, amount, settled: wait == Some(Wait::Settled) }
+            }
+            (Op::Transfer, ..) => return Err("a transfer needs `to` and `amount`".into()),
+        };
+        Ok(Flow { name, rate: rate.into_iter().map(|(time, rate)| (time.0, rate)).collect(), from, work })
+    }
+}

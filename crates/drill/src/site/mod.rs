@@ -1,0 +1,94 @@
+//! A cluster of the drill's own: its processes and their folders.
+
+mod disks;
+mod usage;
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+    sync::{Mutex, MutexGuard},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+use server::local::{Cluster, Plan, Process};
+use wire::Addr;
+
+pub use disks::{Backups, corrupt};
+pub use usage::Usage;
+
+use crate::scenario;
+
+const START_WITHIN: Duration = Duration::from_secs(30);
+
+/// After a failure, folders that together hold more than this are deleted all the same. The logs stay.
+const KEPT_BYTES: u64 = 1 << 30;
+
+pub struct Site {
+    pub dir: PathBuf,
+    nodes: BTreeMap<Addr, Mutex<Process>>,
+    /// The folder was named by the user, and is left as it is.
+    keep: bool,
+    /// Holds the lock on the folder.
+    _cluster: Cluster,
+}
+
+impl Site {
+    /// Returns once it serves, with one shard.
+    pub fn start(program: &Path, shape: &scenario::Cluster, keep: Option<&Path>) -> Result<Site> {
+        let dir = match keep {
+            Some(dir) => dir.to_owned(),
+            None => tempfile::Builder::new().prefix("pennyrail-drill-").tempdir()?.keep(),
+        };
+        let is_empty = fs::read_dir(&dir).map_or(true, |mut files| files.next().is_none());
+        ensure!(is_empty, "{} is not empty; a drill needs a folder of its own", dir.display());
+        let (nodes, replicas) = (shape.nodes.into(), shape.replicas);
+        let plan = Plan { program: program.into(), dir: dir.clone(), nodes, replicas, base_port: None, drill: true };
+        let mut cluster = Cluster::start(&plan)?;
+        let serving = cluster.wait_until_serving(START_WITHIN);
+        let nodes = cluster.nodes.drain(..).map(|node| (node.addr.clone(), Mutex::new(node))).collect();
+        let site = Site { dir, nodes, keep: keep.is_some(), _cluster: cluster };
+        if let Err(error) = serving {
+            drop(site.close(true)?);
+            return Err(error);
+        }
+        Ok(site)
+    }
+
+    pub fn urls(&self) -> Vec<String> {
+        self.nodes.keys().map(|node| self.node(node).http.clone()).collect()
+    }
+
+    pub fn node(&self, node: &Addr) -> MutexGuard<'_, Process> {
+        self.nodes[node].lock().expect("no holder panics")
+    }
+
+    /// SIGKILL, without waiting for the process to go, so that several nodes die at one moment.
+    pub fn strike(&self, node: &Addr) -> Result<()> {
+        let node = self.node(node);
+        let pid = node.pid().and_then(|pid| Pid::from_raw(pid.cast_signed()));
+        Ok(pid.map_or(Ok(()), |pid| kill_process(pid, Signal::KILL))?)
+    }
+
+    /// Ends the processes, and removes their witnesses and whatever is not to be kept.
+    /// While the guards are held, no node can be started again.
+    pub fn close(&self, has_failed: bool) -> Result<Vec<MutexGuard<'_, Process>>> {
+        let mut nodes: Vec<_> = self.nodes.keys().map(|node| self.node(node)).collect();
+        nodes.iter_mut().for_each(|node| node.kill());
+        nodes.iter().try_for_each(|node| node.remove_witness())?;
+        if !self.keep && !has_failed {
+            fs::remove_dir_all(&self.dir).with_context(|| format!("cannot remove {}", self.dir.display()))?;
+            return Ok(nodes);
+        }
+        let bytes: u64 = nodes.iter().flat_map(|node| disks::files(&node.data)).map(|(_, bytes)| bytes).sum();
+        if self.keep || bytes <= KEPT_BYTES {
+            eprintln!("The nodes' logs and folders are in {}", self.dir.display());
+        } else {
+            nodes.iter_mut().try_for_each(|node| node.wipe())?;
+            eprintln!("The nodes' logs are in {}", self.dir.display());
+        }
+        Ok(nodes)
+    }
+}

@@ -1,0 +1,115 @@
+//! Keeps the [`Picture`] of a running cluster up to date, and each node's drill controls as the picture says.
+
+mod calm;
+mod majority;
+mod naming;
+mod picture;
+#[cfg(test)]
+pub mod sample;
+mod tending;
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Condvar, Mutex, MutexGuard, mpsc::SyncSender},
+    time::Duration,
+};
+
+use ledger::Marker;
+use server::drill::Remote;
+use wire::{Addr, Hold};
+
+pub use majority::outages;
+pub use picture::{Ailment, Entry, Fact, Loss, Picture, Progress};
+use tending::Controls;
+
+use crate::clock::Clock;
+
+/// A node that takes longer than this to obey is not waited for. It is still told.
+const OBEY_WITHIN: Duration = Duration::from_millis(500);
+
+/// Clones share everything.
+#[derive(Clone)]
+pub struct Watch {
+    pub clock: Clock,
+    shared: Arc<(Mutex<State>, Condvar)>,
+}
+
+#[derive(Default)]
+pub struct State {
+    pub picture: Picture,
+    /// Enough to draw the picture again.
+    log: Vec<Entry>,
+    holds: Vec<Hold>,
+    /// What each node is known to have in force.
+    obeyed: BTreeMap<Addr, Controls>,
+    /// Wakes the thread that tends a node. Dropping it ends that thread.
+    nudges: BTreeMap<Addr, SyncSender<()>>,
+}
+
+impl Watch {
+    pub fn start(clock: Clock, nodes: &BTreeMap<Addr, Remote>, markers: &[Marker]) -> Watch {
+        let picture = Picture::new(&Vec::from_iter(nodes.keys().cloned()), markers);
+        let watch =
+            Watch { clock, shared: Arc::new((Mutex::new(State { picture, ..State::default() }), Condvar::new())) };
+        for (node, remote) in nodes {
+            tending::start(&watch, node, remote);
+        }
+        watch
+    }
+
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.shared.0.lock().expect("no holder panics")
+    }
+
+    /// Notes what the drill is about to do to a node. A fault of its links or its clock then follows by itself.
+    pub fn tell(&self, node: &Addr, fact: Fact) {
+        self.observe(Entry { at: self.clock.now(), node: node.clone(), fact }, true);
+        self.nudge(node);
+    }
+
+    /// Replaces the holds on every node, those that are started again later included.
+    pub fn hold(&self, holds: Vec<Hold>) {
+        let mut state = self.state();
+        if state.holds != holds {
+            state.holds = holds;
+            state.nudges.values().for_each(|nudge| _ = nudge.try_send(()));
+        }
+    }
+
+    /// Waits until every node that is awake has its faults and holds in force, and says whether they have.
+    pub fn sync(&self) -> bool {
+        self.wait(OBEY_WITHIN, |state| {
+            let mut awake = state.picture.nodes.iter().filter(|(_, node)| node.is_awake());
+            awake.all(|(addr, _)| state.obeyed.get(addr) == Some(&state.controls(addr)))
+        })
+    }
+
+    /// Returns true as soon as `is_met`, or false after `patience`.
+    pub fn wait(&self, patience: Duration, mut is_met: impl FnMut(&State) -> bool) -> bool {
+        let waited = self.shared.1.wait_timeout_while(self.state(), patience, |state| !is_met(state));
+        !waited.expect("no holder panics").1.timed_out()
+    }
+
+    /// Gives the log, which ends with each node's last status.
+    pub fn stop(&self) -> Vec<Entry> {
+        let (mut state, at) = (self.state(), self.clock.now());
+        state.nudges.clear();
+        let mut log = std::mem::take(&mut state.log);
+        for (addr, node) in &state.picture.nodes {
+            let last = node.status.clone().map(|status| Fact::Status(Box::new(status)));
+            log.extend(last.map(|fact| Entry { at, node: addr.clone(), fact }));
+        }
+        log
+    }
+
+    fn observe(&self, entry: Entry, keep: bool) {
+        let mut state = self.state();
+        state.picture.observe(&entry);
+        state.log.extend(keep.then_some(entry));
+        self.shared.1.notify_all();
+    }
+
+    fn nudge(&self, node: &Addr) {
+        self.state().nudges.get(node).into_iter().for_each(|nudge| _ = nudge.try_send(()));
+    }
+}

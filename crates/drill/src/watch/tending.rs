@@ -1,0 +1,134 @@
+//! The two threads that attend each node: one reads its notes, the other sets its controls and asks its status.
+
+use std::{
+    sync::mpsc::{self, Receiver, RecvTimeoutError},
+    thread,
+    time::{Duration, SystemTime},
+};
+
+use anyhow::Result;
+use server::drill::{Faults, Nodes, Noted, Remote};
+use wire::{Addr, Hold, NodeStatus, Note};
+
+use super::{Ailment, Entry, Fact, State, Watch};
+
+const STATUS_EVERY: Duration = Duration::from_millis(100);
+
+/// How soon a node that does not answer is tried again.
+const RETRY_EVERY: Duration = Duration::from_millis(10);
+
+/// A status in which only counts have changed is logged no more often than this.
+const LOG_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Default, PartialEq)]
+pub struct Controls {
+    faults: Faults,
+    holds: Vec<Hold>,
+}
+
+impl State {
+    /// What the node should have in force.
+    pub(super) fn controls(&self, node: &Addr) -> Controls {
+        let (mut faults, mut mute, mut deaf) = (Faults::default(), Vec::new(), Vec::new());
+        for ailment in &self.picture.nodes[node].ailments {
+            match ailment {
+                Ailment::Down(_) | Ailment::Paused => {}
+                Ailment::Mute(nodes) => mute.extend_from_slice(nodes),
+                Ailment::Deaf(nodes) => deaf.extend_from_slice(nodes),
+                Ailment::Unreachable { one_way } => {
+                    faults.mute_to_clients = true;
+                    faults.deaf_to_clients |= !one_way;
+                }
+                Ailment::Lagging => faults.hold_replication = true,
+                Ailment::Slow(delay) => faults.delay += *delay,
+                Ailment::Skewed { ms } => faults.skew_ms += ms,
+            }
+        }
+        [faults.mute_to, faults.deaf_to] = [mute, deaf].map(|nodes| Nodes::These(nodes.into_iter().collect()));
+        Controls { faults, holds: self.holds.clone() }
+    }
+}
+
+#[derive(Clone)]
+struct Tender {
+    watch: Watch,
+    node: Addr,
+    remote: Remote,
+}
+
+pub fn start(watch: &Watch, node: &Addr, remote: &Remote) {
+    let (nudge, nudged) = mpsc::sync_channel(1);
+    watch.state().nudges.insert(node.clone(), nudge);
+    let tender = Tender { watch: watch.clone(), node: node.clone(), remote: remote.clone() };
+    let listener = tender.clone();
+    thread::spawn(move || tender.tend(nudged));
+    thread::spawn(move || listener.listen());
+}
+
+impl Tender {
+    fn listen(&self) {
+        while self.watch.state().nudges.contains_key(&self.node) {
+            for Noted { micros, note } in self.remote.notes().into_iter().flatten() {
+                let wall = SystemTime::UNIX_EPOCH + Duration::from_micros(micros);
+                let at = wall.duration_since(self.watch.clock.start()).unwrap_or_default().into();
+                // Only a status tells who is in a new group.
+                if matches!(note, Note::Created { .. }) {
+                    self.watch.nudge(&self.node);
+                }
+                self.watch.observe(Entry { at, node: self.node.clone(), fact: Fact::Note(note) }, true);
+            }
+            thread::sleep(RETRY_EVERY);
+        }
+    }
+
+    fn tend(&self, nudged: Receiver<()>) {
+        let (mut pause, mut logged) = (Duration::ZERO, None);
+        while nudged.recv_timeout(pause) != Err(RecvTimeoutError::Disconnected) {
+            pause = STATUS_EVERY;
+            let (is_out, is_absent) = {
+                let node = &self.watch.state().picture.nodes[&self.node];
+                (node.is_down() || node.ailments.contains(&Ailment::Paused), node.is_absent)
+            };
+            if is_out {
+                continue;
+            }
+            match self.set_controls(is_absent).and_then(|()| self.remote.status()) {
+                Ok(status) => {
+                    let at = self.watch.clock.now();
+                    let news = Some((outline(&status), at.0 / LOG_EVERY.as_micros() as u64));
+                    let keep = is_absent || news != logged;
+                    logged = news;
+                    self.watch.observe(Entry { at, node: self.node.clone(), fact: Fact::Status(status.into()) }, keep);
+                }
+                Err(_) => {
+                    // It may come back as a new process, which has no controls in force.
+                    self.watch.state().obeyed.remove(&self.node);
+                    pause = RETRY_EVERY;
+                }
+            }
+        }
+    }
+
+    fn set_controls(&self, is_new_process: bool) -> Result<()> {
+        let (wanted, obeyed) = {
+            let state = self.watch.state();
+            (state.controls(&self.node), state.obeyed.get(&self.node).filter(|_| !is_new_process).cloned())
+        };
+        // Faults first: a hold is lifted only once the fault that it waited for is in force.
+        if obeyed.as_ref().is_none_or(|obeyed| obeyed.faults != wanted.faults) {
+            self.remote.set_faults(&wanted.faults)?;
+        }
+        if obeyed.as_ref().is_none_or(|obeyed| obeyed.holds != wanted.holds) {
+            self.remote.set_holds(&wanted.holds)?;
+        }
+        self.watch.state().obeyed.insert(self.node.clone(), wanted);
+        self.watch.shared.1.notify_all();
+        Ok(())
+    }
+}
+
+/// A status without its counts.
+fn outline(status: &NodeStatus) -> impl PartialEq + use<> {
+    let replicas = status.replicas.iter();
+    Vec::from_iter(replicas.map(|it| (it.replica, it.marker, it.roster.version, it.role, it.vouched, it.handoff)))
+}

@@ -1,0 +1,151 @@
+//! `drill` and `demo`.
+
+use std::{
+    fs::{self, File},
+    io::{BufWriter, Write},
+    path::{Path, PathBuf},
+    time::{Duration, SystemTime},
+};
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand};
+use drill::{Outside, Part, Report, Source};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Play a day in a minute on a local cluster, and check every promise
+    Demo,
+    /// Run a scenario on a cluster of its own, and check every promise
+    Drill(Box<Drill>),
+    #[command(name = drill::WORKER_COMMAND, hide = true)]
+    Fleet,
+}
+
+#[derive(Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true, arg_required_else_help = true)]
+pub struct Drill {
+    #[command(flatten)]
+    scenario: Option<Scenario>,
+    /// Write the report as JSON
+    #[arg(long, value_name = "FILE.json")]
+    report: Option<PathBuf>,
+    /// Put the nodes' folders and logs in this empty folder, and leave them there
+    #[arg(long, value_name = "DIR")]
+    keep: Option<PathBuf>,
+    #[command(subcommand)]
+    step: Option<Step>,
+}
+
+#[derive(Subcommand)]
+enum Step {
+    /// On a running cluster, first: make the scenario's shards and accounts
+    Prepare {
+        #[command(flatten)]
+        scenario: Scenario,
+        #[command(flatten)]
+        cluster: Cluster,
+    },
+    /// Then, on each machine: play one part of the load, and write its history
+    Play {
+        #[command(flatten)]
+        scenario: Scenario,
+        #[command(flatten)]
+        cluster: Cluster,
+        /// This machine's share. The first part also fires the events
+        #[arg(long, value_name = "I/N", default_value = "1/1")]
+        part: Part,
+        /// When the load starts, in seconds since 1970. The same for every part
+        #[arg(long, value_name = "SECONDS")]
+        start: u32,
+        #[arg(long, value_name = "FILE")]
+        history: PathBuf,
+    },
+    /// Last: read the accounts, and check all the histories together
+    Judge {
+        #[arg(required = true)]
+        histories: Vec<PathBuf>,
+        /// How far apart the machines' clocks may have been, such as 2ms
+        #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+        clock_error: Duration,
+        /// The faults that were caused from outside
+        #[arg(long, value_name = "FILE.toml")]
+        faults: Option<PathBuf>,
+        /// Write the report as JSON
+        #[arg(long, value_name = "FILE.json")]
+        report: Option<PathBuf>,
+    },
+}
+
+#[derive(Args)]
+struct Scenario {
+    /// The scenario, as docs/drills.md describes it
+    file: PathBuf,
+    /// Multiplies rates, thresholds, accounts, clients and `entries`
+    #[arg(long, value_name = "F", default_value_t = 1.0)]
+    scale: f64,
+    /// In place of the scenario's own
+    #[arg(long)]
+    seed: Option<u64>,
+}
+
+#[derive(Args)]
+struct Cluster {
+    /// The HTTP port of every node. They must run with --drill
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
+    nodes: Vec<String>,
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        let program = &std::env::current_exe()?;
+        match self {
+            Command::Demo => conclude(None, || drill::demo(program)),
+            Command::Drill(drill) => drill.run(program),
+            Command::Fleet => drill::work(),
+        }
+    }
+}
+
+impl Drill {
+    fn run(self, program: &Path) -> Result<()> {
+        match self.step {
+            None => {
+                let source = self.scenario.context("name a scenario file")?.source()?;
+                conclude(self.report, || drill::run(program, &source, self.keep.as_deref()))
+            }
+            Some(Step::Prepare { scenario, cluster }) => drill::prepare(&scenario.source()?, &cluster.nodes),
+            Some(Step::Play { scenario, cluster, part, start, history }) => {
+                let start = SystemTime::UNIX_EPOCH + Duration::from_secs(start.into());
+                drill::play(program, &scenario.source()?, &cluster.nodes, part, start, &history)
+            }
+            Some(Step::Judge { histories, clock_error, faults, report }) => {
+                let outside = faults.map(|path| Outside::read(&read(&path)?)).transpose()?.unwrap_or_default();
+                conclude(report, || drill::judge(&histories, &outside, clock_error))
+            }
+        }
+    }
+}
+
+impl Scenario {
+    fn source(self) -> Result<Source> {
+        Ok(Source { text: read(&self.file)?, scale: self.scale, seed: self.seed })
+    }
+}
+
+fn read(path: &Path) -> Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// The report's file is made first, so that a wrong path does not cost a whole run.
+fn conclude(path: Option<PathBuf>, run: impl FnOnce() -> Result<Report>) -> Result<()> {
+    let create = |path: PathBuf| File::create(&path).with_context(|| format!("cannot create {}", path.display()));
+    let file = path.map(create).transpose()?;
+    let report = run()?;
+    if let Some(mut file) = file.map(BufWriter::new) {
+        serde_json::to_writer_pretty(&mut file, &report)?;
+        file.flush()?;
+    }
+    writeln!(std::io::stdout(), "{report}")?;
+    ensure!(report.passed, "the drill failed");
+    Ok(())
+}
