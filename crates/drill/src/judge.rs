@@ -34,6 +34,7 @@ pub fn judge(recordings: Vec<Recording>, outside: &Outside, clock_error: Duratio
     let mut history = history(batches);
     let (finals, unread) = Operator::new(nodes)?.read_all(history.touched());
     history.finals = finals;
+    history.audits = watched.audits.answered.clone();
 
     eprintln!("Checking {} transfers and {} reads", history.payments.len(), history.reads.len());
     let run = Run {

@@ -5,9 +5,10 @@
 //! | `scenario`, `load` | the file, and the operations that it stands for |
 //! | `fleet` | the client processes |
 //! | `site`, `operator` | a cluster of the drill's own; setting up and reading back |
-//! | `watch`, `conduct` | what the nodes say, and the events |
+//! | `watch`, `conduct`, `audits` | what the nodes say, the events, and the audits |
 //! | `play`, `judge`, `report` | a run, its check, and its figures |
 
+mod audits;
 mod clock;
 mod conduct;
 mod fleet;

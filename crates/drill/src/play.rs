@@ -18,10 +18,11 @@ use wire::{Addr, Policy};
 
 use crate::{
     CALM,
+    audits::{self, Audits},
     clock::Clock,
     conduct::{Conductor, Occurrence},
     fleet::{self, Batch, Fleet},
-    load::Part,
+    load::{Book, Part},
     operator::{self, Operator},
     scenario::Source,
     site::{Site, Usage},
@@ -56,6 +57,7 @@ pub struct Watched {
     pub markers: Vec<Marker>,
     pub log: Vec<Entry>,
     pub occurrences: Vec<Occurrence>,
+    pub audits: Audits,
     /// None if the nodes are not the drill's own.
     pub usage: Option<Usage>,
 }
@@ -93,7 +95,8 @@ impl Play<'_> {
         let conductor =
             Conductor { scenario, watch, operator, site, occurrences: Mutex::default(), failure: Mutex::default() };
         let mut usage = Usage::default();
-        thread::scope(|scope| {
+        let audits = thread::scope(|scope| {
+            let audits = scope.spawn(|| audits::run(operator, Book::new(scenario).currency, clock, end));
             let events = scope.spawn(|| conductor.run());
             // Nothing new is started after the load, splits and merges included. A cluster that cannot be told so
             // has worse to answer for.
@@ -123,14 +126,14 @@ impl Play<'_> {
                     break;
                 }
             }
-            policy.join().expect("it does not panic")
+            policy.join().expect("it does not panic").map(|()| audits.join().expect("it does not panic"))
         })?;
         let log = watch.stop();
         if let Some(failure) = conductor.failure.into_inner().expect("no holder panics") {
             return Err(failure.context("the drill could not do one of its events"));
         }
         let occurrences = conductor.occurrences.into_inner().expect("no holder panics");
-        Ok(Watched { markers, log, occurrences, usage: site.map(|_| usage) })
+        Ok(Watched { markers, log, occurrences, audits, usage: site.map(|_| usage) })
     }
 }
 

@@ -46,6 +46,8 @@ pub struct Report {
     pub committed: u64,
     pub rejected: u64,
     pub unanswered: u64,
+    pub audits: usize,
+    pub audits_unanswered: usize,
     pub commit_ms: Percentiles,
     pub settle_ms: Percentiles,
     pub read_ms: Percentiles,
@@ -139,7 +141,12 @@ impl Report {
         };
         let shards = |time| (watched.markers.len() + done(true, time)).saturating_sub(done(false, time));
         let (splits, merges) = (done(true, Time::NEVER), done(false, Time::NEVER));
-        let expected = [("splits", splits, scenario.expect.splits), ("merges", merges, scenario.expect.merges)];
+        let audits = watched.audits.answered.len();
+        let expected = [
+            ("splits", splits, scenario.expect.splits),
+            ("merges", merges, scenario.expect.merges),
+            ("audits", audits, 1),
+        ];
         let unmet = expected.into_iter().filter(|(_, done, wanted)| done < wanted);
         let expectations_unmet: Vec<_> =
             unmet.map(|(what, done, wanted)| format!("{done} {what} of {wanted}")).collect();
@@ -167,6 +174,8 @@ impl Report {
             committed: verdict.transfers.committed,
             rejected: verdict.transfers.rejected,
             unanswered: verdict.transfers.unanswered,
+            audits,
+            audits_unanswered: watched.audits.unanswered,
             commit_ms: tally.commit(),
             settle_ms: tally.settle.in_ms(),
             read_ms: tally.read.in_ms(),
