@@ -18,6 +18,7 @@ mod power;
 mod replay;
 mod segments;
 mod snapshots;
+mod start;
 mod witness;
 
 pub use error::{Error, Fault};

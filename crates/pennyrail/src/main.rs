@@ -1,7 +1,10 @@
 //! The command line. Each subcommand has a file of its own, and none holds any of the ledger's logic.
 
 mod drills;
+mod init;
 mod remote;
+mod serve;
+mod up;
 
 use std::{io::IsTerminal, process::ExitCode};
 
@@ -19,6 +22,12 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Start a cluster of separate processes on this machine, or start it again
+    Up(up::Args),
+    /// Found a new cluster in an empty folder. Do it once, on one machine, and then run `node` there
+    Init(init::Args),
+    /// Run one node. On an empty folder it joins a cluster, and never founds one
+    Node(serve::Args),
     #[command(flatten)]
     Remote(remote::Command),
     #[command(flatten)]
@@ -28,6 +37,9 @@ enum Command {
 impl Command {
     fn run(self) -> anyhow::Result<()> {
         match self {
+            Command::Up(args) => args.run(),
+            Command::Init(args) => args.run(),
+            Command::Node(args) => args.run(),
             Command::Remote(command) => command.run(),
             Command::Drills(command) => command.run(),
         }

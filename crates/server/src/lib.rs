@@ -1,12 +1,32 @@
 //! Sockets, disks, clocks and HTTP around a node, and the means to run a cluster of them on one machine.
+//!
+//! | thread | does |
+//! | --- | --- |
+//! | core | the node, and all sockets of the frame protocol |
+//! | log | group commit |
+//! | log-chores | makes segments ready, and retires them |
+//! | snapshots | writes snapshot files |
+//! | http | the HTTP API, and a drill's controls |
 
+mod clock;
+mod connection;
+mod core;
+mod door;
 pub mod drill;
 mod folder;
+mod inbound;
+mod inbox;
 pub mod local;
 mod machine;
+mod outbound;
+mod socket;
+mod start;
+mod tokens;
+mod writers;
 
 pub use folder::{DataFolder, WITNESS_DIR};
 pub use machine::{host_name, memory_bytes};
+pub use start::{Options, found, serve, stop_signal};
 
 /// The longest prefix, so there can be 16,384 shards.
 const MAX_DEPTH: u8 = 14;

@@ -89,7 +89,7 @@ pub struct Remote<A: Action> {
         env = "PENNYRAIL_NODE",
         value_name = "HOST:PORT",
         value_delimiter = ',',
-        default_value = "127.0.0.1:7001"
+        default_value = "127.0.0.1:7100"
     )]
     node: Vec<String>,
     /// How long to keep trying

@@ -7,13 +7,17 @@
 //! | `PUT /drill/faults` | replaces the [`Faults`], and answers once they are in force |
 //! | `PUT /drill/holds` | replaces the [`Hold`](wire::Hold)s, likewise |
 //! | `GET /drill/status` | the node's [`NodeStatus`](wire::NodeStatus) |
-//! | `GET /drill/notes` | a [`Noted`] on each line, as it happens. The first reader also gets those from before it came |
+//! | `GET /drill/notes` | a [`Noted`] on each line, as it happens. Each reader also gets those since the last one came |
 
+mod gate;
 mod remote;
+mod routes;
 
 use std::{collections::BTreeSet, time::Duration};
 
+pub(crate) use gate::Gate;
 pub use remote::Remote;
+pub(crate) use routes::{Control, router};
 use serde::{Deserialize, Serialize};
 use wire::{Addr, Note};
 

@@ -52,13 +52,14 @@ impl Layout {
 
     fn checked(self) -> Result<Layout> {
         ensure!(self.nodes > 0 && self.replicas > 0, "a cluster needs at least one node and one replica");
+        ensure!(self.base_port > 0, "--base-port cannot be 0");
         let last_port = u32::from(self.base_port) + 2 * u32::from(self.nodes);
         ensure!(last_port < u16::MAX.into(), "the ports would run past 65535; use fewer nodes or a lower --base-port");
         Ok(self)
     }
 
     fn if_ports_free(self) -> Result<Layout> {
-        for port in self.base_port + 1..=self.base_port + 2 * self.nodes {
+        for port in self.base_port..self.base_port + 2 * self.nodes {
             TcpListener::bind((Ipv4Addr::LOCALHOST, port))
                 .with_context(|| format!("cannot use port {port}; free it, or choose another --base-port"))?;
         }
@@ -66,10 +67,11 @@ impl Layout {
     }
 
     pub fn processes(&self, plan: &Plan, dir: &Path) -> Vec<Process> {
-        let addr = |i: u16| format!("127.0.0.1:{}", self.base_port + self.nodes + i);
+        let port = |i: u16| self.base_port + 2 * (i - 1);
+        let addr = |i| format!("127.0.0.1:{}", port(i));
         let memory = crate::memory_bytes() / u64::from(self.nodes);
         let process = |i: u16| {
-            let (name, http) = (format!("n{i}"), format!("127.0.0.1:{}", self.base_port + i));
+            let (name, http) = (format!("n{i}"), format!("127.0.0.1:{}", port(i) + 1));
             let data = dir.join(&name);
             let mut command = vec![plan.program.display().to_string(), "node".into()];
             let mut flag = |flag: &str, value: String| command.extend([format!("--{flag}"), value]);

@@ -5,7 +5,7 @@ mod process;
 mod survey;
 
 use std::{
-    fs::File,
+    fs::{self, File},
     path::PathBuf,
     thread,
     time::{Duration, Instant},
@@ -14,8 +14,12 @@ use std::{
 use anyhow::{Result, bail, ensure};
 use layout::Layout;
 pub use process::Process;
+use serde_json::json;
 pub use survey::{Shard, ask};
 use wire::{Answer, NodeStatus, Op, Policy};
+
+/// Tells scripts where the nodes are.
+const DIRECTORY: &str = "cluster.json";
 
 const POLL: Duration = Duration::from_millis(50);
 
@@ -28,7 +32,7 @@ pub struct Plan {
     pub nodes: usize,
     /// No more than `nodes` are used.
     pub replicas: u8,
-    /// Node `i` of `n` serves HTTP on this port plus `i`, and frames on this port plus `n + i`. With none, any free ports.
+    /// Each node takes two ports from here up: one for frames, and the next for HTTP. With none, any free ports.
     pub base_port: Option<u16>,
     /// Whether the nodes take a drill's controls.
     pub drill: bool,
@@ -39,6 +43,7 @@ pub struct Cluster {
     pub nodes: Vec<Process>,
     /// Whether this start founded it. It then has one shard, and does not scale by itself.
     pub founded: bool,
+    dir: PathBuf,
     layout: Layout,
     _lock: File,
 }
@@ -52,6 +57,8 @@ impl Cluster {
     /// Starts the nodes. If `plan.dir` has held a cluster, it is that one again, with the nodes and ports that it had.
     pub fn start(plan: &Plan) -> Result<Cluster> {
         let (dir, lock) = crate::folder::lock(&plan.dir)?;
+        // It is there only while the cluster serves.
+        crate::folder::remove_if_there(&dir.join(DIRECTORY))?;
         let earlier = Layout::read(&dir)?;
         let layout = earlier.map_or_else(|| Layout::choose(plan), Ok)?;
         let mut nodes = layout.processes(plan, &dir);
@@ -59,11 +66,28 @@ impl Cluster {
             layout.found(&dir, &nodes)?;
         }
         nodes.iter_mut().try_for_each(Process::start)?;
-        Ok(Cluster { nodes, founded: earlier.is_none(), layout, _lock: lock })
+        Ok(Cluster { nodes, founded: earlier.is_none(), dir, layout, _lock: lock })
     }
 
     pub fn base_port(&self) -> u16 {
         self.layout.base_port
+    }
+
+    /// Writes `cluster.json`, and returns its path.
+    pub fn announce(&self) -> Result<PathBuf> {
+        let describe = |node: &Process| {
+            let Process { name, addr, http, data, log, command, .. } = node;
+            json!({
+                "name": name, "addr": addr, "http": http, "pid": node.pid(), "data": data, "log": log, "command": command
+            })
+        };
+        let directory = json!({ "token": null, "nodes": self.nodes.iter().map(describe).collect::<Vec<_>>() });
+        let path = self.dir.join(DIRECTORY);
+        // A script that waits for the file must never read half of it.
+        let draft = path.with_extension("new");
+        fs::write(&draft, format!("{directory:#}\n"))?;
+        fs::rename(draft, &path)?;
+        Ok(path)
     }
 
     /// Of the running nodes that answer.
@@ -137,5 +161,12 @@ impl Cluster {
                 result => return Ok(result?),
             }
         }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        // If this fails, the next start removes it.
+        let _ = fs::remove_file(self.dir.join(DIRECTORY));
     }
 }

@@ -98,7 +98,7 @@ impl Process {
     }
 
     pub fn remove_witness(&self) -> Result<()> {
-        Ok(folder::remove_witness(&folder::witness_path(&self.data, Path::new(WITNESS_DIR)))?)
+        Ok(folder::remove_if_there(&folder::witness_path(&self.data, Path::new(WITNESS_DIR)))?)
     }
 
     pub(super) fn destroy(&mut self) -> Result<()> {

@@ -1,0 +1,57 @@
+//! Starting a node from a disk.
+
+use node::{Config, Damaged, Identity, Node, Now, Recovery, SnapshotId};
+use wire::{Charter, ClusterId, Policy};
+
+use crate::{Disk, Error, Fault, Folder, Opened, Reader};
+
+impl<F: Folder> Disk<F> {
+    /// Makes a folder that was never used into the first node of a new cluster.
+    pub fn found(self, config: &Config, charter: Charter, policy: Policy) -> Result<(), Error> {
+        self.found_with(config.entropy, |identity| node::found(config, identity, charter, policy))
+    }
+
+    /// Starts the node that the folder holds, or a new one. With `cluster`, a folder of any other is an error.
+    pub fn open(self, config: &Config, cluster: Option<ClusterId>, now: Now) -> Result<Opened<F, Node>, Error> {
+        self.open_with(config.entropy, || Start { recovery: Recovery::default(), config, cluster, now })
+    }
+}
+
+struct Start<'a> {
+    recovery: Recovery,
+    config: &'a Config,
+    cluster: Option<ClusterId>,
+    now: Now,
+}
+
+impl Reader for Start<'_> {
+    type Output = Node;
+
+    fn replay(&mut self, write: &[u8]) -> Result<(), Fault> {
+        self.recovery.replay(write)?;
+        match (self.recovery.charter(), self.cluster) {
+            (Some(Charter { cluster: found, .. }), Some(expected)) if found != expected => {
+                Err(Fault::Stop(Error::Foreign { found, expected }))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn snapshots(&self) -> Vec<SnapshotId> {
+        self.recovery.snapshots()
+    }
+
+    fn load(&mut self, id: SnapshotId, slice: &[u8]) -> Result<(), Fault> {
+        Ok(self.recovery.load(id, slice)?)
+    }
+
+    fn finish(self, identity: Identity) -> Result<Node, Fault> {
+        Ok(Node::start(self.config.clone(), identity, self.recovery, self.now)?)
+    }
+}
+
+impl From<Damaged> for Fault {
+    fn from(damaged: Damaged) -> Fault {
+        Fault::Rejected(damaged.to_string())
+    }
+}

@@ -1,0 +1,123 @@
+//! Crashes and power cuts, at every step of founding, opening, writing, trimming and setting aside.
+
+use std::io;
+
+use disk::{Error, Folder, Standing};
+use node::{SnapshotId, SnapshotWrite};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+use crate::machine::{Machine, Run, commit, do_chores, names_snapshot, write};
+
+/// Works as a node would until the disk fails. `logged` follows what the node has been told.
+fn work(run: &mut Run, rng: &mut SmallRng, logged: &mut u64) -> io::Result<()> {
+    let mut checkpoint = None;
+    for number in run.node.writes.last().unwrap() + 1.. {
+        write(run, number)?;
+        checkpoint = names_snapshot(number).then_some(number).or(checkpoint);
+        if rng.random_bool(0.4) {
+            *logged = run.log.sync()?.unwrap();
+            if let Some(checkpoint) = checkpoint.take() {
+                run.log.trim();
+                run.snapshots.write(SnapshotId(checkpoint - 10), SnapshotWrite::Delete)?;
+            }
+        }
+        if rng.random_bool(0.5) {
+            do_chores(run)?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn no_series_of_crashes_loses_a_logged_write_or_passes_for_damage() {
+    for seed in 0..2_000 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut machine = Machine::default();
+        machine.found().unwrap();
+        let first = machine.start().identity;
+        let (mut logged, mut boot, mut rebooted) = (0, first.boot, false);
+        for _ in 0..12 {
+            let steps = if rng.random() { rng.random_range(0..25) } else { rng.random_range(25..150) };
+            machine.folder.fail_after(Some(steps));
+            // The witness is the last step of a start, and a crash may come just before it.
+            machine.ram.fail_after(rng.random_bool(0.2).then(|| rng.random_range(0..3)));
+            if let Ok(mut run) = machine.try_start() {
+                let writes = &run.node.writes;
+                assert_eq!(run.standing, if rebooted { Standing::Unvouched } else { Standing::Vouched }, "seed {seed}");
+                assert_eq!((run.identity.disk, run.identity.boot != boot), (first.disk, rebooted), "seed {seed}");
+                assert!(
+                    writes[0].is_multiple_of(10) && writes.is_sorted_by(|a, b| a + 1 == *b),
+                    "seed {seed}: {writes:?}"
+                );
+                assert!(writes.contains(&logged), "seed {seed}: {logged} is not in {writes:?}");
+                // What a run has read, it may act on.
+                (logged, boot, rebooted) = (*writes.last().unwrap(), run.identity.boot, false);
+                work(&mut run, &mut rng, &mut logged).unwrap_err();
+            }
+            if rng.random() {
+                machine.lose_power(rng.random());
+                rebooted = true;
+            }
+        }
+    }
+}
+
+#[test]
+fn a_cluster_is_founded_wholly_or_not_at_all() {
+    for (steps, seed) in (0..20).flat_map(|steps| (0..20).map(move |seed| (steps, seed))) {
+        let mut machine = Machine::default();
+        machine.folder.fail_after(Some(steps));
+        let founded = machine.found().is_ok();
+        machine.lose_power(seed);
+        let run = machine.start();
+        assert_eq!(run.node.writes == [0], run.standing == Standing::Unvouched);
+        assert!(!founded || run.node.writes == [0]);
+    }
+}
+
+#[test]
+fn a_used_folder_is_never_founded() {
+    let machine = Machine::default();
+    machine.start();
+    assert!(matches!(machine.found(), Err(Error::Used)));
+}
+
+#[test]
+fn a_crash_while_setting_files_aside_does_not_leave_a_shorter_log() {
+    for (steps, seed) in (0..30).flat_map(|steps| (0..20).map(move |seed| (steps, seed))) {
+        let mut machine = Machine::default();
+        commit(&mut machine.start(), 1..=25);
+        machine.folder.remove("snapshot-0000000000000014").unwrap();
+        machine.folder.sync().unwrap();
+        machine.folder.fail_after(Some(steps));
+        let _ = machine.try_start();
+        machine.lose_power(seed);
+        assert_eq!(machine.start().node.writes, []);
+        let place = ["rejected-1/log-00000002", "rejected-2/log-00000002"];
+        assert!(place.iter().any(|name| machine.folder.open(name).is_ok()), "files are never erased");
+    }
+}
+
+#[test]
+fn trimming_bounds_the_folder() {
+    let machine = Machine::default();
+    let mut run = machine.start();
+    for round in 0..100 {
+        commit(&mut run, round * 10 + 1..=round * 10 + 10);
+        run.log.trim();
+        run.snapshots.write(SnapshotId(round * 10), SnapshotWrite::Delete).unwrap();
+    }
+    assert!(machine.folder.list().unwrap().len() < 10);
+    commit(&mut run, [1001]);
+    assert_eq!(machine.start().node.writes, [1000, 1001]);
+}
+
+#[test]
+fn the_drills_power_cut_loses_just_what_was_not_synced() {
+    let machine = Machine::default();
+    let mut run = machine.start();
+    commit(&mut run, 1..=15);
+    write(&mut run, 16).unwrap();
+    machine.disk().lose_unsynced().unwrap();
+    assert_eq!(machine.start().node.writes, Vec::from_iter(1..=15));
+}

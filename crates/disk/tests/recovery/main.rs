@@ -1,0 +1,6 @@
+//! What a disk comes back as, after each thing that can happen to it.
+
+mod crashes;
+mod damage;
+mod machine;
+mod witness;

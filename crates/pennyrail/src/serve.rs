@@ -1,0 +1,108 @@
+//! `pennyrail node`
+
+use std::{io, net::SocketAddr, num::ParseIntError, path::PathBuf, process, thread};
+
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use node::{Config, Limits};
+use server::{DataFolder, Options};
+use wire::{Addr, ClusterId};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    node: Whereabouts,
+    /// Where to serve the HTTP API
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7101", value_parser = address)]
+    http: Addr,
+    /// Nodes of the cluster. Any one that is up is enough
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = address)]
+    join: Vec<Addr>,
+    /// The memory that this node may use, such as 8GiB [default: all of the machine's]
+    #[arg(long, value_name = "SIZE")]
+    memory: Option<ByteSize>,
+    /// Refuse a data folder of any other cluster than this, as `init` printed it
+    #[arg(long, value_name = "ID", value_parser = cluster_id)]
+    cluster: Option<ClusterId>,
+    /// Let anyone who reaches the HTTP port cut, delay and hold this node. Never for real money
+    #[arg(long)]
+    drill: bool,
+    /// For a parent that starts nodes: they then end with it, however it ends
+    #[arg(long, hide = true)]
+    stop_with_stdin: bool,
+}
+
+/// What `init` and `node` must both be told, and told alike.
+#[derive(clap::Args)]
+pub struct Whereabouts {
+    /// This node's own folder
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// Where to listen for clients and other nodes
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7100", value_parser = address)]
+    listen: Addr,
+    /// Where others reach this node [default: --listen]
+    #[arg(long, value_name = "HOST:PORT", value_parser = address)]
+    advertise: Option<Addr>,
+    /// What people call this node [default: its address]
+    #[arg(long)]
+    name: Option<String>,
+    /// Nodes with the same label fail together, so they never hold two copies of a shard [default: the host's name]
+    #[arg(long, value_name = "LABEL")]
+    machine: Option<String>,
+    /// A folder that a power cut empties and a restart of the process does not. It must never be backed up or restored
+    #[arg(long, value_name = "DIR", default_value = server::WITNESS_DIR)]
+    witness_dir: PathBuf,
+}
+
+impl Whereabouts {
+    pub fn lock(&self) -> Result<DataFolder> {
+        DataFolder::lock(&self.data, &self.witness_dir)
+    }
+
+    pub fn config(&self) -> Result<Config> {
+        let addr = self.advertise.as_ref().unwrap_or(&self.listen).clone();
+        let everywhere = addr.as_str().parse::<SocketAddr>().is_ok_and(|addr| addr.ip().is_unspecified());
+        ensure!(!everywhere, "others cannot connect to {addr}; give --advertise this machine's name or address");
+        Ok(Config {
+            name: self.name.as_deref().unwrap_or(addr.as_str()).into(),
+            machine: self.machine.clone().unwrap_or_else(server::host_name).into(),
+            addr,
+            seeds: Vec::new(),
+            memory_bytes: server::memory_bytes(),
+            entropy: rand::random(),
+            limits: Limits::default(),
+        })
+    }
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        if self.stop_with_stdin {
+            thread::spawn(|| {
+                let _ = io::copy(&mut io::stdin(), &mut io::sink());
+                process::exit(0)
+            });
+        }
+        let mut config = Config { seeds: self.join, ..self.node.config()? };
+        config.memory_bytes = self.memory.map_or(config.memory_bytes, |size| size.0);
+        let options = Options {
+            listen: self.node.listen.to_string(),
+            http: self.http.to_string(),
+            cluster: self.cluster,
+            drill: self.drill,
+        };
+        server::serve(&self.node.lock()?, &config, &options)
+    }
+}
+
+fn address(text: &str) -> Result<Addr, &'static str> {
+    match text.rsplit_once(':').map(|(host, port)| (host, port.parse::<u16>())) {
+        Some((host, Ok(1..))) if (1..=255).contains(&host.len()) && !host.contains('/') => Ok(text.into()),
+        _ => Err("an address is a host and a port, such as 10.0.0.1:7100"),
+    }
+}
+
+pub fn cluster_id(text: &str) -> Result<ClusterId, ParseIntError> {
+    u64::from_str_radix(text, 16).map(ClusterId)
+}

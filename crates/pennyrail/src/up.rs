@@ -1,0 +1,94 @@
+//! `pennyrail up`
+
+use std::{
+    path::PathBuf,
+    sync::atomic::{AtomicBool, Ordering},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, ensure};
+use server::local::{Cluster, NotReady, Plan};
+use wire::Policy;
+
+const NODES: u16 = 3;
+const BASE_PORT: u16 = 7100;
+
+/// How often signals and dead nodes are looked for.
+const POLL: Duration = Duration::from_millis(100);
+const COMPLAIN_AFTER: Duration = Duration::from_secs(15);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The cluster's folder. If it has held one before, that one starts again
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// Processes [default: 3]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    nodes: Option<u16>,
+    /// Shards that a new cluster starts with
+    #[arg(long, value_name = "K", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=1 << 14))]
+    shards: u16,
+    /// Each node takes two ports from here up: one for the command line and other nodes, then one for HTTP [default: 7100]
+    #[arg(long, value_name = "P")]
+    base_port: Option<u16>,
+    /// Split and merge only when told to
+    #[arg(long)]
+    no_autoscale: bool,
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        let stop = server::stop_signal()?;
+        let mut cluster = Cluster::start(&Plan {
+            program: std::env::current_exe()?,
+            dir: self.data.clone(),
+            nodes: self.nodes.unwrap_or(NODES).into(),
+            replicas: 3,
+            base_port: Some(self.base_port.unwrap_or(BASE_PORT)),
+            drill: false,
+        })?;
+        let (nodes, base_port) = (cluster.nodes.len(), cluster.base_port());
+        ensure!(
+            self.nodes.is_none_or(|asked| nodes == usize::from(asked))
+                && self.base_port.is_none_or(|port| port == base_port),
+            "this cluster was founded with --nodes {nodes} --base-port {base_port}; leave those out, or use a new folder"
+        );
+        if until_ready(&stop, || self.shape(&mut cluster))? {
+            let directory = cluster.announce()?;
+            for node in &cluster.nodes {
+                println!("{:<5} {}  {}", node.name, node.addr, node.http);
+            }
+            println!("The cluster is serving; see {}. Ctrl-C stops it.", directory.display());
+        }
+        while !stop.load(Ordering::Relaxed) {
+            cluster.nodes.iter_mut().filter_map(|node| node.died()).for_each(|death| tracing::warn!("{death}"));
+            thread::sleep(POLL);
+        }
+        Ok(())
+    }
+
+    /// Safe to repeat.
+    fn shape(&self, cluster: &mut Cluster) -> Result<()> {
+        cluster.split_to(if cluster.founded { self.shards.into() } else { 1 }, POLL)?;
+        let Some(status) = cluster.statuses().into_iter().next() else { return Ok(()) };
+        cluster.set_policy(Policy { autoscale: !self.no_autoscale, ..status.policy }, COMPLAIN_AFTER)
+    }
+}
+
+/// False if a signal came first. There is no time limit, since a large disk or an operator may take any time.
+fn until_ready(stop: &AtomicBool, mut attempt: impl FnMut() -> Result<()>) -> Result<bool> {
+    let mut quiet_since = Instant::now();
+    while !stop.load(Ordering::Relaxed) {
+        match attempt() {
+            Err(error) if !error.is::<NotReady>() => return Err(error),
+            Err(error) if quiet_since.elapsed() > COMPLAIN_AFTER => {
+                tracing::warn!("{error}. If a disk was lost in a power cut, see `pennyrail trust --help`");
+                quiet_since = Instant::now();
+            }
+            Err(_) => {}
+            Ok(()) => return Ok(true),
+        }
+    }
+    Ok(false)
+}

@@ -1,0 +1,82 @@
+//! Where faults take effect: all that the node hears and says passes through here. With none set, it passes untouched.
+
+use std::{collections::VecDeque, time::Instant};
+
+use node::{Effect, Event};
+use wire::{Addr, Packet, PeerMessage};
+
+use super::{Faults, routes::Order};
+
+/// Packets that are held or delayed. More are lost, as they would be on a network.
+const MAX_WAITING: usize = 16 << 10;
+const RELEASED_PER_TURN: usize = 64;
+
+#[derive(Default)]
+pub struct Gate {
+    faults: Faults,
+    held: VecDeque<Event>,
+    delayed: VecDeque<(Instant, Addr, Packet)>,
+}
+
+impl Gate {
+    /// Returns the event for the node, if the order is for it.
+    pub fn obey(&mut self, order: Order) -> Option<Event> {
+        match order {
+            Order::Faults(faults) => self.faults = faults,
+            Order::Holds(holds) => return Some(Event::Holds(holds)),
+            Order::Report => {}
+        }
+        None
+    }
+
+    pub fn skew_ms(&self) -> i64 {
+        self.faults.skew_ms
+    }
+
+    pub fn admit(&mut self, event: Event) -> Option<Event> {
+        match event {
+            Event::Request(..) if self.faults.deaf_to_clients => None,
+            Event::Packet(from, _) if self.faults.deaf_to.contains(&from) => None,
+            Event::Packet(from, packet) if self.faults.hold_replication => {
+                let (held, passed): (Vec<_>, _) = packet.messages.into_iter().partition(PeerMessage::is_replication);
+                if !held.is_empty() && self.held.len() < MAX_WAITING {
+                    self.held.push_back(Event::Packet(from.clone(), Packet { messages: held, ..packet }));
+                }
+                Some(Event::Packet(from, Packet { messages: passed, ..packet }))
+            }
+            event => Some(event),
+        }
+    }
+
+    pub fn has_released(&self) -> bool {
+        !self.faults.hold_replication && !self.held.is_empty()
+    }
+
+    /// One turn's share of what is no longer held.
+    pub fn released(&mut self) -> impl Iterator<Item = Event> {
+        let count = if self.has_released() { self.held.len().min(RELEASED_PER_TURN) } else { 0 };
+        self.held.drain(..count)
+    }
+
+    pub fn emit(&mut self, now: Instant, effect: Effect) -> Option<Effect> {
+        match effect {
+            Effect::Respond(..) if self.faults.mute_to_clients => None,
+            Effect::Send(to, _) if self.faults.mute_to.contains(&to) => None,
+            Effect::Send(to, packet) if !self.faults.delay.is_zero() => {
+                if let Some(due) = now.checked_add(self.faults.delay).filter(|_| self.delayed.len() < MAX_WAITING) {
+                    self.delayed.push_back((due, to, packet));
+                }
+                None
+            }
+            effect => Some(effect),
+        }
+    }
+
+    pub fn next_due(&self) -> Option<Instant> {
+        self.delayed.front().map(|&(due, ..)| due)
+    }
+
+    pub fn take_due(&mut self, now: Instant) -> Option<(Addr, Packet)> {
+        self.delayed.pop_front_if(|(due, ..)| *due <= now).map(|(_, to, packet)| (to, packet))
+    }
+}

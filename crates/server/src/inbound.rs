@@ -1,0 +1,199 @@
+//! The listener and its connections. In each turn every other node is heard first, and then clients in rotation, up
+//! to a budget. So no number of clients can delay a heartbeat or a tick by more than one short turn.
+
+use std::{
+    collections::VecDeque,
+    io::{self, ErrorKind},
+    time::Duration,
+};
+
+use mio::{Interest, Registry, net::TcpListener};
+use node::{ClientId, Event};
+use slab::Slab;
+use wire::Response;
+
+use crate::{
+    connection::{Caller, Connection, NODE_READ_BYTES},
+    outbound::MAX_LINKS,
+    socket,
+    tokens::Source,
+};
+
+/// For one turn. At a few microseconds for each system call, each of these is a millisecond or two.
+const ACCEPTS: usize = 64;
+const CLIENT_READS: usize = 512;
+const CLIENT_REQUESTS: usize = 8192;
+
+/// A client that leaves this much unread, or anything for this long, is closed.
+const UNSENT_BYTES: usize = 16 << 20;
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// Over all clients. Beyond it, those that hold more than a little are closed.
+const HELD_BYTES: usize = 256 << 20;
+const A_LITTLE_BYTES: usize = 16 << 10;
+
+/// A [`ClientId`] is a serial number and then this many bits of slot.
+const SLOT_BITS: u32 = 22;
+
+pub struct Inbound {
+    listener: TcpListener,
+    accepting: bool,
+    accepted: u64,
+    max_connections: usize,
+    max_clients: usize,
+    connections: Slab<Connection>,
+    held_bytes: usize,
+    /// The connections that have input, each once.
+    nodes: VecDeque<ClientId>,
+    clients: VecDeque<ClientId>,
+    /// Those that have responses.
+    answered: Vec<ClientId>,
+    read_buffer: Vec<u8>,
+    write_buffer: Vec<u8>,
+}
+
+impl Inbound {
+    /// `open_files` is the process's limit. Clients never get so many that the log or another node goes without.
+    pub fn new(listener: std::net::TcpListener, registry: &Registry, open_files: usize) -> io::Result<Inbound> {
+        socket::give_up_after((&listener).into(), PATIENCE)?;
+        let mut listener = TcpListener::from_std(listener);
+        registry.register(&mut listener, Source::Listener.into(), Interest::READABLE)?;
+        let reserve = (2 * MAX_LINKS).min(open_files / 4);
+        let max_connections = (open_files - reserve).min(1 << SLOT_BITS);
+        Ok(Inbound {
+            listener,
+            accepting: false,
+            accepted: 0,
+            max_connections,
+            max_clients: max_connections - reserve / 2,
+            connections: Slab::new(),
+            held_bytes: 0,
+            nodes: VecDeque::new(),
+            clients: VecDeque::new(),
+            answered: Vec::new(),
+            read_buffer: vec![0; NODE_READ_BYTES],
+            write_buffer: Vec::new(),
+        })
+    }
+
+    pub fn has_input(&self) -> bool {
+        self.accepting || !self.nodes.is_empty() || !self.clients.is_empty()
+    }
+
+    pub fn wake_listener(&mut self) {
+        self.accepting = true;
+    }
+
+    pub fn wake(&mut self, slot: usize, event: &mio::event::Event) {
+        let Some(connection) = self.connections.get_mut(slot) else { return };
+        let (id, queued) = (connection.id, connection.has_input());
+        let ending = event.is_read_closed() || event.is_error();
+        if event.is_readable() || ending {
+            connection.wake(ending);
+        }
+        if connection.unsent_bytes() > 0 && event.is_writable() {
+            self.serve(id, |connection, _, _| connection.flush());
+        }
+        if !queued {
+            self.enqueue(id);
+        }
+    }
+
+    pub fn receive(&mut self, registry: &Registry, mut deliver: impl FnMut(Event)) {
+        self.accept(registry);
+        for _ in 0..self.nodes.len() {
+            let id = self.nodes.pop_front().expect("counted");
+            self.serve(id, |connection, buffer, _| connection.receive(buffer, &mut deliver));
+            self.enqueue(id);
+        }
+        let mut requests = 0;
+        for _ in 0..self.clients.len().min(CLIENT_READS) {
+            let id = self.clients.pop_front().expect("counted");
+            let full = self.connections.len() > self.max_clients;
+            self.serve(id, |connection, buffer, _| {
+                let new = connection.caller == Caller::Unknown;
+                connection.receive(buffer, &mut |event| {
+                    requests += 1;
+                    deliver(event);
+                })?;
+                let surplus = full && new && connection.caller == Caller::Client;
+                if surplus { Err(ErrorKind::QuotaExceeded.into()) } else { Ok(()) }
+            });
+            self.enqueue(id);
+            if requests >= CLIENT_REQUESTS {
+                break;
+            }
+        }
+    }
+
+    /// Holds a response until [`Inbound::flush`].
+    pub fn respond(&mut self, id: ClientId, response: Response) {
+        let Some(connection) = find(&mut self.connections, id) else { return };
+        if connection.responses.is_empty() {
+            self.answered.push(id);
+        }
+        connection.responses.push(response);
+    }
+
+    pub fn flush(&mut self) {
+        let mut answered = std::mem::take(&mut self.answered);
+        answered.drain(..).for_each(|id| self.serve(id, |connection, _, buffer| connection.send(buffer)));
+        self.answered = answered;
+    }
+
+    fn accept(&mut self, registry: &Registry) {
+        for _ in 0..ACCEPTS {
+            if !self.accepting {
+                return;
+            }
+            match self.listener.accept() {
+                Ok((mut socket, _)) if self.connections.len() < self.max_connections => {
+                    let entry = self.connections.vacant_entry();
+                    let (token, both) =
+                        (Source::Connection(entry.key()).into(), Interest::READABLE | Interest::WRITABLE);
+                    if socket.set_nodelay(true).and_then(|()| registry.register(&mut socket, token, both)).is_ok() {
+                        self.accepted += 1;
+                        let id = ClientId(self.accepted << SLOT_BITS | entry.key() as u64);
+                        entry.insert(Connection::new(id, socket));
+                    }
+                }
+                Ok(_) => {}
+                Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
+                // Either nobody waits or the system is short of something. The next caller wakes the listener again.
+                Err(_) => self.accepting = false,
+            }
+        }
+    }
+
+    fn enqueue(&mut self, id: ClientId) {
+        match find(&mut self.connections, id).filter(|connection| connection.has_input()) {
+            Some(Connection { caller: Caller::Node(_), .. }) => self.nodes.push_back(id),
+            Some(_) => self.clients.push_back(id),
+            None => {}
+        }
+    }
+
+    /// Works on a connection, with the shared buffers. Closes it if that fails or leaves it holding too much.
+    fn serve(&mut self, id: ClientId, work: impl FnOnce(&mut Connection, &mut [u8], &mut Vec<u8>) -> io::Result<()>) {
+        let Some(connection) = find(&mut self.connections, id) else { return };
+        self.held_bytes -= connection.held_bytes();
+        let result = work(connection, &mut self.read_buffer, &mut self.write_buffer);
+        let held = connection.held_bytes();
+        let crowding = held > A_LITTLE_BYTES && self.held_bytes + held > HELD_BYTES;
+        let greedy = connection.unsent_bytes() > UNSENT_BYTES || (crowding && connection.caller == Caller::Client);
+        if result.is_err() || greedy {
+            self.connections.remove(slot(id));
+        } else {
+            self.held_bytes += held;
+        }
+    }
+}
+
+fn slot(id: ClientId) -> usize {
+    (id.0 & ((1 << SLOT_BITS) - 1)) as usize
+}
+
+/// None if it has closed, even though its slot may have been taken since.
+fn find(connections: &mut Slab<Connection>, id: ClientId) -> Option<&mut Connection> {
+    connections.get_mut(slot(id)).filter(|connection| connection.id == id)
+}

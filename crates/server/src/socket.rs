@@ -1,0 +1,63 @@
+//! Writing to a socket that never blocks.
+
+use std::{
+    io::{self, ErrorKind, Write},
+    time::Duration,
+};
+
+use mio::net::TcpStream;
+
+/// Bytes that a socket has not taken yet.
+#[derive(Default)]
+pub struct Unsent {
+    pub bytes: Vec<u8>,
+    sent: usize,
+}
+
+impl Unsent {
+    /// A buffer that grew beyond this is freed once it is empty.
+    const KEPT_BYTES: usize = 256 << 10;
+
+    pub fn len(&self) -> usize {
+        self.bytes.len() - self.sent
+    }
+
+    pub fn flush(&mut self, socket: &TcpStream) -> io::Result<()> {
+        self.sent += write(socket, &self.bytes[self.sent..])?;
+        if self.len() == 0 && self.bytes.capacity() > Unsent::KEPT_BYTES {
+            *self = Unsent::default();
+        } else if self.sent >= self.len() {
+            self.bytes.drain(..std::mem::take(&mut self.sent));
+        }
+        Ok(())
+    }
+
+    /// Sends `bytes` after what is waiting, copying only what the socket does not take at once.
+    pub fn send(&mut self, socket: &TcpStream, bytes: &[u8]) -> io::Result<()> {
+        let taken = if self.len() == 0 { write(socket, bytes)? } else { 0 };
+        self.bytes.extend_from_slice(&bytes[taken..]);
+        Ok(())
+    }
+}
+
+/// Writes until the socket is full, after which it will say when it has room.
+fn write(mut socket: &TcpStream, bytes: &[u8]) -> io::Result<usize> {
+    let mut taken = 0;
+    while taken < bytes.len() {
+        match socket.write(&bytes[taken..]) {
+            Ok(count) => taken += count,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(taken)
+}
+
+/// Makes the connection fail once sent bytes have gone unacknowledged, or unread, for `patience`. TCP alone would back
+/// off for minutes, and so stay silent long after a partition had healed.
+pub fn give_up_after(socket: socket2::SockRef, patience: Duration) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(patience))?;
+    socket.set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(patience))
+}

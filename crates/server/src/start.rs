@@ -1,0 +1,111 @@
+//! Founding a cluster, and putting a node together.
+
+use std::{
+    io,
+    net::{TcpListener, ToSocketAddrs},
+    sync::{Arc, atomic::AtomicBool},
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use disk::{Opened, Standing};
+use mio::Poll;
+use node::Config;
+use rustix::process::{Resource, getrlimit};
+use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
+use socket2::{Domain, Socket, Type};
+use wire::{Charter, ClusterId, Policy};
+
+use crate::{
+    DataFolder, MAX_DEPTH, clock,
+    core::Core,
+    door,
+    drill::{self, Gate},
+    inbound::Inbound,
+    inbox::Postbox,
+    outbound::Outbound,
+    writers::Writers,
+};
+
+/// Notes that wait for a drill to read them.
+const NOTES: usize = 4096;
+
+pub struct Options {
+    /// For clients and other nodes, as `host:port`.
+    pub listen: String,
+    pub http: String,
+    /// If given, a folder of any other cluster is refused.
+    pub cluster: Option<ClusterId>,
+    pub drill: bool,
+}
+
+/// Makes an unused folder the first node of a new cluster. Nothing is served until [`serve`].
+pub fn found(folder: &DataFolder, config: &Config, cluster: ClusterId, replicas: u8, policy: Policy) -> Result<()> {
+    let charter = Charter { cluster, replicas, max_depth: MAX_DEPTH };
+    folder.disk().found(config, charter, policy).with_context(|| folder.unusable())
+}
+
+/// Runs a node on this thread, until SIGINT or SIGTERM or until it cannot go on.
+pub fn serve(folder: &DataFolder, config: &Config, options: &Options) -> Result<()> {
+    // Ports come first, so that a mistake in them leaves the disk untouched. They listen only once the node can answer.
+    let (frames, http) = (bind(&options.listen, "--listen")?, bind(&options.http, "--http")?);
+    // Without a handler, a write beyond the limit on file size would kill the process instead of failing.
+    signal_hook::flag::register(SIGXFSZ, Arc::default())?;
+    let opened = folder.disk().open(config, options.cluster, clock::now(Duration::ZERO, 0));
+    let Opened { node, standing, log, snapshots, .. } = opened.with_context(|| folder.unusable())?;
+    report(&standing);
+
+    let poll = Poll::new()?;
+    let (postbox, inbox) = Postbox::new(poll.registry())?;
+    let open_files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+    let inbound = Inbound::new(listen(frames, "--listen")?, poll.registry(), open_files)?;
+    let outbound = Outbound::new(config.addr.clone(), postbox.clone());
+    let writers = Writers::spawn(log, snapshots, &postbox)?;
+    let notes = tokio::sync::broadcast::Sender::new(if options.drill { NOTES } else { 1 });
+    let controls = options.drill.then(|| drill::router(postbox, notes.subscribe()));
+    door::open(listen(http, "--http")?, config.addr.clone(), controls.unwrap_or_default())?;
+
+    let stop = stop_signal()?;
+    tracing::info!("{} serves on {}, and HTTP on {}", config.name, config.addr, options.http);
+    Core { node, poll, inbox, inbound, outbound, writers, gate: Gate::default(), notes }.run(&stop)
+}
+
+/// Set by SIGINT or SIGTERM.
+pub fn stop_signal() -> io::Result<Arc<AtomicBool>> {
+    let stop = Arc::default();
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register(signal, Arc::clone(&stop))?;
+    }
+    Ok(stop)
+}
+
+fn bind(addr: &str, flag: &str) -> Result<Socket> {
+    let bind = || -> io::Result<Socket> {
+        let addr = addr.to_socket_addrs()?.next().ok_or(io::ErrorKind::NotFound)?;
+        let socket = Socket::new(Domain::for_address(addr), Type::STREAM, None)?;
+        socket.set_reuse_address(true)?;
+        socket.set_nonblocking(true)?;
+        socket.bind(&addr.into())?;
+        Ok(socket)
+    };
+    bind().with_context(|| format!("cannot listen on {addr}; stop what uses that port, or give {flag} another"))
+}
+
+fn listen(socket: Socket, flag: &str) -> Result<TcpListener> {
+    // All clients come at once when a leader changes. The system cuts this down to its own limit.
+    socket.listen(1 << 16).with_context(|| format!("cannot listen on the port of {flag}; give it another"))?;
+    Ok(socket.into())
+}
+
+fn report(standing: &Standing) {
+    match standing {
+        Standing::New => tracing::info!("the data folder is empty: this is a new node, which waits to join"),
+        Standing::Vouched => tracing::info!("the witness vouches for the data folder"),
+        Standing::Unvouched => tracing::warn!(
+            "there is no witness, as after a power cut: replicas here count for nothing until the others vouch for them"
+        ),
+        Standing::SetAside { reason, place } => {
+            tracing::warn!("{reason}. The files were moved to {place}/, and this is a new node, which waits to join");
+        }
+    }
+}

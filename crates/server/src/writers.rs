@@ -1,0 +1,94 @@
+//! The threads that wait for the disk, so that the core thread never does. The first error stops the node.
+//!
+//! Their queues are bounded by the node, which waits to hear of its writes before it makes many more.
+
+use std::{
+    io,
+    sync::mpsc::{self, Receiver, Sender},
+    thread,
+};
+
+use disk::{Chore, Directory, Log, Snapshots};
+use node::{Event, LogWrite, SnapshotId, SnapshotWrite};
+
+use crate::inbox::{Message, Postbox};
+
+pub enum LogTask {
+    Write(LogWrite),
+    Trim,
+}
+
+pub struct Writers {
+    log: Sender<LogTask>,
+    snapshots: Sender<(SnapshotId, SnapshotWrite)>,
+}
+
+impl Writers {
+    pub fn spawn(log: Log<Directory>, snapshots: Snapshots<Directory>, postbox: &Postbox) -> io::Result<Writers> {
+        let chores = spawn("log-chores", postbox, |chores, _| chores.into_iter().try_for_each(Chore::run))?;
+        Ok(Writers {
+            log: spawn("log", postbox, move |tasks, postbox| commit_groups(log, &tasks, &chores, postbox))?,
+            snapshots: spawn("snapshots", postbox, |writes, postbox| write_snapshots(snapshots, writes, postbox))?,
+        })
+    }
+
+    // A thread that no longer listens has failed, and its error is already in the inbox.
+    pub fn log(&self, task: LogTask) {
+        let _ = self.log.send(task);
+    }
+
+    pub fn snapshot(&self, id: SnapshotId, write: SnapshotWrite) {
+        let _ = self.snapshots.send((id, write));
+    }
+}
+
+fn spawn<T: Send + 'static>(
+    name: &str,
+    postbox: &Postbox,
+    work: impl FnOnce(Receiver<T>, &Postbox) -> io::Result<()> + Send + 'static,
+) -> io::Result<Sender<T>> {
+    let ((sender, tasks), postbox) = (mpsc::channel(), postbox.clone());
+    thread::Builder::new().name(name.into()).spawn(move || {
+        if let Err(error) = work(tasks, &postbox) {
+            postbox.post(Message::DiskFailed(error));
+        }
+    })?;
+    Ok(sender)
+}
+
+/// Group commit: whatever arrives during one sync shares the next.
+fn commit_groups(
+    mut log: Log<Directory>,
+    tasks: &Receiver<LogTask>,
+    chores: &Sender<Chore<Directory>>,
+    postbox: &Postbox,
+) -> io::Result<()> {
+    loop {
+        if let Some(chore) = log.chore() {
+            let _ = chores.send(chore);
+        }
+        let Ok(first) = tasks.recv() else { return Ok(()) };
+        for task in [first].into_iter().chain(tasks.try_iter()) {
+            match task {
+                LogTask::Write(write) => log.append(&write),
+                LogTask::Trim => log.trim(),
+            }
+        }
+        if let Some(number) = log.sync()? {
+            postbox.post(Message::Event(Event::Logged(number)));
+        }
+    }
+}
+
+fn write_snapshots(
+    mut snapshots: Snapshots<Directory>,
+    writes: Receiver<(SnapshotId, SnapshotWrite)>,
+    postbox: &Postbox,
+) -> io::Result<()> {
+    for (id, write) in writes {
+        if let Some(event) = snapshots.write(id, write)? {
+            postbox.post(Message::Event(event));
+        }
+    }
+    Ok(())
+}
