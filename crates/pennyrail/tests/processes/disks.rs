@@ -1,0 +1,139 @@
+//! Folders that are busy, foreign, wiped, full or without power.
+
+use std::{fs, process::Command, time::Duration};
+
+use wire::{DiskId, Role};
+
+use crate::harness::{Bench, assert_fails, eventually, run};
+
+/// Waits until the node votes again, on a disk that is not `old`.
+fn wait_for_new_voter(bench: &Bench, node: usize, old: DiskId) {
+    eventually(|| {
+        let status = bench.cluster.nodes[node].remote().status().ok().filter(|status| status.disk != old)?;
+        let replica = status.replicas.iter().find(|replica| matches!(replica.role, Role::Follower | Role::Leader))?;
+        replica.roster.voters.iter().all(|voter| voter.disk != old).then_some(())
+    });
+}
+
+#[test]
+fn a_folder_or_port_in_use_is_refused_and_its_node_goes_on() {
+    let bench = Bench::start(1);
+    let node = &bench.cluster.nodes[0];
+    assert_fails(&run(&node.command[1..]), "is in use by another process");
+    let other = bench.dir.path().join("other");
+    let taken = run(["node", "--data", other.to_str().unwrap(), "--listen", node.addr.as_str()]);
+    assert_fails(&taken, "give --listen another");
+    bench.pay(1);
+}
+
+#[test]
+fn a_used_folder_is_not_founded_again() {
+    let mut bench = Bench::start(1);
+    bench.pay(3);
+    bench.cluster.nodes[0].kill();
+    assert_fails(&run(["init", "--data", bench.cluster.nodes[0].data.to_str().unwrap()]), "has been used before");
+    bench.cluster.nodes[0].start().unwrap();
+    assert_eq!(bench.balance(), 3);
+}
+
+#[test]
+fn a_folder_of_another_cluster_is_refused() {
+    let (mut ours, mut theirs) = (Bench::start(1), Bench::start(1));
+    theirs.pay(2);
+    theirs.cluster.nodes[0].kill();
+
+    // It asks to join us from where it is.
+    let mut command = theirs.cluster.nodes[0].command.clone();
+    command.extend(["--join".into(), ours.cluster.nodes[0].addr.to_string()]);
+    assert_fails(&run(&command[1..]), "another cluster");
+    assert_eq!(ours.balance(), 0);
+
+    // It is put in the place of one of our folders.
+    ours.cluster.nodes[0].wipe().unwrap();
+    fs::rename(&theirs.cluster.nodes[0].data, &ours.cluster.nodes[0].data).unwrap();
+    assert_fails(&run(&ours.cluster.nodes[0].command[1..]), "belongs to another cluster");
+
+    fs::rename(&ours.cluster.nodes[0].data, &theirs.cluster.nodes[0].data).unwrap();
+    theirs.cluster.nodes[0].start().unwrap();
+    assert_eq!(theirs.balance(), 2);
+}
+
+#[test]
+fn the_wiped_founder_waits_for_the_others_and_joins_them() {
+    let mut bench = Bench::start(3);
+    bench.pay(5);
+    let old = bench.cluster.nodes[0].remote().status().unwrap().disk;
+    bench.cluster.nodes.iter_mut().for_each(|node| node.kill());
+    bench.cluster.nodes[0].wipe().unwrap();
+    bench.cluster.nodes[0].start().unwrap();
+    assert!(!bench.is_readable());
+    let alone = eventually(|| bench.cluster.nodes[0].remote().status().ok());
+    assert_eq!((alone.charter, alone.replicas.len()), (None, 0));
+
+    bench.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+    wait_for_new_voter(&bench, 0, old);
+    bench.cluster.nodes[1].kill();
+    assert_eq!(bench.balance(), 5);
+}
+
+#[test]
+fn a_damaged_folder_is_set_aside_and_its_node_joins_anew() {
+    let mut bench = Bench::start(3);
+    bench.pay(5);
+    let node = &mut bench.cluster.nodes[1];
+    let old = node.remote().status().unwrap().disk;
+    node.kill();
+    let mut segment = fs::read(node.data.join("log-00000001")).unwrap();
+    segment[90] ^= 1;
+    fs::write(node.data.join("log-00000001"), &segment).unwrap();
+    node.start().unwrap();
+    wait_for_new_voter(&bench, 1, old);
+    assert_eq!(fs::read(bench.cluster.nodes[1].data.join("rejected-1/log-00000001")).unwrap(), segment);
+    bench.cluster.nodes[0].kill();
+    assert_eq!(bench.balance(), 5);
+}
+
+#[test]
+fn a_failed_write_stops_the_node_and_loses_nothing_acknowledged() {
+    let mut bench = Bench::start(1);
+    bench.cluster.nodes[0].kill();
+    // In blocks of 512 bytes: room for the first few segments, and not for the next.
+    let mut limited = Command::new("sh");
+    limited.args(["-c", "ulimit -f 2048; exec \"$@\"", "sh"]).args(&bench.cluster.nodes[0].command);
+    let limited = std::thread::spawn(move || limited.output().unwrap());
+    let (mut sent, mut acknowledged) = (0, 0);
+    while !limited.is_finished() {
+        sent += 1000;
+        acknowledged += bench.pay_within(1000, Duration::from_secs(2)).iter().flatten().count() as u64;
+    }
+    assert_fails(&limited.join().unwrap(), "free some space");
+    bench.cluster.nodes[0].start().unwrap();
+    assert!(acknowledged > 0 && (acknowledged..=sent).contains(&bench.balance()));
+}
+
+#[test]
+fn after_a_power_cut_the_cluster_comes_back_by_itself() {
+    let mut bench = Bench::start(3);
+    for round in 1..=3 {
+        bench.pay(5);
+        bench.cluster.nodes.iter_mut().for_each(|node| node.lose_power().unwrap());
+        bench.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+        assert_eq!(bench.balance(), 5 * round);
+    }
+}
+
+#[test]
+fn after_a_power_cut_that_a_voter_does_not_survive_it_waits_for_trust() {
+    let mut bench = Bench::start(3);
+    bench.pay(5);
+    let lost = bench.leader();
+    bench.cluster.nodes.iter_mut().for_each(|node| node.lose_power().unwrap());
+    let survivors = [(lost + 1) % 3, (lost + 2) % 3];
+    survivors.iter().for_each(|&node| bench.cluster.nodes[node].start().unwrap());
+    assert!(!bench.is_readable());
+
+    let trust = run(["trust", "--node", bench.cluster.nodes[survivors[0]].addr.as_str()]);
+    assert!(trust.status.success(), "{trust:?}");
+    bench.pay(1);
+    assert_eq!(bench.balance(), 6);
+}

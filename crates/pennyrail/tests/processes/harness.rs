@@ -1,0 +1,106 @@
+//! A local cluster with one currency and one wallet.
+
+use std::{
+    ffi::OsStr,
+    process::{Command, Output},
+    thread,
+    time::{Duration, Instant},
+};
+
+use client::{Client, Commit, PayError, Wait};
+use ledger::{AccountId, Currency, Transfer};
+use server::local::{Cluster, Plan};
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+
+pub const PROGRAM: &str = env!("CARGO_BIN_EXE_pennyrail");
+
+/// Generous, since many of these clusters may share two cores.
+pub const PATIENCE: Duration = Duration::from_secs(60);
+
+pub struct Bench {
+    pub cluster: Cluster,
+    pub client: Client,
+    pub runtime: Runtime,
+    pub dir: TempDir,
+}
+
+impl Bench {
+    pub fn start(nodes: usize) -> Bench {
+        let dir = tempfile::tempdir().unwrap();
+        let plan =
+            Plan { program: PROGRAM.into(), dir: dir.path().into(), nodes, replicas: 3, base_port: None, drill: true };
+        let mut cluster = Cluster::start(&plan).unwrap();
+        cluster.wait_until_serving(PATIENCE).unwrap();
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let client = runtime.block_on(async {
+            let client =
+                Client::new(cluster.nodes.iter().map(|node| node.addr.clone()).collect()).with_timeout(PATIENCE);
+            client.issue(currency(), 1_000_000_000.try_into().unwrap()).await.unwrap();
+            client.open(wallet(), currency()).await.unwrap();
+            client
+        });
+        Bench { cluster, client, runtime, dir }
+    }
+
+    /// Pays the wallet 1, `count` times at once.
+    pub fn pay_within(&self, count: usize, timeout: Duration) -> Vec<Result<Commit, PayError>> {
+        let (from, amount) = (AccountId::reserve(currency()), 1.try_into().unwrap());
+        let transfer = |_| Transfer { id: client::new_transfer_id(), from, to: wallet(), amount };
+        let transfers: Vec<_> = (0..count).map(transfer).collect();
+        self.runtime.block_on(self.client.with_timeout(timeout).transfer_batch(&transfers, Wait::Settled))
+    }
+
+    pub fn pay(&self, count: usize) {
+        self.pay_within(count, PATIENCE).into_iter().for_each(|outcome| assert!(outcome.unwrap().settled));
+    }
+
+    pub fn balance(&self) -> u64 {
+        self.runtime.block_on(self.client.account(wallet())).unwrap().unwrap().balance
+    }
+
+    pub fn is_readable(&self) -> bool {
+        self.runtime.block_on(self.client.with_timeout(Duration::from_secs(3)).account(wallet())).is_ok()
+    }
+
+    pub fn leader(&mut self) -> usize {
+        let shards = self.cluster.wait_until_serving(PATIENCE).unwrap();
+        self.cluster.nodes.iter().position(|node| node.addr == shards[0].leader).unwrap()
+    }
+}
+
+impl Drop for Bench {
+    fn drop(&mut self) {
+        self.cluster.nodes.iter().for_each(|node| node.remove_witness().unwrap());
+    }
+}
+
+fn currency() -> Currency {
+    "PNY".parse().unwrap()
+}
+
+fn wallet() -> AccountId {
+    1001.into()
+}
+
+pub fn run(args: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Output {
+    Command::new(PROGRAM).args(args).output().unwrap()
+}
+
+#[track_caller]
+pub fn assert_fails(output: &Output, advice: &str) {
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.code() == Some(1) && said.contains(advice), "{}: {said}", output.status);
+}
+
+#[track_caller]
+pub fn eventually<T>(mut check: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        match check() {
+            Some(found) => return found,
+            None => assert!(Instant::now() < deadline, "it never happened"),
+        }
+        thread::sleep(Duration::from_millis(50));
+    }
+}

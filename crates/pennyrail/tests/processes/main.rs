@@ -1,0 +1,7 @@
+//! Real processes, sockets and files: what an operator or a bad client can do to them.
+
+mod controls;
+mod disks;
+mod harness;
+mod sockets;
+mod up;

@@ -1,0 +1,89 @@
+//! Clients that do not play by the rules get an error or a closed connection, and others are still served.
+
+use std::{
+    io::{Read, Write},
+    net::TcpStream,
+};
+
+use wire::{Answer, Hello, MAX_FRAME_BYTES, Op, Request, Response};
+
+use crate::harness::{Bench, PATIENCE};
+
+fn connect(bench: &Bench) -> TcpStream {
+    let socket = TcpStream::connect(bench.cluster.nodes[0].addr.as_str()).unwrap();
+    socket.set_nodelay(true).unwrap();
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    socket
+}
+
+fn hello() -> Vec<u8> {
+    let mut bytes = Vec::new();
+    wire::encode(&Hello::Client, &mut bytes);
+    bytes
+}
+
+fn frame(ids: std::ops::Range<u64>, op: &Op) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    wire::encode(&ids.map(|id| Request { id, relay: false, op: op.clone() }).collect::<Vec<_>>(), &mut bytes);
+    bytes
+}
+
+fn responses(socket: &mut TcpStream, count: usize) -> Vec<Response> {
+    let (mut bytes, mut responses) = (Vec::new(), Vec::new());
+    while responses.len() < count {
+        let mut buffer = [0; 64 << 10];
+        let read = socket.read(&mut buffer).unwrap();
+        assert!(read > 0, "closed after {responses:?}");
+        bytes.extend_from_slice(&buffer[..read]);
+        let mut rest = &bytes[..];
+        while let Some(frame) = wire::decode::<Vec<Response>>(&mut rest, MAX_FRAME_BYTES).unwrap() {
+            responses.extend(frame);
+        }
+        bytes = rest.to_vec();
+    }
+    responses
+}
+
+#[test]
+fn a_bad_frame_is_told_what_is_wrong_and_closed() {
+    let bench = Bench::start(1);
+    for (bytes, advice) in [
+        (b"GET / HTTP/1.1\r\n\r\n".to_vec(), "HTTP port"),
+        (vec![2, 0, 0, 0, 200, 0], "version 200"),
+        ([hello(), vec![1, 0, 16, 0]].concat(), "over the limit of 1048576"),
+        ([hello(), vec![3, 0, 0, 0, wire::VERSION, 255, 255]].concat(), "not a Pennyrail message"),
+    ] {
+        let mut socket = connect(&bench);
+        socket.write_all(&bytes).unwrap();
+        let responses = responses(&mut socket, 1);
+        assert!(matches!(&responses[..], [Response { id: 0, answer: Answer::Invalid(said) }] if said.contains(advice)));
+        assert_eq!(socket.read(&mut [0]).unwrap(), 0);
+    }
+    bench.pay(1);
+}
+
+#[test]
+fn frames_may_arrive_in_any_pieces_and_be_larger_than_a_turn() {
+    let bench = Bench::start(1);
+    let mut socket = connect(&bench);
+    let op = Op::Read(7.into());
+    for byte in [hello(), frame(1..3, &op)].concat() {
+        socket.write_all(&[byte]).unwrap();
+    }
+    socket.write_all(&[frame(3..30_000, &op), frame(30_000..30_001, &op)].concat()).unwrap();
+    let mut ids: Vec<u64> = responses(&mut socket, 30_000).iter().map(|response| response.id).collect();
+    ids.sort();
+    assert!(ids.into_iter().eq(1..=30_000));
+}
+
+#[test]
+fn a_client_that_floods_and_never_reads_is_closed() {
+    let bench = Bench::start(1);
+    let mut socket = connect(&bench);
+    socket.write_all(&hello()).unwrap();
+    let flood = frame(1..100_000, &Op::Status);
+    let flooder = std::thread::spawn(move || (0..200).try_for_each(|_| socket.write_all(&flood)));
+    bench.pay(10);
+    assert!(flooder.join().unwrap().is_err());
+    assert_eq!(bench.balance(), 10);
+}

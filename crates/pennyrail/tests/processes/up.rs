@@ -1,0 +1,100 @@
+//! `pennyrail up`, as a script would use it.
+
+use std::{
+    fs,
+    net::{TcpListener, TcpStream},
+    path::Path,
+    process::{Child, Command, Stdio},
+};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+use server::DataFolder;
+
+use crate::harness::{PROGRAM, assert_fails, eventually, run};
+
+/// Killed when dropped.
+struct Running(Child);
+
+impl Running {
+    fn spawn(command: &mut Command) -> Running {
+        Running(command.stdout(Stdio::null()).spawn().unwrap())
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+fn up(dir: &Path, args: &[&str]) -> (Running, Vec<Value>) {
+    let mut up = Running::spawn(Command::new(PROGRAM).args(["up", "--data"]).arg(dir).args(args));
+    let text = eventually(|| {
+        assert_eq!(up.0.try_wait().unwrap(), None);
+        fs::read(dir.join("cluster.json")).ok()
+    });
+    (up, serde_json::from_slice::<Value>(&text).unwrap()["nodes"].as_array().unwrap().clone())
+}
+
+fn url(node: &Value, path: &str) -> String {
+    format!("{}{path}", node["http"].as_str().unwrap())
+}
+
+fn get(node: &Value, path: &str) -> Result<Value, ureq::Error> {
+    let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+    agent.get(url(node, path)).call()?.body_mut().read_json()
+}
+
+fn is_listening(node: &Value) -> bool {
+    TcpStream::connect(node["addr"].as_str().unwrap()).is_ok()
+}
+
+fn free_ports(count: u16) -> u16 {
+    let are_free = |base: &u16| (*base..base + count).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok());
+    eventually(|| Some(rand::random_range(30_100..32_700)).filter(are_free))
+}
+
+#[test]
+fn it_starts_stops_and_starts_again_without_its_first_folder() {
+    let dir = tempfile::tempdir().unwrap();
+    let base_port = free_ports(8).to_string();
+    let (mut first, nodes) =
+        up(dir.path(), &["--nodes", "4", "--shards", "3", "--no-autoscale", "--base-port", &base_port]);
+    let opened = run(["currency", "PNY", "500", "--json", "--node", nodes[1]["addr"].as_str().unwrap()]);
+    let currency: Value = serde_json::from_slice(&opened.stdout).unwrap();
+    let reserve = format!("/v1/accounts/{}", currency["reserve"].as_str().unwrap());
+    assert_eq!(get(&nodes[2], "/v1/shards").unwrap()["shards"].as_array().unwrap().len(), 3);
+    assert!(matches!(get(&nodes[0], "/drill/status"), Err(ureq::Error::StatusCode(404))));
+    assert_fails(&run(["up", "--data", dir.path().to_str().unwrap()]), "is in use by another process");
+
+    kill_process(Pid::from_raw(nodes[3]["pid"].as_i64().unwrap() as i32).unwrap(), Signal::KILL).unwrap();
+    eventually(|| DataFolder::lock(Path::new(nodes[3]["data"].as_str().unwrap()), dir.path()).ok());
+    let command: Vec<String> = serde_json::from_value(nodes[3]["command"].clone()).unwrap();
+    let by_hand = Running::spawn(Command::new(&command[0]).args(&command[1..]).stdin(Stdio::null()));
+    assert_eq!(eventually(|| get(&nodes[3], &reserve).ok())["balance"], json!(500));
+    drop(by_hand);
+
+    kill_process(Pid::from_child(&first.0), Signal::TERM).unwrap();
+    assert!(first.0.wait().unwrap().success() && !nodes.iter().any(is_listening));
+
+    fs::remove_dir_all(dir.path().join("n1")).unwrap();
+    let (second, nodes) = up(dir.path(), &[]);
+    assert_eq!(get(&nodes[0], &reserve).unwrap()["balance"], json!(500));
+
+    drop(second);
+    for node in nodes {
+        let data = Path::new(node["data"].as_str().unwrap());
+        eventually(|| DataFolder::lock(data, Path::new(server::WITNESS_DIR)).ok()).lose_power().unwrap();
+    }
+}
+
+#[test]
+fn a_port_in_use_founds_nothing() {
+    let (dir, base_port) = (tempfile::tempdir().unwrap(), free_ports(6));
+    let _taken = TcpListener::bind(("127.0.0.1", base_port + 3)).unwrap();
+    let output = run(["up", "--data", dir.path().to_str().unwrap(), "--base-port", &base_port.to_string()]);
+    assert_fails(&output, "choose another --base-port");
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
+}
