@@ -125,6 +125,7 @@ impl Core {
                 Some(Effect::Log(write)) => self.writers.log(LogTask::Write(write)),
                 Some(Effect::TrimLog) => self.writers.log(LogTask::Trim),
                 Some(Effect::Snapshot(id, write)) => self.writers.snapshot(id, write),
+                Some(Effect::Free(shard)) => self.writers.free(shard),
                 Some(Effect::Note(note)) => {
                     log(&note);
                     let _ = self.notes.send(Noted { micros: clock::since_1970().as_micros() as u64, note });

@@ -6,6 +6,7 @@
 //! | log | group commit |
 //! | log-chores | makes segments ready, and retires them |
 //! | snapshots | writes snapshot files |
+//! | free | frees the memory of shards that have gone |
 //! | http | the HTTP API, and a drill's controls |
 
 mod clock;

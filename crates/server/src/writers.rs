@@ -1,8 +1,9 @@
-//! The threads that wait for the disk, so that the core thread never does. The first error stops the node.
+//! The threads that wait for the disk or free a shard's memory, so that the core thread never does. The first error stops the node.
 //!
 //! Their queues are bounded by the node, which waits to hear of its writes before it makes many more.
 
 use std::{
+    any::Any,
     io,
     sync::mpsc::{self, Receiver, Sender},
     thread,
@@ -21,6 +22,7 @@ pub enum LogTask {
 pub struct Writers {
     log: Sender<LogTask>,
     snapshots: Sender<(SnapshotId, SnapshotWrite)>,
+    garbage: Sender<Box<dyn Any + Send>>,
 }
 
 impl Writers {
@@ -29,6 +31,10 @@ impl Writers {
         Ok(Writers {
             log: spawn("log", postbox, move |tasks, postbox| commit_groups(log, &tasks, &chores, postbox))?,
             snapshots: spawn("snapshots", postbox, |writes, postbox| write_snapshots(snapshots, writes, postbox))?,
+            garbage: spawn("free", postbox, |shards, _| {
+                shards.into_iter().for_each(drop);
+                Ok(())
+            })?,
         })
     }
 
@@ -39,6 +45,10 @@ impl Writers {
 
     pub fn snapshot(&self, id: SnapshotId, write: SnapshotWrite) {
         let _ = self.snapshots.send((id, write));
+    }
+
+    pub fn free(&self, shard: Box<dyn Any + Send>) {
+        let _ = self.garbage.send(shard);
     }
 }
 
