@@ -53,11 +53,15 @@ impl Books<'_> {
     pub fn pay(&mut self, transfer: Transfer, payee: Payee) -> Result<Applied, Refusal> {
         let key = transfer.from.key();
         self.own(key)?;
-        if let Some(first) = self.store.bucket(key).and_then(|it| it.history.outcome(transfer.from, transfer.id)) {
+        if let Some(first) = self.store.outcome(transfer.from, transfer.id) {
             let (outcome, replayed) = first.answer(&transfer);
             return Ok(Applied::Paid { outcome, replayed });
         }
-        let verdict = match self.store.account(transfer.from) {
+        let payer = self.store.account(transfer.from);
+        if transfer.id.date() <= self.store.floor(key, payer) {
+            return Err(Refusal::Forgotten);
+        }
+        let verdict = match payer {
             Some(payer) => judge(payer, self.currency_of(transfer.to, payee)?, transfer.amount),
             None => Err(Rejection::UnknownPayer),
         };
@@ -94,7 +98,7 @@ impl Books<'_> {
         Ok(Applied::Done)
     }
 
-    pub fn own(&self, key: Key) -> Result<(), Refusal> {
+    fn own(&self, key: Key) -> Result<(), Refusal> {
         if self.served.contains(key) { Ok(()) } else { Err(Refusal::NotOwner) }
     }
 

@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Account, AccountId, Amount, Currency, Delivery, Handoff, Marker, Outcome, Prefix, Stream, Transfer};
+use crate::{
+    Account, AccountId, Amount, Currency, Delivery, FileId, Handoff, Marker, Outcome, Prefix, Span, Stream, Transfer,
+};
 
 /// Any command may be applied late, twice, or in the wrong group: it is then refused, and changes nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +34,13 @@ pub enum Command {
     Handoff(Step),
     /// Takes the audit's cut of this number, unless it has been taken.
     Cut(u64),
+    /// This file is durable, and holds the rows of these spans.
+    Archived {
+        file: FileId,
+        spans: Vec<Span>,
+    },
+    /// Drops archived records, and raises their payers' floors.
+    Forget(Vec<Span>),
 }
 
 /// What the proposer knew of a payee. If the shard serves the payee when the command is applied, it looks itself.
@@ -109,6 +118,8 @@ pub enum Refusal {
     NotOwner,
     #[error("the payee is served elsewhere, and has not been checked")]
     PayeeUnchecked,
+    #[error("the id is not above the payer's floor, so only the archive can say what became of it")]
+    Forgotten,
     #[error("that id is reserved, or already exists with another currency or supply")]
     Taken,
     #[error("the shard is busy with another split or merge")]

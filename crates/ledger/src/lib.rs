@@ -1,7 +1,8 @@
 //! One shard's state machine. It knows nothing of Raft, sockets, disks or clocks.
 //!
-//! Start at `shard`, which decides who may do what. `books` moves money, `handoff` moves keys, and `store` holds
-//! the records. Replicas that apply the same commands reach the same state, down to the bytes of every parcel.
+//! Start at `shard`, which decides who may do what. `books` moves money, `handoff` moves keys, `history` moves
+//! records to the archive, and `store` holds it all. Replicas that apply the same commands reach the same state,
+//! down to the bytes of every parcel.
 
 mod account;
 mod books;
@@ -11,10 +12,10 @@ mod cursors;
 mod cut;
 mod digest;
 mod handoff;
+mod history;
 mod key;
 mod marker;
 mod receipt;
-mod record;
 mod shard;
 mod snapshot;
 mod store;
@@ -25,10 +26,13 @@ pub use command::{Applied, Command, Parcel, Payee, Refusal, Step};
 pub use currency::Currency;
 pub use cut::{Cut, Total, audit};
 pub use handoff::{Giving, Taking};
+pub use history::{
+    Bookmark, Entry, Fact, FileId, Finding, Forgetting, Gathering, Link, Page, Progress, Question, Record, Row, Search,
+    Span,
+};
 pub use key::{Key, Prefix};
 pub use marker::{Epoch, GroupId, Handoff, Marker, Receiver};
 pub use receipt::{Delivery, Outbox, Receipt, ReceiptId, Stream};
-pub use record::{Entry, Fact, FileId, Link, Record, Row};
 pub use shard::Shard;
 pub use snapshot::{CopyId, Restore, Slice};
 pub use transfer::{Amount, Outcome, Rejection, Timestamp, Transfer, TransferId};

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Account, AccountId, Applied, Command, Currency, Epoch, Giving, GroupId, Handoff, Key, Marker, Outbox, Prefix,
-    ReceiptId, Refusal, Stream, Taking, Timestamp, books::Books, cursors::Cursors, cut::Cuts, digest::digest,
-    handoff::Duty, snapshot::Copies, store::Store,
+    ReceiptId, Refusal, Stream, Taking, Timestamp, TransferId, books::Books, cursors::Cursors, cut::Cuts,
+    digest::digest, handoff::Duty, snapshot::Copies, store::Store,
 };
 
 pub struct Shard {
@@ -90,6 +90,8 @@ impl Shard {
             Command::Pay { transfer, payee } => self.books(at)?.pay(transfer, payee),
             Command::Deliver(delivery) => self.books(at)?.deliver(&delivery),
             Command::Acknowledge { stream, numbers } => self.books(at)?.acknowledge(stream, &numbers),
+            Command::Archived { file, spans } => self.books(at)?.archived(file, &spans),
+            Command::Forget(spans) => self.books(at)?.forget(&spans),
             Command::Handoff(step) => self.step(step),
             Command::Cut(number) => {
                 self.take_cut(number);
@@ -161,6 +163,11 @@ impl Shard {
         self.store.account(id).filter(|_| !is_staged).map(|account| account.currency)
     }
 
+    /// Whether a transfer with this payer and id would be answered from memory.
+    pub fn remembers(&self, payer: AccountId, id: TransferId) -> bool {
+        self.store.outcome(payer, id).is_some()
+    }
+
     pub fn is_credited(&self, payee: AccountId, receipt: ReceiptId) -> bool {
         self.serves(payee.key()) && self.cursors.get(receipt.stream, payee.key()) >= receipt.number
     }
@@ -173,6 +180,16 @@ impl Shard {
     /// Unacknowledged: served, frozen and staged.
     pub fn receipts(&self) -> u64 {
         self.store.counts().receipts
+    }
+
+    /// Records of history: served, frozen and staged.
+    pub fn records(&self) -> u64 {
+        self.store.counts().records
+    }
+
+    /// Those of them that are not in the archive yet.
+    pub fn unarchived(&self) -> u64 {
+        self.store.counts().unarchived
     }
 
     /// The streams that this shard has to deliver: its own, and those that merges brought.

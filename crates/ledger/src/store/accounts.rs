@@ -6,10 +6,11 @@ use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 
 use super::{
+    Header,
     narrow::{U48, U56},
     queue::Queue,
 };
-use crate::{Account, AccountId, Currency, FileId, Key};
+use crate::{Account, AccountId, Currency, FileId, Key, Link};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[repr(C, packed(4))]
@@ -27,6 +28,13 @@ pub(crate) struct StoredAccount {
 }
 
 const _: () = assert!(size_of::<StoredAccount>() == 52);
+
+impl StoredAccount {
+    /// Where its archived records are. It has no room for a date, and its bucket's is late enough.
+    pub fn link(self, header: &Header) -> Option<Link> {
+        self.file.map(|file| Link { file, newest: header.newest })
+    }
+}
 
 impl From<StoredAccount> for Account {
     fn from(StoredAccount { id, currency, balance, sequence, .. }: StoredAccount) -> Account {

@@ -78,6 +78,15 @@ impl Bucket {
         all.filter(move |(part, _)| *part >= from)
     }
 
+    pub(super) fn records(&self) -> u64 {
+        self.history.positions().end - self.history.positions().start
+    }
+
+    /// In a copy under way, the header can be ahead of the records.
+    pub(super) fn unarchived(&self) -> u64 {
+        self.history.positions().end.saturating_sub(self.header.archived.get())
+    }
+
     /// Frees one allocation or so. False once what is left is quick to drop.
     pub(super) fn shed(&mut self) -> bool {
         self.accounts.shed()

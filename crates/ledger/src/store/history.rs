@@ -89,7 +89,11 @@ impl StoredRecord {
             Kind::UnknownPayee => Fact::Rejected(Rejection::UnknownPayee),
             Kind::CurrencyMismatch => Fact::Rejected(Rejection::CurrencyMismatch),
         };
-        Record { at: Timestamp(self.at.get()), transfer: self.transfer, fact }
+        Record { at: self.at(), transfer: self.transfer, fact }
+    }
+
+    pub fn at(&self) -> Timestamp {
+        Timestamp(self.at.get())
     }
 
     pub fn account(&self) -> AccountId {

@@ -24,9 +24,12 @@ pub(crate) use self::{
     bucket::{Bucket, Header},
     copier::{Batch, Copier},
     history::StoredRecord,
-    narrow::U56,
+    narrow::{U48, U56},
 };
-use crate::{AccountId, Amount, Currency, Invalid, Key, Outbox, Prefix, Receipt, Stream, digest::digest};
+use crate::{
+    AccountId, Amount, Currency, Invalid, Key, Outbox, Prefix, Receipt, Record, Stream, Timestamp, TransferId,
+    digest::digest,
+};
 
 /// Allocations that one sweep frees.
 const SWEEP: usize = 1024;
@@ -84,6 +87,8 @@ pub(crate) struct Store {
 pub(crate) struct Counts {
     pub accounts: u64,
     pub receipts: u64,
+    pub records: u64,
+    pub unarchived: u64,
 }
 
 impl Store {
@@ -120,6 +125,17 @@ impl Store {
         self.buckets[self.numbers(prefix)].iter().filter_map(Option::as_deref)
     }
 
+    /// The first bucket of `prefix` that holds anything and is not below `from`, with its lowest key.
+    pub fn first_bucket(&self, prefix: Prefix, from: Key) -> Option<(Key, &Bucket)> {
+        let mut numbers = self.number(from.max(prefix.first()))..self.numbers(prefix).end;
+        numbers.find_map(|number| Some((self.key(number), self.buckets[number].as_deref()?)))
+    }
+
+    /// The prefix of this key's bucket.
+    pub fn prefix_of(&self, key: Key) -> Prefix {
+        Prefix::of(key, self.depth)
+    }
+
     pub fn header(&self, key: Key) -> Header {
         self.bucket(key).map(|bucket| bucket.header).unwrap_or_default()
     }
@@ -127,6 +143,16 @@ impl Store {
     pub fn account(&self, id: AccountId) -> Option<StoredAccount> {
         let key = id.key();
         self.bucket(key)?.accounts.get(key, id)
+    }
+
+    /// The remembered debit or rejection.
+    pub fn outcome(&self, payer: AccountId, id: TransferId) -> Option<Record> {
+        self.bucket(payer.key())?.history.outcome(payer, id)
+    }
+
+    /// No id of the payer at this key that is dated later has been forgotten.
+    pub fn floor(&self, key: Key, payer: Option<StoredAccount>) -> Timestamp {
+        Timestamp(payer.map_or_else(|| self.header(key).floor, |payer| payer.floor).get())
     }
 
     pub fn outbox(&self, stream: Stream) -> Option<&Outbox> {
@@ -157,7 +183,8 @@ impl Store {
     fn edit(&mut self, number: usize, key: Key, change: &Change) -> Result<Part, Invalid> {
         let bucket = self.buckets[number].get_or_insert_default();
         let (sum, counts) = (&mut self.digests[number], &mut self.counts);
-        Ok(match *change {
+        let before = (bucket.records(), bucket.unarchived());
+        let part = match *change {
             Change::Header(_, header) if header.forgotten.get() < bucket.header.forgotten.get() => {
                 return Err(Invalid("what is forgotten stays forgotten"));
             }
@@ -207,7 +234,10 @@ impl Store {
                 Part::Outbox(stream, number)
             }
             Change::Clear(_) => unreachable!("it is not a change to one bucket"),
-        })
+        };
+        counts.records = counts.records - before.0 + bucket.records();
+        counts.unarchived = counts.unarchived - before.1 + bucket.unarchived();
+        Ok(part)
     }
 
     /// Freeing millions of records would stall the thread, so that is left to `sweep`.
@@ -221,6 +251,8 @@ impl Store {
         for bucket in self.buckets[numbers].iter_mut().filter_map(Option::take) {
             self.counts.accounts -= bucket.accounts.len() as u64;
             self.counts.receipts -= bucket.outboxes.values().map(|outbox| outbox.receipts.len() as u64).sum::<u64>();
+            self.counts.records -= bucket.records();
+            self.counts.unarchived -= bucket.unarchived();
             self.garbage.push(bucket);
         }
         Ok(())

@@ -4,6 +4,9 @@ use ledger::*;
 
 pub struct Group {
     pub shard: Shard,
+    /// The walks of two leaders, each unaware of the other.
+    pub gatherings: [Gathering; 2],
+    pub forgetting: Option<Forgetting>,
     depth: u8,
     second: Option<Shard>,
     snapshot: Option<(CopyId, Restore)>,
@@ -11,7 +14,7 @@ pub struct Group {
 
 impl Group {
     pub fn new(shard: Shard, depth: u8) -> Group {
-        Group { shard, depth, second: None, snapshot: None }
+        Group { shard, gatherings: Default::default(), forgetting: None, depth, second: None, snapshot: None }
     }
 
     pub fn apply(&mut self, at: Timestamp, command: &Command) -> Result<Applied, Refusal> {
@@ -23,7 +26,8 @@ impl Group {
         if let Some(second) = &mut self.second {
             assert_eq!(second.apply(at, command.clone()), result);
             assert_eq!(second.digest(), self.shard.digest(), "replicas differ after {command:?}");
-            assert_eq!((second.accounts(), second.receipts()), (self.shard.accounts(), self.shard.receipts()));
+            let counts = |shard: &Shard| [shard.accounts(), shard.receipts(), shard.records(), shard.unarchived()];
+            assert_eq!(counts(second), counts(&self.shard));
             second.sweep();
         }
         result

@@ -1,7 +1,9 @@
 //! Several shards against a plain model of the money. Commands are made from committed state, as a leader would
 //! make them, and then arrive late, twice, damaged or at the wrong group. Each group also has a second replica,
 //! again and again restored from a snapshot taken while all this goes on, which must behave exactly alike.
+//! History is archived and forgotten within moments, by walks that go on across handoffs.
 
+mod archive;
 mod group;
 mod model;
 mod world;

@@ -1,6 +1,6 @@
 //! What the answers so far imply, with no notion of shards.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::*;
 
@@ -9,16 +9,23 @@ pub struct Model {
     /// With every committed transfer counted on both sides, whether or not its credit has arrived.
     pub accounts: BTreeMap<AccountId, Account>,
     pub outcomes: BTreeMap<(AccountId, TransferId), (Transfer, Outcome)>,
+    too_old: BTreeSet<(AccountId, TransferId)>,
 }
 
 impl Model {
+    pub fn looked_up(&mut self, Transfer { from, id, .. }: Transfer, first: Option<Record>) {
+        let found = first.map(|record| (record.transfer, record.outcome().unwrap()));
+        assert_eq!(found, self.outcomes.get(&(from, id)).copied());
+        self.too_old.extend(found.is_none().then_some((from, id)));
+    }
+
     pub fn paid(&mut self, transfer: Transfer, outcome: Outcome, replayed: bool) {
         if let Some(&(first, first_outcome)) = self.outcomes.get(&(transfer.from, transfer.id)) {
             let conflict = Outcome::Rejected(Rejection::IdempotencyConflict);
             assert_eq!((outcome, replayed), if first == transfer { (first_outcome, true) } else { (conflict, false) });
             return;
         }
-        assert!(!replayed);
+        assert!(!replayed && !self.too_old.contains(&(transfer.from, transfer.id)));
         self.outcomes.insert((transfer.from, transfer.id), (transfer, outcome));
         let amount = transfer.amount.get();
         match outcome {

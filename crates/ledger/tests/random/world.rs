@@ -1,15 +1,25 @@
 //! The groups, and every command that was ever made for them.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use ledger::*;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 
-use crate::{group::Group, model::Model};
+use crate::{archive::Archive, group::Group, model::Model};
 
 /// What the runs must reach, or they would prove little.
-pub const EVENTS: &[&str] = &["split", "merge", "abort", "repack", "repack when sealed", "restore", "partial delivery"];
+pub const EVENTS: &[&str] = &[
+    "split",
+    "merge",
+    "abort",
+    "repack",
+    "repack when sealed",
+    "restore",
+    "partial delivery",
+    "forgotten outcome",
+    "id too old",
+];
 
 pub struct World<'a> {
     rng: SmallRng,
@@ -20,6 +30,7 @@ pub struct World<'a> {
     sent: Vec<(GroupId, Command)>,
     markers: Vec<Marker>,
     model: Model,
+    archive: Archive,
     /// Whether commands arrive promptly and whole.
     calm: bool,
     reached: &'a mut BTreeMap<&'static str, u64>,
@@ -34,8 +45,9 @@ impl<'a> World<'a> {
         let mut rng = SmallRng::seed_from_u64(seed);
         let depth = rng.random_range(1..=4);
         let groups = BTreeMap::from([(GroupId(0), Group::new(Shard::root(GroupId(0), depth), depth))]);
-        let (sent, markers, model) = Default::default();
-        let mut world = World { rng, depth, now: Timestamp(1000), groups, sent, markers, model, calm: false, reached };
+        let (sent, markers, model, archive) = Default::default();
+        let mut world =
+            World { rng, depth, now: Timestamp(1000), groups, sent, markers, model, archive, calm: false, reached };
         world.send(GroupId(0), Command::Issue { currency: pny(), supply: 1000.try_into().unwrap() });
         world
     }
@@ -43,7 +55,7 @@ impl<'a> World<'a> {
     pub fn stir(&mut self) {
         self.now.0 += 1;
         let group = self.any_group();
-        match self.rng.random_range(0..100) {
+        match self.rng.random_range(0..120) {
             0..2 => self.open(),
             2..20 => self.pay(),
             20..27 => self.deliver(group),
@@ -54,6 +66,9 @@ impl<'a> World<'a> {
                 let is_restored = self.groups.get_mut(&group).unwrap().snapshot(records);
                 self.count("restore", is_restored);
             }
+            80..92 => self.gather(group),
+            92..97 => self.forget(group),
+            97 => self.check_statement(),
             _ => {
                 let age = self.rng.random_range(0..self.sent.len()) >> self.rng.random_range(0..8);
                 let (meant, command) = self.sent[self.sent.len() - 1 - age].clone();
@@ -81,11 +96,42 @@ impl<'a> World<'a> {
         let held: u64 = self.living().iter().map(|&group| self.shard(group).accounts()).sum();
         assert_eq!(held, self.model.accounts.len() as u64);
         for (&id, &account) in &self.model.accounts {
-            assert_eq!(self.shard(self.owner(id.key()).unwrap()).account(id), Ok(Some(account)));
+            let shard = self.shard(self.owner(id.key()).unwrap());
+            assert_eq!(shard.account(id), Ok(Some(account)));
+            self.archive.check_statement(shard, id, 7);
         }
         for (transfer, _) in self.model.outcomes.clone().into_values() {
             let retry = Command::Pay { transfer, payee: Payee::Unchecked };
-            assert!(self.send(self.owner(transfer.from.key()).unwrap(), retry).is_some_and(|result| result.is_ok()));
+            let result = self.send(self.owner(transfer.from.key()).unwrap(), retry);
+            assert!(matches!(result, Some(Ok(_) | Err(Refusal::Forgotten))), "{result:?}");
+        }
+    }
+
+    fn gather(&mut self, id: GroupId) {
+        let group = self.groups.get_mut(&id).unwrap();
+        let gathering = &mut group.gatherings[self.rng.random_range(0..2)];
+        if gathering.step(&group.shard, self.rng.random_range(1..12)) && self.rng.random_bool(0.7) {
+            return;
+        }
+        let Gathering { rows, steps, .. } = std::mem::replace(gathering, gathering.successor(&group.shard));
+        let file = self.archive.write(rows);
+        steps.into_iter().for_each(|spans| _ = self.send(id, Command::Archived { file, spans }));
+    }
+
+    fn forget(&mut self, id: GroupId) {
+        let group = self.groups.get_mut(&id).unwrap();
+        let (window, limit) = (Duration::from_millis(self.rng.random_range(0..500)), self.rng.random_range(0..200));
+        let forgetting = group.forgetting.get_or_insert_with(|| Forgetting::new(&group.shard, window, limit));
+        match forgetting.step(&group.shard, self.now, self.rng.random_range(1..30)) {
+            Some(spans) => _ = self.send(id, Command::Forget(spans)),
+            None => group.forgetting = None,
+        }
+    }
+
+    fn check_statement(&mut self) {
+        let (id, limit) = (*self.model.accounts.keys().choose(&mut self.rng).unwrap(), self.rng.random_range(1..30));
+        if let Some(owner) = self.owner(id.key()) {
+            self.archive.check_statement(self.shard(owner), id, limit);
         }
     }
 
@@ -99,7 +145,7 @@ impl<'a> World<'a> {
             0 | 20.. => AccountId::reserve(pny()),
             id => AccountId::from(id),
         });
-        let id = TransferId::new(Timestamp(self.now.0 / 16), 0);
+        let id = TransferId::new(Timestamp(self.now.0 / 16 - self.rng.random_range(0..50u64).pow(3) / 2500), 0);
         let transfer = Transfer { id, from, to, amount: self.rng.random_range(1..30).try_into().unwrap() };
         let payee = if self.model.accounts.contains_key(&to) { Payee::Holds(pny()) } else { Payee::Missing };
         if let Some(owner) = self.owner(from.key()).filter(|_| from != to) {
@@ -200,6 +246,11 @@ impl<'a> World<'a> {
             }
             (&Command::Pay { transfer, .. }, &Ok(Applied::Paid { outcome, replayed })) => {
                 self.model.paid(transfer, outcome, replayed)
+            }
+            (&Command::Pay { transfer, .. }, Err(Refusal::Forgotten)) => {
+                let first = self.archive.outcome(self.shard(group), transfer);
+                self.count(if first.is_some() { "forgotten outcome" } else { "id too old" }, true);
+                self.model.looked_up(transfer, first);
             }
             (Command::Handoff(step), Ok(Applied::Done)) => match step {
                 Step::Import { handoff, .. } => self.count(if handoff.is_split() { "split" } else { "merge" }, true),

@@ -1,4 +1,4 @@
-//! History: one record for each change of a balance and for each rejection, and the rows that the archive makes of them.
+//! One record for each change of a balance and for each rejection, and the rows that the archive makes of them.
 
 use std::{fmt, num::NonZeroU64};
 
@@ -69,6 +69,11 @@ impl Record {
             Fact::Rejected(rejection) => Some(Outcome::Rejected(rejection)),
             Fact::Issued(_) | Fact::Credited(_) => None,
         }
+    }
+
+    /// Whether it is the rejection of a payer that did not exist.
+    pub(super) fn is_strangers(&self) -> bool {
+        self.fact == Fact::Rejected(Rejection::UnknownPayer)
     }
 
     /// What a later transfer with this payer and id is told, and whether that is a replay.

@@ -1,0 +1,129 @@
+//! A leader's paced walks over its buckets, to find what to archive and what to forget. They only read, and the
+//! shard may change in any way between their steps: the commands that they lead to are checked when applied.
+
+use std::{ops::Range, time::Duration};
+
+use super::{Link, Row, Span};
+use crate::{Key, Shard, Timestamp, store::Bucket};
+
+/// The rows of one archive file, as they are collected.
+#[derive(Default)]
+pub struct Gathering {
+    pub rows: Vec<Row>,
+    /// What each step collected: the spans of one `Archived` command.
+    pub steps: Vec<Vec<Span>>,
+    walk: Walk,
+    /// The positions collected so far in the bucket where the last step stopped.
+    partial: Option<Range<u64>>,
+}
+
+impl Gathering {
+    /// Collects up to `records` more. False once it has passed the shard's last bucket.
+    pub fn step(&mut self, shard: &Shard, records: u32) -> bool {
+        let (mut left, mut spans) = (u64::from(records), Vec::new());
+        while left > 0
+            && let Some((key, bucket)) = self.walk.current(shard)
+        {
+            let archived = bucket.header.archived.get();
+            // An account's rows in a file must run on from its link without a gap. If another file has moved the
+            // links in this bucket meanwhile, the rest of it waits.
+            let taken = self.partial.take().unwrap_or(archived..archived);
+            let held = if taken.start == archived { bucket.history.positions().end } else { taken.end };
+            let (start, end) = (taken.end, held.min(taken.end + left));
+            for (_, stored) in bucket.history.from(start).take((end - start) as usize) {
+                let record = stored.record();
+                let own = || shard.store.account(record.account())?.link(&bucket.header);
+                let previous: Option<Link> = if record.is_strangers() { bucket.header.strangers } else { own() };
+                self.rows.push(Row { record, previous });
+            }
+            spans.extend((start < end).then_some(Span { key, start, end }));
+            left -= (end - start).max(1);
+            if end < held {
+                self.partial = Some(archived..end);
+            } else {
+                self.walk.advance(shard);
+            }
+        }
+        self.steps.extend((!spans.is_empty()).then_some(spans));
+        self.walk.current(shard).is_some()
+    }
+
+    /// The next file's gathering. It starts after the last bucket that this one touched, so that a hot bucket
+    /// cannot starve the rest.
+    pub fn successor(&self, shard: &Shard) -> Gathering {
+        let mut walk = self.walk;
+        if self.partial.is_some() {
+            walk.advance(shard);
+        }
+        Gathering { walk: if walk.current(shard).is_some() { walk } else { Walk::default() }, ..Gathering::default() }
+    }
+}
+
+/// One pass in search of archived records that have been held long enough.
+pub struct Forgetting {
+    window: Duration,
+    /// The shard's records, and how many of them are over its limit.
+    held: u64,
+    excess: u64,
+    walk: Walk,
+    /// In the bucket where the last step stopped: the position reached, and the one that the excess asks for.
+    partial: Option<(u64, u64)>,
+}
+
+impl Forgetting {
+    /// If the shard holds over `limit` records, each bucket gives up its share of the excess, however young.
+    pub fn new(shard: &Shard, window: Duration, limit: u64) -> Forgetting {
+        let held = shard.records();
+        Forgetting { window, held, excess: held.saturating_sub(limit), walk: Walk::default(), partial: None }
+    }
+
+    /// The spans of one `Forget` command, of up to `records` records. None once the pass is over.
+    pub fn step(&mut self, shard: &Shard, now: Timestamp, records: u32) -> Option<Vec<Span>> {
+        self.walk.current(shard)?;
+        // A record from a clock that was far ahead must not hold up those behind it.
+        let young = now.minus(self.window)..=now.plus(self.window);
+        let (mut left, mut spans) = (u64::from(records), Vec::new());
+        while left > 0
+            && let Some((key, bucket)) = self.walk.current(shard)
+        {
+            let held = bucket.history.positions();
+            let share = ((held.end - held.start) * self.excess).div_ceil(self.held.max(1));
+            let (reached, forced) = self.partial.take().unwrap_or((held.start, held.start + share));
+            let start = reached.max(held.start);
+            let archived = bucket.history.from(start).take_while(|(at, _)| *at < bucket.header.archived.get());
+            let due = archived.take_while(|(at, stored)| *at < forced || !young.contains(&stored.at()));
+            let count = due.take(left as usize).count() as u64;
+            spans.extend((count > 0).then_some(Span { key, start, end: start + count }));
+            if count == left {
+                self.partial = Some((start + count, forced));
+            } else {
+                self.walk.advance(shard);
+            }
+            left -= count.max(1);
+        }
+        Some(spans)
+    }
+}
+
+/// The lowest key of the bucket that has been reached, or None after the last.
+#[derive(Clone, Copy)]
+struct Walk(Option<Key>);
+
+impl Default for Walk {
+    fn default() -> Self {
+        Walk(Some(Key(0)))
+    }
+}
+
+impl Walk {
+    /// The first served bucket that is not behind it. Once found, that stays the answer while it is served.
+    fn current<'a>(&mut self, shard: &'a Shard) -> Option<(Key, &'a Bucket)> {
+        let found = self.0.zip(shard.served()).and_then(|(from, served)| shard.store.first_bucket(served, from));
+        self.0 = found.map(|(key, _)| key);
+        found
+    }
+
+    fn advance(&mut self, shard: &Shard) {
+        self.0 = self.0.and_then(|key| shard.store.prefix_of(key).last().0.checked_add(1)).map(Key);
+    }
+}

@@ -1,0 +1,52 @@
+//! An archive in memory, and searches run to their end against it.
+
+use ledger::*;
+
+#[derive(Default)]
+pub struct Archive(Vec<Vec<Row>>);
+
+impl Archive {
+    pub fn write(&mut self, rows: Vec<Row>) -> FileId {
+        self.0.push(rows);
+        FileId((self.0.len() as u64).try_into().unwrap())
+    }
+
+    pub fn outcome(&self, shard: &Shard, transfer: Transfer) -> Option<Record> {
+        let (finding, _) = self.answer(shard, Question::Outcome { payer: transfer.from, id: transfer.id });
+        let Finding::Outcome(record) = finding else { panic!("{finding:?}") };
+        record.map(|record| *record)
+    }
+
+    /// Page by page, the entries must lead from the account as it is now back to an empty one.
+    pub fn check_statement(&self, shard: &Shard, account: AccountId, limit: u16) {
+        let Account { mut sequence, mut balance, currency, .. } = shard.account(account).unwrap().unwrap();
+        let mut from = None;
+        loop {
+            let (finding, reads) = self.answer(shard, Question::Statement { account, limit, from });
+            let Finding::Statement(Some(page)) = finding else { panic!("{finding:?}") };
+            assert!(page.entries.len() <= limit.into() && reads <= limit + 16);
+            for record in page.entries {
+                assert_eq!((record.account(), record.entry()), (account, Some(Entry { currency, sequence, balance })));
+                (sequence, balance) = (sequence - 1, balance.checked_add_signed(-record.signed_amount()).unwrap());
+            }
+            let Some(next) = page.next else { break };
+            from = Some(next.to_string().parse().unwrap());
+        }
+        assert_eq!((sequence, balance), (0, 0));
+    }
+
+    /// With the number of reads that it took.
+    fn answer(&self, shard: &Shard, question: Question) -> (Finding, u16) {
+        let (mut progress, mut reads) = (shard.search(question).unwrap(), 0);
+        loop {
+            let search = match progress.unwrap() {
+                Progress::Found(finding) => return (finding, reads),
+                Progress::Unfinished(search) => search,
+            };
+            let (file, prefix) = search.wants();
+            let rows = self.0[file.0.get() as usize - 1].iter();
+            progress = search.absorb(rows.filter(|row| prefix.contains(row.record.account().key())).copied().collect());
+            reads += 1;
+        }
+    }
+}
