@@ -14,13 +14,14 @@ lagging peer it makes a majority that erases a committed payment.
 
 ## What the first version of the rules missed
 
-Each hole needs a message from before the reboot to arrive after it. All three were found on paper.
+Each hole needs a message from before the reboot to arrive after it. All were found on paper.
 
 | hole | rule that closes it |
 | --- | --- |
 | X asked for votes in term 5, was rolled back, and asks again. The old votes arrive, and X wins with a log that they never saw. | A vote names the run of the candidate that asked. |
 | X led term 5, was rolled back, and asks again. Its voters repeat their vote, as Raft allows, and term 5 gets two different entries at one index. | An unvouched candidate gets votes only in a term that is new to the voter. |
 | V voted for X, acknowledged entries, and was rolled back. A duplicate of X's request arrives, so V "voted in this run". V is vouched for at X's first entry, while X still counts the entries that V forgot. | The winner names the run of each voter that it counted, and counts only while it is a candidate. |
+| X asks in term 5, gets Y's vote, and is paused. Y wins term 6 and commits with V. V is rolled back, and only then gets X's request. X wakes to a unanimous vote, and commits other entries with V. | An unvouched voter votes only if the request names its run, so the whole election is younger than its reboot. |
 
 ## Simplification: a boot, not a flag
 

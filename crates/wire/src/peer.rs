@@ -76,9 +76,9 @@ pub struct RaftMessage {
     pub entries: Vec<RaftEntry>,
     /// Whether the sender's disk is vouched for.
     pub vouched: bool,
-    /// Names the sender's run, in a request for a vote and in a vote.
+    /// Names the sender's run, in a pre-vote, a request for a vote, and a vote.
     pub run: Option<u64>,
-    /// Names the receiver's run: in a vote, the run that asked; from a unanimous leader, the run that voted.
+    /// Names the receiver's run: the one that gave a pre-vote, asked for this vote, or voted for this leader.
     pub echo: Option<u64>,
     /// From a leader: every member has the log up to here.
     pub replicated: u64,

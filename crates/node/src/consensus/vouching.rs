@@ -12,6 +12,8 @@
 //! - A vote counts only for the run that asked for it.
 //! - An unvouched candidate gets votes only in a term that is new to the voter. It may have led the voter's
 //!   present term before, and forgotten what it wrote there.
+//! - An unvouched voter votes only if the request names its present run, which the candidate learns from its
+//!   pre-vote. So every other vote is younger than this run, and cannot predate a later term that the voter forgot.
 //! - An unvouched voter follows only if the winner names its present run. An earlier run may have acknowledged
 //!   entries in this very term.
 
@@ -43,6 +45,12 @@ struct Poll {
     round: Option<(u64, MessageType)>,
     grants: Vec<(Message, Option<u64>)>,
     unanimous: bool,
+}
+
+impl Poll {
+    fn run_of(&self, voter: u64) -> Option<u64> {
+        self.grants.iter().find(|(grant, _)| grant.from == voter)?.1
+    }
 }
 
 pub(super) enum Verdict {
@@ -84,6 +92,7 @@ impl Vouching {
                 Verdict::Refuse
             }
             MsgRequestVote if !envelope.vouched && message.term <= raft.term => Verdict::Ignore,
+            MsgRequestVote if !self.vouched && envelope.echo != Some(self.run) => Verdict::Ignore,
             MsgRequestVote => {
                 self.asker = Some(Asker { term: message.term, replica: message.from, run: envelope.run });
                 Verdict::Step(message)
@@ -130,15 +139,15 @@ impl Vouching {
         use MessageType::*;
         envelope.vouched = self.vouched;
         match message.msg_type {
-            MsgRequestVote => envelope.run = Some(self.run),
+            MsgRequestPreVoteResponse => envelope.run = Some(self.run),
+            MsgRequestVote => (envelope.run, envelope.echo) = (Some(self.run), self.poll.run_of(message.to)),
             MsgRequestVoteResponse => {
                 let asker =
                     self.asker.as_ref().filter(|asker| (asker.term, asker.replica) == (message.term, message.to));
                 (envelope.run, envelope.echo) = (Some(self.run), asker.and_then(|asker| asker.run));
             }
             MsgAppend | MsgHeartbeat if self.won_unanimously(message.term) => {
-                let vote = self.poll.grants.iter().find(|(grant, _)| grant.from == message.to);
-                envelope.echo = vote.and_then(|(_, run)| *run);
+                envelope.echo = self.poll.run_of(message.to);
             }
             _ => {}
         }
