@@ -9,3 +9,12 @@
 - **Cause:** Y's vote was older than what V forgot, so it could not object on V's behalf.
 - **Fix:** an unvouched voter votes only if the request names its present run, which the candidate learns from the pre-
   vote.
+
+## An early copy of the founder's disk made a second owner of every key
+
+- **Symptom:** the founder's disk is copied just after `init`, and restored later with a reboot. Its replica is the only
+  voter that it knows of, elects itself unanimously, vouches for itself, and grows a second root group.
+- **Found:** by review.
+- **Cause:** unanimity is safe only if some voter has forgotten nothing. A roster that is still short of voters does not
+  promise that: with two, one may lag and the other be the old copy.
+- **Fix:** a short roster is never unanimous, and its unvouched replicas do not campaign.

@@ -36,3 +36,5 @@ names the boot that it was meant for, and the same comparison covers a late one.
   a leader could call an election instead, which would be unanimous. Not built: it would cost the shard a pause, where
   the copy costs only bandwidth.
 - After a power cut, a group with a voter that never returns waits for `pennyrail trust`.
+- So does the first group, if a voter reboots before the group has grown to full strength. Nothing has been served by
+  then, but the founder cannot tell its disk from a copy that was made then and restored a year later.

@@ -116,7 +116,7 @@ impl Consensus {
             timing: Timing::new(raw.raft.term),
             raw,
             roster,
-            vouching: Vouching::new(vouched, cx.rng.random()),
+            vouching: Vouching::new(vouched, cx.rng.random(), cx.charter().replicas.into()),
             // Whatever made this replica is in the log by now, though perhaps not synced.
             last_write: cx.log.latest(),
             vote_write: cx.log.latest(),

@@ -45,7 +45,12 @@ impl Consensus {
         if self.leads() {
             self.step_down_if_deserted(cx);
         }
-        self.timing.set_election_timeout(&mut self.raw.raft, cx);
+        let raft = &mut self.raw.raft;
+        if raft.election_elapsed >= LOYALTY_TICKS && !self.vouching.may_campaign(raft) {
+            // Forgets its leader, and starts the timeout afresh before it can run out.
+            raft.become_follower(raft.term, raft::INVALID_ID);
+        }
+        self.timing.set_election_timeout(raft, cx);
         self.raw.tick();
     }
 

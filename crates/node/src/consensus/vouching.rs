@@ -8,6 +8,10 @@
 //! on at least one that has forgotten nothing, and that voter refuses a candidate who lacks it: the winner has
 //! everything. Its voters follow it, and each is vouched for again once it holds the winner's first entry.
 //!
+//! That argument needs a full roster. The first group grows from one voter, and an old copy of a short roster may
+//! hold nobody who remembers what a longer one committed. So a short roster is never unanimous: after a power cut
+//! in those first moments, the operator must say whom to trust.
+//!
 //! Messages from before the reboot may still be in flight, so each step names a *run* of a replica:
 //! - A vote counts only for the run that asked for it.
 //! - An unvouched candidate gets votes only in a term that is new to the voter. It may have led the voter's
@@ -28,6 +32,8 @@ use super::Raft;
 pub(super) struct Vouching {
     vouched: bool,
     run: u64,
+    /// The voters in a full roster.
+    strength: usize,
     /// The last request for a vote that Raft was given.
     asker: Option<Asker>,
     poll: Poll,
@@ -63,8 +69,8 @@ pub(super) enum Verdict {
 }
 
 impl Vouching {
-    pub fn new(vouched: bool, run: u64) -> Vouching {
-        Vouching { vouched, run, asker: None, poll: Poll::default() }
+    pub fn new(vouched: bool, run: u64, strength: usize) -> Vouching {
+        Vouching { vouched, run, strength, asker: None, poll: Poll::default() }
     }
 
     pub fn is_vouched(&self) -> bool {
@@ -78,6 +84,15 @@ impl Vouching {
     /// An unvouched replica knows a leader only through a unanimous election, so an entry of that term is enough.
     pub fn is_due(&self, raft: &Raft) -> bool {
         !self.vouched && raft.leader_id != raft::INVALID_ID && raft.raft_log.last_term() == raft.term
+    }
+
+    /// A sole voter asks nobody, so `admit` cannot stop it from winning.
+    pub fn may_campaign(&self, raft: &Raft) -> bool {
+        self.vouched || self.has_full_roster(raft)
+    }
+
+    fn has_full_roster(&self, raft: &Raft) -> bool {
+        raft.prs().conf().voters().ids().len() >= self.strength
     }
 
     pub fn won_unanimously(&self, term: u64) -> bool {
@@ -124,9 +139,9 @@ impl Vouching {
         grants.push((grant.clone(), envelope.run));
 
         let agrees = |voter| voter == raft.id || grants.iter().any(|(grant, _)| grant.from == voter);
-        self.poll.unanimous = raft.prs().conf().voters().ids().iter().all(agrees);
+        self.poll.unanimous = raft.prs().conf().voters().ids().iter().all(agrees) && self.has_full_roster(raft);
         if self.poll.unanimous {
-            Verdict::StepAll(grants.iter().map(|(grant, _)| grant.clone()).collect())
+            Verdict::StepAll(self.poll.grants.iter().map(|(grant, _)| grant.clone()).collect())
         } else if self.vouched && envelope.vouched {
             Verdict::Step(grant)
         } else {
