@@ -18,3 +18,11 @@
 - **Cause:** unanimity is safe only if some voter has forgotten nothing. A roster that is still short of voters does not
   promise that: with two, one may lag and the other be the old copy.
 - **Fix:** a short roster is never unanimous, and its unvouched replicas do not campaign.
+
+## A split asked of a deposed leader of a new group panicked its node
+
+- **Symptom:** the first leader of a group made by a split is paused. The others activate the group. It wakes, hears the
+  route by gossip, and is asked to split or merge: `a request reaches a shard by its marker`.
+- **Found:** by review.
+- **Cause:** an operator's request skipped the check that the shard serves the key, and this replica had no marker yet.
+- **Fix:** such a request goes only to a leader whose shard has a marker.

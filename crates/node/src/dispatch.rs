@@ -6,7 +6,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use ledger::{AccountId, GroupId, Handoff, Key, Payee};
+use ledger::{AccountId, GroupId, Handoff, Key, Payee, Shard};
 use routing::Target;
 use wire::{Addr, Answer, Op, PeerOp, Request, Response, Room, Unavailable};
 
@@ -89,8 +89,8 @@ impl Node {
         let local = self.replica_of(group);
         // An operator gets a refusal from a sealed shard. Everybody else waits for the new owner.
         let is_for_operator = matches!(ask.op, Op::Split(_) | Op::Merge(_));
-        if local.is_some_and(|replica| replica.leader.is_some() && (is_for_operator || replica.group.shard.serves(key)))
-        {
+        let can_answer = |shard: &Shard| shard.serves(key) || is_for_operator && shard.marker().is_some();
+        if local.is_some_and(|replica| replica.leader.is_some() && can_answer(&replica.group.shard)) {
             if let Some(account) = self.must_check(group, &mut ask) {
                 return self.cx.call(PeerOp::CurrencyOf(account), Target::Owner, Purpose::Check(Box::new(ask)));
             }
