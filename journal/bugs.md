@@ -26,3 +26,12 @@
 - **Found:** by review.
 - **Cause:** an operator's request skipped the check that the shard serves the key, and this replica had no marker yet.
 - **Fix:** such a request goes only to a leader whose shard has a marker.
+
+## A new group waited for ever for a member that was never created
+
+- **Symptom:** one of a split's three `Create`s is lost, and the other two members take the copy. If their leader then
+  dies, or the power is cut, no election can be won though the third node is up. After the seal, the range stays
+  unserved.
+- **Found:** by review.
+- **Cause:** only a leader invited missing members, and the giver stops once it has been answered.
+- **Fix:** a candidate invites them too.

@@ -110,7 +110,10 @@ impl Replica {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
-        self.group.consensus.tick(cx);
+        // A new group may lose its leader before every member has been created, and then needs their votes.
+        if self.group.consensus.tick(cx) {
+            crate::leader::invite(&self.group, cx);
+        }
         self.abandon_silent_snapshot(cx);
         self.review_leadership(cx);
         if let Some(leader) = &mut self.leader {

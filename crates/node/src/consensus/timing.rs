@@ -1,6 +1,7 @@
 //! When a replica campaigns, and when a leader gives up. Only how soon a group recovers depends on this.
 
 use rand::Rng;
+use wire::Role;
 
 use super::{Consensus, Raft};
 use crate::context::Context;
@@ -41,7 +42,8 @@ impl Timing {
 }
 
 impl Consensus {
-    pub fn tick(&mut self, cx: &mut Context) {
+    /// Returns whether it began to campaign.
+    pub fn tick(&mut self, cx: &mut Context) -> bool {
         if self.leads() {
             self.step_down_if_deserted(cx);
         }
@@ -51,7 +53,7 @@ impl Consensus {
             raft.become_follower(raft.term, raft::INVALID_ID);
         }
         self.timing.set_election_timeout(raft, cx);
-        self.raw.tick();
+        self.raw.tick() && self.role() == Role::Candidate
     }
 
     /// Replaces Raft's own check, whose period is tied to `LOYALTY_TICKS` and would depose every new leader on a

@@ -147,7 +147,7 @@ fn without(roster: &Roster, member: &Member) -> Roster {
 }
 
 /// Creates the members that do not answer, in case they do not exist. A node that cannot hold one says so.
-fn invite(group: &Group, cx: &mut Context) {
+pub(crate) fn invite(group: &Group, cx: &mut Context) {
     let (roster, (anchor, epoch)) = (group.consensus.roster(), group.shard.anchor());
     for member in roster.members() {
         let is_new_learner = roster.learners.contains(member) && !group.consensus.progress(member.replica).has_started;
