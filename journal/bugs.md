@@ -35,3 +35,12 @@
 - **Found:** by review.
 - **Cause:** only a leader invited missing members, and the giver stops once it has been answered.
 - **Fix:** a candidate invites them too.
+
+## A sealed range waited a second for a receiver that had a new leader in 400 ms
+
+- **Symptom:** the receiver's leader dies after the seal. The giver tries a follower, which relays the closing parcel to
+  the dead leader until the call's deadline. The giver is patient with a node that is alive, so half of the two seconds
+  is gone.
+- **Found:** by review.
+- **Cause:** a follower relayed to its leader however long that had been silent.
+- **Fix:** it holds the parcel instead, and passes it on as soon as there is a new leader.

@@ -117,7 +117,9 @@ impl Node {
         }
         let Some(replica) = self.replica_of(handoff.receiving_group()) else { return self.waiting.asks.push(ask) };
         let consensus = &replica.group.consensus;
-        let leader = consensus.leader().and_then(|leader| consensus.addr_of(leader));
+        // A relay to a dead leader would outlast the election, and the range may be sealed all that time.
+        let leader = consensus.leader().filter(|&leader| consensus.silence(leader, &self.cx) < PATIENCE);
+        let leader = leader.and_then(|leader| consensus.addr_of(leader));
         match leader.filter(|&addr| ask.relay && *addr != self.cx.config.addr) {
             _ if replica.leader.is_some() => self.hand_to_leader(handoff.receiving_group(), ask),
             Some(addr) => self.relay(ask, Target::Node(addr.clone())),
