@@ -44,3 +44,11 @@
 - **Found:** by review.
 - **Cause:** a follower relayed to its leader however long that had been silent.
 - **Fix:** it holds the parcel instead, and passes it on as soon as there is a new leader.
+
+## A wait for a credit sat out its 100 ms at the old owner
+
+- **Symptom:** a caller who waits for `settled` when the payee is sealed hears nothing for 100 ms, though the credit
+  reaches the new owner within a few.
+- **Found:** by review.
+- **Cause:** a seal handed back the requests that were in the log, but not those that waited for a credit.
+- **Fix:** it hands those back too.

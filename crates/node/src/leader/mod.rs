@@ -17,7 +17,7 @@ mod scaler;
 
 use std::time::Duration;
 
-use ledger::{Applied, Command, Handoff, Payee, Refusal, Step};
+use ledger::{Applied, Command, Giving, Handoff, Payee, Refusal, Step};
 use routing::Target;
 use wire::{Answer, Note, Op, PeerOp, ReplicaId, Stage, Unavailable};
 
@@ -171,6 +171,10 @@ impl Leader {
                 Ok(account) => cx.outbox.answer(ask.caller, Answer::Account(account)),
                 Err(_) => cx.returned.push(ask),
             }
+        }
+        if group.shard.giving().is_some_and(Giving::is_sealed) {
+            let has_moved = |ask: &mut Ask| ask.op.key().is_some_and(|payee| !group.shard.serves(payee));
+            cx.returned.extend(self.awaiting_credit.extract_if(.., has_moved));
         }
         if has_credited {
             let is_credited = |ask: &mut Ask| matches!(ask.op, Op::AwaitCredit { payee, receipt } if group.shard.is_credited(payee, receipt));
