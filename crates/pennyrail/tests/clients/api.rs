@@ -1,0 +1,125 @@
+//! The HTTP API.
+
+use serde_json::json;
+
+use crate::up::{NODES, SUPPLY, Up, eventually, new_key};
+
+#[test]
+fn money_moves_once_through_any_node() {
+    let up = Up::start(4);
+    for node in 0..NODES {
+        assert_eq!(up.request(node, "GET", "/healthz", None, "").body["node"], format!("n{}", node + 1));
+    }
+    let issue = || up.send("PUT", "/v1/currencies/PNY", json!({ "supply": 5000 }));
+    let (created, again) = (issue(), issue());
+    assert_eq!((created.status, again.status, &again.body), (201, 200, &created.body));
+    let reserve = created.body["reserve"].as_str().unwrap();
+
+    let uuid = "0a1b2c3d-0000-4000-8000-00000000beef";
+    for account in ["1001", "1002", "1003", uuid] {
+        let open = || up.send("PUT", &format!("/v1/accounts/{account}"), json!({ "currency": "PNY" })).status;
+        assert_eq!((open(), open()), (201, 200));
+
+        let key = new_key();
+        let (paid, again) = (up.pay(&key, reserve, account, 250), up.pay(&key, reserve, account, 250));
+        assert_eq!((paid.status, &paid.body["id"], &paid.body["status"]), (201, &json!(key), &json!("settled")));
+        assert_eq!((again.status, again.is_replayed(), &again.body), (201, true, &paid.body));
+        let read = up.get(&format!("/v1/accounts/{account}")).body;
+        assert_eq!((&read["id"], &read["currency"], &read["balance"]), (&json!(account), &json!("PNY"), &json!(250)));
+    }
+    assert_eq!(up.get(&format!("/v1/accounts/{reserve}")).body["balance"], 4000);
+    // The example in docs/api.md.
+    assert_eq!(up.get("/v1/accounts/1001").body["key"], "dcd5b6702d42b3f2");
+
+    let body = r#"{"from": "1001", "to": "1002", "amount": 50, "wait": "committed"}"#;
+    assert_eq!(up.request(0, "POST", "/v1/transfers", Some(&new_key()), body).body["status"], "committed");
+    assert_eq!(up.balance(1001), 200);
+    eventually("the credit arrives", || (up.balance(1002) == 300).then_some(()));
+
+    assert!(up.get("/openapi.json").body["paths"]["/v1/transfers"]["post"].is_object());
+}
+
+#[test]
+fn bad_input_is_explained_and_moves_no_money() {
+    let up = Up::with_accounts(4, 2);
+    up.says("currency EUR 1000");
+    up.says("open 3 EUR");
+
+    let post = |key: Option<&str>, body: &str| up.request(0, "POST", "/v1/transfers", key, body);
+    for amount in ["0", "-5", "2.5", "9007199254740992", "1e400", "\"5\""] {
+        let body = format!(r#"{{"from": "1", "to": "2", "amount": {amount}}}"#);
+        post(Some(&new_key()), &body).assert_problem(400, "invalid_request");
+    }
+    for body in ["", "{", "[]", r#"{"from": "1", "to": "2"}"#, r#"{"from": "one", "to": "2", "amount": 5}"#] {
+        post(Some(&new_key()), body).assert_problem(400, "invalid_request");
+    }
+    post(None, r#"{"from": "1", "to": "2", "amount": 5}"#).assert_problem(400, "invalid_request");
+    post(Some(&new_key()), &" ".repeat(20_000)).assert_problem(413, "body_too_large");
+    up.pay("order-17", 1, 2, 5).assert_problem(400, "invalid_request");
+    up.pay(&new_key(), 1, 1, 5).assert_problem(400, "invalid_request");
+    up.pay(&new_key(), 1, 3, 5).assert_problem(422, "currency_mismatch");
+    // Enough strangers that some share the payer's shard and some do not.
+    for stranger in 100..116 {
+        up.pay(&new_key(), 1, stranger, 5).assert_problem(422, "unknown_account");
+        up.pay(&new_key(), stranger, 1, 5).assert_problem(422, "unknown_account");
+    }
+    let key = new_key();
+    up.pay(&key, 1, 2, 101).assert_problem(422, "insufficient_funds");
+    up.pay(&key, 1, 2, 5).assert_problem(422, "idempotency_conflict");
+    // A key that would block its payer for years is not rejected for good, since the wrong clock may be ours.
+    up.pay("0fffffff-ffff-7000-8000-000000000000", 1, 2, 5).assert_problem(503, "outcome_unknown");
+
+    up.get("/v1/accounts/99").assert_problem(404, "account_not_found");
+    up.get("/v1/accounts/-1").assert_problem(400, "invalid_request");
+    up.get("/v1/accounts/%ff").assert_problem(400, "invalid_request");
+    up.get("/v2").assert_problem(404, "not_found");
+    up.get("/v1/transfers").assert_problem(405, "method_not_allowed");
+    up.send("PUT", "/v1/accounts/1", json!({ "currency": "EUR" })).assert_problem(409, "conflict");
+    up.send("PUT", "/v1/accounts/4", json!({ "currency": "GBP" })).assert_problem(422, "unknown_currency");
+    let reserve = ledger::AccountId::reserve("GBP".parse().unwrap());
+    up.send("PUT", &format!("/v1/accounts/{reserve}"), json!({ "currency": "PNY" }))
+        .assert_problem(400, "invalid_request");
+    up.send("PUT", "/v1/currencies/PNY", json!({ "supply": SUPPLY + 1 })).assert_problem(409, "conflict");
+    up.send("PUT", "/v1/currencies/pny", json!({ "supply": 1 })).assert_problem(400, "invalid_request");
+    up.send("POST", "/v1/shards/split", json!({ "prefix": "012" })).assert_problem(400, "invalid_request");
+    for (how, prefix) in [("split", "0"), ("split", "000"), ("merge", ""), ("merge", "1"), ("merge", "000")] {
+        up.send("POST", &format!("/v1/shards/{how}"), json!({ "prefix": prefix })).assert_problem(409, "conflict");
+    }
+
+    assert_eq!([1, 2, 3].map(|account| up.balance(account)), [100, 100, 0]);
+    up.wait_for_shards(&["00", "01", "10", "11"]);
+}
+
+#[test]
+fn every_outcome_outlives_splits_merges_and_a_restart() {
+    let mut up = Up::with_accounts(1, 16);
+    let mut attempts = Vec::new();
+    for from in 1..=16 {
+        // One more than the payer has, and then a sum that it can afford.
+        for amount in [100 + from, from] {
+            let (key, to) = (new_key(), from % 16 + 1);
+            attempts.push((up.pay(&key, from, to, amount), key, from, to, amount));
+        }
+    }
+    assert!(attempts.iter().map(|(answer, ..)| answer.status).eq([422, 201].repeat(16)));
+    let assert_unchanged = |up: &Up| {
+        for (first, key, from, to, amount) in &attempts {
+            let again = up.pay(key, from, to, *amount);
+            assert_eq!((again.status, again.is_replayed(), &again.body), (first.status, true, &first.body));
+        }
+        assert!((1..=16).map(|account| up.balance(account)).eq([115].into_iter().chain([99; 15])));
+    };
+
+    up.reshape("split", "", &["0", "1"]);
+    assert_unchanged(&up);
+    up.reshape("split", "1", &["0", "10", "11"]);
+    up.send("POST", "/v1/shards/merge", json!({ "prefix": "0" })).assert_problem(409, "conflict");
+    up.restart(1);
+    up.wait_for_shards(&["0", "10", "11"]);
+    assert_unchanged(&up);
+    up.reshape("merge", "10", &["0", "1"]);
+    up.reshape("merge", "1", &[""]);
+    assert_unchanged(&up);
+    up.restart(1);
+    assert_unchanged(&up);
+}

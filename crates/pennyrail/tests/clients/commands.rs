@@ -1,0 +1,55 @@
+//! The command line.
+
+use std::process::Output;
+
+use serde_json::Value;
+
+use crate::up::{Up, eventually, new_key};
+
+#[track_caller]
+fn assert_fails(output: Output, hint: &str) {
+    let error = String::from_utf8(output.stderr).unwrap();
+    assert!(!output.status.success() && error.contains(hint), "{error}");
+}
+
+#[test]
+fn a_person_can_do_the_whole_job() {
+    let up = Up::start(1);
+    let json = |words: &str| serde_json::from_slice::<Value>(&up.run(&format!("{words} --json")).stdout).unwrap();
+
+    assert_eq!(json("currency PNY 100000")["supply"], 100_000);
+    assert_eq!(up.says("open 5000 PNY"), "account 5000 opened, in PNY\n");
+    let pay = format!("pay reserve:PNY 5000 250 --key {}", new_key());
+    assert!(up.says(&pay).starts_with("paid 250 "));
+    assert!(up.says(&pay).starts_with("already paid 250 "));
+    assert_eq!(up.says("balance 5000"), "250 PNY\n");
+    assert_eq!(json("balance 5000"), up.get("/v1/accounts/5000").body);
+
+    assert_eq!(json("split *")["into"], serde_json::json!(["0", "1"]));
+    up.wait_for_shards(&["0", "1"]);
+    let tree = up.says("shards");
+    let branches: Vec<_> = tree.lines().map(|line| line.split("  epoch").next().unwrap()).collect();
+    assert_eq!(branches, ["*", "├─ 0*", "└─ 1*"]);
+
+    up.says("load 2000 PNY --balance 10");
+    up.says("load 3000 PNY --balance 10");
+    assert_eq!(up.says("balance reserve:PNY"), "69750 PNY\n", "loading again pays nobody twice");
+    assert_eq!([1, 2000, 3000].map(|account| up.balance(account)), [10; 3]);
+
+    eventually("the merge begins", || up.run("merge 0").status.success().then_some(()));
+    up.wait_for_shards(&[""]);
+
+    up.says("policy --split-above 9000");
+    eventually("the policy has spread", || (json("policy")["split_above"] == 9000).then_some(()));
+    assert_eq!(json("policy --split-above auto")["split_above"], Value::Null);
+    assert_eq!(json("trust")["nodes"].as_array().unwrap().len(), 3);
+
+    assert_eq!(json("pay 1 2 11")["code"], "insufficient_funds");
+    assert_fails(up.run("pay 1 2 11"), "top it up");
+    assert_fails(up.run("pay 1 2 -1"), "whole number");
+    assert_fails(up.run("pay 1 1 5"), "different accounts");
+    assert_fails(up.run("balance 9999"), "no account 9999");
+    assert_fails(up.run("load 1 PNY --first 7000 --balance 70000"), "the reserve has only 69750 left");
+    assert_fails(up.run("balance 1 --node 127.0.0.1:1"), "cannot connect to 127.0.0.1:1");
+    assert_fails(up.run(&format!("balance 1 --node 127.0.0.1:{}", up.base_port + 1)), "not its HTTP port");
+}
