@@ -1,0 +1,84 @@
+//! Short drills on real processes, through the command line.
+
+use std::{
+    fs,
+    path::Path,
+    process::{Command, Stdio},
+    time::{Duration, SystemTime},
+};
+
+use serde_json::{Value, json};
+use server::local::{Cluster, Plan};
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_pennyrail");
+const SHORT: &str = include_str!("short.toml");
+
+fn drill(dir: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(PROGRAM);
+    command.arg("drill").args(arguments.split(' ')).current_dir(dir).env("TMPDIR", dir);
+    command.stdout(Stdio::piped()).stderr(Stdio::piped());
+    command
+}
+
+/// Runs a command that writes `report.json`, and gives that if it exits as `passes` says.
+fn report(dir: &Path, arguments: &str, passes: bool) -> Value {
+    let output = drill(dir, &format!("{arguments} --report report.json")).output().unwrap();
+    let said = String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned();
+    assert_eq!(output.status.success(), passes, "{said}");
+    serde_json::from_slice(&fs::read(dir.join("report.json")).unwrap()).expect(&said)
+}
+
+#[test]
+fn a_drill_lands_its_faults_and_cleans_up() {
+    let dir = tempfile::tempdir().unwrap();
+    let power_cut = "[[event]]\nat = 4\ndo = 'reboot'\non = 'all'\nwhen = 'sealed'\nfor = 1";
+    fs::write(dir.path().join("short.toml"), format!("{SHORT}{power_cut}")).unwrap();
+    let report = report(dir.path(), "short.toml", true);
+
+    assert!(report["committed"].as_u64() > Some(1_000) && report["rejected"].as_u64() > Some(0), "{report}");
+    assert!(report["longest_gap_ms"].as_f64() > Some(1_000.0), "the range was sealed through the power cut");
+    assert!(report["majorities_lost"][0]["until"].as_f64() > Some(6.0), "{report}");
+    assert_eq!((&report["shards_peak"], &report["shards_end"]), (&json!(3), &json!(2)));
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 2, "only the scenario and the report are left");
+}
+
+#[test]
+fn a_missed_event_or_an_unmet_expectation_fails_the_drill() {
+    let dir = tempfile::tempdir().unwrap();
+    let idle = SHORT.replace("duration = 12", "duration = 2").replace("shard:0\"", "shard:1\"");
+    fs::write(dir.path().join("idle.toml"), idle).unwrap();
+    let report = report(dir.path(), "idle.toml", false);
+
+    let missed: Vec<_> = report["events_missed"].as_array().unwrap().iter().map(|it| &it["event"]).collect();
+    assert_eq!(missed, ["isolate leader:0 when sealed", "merge shard:01"]);
+    assert_eq!((&report["expectations_unmet"], &report["violations"]), (&json!(["0 merges of 1"]), &json!([])));
+}
+
+#[test]
+fn two_parts_drive_a_running_cluster_and_are_judged_together() {
+    let temporary = tempfile::tempdir().unwrap();
+    let dir = temporary.path();
+    fs::write(dir.join("short.toml"), SHORT.replace("duration = 12", "duration = 7")).unwrap();
+    let plan =
+        Plan { program: PROGRAM.into(), dir: dir.join("nodes"), nodes: 4, replicas: 3, base_port: None, drill: true };
+    let mut cluster = Cluster::start(&plan).unwrap();
+    cluster.wait_until_serving(Duration::from_secs(30)).unwrap();
+    let urls: Vec<_> = cluster.nodes.iter().map(|node| node.http.as_str()).collect();
+    let scenario = format!("short.toml --nodes {}", urls.join(","));
+
+    let prepare = || drill(dir, &format!("prepare {scenario}")).output().unwrap();
+    assert!(prepare().status.success());
+    assert!(String::from_utf8_lossy(&prepare().stderr).contains("give another --seed"));
+    let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 4;
+    let play = |part| drill(dir, &format!("play {scenario} --start {start} --part {part}/2 --history {part}")).spawn();
+    for part in [1, 2].map(play) {
+        let output = part.unwrap().wait_with_output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    }
+
+    let alone = drill(dir, "judge 1 --clock-error 5ms").output().unwrap();
+    assert!(String::from_utf8_lossy(&alone.stderr).contains("the run had 2 parts"));
+    let report = report(dir, "judge 1 2 --clock-error 5ms", true);
+    assert!((2_500..3_100).contains(&report["offered"].as_u64().unwrap()), "{report}");
+    cluster.destroy().unwrap();
+}
