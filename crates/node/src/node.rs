@@ -212,10 +212,8 @@ impl Node {
                 replica.receive_slice(from, *slice, cx);
             }
             PeerMessage::SnapshotAck { to, copy, next } => {
-                let Some(leader) = self.replicas.get_mut(&to).and_then(|replica| replica.leader.as_mut()) else {
-                    return;
-                };
-                leader.slices_acknowledged(copy, next, cx);
+                let Some(replica) = self.replicas.get_mut(&to) else { return };
+                replica.sending.iter_mut().for_each(|sending| sending.acknowledged(copy, next, cx));
             }
             PeerMessage::Create(create) => self.create(from, *create),
             PeerMessage::Request(request) => self.admit(Caller::Node(from.clone(), request.id), request),

@@ -16,7 +16,7 @@ use crate::{
     leader::Leader,
     log::{Record, Saved},
     recovery::{Contents, Recovered},
-    snapshot::{Receiving, Saving},
+    snapshot::{Receiving, Saving, Sending},
 };
 
 /// Where a new group's log starts. A blank replica is before even this, so it always needs a snapshot.
@@ -46,6 +46,7 @@ pub(crate) struct Replica {
     pub leader: Option<Leader>,
     pub snapshot: Option<Saved>,
     pub saving: Option<Saving>,
+    pub sending: Vec<Sending>,
     pub receiving: Option<Receiving>,
     /// What the hints were last told: the term and leader, and the epoch and roster.
     published: Option<(u64, wire::ReplicaId, ledger::Epoch, u64)>,
@@ -92,8 +93,16 @@ impl Replica {
         let start =
             Start { applied, roster, promise, entries: entries.into(), vouched: vouched_in == cx.identity.boot };
         let group = Group { id: origin.group, consensus: Consensus::new(id, start, cx), shard, applied, commands };
-        let mut replica =
-            Replica { origin, group, leader: None, snapshot, saving: None, receiving: None, published: None };
+        let mut replica = Replica {
+            origin,
+            group,
+            leader: None,
+            snapshot,
+            saving: None,
+            sending: Vec::new(),
+            receiving: None,
+            published: None,
+        };
         while replica.group.consensus.has_work() {
             replica.follow_log(cx);
         }
@@ -115,6 +124,7 @@ impl Replica {
             crate::leader::invite(&self.group, cx);
         }
         self.abandon_silent_snapshot(cx);
+        self.review_laggards(cx);
         self.review_leadership(cx);
         if let Some(leader) = &mut self.leader {
             leader.tick(&mut self.group, cx);
@@ -127,6 +137,7 @@ impl Replica {
             leader.advance(&mut self.group, cx);
             self.follow_log(cx);
         }
+        self.sending.iter_mut().for_each(|sending| sending.advance(&mut self.group, cx));
         if self.group.shard.sweep() || self.group.consensus.has_work() {
             cx.wake_by(cx.now);
         }
@@ -176,7 +187,7 @@ impl Replica {
         let term = group.consensus.term();
         let leads = group.consensus.leads() && group.applied.term == term;
         if let Some(deposed) = self.leader.take_if(|leader| !leads || leader.term() != term) {
-            deposed.resign(group, cx);
+            deposed.resign(cx);
         }
         if leads && self.leader.is_none() {
             self.leader = Some(Leader::new(group, cx));
@@ -230,7 +241,7 @@ impl Replica {
                     .into_iter()
                     .for_each(|stage| cx.outbox.note(Note::Handoff { handoff, stage }));
             }
-            leader.resign(&mut self.group, cx);
+            leader.resign(cx);
         }
         self.abandon_snapshots(cx);
         if let Some(saved) = self.snapshot {

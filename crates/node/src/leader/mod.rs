@@ -30,7 +30,7 @@ use self::{
     repair::Repair,
     scaler::Scaler,
 };
-pub(crate) use self::{giver::stage, repair::invite, scaler::accounts_that_fit};
+pub(crate) use self::{giver::stage, repair::{invite, is_responsive}, scaler::accounts_that_fit};
 use crate::{
     context::{Context, Purpose},
     dispatch::Ask,
@@ -86,9 +86,8 @@ impl Leader {
     }
 
     /// Its open requests may yet be committed. Each is safe to repeat, so all go to whoever leads next.
-    pub fn resign(self, group: &mut Group, cx: &mut Context) {
+    pub fn resign(self, cx: &mut Context) {
         cx.returned.extend(self.proposals.into_asks().chain(self.awaiting_credit).chain(self.planner.into_asks()));
-        self.repair.end(group);
         cx.wake_by(cx.now);
     }
 
@@ -202,10 +201,6 @@ impl Leader {
         self.repair.refused_by(member, cx);
     }
 
-    pub fn slices_acknowledged(&mut self, copy: u64, next: u64, cx: &Context) {
-        self.repair.slices_acknowledged(copy, next, cx);
-    }
-
     pub fn tick(&mut self, group: &mut Group, cx: &mut Context) {
         for ask in self.awaiting_credit.extract_if(.., |ask| ask.patience_ends <= cx.now) {
             cx.outbox.answer(ask.caller, Answer::Retry(Unavailable::NotCredited));
@@ -230,7 +225,6 @@ impl Leader {
             step.into_iter().for_each(|step| self.proposals.push(Command::Handoff(step), Waiter::Step));
         }
         self.courier.advance(&mut self.proposals, group, cx);
-        self.repair.advance(group, cx);
         self.proposals.propose(group, cx);
     }
 }

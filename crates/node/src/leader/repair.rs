@@ -1,4 +1,4 @@
-//! Keeps a group at full strength: sends snapshots to members that lag, and replaces those that are lost.
+//! Keeps a group at full strength: replaces the members that are lost.
 //!
 //! **Invariant:** the roster changes by one member at a time, and never has fewer voters than before a repair. A
 //! replacement joins as a learner under a new id, is promoted once it has caught up, and only then does the lost
@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 use wire::{Birth, Create, Member, PeerMessage, ReplicaId, Roster};
 
 use super::placement::{Need, Placement};
-use crate::{context::Context, replica::Group, snapshot::Sending};
+use crate::{context::Context, replica::Group};
 
 /// A member that has missed this many ticks of heartbeats is not relied on, and may never have been created.
 const RESPONSIVE_TICKS: u32 = 20;
@@ -17,7 +17,7 @@ const RESPONSIVE_TICKS: u32 = 20;
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const CAUGHT_UP_ENTRIES: u64 = 16;
 
-pub(super) fn is_responsive(member: &Member, group: &Group, cx: &Context) -> bool {
+pub(crate) fn is_responsive(member: &Member, group: &Group, cx: &Context) -> bool {
     group.consensus.silence(member.replica, cx) < cx.config.limits.tick * RESPONSIVE_TICKS
 }
 
@@ -25,7 +25,6 @@ pub(super) fn is_responsive(member: &Member, group: &Group, cx: &Context) -> boo
 pub(super) struct Repair {
     /// When each member last said that it will not follow.
     refusals: BTreeMap<ReplicaId, Duration>,
-    sending: Vec<Sending>,
     placement: Option<Placement>,
     next_attempt: Duration,
 }
@@ -39,21 +38,8 @@ impl Repair {
         self.refusals.insert(member, cx.now);
     }
 
-    pub fn slices_acknowledged(&mut self, copy: u64, next: u64, cx: &Context) {
-        self.sending.iter_mut().for_each(|sending| sending.acknowledged(copy, next, cx));
-    }
-
-    pub fn end(self, group: &mut Group) {
-        self.sending.into_iter().for_each(|sending| sending.end(group));
-    }
-
-    pub fn advance(&mut self, group: &mut Group, cx: &mut Context) {
-        self.sending.iter_mut().for_each(|sending| sending.advance(group, cx));
-    }
-
     pub fn tick(&mut self, group: &mut Group, cx: &mut Context) {
         self.refusals.retain(|&member, _| group.consensus.roster().member(member).is_some());
-        self.review_snapshots(group, cx);
         let may_retry = cx.now >= self.next_attempt;
         if may_retry {
             self.next_attempt = cx.now + RETRY_INTERVAL;
@@ -68,19 +54,6 @@ impl Repair {
             cx.decided(group.id, reason);
             group.consensus.propose_roster(&roster);
         }
-    }
-
-    fn review_snapshots(&mut self, group: &mut Group, cx: &mut Context) {
-        let consensus = &group.consensus;
-        let lagging = consensus.roster().members().filter(|member| member.replica != consensus.id());
-        let mut lagging: Vec<Member> =
-            lagging.filter(|member| consensus.progress(member.replica).needs_snapshot).cloned().collect();
-        let is_over = |sending: &mut Sending| !lagging.contains(&sending.to) || sending.has_stalled(cx);
-        self.sending.extract_if(.., is_over).for_each(|sending| sending.end(group));
-        lagging.retain(|member| {
-            is_responsive(member, group, cx) && self.sending.iter().all(|sending| sending.to != *member)
-        });
-        self.sending.extend(lagging.into_iter().map(|member| Sending::new(member, group, cx)));
     }
 
     fn is_lost(&self, member: &Member, group: &Group, cx: &Context) -> bool {

@@ -69,6 +69,7 @@ impl Replica {
 
     pub(crate) fn abandon_snapshots(&mut self, cx: &mut Context) {
         self.saving.take().into_iter().for_each(|saving| saving.abandon(&mut self.group.shard, cx));
+        self.sending.drain(..).for_each(|sending| sending.end(&mut self.group));
         self.receiving.take().into_iter().for_each(|receiving| receiving.abandon(cx));
     }
 

@@ -7,12 +7,17 @@ use rand::Rng;
 use wire::{Member, PeerMessage, SnapshotSlice};
 
 use super::{SLICE_INTERVAL, WINDOW};
-use crate::{context::Context, replica::Group};
+use crate::{
+    context::Context,
+    leader::is_responsive,
+    replica::{Group, Replica},
+};
 
 const RESEND_AFTER: Duration = Duration::from_millis(500);
 
 pub(crate) struct Sending {
-    pub to: Member,
+    to: Member,
+    term: u64,
     /// None once the last slice is taken.
     copy: Option<CopyId>,
     name: u64,
@@ -23,10 +28,28 @@ pub(crate) struct Sending {
     progress_at: Duration,
 }
 
+impl Replica {
+    /// A leader sends snapshots before it has committed anything: the laggard may be the majority that it needs.
+    pub(crate) fn review_laggards(&mut self, cx: &mut Context) {
+        let group = &mut self.group;
+        let (consensus, term) = (&group.consensus, group.consensus.term());
+        let followers = consensus.roster().members().filter(|it| consensus.leads() && it.replica != consensus.id());
+        let mut lagging: Vec<Member> =
+            followers.filter(|member| consensus.progress(member.replica).needs_snapshot).cloned().collect();
+        let is_over = |it: &mut Sending| it.term != term || !lagging.contains(&it.to) || it.has_stalled(cx);
+        self.sending.extract_if(.., is_over).for_each(|sending| sending.end(group));
+        lagging.retain(|member| {
+            is_responsive(member, group, cx) && self.sending.iter().all(|sending| sending.to != *member)
+        });
+        self.sending.extend(lagging.into_iter().map(|member| Sending::new(member, group, cx)));
+    }
+}
+
 impl Sending {
-    pub fn new(to: Member, group: &mut Group, cx: &mut Context) -> Sending {
+    fn new(to: Member, group: &mut Group, cx: &mut Context) -> Sending {
         Sending {
             to,
+            term: group.consensus.term(),
             copy: Some(group.shard.start_copy()),
             name: cx.rng.random(),
             taken: 0,
@@ -51,7 +74,7 @@ impl Sending {
             let slice = SnapshotSlice {
                 from: group.consensus.id(),
                 to: self.to.replica,
-                term: group.consensus.term(),
+                term: self.term,
                 copy: self.name,
                 number: self.taken,
                 contents: slice.contents,
@@ -74,11 +97,11 @@ impl Sending {
     }
 
     /// The changes that a stalled copy has yet to send pile up, so it is given up and started afresh.
-    pub fn has_stalled(&self, cx: &Context) -> bool {
+    fn has_stalled(&self, cx: &Context) -> bool {
         cx.now - self.progress_at > cx.config.limits.abort_after
     }
 
-    pub fn end(self, group: &mut Group) {
+    pub(super) fn end(self, group: &mut Group) {
         self.copy.into_iter().for_each(|copy| group.shard.cancel_copy(copy));
     }
 }
