@@ -57,7 +57,7 @@ impl fmt::Debug for ReplicaId {
 }
 
 /// A replica, and the node that it was placed on.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     pub replica: ReplicaId,
     pub name: Arc<str>,
@@ -66,6 +66,12 @@ pub struct Member {
     pub machine: Arc<str>,
     pub disk: DiskId,
     pub boot: Boot,
+}
+
+impl fmt::Debug for Member {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?}@{}", self.replica, self.name)
+    }
 }
 
 /// A group's members, as committed in its log.
