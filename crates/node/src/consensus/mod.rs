@@ -79,7 +79,9 @@ pub(crate) struct Progress {
     /// Whether it has acknowledged anything to this leader.
     pub has_started: bool,
     pub entries_behind: u64,
-    /// The entries that it needs are no longer in memory.
+    /// The entry that it is thought to need next.
+    pub next: u64,
+    /// That entry is no longer in memory.
     pub needs_snapshot: bool,
 }
 
@@ -202,6 +204,7 @@ impl Consensus {
         Progress {
             has_started: progress.matched > 0,
             entries_behind: raft.raft_log.committed.saturating_sub(progress.matched),
+            next: progress.next_idx,
             needs_snapshot: progress.next_idx < raft.raft_log.first_index(),
         }
     }
@@ -218,6 +221,9 @@ impl Consensus {
             self.heard.insert(envelope.from, (from.clone(), cx.now));
         }
         self.replicated = self.replicated.max(envelope.replicated);
+        if message.msg_type == MessageType::MsgHeartbeatResponse {
+            self.notice_snapshot(&message);
+        }
         let raft = &self.raw.raft;
         match if lost_entries { Verdict::Refuse } else { self.vouching.admit(raft, &envelope, message) } {
             Verdict::Step(message) => self.step(message, cx),
@@ -227,6 +233,15 @@ impl Consensus {
                 self.refused_at = Some(cx.now);
                 cx.outbox.send(from, PeerMessage::Unvouched { from: envelope.to, to: envelope.from });
             }
+        }
+    }
+
+    /// A member reports a snapshot only once. If that is lost, what it has committed says where to try an append.
+    fn notice_snapshot(&mut self, answer: &Message) {
+        let raft = &mut self.raw.raft;
+        let (first, committed) = (raft.raft_log.first_index(), raft.raft_log.committed);
+        if let Some(progress) = raft.mut_prs().get_mut(answer.from).filter(|progress| progress.next_idx < first) {
+            progress.next_idx = progress.next_idx.max(answer.commit.min(committed) + 1);
         }
     }
 

@@ -89,6 +89,7 @@ impl Repair {
             }
             let progress = consensus.progress(learner.replica);
             if !progress.has_started
+                || progress.needs_snapshot
                 || progress.entries_behind > CAUGHT_UP_ENTRIES
                 || !is_responsive(learner, group, cx)
             {

@@ -18,8 +18,9 @@ const RESEND_AFTER: Duration = Duration::from_millis(500);
 pub(crate) struct Sending {
     to: Member,
     term: u64,
-    /// None once the last slice is taken.
-    copy: Option<CopyId>,
+    copy: CopyId,
+    /// Where in the log the snapshot stands, once the last slice is taken.
+    index: Option<u64>,
     name: u64,
     taken: u64,
     unacknowledged: VecDeque<SnapshotSlice>,
@@ -36,8 +37,12 @@ impl Replica {
         let followers = consensus.roster().members().filter(|it| consensus.leads() && it.replica != consensus.id());
         let mut lagging: Vec<Member> =
             followers.filter(|member| consensus.progress(member.replica).needs_snapshot).cloned().collect();
-        let is_over = |it: &mut Sending| it.term != term || !lagging.contains(&it.to) || it.has_stalled(cx);
-        self.sending.extract_if(.., is_over).for_each(|sending| sending.end(group));
+        // The log may have moved on again by the time that a snapshot arrives. The member then needs another.
+        let has_arrived = |it: &Sending| it.index.is_some_and(|index| consensus.progress(it.to.replica).next > index);
+        let is_over =
+            |it: &mut Sending| it.term != term || !lagging.contains(&it.to) || it.has_stalled(cx) || has_arrived(it);
+        let over: Vec<Sending> = self.sending.extract_if(.., is_over).collect();
+        over.into_iter().for_each(|sending| sending.end(group));
         lagging.retain(|member| {
             is_responsive(member, group, cx) && self.sending.iter().all(|sending| sending.to != *member)
         });
@@ -50,7 +55,8 @@ impl Sending {
         Sending {
             to,
             term: group.consensus.term(),
-            copy: Some(group.shard.start_copy()),
+            copy: group.shard.start_copy(),
+            index: None,
             name: cx.rng.random(),
             taken: 0,
             unacknowledged: VecDeque::new(),
@@ -65,12 +71,11 @@ impl Sending {
             self.resend_at = cx.now + RESEND_AFTER;
             self.unacknowledged.iter().for_each(|slice| self.send(slice, cx));
         }
-        let Some(copy) = self.copy else { return };
-        if (self.unacknowledged.len() as u64) < WINDOW && cx.is_due(self.next_slice) {
+        if self.index.is_none() && (self.unacknowledged.len() as u64) < WINDOW && cx.is_due(self.next_slice) {
             self.next_slice = cx.now + SLICE_INTERVAL;
             cx.wake_by(self.next_slice);
-            let slice = group.shard.next_slice(copy, cx.config.limits.slice_records);
-            self.copy = self.copy.filter(|_| !slice.last);
+            let slice = group.shard.next_slice(self.copy, cx.config.limits.slice_records);
+            self.index = slice.last.then_some(group.applied.index);
             let slice = SnapshotSlice {
                 from: group.consensus.id(),
                 to: self.to.replica,
@@ -102,6 +107,8 @@ impl Sending {
     }
 
     pub(super) fn end(self, group: &mut Group) {
-        self.copy.into_iter().for_each(|copy| group.shard.cancel_copy(copy));
+        if self.index.is_none() {
+            group.shard.cancel_copy(self.copy);
+        }
     }
 }
