@@ -1,7 +1,7 @@
 //! When a replica campaigns, and when a leader gives up. Only how soon a group recovers depends on this.
 
 use rand::Rng;
-use wire::Role;
+use wire::{Role, Roster};
 
 use super::{Consensus, Raft};
 use crate::context::Context;
@@ -12,6 +12,8 @@ pub(super) const LOYALTY_TICKS: usize = 25;
 /// Two leaders may fail in turn during one seal, and both elections must fit in its two seconds.
 /// The range starts above `LOYALTY_TICKS`, so that the first campaign is not lost on a follower whose tick is later.
 const ELECTION_TICKS: std::ops::Range<usize> = 27..40;
+/// When a leader fails, its followers campaign in the roster's order, this far apart, so that no vote is split.
+const TURN_TICKS: usize = 3;
 /// Elections that keep failing, on a slow network or disk, wait up to this many times longer.
 const MAX_BACKOFF: usize = 4;
 pub(super) const MAX_ELECTION_TICKS: usize = ELECTION_TICKS.end * MAX_BACKOFF;
@@ -29,13 +31,17 @@ impl Timing {
     }
 
     /// Raft would draw its own timeout from the thread's generator, which no seed can replay.
-    fn set_election_timeout(&mut self, raft: &mut Raft, cx: &mut Context) {
+    fn set_election_timeout(&mut self, raft: &mut Raft, roster: &Roster, cx: &mut Context) {
         if raft.leader_id != raft::INVALID_ID {
             self.last_term_with_leader = raft.term;
         }
         if raft.election_elapsed == 0 {
             let backoff = ((raft.term - self.last_term_with_leader) as usize).clamp(1, MAX_BACKOFF);
-            self.election_ticks = cx.rng.random_range(ELECTION_TICKS) * backoff;
+            let mut followers = roster.voters.iter().filter(|voter| voter.replica.0 != raft.leader_id);
+            self.election_ticks = match followers.position(|voter| voter.replica.0 == raft.id) {
+                Some(place) if raft.leader_id != raft::INVALID_ID => ELECTION_TICKS.start + place * TURN_TICKS,
+                _ => cx.rng.random_range(ELECTION_TICKS) * backoff,
+            };
         }
         raft.set_randomized_election_timeout(self.election_ticks);
     }
@@ -52,7 +58,7 @@ impl Consensus {
             // Forgets its leader, and starts the timeout afresh before it can run out.
             raft.become_follower(raft.term, raft::INVALID_ID);
         }
-        self.timing.set_election_timeout(raft, cx);
+        self.timing.set_election_timeout(raft, &self.roster, cx);
         self.raw.tick() && self.role() == Role::Candidate
     }
 
