@@ -13,7 +13,12 @@ use crate::{
     replica::{Group, Replica},
 };
 
-const RESEND_AFTER: Duration = Duration::from_millis(500);
+/// A slice is sent this many times before the copy counts as stalled.
+const ATTEMPTS: u32 = 10;
+
+fn resend_time(cx: &Context) -> Duration {
+    cx.now + cx.config.limits.abort_after / ATTEMPTS
+}
 
 pub(crate) struct Sending {
     to: Member,
@@ -61,14 +66,14 @@ impl Sending {
             taken: 0,
             unacknowledged: VecDeque::new(),
             next_slice: cx.now,
-            resend_at: cx.now + RESEND_AFTER,
+            resend_at: resend_time(cx),
             progress_at: cx.now,
         }
     }
 
     pub fn advance(&mut self, group: &mut Group, cx: &mut Context) {
         if cx.now >= self.resend_at {
-            self.resend_at = cx.now + RESEND_AFTER;
+            self.resend_at = resend_time(cx);
             self.unacknowledged.iter().for_each(|slice| self.send(slice, cx));
         }
         if self.index.is_none() && (self.unacknowledged.len() as u64) < WINDOW && cx.is_due(self.next_slice) {
@@ -97,7 +102,7 @@ impl Sending {
 
     pub fn acknowledged(&mut self, name: u64, next: u64, cx: &Context) {
         while self.unacknowledged.pop_front_if(|slice| name == self.name && slice.number < next).is_some() {
-            (self.progress_at, self.resend_at) = (cx.now, cx.now + RESEND_AFTER);
+            (self.progress_at, self.resend_at) = (cx.now, resend_time(cx));
         }
     }
 
