@@ -52,3 +52,34 @@
 - **Found:** by review.
 - **Cause:** a seal handed back the requests that were in the log, but not those that waited for a credit.
 - **Fix:** it hands those back too.
+
+## A new leader could not send the snapshot that its first commit needed
+
+- **Symptom:** a group with a leader and a live majority commits nothing, for ever.
+- **Found:** by the simulator, in one seed in eight (69 among them).
+- **Cause:** snapshots were sent by the part of a replica that exists only once it has committed in its term. With one
+  voter lost and the other beyond the tail, neither could come first.
+- **Fix:** whoever leads in Raft sends them.
+
+## A snapshot that arrived too late stalled a group for five seconds
+
+- **Symptom:** after a single reboot, no write is answered for 5 s.
+- **Found:** by the simulator's time promises (seed 39).
+- **Cause:** the tail had moved past a learner's snapshot by the time that it was installed. The leader promoted the
+  learner, so that every commit needed it, and waited for the finished copy to time out before it sent another.
+- **Fix:** another is sent at once, a lost report of a snapshot is made up from heartbeats, and a learner that needs
+  one is not promoted.
+
+## Two split votes made a failover take 1.4 seconds
+
+- **Symptom:** a payment waits 1.41 s after its leader's machine loses power.
+- **Found:** by the simulator's time promises (seed 239).
+- **Cause:** two followers drew the same one of 13 timeouts twice running, and the third attempt backed off.
+- **Fix:** the followers of a failed leader campaign in the roster's order, 30 ms apart. Only later attempts are drawn.
+
+## A snapshot was given up as soon as one slice was overtaken
+
+- **Symptom:** with `abort_after` at 500 ms, a learner never gets its snapshot over a network that reorders.
+- **Found:** by the simulator (seed 1545).
+- **Cause:** slices were sent again only after a fixed 500 ms.
+- **Fix:** after a tenth of `abort_after`, which by default is the same.

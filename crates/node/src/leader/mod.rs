@@ -30,7 +30,11 @@ use self::{
     repair::Repair,
     scaler::Scaler,
 };
-pub(crate) use self::{giver::stage, repair::{invite, is_responsive}, scaler::accounts_that_fit};
+pub(crate) use self::{
+    giver::stage,
+    repair::{invite, is_responsive},
+    scaler::accounts_that_fit,
+};
 use crate::{
     context::{Context, Purpose},
     dispatch::Ask,

@@ -1,0 +1,32 @@
+//! The ways in which a run can fail.
+
+use std::time::Duration;
+
+use check::Violation;
+use ledger::{GroupId, Marker};
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum Failure {
+    #[error("two owners: {0:?} and {1:?} both serve")]
+    TwoOwners(Marker, Marker),
+    #[error("an epoch did not rise: {later:?} came after {earlier:?}")]
+    EpochFell { earlier: Marker, later: Marker },
+    #[error("replicas differ: two of {group:?} have other states at index {index}")]
+    Diverged { group: GroupId, index: u64 },
+    #[error("two leaders: {group:?} had both in term {term}")]
+    TwoLeaders { group: GroupId, term: u64 },
+    #[error("a node stopped: {0}")]
+    Stopped(String),
+    #[error("a sound disk was set aside: {0}")]
+    Distrusted(String),
+    #[error("a senseless answer: {0}")]
+    Senseless(String),
+    #[error("stuck: {0}")]
+    Stuck(String),
+    #[error("too slow: {call} took {took:?}, and was owed an answer in {limit:?}")]
+    Slow { call: String, took: Duration, limit: Duration },
+    #[error("{0}")]
+    History(Violation),
+    #[error("panic: {0}")]
+    Panic(String),
+}

@@ -1,0 +1,103 @@
+//! Runs seeds of the simulator: a range of them with totals, or one with its trace.
+
+use std::{
+    cell::Cell,
+    ops::Range,
+    panic,
+    process::ExitCode,
+    sync::atomic::{AtomicU64, Ordering},
+    time::Instant,
+};
+
+use clap::Parser;
+use rayon::prelude::*;
+use sim::{
+    Path,
+    seeded::{self, Report},
+};
+use strum::IntoEnumIterator;
+
+#[derive(Parser)]
+enum Command {
+    /// Runs a range of seeds and prints the totals
+    Seeds {
+        /// As in 0..1000
+        #[arg(value_parser = parse_range)]
+        range: Range<u64>,
+        /// Default: one for each core
+        #[arg(long)]
+        threads: Option<usize>,
+        /// Starts no more seeds once this many have failed
+        #[arg(long, default_value_t = 20)]
+        failures: u64,
+    },
+    /// Runs one seed and prints what happens
+    Trace {
+        seed: u64,
+        /// Prints every message too
+        #[arg(long)]
+        messages: bool,
+    },
+}
+
+thread_local! {
+    static SEED: Cell<u64> = const { Cell::new(0) };
+}
+
+fn main() -> ExitCode {
+    // In a release build a panic ends the process, so the seed has to be named here.
+    panic::set_hook(Box::new(|panic| println!("seed {}: {panic}", SEED.get())));
+    let passed = match Command::parse() {
+        Command::Seeds { range, threads, failures } => {
+            let pool = rayon::ThreadPoolBuilder::new().num_threads(threads.unwrap_or(0)).build();
+            pool.expect("threads can be started").install(|| run_range(range, failures))
+        }
+        Command::Trace { seed, messages } => {
+            let report = run(seed, 1 + u8::from(messages));
+            report.inspect(|report| println!("passed, with fingerprint {:016x}", report.fingerprint)).is_some()
+        }
+    };
+    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn run(seed: u64, verbosity: u8) -> Option<Report> {
+    SEED.set(seed);
+    seeded::run(seed, verbosity).inspect_err(|failure| println!("seed {seed}: {failure}")).ok()
+}
+
+fn run_range(seeds: Range<u64>, most_failures: u64) -> bool {
+    let (start, failures) = (Instant::now(), AtomicU64::new(0));
+    let reports: Vec<Report> = seeds
+        .take_while(|_| failures.load(Ordering::Relaxed) < most_failures)
+        .par_bridge()
+        .filter_map(|seed| {
+            let report = run(seed, 0);
+            failures.fetch_add(report.is_none().into(), Ordering::Relaxed);
+            report
+        })
+        .collect();
+
+    let sum = |figure: &dyn Fn(&Report) -> u64| reports.iter().map(figure).sum::<u64>();
+    println!("\n{:<24}{:>12}{:>12}", "path", "times", "seeds");
+    for path in Path::iter() {
+        let (times, seeds) = (sum(&|it| it.coverage[path]), sum(&|it| it.coverage[path].min(1)));
+        println!("{:<24}{times:>12}{seeds:>12}", format!("{path:?}"));
+    }
+    let failures = failures.into_inner();
+    println!(
+        "\n{} seeds passed and {failures} failed, in {:.0?}: {} finished handoffs, {} calls, {} faults, {} s simulated",
+        reports.len(),
+        start.elapsed(),
+        sum(&|it| it.coverage[Path::Split] + it.coverage[Path::Merge]),
+        sum(&|it| it.calls),
+        sum(&|it| it.faults),
+        sum(&|it| it.simulated.as_millis() as u64) / 1000,
+    );
+    println!("{} of them ended waiting for a disk that no operator should trust", sum(&|it| it.is_beyond_trust.into()));
+    failures == 0
+}
+
+fn parse_range(text: &str) -> Result<Range<u64>, &'static str> {
+    let range = text.split_once("..").and_then(|(from, to)| Some(from.parse().ok()?..to.parse().ok()?));
+    range.ok_or("give the first seed and the one after the last, as in 0..1000")
+}

@@ -1,0 +1,135 @@
+//! What clients and the operator ask. There are few accounts and little money, so that operations contend and many
+//! are rejected.
+
+use std::time::Duration;
+
+use client::{Ask, Wait};
+use ledger::{AccountId, Amount, Currency, Key, Prefix, Transfer, TransferId};
+use rand::{Rng, rngs::SmallRng, seq::IteratorRandom};
+
+use super::{pick, span};
+use crate::{Failure, World};
+
+const SUPPLY: u64 = 1_000_000;
+/// Clients that have waited for this many calls start no more: their retries would be all that a run does.
+const MOST_OPEN_CALLS: usize = 24;
+
+pub struct Load {
+    rng: SmallRng,
+    currencies: Vec<Currency>,
+    /// Those from `opened` on have yet to be opened, and the last never is.
+    accounts: Vec<(AccountId, Currency)>,
+    opened: usize,
+    sent: Vec<Transfer>,
+    /// The longest time between two bursts of calls, and between two handoffs, in milliseconds.
+    pace: (u64, u64),
+    calls_due: Duration,
+    handoff_due: Duration,
+}
+
+impl Load {
+    /// Issues the currencies. All else waits for that.
+    pub fn start(world: &mut World, mut rng: SmallRng) -> Result<Load, Failure> {
+        let codes = &["PNY", "EUR", "TOKEN"][..pick(&mut rng, &[1, 1, 2, 3])];
+        let currencies: Vec<Currency> = codes.iter().map(|code| code.parse().expect("a valid code")).collect();
+        for currency in &currencies {
+            world.ask(0, Ask::Issue(*currency, amount(SUPPLY)))?;
+        }
+        let count = pick(&mut rng, &[4, 8, 16]) * currencies.len();
+        let accounts = currencies.iter().cycle().take(count).map(|it| (rng.random::<u128>().into(), *it)).collect();
+        let pace = (pick(&mut rng, &[200, 400]), pick(&mut rng, &[500, 1000]));
+        let (calls_due, handoff_due) = Default::default();
+        Ok(Load { rng, currencies, accounts, opened: 0, sent: Vec::new(), pace, calls_due, handoff_due })
+    }
+
+    pub fn due(&self) -> Duration {
+        self.calls_due.min(self.handoff_due)
+    }
+
+    pub fn act(&mut self, world: &mut World) -> Result<(), Failure> {
+        let now = world.now();
+        if now >= self.calls_due {
+            // While keys are on the move, calls come thick and fast.
+            let is_moving = world.groups().values().any(|group| group.giving.is_some() && group.serving.is_some());
+            self.calls_due = now + span(&mut self.rng, 4, if is_moving { 60 } else { self.pace.0 });
+            let is_issued = world.calls()[..self.currencies.len()].iter().all(|call| !call.is_open());
+            for _ in 0..pick(&mut self.rng, &[1, 1, 1, 2, 4]) {
+                if is_issued && world.open_calls() < MOST_OPEN_CALLS {
+                    let ask = self.call(world);
+                    world.ask(self.client(world), ask)?;
+                }
+            }
+        }
+        if now >= self.handoff_due {
+            self.handoff_due = now + span(&mut self.rng, 100, self.pace.1);
+            self.calls_due = self.calls_due.min(now + span(&mut self.rng, 1, 16));
+            let ask = self.handoff(world);
+            world.ask(self.client(world), ask)?;
+        }
+        Ok(())
+    }
+
+    /// The last client seldom calls, so its routes are old.
+    fn client(&mut self, world: &World) -> usize {
+        let clients = world.shape().clients;
+        if self.rng.random_ratio(1, 20) { clients - 1 } else { self.rng.random_range(0..clients - 1) }
+    }
+
+    fn call(&mut self, world: &World) -> Ask {
+        let wait = pick(&mut self.rng, &[Wait::Committed, Wait::Settled]);
+        let unopened = self.accounts.len() - 1 - self.opened;
+        if unopened > 0 && self.rng.random_ratio(1, if unopened > self.opened / 2 { 1 } else { 40 }) {
+            let (account, currency) = self.accounts[self.opened];
+            self.opened += 1;
+            return Ask::Open(account, currency);
+        }
+        match (self.rng.random_range(0..100), self.sent.last()) {
+            (0..2, _) => Ask::Open(self.accounts[0].0, pick(&mut self.rng, &self.currencies)),
+            (2..14, _) => Ask::Read(self.account().0),
+            (14..28, Some(last)) => Ask::Read(pick(&mut self.rng, &[last.from, last.to])),
+            (28..34, Some(last)) => Ask::Pay(*last, wait),
+            (34..42, Some(_)) => Ask::Pay(pick(&mut self.rng, &self.sent), wait),
+            (42..44, Some(_)) => {
+                let earlier = pick(&mut self.rng, &self.sent);
+                Ask::Pay(Transfer { amount: amount(earlier.amount.get() + 1), ..earlier }, wait)
+            }
+            _ => Ask::Pay(self.transfer(world), wait),
+        }
+    }
+
+    /// Usually one that has been opened.
+    fn account(&mut self) -> (AccountId, Currency) {
+        let among = if self.rng.random_ratio(1, 12) { self.accounts.len() } else { self.opened.max(2) };
+        pick(&mut self.rng, &self.accounts[..among])
+    }
+
+    fn transfer(&mut self, world: &World) -> Transfer {
+        let (to, currency) = self.account();
+        let (payer, payers_currency) = self.account();
+        let is_mismatch = payers_currency != currency && self.rng.random_ratio(9, 10);
+        let is_top_up = payer == to || self.rng.random_ratio(1, 8);
+        let from = if is_top_up || is_mismatch { AccountId::reserve(currency) } else { payer };
+        // Callers' clocks are a little wrong, and now and then one has kept an id for a long time.
+        let age = if self.rng.random_ratio(1, 30) { span(&mut self.rng, 100, 1_000_000) } else { Duration::ZERO };
+        let id = TransferId::new(world.date().minus(age), self.rng.random());
+        self.sent.push(Transfer { id, from, to, amount: amount(self.rng.random_range(1..=100)) });
+        self.sent[self.sent.len() - 1]
+    }
+
+    /// Usually one that can be done.
+    fn handoff(&mut self, world: &World) -> Ask {
+        let max_depth = world.shape().max_depth;
+        let shards: Vec<Prefix> = world.groups().values().filter_map(|it| Some(it.serving?.prefix)).collect();
+        let splits = shards.iter().filter(|it| it.depth() < max_depth && shards.len() < 4).map(|it| Ask::Split(*it));
+        let pairs = shards.iter().filter(|it| it.sibling().is_some_and(|sibling| shards.contains(&sibling)));
+        let sensible = splits.chain(pairs.map(|it| Ask::Merge(*it))).choose(&mut self.rng);
+        sensible.filter(|_| self.rng.random_ratio(9, 10)).unwrap_or_else(|| {
+            let prefix = Prefix::of(Key(self.rng.random()), self.rng.random_range(1..=max_depth));
+            if self.rng.random() { Ask::Split(prefix) } else { Ask::Merge(prefix) }
+        })
+    }
+}
+
+fn amount(units: u64) -> Amount {
+    units.try_into().expect("a small positive amount")
+}

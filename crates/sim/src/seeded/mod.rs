@@ -1,0 +1,108 @@
+//! Runs in which one seed picks everything: the cluster, its limits, the load and the faults.
+
+mod load;
+mod nemesis;
+mod shape;
+mod timely;
+
+use std::{
+    panic::{self, AssertUnwindSafe},
+    time::Duration,
+};
+
+use check::{Outage, Time};
+use ledger::Prefix;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+use self::{load::Load, nemesis::Nemesis, timely::Timely};
+use crate::{Coverage, Failure, World};
+
+/// What a run that passed has covered.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Report {
+    pub coverage: Coverage,
+    pub calls: u64,
+    pub faults: u64,
+    pub simulated: Duration,
+    pub fingerprint: u64,
+    /// It broke no invariant, but could not finish: only trusting a disk that was rolled back would have let it.
+    pub is_beyond_trust: bool,
+}
+
+/// Injects and heals faults.
+trait Adversary {
+    /// When it next acts of its own accord.
+    fn due(&self) -> Duration;
+    /// Acts if it is due, or if the nodes have noted what it was waiting for.
+    fn act(&mut self, world: &mut World) -> Result<(), Failure>;
+}
+
+/// Runs one seed. A panic is a failure like any other, in builds where panics unwind.
+pub fn run(seed: u64, verbosity: u8) -> Result<Report, Failure> {
+    panic::catch_unwind(AssertUnwindSafe(|| simulate(seed, verbosity))).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        Err(Failure::Panic(text.unwrap_or_default().into()))
+    })
+}
+
+fn simulate(seed: u64, verbosity: u8) -> Result<Report, Failure> {
+    let rng = &mut SmallRng::seed_from_u64(seed);
+    let is_timely = rng.random_ratio(1, 6);
+    let shape = if is_timely { shape::healthy(rng) } else { shape::any(rng) };
+    let mut world = World::new(shape, rng.random(), verbosity)?;
+    world.trace(|| format!("{:?}", world.shape()));
+    let mut load = Load::start(&mut world, SmallRng::from_rng(rng))?;
+    let length = Duration::from_secs(rng.random_range(8..=20));
+
+    let mut is_beyond_trust = false;
+    if is_timely {
+        world.settle()?;
+        let mut timely = Timely::new(&world, SmallRng::from_rng(rng));
+        contend(&mut world, &mut load, &mut timely, length)?;
+        timely.heal(&mut world)?;
+        world.finish(timely.outages())?;
+        timely.judge(&world)?;
+    } else {
+        world.back_up(0);
+        // Some runs have faults even while the first group is still growing to its strength.
+        if rng.random_ratio(9, 10) {
+            world.settle()?;
+        }
+        let mut nemesis = Nemesis::new(&world, SmallRng::from_rng(rng));
+        contend(&mut world, &mut load, &mut nemesis, length)?;
+        world.trace(|| "the calm begins".into());
+        match world.finish(vec![Outage { prefix: Prefix::ROOT, from: Time(0), until: Time::NEVER, total: true }]) {
+            Err(Failure::Stuck(_)) if world.is_beyond_trust() => is_beyond_trust = true,
+            finished => finished?,
+        }
+    }
+    Ok(Report {
+        coverage: world.coverage().clone(),
+        calls: world.calls().len() as u64,
+        faults: world.faults_injected(),
+        simulated: world.now(),
+        fingerprint: world.fingerprint(),
+        is_beyond_trust,
+    })
+}
+
+fn contend(world: &mut World, load: &mut Load, foe: &mut impl Adversary, length: Duration) -> Result<(), Failure> {
+    let end = world.now() + length;
+    while world.now() < end {
+        world.step(load.due().min(foe.due()).min(end))?;
+        load.act(world)?;
+        foe.act(world)?;
+    }
+    Ok(())
+}
+
+fn pick<T: Copy>(rng: &mut SmallRng, choices: &[T]) -> T {
+    choices[rng.random_range(0..choices.len())]
+}
+
+/// A span between these numbers of milliseconds, as likely to be in one doubling as in the next.
+fn span(rng: &mut SmallRng, least_ms: u64, most_ms: u64) -> Duration {
+    let doublings = rng.random_range(0..=(most_ms / least_ms).ilog2());
+    let from = (least_ms << doublings).min(most_ms) * 1000;
+    Duration::from_micros(rng.random_range(from..=(2 * from).min(most_ms * 1000)))
+}

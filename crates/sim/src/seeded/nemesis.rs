@@ -1,0 +1,204 @@
+//! Faults without mercy, several at once.
+//!
+//! Each run uses only some kinds, so that no kind always hides what another would find. Most faults lie in wait for
+//! a moment that a node notes, such as a stage of a handoff, and strike a node that has a part in it.
+
+use std::time::Duration;
+
+use ledger::{GroupId, Prefix};
+use rand::{Rng, rngs::SmallRng, seq::IteratorRandom};
+use strum::{EnumIter, IntoEnumIterator};
+use wire::{Hold, Note, Stage};
+
+use super::{Adversary, pick, span};
+use crate::{Damage, Failure, Fault, FaultId, Parties, Party, Weather, World};
+
+#[derive(Clone, Copy, Debug, EnumIter)]
+enum Kind {
+    Weather,
+    Isolate,
+    OneWay,
+    Partition,
+    CutLink,
+    CutClients,
+    Stall,
+    Echo,
+    Lag,
+    Garble,
+    Pause,
+    SlowDisk,
+    FailingDisk,
+    Clock,
+    Kill,
+    Reboot,
+    PowerCut,
+    Wipe,
+    Rollback,
+    FlipBits,
+    Destroy,
+    Hold,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Moment {
+    Handoff(Stage),
+    Election,
+    RosterChange,
+    /// A replica is created, restored, vouched for or dropped, or a checkpoint ends.
+    Upkeep,
+}
+
+pub struct Nemesis {
+    rng: SmallRng,
+    kinds: Vec<Kind>,
+    /// The longest time between two faults, and the longest that one lasts, in milliseconds.
+    pace: (u64, u64),
+    strike_due: Duration,
+    /// What the next fault waits for, until it is due anyway.
+    ambush: Option<Moment>,
+    victim: Option<usize>,
+    healings: Vec<(Duration, FaultId)>,
+}
+
+impl Nemesis {
+    pub fn new(world: &World, mut rng: SmallRng) -> Nemesis {
+        let count = pick(&mut rng, &[1, 2, 3, 4, 6, 10, 22]);
+        let mut kinds = Kind::iter().choose_multiple(&mut rng, count);
+        // The rules for disks rest on argument alone, so they get more than their share.
+        if rng.random_ratio(1, 3) {
+            kinds.extend([Kind::Rollback, pick(&mut rng, &[Kind::Reboot, Kind::PowerCut, Kind::Isolate, Kind::Lag])]);
+        }
+        let pace = (pick(&mut rng, &[1000, 2000, 4000]), pick(&mut rng, &[500, 2000, 5000]));
+        world.trace(|| format!("faults: {kinds:?}, pace {pace:?}"));
+        Nemesis { rng, kinds, pace, strike_due: world.now(), ambush: None, victim: None, healings: Vec::new() }
+    }
+
+    /// A node with a part in what was noted, if that is the moment awaited.
+    fn spot(&mut self, world: &World, node: usize, note: &Note) -> Option<usize> {
+        let (moment, group) = match *note {
+            Note::Handoff { handoff, stage } => {
+                (Moment::Handoff(stage), Some(pick(&mut self.rng, &[handoff.giver.group, handoff.receiving_group()])))
+            }
+            Note::Leads { group, .. } => (Moment::Election, Some(group)),
+            Note::Roster { group, .. } => (Moment::RosterChange, Some(group)),
+            Note::Decided { .. } => return None,
+            _ => (Moment::Upkeep, None),
+        };
+        (self.ambush == Some(moment)).then(|| group.and_then(|group| self.member(world, group)).unwrap_or(node))
+    }
+
+    /// Usually the leader.
+    fn member(&mut self, world: &World, group: GroupId) -> Option<usize> {
+        let leader = world.groups().get(&group)?.leader.filter(|_| self.rng.random_ratio(2, 3));
+        let holds = |node: &usize| world.replicas(*node).iter().any(|replica| replica.group == group);
+        leader.map(|(_, node)| node).or_else(|| world.nodes().filter(holds).choose(&mut self.rng))
+    }
+
+    fn strike(&mut self, world: &mut World, node: usize) -> Result<(), Failure> {
+        let rng = &mut self.rng;
+        let (me, others) = (Parties::node(node), Parties::NODES.without(Parties::node(node)));
+        let (from, to) = pick(rng, &[(me, others), (others, me)]);
+        let crash = |loses_power, damage| Fault::Crash { node, loses_power, damage };
+        let fault = match pick(rng, &self.kinds) {
+            Kind::Weather => Fault::Weather(Weather {
+                loss: pick(rng, &[0.0, 0.02, 0.1, 0.3]),
+                duplication: pick(rng, &[0.0, 0.05, 0.3]),
+                lateness: pick(rng, &[0.02, 0.2, 1.0]),
+                delay: span(rng, 2, 3000),
+            }),
+            Kind::Isolate => Fault::Cut { from, to, both_ways: true },
+            Kind::OneWay => Fault::Cut { from, to, both_ways: false },
+            Kind::Partition => {
+                let everyone = world.nodes().map(Party::Node).chain((0..world.shape().clients).map(Party::Client));
+                let side = me | everyone.filter(|_| rng.random_ratio(1, 3)).collect();
+                Fault::Cut { from: side, to: (Parties::NODES | Parties::CLIENTS).without(side), both_ways: true }
+            }
+            Kind::CutLink => {
+                let other = Parties::node(rng.random_range(0..world.shape().nodes));
+                Fault::Cut { from: me, to: other, both_ways: rng.random() }
+            }
+            Kind::CutClients => Fault::Cut { from: me, to: Parties::CLIENTS, both_ways: rng.random() },
+            Kind::Stall => Fault::Stall { from, to },
+            Kind::Echo => Fault::Echo { from: pick(rng, &[from, from, Parties::CLIENTS]), to: to | others },
+            Kind::Lag => Fault::Lag(node),
+            Kind::Garble => Fault::Garble,
+            Kind::Pause => Fault::Pause { node, suspended: rng.random() },
+            Kind::SlowDisk => Fault::SlowDisk { node, delay: span(rng, 5, 1000) },
+            Kind::FailingDisk => Fault::FailingDisk { node, after: rng.random_range(0..24), loses_power: rng.random() },
+            Kind::Clock => {
+                let skew_ms = span(rng, 100, 100_000_000).as_millis() as i64 * pick(rng, &[-1, 1]);
+                Fault::Clock { node, skew_ms, rate: pick(rng, &[25, 90, 100, 110, 300]) }
+            }
+            Kind::Kill => crash(false, None),
+            Kind::Reboot => crash(true, None),
+            Kind::PowerCut => return self.cut_power(world),
+            Kind::Wipe => crash(rng.random(), Some(Damage::Wipe)),
+            Kind::Rollback => crash(rng.random_ratio(3, 4), Some(Damage::Rollback)),
+            Kind::FlipBits => crash(rng.random(), Some(Damage::FlipBits(pick(rng, &[1, 1, 8])))),
+            Kind::Destroy => crash(true, Some(Damage::Destroy)),
+            Kind::Hold => {
+                let stage = pick(rng, &[Stage::Copying, Stage::Sealed, Stage::Activated]);
+                Fault::Hold(Hold { prefix: Prefix::ROOT, stage })
+            }
+        };
+        match fault {
+            Fault::Crash { damage: Some(damage), .. } if !world.can_damage(node, damage) => Ok(()),
+            fault => self.inject(world, fault),
+        }
+    }
+
+    fn cut_power(&mut self, world: &mut World) -> Result<(), Failure> {
+        let nodes: Vec<usize> = world.nodes().collect();
+        nodes
+            .into_iter()
+            .try_for_each(|node| self.inject(world, Fault::Crash { node, loses_power: true, damage: None }))
+    }
+
+    fn inject(&mut self, world: &mut World, fault: Fault) -> Result<(), Failure> {
+        let until = world.now() + span(&mut self.rng, 30, self.pace.1);
+        self.healings.push((until, world.inject(fault)?));
+        Ok(())
+    }
+
+    fn plan(&mut self, world: &mut World) {
+        let stages = [Stage::Begun, Stage::Copying, Stage::Sealed, Stage::Sealed, Stage::Activated, Stage::Released];
+        let handoff = Some(Moment::Handoff(pick(&mut self.rng, &stages)));
+        let others = [Moment::Election, Moment::RosterChange, Moment::Upkeep].map(Some);
+        let other = pick(&mut self.rng, &others);
+        self.ambush = pick(&mut self.rng, &[handoff, handoff, other, None]);
+        self.strike_due = world.now() + span(&mut self.rng, 60, self.pace.0);
+        for node in world.nodes().collect::<Vec<_>>() {
+            if self.kinds.iter().any(|kind| matches!(kind, Kind::Rollback)) && self.rng.random_ratio(1, 4) {
+                world.back_up(node);
+            }
+        }
+    }
+}
+
+impl Adversary for Nemesis {
+    fn due(&self) -> Duration {
+        self.healings.iter().map(|(due, _)| *due).fold(self.strike_due, Duration::min)
+    }
+
+    fn act(&mut self, world: &mut World) -> Result<(), Failure> {
+        let now = world.now();
+        for (node, note) in world.take_notes() {
+            if let Some(victim) = self.spot(world, node, &note) {
+                // At once, or a few messages later.
+                let delay = pick(&mut self.rng, &[0, 0, 1, 2, 4]) * world.shape().network_latency;
+                (self.ambush, self.victim, self.strike_due) = (None, Some(victim), now + delay);
+            }
+        }
+        while let Some(at) = self.healings.iter().position(|(due, _)| *due <= now) {
+            world.heal(self.healings.swap_remove(at).1)?;
+        }
+        if now >= self.strike_due {
+            let shard = world.groups().values().filter_map(|group| group.serving).choose(&mut self.rng);
+            let victim = self.victim.take().or_else(|| self.member(world, shard?.group));
+            let anyone = self.rng.random_range(0..world.shape().nodes);
+            self.strike(world, victim.unwrap_or(anyone))?;
+            self.plan(world);
+        }
+        Ok(())
+    }
+}

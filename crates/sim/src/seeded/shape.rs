@@ -1,0 +1,62 @@
+//! The cluster that a seed picks. Limits are shrunk so that a few hundred operations reach what otherwise takes
+//! millions: copies in many pieces, snapshots for laggards, checkpoints, full queues.
+
+use std::time::Duration;
+
+use disk::Sizes;
+use node::Limits;
+use rand::{Rng, rngs::SmallRng};
+use wire::Policy;
+
+use super::pick;
+use crate::Shape;
+
+/// One that owes nothing but right answers.
+pub fn any(rng: &mut SmallRng) -> Shape {
+    let healthy = healthy(rng);
+    Shape {
+        limits: Limits {
+            open_requests: pick(rng, &[8, 32, 100_000, 100_000]),
+            batch_commands: pick(rng, &[1, 3, 4096]),
+            delivery_receipts: pick(rng, &[1, 3, 4096]),
+            outbox_receipts: pick(rng, &[4, 1_000_000, 1_000_000]),
+            slice_records: pick(rng, &[2, 8, 32, 4096]),
+            cached_payees: pick(rng, &[2, 1024]),
+            replace_after: Duration::from_millis(pick(rng, &[1000, 2000, 4000])),
+            abort_after: Duration::from_millis(pick(rng, &[500, 1000, 3000])),
+            ..healthy.limits
+        },
+        network_latency: Duration::from_micros(pick(rng, &[50, 300, 2000, 5000])),
+        disk_latency: Duration::from_micros(pick(rng, &[100, 1000, 4000])),
+        ..healthy
+    }
+}
+
+/// One on a good network and good disks, with room for its load. It owes the time promises too.
+pub fn healthy(rng: &mut SmallRng) -> Shape {
+    let replicas = pick(rng, &[3, 3, 3, 3, 5]);
+    let policy = Policy {
+        autoscale: rng.random_ratio(1, 4),
+        split_above: Some(pick(rng, &[10, 20])),
+        merge_below: Some(pick(rng, &[4, 8])),
+        merge_after: Duration::from_millis(pick(rng, &[500, 2000])),
+    };
+    Shape {
+        nodes: usize::from(replicas) + pick(rng, &[0, 1, 1, 2, 2, 4]),
+        clients: rng.random_range(2..=4),
+        replicas,
+        max_depth: pick(rng, &[1, 2, 2, 3]),
+        policy,
+        limits: Limits {
+            slice_records: pick(rng, &[16, 4096]),
+            tail_bytes: pick(rng, &[256, 4096, 1 << 20]),
+            log_bytes: pick(rng, &[8 << 10, 32 << 10, 1 << 20]),
+            replace_after: Duration::from_secs(pick(rng, &[2, 10])),
+            ..Limits::default()
+        },
+        sizes: Sizes { first_segment_bytes: 2 << 10, largest_segment_bytes: pick(rng, &[4 << 10, 32 << 10]) },
+        network_latency: Duration::from_micros(pick(rng, &[50, 300, 1000])),
+        disk_latency: Duration::from_micros(pick(rng, &[100, 1000])),
+        event_cost: Duration::from_micros(pick(rng, &[10, 100])),
+    }
+}

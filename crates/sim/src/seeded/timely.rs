@@ -1,0 +1,146 @@
+//! One fault at a time, on a good network, so that the time promises are owed. They are checked for each call, which
+//! is stricter than for each range.
+
+use std::time::Duration;
+
+use check::{Move, Outage, Time};
+use client::Ask;
+use ledger::{AccountId, Prefix};
+use rand::{Rng, rngs::SmallRng, seq::IteratorRandom};
+use wire::{Note, Stage};
+
+use super::{Adversary, pick, span};
+use crate::{Call, Failure, Fault, FaultId, Parties, World};
+
+/// For a failed leader to be replaced, as clients see it.
+const FAILOVER: Duration = Duration::from_secs(1);
+/// For a range that is being moved.
+const HANDOFF: Duration = Duration::from_secs(2);
+/// From when the last node is back after a power cut.
+const POWER_CUT: Duration = Duration::from_secs(5);
+
+enum Phase {
+    /// Waits until every group is at full strength again.
+    Recovering,
+    /// Waits for this stage, or until it is due.
+    Aiming(Stage),
+    Striking(Vec<FaultId>),
+}
+
+pub struct Timely {
+    rng: SmallRng,
+    start: Duration,
+    phase: Phase,
+    due: Duration,
+    /// From when the power went until the last node had it again.
+    power_cuts: Vec<Outage>,
+}
+
+impl Timely {
+    pub fn new(world: &World, rng: SmallRng) -> Timely {
+        Timely { rng, start: world.now(), phase: Phase::Recovering, due: world.now(), power_cuts: Vec::new() }
+    }
+
+    pub fn outages(&self) -> Vec<Outage> {
+        self.power_cuts.clone()
+    }
+
+    pub fn heal(&mut self, world: &mut World) -> Result<(), Failure> {
+        if let Some(cut) = self.power_cuts.last_mut().filter(|cut| cut.until == Time::NEVER) {
+            cut.until = world.now().into();
+        }
+        self.phase = Phase::Recovering;
+        world.heal_all()
+    }
+
+    pub fn judge(&self, world: &World) -> Result<(), Failure> {
+        for call in world.calls().iter().filter(|call| call.start >= self.start) {
+            let accounts = match call.ask {
+                Ask::Pay(transfer, _) => [transfer.from, transfer.to],
+                Ask::Read(account) => [account; 2],
+                Ask::Open(account, currency) => [account, AccountId::reserve(currency)],
+                _ => continue,
+            };
+            let (end, _) = call.reply.as_ref().expect("the run has settled");
+            let (took, limit) = (*end - call.start, self.limit(world, call, accounts, (*end).into()));
+            if took > limit {
+                return Err(Failure::Slow { call: format!("{call:?}"), took, limit });
+            }
+        }
+        Ok(())
+    }
+
+    fn limit(&self, world: &World, call: &Call, accounts: [AccountId; 2], end: Time) -> Duration {
+        let start = Time::from(call.start);
+        let moves_it = |it: &Move| accounts.iter().any(|account| it.handoff.moving().contains(account.key()));
+        let is_moved = world.moves().iter().any(|it| moves_it(it) && it.begun <= end && start <= it.ended);
+        let cuts = self.power_cuts.iter().filter(|cut| cut.from <= end);
+        let usual = if is_moved { HANDOFF } else { FAILOVER };
+        cuts.map(|cut| cut.until.plus(POWER_CUT).since(start)).fold(usual, Duration::max)
+    }
+
+    fn strike(&mut self, world: &mut World, node: usize) -> Result<(), Failure> {
+        let (me, others) = (Parties::node(node), Parties::NODES.without(Parties::node(node)));
+        let reboot = |node| Fault::Crash { node, loses_power: true, damage: None };
+        let faults = match self.rng.random_range(0..8) {
+            0 | 1 => vec![Fault::Crash { node, loses_power: false, damage: None }],
+            2 => vec![reboot(node)],
+            3 | 4 => vec![Fault::Pause { node, suspended: self.rng.random() }],
+            5 => vec![Fault::Cut { from: me, to: others, both_ways: self.rng.random() }],
+            6 => vec![Fault::Cut { from: me, to: Parties::CLIENTS, both_ways: self.rng.random() }],
+            _ => {
+                let from = world.now().into();
+                self.power_cuts.push(Outage { prefix: Prefix::ROOT, from, until: Time::NEVER, total: true });
+                world.nodes().map(reboot).collect()
+            }
+        };
+        let injected = faults.into_iter().map(|fault| world.inject(fault)).collect::<Result<_, _>>()?;
+        (self.phase, self.due) = (Phase::Striking(injected), world.now() + span(&mut self.rng, 300, 3000));
+        Ok(())
+    }
+}
+
+impl Adversary for Timely {
+    fn due(&self) -> Duration {
+        self.due
+    }
+
+    fn act(&mut self, world: &mut World) -> Result<(), Failure> {
+        let (now, notes) = (world.now(), world.take_notes());
+        match &mut self.phase {
+            Phase::Recovering if now >= self.due => {
+                // The last fault's victims are owed their answers before the next one comes.
+                let is_behind = |call: &Call| call.is_open() && call.start + Duration::from_millis(100) < now;
+                self.due = now + Duration::from_millis(100);
+                if world.weakness().is_none() && !world.calls().iter().any(is_behind) {
+                    let stages = [Stage::Begun, Stage::Copying, Stage::Sealed, Stage::Activated];
+                    self.phase = Phase::Aiming(pick(&mut self.rng, &stages));
+                    self.due = now + span(&mut self.rng, 100, 2000);
+                }
+            }
+            Phase::Aiming(awaited) => {
+                let aimed = notes.into_iter().find_map(|(_, note)| match note {
+                    Note::Handoff { handoff, stage } if stage == *awaited => {
+                        Some(pick(&mut self.rng, &[handoff.giver.group, handoff.receiving_group()]))
+                    }
+                    _ => None,
+                });
+                if aimed.is_some() || now >= self.due {
+                    let serving = || world.groups().values().filter(|it| it.serving.is_some()).choose(&mut self.rng);
+                    let group = aimed.and_then(|group| world.groups().get(&group)).or_else(serving);
+                    let (_, node) = group.and_then(|group| group.leader).unwrap_or_default();
+                    self.strike(world, node)?;
+                }
+            }
+            Phase::Striking(faults) if now >= self.due => match faults.pop().filter(|_| !faults.is_empty()) {
+                Some(fault) => {
+                    self.due = now + span(&mut self.rng, 1, 500);
+                    world.heal(fault)?;
+                }
+                None => self.heal(world)?,
+            },
+            _ => {}
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,142 @@
+//! The clients, and the record of all that they asked and were told.
+
+use std::{hash::Hash, time::Duration};
+
+use check::{History, Open, Paid, Payment, Read, Settlement};
+use client::{Ask, Commit, Error, PayError, Reply, Session, Wait};
+use ledger::{Outcome, Rejection};
+
+use super::{Party, World, network::Message};
+use crate::{Failure, Path};
+
+/// An operator gives up on a split or merge. Every other call waits for as long as the run lasts.
+const OPERATOR_PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug)]
+pub struct Call {
+    pub client: usize,
+    pub ask: Ask,
+    pub start: Duration,
+    pub reply: Option<(Duration, Reply)>,
+    /// When the payee of a transfer was known to have the money.
+    pub settled: Option<Duration>,
+}
+
+impl Call {
+    pub fn is_open(&self) -> bool {
+        match (&self.ask, &self.reply) {
+            (Ask::Pay(_, Wait::Settled), Some((_, Reply::Paid(Ok(_))))) => self.settled.is_none(),
+            (_, reply) => reply.is_none(),
+        }
+    }
+
+    /// The outcome of a transfer, once it is known.
+    pub fn paid(&self) -> Option<Paid> {
+        let (at, Reply::Paid(paid)) = self.reply.as_ref()? else { return None };
+        let (outcome, replayed) = match *paid {
+            Ok(Commit { sequence, balance, receipt, replayed, .. }) => {
+                (Outcome::Committed { sequence, balance, receipt }, replayed)
+            }
+            Err(PayError::Rejected { reason, replayed }) => (Outcome::Rejected(reason), replayed),
+            Err(_) => return None,
+        };
+        Some(Paid { at: (*at).into(), outcome, replayed })
+    }
+}
+
+/// Each call's tag is its place in [`World::calls`].
+pub type Client = Session<usize>;
+
+impl World {
+    /// Starts a call, and returns its place in [`World::calls`].
+    pub fn ask(&mut self, client: usize, ask: Ask) -> Result<usize, Failure> {
+        let call = self.calls.len();
+        self.trace(|| format!("c{client} asks #{call}: {ask:?}"));
+        let is_operator = matches!(ask, Ask::Split(_) | Ask::Merge(_));
+        let deadline = self.now + if is_operator { OPERATOR_PATIENCE } else { Duration::from_hours(1) };
+        self.calls.push(Call { client, ask: ask.clone(), start: self.now, reply: None, settled: None });
+        self.open_calls += 1;
+        self.clients[client].start(self.now, ask, deadline, call);
+        self.drain_client(client)?;
+        Ok(call)
+    }
+
+    pub fn calls(&self) -> &[Call] {
+        &self.calls
+    }
+
+    pub fn open_calls(&self) -> usize {
+        self.open_calls
+    }
+
+    pub(super) fn drain_client(&mut self, client: usize) -> Result<(), Failure> {
+        for (to, request) in self.clients[client].requests().collect::<Vec<_>>() {
+            self.send(Party::Client(client), Party::Node(Party::node_at(&to)), Message::Request(request));
+        }
+        for (call, reply) in self.clients[client].replies().collect::<Vec<_>>() {
+            self.trace(|| format!("c{client} hears #{call}: {reply:?}"));
+            (self.now, call).hash(&mut self.fingerprint);
+            self.count_reply(call, &reply)?;
+            let call = &mut self.calls[call];
+            match (&call.ask, reply) {
+                (Ask::Pay(..), Reply::Settled(_)) => call.settled = Some(self.now),
+                (_, reply) => call.reply = Some((self.now, reply)),
+            }
+            self.open_calls -= usize::from(!call.is_open());
+        }
+        Ok(())
+    }
+
+    fn count_reply(&mut self, call: usize, reply: &Reply) -> Result<(), Failure> {
+        let path = match reply {
+            Reply::Paid(Ok(Commit { replayed: true, .. })) => Path::Replayed,
+            Reply::Paid(Ok(_)) => Path::Committed,
+            Reply::Paid(Err(PayError::Rejected { reason, .. })) => match reason {
+                Rejection::InsufficientFunds { .. } => Path::InsufficientFunds,
+                Rejection::UnknownPayer => Path::UnknownPayer,
+                Rejection::UnknownPayee => Path::UnknownPayee,
+                Rejection::CurrencyMismatch => Path::CurrencyMismatch,
+                Rejection::IdempotencyConflict => Path::IdempotencyConflict,
+                Rejection::IdTooOld => return Ok(()),
+            },
+            Reply::Settled(Ok(())) => Path::Settled,
+            Reply::Begun(Err(Error::Conflict(_))) => Path::HandoffRefused,
+            Reply::Trusted(Ok(1..)) => Path::OperatorTrusted,
+            Reply::Read(Ok(_)) | Reply::Opened(Ok(_) | Err(Error::Conflict(_))) | Reply::Trusted(Ok(_)) => {
+                return Ok(());
+            }
+            Reply::Begun(Ok(_) | Err(Error::Unknown(_))) | Reply::PolicySet(Ok(())) => return Ok(()),
+            _ => return Err(Failure::Senseless(format!("{reply:?} to {:?}", self.calls[call].ask))),
+        };
+        self.coverage.count(path);
+        Ok(())
+    }
+
+    /// The calls, as the checker wants them.
+    pub(crate) fn history(&self) -> History {
+        let mut history = History::default();
+        for call in &self.calls {
+            let (start, reply) = (call.start.into(), call.reply.as_ref().map(|(at, reply)| ((*at).into(), reply)));
+            match call.ask {
+                Ask::Pay(transfer, wait) => {
+                    let settlement = match (wait, call.settled) {
+                        (Wait::Committed, _) => Settlement::NotAsked,
+                        (Wait::Settled, None) => Settlement::Awaited,
+                        (Wait::Settled, Some(at)) => Settlement::Known(at.into()),
+                    };
+                    history.payments.push(Payment { transfer, start, answer: call.paid(), settlement });
+                }
+                Ask::Read(account) => {
+                    let answer = if let Some((at, &Reply::Read(Ok(found)))) = reply { Some((at, found)) } else { None };
+                    history.reads.push(Read { account, start, answer });
+                }
+                Ask::Open(account, currency) => {
+                    let answer = reply.map(|(at, reply)| (at, matches!(reply, Reply::Opened(Ok(_)))));
+                    history.opens.push(Open { account, currency, start, answer });
+                }
+                _ => {}
+            }
+        }
+        history
+    }
+}

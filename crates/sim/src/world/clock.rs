@@ -1,0 +1,41 @@
+//! A machine's two clocks, either of which may be wrong.
+
+use std::time::Duration;
+
+use ledger::Timestamp;
+use node::Now;
+
+/// The true date at which every run begins.
+pub const DAWN: Timestamp = Timestamp(1_800_000_000_000);
+
+#[derive(Clone, Copy)]
+pub struct Clock {
+    /// The true time of the last change, and what the clock read then.
+    set_at: Duration,
+    read: Duration,
+    /// As a percentage of the true rate.
+    rate: u32,
+    skew_ms: i64,
+}
+
+impl Clock {
+    pub fn start(now: Duration) -> Clock {
+        Clock { set_at: now, read: Duration::ZERO, rate: 100, skew_ms: 0 }
+    }
+
+    pub fn set(&mut self, now: Duration, rate: u32, skew_ms: i64) {
+        *self = Clock { set_at: now, read: self.now(now).elapsed, rate, skew_ms };
+    }
+
+    pub fn now(&self, now: Duration) -> Now {
+        let passed = now - self.set_at;
+        let elapsed = self.read + if self.rate == 100 { passed } else { passed * self.rate / 100 };
+        Now { elapsed, wall: Timestamp(DAWN.plus(now).0.saturating_add_signed(self.skew_ms)) }
+    }
+
+    /// The true time by which it will read `elapsed`. It must be running.
+    pub fn when(&self, elapsed: Duration) -> Duration {
+        let ahead = elapsed.saturating_sub(self.read);
+        self.set_at + if self.rate == 100 { ahead } else { ahead * 100 / self.rate + Duration::from_micros(1) }
+    }
+}

@@ -1,0 +1,143 @@
+//! What can go wrong. A fault is in force from when it is injected until it is healed.
+
+use std::time::Duration;
+
+use wire::Hold;
+
+use super::{Parties, Party, World};
+use crate::Failure;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FaultId(u64);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fault {
+    Weather(Weather),
+    /// Messages that go this way are lost, and with `both_ways` those that come back.
+    Cut {
+        from: Parties,
+        to: Parties,
+        both_ways: bool,
+    },
+    /// Messages that go this way all arrive at the healing, as over a connection that stalled.
+    Stall {
+        from: Parties,
+        to: Parties,
+    },
+    /// Messages that go this way arrive, and arrive again at the healing.
+    Echo {
+        from: Parties,
+        to: Parties,
+    },
+    /// Entries and snapshots on their way to the node are lost.
+    Lag(usize),
+    /// Some parcels are changed on their way, so that only their digest can tell.
+    Garble,
+    /// The process does nothing. In a suspended machine, its clock stands still too.
+    Pause {
+        node: usize,
+        suspended: bool,
+    },
+    /// Every write takes this much longer.
+    SlowDisk {
+        node: usize,
+        delay: Duration,
+    },
+    /// After this many more changes the disk fails, and the node must stop at that very step.
+    FailingDisk {
+        node: usize,
+        after: u32,
+        loses_power: bool,
+    },
+    /// The wall clock is off, and the elapsed one runs at this percentage of the true rate.
+    Clock {
+        node: usize,
+        skew_ms: i64,
+        rate: u32,
+    },
+    /// The process is killed, and starts again at the healing. With the power go unsynced writes and the witness.
+    Crash {
+        node: usize,
+        loses_power: bool,
+        damage: Option<Damage>,
+    },
+    Hold(Hold),
+}
+
+/// What every link does to messages. Shares are from 0 to 1.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Weather {
+    pub loss: f64,
+    pub duplication: f64,
+    /// This share is late by up to `delay`, and is overtaken.
+    pub lateness: f64,
+    pub delay: Duration,
+}
+
+/// Harm to what a disk has synced. [`World::can_damage`] says whether the promises cover it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Damage {
+    Wipe,
+    /// To the last [`World::back_up`].
+    Rollback,
+    FlipBits(u8),
+    /// The node never returns.
+    Destroy,
+}
+
+impl Fault {
+    /// Whether it is about messages between these two.
+    pub(super) fn covers(&self, sender: Party, receiver: Party) -> bool {
+        let goes = |from: Parties, to: Parties| from.contains(sender) && to.contains(receiver);
+        match *self {
+            Fault::Cut { from, to, both_ways } => goes(from, to) || both_ways && goes(to, from),
+            Fault::Stall { from, to } | Fault::Echo { from, to } => goes(from, to),
+            Fault::Lag(node) => receiver == Party::Node(node),
+            Fault::Weather(_) | Fault::Garble => true,
+            _ => false,
+        }
+    }
+}
+
+impl World {
+    pub fn inject(&mut self, fault: Fault) -> Result<FaultId, Failure> {
+        self.trace(|| format!("fault: {fault:?}"));
+        self.faults_injected += 1;
+        let id = FaultId(self.faults_injected);
+        self.faults.push((id, fault));
+        match fault {
+            Fault::Crash { node, loses_power, damage } => self.crash(node, loses_power, damage),
+            Fault::FailingDisk { node, after, .. } => self.hosts[node].folder.fail_after(Some(after)),
+            _ => {}
+        }
+        self.obey_faults()?;
+        Ok(id)
+    }
+
+    pub fn heal(&mut self, id: FaultId) -> Result<(), Failure> {
+        let Some(at) = self.faults.iter().position(|(active, _)| *active == id) else { return Ok(()) };
+        let (_, fault) = self.faults.remove(at);
+        self.trace(|| format!("healed: {fault:?}"));
+        self.network.release(self.now, id);
+        if let Fault::FailingDisk { node, .. } = fault {
+            self.hosts[node].mend();
+        }
+        self.obey_faults()
+    }
+
+    pub fn heal_all(&mut self) -> Result<(), Failure> {
+        while let Some(&(id, _)) = self.faults.first() {
+            self.heal(id)?;
+        }
+        Ok(())
+    }
+
+    pub fn faults_injected(&self) -> u64 {
+        self.faults_injected
+    }
+
+    /// Those in force.
+    pub fn faults(&self) -> impl Iterator<Item = Fault> {
+        self.faults.iter().map(|(_, fault)| *fault)
+    }
+}

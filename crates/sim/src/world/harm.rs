@@ -1,0 +1,107 @@
+//! Harm to disks, and the bound on it.
+//!
+//! The promises hold while a minority of each group has lost what it synced. A replica that lags goes by an old
+//! roster, so the bound is kept for every roster that any disk holds, and a learner counts as the voter it may become.
+
+use disk::{Memory, Standing};
+use node::Identity;
+use rand::Rng;
+use rustc_hash::FxHashMap;
+use wire::{Boot, Member, ReplicaId, ReplicaStatus, Roster};
+
+use super::{Damage, Party, World};
+use crate::{Coverage, Path};
+
+#[derive(Default)]
+pub struct Harm(FxHashMap<usize, Record>);
+
+/// Of one machine.
+#[derive(Default)]
+struct Record {
+    boots: Vec<Boot>,
+    /// How many of `boots` began before the last harm. What was placed here in those has been lost...
+    harmed_boots: usize,
+    /// ...unless it has been vouched for since.
+    redeemed: Vec<ReplicaId>,
+    /// Done since the node last started.
+    fresh: Option<Damage>,
+    backup: Option<(Memory, Vec<ReplicaStatus>)>,
+}
+
+impl Harm {
+    pub fn note_start(&mut self, node: usize, identity: Identity, standing: &Standing, coverage: &mut Coverage) {
+        let record = self.0.entry(node).or_default();
+        match (record.fresh.take(), standing) {
+            (Some(Damage::Rollback), Standing::Unvouched) => coverage.count(Path::RolledBackUnseen),
+            (Some(Damage::FlipBits(_)), Standing::Unvouched) => coverage.count(Path::CorruptedUnseen),
+            _ => {}
+        }
+        record.boots.push(identity.boot);
+    }
+
+    pub fn note_vouched(&mut self, node: usize, replica: ReplicaId) {
+        self.0.entry(node).or_default().redeemed.push(replica);
+    }
+
+    /// Whether a fault may have cost this member something that it had synced.
+    pub fn has_lost(&self, member: &Member) -> bool {
+        self.0.get(&Party::node_at(&member.addr)).is_some_and(|record| {
+            let placed_later = record.boots[record.harmed_boots..].contains(&member.boot)
+                && !record.boots[..record.harmed_boots].contains(&member.boot);
+            record.harmed_boots > 0 && !placed_later && !record.redeemed.contains(&member.replica)
+        })
+    }
+}
+
+impl World {
+    /// Copies the node's folder as it is now, for a later [`Damage::Rollback`].
+    pub fn back_up(&mut self, node: usize) {
+        let backup = (self.hosts[node].folder.copy(), self.replicas(node));
+        self.harm.0.entry(node).or_default().backup = Some(backup);
+    }
+
+    /// Whether every group would keep a majority of unharmed disks, and enough machines to return to full strength.
+    pub fn can_damage(&self, node: usize, damage: Damage) -> bool {
+        let backup = self.harm.0.get(&node).and_then(|record| record.backup.as_ref());
+        let revived = match (damage, backup) {
+            (Damage::Rollback, None) => return false,
+            // A roster from before the first group was whole can elect nobody, so it is no threat however old.
+            (Damage::Rollback, Some((_, replicas))) => {
+                replicas.iter().filter(|it| it.roster.voters.len() >= self.shape.replicas.into()).cloned().collect()
+            }
+            (Damage::Destroy, _) if self.nodes().count() <= self.shape.replicas.into() => return false,
+            _ => Vec::new(),
+        };
+        let survives = |roster: &Roster| {
+            let lost = roster.members().filter(|it| Party::node_at(&it.addr) == node || self.harm.has_lost(it));
+            2 * lost.count() < roster.voters.len()
+        };
+        let touches = |roster: &Roster| roster.members().any(|member| Party::node_at(&member.addr) == node);
+        let held = self.nodes().flat_map(|other| self.replicas(other)).chain(revived);
+        let mut rosters = held.map(|replica| replica.roster).peekable();
+        rosters.peek().is_some() && rosters.filter(touches).all(|roster| survives(&roster))
+    }
+
+    pub(super) fn damage(&mut self, node: usize, damage: Damage) {
+        let (host, record) = (&mut self.hosts[node], self.harm.0.entry(node).or_default());
+        (record.harmed_boots, record.fresh) = (record.boots.len(), Some(damage));
+        record.redeemed.clear();
+        match damage {
+            Damage::Wipe | Damage::Destroy => {
+                (host.folder, host.last_replicas) = Default::default();
+                host.is_destroyed |= damage == Damage::Destroy;
+                self.coverage.count(if host.is_destroyed { Path::Destroyed } else { Path::Wiped });
+            }
+            Damage::Rollback => {
+                let (folder, replicas) = record.backup.as_ref().expect("a rollback follows a backup");
+                (host.folder, host.last_replicas) = (folder.copy(), replicas.clone());
+            }
+            Damage::FlipBits(bits) => (0..bits).for_each(|_| drop(host.folder.flip_bit(self.rng.random()))),
+        }
+    }
+
+    /// Whether a fault may have cost this member something that it had synced.
+    pub fn has_lost(&self, member: &Member) -> bool {
+        self.harm.has_lost(member)
+    }
+}

@@ -1,0 +1,243 @@
+//! A machine: its disk, its witness, its clocks, and the process that runs on it.
+
+use std::{hash::Hash, time::Duration};
+
+use disk::{Disk, Memory, Standing};
+use node::{Config, Effect, Event};
+use rand::Rng;
+use wire::{Hold, ReplicaStatus};
+
+use super::{
+    Damage, Fault, Party, World,
+    clock::Clock,
+    network::{Message, up_to},
+    process::{Process, Thread},
+};
+use crate::{Failure, Path};
+
+/// How often the server tells a node how busy it is.
+const BUSY_INTERVAL: Duration = Duration::from_millis(500);
+
+pub struct Host {
+    pub folder: Memory,
+    /// Memory-backed storage, which holds the witness.
+    memory: Memory,
+    pub process: Option<Box<Process>>,
+    /// What the process held when it died.
+    pub last_replicas: Vec<ReplicaStatus>,
+    pub is_destroyed: bool,
+    /// Its disk has been harmed since it was last found sound or replaced, so it may rightly be set aside.
+    is_harmed: bool,
+    /// The process stopped on a disk error, and waits for the disk to be mended.
+    has_failed: bool,
+    is_paused: bool,
+    clock: Clock,
+    disk_delay: Duration,
+    holds: Vec<Hold>,
+    /// Until then the node's thread is at work on its last turn.
+    free_at: Duration,
+    /// Since when its work has been added up, and the sum.
+    worked: (Duration, Duration),
+}
+
+impl Host {
+    pub fn new() -> Host {
+        Host {
+            folder: Memory::default(),
+            memory: Memory::default(),
+            process: None,
+            last_replicas: Vec::new(),
+            is_destroyed: false,
+            is_harmed: false,
+            has_failed: false,
+            is_paused: false,
+            clock: Clock::start(Duration::ZERO),
+            disk_delay: Duration::ZERO,
+            holds: Vec::new(),
+            free_at: Duration::ZERO,
+            worked: Default::default(),
+        }
+    }
+
+    pub fn next(&self) -> (Duration, Thread) {
+        self.process.as_ref().filter(|_| !self.is_paused).map_or((Duration::MAX, Thread::Node), |it| it.next())
+    }
+
+    pub fn mend(&mut self) {
+        self.folder.fail_after(None);
+        self.has_failed = false;
+    }
+
+    pub fn tell(&mut self, now: Duration, event: Event) {
+        if let Some(process) = &mut self.process {
+            process.inbox.push(event);
+            process.wake(Thread::Node, now.max(self.free_at));
+        }
+    }
+
+    fn busy_report(&mut self, now: Duration) -> Option<Event> {
+        let (since, work) = self.worked;
+        (now >= since + BUSY_INTERVAL).then(|| {
+            self.worked = (now, Duration::ZERO);
+            Event::Busy(work.div_duration_f32(now - since).min(1.0))
+        })
+    }
+}
+
+impl World {
+    pub(super) fn disk(&self, node: usize) -> Disk<Memory> {
+        let host = &self.hosts[node];
+        let witness = Some(host.memory.open_or_create("witness"));
+        Disk { folder: host.folder.clone(), witness, sizes: self.shape.sizes }
+    }
+
+    pub(super) fn config(&mut self, node: usize) -> Config {
+        let addr = self.addrs[node].clone();
+        Config {
+            name: addr.as_str().into(),
+            machine: addr.as_str().into(),
+            seeds: self.addrs.iter().filter(|seed| **seed != addr).cloned().collect(),
+            addr,
+            memory_bytes: 1 << 30,
+            entropy: self.rng.random(),
+            limits: self.shape.limits.clone(),
+        }
+    }
+
+    /// Puts every machine in the state that the faults in force ask for.
+    pub(super) fn obey_faults(&mut self) -> Result<(), Failure> {
+        let holds = self.faults().filter_map(|fault| if let Fault::Hold(hold) = fault { Some(hold) } else { None });
+        let holds: Vec<Hold> = holds.collect();
+        for me in 0..self.hosts.len() {
+            let (mut is_down, mut is_paused, mut is_suspended) = (false, false, false);
+            let (mut disk_delay, mut clock) = (Duration::ZERO, (100, 0));
+            for fault in self.faults() {
+                match fault {
+                    Fault::Crash { node, .. } if node == me => is_down = true,
+                    Fault::Pause { node, suspended } if node == me => (is_paused, is_suspended) = (true, suspended),
+                    Fault::SlowDisk { node, delay } if node == me => disk_delay += delay,
+                    Fault::Clock { node, skew_ms, rate } if node == me => clock = (rate, skew_ms),
+                    _ => {}
+                }
+            }
+            let host = &self.hosts[me];
+            if host.process.is_none() && !is_down && !host.has_failed && !host.is_destroyed {
+                self.start(me)?;
+            }
+            let host = &mut self.hosts[me];
+            (host.is_paused, host.disk_delay) = (is_paused, disk_delay);
+            host.clock.set(self.now, if is_suspended { 0 } else { clock.0 }, clock.1);
+            if host.holds != holds {
+                host.holds = holds.clone();
+                host.tell(self.now, Event::Holds(holds.clone()));
+            }
+        }
+        Ok(())
+    }
+
+    fn start(&mut self, node: usize) -> Result<(), Failure> {
+        let (config, clock) = (self.config(node), Clock::start(self.now));
+        let opened = match self.disk(node).open(&config, None, clock.now(self.now)) {
+            Ok(opened) => opened,
+            Err(error) => return self.fail_disk(node, &error),
+        };
+        self.trace(|| format!("n{node} starts: {:?}", opened.standing));
+        let was_harmed = self.hosts[node].is_harmed;
+        match &opened.standing {
+            Standing::SetAside { reason, .. } if !was_harmed => {
+                return Err(Failure::Distrusted(format!("n{node}: {reason}")));
+            }
+            Standing::SetAside { .. } => self.coverage.count(Path::DiskSetAside),
+            Standing::Unvouched => self.coverage.count(Path::UnvouchedStart),
+            Standing::New | Standing::Vouched => {}
+        }
+        self.harm.note_start(node, opened.identity, &opened.standing, &mut self.coverage);
+        let host = &mut self.hosts[node];
+        // A flipped bit can lie unread for several runs.
+        host.is_harmed &= matches!(opened.standing, Standing::Vouched | Standing::Unvouched);
+        (host.clock, host.holds) = (clock, Vec::new());
+        host.process = Some(Box::new(Process::new(opened, self.now)));
+        Ok(())
+    }
+
+    pub(super) fn crash(&mut self, node: usize, loses_power: bool, damage: Option<Damage>) {
+        let host = &mut self.hosts[node];
+        if let Some(process) = host.process.take() {
+            host.last_replicas = process.node.status().replicas;
+        }
+        if loses_power {
+            host.folder.lose_power(self.rng.random());
+            host.memory = Memory::default();
+        }
+        if let Some(damage) = damage {
+            host.is_harmed = true;
+            self.damage(node, damage);
+        }
+    }
+
+    /// A disk error is a failure unless a fault asked for it.
+    fn fail_disk(&mut self, me: usize, error: &dyn std::error::Error) -> Result<(), Failure> {
+        let loses_power = self.faults().find_map(|fault| match fault {
+            Fault::FailingDisk { node, loses_power, .. } if node == me => Some(loses_power),
+            _ => None,
+        });
+        let loses_power = loses_power.ok_or_else(|| Failure::Stopped(format!("n{me}: {error}")))?;
+        self.trace(|| format!("n{me} stops: {error}"));
+        self.coverage.count(Path::DiskFailed);
+        self.crash(me, loses_power, None);
+        self.hosts[me].has_failed = true;
+        Ok(())
+    }
+
+    pub(super) fn run_thread(&mut self, node: usize, thread: Thread) -> Result<(), Failure> {
+        (self.now, node, thread).hash(&mut self.fingerprint);
+        if let Thread::Node = thread {
+            self.turn(node)?;
+        } else {
+            let host = &mut self.hosts[node];
+            match host.process.as_mut().expect("it was due").finish_disk_work(thread) {
+                Ok(event) => event.into_iter().for_each(|event| host.tell(self.now, event)),
+                Err(error) => return self.fail_disk(node, &error),
+            }
+        }
+        let host = &mut self.hosts[node];
+        let (soonest, spread) = (self.now + self.shape.disk_latency, self.shape.disk_latency + host.disk_delay);
+        let process = host.process.as_mut().expect("it was due");
+        let started = process.start_disk_work(|| soonest + up_to(&mut self.rng, spread));
+        started.or_else(|error| self.fail_disk(node, &error))
+    }
+
+    fn turn(&mut self, node: usize) -> Result<(), Failure> {
+        let host = &mut self.hosts[node];
+        let (now, busy) = (host.clock.now(self.now), host.busy_report(self.now));
+        let process = host.process.as_mut().expect("it was due");
+        let work = self.shape.event_cost * (1 + process.inbox.len() as u32);
+        for event in process.inbox.drain(..).chain(busy) {
+            process.node.handle(now, event);
+        }
+        let effects: Vec<Effect> = process.node.turn(now).collect();
+        (host.free_at, host.worked.1) = (self.now + work, host.worked.1 + work);
+        process.sleep(Thread::Node);
+        process.wake(Thread::Node, host.clock.when(process.node.next_turn()).max(host.free_at));
+        self.invariants.observe(self.now, node, process.node.shards(), &mut self.coverage)?;
+
+        let from = Party::Node(node);
+        for effect in effects {
+            if let Effect::Log(write) = &effect {
+                write.bytes.hash(&mut self.fingerprint);
+            }
+            match self.hosts[node].process.as_mut().expect("it was due").queue(effect) {
+                Some(Effect::Respond(client, response)) => {
+                    self.send(from, Party::Client(client.0 as usize), Message::Response(response));
+                }
+                Some(Effect::Send(to, packet)) => {
+                    self.send(from, Party::Node(Party::node_at(&to)), Message::Packet(packet));
+                }
+                Some(Effect::Note(note)) => self.note(node, note)?,
+                Some(Effect::Stop(why)) => return Err(Failure::Stopped(format!("n{node}: {why}"))),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,289 @@
+//! A cluster and its clients. Time passes only from one thing that happens to the next.
+
+mod clients;
+mod clock;
+mod fault;
+mod harm;
+mod host;
+mod invariants;
+mod network;
+mod party;
+mod process;
+
+use std::{collections::BTreeMap, hash::Hasher, time::Duration};
+
+use check::Move;
+use client::Session;
+use disk::{Folder, Sizes};
+use ledger::{GroupId, Timestamp};
+use node::{ClientId, Event, Limits};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use rustc_hash::FxHasher;
+use wire::{
+    Addr, Answer, Charter, ClusterId, Note, Op, PeerMessage, PeerOp, Policy, ReplicaStatus, Request, Unavailable,
+};
+
+pub use self::{
+    clients::Call,
+    fault::{Damage, Fault, FaultId, Weather},
+    invariants::Group,
+    party::{Parties, Party},
+};
+use self::{
+    clients::Client,
+    harm::Harm,
+    host::Host,
+    invariants::Invariants,
+    network::{Envelope, Message, Network},
+};
+use crate::{Coverage, Failure, Path};
+
+#[derive(Clone, Debug)]
+pub struct Shape {
+    pub nodes: usize,
+    pub clients: usize,
+    pub replicas: u8,
+    pub max_depth: u8,
+    pub policy: Policy,
+    pub limits: Limits,
+    pub sizes: Sizes,
+    /// The least time that a message takes, and a write.
+    pub network_latency: Duration,
+    pub disk_latency: Duration,
+    /// The time that a node's thread spends on a turn, and on each event in it.
+    pub event_cost: Duration,
+}
+
+pub struct World {
+    now: Duration,
+    shape: Shape,
+    rng: SmallRng,
+    addrs: Vec<Addr>,
+    hosts: Vec<Host>,
+    clients: Vec<Client>,
+    network: Network,
+    faults: Vec<(FaultId, Fault)>,
+    faults_injected: u64,
+    harm: Harm,
+    invariants: Invariants,
+    calls: Vec<Call>,
+    open_calls: usize,
+    notes: Vec<(usize, Note)>,
+    coverage: Coverage,
+    fingerprint: FxHasher,
+    verbosity: u8,
+}
+
+impl World {
+    /// Founds a cluster on node 0, and starts every node. `verbosity` 1 prints what happens, and 2 every message too.
+    pub fn new(shape: Shape, seed: u64, verbosity: u8) -> Result<World, Failure> {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let addrs: Vec<Addr> = (0..shape.nodes).map(|node| Party::Node(node).addr()).collect();
+        let mut world = World {
+            now: Duration::ZERO,
+            hosts: (0..shape.nodes).map(|_| Host::new()).collect(),
+            clients: (0..shape.clients).map(|_| Session::new(rng.random(), addrs.clone())).collect(),
+            network: Network::new(shape.network_latency, SmallRng::from_rng(&mut rng)),
+            addrs,
+            shape,
+            rng,
+            faults: Vec::new(),
+            faults_injected: 0,
+            harm: Harm::default(),
+            invariants: Invariants::default(),
+            calls: Vec::new(),
+            open_calls: 0,
+            notes: Vec::new(),
+            coverage: Coverage::default(),
+            fingerprint: FxHasher::default(),
+            verbosity,
+        };
+        let Shape { replicas, max_depth, policy, .. } = world.shape;
+        let (config, charter) = (world.config(0), Charter { cluster: ClusterId(seed), replicas, max_depth });
+        world.disk(0).found(&config, charter, policy).map_err(|error| Failure::Stopped(error.to_string()))?;
+        world.obey_faults()?;
+        Ok(world)
+    }
+
+    /// Does the next thing that is due by `until`, and says whether there was one. If not, it is then `until`.
+    pub fn step(&mut self, until: Duration) -> Result<bool, Failure> {
+        let arrival = self.network.next_arrival();
+        let threads = self.hosts.iter().map(Host::next).enumerate();
+        let (node, (work, thread)) = threads.min_by_key(|(_, (due, _))| *due).expect("there are nodes");
+        let ticks = self.clients.iter().map(|client| client.next_tick().unwrap_or(Duration::MAX)).enumerate();
+        let (client, tick) = ticks.min_by_key(|(_, due)| *due).expect("there are clients");
+
+        let next = arrival.min(work).min(tick);
+        self.now = self.now.max(next.min(until));
+        if next > until {
+            return Ok(false);
+        } else if next == arrival {
+            let envelope = self.network.arrive();
+            self.deliver(envelope)?;
+        } else if next == work {
+            self.run_thread(node, thread)?;
+        } else {
+            self.clients[client].tick(self.now);
+            self.drain_client(client)?;
+        }
+        Ok(true)
+    }
+
+    pub fn run_for(&mut self, span: Duration) -> Result<(), Failure> {
+        let until = self.now + span;
+        while self.step(until)? {}
+        Ok(())
+    }
+
+    pub fn now(&self) -> Duration {
+        self.now
+    }
+
+    /// What a true wall clock says.
+    pub fn date(&self) -> Timestamp {
+        clock::DAWN.plus(self.now)
+    }
+
+    pub fn shape(&self) -> &Shape {
+        &self.shape
+    }
+
+    /// All that have not been destroyed.
+    pub fn nodes(&self) -> impl Iterator<Item = usize> {
+        (0..self.hosts.len()).filter(|node| !self.hosts[*node].is_destroyed)
+    }
+
+    /// What the node holds, or held when it was last up.
+    pub fn replicas(&self, node: usize) -> Vec<ReplicaStatus> {
+        let host = &self.hosts[node];
+        host.process.as_ref().map_or_else(|| host.last_replicas.clone(), |process| process.node.status().replicas)
+    }
+
+    /// The names in the node's folder.
+    pub fn files(&self, node: usize) -> Vec<String> {
+        self.hosts[node].folder.list().expect("a fake folder can always be listed")
+    }
+
+    /// Every group that there has ever been, as far as any replica has applied its log.
+    pub fn groups(&self) -> &BTreeMap<GroupId, Group> {
+        &self.invariants.groups
+    }
+
+    pub fn moves(&self) -> &[Move] {
+        &self.invariants.moves
+    }
+
+    /// What nodes have noted since this was last called.
+    pub fn take_notes(&mut self) -> Vec<(usize, Note)> {
+        std::mem::take(&mut self.notes)
+    }
+
+    pub fn coverage(&self) -> &Coverage {
+        &self.coverage
+    }
+
+    /// A hash of when each thread ran and each call ended, and of every byte logged.
+    pub fn fingerprint(&self) -> u64 {
+        self.fingerprint.finish()
+    }
+
+    pub(crate) fn trace(&self, line: impl FnOnce() -> String) {
+        if self.verbosity > 0 {
+            println!("{:10.6} {}", self.now.as_secs_f64(), line());
+        }
+    }
+
+    fn send(&mut self, from: Party, to: Party, message: Message) {
+        self.network.send(self.now, &self.faults, Envelope { from, to, message });
+    }
+
+    fn deliver(&mut self, Envelope { from, to, message }: Envelope) -> Result<(), Failure> {
+        if self.verbosity > 1 {
+            self.trace(|| format!("  {from:?} > {to:?} {message:?}"));
+        }
+        self.count_message(&message);
+        match (from, to, message) {
+            (Party::Node(from), Party::Node(to), Message::Packet(packet)) => {
+                self.hosts[to].tell(self.now, Event::Packet(self.addrs[from].clone(), packet));
+            }
+            (Party::Client(client), Party::Node(node), Message::Request(request)) => {
+                let is_killed = |it| matches!(it, Fault::Crash { node: at, loses_power: false, .. } if at == node);
+                if self.faults().any(is_killed) {
+                    self.send(to, from, Message::Refused);
+                }
+                self.hosts[node].tell(self.now, Event::Request(ClientId(client as u64), request));
+            }
+            (Party::Node(node), Party::Client(client), message) => {
+                match message {
+                    Message::Response(response) => self.clients[client].handle(self.now, &self.addrs[node], response),
+                    _ => self.clients[client].unreachable(self.now, &self.addrs[node]),
+                }
+                self.drain_client(client)?;
+            }
+            stray => unreachable!("nobody sends {stray:?}"),
+        }
+        Ok(())
+    }
+
+    fn count_message(&mut self, message: &Message) {
+        let of_answer = |answer: &Answer| match answer {
+            Answer::Redirect(_) => Some(Path::Redirected),
+            Answer::Retry(Unavailable::Overloaded) => Some(Path::Overloaded),
+            Answer::Retry(Unavailable::Unreachable) => Some(Path::PayeeUnreachable),
+            Answer::Retry(Unavailable::NotCredited) => Some(Path::NotYetCredited),
+            Answer::Spoiled { .. } => Some(Path::SpoiledParcel),
+            _ => None,
+        };
+        let of_peer = |message: &PeerMessage| match message {
+            PeerMessage::Unvouched { .. } => Some(Path::UnvouchedRefusesLeader),
+            PeerMessage::Response(response) => of_answer(&response.answer),
+            PeerMessage::Request(Request { op: Op::Peer(PeerOp::Import { parcel, .. }), .. }) => {
+                (parcel.number == 2).then_some(Path::ThirdParcel)
+            }
+            _ => None,
+        };
+        let count = |path| self.coverage.count(path);
+        match message {
+            Message::Packet(packet) => packet.messages.iter().filter_map(of_peer).for_each(count),
+            Message::Request(request) => request.relay.then_some(Path::Relayed).into_iter().for_each(count),
+            Message::Response(response) => of_answer(&response.answer).into_iter().for_each(count),
+            Message::Refused => {}
+        }
+    }
+
+    fn note(&mut self, node: usize, note: Note) -> Result<(), Failure> {
+        self.trace(|| format!("n{node} {note:?}"));
+        let known = |group| self.invariants.groups.get(group).cloned().unwrap_or_default();
+        match &note {
+            Note::Leads { group, term, unanimous, .. } => {
+                let Group { giving, is_sealed, taking, leader, .. } = known(group);
+                self.coverage.count_if(*unanimous, Path::UnanimousElection);
+                self.coverage.count_if(giving.is_some() && !is_sealed, Path::NewGiverWhileCopying);
+                self.coverage.count_if(is_sealed, Path::NewGiverWhileSealed);
+                self.coverage.count_if(taking.is_some() && leader.is_some(), Path::NewReceiverWhileTaking);
+                self.invariants.observe_leader(*group, *term, node)?;
+            }
+            Note::Restored { group, .. } => {
+                let Group { giving, taking, .. } = known(group);
+                self.coverage.count(Path::SnapshotRestored);
+                self.coverage.count_if(giving.or(taking).is_some(), Path::SnapshotMidHandoff);
+            }
+            Note::Vouched { replica, .. } => {
+                self.coverage.count(Path::VouchedAgain);
+                self.harm.note_vouched(node, *replica);
+            }
+            Note::Dropped { replica, .. } => {
+                self.coverage.count(Path::Tombstone);
+                self.invariants.forget(node, *replica);
+            }
+            Note::Roster { roster, .. } => {
+                let is_growing = roster.voters.len() < self.shape.replicas.into();
+                self.coverage.count_if(!is_growing && !roster.learners.is_empty(), Path::MemberReplaced);
+            }
+            Note::Checkpointed => self.coverage.count(Path::Checkpoint),
+            _ => {}
+        }
+        self.notes.push((node, note));
+        Ok(())
+    }
+}

@@ -1,0 +1,106 @@
+//! Messages in flight, and what the faults do to them.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rand::{Rng, rngs::SmallRng};
+use wire::{Op, Packet, PeerMessage, PeerOp, Request, Response};
+
+use super::{Fault, FaultId, Party};
+
+#[derive(Clone, Debug)]
+pub enum Message {
+    Packet(Packet),
+    Request(Request),
+    Response(Response),
+    /// The machine is up, but nothing listens.
+    Refused,
+}
+
+#[derive(Clone, Debug)]
+pub struct Envelope {
+    pub from: Party,
+    pub to: Party,
+    pub message: Message,
+}
+
+pub struct Network {
+    /// By time of arrival, and then in the order sent.
+    in_flight: BTreeMap<(Duration, u64), Box<Envelope>>,
+    sent: u64,
+    /// What a stall or an echo keeps until it is healed.
+    kept: Vec<(FaultId, Envelope)>,
+    latency: Duration,
+    rng: SmallRng,
+}
+
+impl Network {
+    pub fn new(latency: Duration, rng: SmallRng) -> Network {
+        Network { in_flight: BTreeMap::new(), sent: 0, kept: Vec::new(), latency, rng }
+    }
+
+    pub fn send(&mut self, now: Duration, faults: &[(FaultId, Fault)], mut envelope: Envelope) {
+        let (from, to) = (envelope.from, envelope.to);
+        let mut arrival = now + self.latency + up_to(&mut self.rng, self.latency / 4);
+        for &(id, fault) in faults.iter().filter(|(_, fault)| fault.covers(from, to)) {
+            match (fault, &mut envelope.message) {
+                (Fault::Cut { .. }, _) => return,
+                (Fault::Stall { .. }, _) => return self.kept.push((id, envelope)),
+                (Fault::Echo { .. }, _) => self.kept.push((id, envelope.clone())),
+                (Fault::Lag(_), Message::Packet(packet)) => packet.messages.retain(|it| !it.is_replication()),
+                (Fault::Garble, Message::Packet(packet)) => garble(packet, &mut self.rng),
+                (Fault::Weather(weather), _) => {
+                    if self.rng.random_bool(weather.loss) {
+                        return;
+                    }
+                    if self.rng.random_bool(weather.duplication) {
+                        let again = arrival + up_to(&mut self.rng, weather.delay);
+                        self.schedule(again, envelope.clone());
+                    }
+                    if self.rng.random_bool(weather.lateness) {
+                        arrival += up_to(&mut self.rng, weather.delay);
+                    }
+                }
+                _ => {}
+            }
+        }
+        self.schedule(arrival, envelope);
+    }
+
+    /// Lets go of what this fault kept, in order and each on its own.
+    pub fn release(&mut self, now: Duration, fault: FaultId) {
+        let kept: Vec<_> = self.kept.extract_if(.., |(id, _)| *id == fault).collect();
+        for (place, (_, envelope)) in (0..).zip(kept) {
+            self.schedule(now + Duration::from_micros(20 * place), envelope);
+        }
+    }
+
+    pub fn next_arrival(&self) -> Duration {
+        self.in_flight.first_key_value().map_or(Duration::MAX, |((arrival, _), _)| *arrival)
+    }
+
+    pub fn arrive(&mut self) -> Envelope {
+        *self.in_flight.pop_first().expect("something is due").1
+    }
+
+    fn schedule(&mut self, arrival: Duration, envelope: Envelope) {
+        self.sent += 1;
+        self.in_flight.insert((arrival, self.sent), Box::new(envelope));
+    }
+}
+
+pub fn up_to(rng: &mut SmallRng, most: Duration) -> Duration {
+    Duration::from_micros(rng.random_range(0..=most.as_micros() as u64))
+}
+
+fn garble(packet: &mut Packet, rng: &mut SmallRng) {
+    for message in &mut packet.messages {
+        if let PeerMessage::Request(Request { op: Op::Peer(PeerOp::Import { parcel, .. }), .. }) = message
+            && !parcel.contents.is_empty()
+            && rng.random_bool(0.3)
+        {
+            let mut contents = parcel.contents.to_vec();
+            contents[rng.random_range(0..parcel.contents.len())] ^= 1;
+            parcel.contents = contents.into();
+        }
+    }
+}

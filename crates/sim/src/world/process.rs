@@ -1,0 +1,111 @@
+//! One run of a node, with the threads that the server would give it: one for the node, one for the log, one for the
+//! log's chores and one for snapshots. They take time, and are in no order with each other.
+
+use std::{collections::VecDeque, io, time::Duration};
+
+use disk::{Chore, Log, Memory, Opened, Snapshots};
+use node::{Effect, Event, LogWrite, Node, SnapshotId, SnapshotWrite};
+
+const NEVER: Duration = Duration::MAX;
+
+#[derive(Clone, Copy, Debug, Hash)]
+pub enum Thread {
+    Node,
+    Log,
+    Chores,
+    Snapshots,
+}
+
+pub struct Process {
+    pub node: Node,
+    pub inbox: Vec<Event>,
+    /// When each [`Thread`] next has something to do.
+    due: [Duration; 4],
+    log: Log<Memory>,
+    /// What came during the sync that is under way.
+    log_queue: Vec<LogJob>,
+    chores: VecDeque<Chore<Memory>>,
+    snapshots: Snapshots<Memory>,
+    snapshot_queue: VecDeque<(SnapshotId, SnapshotWrite)>,
+}
+
+enum LogJob {
+    Write(LogWrite),
+    Trim,
+}
+
+impl Process {
+    pub fn new(opened: Opened<Memory, Node>, now: Duration) -> Process {
+        let Opened { node, log, snapshots, .. } = opened;
+        Process {
+            node,
+            inbox: Vec::new(),
+            due: [now, NEVER, NEVER, NEVER],
+            log,
+            log_queue: Vec::new(),
+            chores: VecDeque::new(),
+            snapshots,
+            snapshot_queue: VecDeque::new(),
+        }
+    }
+
+    /// The thread that runs next, and when.
+    pub fn next(&self) -> (Duration, Thread) {
+        let threads = [Thread::Node, Thread::Log, Thread::Chores, Thread::Snapshots];
+        self.due.into_iter().zip(threads).min_by_key(|(due, _)| *due).expect("there are threads")
+    }
+
+    pub fn wake(&mut self, thread: Thread, by: Duration) {
+        self.due[thread as usize] = self.due[thread as usize].min(by);
+    }
+
+    pub fn sleep(&mut self, thread: Thread) {
+        self.due[thread as usize] = NEVER;
+    }
+
+    /// Takes an effect that is for the disk, and gives back any other.
+    pub fn queue(&mut self, effect: Effect) -> Option<Effect> {
+        match effect {
+            Effect::Log(write) => self.log_queue.push(LogJob::Write(write)),
+            Effect::TrimLog => self.log_queue.push(LogJob::Trim),
+            Effect::Snapshot(id, write) => self.snapshot_queue.push_back((id, write)),
+            other => return Some(other),
+        }
+        None
+    }
+
+    /// Sets idle threads to their queues. `finish` draws the time at which one piece of work ends.
+    pub fn start_disk_work(&mut self, mut finish: impl FnMut() -> Duration) -> io::Result<()> {
+        if self.due[Thread::Log as usize] == NEVER && !self.log_queue.is_empty() {
+            for job in self.log_queue.drain(..) {
+                match job {
+                    LogJob::Write(write) => self.log.append(&write),
+                    LogJob::Trim => self.log.trim(),
+                }
+            }
+            self.log.flush()?;
+            self.wake(Thread::Log, finish());
+        }
+        self.chores.extend(self.log.chore());
+        for (thread, jobs) in [(Thread::Chores, self.chores.len()), (Thread::Snapshots, self.snapshot_queue.len())] {
+            if jobs > 0 && self.due[thread as usize] == NEVER {
+                self.wake(thread, finish());
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends a piece of work on the disk, and returns what to tell the node.
+    pub fn finish_disk_work(&mut self, thread: Thread) -> io::Result<Option<Event>> {
+        self.sleep(thread);
+        match thread {
+            Thread::Node => unreachable!("the node's thread does not touch the disk"),
+            Thread::Log => Ok(self.log.sync()?.map(Event::Logged)),
+            Thread::Chores => self.chores.pop_front().expect("it was woken for one").run().map(|()| None),
+            Thread::Snapshots => {
+                let (id, write) = self.snapshot_queue.pop_front().expect("it was woken for one");
+                self.snapshots.write(id, write)
+            }
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! The slice of seeds that every change must pass. `cargo run --release -p sim -- seeds 0..100000` runs the rest.
+
+use std::process::Command;
+
+use rayon::prelude::*;
+use sim::{Coverage, Path, seeded};
+use strum::IntoEnumIterator;
+
+fn run(seed: u64) -> seeded::Report {
+    let hint = "to see why: cargo run --release -p sim -- trace";
+    seeded::run(seed, 0).unwrap_or_else(|failure| panic!("seed {seed}: {failure}\n{hint} {seed}"))
+}
+
+#[test]
+fn a_slice_of_seeds_passes_and_reaches_every_rare_path() {
+    let mut coverage = Coverage::default();
+    for report in (0..400).into_par_iter().map(run).collect::<Vec<_>>() {
+        coverage += &report.coverage;
+    }
+    let missed: Vec<Path> = Path::iter().filter(|path| coverage[*path] == 0).collect();
+    assert_eq!(missed, [], "no seed reached these paths");
+}
+
+#[test]
+fn every_seed_that_ever_failed_passes() {
+    let lines = include_str!("failed-seeds.txt").lines().map(|line| line.split('#').next().unwrap_or_default());
+    let seeds: Vec<u64> = lines.flat_map(str::split_whitespace).map(|seed| seed.parse().expect("a seed")).collect();
+    seeds.into_par_iter().for_each(|seed| _ = run(seed));
+}
+
+#[test]
+fn a_seed_replays_exactly_in_another_process() {
+    for seed in 0..4 {
+        let trace = || Command::new(env!("CARGO_BIN_EXE_sim")).args(["trace", &seed.to_string()]).output().unwrap();
+        let (first, second) = (trace().stdout, trace().stdout);
+        assert!(first == second, "seed {seed} left two different traces");
+        let ending = format!("passed, with fingerprint {:016x}\n", run(seed).fingerprint);
+        assert!(first.ends_with(ending.as_bytes()), "seed {seed} ran differently in this process");
+    }
+}
