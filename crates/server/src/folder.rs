@@ -5,6 +5,8 @@ use std::{
     io,
     os::unix::{ffi::OsStrExt, fs::OpenOptionsExt},
     path::{Path, PathBuf},
+    thread,
+    time::Duration,
 };
 
 use anyhow::{Context, Result, bail};
@@ -60,13 +62,23 @@ pub(crate) fn lock(path: &Path) -> Result<(PathBuf, File)> {
         Ok((File::open(&path)?, path))
     };
     let (file, canonical) = open().with_context(|| format!("cannot open the data folder {}", path.display()))?;
-    match file.try_lock() {
+    match once_released(|| file.try_lock()) {
         Ok(()) => Ok((canonical, file)),
         Err(TryLockError::WouldBlock) => {
             bail!("the data folder {} is in use by another process; stop that one, or use another", path.display())
         }
         Err(TryLockError::Error(error)) => Err(error).with_context(|| format!("cannot lock {}", path.display())),
     }
+}
+
+/// Retries for a second. A node that has just been killed keeps its lock and its ports while its memory is freed.
+pub(crate) fn once_released<T, E>(mut take: impl FnMut() -> Result<T, E>) -> Result<T, E> {
+    (0..50).fold(take(), |taken, _| {
+        taken.or_else(|_| {
+            thread::sleep(Duration::from_millis(20));
+            take()
+        })
+    })
 }
 
 /// Named after the folder's path, since nothing inside the folder can be trusted to name it.

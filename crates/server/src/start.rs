@@ -21,6 +21,7 @@ use crate::{
     core::Core,
     door,
     drill::{self, Gate},
+    folder::once_released,
     inbound::Inbound,
     inbox::Postbox,
     outbound::Outbound,
@@ -88,7 +89,8 @@ fn bind(addr: &str, flag: &str) -> Result<Socket> {
         socket.bind(&addr.into())?;
         Ok(socket)
     };
-    bind().with_context(|| format!("cannot listen on {addr}; stop what uses that port, or give {flag} another"))
+    once_released(bind)
+        .with_context(|| format!("cannot listen on {addr}; stop what uses that port, or give {flag} another"))
 }
 
 fn listen(socket: Socket, flag: &str) -> Result<TcpListener> {
