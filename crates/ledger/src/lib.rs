@@ -37,6 +37,9 @@ pub use shard::Shard;
 pub use snapshot::{CopyId, Restore, Slice};
 pub use transfer::{Amount, Outcome, Rejection, Timestamp, Transfer, TransferId};
 
+/// The most that a shard's `max_depth` can be. It keeps a slot for each prefix of that depth.
+pub const MAX_DEPTH: u8 = 24;
+
 /// Input that could never be valid. The text says what is wanted instead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]

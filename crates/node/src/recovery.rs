@@ -5,13 +5,14 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use ledger::{GroupId, Restore, Shard};
+use ledger::{GroupId, MAX_DEPTH, Restore, Shard};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use wire::{Addr, Birth, Boot, Charter, Create, Member, Policy, RaftEntry, ReplicaId, Roster};
 
 use crate::{
     Config, Identity, SnapshotId,
     log::{Promise, Record, Saved, encode},
+    replica::Batch,
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -80,6 +81,7 @@ impl Recovery {
         while !write.is_empty() {
             let (record, rest) = postcard::take_from_bytes(write)
                 .map_err(|error| Damaged(format!("a log record is unreadable: {error}")))?;
+            check(&record)?;
             self.apply(record);
             write = rest;
         }
@@ -141,5 +143,20 @@ impl Recovery {
             None => Contents::Partial(restore),
         };
         Ok(())
+    }
+}
+
+/// Finds now what could not be read or used later, when there is no way left to refuse it.
+fn check(record: &Record) -> Result<(), Damaged> {
+    let is_readable = |entry: &RaftEntry| match &entry.data[..] {
+        data if entry.changes_roster => postcard::from_bytes::<Roster>(data).is_ok(),
+        data => data.is_empty() || postcard::from_bytes::<Batch>(data).is_ok(),
+    };
+    match record {
+        Record::Joined(charter) if charter.max_depth > MAX_DEPTH => Err(Damaged("the charter makes no sense".into())),
+        Record::Appended { replica, entries, .. } if !entries.iter().all(is_readable) => {
+            Err(Damaged(format!("an entry of replica {replica:?} is unreadable")))
+        }
+        _ => Ok(()),
     }
 }

@@ -93,7 +93,7 @@ pub(crate) struct Counts {
 
 impl Store {
     pub fn new(depth: u8) -> Store {
-        assert!(depth <= 24, "2^{depth} buckets are too many");
+        assert!(depth <= crate::MAX_DEPTH, "2^{depth} buckets are too many");
         Store {
             depth,
             buckets: std::iter::repeat_with(|| None).take(1 << depth).collect(),
