@@ -1,0 +1,125 @@
+//! The targets. Each returns whether it took its input as valid.
+
+use std::fmt::Debug;
+
+use disk::{Disk, Fault, File, Folder, Memory, Reader, Standing};
+use http::parse;
+use ledger::{AccountId, Currency, Restore};
+use node::{Identity, Now, Recovery, SnapshotId};
+use serde::{Serialize, de::DeserializeOwned};
+use wire::{Hello, MAX_FRAME_BYTES, Packet, Request, Response};
+
+use crate::{
+    parts,
+    rig::{self, MAX_DEPTH, Rig},
+};
+
+/// The decoder, for each kind of frame.
+pub fn frames(input: &[u8]) -> bool {
+    frame::<Hello>(input) | frame::<Vec<Request>>(input) | frame::<Vec<Response>>(input) | frame::<Packet>(input)
+}
+
+/// What decodes must print, and must survive being passed on.
+fn frame<T: Serialize + DeserializeOwned + Debug>(mut input: &[u8]) -> bool {
+    let Ok(Some(message)) = wire::decode::<T>(&mut input, MAX_FRAME_BYTES) else { return false };
+    let mut again = Vec::new();
+    wire::encode(&message, &mut again);
+    let passed_on = wire::decode::<T>(&mut &again[..], MAX_FRAME_BYTES).unwrap().unwrap();
+    assert_eq!(format!("{message:?}"), format!("{passed_on:?}"));
+    true
+}
+
+/// Whatever a client can say, to a node that serves.
+pub fn requests(input: &[u8]) -> bool {
+    let Ok(requests) = postcard::from_bytes::<Vec<Request>>(input) else { return false };
+    let mut rig = Rig::new(1);
+    rig.run(45, |_| {});
+    for request in requests {
+        // The id also says how long to wait, so that requests meet at every distance.
+        let ticks = (request.id.wrapping_add(3) % 8) as u32;
+        rig.request(request);
+        rig.run(ticks, |_| {});
+    }
+    rig.run(15, |_| {});
+    true
+}
+
+/// A data folder, from its files up to a started node.
+pub fn files(input: &[u8]) -> bool {
+    let opened = disk(input, |_| {}).open(&rig::config(0), None, Now::default());
+    opened.is_ok_and(|opened| opened.standing == Standing::Unvouched)
+}
+
+/// The same with every checksum made right, so that the mutations reach the node's and the ledger's decoders.
+///
+/// The entries are read but not applied. A history that is well formed and false, such as a credit to an account that
+/// never existed, is meant to stop the node that applies it.
+pub fn resealed_files(input: &[u8]) -> bool {
+    let opened = disk(input, reseal).open_with(0, || Unapplied(Recovery::default()));
+    opened.is_ok_and(|opened| opened.standing == Standing::Unvouched)
+}
+
+struct Unapplied(Recovery);
+
+impl Reader for Unapplied {
+    type Output = ();
+
+    fn replay(&mut self, write: &[u8]) -> Result<(), Fault> {
+        Ok(self.0.replay(write)?)
+    }
+
+    fn snapshots(&self) -> Vec<SnapshotId> {
+        self.0.snapshots()
+    }
+
+    fn load(&mut self, id: SnapshotId, slice: &[u8]) -> Result<(), Fault> {
+        Ok(self.0.load(id, slice)?)
+    }
+
+    fn finish(self, _: Identity) -> Result<(), Fault> {
+        Ok(())
+    }
+}
+
+fn disk(input: &[u8], change: fn(&mut [u8])) -> Disk<Memory> {
+    let (folder, mut parts) = (Memory::default(), parts(input));
+    while let (Some(name), Some(contents)) = (parts.next(), parts.next()) {
+        let mut contents = contents.to_vec();
+        change(&mut contents);
+        folder.create(&String::from_utf8_lossy(name).replace('/', "")).unwrap().write(0, &contents).unwrap();
+    }
+    rig::disk(&folder, &Memory::default())
+}
+
+/// A label's checksum comes first and covers 44 bytes. A record's comes last, after a header of 32 and its body.
+fn reseal(file: &mut [u8]) {
+    let Some((label, mut rest)) = file.split_first_chunk_mut::<48>() else { return };
+    let checksum = crc32fast::hash(&label[4..]);
+    label[..4].copy_from_slice(&checksum.to_le_bytes());
+    while let Some(&shape) = rest.get(24..).and_then(<[u8]>::first_chunk) {
+        let Some((record, after)) = rest.split_at_mut_checked(36 + (u64::from_le_bytes(shape) >> 1) as usize) else {
+            return;
+        };
+        let (covered, checksum) = record.split_last_chunk_mut().unwrap();
+        *checksum = crc32fast::hash(covered).to_le_bytes();
+        rest = after;
+    }
+}
+
+/// A snapshot's slices, from a file or from a leader.
+pub fn snapshot(input: &[u8]) -> bool {
+    let mut restore = Restore::new(MAX_DEPTH);
+    parts(input).find_map(|slice| restore.absorb(slice).transpose()).is_some_and(|shard| shard.is_ok())
+}
+
+/// Each kind of path, key and body.
+pub fn http(input: &[u8]) -> bool {
+    let mut parts = parts(input);
+    let (key, body) = (parts.next().unwrap_or_default(), parts.next().unwrap_or_default());
+    let segment = String::from_utf8_lossy(key);
+    let _ = (parse::text::<AccountId>("id", &segment), parse::text::<Currency>("code", &segment));
+    parse::transfer(&[key], body).is_ok()
+        | parse::supply(body).is_ok()
+        | parse::currency(body).is_ok()
+        | parse::prefix(body).is_ok()
+}
