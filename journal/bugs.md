@@ -83,3 +83,11 @@
 - **Found:** by the simulator (seed 1545).
 - **Cause:** slices were sent again only after a fixed 500 ms.
 - **Fix:** after a tenth of `abort_after`, which by default is the same.
+
+## No leader could last on a disk that took half a second to sync
+
+- **Symptom:** a winner sends nothing until its first entry is synced, hears nobody for 450 ms, and steps down. On any
+  disk, each election costs one sync more than it needs.
+- **Found:** by review.
+- **Cause:** the wait is meant for a term and vote that are not synced, but it began at any change of role.
+- **Fix:** it begins only when the hard state has changed too.

@@ -307,7 +307,7 @@ impl Consensus {
             let entries = ready.take_entries();
             self.write(entries.iter().map(codec::encode_entry).collect(), cx);
             entries.into_iter().for_each(|entry| self.raw.mut_store().push(entry));
-            if ready.ss().is_some() {
+            if ready.ss().is_some() && ready.hs().is_some() {
                 self.vote_write = self.last_write;
             }
         }
