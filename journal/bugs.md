@@ -91,3 +91,11 @@
 - **Found:** by review.
 - **Cause:** the wait is meant for a term and vote that are not synced, but it began at any change of role.
 - **Fix:** it begins only when the hard state has changed too.
+
+## A power cut just after a voter's removal left its group waiting for an operator
+
+- **Symptom:** the removed voter syncs its tombstone, and the power is cut before any other member has synced that the
+  removal is committed. They come back with the old roster, which can never be unanimous.
+- **Found:** by review.
+- **Cause:** a replica left as soon as anybody had applied its removal, in memory.
+- **Fix:** it leaves only on a route, and a route is published only by a member that has synced its roster.

@@ -198,6 +198,10 @@ impl Replica {
     /// Any replica may publish what it has applied: it is committed in the group that the marker names.
     fn publish(&mut self, cx: &mut Context) {
         let Group { consensus, shard, .. } = &self.group;
+        // A removed voter leaves on this news. If a power cut made all who stay forget it, they would wait for its vote.
+        if !consensus.keeps_roster(cx) {
+            return;
+        }
         let epoch = shard.anchor().1;
         let view = consensus.leader().map(|leader| (consensus.term(), leader, epoch, consensus.roster().version));
         if std::mem::replace(&mut self.published, view) != view {
@@ -221,14 +225,13 @@ impl Replica {
             roster.version >= consensus.roster().version && roster.member(consensus.id()).is_none()
         };
         let is_held = shard.giving().is_some_and(|giving| cx.is_held(giving.handoff(), Stage::Activated));
-        is_removed(consensus.roster())
-            || cx.hints.routes().get(shard.anchor().0).is_some_and(|route| {
-                if route.marker.group == *id {
-                    is_removed(&route.roster)
-                } else {
-                    shard.is_superseded_by(route.marker) && !is_held
-                }
-            })
+        cx.hints.routes().get(shard.anchor().0).is_some_and(|route| {
+            if route.marker.group == *id {
+                is_removed(&route.roster)
+            } else {
+                shard.is_superseded_by(route.marker) && !is_held
+            }
+        })
     }
 
     /// Its tombstone must be in the log already.

@@ -54,9 +54,10 @@ pub(crate) struct Consensus {
     roster: Roster,
     vouching: Vouching,
     timing: Timing,
-    /// The latest log write that holds anything of this replica, and the latest that holds its term and vote.
+    /// The latest log write that holds anything of this replica, its term and vote, and its roster.
     last_write: u64,
     vote_write: u64,
+    roster_write: u64,
     unsynced: VecDeque<Unsynced>,
     /// Who has written, from where and when. A lagging roster may not name them yet.
     heard: FxHashMap<ReplicaId, (Addr, Duration)>,
@@ -122,6 +123,7 @@ impl Consensus {
             // Whatever made this replica is in the log by now, though perhaps not synced.
             last_write: cx.log.latest(),
             vote_write: cx.log.latest(),
+            roster_write: cx.log.latest(),
             unsynced: VecDeque::new(),
             heard: FxHashMap::default(),
             since: cx.now,
@@ -157,6 +159,11 @@ impl Consensus {
 
     pub fn roster(&self) -> &Roster {
         &self.roster
+    }
+
+    /// Whether this replica is in its roster, and would still know that roster after a power cut.
+    pub fn keeps_roster(&self, cx: &Context) -> bool {
+        self.roster.member(self.id()).is_some() && cx.log.is_synced(self.roster_write)
     }
 
     pub fn is_vouched(&self) -> bool {
@@ -394,6 +401,7 @@ impl Consensus {
         }
         // Otherwise a power cut could bring back a voter that is gone, and every election would wait for it.
         self.write(Vec::new(), cx);
+        self.roster_write = self.last_write;
     }
 
     pub fn applied(&mut self, index: u64, cx: &Context) {
