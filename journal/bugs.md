@@ -99,3 +99,11 @@
 - **Found:** by review.
 - **Cause:** a replica left as soon as anybody had applied its removal, in memory.
 - **Fix:** it leaves only on a route, and a route is published only by a member that has synced its roster.
+
+## A snapshot made an unvouched voter refuse the leader that it had elected
+
+- **Symptom:** after a power cut, a laggard takes a snapshot from before the winner's first entry, and then refuses that
+  entry. It is copied afresh under a new id or, if its leader needed it, the group elects again.
+- **Found:** by review.
+- **Cause:** starting from a snapshot drew a new run, which the leader's messages do not name.
+- **Fix:** the run outlasts a snapshot.

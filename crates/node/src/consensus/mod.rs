@@ -132,6 +132,12 @@ impl Consensus {
         }
     }
 
+    /// Starts again from a snapshot. Nothing has been forgotten, so it stays the run that its leader knows.
+    pub fn restart(&mut self, start: Start, cx: &mut Context) {
+        let old = std::mem::replace(self, Consensus::new(self.id(), start, cx));
+        self.vouching = old.vouching;
+    }
+
     pub fn id(&self) -> ReplicaId {
         ReplicaId(self.raw.raft.id)
     }

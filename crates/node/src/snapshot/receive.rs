@@ -8,7 +8,7 @@ use wire::{Addr, Note, PeerMessage, ReplicaId, SnapshotEnd, SnapshotSlice};
 use super::File;
 use crate::{
     Effect, SnapshotId,
-    consensus::{Consensus, Position, Start},
+    consensus::{Position, Start},
     context::Context,
     log::{Record, Saved},
     replica::Replica,
@@ -121,7 +121,7 @@ impl Replica {
             entries: Vec::new(),
             vouched: group.consensus.is_vouched(),
         };
-        group.consensus = Consensus::new(replica, start, cx);
+        group.consensus.restart(start, cx);
         cx.outbox.effects.push(Effect::Free(Box::new(std::mem::replace(&mut group.shard, shard))));
         cx.outbox.note(Note::Restored { group: group.id, replica });
         cx.owners_changed = true;
