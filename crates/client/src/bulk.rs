@@ -1,15 +1,26 @@
 //! Opens and funds many accounts, by the same calls that anybody makes.
+//!
+//! Paying each from the reserve would put every debit on one shard. So the reserve pays the whole sum once, to be
+//! shared among *cashiers*: ordinary accounts, one under each short prefix, which pay their neighbours and end
+//! empty. Those payments spread over the shards as the accounts do, and seldom need a receipt.
 
-use std::{collections::HashMap, ops::Range, time::Duration};
+use std::{collections::HashMap, ops::Range, sync::Arc, thread, time::Duration};
 
 use ledger::{AccountId, Amount, Currency, Prefix, ReceiptId, Rejection, Stream, Transfer};
 use tokio::task::JoinSet;
 
 use crate::{Ask, Client, Error, PayError, Reply, Wait, client::ask_all, new_transfer_id};
 
-/// Accounts in one chunk, and chunks under way: enough calls in flight to fill every node's batches.
+/// Accounts in one chunk, and chunks under way for each client: enough calls to fill every node's batches.
 const CHUNK: u64 = 1024;
 const WINDOW: usize = 16;
+
+/// A client works on one thread, which a large cluster outruns. Together they stay below what one node will hold.
+const MAX_CLIENTS: usize = 4;
+
+/// The length of a cashier's prefix.
+const CASHIER_DEPTH: u8 = 6;
+const CASHIERS: usize = 1 << CASHIER_DEPTH;
 
 /// Loading is slow to give up, since nobody is waiting on any one call.
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -19,7 +30,7 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 pub struct Bulk {
     pub accounts: Range<u64>,
     pub currency: Currency,
-    /// What each is paid from the currency's reserve.
+    /// What each is paid, out of the currency's reserve.
     pub balance: Option<Amount>,
 }
 
@@ -27,103 +38,225 @@ pub struct Bulk {
 pub enum BulkError {
     #[error("cannot open account {0}: {1}")]
     Open(AccountId, Error),
-    #[error("the reserve has only {0} left, too little for the next account; load fewer accounts, or smaller balances")]
+    #[error("the reserve has only {0} left, too little to fund the accounts; load fewer, or smaller balances")]
     ReserveEmpty(u64),
-    #[error("cannot fund account {0}: {1}")]
+    #[error("cannot fund account {0}: {1}; run the same load again to finish it")]
     Fund(AccountId, PayError),
-    #[error("every account is paid for, but some credits were not seen to arrive: {0}")]
+    #[error("some credits were not seen to arrive: {0}")]
     Settle(Error),
 }
 
+#[derive(Clone, Copy)]
+struct Payment {
+    from: AccountId,
+    to: AccountId,
+    amount: Amount,
+}
+
+/// A payee, and the receipt that is on its way there.
 type Credit = (AccountId, ReceiptId);
 
 impl Client {
-    /// Returns once every account is open and credited. `progress` hears how many are done, from time to time.
+    /// Returns once every account is open and credited. `progress` hears how many accounts' worth of work is done.
+    /// The reserve is debited once, by the whole sum.
     ///
     /// An account whose balance has ever changed is not funded again, so a load that was interrupted can be run
-    /// again once its credits have arrived. Two loads must not run on the same accounts at once.
+    /// again once its credits have arrived. That also recovers what it left with its cashiers.
+    /// Two loads must not run on the same accounts at once.
     pub async fn load(&self, bulk: Bulk, progress: impl FnMut(u64)) -> Result<(), BulkError> {
         self.load_each(bulk.accounts, bulk.currency, move |_| bulk.balance, progress).await
     }
 
-    /// Like [`Client::load`], but each account is paid what `balance` gives for its number.
+    /// Like [`Client::load`], but each account is paid what `balance` gives for its number, which must never vary.
     pub async fn load_each(
         &self,
-        Range { start, end }: Range<u64>,
+        accounts: Range<u64>,
         currency: Currency,
         balance: impl Fn(u64) -> Option<Amount> + Clone + Send + 'static,
         mut progress: impl FnMut(u64),
     ) -> Result<(), BulkError> {
-        let client = self.with_timeout(self.timeout.max(TIMEOUT));
-        let mut chunks = (start..end).step_by(CHUNK as usize).map(|first| first..end.min(first.saturating_add(CHUNK)));
-        let (mut running, mut done) = (JoinSet::new(), 0);
+        let clients = self.bulk_clients();
+        let cashiers = Arc::new(Cashiers::new(currency, accounts.start));
+        // Opening an account is one half of its work, and funding it the other.
+        let mut halves = 0;
+        let mut advance = |more: u64| {
+            halves += more;
+            progress(halves / 2);
+        };
+
+        let (mut unfunded, mut owed) = (Vec::new(), [0; CASHIERS]);
+        let chunk = |first: u64| first..accounts.end.min(first.saturating_add(CHUNK));
+        let chunks = accounts.clone().step_by(CHUNK as usize).map(chunk);
+        let open = |client, numbers| open_chunk(client, numbers, currency, balance.clone());
+        in_window(&clients, chunks, open, |(chunk, sums)| {
+            owed.iter_mut().zip(sums).for_each(|(owed, sum)| *owed += sum);
+            advance(chunk.is_due.len() as u64);
+            unfunded.push(chunk);
+        })
+        .await?;
+
+        cashiers.stock(&clients[0], owed).await?;
 
         // No shard is narrower than a bucket, and a shard credits each stream in order. So when a bucket's last
         // receipt has been credited, they all have.
-        let charter = client.status(None).await.ok().and_then(|status| status.charter);
+        let charter = clients[0].status(None).await.ok().and_then(|status| status.charter);
         let bucket_depth = charter.map_or(64, |charter| charter.max_depth.min(64));
         let mut last_credits: HashMap<(Stream, Prefix), Credit> = HashMap::new();
-
-        loop {
-            for accounts in chunks.by_ref().take(WINDOW - running.len()) {
-                running.spawn(load_chunk(client.clone(), accounts, currency, balance.clone()));
-            }
-            let Some(chunk) = running.join_next().await else { break };
-            let (count, credits) = chunk.expect("a chunk's task is never cancelled")?;
+        let fund = |client, chunk| fund_chunk(client, chunk, cashiers.clone(), balance.clone());
+        in_window(&clients, unfunded.into_iter(), fund, |(funded, credits)| {
             for credit @ (payee, receipt) in credits {
-                let last =
-                    last_credits.entry((receipt.stream, Prefix::of(payee.key(), bucket_depth))).or_insert(credit);
+                let bucket = Prefix::of(payee.key(), bucket_depth);
+                let last = last_credits.entry((receipt.stream, bucket)).or_insert(credit);
                 *last = std::cmp::max_by_key(*last, credit, |(_, receipt)| receipt.number);
             }
-            done += count;
-            progress(done);
-        }
+            advance(funded);
+        })
+        .await?;
+        await_credits(&clients[0], last_credits.into_values().collect()).await
+    }
 
-        let asks: Vec<Ask> =
-            last_credits.into_values().map(|(payee, receipt)| Ask::Settle { payee, receipt }).collect();
-        for asks in asks.chunks(CHUNK as usize * WINDOW) {
-            ask_all!(client, asks.iter().cloned(), Reply::Settled)
-                .collect::<Result<(), _>>()
-                .map_err(BulkError::Settle)?;
-        }
-        Ok(())
+    fn bulk_clients(&self) -> Vec<Client> {
+        let count = thread::available_parallelism().map_or(1, |cores| (cores.get() / 4).min(MAX_CLIENTS));
+        let others = (1..count).map(|_| Client::new(self.seeds().to_vec()));
+        [self.clone()].into_iter().chain(others).map(|client| client.with_timeout(self.timeout.max(TIMEOUT))).collect()
     }
 }
 
-/// Gives the number of accounts, and the credits that are on their way.
-async fn load_chunk(
-    client: Client,
-    accounts: Range<u64>,
+/// The same for every run of one load, and different from any other load's.
+struct Cashiers {
     currency: Currency,
-    balance: impl Fn(u64) -> Option<Amount>,
-) -> Result<(u64, Vec<Credit>), BulkError> {
-    let ids = || accounts.clone().map(|number| AccountId::from(u128::from(number)));
-    let mut unfunded = Vec::new();
-    for (opened, (id, number)) in
-        ask_all!(client, ids().map(|id| Ask::Open(id, currency)), Reply::Opened).zip(ids().zip(accounts.clone()))
-    {
-        if opened.map_err(|error| BulkError::Open(id, error))?.account.sequence == 0 {
-            unfunded.extend(balance(number).map(|amount| (id, amount)));
-        }
+    ids: [AccountId; CASHIERS],
+}
+
+impl Cashiers {
+    fn new(currency: Currency, first_account: u64) -> Cashiers {
+        let name = u128::from(u32::from_be_bytes(*b"CASH")) << 96 | u128::from(u32::from(currency)) << 64;
+        let salt = id(first_account).key().0;
+        let candidates = || (0..).map(|number| AccountId::from(name | u128::from(salt ^ number)));
+        let under = |place| candidates().find(|id| Cashiers::place(*id) == place).expect("keys are spread evenly");
+        Cashiers { currency, ids: std::array::from_fn(under) }
     }
 
-    let (from, mut credits) = (AccountId::reserve(currency), Vec::new());
-    while !unfunded.is_empty() {
-        let transfers: Vec<_> =
-            unfunded.drain(..).map(|(to, amount)| Transfer { id: new_transfer_id(), from, to, amount }).collect();
-        for (outcome, Transfer { to, amount, .. }) in
-            client.transfer_batch(&transfers, Wait::Committed).await.into_iter().zip(transfers)
-        {
+    /// Which cashier pays this account.
+    fn place(account: AccountId) -> usize {
+        (account.key().0 >> (64 - CASHIER_DEPTH)) as usize
+    }
+
+    /// Leaves each with exactly what it owes.
+    async fn stock(&self, client: &Client, owed: [u128; CASHIERS]) -> Result<(), BulkError> {
+        let reserve = AccountId::reserve(self.currency);
+        let payment =
+            |from, to, sum: u128| Some(Payment { from, to, amount: u64::try_from(sum).ok()?.try_into().ok()? });
+        let pay = async |payments| await_credits(client, pay_all(client, payments).await?).await;
+
+        let mut leftovers = Vec::new();
+        for (found, id) in client.account_batch(&self.ids).await.into_iter().zip(self.ids) {
+            let found = found.map_err(|error| BulkError::Open(id, error))?;
+            leftovers.extend(found.and_then(|cashier| payment(id, reserve, cashier.balance.into())));
+        }
+        pay(leftovers).await?;
+
+        let owing: Vec<(AccountId, u128)> = self.ids.into_iter().zip(owed).filter(|(_, sum)| *sum > 0).collect();
+        let [(head, _), ref others @ ..] = owing[..] else { return Ok(()) };
+        let funds = client.account(reserve).await.map_err(|error| BulkError::Open(reserve, error))?;
+        let (funds, total) = (funds.map_or(0, |reserve| reserve.balance), owed.into_iter().sum());
+        if total > u128::from(funds) {
+            return Err(BulkError::ReserveEmpty(funds));
+        }
+        open_all(client, owing.iter().map(|(id, _)| *id).collect(), self.currency).await?;
+        pay(payment(reserve, head, total).into_iter().collect()).await?;
+        pay(others.iter().filter_map(|&(cashier, sum)| payment(head, cashier, sum)).collect()).await
+    }
+}
+
+/// Accounts that are open.
+struct Chunk {
+    first: u64,
+    /// For each, whether its balance has never changed.
+    is_due: Vec<bool>,
+}
+
+impl Chunk {
+    fn dues(&self, balance: impl Fn(u64) -> Option<Amount>) -> impl Iterator<Item = (AccountId, Amount)> {
+        let due = self.is_due.iter().zip(self.first..).filter(|(is_due, _)| **is_due);
+        due.filter_map(move |(_, number)| Some((id(number), balance(number)?)))
+    }
+}
+
+fn id(number: u64) -> AccountId {
+    u128::from(number).into()
+}
+
+/// Also gives what each cashier owes the accounts.
+async fn open_chunk(
+    client: Client,
+    numbers: Range<u64>,
+    currency: Currency,
+    balance: impl Fn(u64) -> Option<Amount>,
+) -> Result<(Chunk, [u128; CASHIERS]), BulkError> {
+    let chunk = Chunk { first: numbers.start, is_due: open_all(&client, numbers.map(id).collect(), currency).await? };
+    let mut owed = [0; CASHIERS];
+    chunk.dues(balance).for_each(|(account, amount)| owed[Cashiers::place(account)] += u128::from(amount.get()));
+    Ok((chunk, owed))
+}
+
+/// Gives the number of accounts, and the credits that are on their way.
+async fn fund_chunk(
+    client: Client,
+    chunk: Chunk,
+    cashiers: Arc<Cashiers>,
+    balance: impl Fn(u64) -> Option<Amount>,
+) -> Result<(u64, Vec<Credit>), BulkError> {
+    let payment = |(to, amount)| Payment { from: cashiers.ids[Cashiers::place(to)], to, amount };
+    let payments = chunk.dues(balance).map(payment).collect();
+    Ok((chunk.is_due.len() as u64, pay_all(&client, payments).await?))
+}
+
+/// Says of each whether its balance has never changed.
+async fn open_all(client: &Client, ids: Vec<AccountId>, currency: Currency) -> Result<Vec<bool>, BulkError> {
+    let opened = ask_all!(client, ids.iter().map(|&id| Ask::Open(id, currency)), Reply::Opened).zip(&ids);
+    opened.map(|(opened, &id)| Ok(opened.map_err(|error| BulkError::Open(id, error))?.account.sequence == 0)).collect()
+}
+
+async fn pay_all(client: &Client, mut unpaid: Vec<Payment>) -> Result<Vec<Credit>, BulkError> {
+    let mut credits = Vec::new();
+    while !unpaid.is_empty() {
+        let payments = std::mem::take(&mut unpaid);
+        let transfer = |&Payment { from, to, amount }| Transfer { id: new_transfer_id(), from, to, amount };
+        let transfers: Vec<_> = payments.iter().map(transfer).collect();
+        for (outcome, payment) in client.transfer_batch(&transfers, Wait::Committed).await.into_iter().zip(payments) {
             match outcome {
-                Ok(commit) => credits.extend(commit.receipt.map(|receipt| (to, receipt))),
+                Ok(commit) => credits.extend(commit.receipt.map(|receipt| (payment.to, receipt))),
                 // That id never moved money and never will, so a new one cannot pay twice.
-                Err(PayError::Rejected { reason: Rejection::IdTooOld, .. }) => unfunded.push((to, amount)),
-                Err(PayError::Rejected { reason: Rejection::InsufficientFunds { balance, .. }, .. }) => {
-                    return Err(BulkError::ReserveEmpty(balance));
-                }
-                Err(error) => return Err(BulkError::Fund(to, error)),
+                Err(PayError::Rejected { reason: Rejection::IdTooOld, .. }) => unpaid.push(payment),
+                Err(error) => return Err(BulkError::Fund(payment.to, error)),
             }
         }
     }
-    Ok((accounts.end - accounts.start, credits))
+    Ok(credits)
+}
+
+async fn await_credits(client: &Client, credits: Vec<Credit>) -> Result<(), BulkError> {
+    for credits in credits.chunks(CHUNK as usize * WINDOW) {
+        let asks = credits.iter().map(|&(payee, receipt)| Ask::Settle { payee, receipt });
+        ask_all!(client, asks, Reply::Settled).collect::<Result<(), _>>().map_err(BulkError::Settle)?;
+    }
+    Ok(())
+}
+
+/// Runs a task for each item, a window of them at once, on the clients in turn. Stops at the first error.
+async fn in_window<I, T: Send + 'static, Task: Future<Output = Result<T, BulkError>> + Send + 'static>(
+    clients: &[Client],
+    items: impl Iterator<Item = I>,
+    task: impl Fn(Client, I) -> Task,
+    mut done: impl FnMut(T),
+) -> Result<(), BulkError> {
+    let (mut items, mut running) = (items.zip(clients.iter().cycle()), JoinSet::new());
+    loop {
+        for (item, client) in items.by_ref().take(WINDOW * clients.len() - running.len()) {
+            running.spawn(task(client.clone(), item));
+        }
+        let Some(result) = running.join_next().await else { return Ok(()) };
+        done(result.expect("a task is never cancelled while it is awaited")?);
+    }
 }

@@ -15,18 +15,20 @@ use tokio::{
 use wire::{Addr, Answer, Hello, Op, Request, Response, Unavailable};
 
 /// Starts a node that answers by `script`, last request first. It hangs up when the script has no answer.
-async fn node(mut script: impl FnMut(Op) -> Option<Answer> + Send + 'static) -> Addr {
+async fn node(script: impl FnMut(Op) -> Option<Answer> + Send + 'static) -> Addr {
+    let script = Arc::new(Mutex::new(script));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let addr = listener.local_addr().unwrap().to_string().as_str().into();
     tokio::spawn(async move {
         while let Ok((stream, _)) = listener.accept().await {
-            serve(stream, &mut script).await;
+            let script = script.clone();
+            tokio::spawn(serve(stream, move |op| script.lock().unwrap()(op)));
         }
     });
     addr
 }
 
-async fn serve(mut stream: TcpStream, script: &mut impl FnMut(Op) -> Option<Answer>) -> Option<()> {
+async fn serve(mut stream: TcpStream, mut script: impl FnMut(Op) -> Option<Answer>) -> Option<()> {
     const LIMIT: usize = 1 << 20;
     assert_eq!(wire::decode(&mut &frame(&mut stream).await?[..], LIMIT), Ok(Some(Hello::Client)));
     loop {
@@ -123,6 +125,11 @@ async fn a_load_funds_each_new_account_once_even_when_ids_are_too_old() {
                 let account = Account { id, currency, balance: 0, sequence: u64::from(u128::from(id) < 100) };
                 Some(Answer::Opened { account, created: false })
             }
+            Op::Read(id) => {
+                let reserve = Account { id, currency: "PNY".parse().unwrap(), balance: 2900 * 7, sequence: 1 };
+                Some(Answer::Account(id.is_reserve().then_some(reserve)))
+            }
+            Op::Pay(Transfer { to, .. }) if u128::from(to) >= 3000 => committed(0, None),
             Op::Pay(Transfer { id, .. }) if refused.len() < 500 || refused.contains(&id) => {
                 refused.insert(id);
                 Some(Answer::Paid { outcome: Outcome::Rejected(Rejection::IdTooOld), replayed: false })

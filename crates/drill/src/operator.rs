@@ -115,22 +115,10 @@ impl Operator {
     }
 
     fn open_accounts(&self, book: Book) -> Result<()> {
-        let (book, clients) = (Arc::new(book), bulk_clients() as u64);
         let (first, count) = (book.first_id(), u64::from(book.numbers(Pool::Reserve).start));
-        let bar = progress_bar("Opening accounts", count);
-        self.block_on(async {
-            let mut loads = JoinSet::new();
-            for share in 0..clients {
-                let (client, book, bar) = (Client::new(self.client.seeds().to_vec()), book.clone(), bar.clone());
-                let (ids, currency) =
-                    (first + count * share / clients..first + count * (share + 1) / clients, book.currency);
-                let balance = move |id: u64| Amount::try_from(book.opening_balance((id - first) as u32)).ok();
-                let mut shown = 0;
-                let show = move |done| bar.inc(done - std::mem::replace(&mut shown, done));
-                loads.spawn(async move { client.load_each(ids, currency, balance, show).await });
-            }
-            loads.join_all().await.into_iter().collect::<Result<(), _>>()
-        })?;
+        let (bar, currency, book) = (progress_bar("Opening accounts", count), book.currency, Arc::new(book));
+        let balance = move |id: u64| Amount::try_from(book.opening_balance((id - first) as u32)).ok();
+        self.block_on(self.client.load_each(first..first + count, currency, balance, |done| bar.set_position(done)))?;
         finish(&bar);
         Ok(())
     }

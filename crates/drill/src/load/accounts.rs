@@ -55,11 +55,11 @@ impl Book {
 
     /// Each account as it is when the load starts.
     pub fn opening(&self) -> impl Fn(AccountId) -> Option<Account> + Sync {
-        let funded = self.numbers(Pool::Riders).map(|rider| self.opening_balance(rider)).filter(|balance| *balance > 0);
-        let (payments, paid) = funded.fold((0, 0), |(payments, paid), balance| (payments + 1, paid + balance));
+        let paid: u64 = self.numbers(Pool::Riders).map(|rider| self.opening_balance(rider)).sum();
         move |id| {
             let (balance, sequence) = if id == AccountId::reserve(self.currency) {
-                (SUPPLY.get() - paid, 1 + payments)
+                // A bulk load draws on the reserve once.
+                (SUPPLY.get() - paid, 1 + u64::from(paid > 0))
             } else {
                 let number = u32::try_from(u128::from(id).checked_sub(self.first_id().into())?).ok();
                 let balance = self.opening_balance(number.filter(|it| *it < self.numbers(Pool::Reserve).start)?);

@@ -1,10 +1,13 @@
 //! The command line.
 
-use std::process::Output;
+use std::{
+    process::{Command, Output},
+    time::Duration,
+};
 
 use serde_json::Value;
 
-use crate::up::{Up, eventually, new_key};
+use crate::up::{PROGRAM, Up, eventually, new_key};
 
 #[track_caller]
 fn assert_fails(output: Output, hint: &str) {
@@ -52,4 +55,22 @@ fn a_person_can_do_the_whole_job() {
     assert_fails(up.run("load 1 PNY --first 7000 --balance 70000"), "the reserve has only 69750 left");
     assert_fails(up.run("balance 1 --node 127.0.0.1:1"), "cannot connect to 127.0.0.1:1");
     assert_fails(up.run(&format!("balance 1 --node 127.0.0.1:{}", up.base_port + 1)), "not its HTTP port");
+}
+
+#[test]
+fn a_load_that_was_killed_can_be_finished_with_not_a_penny_to_spare() {
+    const ACCOUNTS: u64 = 200_000;
+    let up = Up::start(2);
+    up.says(&format!("currency PNY {}", 3 * ACCOUNTS));
+    let load = format!("load {ACCOUNTS} PNY --balance 3 --node {}", up.addr(0));
+    let mut first = Command::new(PROGRAM).args(load.split(' ')).spawn().unwrap();
+    eventually("some are funded", || (up.get("/v1/accounts/1").body["balance"] == 3).then_some(()));
+    first.kill().unwrap();
+    first.wait().unwrap();
+
+    // Lets what it had sent land.
+    std::thread::sleep(Duration::from_secs(3));
+    up.says(&load);
+    assert_eq!(up.says("balance reserve:PNY"), "0 PNY\n");
+    assert!((1..=ACCOUNTS).step_by(997).all(|account| up.balance(account) == 3));
 }
