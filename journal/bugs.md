@@ -107,3 +107,11 @@
 - **Found:** by review.
 - **Cause:** starting from a snapshot drew a new run, which the leader's messages do not name.
 - **Fix:** the run outlasts a snapshot.
+
+## An audit listed a currency that was never issued
+
+- **Symptom:** an audit shows `EYB`, with a supply and balances of 0, beside the true totals.
+- **Found:** by the simulator (seed 557).
+- **Cause:** a damaged parcel gave an account another currency, and a later change in it put the account right, so the
+  digest matched. The bucket's running sums kept a zero for the false currency.
+- **Fix:** a cut leaves out sums of zero.

@@ -50,6 +50,9 @@ pub enum Path {
     Overloaded,
     PayeeUnreachable,
     NotYetCredited,
+    AuditedAtRest,
+    AuditedInFlight,
+    Unaudited,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

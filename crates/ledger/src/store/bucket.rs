@@ -50,9 +50,9 @@ pub(super) enum Part {
 }
 
 impl Bucket {
-    /// What its accounts hold in each currency.
+    /// What its accounts hold in each currency. A zero may be all that is left of a record that was overwritten.
     pub fn balances(&self) -> impl Iterator<Item = (Currency, u128)> {
-        self.accounts.balances.iter().map(|(&currency, &sum)| (currency, sum))
+        self.accounts.balances.iter().map(|(&currency, &sum)| (currency, sum)).filter(|&(_, sum)| sum > 0)
     }
 
     /// The changes that would rebuild the bucket at `key`, from one place on.

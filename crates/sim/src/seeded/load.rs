@@ -25,6 +25,7 @@ pub struct Load {
     pace: (u64, u64),
     calls_due: Duration,
     handoff_due: Duration,
+    audit_due: Duration,
 }
 
 impl Load {
@@ -38,12 +39,12 @@ impl Load {
         let count = pick(&mut rng, &[4, 8, 16]) * currencies.len();
         let accounts = currencies.iter().cycle().take(count).map(|it| (rng.random::<u128>().into(), *it)).collect();
         let pace = (pick(&mut rng, &[200, 400]), pick(&mut rng, &[500, 1000]));
-        let (calls_due, handoff_due) = Default::default();
-        Ok(Load { rng, currencies, accounts, opened: 0, sent: Vec::new(), pace, calls_due, handoff_due })
+        let (calls_due, handoff_due, audit_due) = Default::default();
+        Ok(Load { rng, currencies, accounts, opened: 0, sent: Vec::new(), pace, calls_due, handoff_due, audit_due })
     }
 
     pub fn due(&self) -> Duration {
-        self.calls_due.min(self.handoff_due)
+        self.calls_due.min(self.handoff_due).min(self.audit_due)
     }
 
     pub fn act(&mut self, world: &mut World) -> Result<(), Failure> {
@@ -65,6 +66,12 @@ impl Load {
             self.calls_due = self.calls_due.min(now + span(&mut self.rng, 1, 16));
             let ask = self.handoff(world);
             world.ask(self.client(world), ask)?;
+        }
+        if now >= self.audit_due {
+            // A cut is hardest to get right with receipts on their way.
+            self.audit_due = now + span(&mut self.rng, 250, 4000);
+            self.calls_due = self.calls_due.min(now + span(&mut self.rng, 1, 16));
+            world.ask(self.client(world), Ask::Audit)?;
         }
         Ok(())
     }

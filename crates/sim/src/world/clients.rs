@@ -2,14 +2,14 @@
 
 use std::{hash::Hash, time::Duration};
 
-use check::{History, Open, Paid, Payment, Read, Settlement};
+use check::{Audit, History, Open, Paid, Payment, Read, Settlement};
 use client::{Ask, Commit, Error, PayError, Reply, Session, Wait};
-use ledger::{Outcome, Rejection};
+use ledger::{Outcome, Rejection, Total};
 
 use super::{Party, World, network::Message};
 use crate::{Failure, Path};
 
-/// An operator gives up on a split or merge. Every other call waits for as long as the run lasts.
+/// An operator gives up on a split, a merge or an audit. Every other call waits for as long as the run lasts.
 const OPERATOR_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
@@ -52,7 +52,7 @@ impl World {
     pub fn ask(&mut self, client: usize, ask: Ask) -> Result<usize, Failure> {
         let call = self.calls.len();
         self.trace(|| format!("c{client} asks #{call}: {ask:?}"));
-        let is_operator = matches!(ask, Ask::Split(_) | Ask::Merge(_));
+        let is_operator = matches!(ask, Ask::Split(_) | Ask::Merge(_) | Ask::Audit);
         let deadline = self.now + if is_operator { OPERATOR_PATIENCE } else { Duration::from_hours(1) };
         self.calls.push(Call { client, ask: ask.clone(), start: self.now, reply: None, settled: None });
         self.open_calls += 1;
@@ -99,6 +99,9 @@ impl World {
                 Rejection::IdempotencyConflict => Path::IdempotencyConflict,
                 Rejection::IdTooOld => return Ok(()),
             },
+            Reply::Audited(Ok(totals)) if totals.iter().any(|total| total.in_flight > 0) => Path::AuditedInFlight,
+            Reply::Audited(Ok(_)) => Path::AuditedAtRest,
+            Reply::Audited(Err(Error::Unaudited(_) | Error::Unknown(_))) => Path::Unaudited,
             Reply::Settled(Ok(())) => Path::Settled,
             Reply::Begun(Err(Error::Conflict(_))) => Path::HandoffRefused,
             Reply::Trusted(Ok(1..)) => Path::OperatorTrusted,
@@ -133,6 +136,11 @@ impl World {
                 Ask::Open(account, currency) => {
                     let answer = reply.map(|(at, reply)| (at, matches!(reply, Reply::Opened(Ok(_)))));
                     history.opens.push(Open { account, currency, start, answer });
+                }
+                Ask::Audit if let Some((at, Reply::Audited(Ok(totals)))) = reply => {
+                    history.audits.extend(totals.iter().map(|&Total { currency, supply, balances, in_flight }| {
+                        Audit { at, currency, supply, balances, in_flight }
+                    }));
                 }
                 _ => {}
             }
