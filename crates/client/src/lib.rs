@@ -25,12 +25,14 @@ mod admin;
 mod bulk;
 mod client;
 mod driver;
+mod history;
 mod link;
 mod reply;
 mod session;
 
 pub use bulk::{Bulk, BulkError};
 pub use client::{Client, ConnectError, new_transfer_id};
+pub use history::PastTransfer;
 pub use reply::{Commit, Error, Opened, PayError, Reply, Unknown};
 pub use routing::Routes;
 pub use session::{Ask, Session, Wait};

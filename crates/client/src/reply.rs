@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ledger::{Account, Handoff, Outcome, Prefix, ReceiptId, Rejection, Total};
+use ledger::{Account, Finding, Handoff, Outcome, Page, Prefix, ReceiptId, Record, Rejection, Total};
 use wire::{Answer, NodeStatus, Route, Unavailable};
 
 /// What a [`Session`](crate::Session) reports. Each [`Ask`](crate::Ask) names its own.
@@ -12,6 +12,8 @@ pub enum Reply {
     /// An error only means that the credit was not seen in time. It will arrive.
     Settled(Result<(), Error>),
     Read(Result<Option<Account>, Error>),
+    Statement(Result<Option<Page>, Error>),
+    LookedUp(Result<Option<Box<Record>>, Error>),
     Opened(Result<Opened, Error>),
     Begun(Result<Handoff, Error>),
     Routes(Result<Vec<Arc<Route>>, Error>),
@@ -95,6 +97,8 @@ pub(crate) enum Kind {
     Paid,
     Settled,
     Read,
+    Statement,
+    LookedUp,
     Opened,
     Begun,
     Routes,
@@ -115,6 +119,8 @@ impl Kind {
             }),
             (Kind::Settled, Answer::Done) => Reply::Settled(Ok(())),
             (Kind::Read, Answer::Account(account)) => Reply::Read(Ok(account)),
+            (Kind::Statement, Answer::Found(Finding::Statement(page))) => Reply::Statement(Ok(page)),
+            (Kind::LookedUp, Answer::Found(Finding::Outcome(record))) => Reply::LookedUp(Ok(record)),
             (Kind::Opened, Answer::Opened { account, created }) => Reply::Opened(Ok(Opened { account, created })),
             (Kind::Opened, Answer::UnknownCurrency) => self.failed(Error::UnknownCurrency),
             (Kind::Begun, Answer::Begun(handoff)) => Reply::Begun(Ok(*handoff)),
@@ -142,6 +148,8 @@ impl Kind {
             })),
             Kind::Settled => Reply::Settled(Err(error)),
             Kind::Read => Reply::Read(Err(error)),
+            Kind::Statement => Reply::Statement(Err(error)),
+            Kind::LookedUp => Reply::LookedUp(Err(error)),
             Kind::Opened => Reply::Opened(Err(error)),
             Kind::Begun => Reply::Begun(Err(error)),
             Kind::Routes => Reply::Routes(Err(error)),

@@ -5,7 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use ledger::{AccountId, Amount, Currency, Prefix, ReceiptId, Transfer};
+use ledger::{AccountId, Amount, Currency, Prefix, Question, ReceiptId, Transfer};
 use routing::{Calls, Routes, Target};
 use wire::{Addr, Op, Policy, Request, Response, Route};
 
@@ -29,6 +29,8 @@ pub enum Ask {
     Settle { payee: AccountId, receipt: ReceiptId },
     /// `Read`.
     Read(AccountId),
+    /// `Statement` or `LookedUp`.
+    Search(Question),
     /// `Opened`.
     Open(AccountId, Currency),
     /// `Opened`, with the currency's reserve.
@@ -55,6 +57,8 @@ impl Ask {
             Ask::Pay(..) => Kind::Paid,
             Ask::Settle { .. } => Kind::Settled,
             Ask::Read(_) => Kind::Read,
+            Ask::Search(Question::Statement { .. }) => Kind::Statement,
+            Ask::Search(Question::Outcome { .. }) => Kind::LookedUp,
             Ask::Open(..) | Ask::Issue(..) => Kind::Opened,
             Ask::Split(_) | Ask::Merge(_) => Kind::Begun,
             Ask::Routes(_) => Kind::Routes,
@@ -71,6 +75,7 @@ impl Ask {
             Ask::Pay(transfer, _) => (Op::Pay(transfer), None),
             Ask::Settle { payee, receipt } => (Op::AwaitCredit { payee, receipt }, None),
             Ask::Read(account) => (Op::Read(account), None),
+            Ask::Search(question) => (Op::Search(question), None),
             Ask::Open(account, currency) => (Op::Open { account, currency }, None),
             Ask::Issue(currency, supply) => (Op::Issue { currency, supply }, None),
             Ask::Split(prefix) => (Op::Split(prefix), None),

@@ -1,6 +1,7 @@
 //! The HTTP API. It is an ordinary client of the cluster: it holds no state, so any node can take any request.
 
 pub mod audit;
+mod history;
 mod money;
 pub mod parse;
 mod problem;
@@ -35,6 +36,8 @@ type Segment = Result<Path<String>, PathRejection>;
         money::put_account,
         money::get_account,
         money::post_transfer,
+        history::get_entries,
+        history::get_transfer,
         shards::list,
         shards::split,
         shards::merge,
@@ -49,6 +52,8 @@ pub fn router(client: Client) -> Router {
     Router::new()
         .route("/v1/currencies/{code}", put(money::put_currency))
         .route("/v1/accounts/{id}", put(money::put_account).get(money::get_account))
+        .route("/v1/accounts/{id}/entries", get(history::get_entries))
+        .route("/v1/accounts/{id}/transfers/{key}", get(history::get_transfer))
         .route("/v1/transfers", post(money::post_transfer))
         .route("/v1/shards", get(shards::list))
         .route("/v1/shards/split", post(shards::split))

@@ -5,7 +5,7 @@
 use std::str::FromStr;
 
 use client::Wait;
-use ledger::{Amount, Currency, Invalid, Prefix, Transfer};
+use ledger::{Amount, Bookmark, Currency, Invalid, Prefix, Question, Transfer};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::Value;
 use utoipa::ToSchema;
@@ -89,6 +89,20 @@ pub fn transfer(keys: &[&[u8]], body: &[u8]) -> Result<(Transfer, Wait), Problem
     }
 }
 
+/// The query of `GET /v1/accounts/{id}/entries`. An empty value is the same as none.
+pub fn page(query: &str) -> Result<(u16, Option<Bookmark>), Problem> {
+    let (mut limit, mut from) = (20, None);
+    for pair in query.split_terminator('&') {
+        match pair.split_once('=').unwrap_or((pair, "")) {
+            ("limit" | "cursor", "") => {}
+            ("cursor", cursor) => from = Some(text("cursor", cursor)?),
+            ("limit", number) if let Ok(number @ 1..=Question::MAX_LIMIT) = number.parse() => limit = number,
+            _ => return Err(Problem::invalid(format!("{pair}: the query takes a limit from 1 to 1000, and a cursor"))),
+        }
+    }
+    Ok((limit, from))
+}
+
 /// A segment of the path, or any other text that has a `name`.
 pub fn text<T: FromStr<Err = Invalid>>(name: &str, text: &str) -> Result<T, Problem> {
     text.parse().map_err(|invalid| Problem::invalid(format!("{name}: {invalid}")))
@@ -152,6 +166,15 @@ mod tests {
             (r#"{"from": "1", "to": "2", "amount": 5, "wait": "soon"}"#, "wait: "),
         ] {
             assert!(refusal(&[KEY], body).contains(hint), "{body}");
+        }
+    }
+
+    #[test]
+    fn a_page_has_a_bounded_limit_and_a_real_cursor() {
+        assert_eq!(page("limit=&cursor="), Ok((20, None)));
+        assert_eq!(page("cursor=7p1f&limit=1000"), Ok((1000, "7p1f".parse().ok())));
+        for query in ["limit=0", "limit=1001", "limit=-1", "cursor=7", "cursor=7r0", "after=7p1f"] {
+            assert!(page(query).is_err(), "{query}");
         }
     }
 

@@ -9,7 +9,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use client::{Error, PayError};
-use ledger::{AccountId, Rejection};
+use ledger::{AccountId, Rejection, TransferId};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -45,6 +45,11 @@ impl Problem {
         Problem::new(StatusCode::NOT_FOUND, "account_not_found", detail)
     }
 
+    pub fn no_such_transfer(payer: AccountId, id: TransferId) -> Problem {
+        let detail = format!("account {payer} has no transfer {id} so far; to be sure of its fate, send it again");
+        Problem::new(StatusCode::NOT_FOUND, "transfer_not_found", detail)
+    }
+
     pub fn unavailable(detail: impl ToString) -> Problem {
         Problem::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", detail)
     }
@@ -64,15 +69,19 @@ impl From<PayError> for Problem {
         let code = match error {
             PayError::Invalid(why) => return Problem::invalid(why),
             PayError::Unknown(_) => return Problem::new(StatusCode::SERVICE_UNAVAILABLE, "outcome_unknown", error),
-            PayError::Rejected { reason, .. } => match reason {
-                Rejection::InsufficientFunds { .. } => "insufficient_funds",
-                Rejection::UnknownPayer | Rejection::UnknownPayee => "unknown_account",
-                Rejection::CurrencyMismatch => "currency_mismatch",
-                Rejection::IdempotencyConflict => "idempotency_conflict",
-                Rejection::IdTooOld => "id_too_old",
-            },
+            PayError::Rejected { reason, .. } => code_of(reason),
         };
         Problem::new(StatusCode::UNPROCESSABLE_ENTITY, code, error)
+    }
+}
+
+pub(crate) fn code_of(reason: Rejection) -> &'static str {
+    match reason {
+        Rejection::InsufficientFunds { .. } => "insufficient_funds",
+        Rejection::UnknownPayer | Rejection::UnknownPayee => "unknown_account",
+        Rejection::CurrencyMismatch => "currency_mismatch",
+        Rejection::IdempotencyConflict => "idempotency_conflict",
+        Rejection::IdTooOld => "id_too_old",
     }
 }
 

@@ -75,6 +75,6 @@ pub async fn health(State(client): State<Client>) -> Result<Json<view::Health>, 
     } else if routes.iter().all(|route| route.roster.voters.len() < charter.replicas.into()) {
         Err(Problem::unavailable(Unavailable::TooFewNodes))
     } else {
-        Ok(Json(view::Health { status: "ok", node: status.name.to_string() }))
+        Ok(Json(view::Health::from(&status)))
     }
 }

@@ -1,6 +1,9 @@
 //! The JSON that the API answers with. The command line prints the same.
 
+use std::time::{Duration, UNIX_EPOCH};
+
 use client::{Commit, Routes, Wait};
+use ledger::{Fact, Page, Timestamp};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -115,4 +118,108 @@ pub struct Health {
     #[schema(example = "ok")]
     pub status: &'static str,
     pub node: String,
+    pub archive: ArchiveHealth,
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct ArchiveHealth {
+    /// Why this node cannot use the archive, or null.
+    pub trouble: Option<String>,
+    /// The most unarchived records that any shard here holds. A transfer makes two.
+    pub backlog: u64,
+    /// The backlog at which a shard refuses new transfers.
+    pub budget: u64,
+}
+
+impl From<&wire::NodeStatus> for Health {
+    fn from(node: &wire::NodeStatus) -> Health {
+        let backlog = node.replicas.iter().map(|replica| replica.unarchived).max().unwrap_or(0);
+        let archive = ArchiveHealth { trouble: node.archive_trouble.clone(), backlog, budget: node.archive_budget };
+        Health { status: "ok", node: node.name.to_string(), archive }
+    }
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Statement {
+    /// Newest first, with no gaps.
+    pub entries: Vec<Entry>,
+    /// The `cursor` for the older entries, or null if there are none.
+    pub next: Option<String>,
+}
+
+/// One change of an account's balance.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Entry {
+    pub sequence: u64,
+    /// The transfer's idempotency key. A reserve's first entry, its supply, has the nil UUID.
+    pub transfer: String,
+    /// Negative for a debit.
+    pub amount: i64,
+    /// Just after the change.
+    pub balance: u64,
+    pub currency: String,
+    /// The other account.
+    pub counterparty: String,
+    /// By the cluster's clocks, in RFC 3339.
+    pub time: String,
+}
+
+impl From<Page> for Statement {
+    fn from(page: Page) -> Statement {
+        let entries = page.entries.iter().filter_map(|record| {
+            let (ledger::Entry { currency, sequence, balance }, amount) = (record.entry()?, record.signed_amount());
+            Some(Entry {
+                sequence,
+                transfer: record.transfer.id.to_string(),
+                amount,
+                balance,
+                currency: currency.to_string(),
+                counterparty: if amount < 0 { record.transfer.to } else { record.transfer.from }.to_string(),
+                time: rfc3339(record.at),
+            })
+        });
+        Statement { entries: entries.collect(), next: page.next.map(|bookmark| bookmark.to_string()) }
+    }
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct PastTransfer {
+    pub id: String,
+    #[schema(pattern = "^(committed|settled|rejected)$")]
+    pub status: &'static str,
+    /// Why it was rejected: the code that its 422 had.
+    pub code: Option<&'static str>,
+    pub from: String,
+    pub to: String,
+    pub amount: u64,
+    /// The payer's balance and sequence number just after the debit, unless it was rejected.
+    pub balance: Option<u64>,
+    pub sequence: Option<u64>,
+    pub time: String,
+}
+
+impl From<client::PastTransfer> for PastTransfer {
+    fn from(client::PastTransfer { record, settled }: client::PastTransfer) -> PastTransfer {
+        let (status, code) = match record.fact {
+            Fact::Rejected(reason) => ("rejected", Some(crate::problem::code_of(reason))),
+            _ => (if settled { "settled" } else { "committed" }, None),
+        };
+        PastTransfer {
+            id: record.transfer.id.to_string(),
+            status,
+            code,
+            from: record.transfer.from.to_string(),
+            to: record.transfer.to.to_string(),
+            amount: record.transfer.amount.get(),
+            balance: record.entry().map(|entry| entry.balance),
+            sequence: record.entry().map(|entry| entry.sequence),
+            time: rfc3339(record.at),
+        }
+    }
+}
+
+fn rfc3339(time: Timestamp) -> String {
+    // The format ends with the year 9999, and a wrong clock need not.
+    const LAST_MILLISECOND: u64 = 253_402_300_799_999;
+    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(time.0.min(LAST_MILLISECOND))).to_string()
 }

@@ -163,9 +163,9 @@ impl Shard {
         self.store.account(id).filter(|_| !is_staged).map(|account| account.currency)
     }
 
-    /// Whether a transfer with this payer and id would be answered from memory.
-    pub fn remembers(&self, payer: AccountId, id: TransferId) -> bool {
-        self.store.outcome(payer, id).is_some()
+    /// Whether a transfer with this payer and id would add to the history.
+    pub fn is_new(&self, payer: AccountId, id: TransferId) -> bool {
+        self.store.outcome(payer, id).is_none() && id.date() > self.store.floor(payer.key(), self.store.account(payer))
     }
 
     pub fn is_credited(&self, payee: AccountId, receipt: ReceiptId) -> bool {

@@ -46,6 +46,14 @@ pub struct Limits {
     pub tail_bytes: usize,
     /// A checkpoint starts when the log outgrows both this and the snapshots.
     pub log_bytes: u64,
+    /// How long a shard remembers an archived id. Until then, a late first attempt cannot be too old.
+    pub retry_window: Duration,
+    /// Records of history on one shard, about 100 bytes each, beyond which it forgets archived ones early.
+    pub remembered_records: u64,
+    /// Unarchived records on one shard, at which it refuses new transfers: the budget for the archive's outages.
+    pub unarchived_records: u64,
+    /// Rows in one file of the archive, roughly.
+    pub file_rows: u64,
     /// Payees whose currency is remembered.
     pub cached_payees: usize,
     /// A member that is silent for this long is replaced.
@@ -65,6 +73,10 @@ impl Default for Limits {
             slice_records: 4096,
             tail_bytes: 64 << 20,
             log_bytes: 256 << 20,
+            retry_window: Duration::from_secs(60),
+            remembered_records: 4_000_000,
+            unarchived_records: 8_000_000,
+            file_rows: 1 << 18,
             cached_payees: 1 << 19,
             replace_after: Duration::from_secs(10),
             abort_after: Duration::from_secs(5),

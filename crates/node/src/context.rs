@@ -9,6 +9,7 @@ use wire::{Charter, Hold, Note, Op, PeerOp, ReplicaId, Stage};
 
 use crate::{
     Config, Identity,
+    archive::Archive,
     dispatch::Ask,
     gossip::Hints,
     leader::Errand,
@@ -32,6 +33,7 @@ pub(crate) struct Context {
     pub hints: Hints,
     pub neighbours: Neighbours,
     pub calls: Calls<Purpose>,
+    pub archive: Archive,
     pub load: Load,
     /// The highest number of an audit's cut that it knows of.
     pub cut: u64,

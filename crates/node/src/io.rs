@@ -3,9 +3,9 @@
 use std::{any::Any, time::Duration};
 
 use bytes::Bytes;
-use ledger::Timestamp;
+use ledger::{FileId, Prefix, Question, Row, Timestamp};
 use serde::{Deserialize, Serialize};
-use wire::{Addr, Hold, Note, Packet, Request, Response};
+use wire::{Addr, ClusterId, Hold, Note, Packet, Request, Response};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Now {
@@ -33,6 +33,7 @@ pub enum Event {
     SnapshotAppended(SnapshotId),
     /// [`SnapshotWrite::Finish`] is done: the file and its name are synced.
     SnapshotFinished(SnapshotId),
+    Archive(ArchiveResult),
     /// The share of recent time that the driver's thread was at work. About twice a second.
     Busy(f32),
     /// Replaces the holds. Only a drill or a test sends it.
@@ -48,6 +49,8 @@ pub enum Effect {
     TrimLog,
     /// Writes to one file are done in order, but in no order with the log.
     Snapshot(SnapshotId, SnapshotWrite),
+    /// For this cluster's archive. Tasks may be done in any order, and each must end in its [`ArchiveResult`].
+    Archive(ClusterId, ArchiveTask),
     Note(Note),
     /// A shard that is no longer needed. Freeing a large one takes too long for the thread that serves.
     Free(Box<dyn Any + Send>),
@@ -72,4 +75,30 @@ pub enum SnapshotWrite {
     Finish,
     /// Finished or not.
     Delete,
+}
+
+#[derive(Debug)]
+pub enum ArchiveTask {
+    /// Is it there, and is it the one that the cluster was founded with?
+    Check,
+    Write {
+        file: FileId,
+        rows: Vec<Row>,
+    },
+    /// The file's rows under the prefix, for the search with this question.
+    Read {
+        question: Question,
+        file: FileId,
+        prefix: Prefix,
+    },
+}
+
+/// An error is a sentence for the operator.
+#[derive(Debug)]
+pub enum ArchiveResult {
+    Checked(Result<(), String>),
+    /// `Ok` only once the file is durable. After an error it may or may not exist.
+    Written(FileId, Result<(), String>),
+    /// None if the file could not be read.
+    Read(Question, Option<Vec<Row>>),
 }

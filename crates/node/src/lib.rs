@@ -4,6 +4,7 @@
 //! `replica`, and answered by `leader`. Its receipt leaves by `leader::courier`.
 //! A split is decided in `leader::scaler`, begun by `leader::planner`, and driven to its end by `leader::giver`.
 
+mod archive;
 mod audit;
 mod checkpoint;
 mod config;
@@ -24,6 +25,6 @@ mod replica;
 mod snapshot;
 
 pub use config::{Config, Identity, Limits};
-pub use io::{ClientId, Effect, Event, LogWrite, Now, SnapshotId, SnapshotWrite};
+pub use io::{ArchiveResult, ArchiveTask, ClientId, Effect, Event, LogWrite, Now, SnapshotId, SnapshotWrite};
 pub use node::Node;
 pub use recovery::{Damaged, Recovery, found};

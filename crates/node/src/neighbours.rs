@@ -1,4 +1,4 @@
-//! What the nodes that wrote lately said of themselves: the time, and how much they lead.
+//! What the nodes that wrote lately said of themselves: the time, how much they lead, and whether they reach the archive.
 //!
 //! The ledger refuses ids dated in the future. Were that judged by the leader's own clock, one slow clock would
 //! stop a shard, so a node goes by the median of its neighbours' clocks and its own.
@@ -23,6 +23,7 @@ struct Neighbour {
     heard: Duration,
     origin: Timestamp,
     led: u32,
+    reaches_archive: bool,
 }
 
 impl Neighbours {
@@ -31,7 +32,8 @@ impl Neighbours {
     }
 
     pub fn hear(&mut self, from: &Addr, packet: &Packet, now: Duration) {
-        self.nodes.insert(from.clone(), Neighbour { heard: now, origin: packet.clock.minus(now), led: packet.led });
+        let &Packet { clock, led, reaches_archive, .. } = packet;
+        self.nodes.insert(from.clone(), Neighbour { heard: now, origin: clock.minus(now), led, reaches_archive });
     }
 
     pub fn review(&mut self, now: Now) {
@@ -44,6 +46,10 @@ impl Neighbours {
 
     pub fn time(&self, now: Duration) -> Timestamp {
         self.origin.plus(now)
+    }
+
+    pub fn reaches_archive(&self, node: &Addr) -> bool {
+        self.nodes.get(node).is_some_and(|node| node.reaches_archive)
     }
 
     pub fn led(&self, node: &Addr) -> Option<u32> {

@@ -11,7 +11,8 @@ use routing::Calls;
 use wire::{Addr, Birth, Create, NodeStatus, Note, Packet, PeerMessage, ReplicaId};
 
 use crate::{
-    Config, Damaged, Effect, Event, Identity, Now, Recovery,
+    ArchiveResult, Config, Damaged, Effect, Event, Identity, Now, Recovery,
+    archive::Archive,
     audit::Auditor,
     checkpoint::Checkpoint,
     context::{Context, Load},
@@ -62,6 +63,7 @@ impl Node {
             hints: Hints::new(recovery.nodes.into_iter().chain([config.addr.clone()]), recovery.policy),
             neighbours: Neighbours::new(now),
             calls,
+            archive: Archive::default(),
             load: Load::default(),
             cut: 0,
             holds: Vec::new(),
@@ -101,6 +103,7 @@ impl Node {
             Event::SnapshotFinished(file) => {
                 self.replicas.values_mut().for_each(|replica| replica.snapshot_finished(file, &mut self.cx))
             }
+            Event::Archive(result) => self.hear_archive(result),
             Event::Busy(share) => self.cx.load.busy = share,
             Event::Holds(holds) => (self.cx.holds, self.cx.owners_changed) = (holds, true),
         }
@@ -132,7 +135,8 @@ impl Node {
         }
         cx.log.flush(false, &mut cx.outbox.effects);
         let (cluster, led, cut) = (cx.charter.map(|charter| charter.cluster), cx.load.led, cx.cut);
-        cx.outbox.flush(|messages| Packet { cluster, clock: now.wall, led, cut, messages });
+        let reaches_archive = cx.archive.is_reached();
+        cx.outbox.flush(|messages| Packet { cluster, clock: now.wall, led, reaches_archive, cut, messages });
         cx.outbox.effects.drain(..)
     }
 
@@ -150,6 +154,8 @@ impl Node {
             charter: cx.charter,
             policy: cx.hints.policy(),
             busy: cx.load.busy,
+            archive_trouble: cx.archive.trouble(),
+            archive_budget: cx.config.limits.unarchived_records,
             nodes: cx.hints.nodes().iter().cloned().collect(),
             replicas: self.replicas.values().map(Replica::status).collect(),
         }
@@ -178,7 +184,20 @@ impl Node {
         cx.load.hottest_ops = leaders().map(|leader| leader.ops()).max().unwrap_or(0);
         cx.load.led = leaders().map(|leader| leader.weight()).sum();
         self.replicas.values_mut().for_each(|replica| replica.tick(cx));
+        cx.tick_archive();
         self.expire_waiting();
+    }
+
+    fn hear_archive(&mut self, result: ArchiveResult) {
+        match result {
+            ArchiveResult::Checked(result) => self.cx.archive_checked(result),
+            ArchiveResult::Written(file, result) => {
+                let leaders = self.replicas.values_mut().filter_map(|replica| replica.leader.as_mut());
+                leaders.for_each(|leader| leader.file_written(file, result.is_ok()));
+                result.unwrap_or_else(|reason| self.cx.archive_write_failed(reason));
+            }
+            ArchiveResult::Read(question, rows) => self.cx.archive_read(question, rows),
+        }
     }
 
     fn receive_packet(&mut self, from: &Addr, packet: Packet) {

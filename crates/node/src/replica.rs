@@ -295,6 +295,8 @@ impl Replica {
             commands: *commands,
             accounts: shard.accounts(),
             receipts: shard.receipts(),
+            records: shard.records(),
+            unarchived: shard.unarchived(),
             ops: self.leader.as_ref().map_or(0, Leader::ops),
             handoff: giving.or(shard.taking().map(|taking| (taking.handoff(), Stage::Copying))),
         }

@@ -25,7 +25,7 @@ impl Args {
         let config = self.node.config()?;
         let cluster = self.cluster.unwrap_or_else(|| ClusterId(rand::random()));
         let policy = Policy { autoscale: !self.no_autoscale, ..Policy::default() };
-        server::found(&self.node.lock()?, &config, cluster, self.replicas, policy)?;
+        server::found(&self.node.lock()?, &config, &self.node.archive(), cluster, self.replicas, policy)?;
         println!("Founded cluster {:016x}.", cluster.0);
         println!(
             "Run `pennyrail node` here with the same folder and address, and elsewhere with `--join {}`.",

@@ -1,11 +1,12 @@
 //! `pennyrail node`
 
-use std::{io, net::SocketAddr, num::ParseIntError, path::PathBuf, process, thread};
+use std::{io, net::SocketAddr, num::ParseIntError, path::PathBuf, process, thread, time::Duration};
 
 use anyhow::{Result, ensure};
+use archive::Location;
 use bytesize::ByteSize;
 use node::{Config, Limits};
-use server::{DataFolder, Options};
+use server::{ArchivePlace, DataFolder, Options};
 use wire::{Addr, ClusterId};
 
 #[derive(clap::Args)]
@@ -21,6 +22,12 @@ pub struct Args {
     /// The memory that this node may use, such as 8GiB [default: all of the machine's]
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,
+    /// How long a shard remembers each key. An older retry is answered from the archive [default: 60s]
+    #[arg(long, value_name = "TIME", env = "PENNYRAIL_RETRY_WINDOW", value_parser = humantime::parse_duration)]
+    retry_window: Option<Duration>,
+    /// Unarchived records, of about 100 bytes and two to a transfer, at which a shard refuses new transfers
+    #[arg(long, value_name = "RECORDS", env = "PENNYRAIL_ARCHIVE_BUDGET", default_value_t = Limits::default().unarchived_records, value_parser = clap::value_parser!(u64).range(1..))]
+    archive_budget: u64,
     /// Refuse a data folder of any other cluster than this, as `init` printed it
     #[arg(long, value_name = "ID", value_parser = cluster_id)]
     cluster: Option<ClusterId>,
@@ -50,6 +57,10 @@ pub struct Whereabouts {
     /// Nodes with the same label fail together, so they never hold two copies of a shard [default: the host's name]
     #[arg(long, value_name = "LABEL")]
     machine: Option<String>,
+    /// Where history is kept, the same for every node: a shared folder, s3://BUCKET/PREFIX or
+    /// http(s)://HOST/BUCKET/PREFIX, with credentials in AWS_* [default: a folder beside the data folder]
+    #[arg(long, value_name = "PLACE", env = "PENNYRAIL_ARCHIVE")]
+    archive: Option<Location>,
     /// A folder that a power cut empties and a restart of the process does not. It must never be backed up or restored
     #[arg(long, value_name = "DIR", default_value = server::WITNESS_DIR)]
     witness_dir: PathBuf,
@@ -58,6 +69,10 @@ pub struct Whereabouts {
 impl Whereabouts {
     pub fn lock(&self) -> Result<DataFolder> {
         DataFolder::lock(&self.data, &self.witness_dir)
+    }
+
+    pub fn archive(&self) -> ArchivePlace {
+        self.archive.clone().map_or_else(|| ArchivePlace::Beside(self.data.clone()), ArchivePlace::At)
     }
 
     pub fn config(&self) -> Result<Config> {
@@ -86,10 +101,13 @@ impl Args {
         }
         let mut config = Config { seeds: self.join, ..self.node.config()? };
         config.memory_bytes = self.memory.map_or(config.memory_bytes, |size| size.0);
+        config.limits.retry_window = self.retry_window.unwrap_or(config.limits.retry_window);
+        config.limits.unarchived_records = self.archive_budget;
         let options = Options {
             listen: self.node.listen.to_string(),
             http: self.http.to_string(),
             cluster: self.cluster,
+            archive: self.node.archive(),
             drill: self.drill,
         };
         server::serve(&self.node.lock()?, &config, &options)

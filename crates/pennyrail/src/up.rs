@@ -32,6 +32,9 @@ pub struct Args {
     /// Each node takes two ports from here up: one for the command line and other nodes, then one for HTTP [default: 7100]
     #[arg(long, value_name = "P")]
     base_port: Option<u16>,
+    /// Where a new cluster keeps its history: a folder, s3://BUCKET/PREFIX or http(s)://HOST/BUCKET/PREFIX [default: DIR/archive]
+    #[arg(long, value_name = "PLACE")]
+    archive: Option<archive::Location>,
     /// Split and merge only when told to
     #[arg(long)]
     no_autoscale: bool,
@@ -46,6 +49,7 @@ impl Args {
             nodes: self.nodes.unwrap_or(NODES).into(),
             replicas: 3,
             base_port: Some(self.base_port.unwrap_or(BASE_PORT)),
+            archive: self.archive.clone(),
             drill: false,
         })?;
         let (nodes, base_port) = (cluster.nodes.len(), cluster.base_port());

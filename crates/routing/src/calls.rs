@@ -227,7 +227,8 @@ impl<T> Calls<T> {
             if matches!(reason, Unavailable::NoOwner | Unavailable::TooFewNodes) {
                 call.search.move_on_from(from);
             }
-            self.pause(now, if reason == Unavailable::Overloaded { OVERLOAD_BACKOFF } else { BACKOFF }, call);
+            let is_overloaded = matches!(reason, Unavailable::Overloaded | Unavailable::ArchiveBehind);
+            self.pause(now, if is_overloaded { OVERLOAD_BACKOFF } else { BACKOFF }, call);
         }
     }
 

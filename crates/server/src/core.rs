@@ -18,6 +18,7 @@ use tokio::sync::broadcast;
 use wire::Note;
 
 use crate::{
+    archiver::Archiver,
     clock::{self, BusyMeter},
     drill::{Control, Gate, Noted},
     inbound::Inbound,
@@ -37,6 +38,7 @@ pub struct Core {
     pub inbound: Inbound,
     pub outbound: Outbound,
     pub writers: Writers,
+    pub archiver: Archiver,
     pub gate: Gate,
     pub notes: broadcast::Sender<Noted>,
 }
@@ -126,6 +128,7 @@ impl Core {
                 Some(Effect::TrimLog) => self.writers.log(LogTask::Trim),
                 Some(Effect::Snapshot(id, write)) => self.writers.snapshot(id, write),
                 Some(Effect::Free(shard)) => self.writers.free(shard),
+                Some(Effect::Archive(cluster, task)) => self.archiver.start(cluster, task),
                 Some(Effect::Note(note)) => {
                     log(&note);
                     let _ = self.notes.send(Noted { micros: clock::since_1970().as_micros() as u64, note });

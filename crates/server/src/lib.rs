@@ -7,8 +7,10 @@
 //! | log-chores | makes segments ready, and retires them |
 //! | snapshots | writes snapshot files |
 //! | free | frees the memory of shards that have gone |
+//! | archive | writes and reads the archive's files |
 //! | http | the HTTP API, and a drill's controls |
 
+mod archiver;
 mod clock;
 mod connection;
 mod core;
@@ -25,6 +27,7 @@ mod start;
 mod tokens;
 mod writers;
 
+pub use archiver::ArchivePlace;
 pub use folder::{DataFolder, WITNESS_DIR};
 pub use machine::{host_name, memory_bytes};
 pub use start::{Options, found, serve, stop_signal};

@@ -17,7 +17,9 @@ use socket2::{Domain, Socket, Type};
 use wire::{Charter, ClusterId, Policy};
 
 use crate::{
-    DataFolder, MAX_DEPTH, clock,
+    ArchivePlace, DataFolder, MAX_DEPTH,
+    archiver::Archiver,
+    clock,
     core::Core,
     door,
     drill::{self, Gate},
@@ -37,12 +39,21 @@ pub struct Options {
     pub http: String,
     /// If given, a folder of any other cluster is refused.
     pub cluster: Option<ClusterId>,
+    pub archive: ArchivePlace,
     pub drill: bool,
 }
 
 /// Makes an unused folder the first node of a new cluster. Nothing is served until [`serve`].
-pub fn found(folder: &DataFolder, config: &Config, cluster: ClusterId, replicas: u8, policy: Policy) -> Result<()> {
+pub fn found(
+    folder: &DataFolder,
+    config: &Config,
+    archive: &ArchivePlace,
+    cluster: ClusterId,
+    replicas: u8,
+    policy: Policy,
+) -> Result<()> {
     let charter = Charter { cluster, replicas, max_depth: MAX_DEPTH };
+    archive.claim(cluster)?;
     folder.disk().found(config, charter, policy).with_context(|| folder.unusable())
 }
 
@@ -62,13 +73,14 @@ pub fn serve(folder: &DataFolder, config: &Config, options: &Options) -> Result<
     let inbound = Inbound::new(listen(frames, "--listen")?, poll.registry(), open_files)?;
     let outbound = Outbound::new(config.addr.clone(), postbox.clone());
     let writers = Writers::spawn(log, snapshots, &postbox)?;
+    let archiver = Archiver::spawn(options.archive.clone(), postbox.clone())?;
     let notes = tokio::sync::broadcast::Sender::new(if options.drill { NOTES } else { 1 });
     let controls = options.drill.then(|| drill::router(postbox, notes.subscribe()));
     door::open(listen(http, "--http")?, config.addr.clone(), controls.unwrap_or_default())?;
 
     let stop = stop_signal()?;
     tracing::info!("{} serves on {}, and HTTP on {}", config.name, config.addr, options.http);
-    Core { node, poll, inbox, inbound, outbound, writers, gate: Gate::default(), notes }.run(&stop)
+    Core { node, poll, inbox, inbound, outbound, writers, archiver, gate: Gate::default(), notes }.run(&stop)
 }
 
 /// Set by SIGINT or SIGTERM.

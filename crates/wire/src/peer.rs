@@ -17,6 +17,8 @@ pub struct Packet {
     pub clock: Timestamp,
     /// The weight of the shards that the sender leads.
     pub led: u32,
+    /// Whether the sender has found the cluster's archive.
+    pub reaches_archive: bool,
     /// The highest number of an audit's cut that the sender knows of.
     pub cut: u64,
     pub messages: Vec<PeerMessage>,

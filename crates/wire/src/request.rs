@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use ledger::{
-    Account, AccountId, Amount, Currency, Cut, Delivery, Handoff, Key, Marker, Outcome, Parcel, Prefix, ReceiptId,
-    Total, Transfer,
+    Account, AccountId, Amount, Currency, Cut, Delivery, Finding, Handoff, Key, Marker, Outcome, Parcel, Prefix,
+    Question, ReceiptId, Total, Transfer,
 };
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,8 @@ pub enum Op {
     AwaitCredit { payee: AccountId, receipt: ReceiptId },
     /// `Account`: a linearizable read.
     Read(AccountId),
+    /// `Found`: a page of a statement, or what became of a transfer. It is linearizable too.
+    Search(Question),
     /// `Opened`, `UnknownCurrency`, or `Conflict` if it exists with another currency.
     Open { account: AccountId, currency: Currency },
     /// `Opened` with the reserve, or `Conflict` if the currency exists with another supply.
@@ -84,6 +86,7 @@ impl Op {
             | Op::Read(account)
             | Op::Open { account, .. }
             | Op::Peer(PeerOp::CurrencyOf(account)) => Some(account.key()),
+            Op::Search(question) => Some(question.account().key()),
             Op::Issue { currency, .. } => Some(AccountId::reserve(*currency).key()),
             Op::Split(prefix) => Some(prefix.first()),
             // The 1-sibling gives, so it decides.
@@ -111,6 +114,7 @@ pub enum Answer {
         replayed: bool,
     },
     Account(Option<Account>),
+    Found(Finding),
     Opened {
         account: Account,
         created: bool,
@@ -169,6 +173,12 @@ pub enum Unavailable {
     NotCredited,
     #[error("the key is dated in the future; check the caller's clock")]
     FutureId,
+    #[error("the shard holds as much unarchived history as it may; check that the archive can be written")]
+    ArchiveBehind,
+    #[error("only the archive can tell, and it cannot be read")]
+    ArchiveUnreadable,
+    #[error("the archive is still being searched")]
+    Searching,
 }
 
 /// A node's answer to "could you hold another replica?"

@@ -17,6 +17,10 @@ pub struct NodeStatus {
     pub policy: Policy,
     /// The share of its time that it works.
     pub busy: f32,
+    /// Why it cannot use the archive, if it cannot.
+    pub archive_trouble: Option<String>,
+    /// The unarchived records at which a shard that it leads refuses new transfers.
+    pub archive_budget: u64,
     /// Every node that it has heard of, itself included.
     pub nodes: Vec<Addr>,
     pub replicas: Vec<ReplicaStatus>,
@@ -39,6 +43,9 @@ pub struct ReplicaStatus {
     pub accounts: u64,
     /// Receipts not yet acknowledged.
     pub receipts: u64,
+    /// Records of history in memory, and those of them that are not archived yet.
+    pub records: u64,
+    pub unarchived: u64,
     /// Transfers and reads a second, if it leads.
     pub ops: u32,
     pub handoff: Option<(Handoff, Stage)>,

@@ -45,7 +45,15 @@ impl Site {
         let is_empty = fs::read_dir(&dir).map_or(true, |mut files| files.next().is_none());
         ensure!(is_empty, "{} is not empty; a drill needs a folder of its own", dir.display());
         let (nodes, replicas) = (shape.nodes.into(), shape.replicas);
-        let plan = Plan { program: program.into(), dir: dir.clone(), nodes, replicas, base_port: None, drill: true };
+        let plan = Plan {
+            program: program.into(),
+            dir: dir.clone(),
+            nodes,
+            replicas,
+            base_port: None,
+            archive: None,
+            drill: true,
+        };
         let mut cluster = Cluster::start(&plan)?;
         let serving = cluster.wait_until_serving(START_WITHIN);
         let nodes = cluster.nodes.drain(..).map(|node| (node.addr.clone(), Mutex::new(node))).collect();

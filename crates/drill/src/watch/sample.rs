@@ -30,6 +30,8 @@ pub fn status(node: u64, disk: u64) -> Fact {
         charter: None,
         policy: Policy::default(),
         busy: 0.0,
+        archive_trouble: None,
+        archive_budget: 0,
         nodes: Vec::new(),
         replicas: Vec::new(),
     }))

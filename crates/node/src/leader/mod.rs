@@ -5,6 +5,7 @@
 //! knowing it can commit nothing, so it can answer nothing. All else (handoffs, deliveries, repairs) is worked out
 //! afresh from committed state by whoever leads next.
 
+mod archivist;
 mod balance;
 mod courier;
 mod giver;
@@ -17,11 +18,12 @@ mod scaler;
 
 use std::time::Duration;
 
-use ledger::{Applied, Command, Giving, Handoff, Payee, Refusal, Step};
+use ledger::{Applied, Command, FileId, Giving, Handoff, Payee, Question, Refusal, Step, Transfer};
 use routing::Target;
 use wire::{Answer, Note, Op, PeerOp, ReplicaId, Stage, Unavailable};
 
 use self::{
+    archivist::Archivist,
     courier::{Courier, Trip},
     giver::Giver,
     meter::Meter,
@@ -50,6 +52,7 @@ pub(crate) struct Leader {
     /// Requests that wait for a credit to arrive.
     awaiting_credit: Vec<Ask>,
     courier: Courier,
+    archivist: Archivist,
     meter: Meter,
     scaler: Scaler,
     planner: Planner,
@@ -81,6 +84,7 @@ impl Leader {
             proposals: Proposals::default(),
             awaiting_credit: Vec::new(),
             courier: Courier::default(),
+            archivist: Archivist::new(cx.now),
             meter: Meter::new(cx.now),
             scaler: Scaler::default(),
             planner: Planner::default(),
@@ -125,6 +129,10 @@ impl Leader {
                     Err(Answer::Retry(Unavailable::FutureId))
                 } else if shard.receipts() >= cx.config.limits.outbox_receipts && !shard.serves(transfer.to.key()) {
                     Err(Answer::Retry(Unavailable::Overloaded))
+                } else if shard.unarchived() >= cx.config.limits.unarchived_records
+                    && shard.is_new(transfer.from, transfer.id)
+                {
+                    Err(Answer::Retry(Unavailable::ArchiveBehind))
                 } else {
                     Ok(Command::Pay { transfer, payee: ask.checked.unwrap_or(Payee::Unchecked) })
                 }
@@ -138,6 +146,10 @@ impl Leader {
             Op::Read(account) | Op::Peer(PeerOp::CurrencyOf(account)) => {
                 self.meter.count(account.key());
                 return self.proposals.read(*account, ask);
+            }
+            Op::Search(question) => {
+                self.meter.count(question.account().key());
+                return self.proposals.read(question.account(), ask);
             }
             &Op::AwaitCredit { payee, receipt } if shard.is_credited(payee, receipt) => Err(Answer::Done),
             Op::AwaitCredit { .. } => return self.awaiting_credit.push(ask),
@@ -165,12 +177,14 @@ impl Leader {
         let proposal = self.proposals.applied(group.applied.index);
         assert_eq!(proposal.waiters.len(), results.len());
         for (waiter, result) in proposal.waiters.into_iter().zip(results) {
+            self.archivist.applied(&waiter);
             if let Waiter::Caller(ask) = waiter {
                 answer(ask, result, group, cx);
             }
         }
         for (account, ask) in proposal.reads {
             match group.shard.account(account) {
+                Ok(_) if let Op::Search(question) = ask.op => cx.search(question, ask, &group.shard),
                 Ok(account) => cx.outbox.answer(ask.caller, Answer::Account(account)),
                 Err(_) => cx.returned.push(ask),
             }
@@ -201,6 +215,10 @@ impl Leader {
         }
     }
 
+    pub fn file_written(&mut self, file: FileId, is_durable: bool) {
+        self.archivist.written(file, is_durable);
+    }
+
     pub fn refused_by(&mut self, member: ReplicaId, cx: &Context) {
         self.repair.refused_by(member, cx);
     }
@@ -229,6 +247,7 @@ impl Leader {
             step.into_iter().for_each(|step| self.proposals.push(Command::Handoff(step), Waiter::Step));
         }
         self.courier.advance(&mut self.proposals, group, cx);
+        self.archivist.advance(&mut self.proposals, group, cx);
         self.proposals.propose(group, cx);
     }
 }
@@ -249,6 +268,9 @@ fn answer(ask: Ask, result: Result<Applied, Refusal>, group: &Group, cx: &mut Co
             _ => return cx.returned.push(ask),
         },
         (Ok(Applied::Done), _) => Answer::Done,
+        (Err(Refusal::Forgotten), &Op::Pay(Transfer { from, id, .. })) => {
+            return cx.search(Question::Outcome { payer: from, id }, ask, &group.shard);
+        }
         (Err(Refusal::Spoiled { parcel }), _) => Answer::Spoiled { parcel },
         (Err(Refusal::PayeeUnchecked), _) if ask.checked.is_some() => Answer::Retry(Unavailable::Unreachable),
         // A seal came first, and took the payer or the payee with it.

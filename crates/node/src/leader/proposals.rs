@@ -24,6 +24,9 @@ pub(super) enum Waiter {
     Caller(Ask),
     /// This leader's own step of a handoff. It takes one at a time, and looks at the shard to see what came of it.
     Step,
+    /// The archivist counts these.
+    Archived,
+    Forget,
     Nobody,
 }
 
@@ -87,6 +90,9 @@ impl Proposals {
         while let Some((command, waiter)) = self.commands.pop_front_if(|_| work < most) {
             work += match &command {
                 Command::Deliver(delivery) => 1 + delivery.receipts.len(),
+                Command::Archived { spans, .. } | Command::Forget(spans) => {
+                    spans.iter().map(|span| (span.end - span.start) as usize).sum()
+                }
                 Command::Handoff(Step::Import { .. }) => slice / 2,
                 _ => 1,
             };

@@ -1,6 +1,7 @@
 //! The commands that talk to a running cluster. With `--json` they print what the HTTP API would answer.
 
 mod audit;
+mod history;
 mod load;
 mod money;
 mod policy;
@@ -24,6 +25,10 @@ pub enum Command {
     Pay(Remote<money::Pay>),
     /// Show an account's balance
     Balance(Remote<money::Balance>),
+    /// Show an account's entries, newest first
+    Statement(Remote<history::Statement>),
+    /// Show what became of a transfer
+    Transfer(Remote<history::LookUp>),
     /// Open and fund many accounts
     Load(Remote<load::Load>),
     /// Check that balances and credits in flight add up to each supply
@@ -49,6 +54,8 @@ impl Command {
             Command::Open(remote) => remote.run(),
             Command::Pay(remote) => remote.run(),
             Command::Balance(remote) => remote.run(),
+            Command::Statement(remote) => remote.run(),
+            Command::Transfer(remote) => remote.run(),
             Command::Load(remote) => remote.run(),
             Command::Audit(remote) => remote.run(),
             Command::Shards(remote) => remote.run(),

@@ -96,7 +96,7 @@ impl Action for Balance {
     }
 }
 
-fn account(text: &str) -> Result<AccountId, Invalid> {
+pub fn account(text: &str) -> Result<AccountId, Invalid> {
     match text.strip_prefix("reserve:") {
         Some(code) => code.parse().map(AccountId::reserve),
         None => text.parse(),

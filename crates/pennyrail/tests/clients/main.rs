@@ -3,5 +3,6 @@
 mod api;
 mod commands;
 mod frames;
+mod history;
 mod library;
 mod up;

@@ -3,6 +3,7 @@
 use std::{
     fs,
     net::TcpListener,
+    path::PathBuf,
     process::{Child, Command, Output, Stdio},
     thread,
     time::{Duration, Instant},
@@ -20,6 +21,7 @@ pub const SUPPLY: u64 = 1_000_000_000;
 pub struct Up {
     dir: TempDir,
     pub base_port: u16,
+    settings: Vec<(&'static str, String)>,
     child: Child,
     /// From `cluster.json`.
     nodes: Vec<Value>,
@@ -66,14 +68,19 @@ pub fn new_key() -> String {
 
 impl Up {
     pub fn start(shards: usize) -> Up {
+        Up::start_with(shards, Vec::new())
+    }
+
+    /// The settings are environment variables for the nodes.
+    pub fn start_with(shards: usize, settings: Vec<(&'static str, String)>) -> Up {
         let dir = TempDir::new().unwrap();
         let base_port = eventually("some ports are free", || {
             let base = rand::random_range(1500..3200) * 10;
             (base..base + 10).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok()).then_some(base)
         });
-        let child = spawn(&dir, base_port, shards);
+        let child = spawn(&dir, base_port, shards, &settings);
         let agent = ureq::Agent::config_builder().http_status_as_error(false).proxy(None).build().into();
-        let mut up = Up { dir, base_port, child, nodes: Vec::new(), agent };
+        let mut up = Up { dir, base_port, settings, child, nodes: Vec::new(), agent };
         up.wait_until_serving();
         up
     }
@@ -89,8 +96,12 @@ impl Up {
     pub fn restart(&mut self, shards: usize) {
         self.stop();
         _ = fs::remove_file(self.dir.path().join("cluster.json"));
-        self.child = spawn(&self.dir, self.base_port, shards);
+        self.child = spawn(&self.dir, self.base_port, shards, &self.settings);
         self.wait_until_serving();
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
     }
 
     /// Where a node takes frames.
@@ -194,7 +205,13 @@ impl Drop for Up {
     }
 }
 
-fn spawn(dir: &TempDir, base_port: u16, shards: usize) -> Child {
+fn spawn(dir: &TempDir, base_port: u16, shards: usize, settings: &[(&str, String)]) -> Child {
     let words = format!("up --no-autoscale --nodes {NODES} --shards {shards} --base-port {base_port} --data");
-    Command::new(PROGRAM).args(words.split(' ')).arg(dir.path()).stdout(Stdio::null()).spawn().unwrap()
+    Command::new(PROGRAM)
+        .args(words.split(' '))
+        .arg(dir.path())
+        .envs(settings.iter().cloned())
+        .stdout(Stdio::null())
+        .spawn()
+        .unwrap()
 }

@@ -28,8 +28,15 @@ pub struct Bench {
 impl Bench {
     pub fn start(nodes: usize) -> Bench {
         let dir = tempfile::tempdir().unwrap();
-        let plan =
-            Plan { program: PROGRAM.into(), dir: dir.path().into(), nodes, replicas: 3, base_port: None, drill: true };
+        let plan = Plan {
+            program: PROGRAM.into(),
+            dir: dir.path().into(),
+            nodes,
+            replicas: 3,
+            base_port: None,
+            archive: None,
+            drill: true,
+        };
         let mut cluster = Cluster::start(&plan).unwrap();
         cluster.wait_until_serving(PATIENCE).unwrap();
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();

@@ -9,22 +9,25 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use archive::Location;
 use serde::{Deserialize, Serialize};
 use wire::Addr;
 
-use super::{Plan, Process};
+use super::{ARCHIVE, Plan, Process};
 
 const FILE: &str = "layout.json";
 
 /// Below the ports that the system gives to outgoing connections.
 const ANY_PORT: std::ops::Range<u16> = 15_000..30_000;
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Layout {
     cluster: u64,
     nodes: u16,
     pub replicas: u8,
     pub base_port: u16,
+    /// With none, a folder beside the nodes' own, wherever those are now.
+    archive: Option<String>,
 }
 
 impl Layout {
@@ -40,7 +43,15 @@ impl Layout {
     pub fn choose(plan: &Plan) -> Result<Layout> {
         let nodes = u16::try_from(plan.nodes).unwrap_or(u16::MAX);
         let replicas = plan.replicas.min(nodes.try_into().unwrap_or(u8::MAX));
-        let at = |base_port| Layout { cluster: rand::random(), nodes, replicas, base_port }.checked()?.if_ports_free();
+        let archive = match &plan.archive {
+            Some(Location::Folder(folder)) => Some(std::path::absolute(folder)?.display().to_string()),
+            other => other.as_ref().map(Location::to_string),
+        };
+        let at = |base_port| {
+            Layout { cluster: rand::random(), nodes, replicas, base_port, archive: archive.clone() }
+                .checked()?
+                .if_ports_free()
+        };
         match plan.base_port {
             Some(base_port) => at(base_port),
             None => {
@@ -80,6 +91,7 @@ impl Layout {
             flag("machine", name.clone());
             flag("listen", addr(i));
             flag("http", http.clone());
+            flag("archive", self.archive(dir));
             flag("memory", memory.to_string());
             flag("cluster", format!("{:016x}", self.cluster));
             (1..=self.nodes).filter(|&seed| seed != i).take(4).for_each(|seed| flag("join", addr(seed)));
@@ -87,6 +99,10 @@ impl Layout {
             Process::new(name, Addr::from(&addr(i)[..]), format!("http://{http}"), data, command)
         };
         (1..=self.nodes).map(process).collect()
+    }
+
+    fn archive(&self, dir: &Path) -> String {
+        self.archive.clone().unwrap_or_else(|| dir.join(ARCHIVE).display().to_string())
     }
 
     /// Founds the cluster on the first node's folder.
@@ -103,6 +119,7 @@ impl Layout {
         let output = Command::new(&first.command[0])
             .args(["init", "--no-autoscale", "--name", &first.name, "--machine", &first.name])
             .args(["--listen", first.addr.as_str(), "--replicas", &self.replicas.to_string()])
+            .args(["--archive", &self.archive(dir)])
             .args(["--cluster", &format!("{:016x}", self.cluster), "--data"])
             .arg(&first.data)
             .output()?;

@@ -21,6 +21,8 @@ use wire::{Answer, NodeStatus, Op, Policy};
 /// Tells scripts where the nodes are.
 const DIRECTORY: &str = "cluster.json";
 
+const ARCHIVE: &str = "archive";
+
 const POLL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug)]
@@ -34,6 +36,8 @@ pub struct Plan {
     pub replicas: u8,
     /// Each node takes two ports from here up: one for frames, and the next for HTTP. With none, any free ports.
     pub base_port: Option<u16>,
+    /// With none, the folder `archive` in `dir`.
+    pub archive: Option<archive::Location>,
     /// Whether the nodes take a drill's controls.
     pub drill: bool,
 }
@@ -60,7 +64,7 @@ impl Cluster {
         // It is there only while the cluster serves.
         crate::folder::remove_if_there(&dir.join(DIRECTORY))?;
         let earlier = Layout::read(&dir)?;
-        let layout = earlier.map_or_else(|| Layout::choose(plan), Ok)?;
+        let layout = earlier.clone().map_or_else(|| Layout::choose(plan), Ok)?;
         let mut nodes = layout.processes(plan, &dir);
         if earlier.is_none() {
             layout.found(&dir, &nodes)?;
@@ -134,10 +138,14 @@ impl Cluster {
         })
     }
 
-    /// Kills the nodes and deletes their folders and witnesses. Their logs stay.
+    /// Kills the nodes and deletes their folders, their witnesses and the archive in `dir`. Their logs stay.
     pub fn destroy(mut self) -> Result<()> {
         self.nodes.iter_mut().for_each(Process::kill);
-        self.nodes.iter_mut().try_for_each(Process::destroy)
+        self.nodes.iter_mut().try_for_each(Process::destroy)?;
+        match fs::remove_dir_all(self.dir.join(ARCHIVE)) {
+            Err(error) if error.kind() != std::io::ErrorKind::NotFound => Err(error.into()),
+            _ => Ok(()),
+        }
     }
 
     fn shards_at_rest(&self) -> Result<Vec<Shard>, NotReady> {

@@ -1,0 +1,60 @@
+//! Statements, and the outcomes of past transfers.
+
+use axum::{
+    Json,
+    extract::{Path, RawQuery, State, rejection::PathRejection},
+};
+use client::Client;
+
+use crate::{Problem, Segment, parse, problem::MEDIA_TYPE, view};
+
+/// List an account's entries
+///
+/// Newest first, starting with the very latest. A page may be short and still have a `next`.
+#[utoipa::path(
+    get, path = "/v1/accounts/{id}/entries",
+    params(
+        ("id" = String, Path, description = "A UUID or a decimal number"),
+        ("limit" = Option<u16>, Query, description = "At most this many; 20 unless given", minimum = 1, maximum = 1000),
+        ("cursor" = Option<String>, Query, description = "The `next` of the page before. It never expires"),
+    ),
+    responses(
+        (status = 200, description = "One page", body = view::Statement),
+        (status = 404, description = "There is no such account", body = Problem, content_type = MEDIA_TYPE),
+        (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
+    )
+)]
+pub async fn get_entries(
+    State(client): State<Client>,
+    id: Segment,
+    RawQuery(query): RawQuery,
+) -> Result<Json<view::Statement>, Problem> {
+    let (id, (limit, from)) = (parse::text("id", &id?)?, parse::page(query.as_deref().unwrap_or_default())?);
+    let page = client.statement(id, limit, from).await?.ok_or_else(|| Problem::no_such_account(id))?;
+    Ok(Json(page.into()))
+}
+
+/// Look up a transfer
+///
+/// A 404 is not final: an attempt may still be on its way. To be sure, send the transfer again.
+#[utoipa::path(
+    get, path = "/v1/accounts/{id}/transfers/{key}",
+    params(
+        ("id" = String, Path, description = "The paying account"),
+        ("key" = String, Path, description = "The transfer's idempotency key"),
+    ),
+    responses(
+        (status = 200, description = "It was committed or rejected", body = view::PastTransfer),
+        (status = 404, description = "Neither has happened so far", body = Problem, content_type = MEDIA_TYPE),
+        (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
+    )
+)]
+pub async fn get_transfer(
+    State(client): State<Client>,
+    segments: Result<Path<(String, String)>, PathRejection>,
+) -> Result<Json<view::PastTransfer>, Problem> {
+    let Path((payer, id)) = segments?;
+    let (payer, id) = (parse::text("id", &payer)?, parse::text("key", &id)?);
+    let past = client.look_up(payer, id).await?.ok_or_else(|| Problem::no_such_transfer(payer, id))?;
+    Ok(Json(past.into()))
+}

@@ -1,0 +1,156 @@
+//! Moves a shard's history to the archive, and then out of memory, in small steps beside the payments.
+//!
+//! **Invariant:** `Archived` is proposed only for a file that the store has said is durable, and the ledger forgets
+//! only what is archived. A leader that fails at any point loses only its work: the next gathers the same records.
+
+use std::{collections::VecDeque, time::Duration};
+
+use ledger::{Command, FileId, Forgetting, Gathering, Span};
+use rand::Rng;
+
+use super::proposals::{Proposals, Waiter};
+use crate::{ArchiveTask, context::Context, replica::Group};
+
+/// Between steps, so that payments never queue behind more than one.
+const PAUSE: Duration = Duration::from_millis(2);
+/// Commands of each kind that may be in the log and not yet applied.
+const WINDOW: usize = 4;
+/// In each retry window there are at least this many files, and this many passes to forget.
+const FILES_A_WINDOW: u32 = 6;
+const PASSES_A_WINDOW: u32 = 30;
+
+pub(super) struct Archivist {
+    stage: Stage,
+    /// The file that is being gathered, or else the next.
+    gathering: Gathering,
+    forgetting: Option<Forgetting>,
+    /// `Archived` and `Forget` commands not yet applied.
+    marks: usize,
+    forgets: usize,
+    next_step: Duration,
+    next_file: Duration,
+    next_pass: Duration,
+}
+
+/// One file at a time, since each file's rows link to the one before.
+enum Stage {
+    Resting,
+    Gathering,
+    Writing(FileId, Vec<Vec<Span>>),
+    Marking(FileId, VecDeque<Vec<Span>>),
+}
+
+impl Archivist {
+    pub fn new(now: Duration) -> Archivist {
+        Archivist {
+            stage: Stage::Resting,
+            gathering: Gathering::default(),
+            forgetting: None,
+            marks: 0,
+            forgets: 0,
+            next_step: now,
+            next_file: now,
+            next_pass: now,
+        }
+    }
+
+    pub fn advance(&mut self, proposals: &mut Proposals, group: &Group, cx: &mut Context) {
+        // Whatever changes now would have to be sent between the seal and the activation.
+        let is_about_to_seal = group.shard.giving().is_some_and(|giving| giving.is_packed() && !giving.is_sealed());
+        if group.shard.served().is_none() || is_about_to_seal || !cx.is_due(self.next_step) {
+            return;
+        }
+        let has_worked = [self.archive(proposals, group, cx), self.forget(proposals, group, cx)].contains(&true);
+        if has_worked {
+            self.next_step = cx.now + PAUSE;
+            cx.wake_by(self.next_step);
+        }
+    }
+
+    pub fn written(&mut self, written: FileId, is_durable: bool) {
+        if let Stage::Writing(file, steps) = &mut self.stage
+            && *file == written
+        {
+            self.stage =
+                if is_durable { Stage::Marking(written, std::mem::take(steps).into()) } else { Stage::Resting };
+        }
+    }
+
+    pub fn applied(&mut self, waiter: &Waiter) {
+        self.marks -= usize::from(matches!(waiter, Waiter::Archived));
+        self.forgets -= usize::from(matches!(waiter, Waiter::Forget));
+    }
+
+    fn archive(&mut self, proposals: &mut Proposals, group: &Group, cx: &mut Context) -> bool {
+        let (shard, limits) = (&group.shard, &cx.config.limits);
+        match &mut self.stage {
+            Stage::Resting => {
+                let is_due = cx.now >= self.next_file || shard.unarchived() >= limits.file_rows;
+                if !is_due || shard.unarchived() == 0 || self.marks > 0 || !is_archive_shared(group, cx) {
+                    return false;
+                }
+                (self.stage, self.next_file) = (Stage::Gathering, cx.now + limits.retry_window / FILES_A_WINDOW);
+            }
+            Stage::Gathering => {
+                let has_more = self.gathering.step(shard, step_size(shard.unarchived(), cx));
+                if !has_more || self.gathering.rows.len() as u64 >= limits.file_rows {
+                    self.write(group, cx);
+                }
+            }
+            Stage::Writing(..) => return false,
+            Stage::Marking(..) if self.marks >= WINDOW => return false,
+            Stage::Marking(file, steps) => match steps.pop_front() {
+                Some(spans) => {
+                    proposals.push(Command::Archived { file: *file, spans }, Waiter::Archived);
+                    self.marks += 1;
+                }
+                None => self.stage = Stage::Resting,
+            },
+        }
+        true
+    }
+
+    fn write(&mut self, group: &Group, cx: &mut Context) {
+        let next = self.gathering.successor(&group.shard);
+        let Gathering { rows, steps, .. } = std::mem::replace(&mut self.gathering, next);
+        self.stage = Stage::Resting;
+        if !rows.is_empty() {
+            let file = FileId(cx.rng.random());
+            cx.use_archive(ArchiveTask::Write { file, rows });
+            self.stage = Stage::Writing(file, steps);
+        }
+    }
+
+    fn forget(&mut self, proposals: &mut Proposals, group: &Group, cx: &mut Context) -> bool {
+        let (shard, limits) = (&group.shard, &cx.config.limits);
+        let excess = shard.records().saturating_sub(limits.remembered_records);
+        let is_due = cx.now >= self.next_pass || excess >= limits.file_rows;
+        if self.forgetting.is_none() && is_due && self.forgets == 0 && shard.records() > shard.unarchived() {
+            self.forgetting = Some(Forgetting::new(shard, limits.retry_window, limits.remembered_records));
+            self.next_pass = cx.now + limits.retry_window / PASSES_A_WINDOW;
+        }
+        let Some(forgetting) = self.forgetting.as_mut().filter(|_| self.forgets < WINDOW) else { return false };
+        match forgetting.step(shard, cx.neighbours.time(cx.now), step_size(excess, cx)) {
+            Some(spans) if spans.is_empty() => {}
+            Some(spans) => {
+                proposals.push(Command::Forget(spans), Waiter::Forget);
+                self.forgets += 1;
+            }
+            None => self.forgetting = None,
+        }
+        true
+    }
+}
+
+/// Steps are short while the work keeps up, and grow with the backlog until they outrun any load.
+fn step_size(backlog: u64, cx: &Context) -> u32 {
+    let limits = &cx.config.limits;
+    limits.slice_records.div_ceil(8) * (1 + backlog / limits.file_rows).min(32) as u32
+}
+
+/// A folder that only this machine sees would hold the only copy, where no other leader could read it.
+fn is_archive_shared(group: &Group, cx: &Context) -> bool {
+    let voters = &group.consensus.roster().voters;
+    let others = voters.iter().filter(|voter| cx.neighbours.reaches_archive(&voter.addr)).count();
+    cx.archive.is_reached() && 2 * (1 + others) > voters.len()
+}

@@ -1,0 +1,54 @@
+//! `pennyrail statement` and `transfer`.
+
+use clap::Args;
+use client::Client;
+use http::{Problem, view};
+use ledger::{AccountId, Bookmark, Question, TransferId};
+
+use super::{Action, Report, money::account};
+
+#[derive(Args)]
+pub struct Statement {
+    /// An account, or reserve:CODE for a currency's reserve
+    #[arg(value_parser = account)]
+    account: AccountId,
+    /// At most this many entries
+    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u16).range(1..=Question::MAX_LIMIT.into()))]
+    limit: u16,
+    /// Go on where an earlier page ended
+    #[arg(long)]
+    cursor: Option<Bookmark>,
+}
+
+impl Action for Statement {
+    async fn act(self, client: &Client) -> Result<Report, Problem> {
+        let page = client.statement(self.account, self.limit, self.cursor).await?;
+        let view = view::Statement::from(page.ok_or_else(|| Problem::no_such_account(self.account))?);
+        let mut lines =
+            vec![format!("{:>8}  {:<24}  {:>12}  {:>12}  {:<36}  with", "", "time", "amount", "balance", "key")];
+        for view::Entry { sequence, time, amount, balance, transfer, counterparty, .. } in &view.entries {
+            lines.push(format!("{sequence:>8}  {time}  {amount:>+12}  {balance:>12}  {transfer}  {counterparty}"));
+        }
+        lines.extend(view.next.iter().map(|cursor| format!("older entries: --cursor {cursor}")));
+        Ok(Report::new(lines.join("\n"), view))
+    }
+}
+
+#[derive(Args)]
+pub struct LookUp {
+    /// The paying account, or reserve:CODE for a currency's reserve
+    #[arg(value_parser = account)]
+    from: AccountId,
+    /// The transfer's idempotency key
+    key: TransferId,
+}
+
+impl Action for LookUp {
+    async fn act(self, client: &Client) -> Result<Report, Problem> {
+        let past = client.look_up(self.from, self.key).await?;
+        let view = view::PastTransfer::from(past.ok_or_else(|| Problem::no_such_transfer(self.from, self.key))?);
+        let view::PastTransfer { amount, from, to, status, time, code, .. } = &view;
+        let reason = code.map_or(String::new(), |code| format!(" ({code})"));
+        Ok(Report::new(format!("{amount} from {from} to {to}, at {time}: {status}{reason}"), view))
+    }
+}

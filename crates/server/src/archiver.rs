@@ -1,0 +1,112 @@
+//! The threads that wait for the archive. Whatever happens to a task, the node hears how it ended, and it has only a
+//! few open at a time.
+
+use std::{
+    io,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use archive::{Archive, Location};
+use node::{ArchiveResult, ArchiveTask, Event};
+use tokio::{runtime::Runtime, time::timeout};
+use wire::ClusterId;
+
+use crate::inbox::{Message, Postbox};
+
+const READ_TIMEOUT: Duration = Duration::from_secs(5);
+const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+/// For compression and local files.
+const BLOCKING_THREADS: usize = 8;
+
+pub struct Archiver {
+    /// Never shut down: that would wait for a folder that hangs.
+    runtime: &'static Runtime,
+    link: Arc<Link>,
+}
+
+struct Link {
+    place: ArchivePlace,
+    archive: OnceLock<Archive>,
+    postbox: Postbox,
+}
+
+/// Where a node keeps its cluster's history.
+#[derive(Clone, Debug)]
+pub enum ArchivePlace {
+    At(Location),
+    /// A folder named for the cluster, beside this data folder. Nodes on one machine then share it unasked.
+    Beside(std::path::PathBuf),
+}
+
+impl ArchivePlace {
+    fn connect(&self, cluster: ClusterId) -> Result<Archive, archive::Error> {
+        let location = match self {
+            ArchivePlace::At(location) => location.clone(),
+            ArchivePlace::Beside(data) => {
+                Location::Folder(data.canonicalize()?.with_file_name(format!("archive-{:016x}", cluster.0)))
+            }
+        };
+        Archive::new(location, cluster.0)
+    }
+
+    /// Part of founding.
+    pub(crate) fn claim(&self, cluster: ClusterId) -> anyhow::Result<()> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        Ok(runtime.block_on(async { self.connect(cluster)?.claim().await })?)
+    }
+}
+
+impl Archiver {
+    pub fn spawn(place: ArchivePlace, postbox: Postbox) -> io::Result<Archiver> {
+        let mut runtime = tokio::runtime::Builder::new_multi_thread();
+        runtime.thread_name("archive").worker_threads(1).max_blocking_threads(BLOCKING_THREADS).enable_all();
+        let link = Arc::new(Link { place, archive: OnceLock::new(), postbox });
+        Ok(Archiver { runtime: Box::leak(Box::new(runtime.build()?)), link })
+    }
+
+    pub fn start(&self, cluster: ClusterId, task: ArchiveTask) {
+        let link = self.link.clone();
+        self.runtime.spawn(async move {
+            let result = link.run(cluster, task).await;
+            link.postbox.post(Message::Event(Event::Archive(result)));
+        });
+    }
+}
+
+impl Link {
+    async fn run(&self, cluster: ClusterId, task: ArchiveTask) -> ArchiveResult {
+        match task {
+            ArchiveTask::Check => {
+                let check = async { self.archive(cluster)?.verify().await };
+                ArchiveResult::Checked(
+                    within(READ_TIMEOUT, check).await.inspect(|()| tracing::info!("the archive is there")),
+                )
+            }
+            ArchiveTask::Write { file, rows } => {
+                let write = async { self.archive(cluster)?.write(file, rows).await.map(drop) };
+                ArchiveResult::Written(file, within(WRITE_TIMEOUT, write).await)
+            }
+            ArchiveTask::Read { question, file, prefix } => {
+                let read = async { self.archive(cluster)?.read(file, prefix).await };
+                ArchiveResult::Read(question, within(READ_TIMEOUT, read).await.ok())
+            }
+        }
+    }
+
+    fn archive(&self, cluster: ClusterId) -> Result<&Archive, archive::Error> {
+        if let Some(archive) = self.archive.get() {
+            return Ok(archive);
+        }
+        let archive = self.place.connect(cluster)?;
+        Ok(self.archive.get_or_init(|| archive))
+    }
+}
+
+async fn within<T>(limit: Duration, work: impl Future<Output = Result<T, archive::Error>>) -> Result<T, String> {
+    let result = match timeout(limit, work).await {
+        Ok(result) => result.map_err(|error| error.to_string()),
+        Err(_) => Err(format!("the archive did not answer within {limit:?}")),
+    };
+    result.inspect_err(|reason| tracing::warn!("{reason}"))
+}
