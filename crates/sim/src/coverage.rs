@@ -53,6 +53,15 @@ pub enum Path {
     AuditedAtRest,
     AuditedInFlight,
     Unaudited,
+
+    FileWritten,
+    FileNotWritten,
+    FileRead,
+    IdTooOld,
+    ArchiveBehind,
+    ArchiveUnreadable,
+    SlowSearch,
+    LaterPage,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -27,6 +27,8 @@ pub enum Failure {
     Slow { call: String, took: Duration, limit: Duration },
     #[error("{0}")]
     History(Violation),
+    #[error("a wrong record: {0}")]
+    Misrecorded(String),
     #[error("panic: {0}")]
     Panic(String),
 }

@@ -216,6 +216,13 @@ fn sequence_of(record: &Record) -> Option<u64> {
     record.entry().map(|entry| entry.sequence)
 }
 
+impl Bookmark {
+    /// That of the next entry.
+    pub fn sequence(self) -> u64 {
+        self.sequence
+    }
+}
+
 impl fmt::Display for Bookmark {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.place {

@@ -85,7 +85,8 @@ impl Archivist {
         let (shard, limits) = (&group.shard, &cx.config.limits);
         match &mut self.stage {
             Stage::Resting => {
-                let is_due = cx.now >= self.next_file || shard.unarchived() >= limits.file_rows;
+                let is_due = cx.now >= self.next_file
+                    || shard.unarchived() >= limits.file_rows.min(limits.unarchived_records / 4);
                 if !is_due || shard.unarchived() == 0 || self.marks > 0 || !is_archive_shared(group, cx) {
                     return false;
                 }

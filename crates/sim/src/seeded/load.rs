@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
-use client::{Ask, Wait};
-use ledger::{AccountId, Amount, Currency, Key, Prefix, Transfer, TransferId};
+use client::{Ask, Reply, Wait};
+use ledger::{AccountId, Amount, Currency, Key, Prefix, Question, Transfer, TransferId};
 use rand::{Rng, rngs::SmallRng, seq::IteratorRandom};
 
 use super::{pick, span};
@@ -100,8 +100,26 @@ impl Load {
                 let earlier = pick(&mut self.rng, &self.sent);
                 Ask::Pay(Transfer { amount: amount(earlier.amount.get() + 1), ..earlier }, wait)
             }
+            (44..47, Some(_)) => {
+                let Transfer { from: payer, id, .. } = pick(&mut self.rng, &self.sent);
+                Ask::Search(Question::Outcome { payer, id })
+            }
+            (47..52, _) => Ask::Search(self.statement(world)),
             _ => Ask::Pay(self.transfer(world), wait),
         }
+    }
+
+    /// A first page, or the one after any page that has been read.
+    fn statement(&mut self, world: &World) -> Question {
+        let bookmarks = world.calls().iter().filter_map(|call| match (&call.ask, &call.reply) {
+            (Ask::Search(question), Some((_, Reply::Statement(Ok(Some(page)))))) => {
+                Some((question.account(), Some(page.next?)))
+            }
+            _ => None,
+        });
+        let later = bookmarks.choose(&mut self.rng).filter(|_| self.rng.random());
+        let (account, from) = later.unwrap_or_else(|| (self.account().0, None));
+        Question::Statement { account, limit: pick(&mut self.rng, &[1, 3, 20]), from }
     }
 
     /// Usually one that has been opened.

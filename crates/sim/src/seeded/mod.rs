@@ -76,6 +76,9 @@ fn simulate(seed: u64, verbosity: u8) -> Result<Report, Failure> {
             finished => finished?,
         }
     }
+    if !is_beyond_trust {
+        world.check_records()?;
+    }
     Ok(Report {
         coverage: world.coverage().clone(),
         calls: world.calls().len() as u64,

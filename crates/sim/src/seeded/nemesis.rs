@@ -37,6 +37,7 @@ enum Kind {
     FlipBits,
     Destroy,
     Hold,
+    Archive,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -62,12 +63,13 @@ pub struct Nemesis {
 
 impl Nemesis {
     pub fn new(world: &World, mut rng: SmallRng) -> Nemesis {
-        let count = pick(&mut rng, &[1, 2, 3, 4, 6, 10, 22]);
+        let count = pick(&mut rng, &[1, 2, 3, 4, 6, 10, 23]);
         let mut kinds = Kind::iter().choose_multiple(&mut rng, count);
         // The rules for disks rest on argument alone, so they get more than their share.
         if rng.random_ratio(1, 3) {
             kinds.extend([Kind::Rollback, pick(&mut rng, &[Kind::Reboot, Kind::PowerCut, Kind::Isolate, Kind::Lag])]);
         }
+        kinds.extend(rng.random_ratio(1, 4).then_some(Kind::Archive));
         let pace = (pick(&mut rng, &[1000, 2000, 4000]), pick(&mut rng, &[500, 2000, 5000]));
         world.trace(|| format!("faults: {kinds:?}, pace {pace:?}"));
         Nemesis { rng, kinds, pace, strike_due: world.now(), ambush: None, victim: None, healings: Vec::new() }
@@ -136,6 +138,11 @@ impl Nemesis {
             Kind::Rollback => crash(rng.random_ratio(3, 4), Some(Damage::Rollback)),
             Kind::FlipBits => crash(rng.random(), Some(Damage::FlipBits(pick(rng, &[1, 1, 8])))),
             Kind::Destroy => crash(true, Some(Damage::Destroy)),
+            Kind::Archive => Fault::Archive {
+                nodes: pick(rng, &[me, Parties::NODES, Parties::NODES]),
+                delay: span(rng, 1, 500),
+                failing: pick(rng, &[0.0, 0.3, 1.0, 1.0]),
+            },
             Kind::Hold => {
                 let stage = pick(rng, &[Stage::Copying, Stage::Sealed, Stage::Activated]);
                 Fault::Hold(Hold { prefix: Prefix::ROOT, stage })

@@ -21,6 +21,9 @@ pub fn any(rng: &mut SmallRng) -> Shape {
             delivery_receipts: pick(rng, &[1, 3, 4096]),
             outbox_receipts: pick(rng, &[4, 1_000_000, 1_000_000]),
             slice_records: pick(rng, &[2, 8, 32, 4096]),
+            remembered_records: pick(rng, &[4, 64, 1 << 20]),
+            unarchived_records: pick(rng, &[16, 1 << 20, 1 << 20]),
+            file_rows: pick(rng, &[2, 16, 1 << 20]),
             cached_payees: pick(rng, &[2, 1024]),
             replace_after: Duration::from_millis(pick(rng, &[1000, 2000, 4000])),
             abort_after: Duration::from_millis(pick(rng, &[500, 1000, 3000])),
@@ -52,6 +55,7 @@ pub fn healthy(rng: &mut SmallRng) -> Shape {
             tail_bytes: pick(rng, &[256, 4096, 1 << 20]),
             log_bytes: pick(rng, &[8 << 10, 32 << 10, 1 << 20]),
             replace_after: Duration::from_secs(pick(rng, &[2, 10])),
+            retry_window: Duration::from_millis(pick(rng, &[30, 300, 3000, 12_000])),
             ..Limits::default()
         },
         sizes: Sizes { first_segment_bytes: 2 << 10, largest_segment_bytes: pick(rng, &[4 << 10, 32 << 10]) },

@@ -4,7 +4,7 @@ use std::{hash::Hash, time::Duration};
 
 use check::{Audit, History, Open, Paid, Payment, Read, Settlement};
 use client::{Ask, Commit, Error, PayError, Reply, Session, Wait};
-use ledger::{Outcome, Rejection, Total};
+use ledger::{Account, Entry, Outcome, Question, Record, Rejection, Total};
 
 use super::{Party, World, network::Message};
 use crate::{Failure, Path};
@@ -97,11 +97,17 @@ impl World {
                 Rejection::UnknownPayee => Path::UnknownPayee,
                 Rejection::CurrencyMismatch => Path::CurrencyMismatch,
                 Rejection::IdempotencyConflict => Path::IdempotencyConflict,
-                Rejection::IdTooOld => return Ok(()),
+                Rejection::IdTooOld => Path::IdTooOld,
             },
             Reply::Audited(Ok(totals)) if totals.iter().any(|total| total.in_flight > 0) => Path::AuditedInFlight,
             Reply::Audited(Ok(_)) => Path::AuditedAtRest,
             Reply::Audited(Err(Error::Unaudited(_) | Error::Unknown(_))) => Path::Unaudited,
+            Reply::Statement(Ok(_))
+                if matches!(self.calls[call].ask, Ask::Search(Question::Statement { from: Some(_), .. })) =>
+            {
+                Path::LaterPage
+            }
+            Reply::Statement(Ok(_)) | Reply::LookedUp(Ok(_)) => return Ok(()),
             Reply::Settled(Ok(())) => Path::Settled,
             Reply::Begun(Err(Error::Conflict(_))) => Path::HandoffRefused,
             Reply::Trusted(Ok(1..)) => Path::OperatorTrusted,
@@ -132,6 +138,16 @@ impl World {
                 Ask::Read(account) => {
                     let answer = if let Some((at, &Reply::Read(Ok(found)))) = reply { Some((at, found)) } else { None };
                     history.reads.push(Read { account, start, answer });
+                }
+                // A statement starts with the latest entry, so it is a read too.
+                Ask::Search(Question::Statement { account: id, from: None, .. }) => {
+                    let Some((at, Reply::Statement(Ok(Some(page))))) = reply else { continue };
+                    let Some(Entry { currency, sequence, balance }) = page.entries.first().and_then(Record::entry)
+                    else {
+                        continue;
+                    };
+                    let answer = Some((at, Some(Account { id, currency, balance, sequence })));
+                    history.reads.push(Read { account: id, start, answer });
                 }
                 Ask::Open(account, currency) => {
                     let answer = reply.map(|(at, reply)| (at, matches!(reply, Reply::Opened(Ok(_)))));

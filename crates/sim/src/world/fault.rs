@@ -62,6 +62,12 @@ pub enum Fault {
         damage: Option<Damage>,
     },
     Hold(Hold),
+    /// For these nodes, the archive takes up to `delay` for each task, and fails this share of them.
+    Archive {
+        nodes: Parties,
+        delay: Duration,
+        failing: f64,
+    },
 }
 
 /// What every link does to messages. Shares are from 0 to 1.

@@ -193,6 +193,8 @@ impl World {
         (self.now, node, thread).hash(&mut self.fingerprint);
         if let Thread::Node = thread {
             self.turn(node)?;
+        } else if let Thread::Archive = thread {
+            self.finish_archive_task(node);
         } else {
             let host = &mut self.hosts[node];
             match host.process.as_mut().expect("it was due").finish_disk_work(thread) {
@@ -233,6 +235,7 @@ impl World {
                 Some(Effect::Send(to, packet)) => {
                     self.send(from, Party::Node(Party::node_at(&to)), Message::Packet(packet));
                 }
+                Some(Effect::Archive(_, task)) => self.start_archive_task(node, task),
                 Some(Effect::Note(note)) => self.note(node, note)?,
                 Some(Effect::Stop(why)) => return Err(Failure::Stopped(format!("n{node}: {why}"))),
                 _ => {}

@@ -1,5 +1,6 @@
 //! A cluster and its clients. Time passes only from one thing that happens to the next.
 
+mod archive;
 mod clients;
 mod clock;
 mod fault;
@@ -62,6 +63,7 @@ pub struct World {
     hosts: Vec<Host>,
     clients: Vec<Client>,
     network: Network,
+    archive: archive::Files,
     faults: Vec<(FaultId, Fault)>,
     faults_injected: u64,
     harm: Harm,
@@ -85,6 +87,7 @@ impl World {
             clients: (0..shape.clients).map(|_| Session::new(rng.random(), addrs.clone())).collect(),
             network: Network::new(shape.network_latency, SmallRng::from_rng(&mut rng)),
             addrs,
+            archive: archive::Files::new(),
             shape,
             rng,
             faults: Vec::new(),
@@ -231,6 +234,9 @@ impl World {
             Answer::Retry(Unavailable::Overloaded) => Some(Path::Overloaded),
             Answer::Retry(Unavailable::Unreachable) => Some(Path::PayeeUnreachable),
             Answer::Retry(Unavailable::NotCredited) => Some(Path::NotYetCredited),
+            Answer::Retry(Unavailable::ArchiveBehind) => Some(Path::ArchiveBehind),
+            Answer::Retry(Unavailable::ArchiveUnreadable) => Some(Path::ArchiveUnreadable),
+            Answer::Retry(Unavailable::Searching) => Some(Path::SlowSearch),
             Answer::Spoiled { .. } => Some(Path::SpoiledParcel),
             _ => None,
         };

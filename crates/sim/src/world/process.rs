@@ -1,10 +1,10 @@
 //! One run of a node, with the threads that the server would give it: one for the node, one for the log, one for the
-//! log's chores and one for snapshots. They take time, and are in no order with each other.
+//! log's chores, one for snapshots and one for the archive. They take time, and are in no order with each other.
 
 use std::{collections::VecDeque, io, time::Duration};
 
 use disk::{Chore, Log, Memory, Opened, Snapshots};
-use node::{Effect, Event, LogWrite, Node, SnapshotId, SnapshotWrite};
+use node::{ArchiveTask, Effect, Event, LogWrite, Node, SnapshotId, SnapshotWrite};
 
 const NEVER: Duration = Duration::MAX;
 
@@ -14,19 +14,22 @@ pub enum Thread {
     Log,
     Chores,
     Snapshots,
+    Archive,
 }
 
 pub struct Process {
     pub node: Node,
     pub inbox: Vec<Event>,
     /// When each [`Thread`] next has something to do.
-    due: [Duration; 4],
+    due: [Duration; 5],
     log: Log<Memory>,
     /// What came during the sync that is under way.
     log_queue: Vec<LogJob>,
     chores: VecDeque<Chore<Memory>>,
     snapshots: Snapshots<Memory>,
     snapshot_queue: VecDeque<(SnapshotId, SnapshotWrite)>,
+    /// By when each ends, the last first.
+    archive_tasks: Vec<(Duration, ArchiveTask)>,
 }
 
 enum LogJob {
@@ -40,18 +43,19 @@ impl Process {
         Process {
             node,
             inbox: Vec::new(),
-            due: [now, NEVER, NEVER, NEVER],
+            due: [now, NEVER, NEVER, NEVER, NEVER],
             log,
             log_queue: Vec::new(),
             chores: VecDeque::new(),
             snapshots,
             snapshot_queue: VecDeque::new(),
+            archive_tasks: Vec::new(),
         }
     }
 
     /// The thread that runs next, and when.
     pub fn next(&self) -> (Duration, Thread) {
-        let threads = [Thread::Node, Thread::Log, Thread::Chores, Thread::Snapshots];
+        let threads = [Thread::Node, Thread::Log, Thread::Chores, Thread::Snapshots, Thread::Archive];
         self.due.into_iter().zip(threads).min_by_key(|(due, _)| *due).expect("there are threads")
     }
 
@@ -72,6 +76,17 @@ impl Process {
             other => return Some(other),
         }
         None
+    }
+
+    pub fn start_archive_task(&mut self, due: Duration, task: ArchiveTask) {
+        self.archive_tasks.insert(self.archive_tasks.partition_point(|(other, _)| *other > due), (due, task));
+        self.wake(Thread::Archive, due);
+    }
+
+    pub fn finish_archive_task(&mut self) -> ArchiveTask {
+        let (_, task) = self.archive_tasks.pop().expect("it was woken for one");
+        self.due[Thread::Archive as usize] = self.archive_tasks.last().map_or(NEVER, |(due, _)| *due);
+        task
     }
 
     /// Sets idle threads to their queues. `finish` draws the time at which one piece of work ends.
@@ -99,7 +114,7 @@ impl Process {
     pub fn finish_disk_work(&mut self, thread: Thread) -> io::Result<Option<Event>> {
         self.sleep(thread);
         match thread {
-            Thread::Node => unreachable!("the node's thread does not touch the disk"),
+            Thread::Node | Thread::Archive => unreachable!("these threads do not touch the disk"),
             Thread::Log => Ok(self.log.sync()?.map(Event::Logged)),
             Thread::Chores => self.chores.pop_front().expect("it was woken for one").run().map(|()| None),
             Thread::Snapshots => {

@@ -1,0 +1,103 @@
+//! Checks the archive, and every statement and look-up, against what payers were told.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use client::{Ask, Reply};
+use ledger::{AccountId, Fact, Outcome, Page, Question, Record, Rejection, TransferId};
+
+use crate::{Call, Failure, World};
+
+/// For a cluster at rest to archive all that it has.
+const BOUND: Duration = Duration::from_secs(30);
+
+/// The archive with its repeats taken out, as an analyst reads it.
+#[derive(Default)]
+struct Records {
+    entries: BTreeMap<(AccountId, u64), Record>,
+    outcomes: BTreeMap<(AccountId, TransferId), Record>,
+}
+
+impl World {
+    /// For a world that has finished. Its history has been checked, so the payers' answers are the truth.
+    pub fn check_records(&mut self) -> Result<(), Failure> {
+        let deadline = self.now() + BOUND;
+        while self.nodes().any(|node| self.replicas(node).iter().any(|replica| replica.unarchived > 0)) {
+            if self.now() > deadline {
+                return Err(Failure::Stuck("some records never reach the archive".into()));
+            }
+            self.run_for(Duration::from_millis(100))?;
+        }
+        let records = Records::of(self.archived_rows().map(|row| row.record)).map_err(Failure::Misrecorded)?;
+        let wrong = self.calls().iter().find(|call| !records.agree_with(call, self.calls()));
+        wrong.map_or(Ok(()), |call| Err(Failure::Misrecorded(format!("the archive disagrees with {call:?}"))))
+    }
+}
+
+impl Records {
+    fn of(rows: impl Iterator<Item = Record>) -> Result<Records, String> {
+        let mut records = Records::default();
+        for record in rows {
+            let (account, id) = (record.account(), record.transfer.id);
+            let entry = record.entry().and_then(|entry| records.entries.insert((account, entry.sequence), record));
+            let outcome = record.outcome().and_then(|_| records.outcomes.insert((account, id), record));
+            if let Some(other) = [entry, outcome].into_iter().flatten().find(|other| *other != record) {
+                return Err(format!("{record:?} contradicts {other:?}"));
+            }
+        }
+        let mut uncredited = BTreeSet::new();
+        for (&(account, sequence), record) in &records.entries {
+            let before = if sequence == 1 { Some(0) } else { records.balance(account, sequence - 1) };
+            if before.and_then(|it| it.checked_add_signed(record.signed_amount())) != records.balance(account, sequence)
+            {
+                return Err(format!("{record:?} does not follow from the entry before it"));
+            }
+            let transfer = record.transfer;
+            let name = (transfer.id, transfer.from, transfer.to, transfer.amount);
+            if !matches!(record.fact, Fact::Issued(_)) && !uncredited.remove(&name) {
+                uncredited.insert(name);
+            }
+        }
+        uncredited.first().map_or(Ok(records), |transfer| Err(format!("{transfer:?} has only one of its two entries")))
+    }
+
+    fn balance(&self, account: AccountId, sequence: u64) -> Option<u64> {
+        Some(self.entries.get(&(account, sequence))?.entry()?.balance)
+    }
+
+    fn agree_with(&self, call: &Call, calls: &[Call]) -> bool {
+        match (&call.ask, call.reply.as_ref().map(|(_, reply)| reply)) {
+            (Ask::Pay(transfer, _), _) => {
+                let first = self.outcomes.get(&(transfer.from, transfer.id));
+                let owed = first.map_or(Outcome::Rejected(Rejection::IdTooOld), |first| first.answer(transfer).0);
+                call.paid().is_some_and(|paid| paid.outcome == owed)
+            }
+            (Ask::Read(_), Some(Reply::Read(Ok(Some(account))))) => {
+                account.sequence == 0 || self.balance(account.id, account.sequence) == Some(account.balance)
+            }
+            (&Ask::Search(Question::Outcome { payer, id }), Some(Reply::LookedUp(Ok(found)))) => {
+                let first = self.outcomes.get(&(payer, id));
+                let has_ended = |other: &Call| {
+                    matches!(other.ask, Ask::Pay(transfer, _) if (transfer.from, transfer.id) == (payer, id))
+                        && other.reply.as_ref().is_some_and(|(at, _)| *at < call.start)
+                };
+                found.as_deref() == first || found.is_none() && !calls.iter().any(has_ended)
+            }
+            (&Ask::Search(Question::Statement { account, from, .. }), Some(Reply::Statement(Ok(Some(page))))) => {
+                let first = from.map_or_else(|| newest(page), |bookmark| bookmark.sequence());
+                let sequences = (1..=first).rev().take(page.entries.len());
+                sequences.map(|sequence| self.entries.get(&(account, sequence))).eq(page.entries.iter().map(Some))
+                    && page.next.map_or(0, |next| next.sequence()) + page.entries.len() as u64 == first
+            }
+            _ => true,
+        }
+    }
+}
+
+/// The sequence number at which a page starts.
+fn newest(page: &Page) -> u64 {
+    let listed = page.entries.first().and_then(Record::entry).map(|entry| entry.sequence);
+    listed.or(page.next.map(|next| next.sequence())).unwrap_or(0)
+}

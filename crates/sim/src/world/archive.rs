@@ -1,0 +1,56 @@
+//! The object store. Tasks take time, end in any order, and are lost with the process that started them.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use ledger::{FileId, Row};
+use node::{ArchiveResult, ArchiveTask, Event};
+use rand::Rng;
+
+use super::{Fault, Party, World, network::up_to};
+use crate::Path;
+
+pub type Files = BTreeMap<FileId, Vec<Row>>;
+
+impl World {
+    /// Every row of every file, whether or not a shard ever named it.
+    pub fn archived_rows(&self) -> impl Iterator<Item = &Row> {
+        self.archive.values().flatten()
+    }
+
+    pub(super) fn start_archive_task(&mut self, node: usize, task: ArchiveTask) {
+        let slowest = self.archive_trouble(node).map_or(self.shape.disk_latency, |(delay, _)| delay);
+        let due = self.now + self.shape.network_latency + up_to(&mut self.rng, slowest);
+        self.hosts[node].process.as_mut().expect("it has just had its turn").start_archive_task(due, task);
+    }
+
+    pub(super) fn finish_archive_task(&mut self, node: usize) {
+        let task = self.hosts[node].process.as_mut().expect("it was due").finish_archive_task();
+        let failing = self.archive_trouble(node).map_or(0.0, |(_, failing)| failing);
+        let result = if self.rng.random_bool(failing) { Err("the store is down".to_string()) } else { Ok(()) };
+        let result = match task {
+            ArchiveTask::Check => ArchiveResult::Checked(result),
+            ArchiveTask::Write { file, rows } => {
+                self.coverage.count(if result.is_ok() { Path::FileWritten } else { Path::FileNotWritten });
+                // It may be only the answer that is lost.
+                if result.is_ok() || self.rng.random() {
+                    assert!(self.archive.insert(file, rows).is_none(), "file {file} was written twice");
+                }
+                ArchiveResult::Written(file, result)
+            }
+            ArchiveTask::Read { question, file, prefix } => {
+                self.coverage.count_if(result.is_ok(), Path::FileRead);
+                let rows = self.archive.get(&file).unwrap_or_else(|| panic!("a link names the missing file {file}"));
+                let rows = rows.iter().filter(|row| prefix.contains(row.record.account().key()));
+                ArchiveResult::Read(question, result.is_ok().then(|| rows.copied().collect()))
+            }
+        };
+        self.hosts[node].tell(self.now, Event::Archive(result));
+    }
+
+    fn archive_trouble(&self, node: usize) -> Option<(Duration, f64)> {
+        self.faults().find_map(|fault| match fault {
+            Fault::Archive { nodes, delay, failing } if nodes.contains(Party::Node(node)) => Some((delay, failing)),
+            _ => None,
+        })
+    }
+}
