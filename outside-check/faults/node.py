@@ -1,0 +1,83 @@
+"""One node's process, disk and witness, and the harm that can come to them."""
+
+import asyncio
+import os
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+from urllib.parse import urlsplit
+
+
+class Node:
+    def __init__(self, entry, uid, witnesses, writer):
+        self.name, self.uid, self.writer = entry["name"], uid, writer
+        self.addr, self.http = entry["addr"], urlsplit(entry["http"])
+        self.port = int(self.addr.rsplit(":", 1)[1])
+        self.data, self.log = Path(entry["data"]), entry["log"]
+        self.copy = self.data.with_suffix(".old")
+        self.witnesses = witnesses / self.name
+        self.witnesses.mkdir()
+        self.command = [*entry["command"], "--witness-dir", str(self.witnesses)]
+        self.process = None
+
+    async def start(self):
+        """Returns once its HTTP port is open, which is when the promises count it as up."""
+        self.data.mkdir(exist_ok=True)
+        for path in (self.data, self.witnesses, *self.data.rglob("*"), *self.witnesses.iterdir()):
+            os.chown(path, self.uid, -1)
+        with open(self.log, "a") as log:
+            self.process = subprocess.Popen(self.command, stdout=log, stderr=log, user=self.uid)
+        while self.process.poll() is None:
+            try:
+                _, writer = await asyncio.open_connection(self.http.hostname, self.http.port)
+                return writer.close()
+            except OSError:
+                await asyncio.sleep(0.01)
+
+    def kill(self):
+        if self.process:
+            if self.process.poll() is not None:
+                self.writer.write("died", node=self.name, at=time.time(), code=self.process.returncode)
+            self.process.kill()
+
+    async def gone(self):
+        self.kill()
+        await self.reap()
+
+    async def reap(self):
+        if self.process:
+            await asyncio.to_thread(self.process.wait)
+            self.process = None
+
+    def pause(self):
+        self.process.send_signal(signal.SIGSTOP)
+
+    def resume(self):
+        self.process.send_signal(signal.SIGCONT)
+
+    def lose_witness(self):
+        for witness in self.witnesses.iterdir():
+            witness.unlink()
+
+    def wipe(self):
+        shutil.rmtree(self.data)
+
+    def back_up(self):
+        shutil.rmtree(self.copy, ignore_errors=True)
+        shutil.copytree(self.data, self.copy)
+
+    def roll_back(self):
+        self.wipe()
+        self.copy.rename(self.data)
+
+    def corrupt(self, rng):
+        """Flips a few bytes of one file, where it holds data rather than spare room."""
+        files = {path: len(path.read_bytes().rstrip(b"\0")) for path in sorted(self.data.iterdir()) if path.is_file()}
+        path = rng.choice([path for path, size in files.items() if size])
+        content = bytearray(path.read_bytes())
+        for _ in range(rng.choice((1, 16))):
+            content[rng.randrange(files[path])] ^= 1 << rng.randrange(8)
+        path.write_bytes(content)
+        return path.name

@@ -1,0 +1,13 @@
+"""Judges a record against each promise, from what the clients saw and the faults that were stated."""
+
+from judge import balances, inputs, mending, outcomes, shards, stalls, statements, totals
+from judge.history import History
+from judge.verdicts import Verdicts
+
+
+def judge(lines):
+    history = History(lines)
+    verdicts = Verdicts(lines)
+    for part in (outcomes, balances, totals, statements, shards, stalls, mending, inputs):
+        part.judge(history, verdicts)
+    return verdicts

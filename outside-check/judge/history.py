@@ -1,0 +1,76 @@
+"""Gathers the attempts in a record into transfers, and the transfers into accounts."""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+from math import inf
+
+from record import FINAL
+
+
+@dataclass(slots=True, eq=False)
+class Transfer:
+    """One key, from one payer, with one set of contents."""
+
+    key: str
+    payer: str
+    payee: str
+    amount: int
+    sent: float = inf  # when its first attempt began
+    settled: float = inf  # when a client first heard `settled`
+    answers: list = field(default_factory=list, repr=False)  # the final ones, earliest first
+    commit: dict = None  # the first 201
+
+
+@dataclass
+class Account:
+    currency: str = None
+    asked: float = inf  # when somebody first asked to open it
+    opened: float = inf  # when somebody first heard that it was open
+    supply: int = 0  # what a reserve starts with, as its first change
+    debits: list = field(default_factory=list)
+    credits: list = field(default_factory=list)
+    reads: list = field(default_factory=list)
+
+
+class History:
+    def __init__(self, lines):
+        self.lines = lines
+        self.accounts = defaultdict(Account)
+        self.keys = defaultdict(list)  # (payer, key) -> the rival transfers that used it
+        self.supplies = {}
+        self.gather_accounts()
+        self.gather_transfers()
+
+    def gather_accounts(self):
+        for line in self.lines["currency"]:
+            if line["status"] in (200, 201):
+                code, supply = line["reply"]["code"], line["reply"]["supply"]
+                self.supplies[code] = supply
+                self.accounts[line["reply"]["reserve"]] = Account(code, -inf, line["end"], supply)
+        for line in self.lines["open"]:
+            account = self.accounts[line["account"]]
+            account.currency, account.asked = line["currency"], min(account.asked, line["start"])
+            if line["status"] in (200, 201):
+                account.opened = min(account.opened, line["end"])
+        for line in self.lines["read"]:
+            self.accounts[line["account"]].reads.append(line)
+
+    def gather_transfers(self):
+        transfers = {}
+        for line in sorted(self.lines["transfer"], key=lambda line: line["end"]):
+            contents = (line["key"], line["payer"], line["payee"], line["amount"])
+            if not (transfer := transfers.get(contents)):
+                transfer = transfers[contents] = Transfer(*contents)
+                self.keys[transfer.payer, transfer.key].append(transfer)
+            transfer.sent = min(transfer.sent, line["start"])
+            if line["status"] in FINAL:
+                transfer.answers.append(line)
+            if line["status"] != 201:
+                continue
+            if not transfer.commit:
+                transfer.commit = line
+                self.accounts[transfer.payer].debits.append(transfer)
+                self.accounts[transfer.payee].credits.append(transfer)
+            if line["reply"]["status"] == "settled":
+                transfer.settled = min(transfer.settled, line["end"])
+        self.transfers = list(transfers.values())

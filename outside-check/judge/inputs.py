@@ -1,0 +1,36 @@
+"""Bad input is refused, no node stops by itself, and answers have the form in docs/api.md."""
+
+from ids import key_of
+from judge.verdicts import EXCHANGES
+
+CODES = {
+    400: {"invalid_request"},
+    404: {"account_not_found", "not_found", "transfer_not_found"},
+    409: {"conflict"},
+    422: {"insufficient_funds", "unknown_account", "currency_mismatch", "idempotency_conflict", "id_too_old"},
+    503: {"outcome_unknown", "unavailable"},
+}
+
+
+def judge(history, verdicts):
+    lines = history.lines
+    for line in lines["nonsense"]:
+        if line["status"]:
+            verdicts.expect("input", line["status"] == 400, "bad input did not get a 400", line)
+    for line in lines["died"]:
+        verdicts.expect("input", False, "a node stopped by itself", line)
+    for kind in EXCHANGES:
+        for line in lines[kind]:
+            if line["status"] >= 300:
+                known = line["reply"].get("code") in CODES.get(line["status"], ()) and line["reply"].get("detail")
+                verdicts.expect("form", known, "an error is not as documented", line)
+    for line in lines["transfer"]:
+        if line["status"] == 201:
+            echo = [line["reply"][field] for field in ("id", "from", "to", "amount")]
+            asked = [line[field] for field in ("key", "payer", "payee", "amount")]
+            verdicts.expect("form", echo == asked, "a receipt is for another transfer", line)
+    for line in lines["read"]:
+        if line["status"] == 200 and line.get("last"):
+            name = line["account"]
+            expected = {"id": name, "currency": history.accounts[name].currency, "key": f"{key_of(name):016x}"}
+            verdicts.expect("form", expected.items() <= line["reply"].items(), "an account is misdescribed", line)

@@ -1,0 +1,99 @@
+"""The time promises. A prefix *stalls* while a probe waits on it and no probe gets through.
+
+Only probes sent to a node that was not itself at fault start the clock. The limit depends on what
+else happened during the stall.
+"""
+
+import time
+from bisect import bisect_left
+from collections import defaultdict
+from math import inf
+
+from judge.shards import views
+
+LEADER, HANDOFF, POWER = 1.0, 2.0, 5.0
+
+
+def judge(history, verdicts):
+    lines = history.lines
+    probes = defaultdict(list)
+    for line in lines["transfer"]:
+        if "probe" in line:
+            probes[line["probe"]].append(line)
+    moves = list(handoffs(lines))
+    for prefix, sent in probes.items():
+        moving = [(start, end) for moved, start, end in moves if prefix.startswith(moved)]
+        for start, end in stalls(sent, lines["fault"]):
+            faults = [fault for fault in lines["fault"] if fault["at"] < end and start < fault["until"] + POWER]
+            in_handoff = any(begun < end and start < done for begun, done in moving)
+            promise, since, limit = rule(prefix, start, faults, in_handoff)
+            verdicts.longest[promise] = max(verdicts.longest[promise], end - since)
+            late = end - since > limit
+            verdicts.expect(promise, not late, late and describe(prefix, since, end, faults, lines))
+        for fault in lines["fault"]:
+            if fault["scope"] == "two" and lost_majority(prefix, fault):
+                # The fault takes a moment to land.
+                for line in sent:
+                    if fault["at"] + 0.1 < line["start"] and line["end"] < fault["until"] - 0.1:
+                        verdicts.expect("majority", line["status"] != 201, "a minority committed", line)
+
+
+def stalls(probes, faults):
+    """Each time from the first waiting probe to the next commit; or to the last probe's end, if none came."""
+    fair = sorted(line["start"] for line in probes if not any(hit(line, fault) for fault in faults))
+    commits = sorted(line["end"] for line in probes if line["status"] == 201)
+    previous = -inf
+    for end in commits + [max(line["end"] for line in probes)]:
+        first = bisect_left(fair, previous)
+        if first < len(fair) and fair[first] < end:
+            yield fair[first], end
+        previous = end
+
+
+def hit(line, fault):
+    overlaps = fault["at"] < line["end"] and line["start"] < fault["until"]
+    return overlaps and line["node"] in fault["nodes"]
+
+
+def handoffs(lines):
+    """The range that each moved, and from when until a list of shards showed it done; 5 s at most."""
+    listed = views(lines)
+    times = [view["end"] for view in listed]
+    for line in lines["handoff"]:
+        if line["status"] == 409:
+            continue
+        start, moving = line["start"], line["moving"]
+        result = moving if line["verb"] == "split" else moving[:-1]
+        after = listed[bisect_left(times, start) : bisect_left(times, start + 5)]
+        done = (view["end"] for view in after if any(shard["prefix"] == result for shard in view["reply"]["shards"]))
+        yield moving, start, next(done, start + 5)
+
+
+def lost_majority(prefix, fault):
+    replicas = next(shard["replicas"] for shard in fault["shards"] if prefix.startswith(shard["prefix"]))
+    return 2 * len(set(replicas) - set(fault["nodes"])) <= len(replicas)
+
+
+def rule(prefix, start, faults, in_handoff):
+    """Which promise limits a stall, from when, and to how long."""
+    for fault in faults:
+        if fault["scope"] == "all":
+            return "power", max(start, fault["until"]), min(POWER, max(HANDOFF, fault["until"] + POWER - start))
+        if fault["scope"] == "two" and start < fault["until"]:
+            return ("majority", fault["until"], POWER) if lost_majority(prefix, fault) else ("majority", start, LEADER)
+    if in_handoff:
+        return "handoff", start, HANDOFF
+    return "leader", start, LEADER
+
+
+def describe(prefix, start, end, faults, lines):
+    machine = [line for line in lines["machine"] if start - 0.2 < line["at"] + line["late"] and line["at"] < end]
+    load, late = (max((line[field] for line in machine), default=0) for field in ("load", "late"))
+    causes = "; ".join(
+        f"{f['do']} {' '.join(f['nodes'])} from {f['at'] - start:+.2f} to {f['until'] - start:+.2f}" for f in faults
+    )
+    clock = time.strftime("%T", time.gmtime(start)) + f"{start % 1:.3f}"[1:]
+    return (
+        f"{prefix} stalled {end - start:.2f} s from {clock} ({causes or 'no fault'}), "
+        f"load {load:.0f}, probes up to {late:.2f} s late"
+    )

@@ -1,0 +1,64 @@
+"""Statements list exactly the committed transfers, and look-ups agree with what the payers heard.
+
+That a first page is fresh is judged with the balances, as a read.
+"""
+
+from collections import Counter, defaultdict
+from itertools import pairwise
+
+
+def judge(history, verdicts):
+    pages = [line for line in history.lines["page"] if line["status"] == 200]
+    entries = defaultdict(dict)
+    resumes_at = defaultdict(set)
+    for page in sorted(pages, key=lambda page: page["end"]):
+        judge_page(page, entries[page["account"]], resumes_at, verdicts)
+    if history.lines["page"]:
+        for name, account in history.accounts.items():
+            judge_statement(name, account, entries[name], verdicts)
+    for line in history.lines["look_up"]:
+        judge_look_up(line, history.keys[line["payer"], line["key"]], verdicts)
+
+
+def judge_page(page, known, resumes_at, verdicts):
+    listed, cursor = page["reply"]["entries"], page["reply"]["next"]
+    numbers = [entry["sequence"] for entry in listed]
+    in_order = len(listed) <= page["limit"] and all(a == b + 1 for a, b in pairwise(numbers))
+    verdicts.expect("statements", in_order, "a page skips or repeats", page)
+    if page["cursor"]:
+        follows = numbers and numbers[0] in resumes_at[page["account"], page["cursor"]]
+        verdicts.expect("statements", follows, "a page does not follow the one before", page)
+    if numbers:
+        verdicts.expect("statements", cursor or numbers[-1] == 1, "a statement ends early", page)
+        resumes_at[page["account"], cursor].add(numbers[-1] - 1)
+    for entry in listed:
+        first = known.setdefault(entry["sequence"], entry)
+        verdicts.expect("statements", entry == first, "an entry changed", first, entry)
+
+
+def judge_statement(name, account, entries, verdicts):
+    balance = 0
+    for number, (sequence, entry) in enumerate(sorted(entries.items()), 1):
+        balance += entry["amount"]
+        if not verdicts.expect("statements", (sequence, entry["balance"]) == (number, balance), f"{name} jumps", entry):
+            break
+    listed = Counter((e["transfer"], e["amount"]) for n, e in entries.items() if n > bool(account.supply))
+    made = Counter([(t.key, -t.amount) for t in account.debits] + [(t.key, t.amount) for t in account.credits])
+    verdicts.expect("statements", listed == made, f"{name} has extra or missing entries", listed - made, made - listed)
+    for debit in account.debits:
+        entry = entries.get(debit.commit["reply"]["sequence"], {})
+        verdicts.expect("statements", entry.get("transfer") == debit.key, "a debit is misplaced", debit, entry)
+
+
+def judge_look_up(line, rivals, verdicts):
+    decided = [t for t in rivals if t.answers and t.answers[0]["reply"].get("code") != "idempotency_conflict"]
+    if not decided:
+        return
+    first, reply = decided[0].answers[0], line["reply"]
+    if line["status"] == 404:
+        # A 404 promises nothing while things break. In the calm, a paid transfer must be found.
+        verdicts.expect("look_ups", not (line.get("last") and first["status"] == 201), "not found", first, line)
+    elif line["status"] == 200:
+        fields = ("to", "amount", "balance", "sequence") if first["status"] == 201 else ("code",)
+        agrees = all(reply.get(field) == first["reply"][field] for field in fields)
+        verdicts.expect("look_ups", agrees, "a look-up gave another outcome", first, line)

@@ -1,0 +1,70 @@
+"""The promises, and for each, how often it was put to the test and how it failed."""
+
+from collections import Counter, defaultdict
+
+PROMISES = {
+    "kept": "1. A committed transfer is never lost, and is credited once",
+    "funds": "2. No balance goes negative",
+    "once": "3. A key is applied at most once, with one outcome",
+    "fresh": "4. Reads are linearizable for each account",
+    "constant": "5. Money is constant, and the audit shows it",
+    "owner": "6. A key has one owner at most",
+    "handoff": "7. A handoff refuses writes for 2 s at most",
+    "leader": "8. A failed leader is replaced within 1 s",
+    "majority": "9. A shard without a majority refuses; the others serve",
+    "power": "10. Shards serve within 5 s of a power cut's end",
+    "mends": "11. The cluster mends itself",
+    "overload": "12. Overload is refused early",
+    "input": "13. Bad input gets an error, and no node stops",
+    "reasons": "API: a rejection's reason is true",
+    "form": "API: answers have their documented form",
+    "statements": "History: statements are complete and in order",
+    "look_ups": "History: a look-up gives the transfer's outcome",
+}
+EXCHANGES = ("transfer", "read", "open", "page", "look_up", "audit", "shards", "handoff", "nonsense")
+
+
+class Verdicts:
+    def __init__(self, lines):
+        self.lines = lines
+        self.checks = Counter()
+        self.breaches = defaultdict(list)
+        self.longest = defaultdict(float)
+
+    def expect(self, promise, holds, breach, *evidence):
+        self.checks[promise] += 1
+        if not holds:
+            self.breaches[promise].append((breach, evidence))
+        return holds
+
+    def broken(self):
+        return set(self.breaches)
+
+    def report(self):
+        faults = Counter(fault["do"] for fault in self.lines["fault"])
+        faults.update(f"{blow} (in a storm)" for fault in self.lines["fault"] for blow in fault.get("blows", ()))
+        loads = [line["load"] for line in self.lines["machine"]] or [0]
+        out = [
+            "requests: " + listed({kind: len(self.lines[kind]) for kind in EXCHANGES}),
+            "answers to transfers: " + listed(Counter(map(answer, self.lines["transfer"]))),
+            "handoffs begun: " + listed(Counter(h["verb"] for h in self.lines["handoff"] if h["status"] == 202)),
+            "faults: " + listed(faults),
+            f"load average: {min(loads):.0f} to {max(loads):.0f}\n",
+        ]
+        for promise, text in PROMISES.items():
+            breaches = self.breaches.get(promise, [])
+            word = f"BROKEN x{len(breaches)}" if breaches else "held" if self.checks[promise] else "not tested"
+            longest = f", longest {self.longest[promise]:.2f} s" if promise in self.longest else ""
+            out.append(f"{word:12} {text} ({self.checks[promise]} checks{longest})")
+            for breach, evidence in breaches[:10]:
+                out.append(f"    {breach}")
+                out.extend(f"        {str(item)[:700]}" for item in evidence)
+        return "\n".join(out)
+
+
+def answer(line):
+    return (line["reply"] or {}).get("code", line["status"] or "silence")
+
+
+def listed(counts):
+    return ", ".join(f"{count} {name}" for name, count in counts.items() if count)

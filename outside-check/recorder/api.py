@@ -1,0 +1,82 @@
+"""The ledger's requests. Each goes to a random node, and into the record."""
+
+import asyncio
+import time
+
+from record import FINAL
+from recorder.web import Endpoint
+
+
+class Api:
+    def __init__(self, cluster, writer, rng):
+        self.nodes = {node["name"]: Endpoint(node["http"], cluster["token"]) for node in cluster["nodes"]}
+        self.writer = writer
+        self.rng = rng
+
+    async def call(self, kind, method, path, body=None, headers=None, patience=3.0, **about):
+        node = self.rng.choice(list(self.nodes))
+        start = time.time()
+        status, reply, heard = await self.nodes[node].call(method, path, body, headers or {}, patience)
+        if heard.get("idempotent-replayed") == "true":
+            about["replayed"] = True
+        self.writer.write(kind, node=node, start=start, end=time.time(), status=status, reply=reply, **about)
+        return status, reply
+
+    def transfer(self, key, payer, payee, amount, wait="settled", **about):
+        body = {"from": payer, "to": payee, "amount": amount, "wait": wait}
+        about.update(key=key, payer=payer, payee=payee, amount=amount)
+        return self.call("transfer", "POST", "/v1/transfers", body, {"Idempotency-Key": key}, **about)
+
+    def open(self, account, currency):
+        body = {"currency": currency}
+        return self.call("open", "PUT", f"/v1/accounts/{account}", body, account=account, currency=currency)
+
+    def read(self, account, **about):
+        return self.call("read", "GET", f"/v1/accounts/{account}", account=account, **about)
+
+    def page(self, account, limit, cursor=None, **about):
+        path = f"/v1/accounts/{account}/entries?limit={limit}" + (f"&cursor={cursor}" if cursor else "")
+        return self.call("page", "GET", path, account=account, limit=limit, cursor=cursor, **about)
+
+    def look_up(self, payer, key, **about):
+        return self.call("look_up", "GET", f"/v1/accounts/{payer}/transfers/{key}", payer=payer, key=key, **about)
+
+    def audit(self, **about):
+        return self.call("audit", "GET", "/v1/audit", patience=8.0, **about)
+
+    def shards(self):
+        return self.call("shards", "GET", "/v1/shards", patience=0.5)
+
+
+async def insist(request, statuses=FINAL, tries=20):
+    """Repeats `request()` until it gets one of `statuses`. None if it never does."""
+    for _ in range(tries):
+        status, reply = await request()
+        if status in statuses:
+            return reply
+        await asyncio.sleep(0.25)
+    return None
+
+
+async def each(items, action, at_once=64):
+    queue = iter(items)
+
+    async def work():
+        for item in queue:
+            await action(item)
+
+    await asyncio.gather(*(work() for _ in range(at_once)))
+
+
+async def open_loop(action, rate, stop, limit=1000):
+    """Starts `action()` at a steady rate, whatever became of the earlier ones, until `stop` is set."""
+    running = set()
+    due = time.time()
+    async with asyncio.TaskGroup() as group:
+        while not stop.is_set():
+            due = max(due + 1 / rate, time.time() - 0.1)
+            await asyncio.sleep(due - time.time())
+            if len(running) < limit:
+                task = group.create_task(action())
+                running.add(task)
+                task.add_done_callback(running.discard)

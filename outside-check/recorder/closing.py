@@ -1,0 +1,62 @@
+"""Once the faults are over: learns every outcome, and then asks for everything that the ledger holds."""
+
+import asyncio
+
+import record
+from recorder.api import each, insist
+
+SAMPLE = 20_000
+
+
+async def close_books(api, world, lines):
+    sent = {(t["key"], t["payer"], t["payee"], t["amount"]): False for t in lines["transfer"]}
+    for t in lines["transfer"]:
+        sent[t["key"], t["payer"], t["payee"], t["amount"]] |= t["status"] in record.FINAL
+
+    def resend(transfer):
+        return insist(lambda: api.transfer(*transfer))
+
+    await each([transfer for transfer, known in sent.items() if not known], resend)
+    await await_credits(api)
+
+    # Balances come before the last resends, which would put a lost transfer back.
+    accounts = {line["account"] for line in lines["open"]}
+    accounts |= {line["reply"]["reserve"] for line in lines["currency"] if line["status"] in (200, 201)}
+    await each(sorted(accounts), lambda account: insist(lambda: api.read(account, last=True), (200, 404)))
+    await insist(lambda: api.audit(last=True), (200,))
+    sample = api.rng.sample(sorted(sent), min(SAMPLE, len(sent)))
+    await each(sample, resend)
+    if world.has_history:
+        await each(sorted(accounts), lambda account: read_whole_statement(api, account), at_once=16)
+        await each(sample[:3000], lambda t: insist(lambda: api.look_up(t[1], t[0], last=True), (200, 404)))
+    await check_nothing_is_stuck(api)
+
+
+async def await_credits(api):
+    for _ in range(30):
+        status, reply = await api.audit()
+        if status == 200 and not any(total["in_flight"] for total in reply["currencies"]):
+            return
+        await asyncio.sleep(1)
+
+
+async def read_whole_statement(api, account):
+    cursor = None
+    while True:
+        reply = await insist(lambda: api.page(account, 100, cursor, last=True), (200, 404))
+        if not reply or not (cursor := reply.get("next")):
+            return
+
+
+async def check_nothing_is_stuck(api):
+    """A shard with an open handoff refuses another, so merging all into one shows that none is left."""
+    prefixes = None
+    for _ in range(150):
+        status, reply = await api.shards()
+        if status == 200:
+            prefixes = [shard["prefix"] for shard in reply["shards"]]
+            if prefixes == [""]:
+                break
+            await api.call("fold", "POST", "/v1/shards/merge", {"prefix": max(prefixes, key=len)})
+        await asyncio.sleep(0.2)
+    api.writer.write("folded", prefixes=prefixes)

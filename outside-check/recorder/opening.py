@@ -1,0 +1,46 @@
+"""Creates the currencies and the accounts that the clients use."""
+
+from dataclasses import dataclass
+
+from ids import bits_of, new_account, new_key
+from record import DEPTH
+from recorder.api import each, insist
+
+SUPPLY = 10**15
+WALLET = 1_000_000  # amounts are drawn from a range this wide, so that sums identify transfers
+
+
+@dataclass
+class World:
+    currency: str
+    wallets: list  # the first few are contended
+    foreign: list  # in another currency
+    probes: dict  # for each prefix, two accounts under it
+    has_history: bool  # whether the ledger offers statements and look-ups
+
+
+async def open_world(api):
+    rng = api.rng
+    wallets = [new_account(rng) for _ in range(1500)]
+    foreign = [new_account(rng) for _ in range(20)]
+    spare = [new_account(rng) for _ in range(500)]
+    prefixes = [f"{n:0{DEPTH}b}" for n in range(2**DEPTH)]
+    probes = {prefix: [a for a in spare if bits_of(a).startswith(prefix)][:2] for prefix in prefixes}
+    ours, theirs = (f"{letter}{rng.randrange(10**5):05}" for letter in "AB")
+    await fund(api, ours, wallets + sum(probes.values(), []))
+    await fund(api, theirs, foreign)
+    described = await insist(lambda: api.call("openapi", "GET", "/openapi.json"), (200,))
+    has_history = any(path.endswith("/entries") for path in described["paths"])
+    return World(ours, wallets, foreign, probes, has_history)
+
+
+async def fund(api, code, accounts):
+    create = lambda: api.call("currency", "PUT", f"/v1/currencies/{code}", {"supply": SUPPLY})
+    reserve = (await insist(create, (200, 201)))["reserve"]
+
+    async def one(account):
+        key = new_key(api.rng)
+        await insist(lambda: api.open(account, code), (200, 201))
+        await insist(lambda: api.transfer(key, reserve, account, WALLET))
+
+    await each(accounts, one)

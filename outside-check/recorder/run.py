@@ -1,0 +1,52 @@
+"""One recording, from the first account to the last read."""
+
+import asyncio
+import multiprocessing
+import random
+import resource
+from contextlib import closing
+
+import record
+from recorder.api import Api, open_loop
+from recorder.clients import Clients
+from recorder.closing import close_books
+from recorder.opening import open_world
+from recorder.probes import probe
+from recorder.steward import Steward
+
+PROCESSES = 4
+
+
+async def run(cluster, folder, seed, rate, meanwhile):
+    """Keeps `rate` actions a second going for as long as `meanwhile(steward)` takes."""
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    context = multiprocessing.get_context("spawn")
+    stop = context.Event()
+    with closing(record.Writer(folder, "steward")) as writer:
+        api = Api(cluster, writer, random.Random(f"{seed} steward"))
+        world = await open_world(api)
+        names = ["probes"] + [f"clients-{n}" for n in range(PROCESSES)]
+        shared = (cluster, folder, seed, rate / PROCESSES, world, stop)
+        processes = [context.Process(target=play, args=(name, *shared), daemon=True) for name in names]
+        for process in processes:
+            process.start()
+        steward = Steward(api, cluster)
+        working = asyncio.create_task(steward.run(stop))
+        try:
+            await meanwhile(steward)
+        finally:
+            stop.set()
+        await working
+        for process in processes:
+            process.join()
+            if process.exitcode:
+                raise RuntimeError("a client process failed, so the record is incomplete")
+    with closing(record.Writer(folder, "closing")) as writer:
+        await close_books(Api(cluster, writer, random.Random(f"{seed} closing")), world, record.read(folder))
+
+
+def play(name, cluster, folder, seed, rate, world, stop):
+    with closing(record.Writer(folder, name)) as writer:
+        api = Api(cluster, writer, random.Random(f"{seed} {name}"))
+        asyncio.run(probe(api, world, stop) if name == "probes" else open_loop(Clients(api, world).act, rate, stop))

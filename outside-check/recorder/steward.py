@@ -1,0 +1,53 @@
+"""The operator: splits and merges without rest, watches the shards, and audits."""
+
+import asyncio
+
+from record import DEPTH
+from recorder import nonsense
+from recorder.api import open_loop
+
+
+class Steward:
+    def __init__(self, api, cluster):
+        self.api, self.cluster = api, cluster
+        self.shards = []
+        self.hands_off = asyncio.Lock()  # whoever holds this keeps new handoffs from starting
+        self.begun = asyncio.Event()
+        self.latest = ""  # the range that the latest handoff moves
+
+    async def run(self, stop):
+        await asyncio.gather(
+            open_loop(self.watch, 10, stop),
+            open_loop(self.reshape, 2, stop, limit=2),
+            open_loop(self.api.audit, 2, stop),
+            open_loop(lambda: nonsense.send_garbage(self.api, self.cluster), 2, stop),
+        )
+
+    async def watch(self):
+        status, reply = await self.api.shards()
+        if status == 200:
+            self.shards = reply["shards"]
+
+    async def reshape(self):
+        async with self.hands_off:
+            prefixes = [shard["prefix"] for shard in self.shards]
+        splits = [("split", p, p + "1") for p in prefixes if len(p) < DEPTH]
+        merges = [("merge", p, p) for p in prefixes if p.endswith("1") and p[:-1] + "0" in prefixes]
+        if not splits + merges:
+            return
+        verb, prefix, moving = self.api.rng.choice(splits + merges * 2)
+        about = {"verb": verb, "moving": moving}
+        status, _ = await self.api.call("handoff", "POST", f"/v1/shards/{verb}", {"prefix": prefix}, **about)
+        if status == 202:
+            self.latest = moving
+            self.begun.set()
+
+    async def next_handoff(self):
+        """Waits a little for a handoff to begin, and returns the shard that gives in the latest one."""
+        self.begun.clear()
+        try:
+            await asyncio.wait_for(self.begun.wait(), 3)
+        except TimeoutError:
+            pass
+        lowest = self.latest.ljust(DEPTH, "0")
+        return next(shard for shard in self.shards if lowest.startswith(shard["prefix"]))

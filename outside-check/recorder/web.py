@@ -1,0 +1,51 @@
+"""Just enough HTTP/1.1. It never retries, so every attempt is in the record."""
+
+import asyncio
+import json
+from urllib.parse import urlsplit
+
+
+class Endpoint:
+    def __init__(self, url, token):
+        self.url = urlsplit(url)
+        self.headers = {"Host": self.url.netloc, "Content-Type": "application/json"}
+        if token:
+            self.headers["Authorization"] = f"Bearer {token}"
+        self.idle = []
+
+    async def call(self, method, path, body, headers, patience):
+        """The status and the JSON reply; 0 and None if there was no whole answer in time."""
+        payload = body if isinstance(body, bytes) else b"" if body is None else json.dumps(body).encode()
+        fields = {**self.headers, **headers, "Content-Length": len(payload)}
+        head = f"{method} {path} HTTP/1.1\r\n" + "".join(f"{k}: {v}\r\n" for k, v in fields.items())
+        writer = None
+        try:
+            async with asyncio.timeout(patience):
+                reader, writer = await self.connection()
+                writer.write(head.encode() + b"\r\n" + payload)
+                answer = await read_answer(reader)
+        except (OSError, EOFError):
+            if writer:
+                writer.transport.abort()
+            return 0, None, {}
+        self.idle.append((reader, writer))
+        return answer
+
+    async def connection(self):
+        while self.idle:
+            reader, writer = self.idle.pop()
+            if not (reader.at_eof() or writer.is_closing()):
+                return reader, writer
+            writer.transport.abort()
+        return await asyncio.open_connection(self.url.hostname, self.url.port, ssl=self.url.scheme == "https" or None)
+
+
+async def read_answer(reader):
+    status, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().strip().split("\r\n")
+    headers = {name.lower(): value.strip() for name, _, value in (line.partition(":") for line in lines)}
+    body = await reader.readexactly(int(headers.get("content-length", 0)))
+    try:
+        reply = json.loads(body)
+    except ValueError:
+        reply = {"not_json": body.decode(errors="replace")}
+    return int(status.split()[1]), reply, headers

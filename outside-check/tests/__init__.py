@@ -1,0 +1,1 @@
+"""Shows that the judge can fail."""
