@@ -142,7 +142,9 @@ impl World {
         let is_gone = |voter: &Member| self.has_lost(voter) && find(&census, voter).is_none();
         let waiting = || census.iter().filter(|(_, replica)| !replica.vouched);
         let is_short = |it: &ReplicaStatus| it.roster.voters.len() < self.shape().replicas.into();
-        let is_stuck = |it: &ReplicaStatus| !is_led(it.group) && (is_short(it) || it.roster.voters.iter().any(is_gone));
+        let lacks_voter =
+            |group| census.iter().any(|(_, it)| it.group == group && it.roster.voters.iter().any(is_gone));
+        let is_stuck = |it: &ReplicaStatus| !is_led(it.group) && (is_short(it) || lacks_voter(it.group));
         let needy = waiting().filter(|(_, it)| !is_harmed(it) && is_stuck(it));
         needy.map(|(node, _)| (*node, !waiting().any(|(at, it)| at == node && is_harmed(it)))).collect()
     }
