@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use check::Violation;
 use ledger::{GroupId, Marker};
+use wire::ReplicaId;
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum Failure {
@@ -15,6 +16,10 @@ pub enum Failure {
     Diverged { group: GroupId, index: u64 },
     #[error("two leaders: {group:?} had both in term {term}")]
     TwoLeaders { group: GroupId, term: u64 },
+    #[error("a replica came back after its tombstone: {0:?}")]
+    Revived(ReplicaId),
+    #[error("a copy failed its digest, though no fault had changed it")]
+    Spoiled,
     #[error("a node stopped: {0}")]
     Stopped(String),
     #[error("a sound disk was set aside: {0}")]

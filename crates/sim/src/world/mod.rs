@@ -205,6 +205,10 @@ impl World {
             self.trace(|| format!("  {from:?} > {to:?} {message:?}"));
         }
         self.count_message(&message);
+        // A digest covers up for a wrong copy so well that nothing else would show one.
+        if self.coverage[Path::SpoiledParcel] > 0 && !self.network.has_garbled {
+            return Err(Failure::Spoiled);
+        }
         match (from, to, message) {
             (Party::Node(from), Party::Node(to), Message::Packet(packet)) => {
                 self.hosts[to].tell(self.now, Event::Packet(self.addrs[from].clone(), packet));
@@ -281,6 +285,10 @@ impl World {
             Note::Dropped { replica, .. } => {
                 self.coverage.count(Path::Tombstone);
                 self.invariants.forget(node, *replica);
+                self.hosts[node].process.iter_mut().for_each(|process| process.dropped.push(*replica));
+            }
+            Note::Created { replica, .. } if self.hosts[node].process.iter().any(|it| it.dropped.contains(replica)) => {
+                return Err(Failure::Revived(*replica));
             }
             Note::Roster { roster, .. } => {
                 let is_growing = roster.voters.len() < self.shape.replicas.into();

@@ -29,13 +29,14 @@ pub struct Network {
     sent: u64,
     /// What a stall or an echo keeps until it is healed.
     kept: Vec<(FaultId, Envelope)>,
+    pub has_garbled: bool,
     latency: Duration,
     rng: SmallRng,
 }
 
 impl Network {
     pub fn new(latency: Duration, rng: SmallRng) -> Network {
-        Network { in_flight: BTreeMap::new(), sent: 0, kept: Vec::new(), latency, rng }
+        Network { in_flight: BTreeMap::new(), sent: 0, kept: Vec::new(), has_garbled: false, latency, rng }
     }
 
     pub fn send(&mut self, now: Duration, faults: &[(FaultId, Fault)], mut envelope: Envelope) {
@@ -47,7 +48,7 @@ impl Network {
                 (Fault::Stall { .. }, _) => return self.kept.push((id, envelope)),
                 (Fault::Echo { .. }, _) => self.kept.push((id, envelope.clone())),
                 (Fault::Lag(_), Message::Packet(packet)) => packet.messages.retain(|it| !it.is_replication()),
-                (Fault::Garble, Message::Packet(packet)) => garble(packet, &mut self.rng),
+                (Fault::Garble, Message::Packet(packet)) => self.has_garbled |= garble(packet, &mut self.rng),
                 (Fault::Weather(weather), _) => {
                     if self.rng.random_bool(weather.loss) {
                         return;
@@ -92,7 +93,9 @@ pub fn up_to(rng: &mut SmallRng, most: Duration) -> Duration {
     Duration::from_micros(rng.random_range(0..=most.as_micros() as u64))
 }
 
-fn garble(packet: &mut Packet, rng: &mut SmallRng) {
+/// Returns whether it changed anything.
+fn garble(packet: &mut Packet, rng: &mut SmallRng) -> bool {
+    let mut has_garbled = false;
     for message in &mut packet.messages {
         if let PeerMessage::Request(Request { op: Op::Peer(PeerOp::Import { parcel, .. }), .. }) = message
             && !parcel.contents.is_empty()
@@ -101,6 +104,8 @@ fn garble(packet: &mut Packet, rng: &mut SmallRng) {
             let mut contents = parcel.contents.to_vec();
             contents[rng.random_range(0..parcel.contents.len())] ^= 1;
             parcel.contents = contents.into();
+            has_garbled = true;
         }
     }
+    has_garbled
 }

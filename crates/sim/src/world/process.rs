@@ -5,6 +5,7 @@ use std::{collections::VecDeque, io, time::Duration};
 
 use disk::{Chore, Log, Memory, Opened, Snapshots};
 use node::{ArchiveTask, Effect, Event, LogWrite, Node, SnapshotId, SnapshotWrite};
+use wire::ReplicaId;
 
 const NEVER: Duration = Duration::MAX;
 
@@ -20,6 +21,8 @@ pub enum Thread {
 pub struct Process {
     pub node: Node,
     pub inbox: Vec<Event>,
+    /// The replicas that it has dropped in this run.
+    pub dropped: Vec<ReplicaId>,
     /// When each [`Thread`] next has something to do.
     due: [Duration; 5],
     log: Log<Memory>,
@@ -44,6 +47,7 @@ impl Process {
             node,
             inbox: Vec::new(),
             due: [now, NEVER, NEVER, NEVER, NEVER],
+            dropped: Vec::new(),
             log,
             log_queue: Vec::new(),
             chores: VecDeque::new(),

@@ -1,0 +1,133 @@
+//! Shows that the tests can fail: plants known bugs one at a time in a copy of the tree, and expects each to be caught.
+
+mod list;
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::{Command, ExitCode, Output},
+    time::Instant,
+};
+
+use anyhow::{Context, Result, ensure};
+use clap::Parser;
+
+use crate::list::Bug;
+
+/// Plants each bug of crates/sim/planted-bugs.toml in a copy of the tree, and checks that a test catches it
+#[derive(Parser)]
+struct Options {
+    /// Default: all of them
+    names: Vec<String>,
+    /// A bug has survived once this many seeds have passed
+    #[arg(long, default_value_t = 20_000)]
+    seeds: u64,
+    /// Default: one for each core
+    #[arg(long)]
+    threads: Option<usize>,
+}
+
+struct Copy {
+    tree: tempfile::TempDir,
+    /// Kept between runs, so that the dependencies are built once.
+    target: PathBuf,
+    threads: String,
+}
+
+fn main() -> Result<ExitCode> {
+    let options = Options::parse();
+    let mut bugs = list::bugs()?;
+    for name in &options.names {
+        ensure!(bugs.iter().any(|(known, _)| known == name), "no bug in planted-bugs.toml is called {name}");
+    }
+    bugs.retain(|(name, _)| options.names.is_empty() || options.names.contains(name));
+
+    let copy = Copy::new(options.threads.unwrap_or(std::thread::available_parallelism()?.get()))?;
+    let sound = copy.tree.path().join("sound-sim");
+    fs::copy(copy.build_sim()?, &sound)?;
+    let mut survivors = 0;
+    for (name, bug) in &bugs {
+        let start = Instant::now();
+        let evidence = match &bug.tests {
+            Some(arguments) => copy.catch_by_tests(bug, arguments),
+            None => copy.catch_by_seeds(bug, options.seeds, &sound),
+        };
+        let evidence = evidence.with_context(|| format!("planting {name}"))?;
+        let verdict = if evidence.is_some() { "caught" } else { "SURVIVED" };
+        println!("{verdict} in {:.0?}: {name}. {}.", start.elapsed(), bug.what);
+        survivors += usize::from(evidence.inspect(|evidence| println!("    {evidence:.150}")).is_none());
+    }
+    println!("{} of {} bugs were caught", bugs.len() - survivors, bugs.len());
+    Ok(if survivors == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+impl Copy {
+    fn new(threads: usize) -> Result<Copy> {
+        let original = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").canonicalize()?;
+        let tree = tempfile::tempdir()?;
+        let mut copy = Command::new("cp");
+        copy.current_dir(&original).args(["-R", "Cargo.toml", "Cargo.lock", "crates"]).arg(tree.path());
+        succeed(&mut copy)?;
+        Ok(Copy { target: original.join("target/planted"), tree, threads: threads.to_string() })
+    }
+
+    /// A seed counts only if it passes without the bug.
+    fn catch_by_seeds(&self, bug: &Bug, seeds: u64, sound: &Path) -> Result<Option<String>> {
+        let mut sim = Command::new(self.with(bug, || self.build_sim())?);
+        let run =
+            sim.args(["seeds", &format!("0..{seeds}"), "--failures", "1", "--threads", &self.threads]).output()?;
+        let printed = String::from_utf8_lossy(&run.stdout);
+        let failures = printed.lines().filter(|line| !line.contains(": panicked at")).filter_map(|line| {
+            let seed: u64 = line.strip_prefix("seed ")?.split_once(':')?.0.parse().ok()?;
+            Some((seed, line))
+        });
+        let Some((seed, line)) = failures.min() else { return Ok(None) };
+        succeed(Command::new(sound).args(["seeds", &format!("{seed}..{}", seed + 1)]))
+            .with_context(|| format!("seed {seed} fails even without the bug"))?;
+        Ok(Some(line.into()))
+    }
+
+    fn catch_by_tests(&self, bug: &Bug, arguments: &str) -> Result<Option<String>> {
+        let test = || {
+            let mut cargo = self.cargo("test");
+            cargo.args(arguments.split_whitespace());
+            cargo
+        };
+        succeed(&mut test()).context("the tests fail even without the bug")?;
+        let run = self.with(bug, || succeed(test().arg("--no-run")).and_then(|_| Ok(test().output()?)))?;
+        Ok(String::from_utf8_lossy(&run.stdout).lines().find(|line| line.ends_with("FAILED")).map(String::from))
+    }
+
+    /// Does `work` while the bug is in the copy.
+    fn with<T>(&self, bug: &Bug, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        let files = bug.edited_files(self.tree.path())?;
+        let mut sound = Vec::new();
+        for (path, edited) in files {
+            let path = self.tree.path().join(path);
+            sound.push((fs::read(&path)?, path.clone()));
+            fs::write(path, edited)?;
+        }
+        let result = work();
+        sound.into_iter().try_for_each(|(contents, path)| fs::write(path, contents))?;
+        result
+    }
+
+    fn build_sim(&self) -> Result<PathBuf> {
+        succeed(self.cargo("build").args(["-p", "sim", "--bin", "sim"]))?;
+        Ok(self.target.join("debug/sim"))
+    }
+
+    fn cargo(&self, verb: &str) -> Command {
+        let mut cargo = Command::new(env!("CARGO"));
+        cargo.current_dir(self.tree.path()).args([verb, "--offline", "--jobs", &self.threads]);
+        cargo.env("CARGO_TARGET_DIR", &self.target).env("CARGO_PROFILE_DEV_DEBUG", "false");
+        cargo
+    }
+}
+
+fn succeed(command: &mut Command) -> Result<Output> {
+    let output = command.output().with_context(|| format!("running {command:?}"))?;
+    let [out, errors] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    ensure!(output.status.success(), "{command:?} failed:\n{out}{errors}");
+    Ok(output)
+}
