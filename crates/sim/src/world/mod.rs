@@ -156,6 +156,10 @@ impl World {
         (0..self.hosts.len()).filter(|node| !self.hosts[*node].is_destroyed)
     }
 
+    pub fn is_running(&self, node: usize) -> bool {
+        self.hosts[node].process.is_some()
+    }
+
     /// What the node holds, or held when it was last up.
     pub fn replicas(&self, node: usize) -> Vec<ReplicaStatus> {
         let host = &self.hosts[node];

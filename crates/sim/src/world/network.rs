@@ -42,9 +42,12 @@ impl Network {
     pub fn send(&mut self, now: Duration, faults: &[(FaultId, Fault)], mut envelope: Envelope) {
         let (from, to) = (envelope.from, envelope.to);
         let mut arrival = now + self.latency + up_to(&mut self.rng, self.latency / 4);
-        for &(id, fault) in faults.iter().filter(|(_, fault)| fault.covers(from, to)) {
+        let faults = faults.iter().filter(|(_, fault)| fault.covers(from, to));
+        if faults.clone().any(|(_, fault)| matches!(fault, Fault::Cut { .. })) {
+            return;
+        }
+        for &(id, fault) in faults {
             match (fault, &mut envelope.message) {
-                (Fault::Cut { .. }, _) => return,
                 (Fault::Stall { .. }, _) => return self.kept.push((id, envelope)),
                 (Fault::Echo { .. }, _) => self.kept.push((id, envelope.clone())),
                 (Fault::Lag(_), Message::Packet(packet)) => packet.messages.retain(|it| !it.is_replication()),

@@ -1,0 +1,150 @@
+//! The language of the scripts. Nodes, accounts and transfers go by the names that the script gives them.
+
+use std::str::FromStr;
+
+use humantime::Duration;
+use ledger::{Invalid, Prefix};
+use wire::Stage;
+
+#[derive(goldenscript::Command)]
+pub enum Command {
+    /// Starts every script. Each group has three replicas, and the first node is called `founder`.
+    Cluster {
+        #[arg(key)]
+        nodes: usize,
+        #[arg(key)]
+        tail_bytes: Option<usize>,
+        #[arg(key)]
+        open_requests: Option<usize>,
+        /// Turns autoscaling on.
+        #[arg(key)]
+        split_above: Option<u32>,
+    },
+    /// Names the `leader`, a `follower`, the `followers` or the `replicas` of the shard that has this prefix's first
+    /// key; or the `receiver` (its leader) or a `newcomer` (a follower) in a handoff of that key.
+    Name(String, String, Bits),
+    /// Opens and funds an account, or `count` of them, whose keys start so.
+    Open {
+        name: String,
+        #[arg(key)]
+        under: Bits,
+        #[arg(key, optional)]
+        balance: u64,
+        #[arg(key)]
+        count: Option<usize>,
+    },
+
+    /// Calls wait for their answer for a second, or for `wait`. One that comes later is printed then.
+    Pay {
+        name: String,
+        from: String,
+        to: String,
+        amount: u64,
+        #[arg(key, optional)]
+        settled: bool,
+        #[arg(key, optional)]
+        client: usize,
+        #[arg(key)]
+        wait: Option<Duration>,
+    },
+    Retry {
+        name: String,
+        #[arg(key, optional)]
+        client: usize,
+    },
+    Read {
+        account: String,
+        #[arg(key, optional)]
+        client: usize,
+        #[arg(key)]
+        wait: Option<Duration>,
+    },
+    /// Starts `rate` transfers of 1 a second, for so long, and then waits for their answers.
+    Flood {
+        from: String,
+        to: String,
+        #[arg(key)]
+        rate: u32,
+        #[arg(key = "for")]
+        length: Duration,
+        #[arg(key)]
+        wait: Option<Duration>,
+    },
+    /// Runs until the handoff has ended, or to the very step at which it reaches `until`.
+    Split {
+        prefix: Bits,
+        #[arg(key)]
+        until: Option<StageName>,
+        #[arg(key)]
+        wait: Option<Duration>,
+    },
+    Merge {
+        prefix: Bits,
+        #[arg(key)]
+        until: Option<StageName>,
+    },
+    Trust(String),
+
+    Run(Duration),
+    /// Heals every fault, and runs until nothing is left to do.
+    Settle,
+    /// Prints the shards, or what one node believes.
+    Show(Option<String>),
+    /// Fails unless this many splits and merges have finished in all.
+    Expect {
+        #[arg(key, optional)]
+        splits: u64,
+        #[arg(key, optional)]
+        merges: u64,
+    },
+    BackUp(String),
+    /// Heals the faults that this command made, or all.
+    Heal(Option<String>),
+
+    Hold(StageName),
+    /// One way. Either end may also be `others` (nodes), `clients`, or `c0` or `c1`.
+    Cut(String, String),
+    Stall(String, String),
+    Echo(String, String),
+    /// From the other nodes, both ways.
+    Isolate(String),
+    /// The client reaches only these nodes.
+    Confine(String, String),
+    Lag(String),
+    Pause(String),
+    SlowDisk(String, Duration),
+    FailDisk(String),
+    Kill(String),
+    /// The machine loses power, and has it back at the healing.
+    Unplug(String),
+    /// These restart the node at once, through a power cut if `reboot`.
+    Wipe(String),
+    RollBack(String, #[arg(key = "reboot", optional)] bool),
+    Corrupt(String, #[arg(key = "reboot", optional)] bool),
+    Destroy(String),
+}
+
+/// A prefix. The empty one is written `root`.
+#[derive(Clone, Copy)]
+pub struct Bits(pub Prefix);
+
+impl FromStr for Bits {
+    type Err = Invalid;
+
+    fn from_str(text: &str) -> Result<Bits, Invalid> {
+        text.trim_start_matches("root").parse().map(Bits)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct StageName(pub Stage);
+
+impl FromStr for StageName {
+    type Err = Invalid;
+
+    fn from_str(text: &str) -> Result<StageName, Invalid> {
+        let stages = [Stage::Begun, Stage::Copying, Stage::Sealed, Stage::Activated];
+        let stage = stages.into_iter().find(|stage| format!("{stage:?}").eq_ignore_ascii_case(text));
+        stage.map(StageName).ok_or(Invalid("a stage is begun, copying, sealed or activated"))
+    }
+}

@@ -1,0 +1,46 @@
+//! Runs the scripts in `scripts/`, whose README says how to read and write one.
+
+mod cast;
+mod command;
+mod story;
+mod theatre;
+
+use std::{error::Error, path::Path};
+
+use check::{Outage, Time};
+use goldenscript::Context;
+use ledger::Prefix;
+use test_each_file::test_each_path;
+
+use crate::{command::Command, theatre::Theatre};
+
+type Result<T> = std::result::Result<T, Box<dyn Error>>;
+
+test_each_path! { in "crates/sim/scripts/hard-cases" as hard_cases => play }
+test_each_path! { in "crates/sim/scripts/traps" as traps => play }
+test_each_path! { in "crates/sim/scripts/disks" as disks => play }
+test_each_path! { in "crates/sim/scripts/overload" as overload => play }
+
+fn play(script: &Path) {
+    goldenscript::run(&mut Runner(None), script).unwrap();
+}
+
+struct Runner(Option<Theatre>);
+
+impl goldenscript::Runner for Runner {
+    type Command = Command;
+
+    fn run(&mut self, command: &Command, _: &Context) -> Result<String> {
+        match &mut self.0 {
+            Some(theatre) => theatre.perform(command),
+            None => Ok(self.0.insert(Theatre::open(command)?)).map(|_| String::new()),
+        }
+    }
+
+    /// Every script ends as a seeded run does. How long things take is for the script itself to say.
+    fn end_script(&mut self) -> Result<()> {
+        let always = Outage { prefix: Prefix::ROOT, from: Time(0), until: Time::NEVER, total: true };
+        let world = &mut self.0.as_mut().ok_or("the script is empty")?.world;
+        Ok(world.finish(vec![always]).map_err(|failure| failure.to_string())?)
+    }
+}

@@ -1,0 +1,123 @@
+//! Puts what has happened into words. It leaves out times, ids and which node did what, so that a script changes
+//! only when behaviour does.
+
+use std::{collections::BTreeMap, fmt::Write};
+
+use client::{Ask, PayError, Reply};
+use ledger::{Handoff, Marker, Prefix, Rejection};
+use sim::{Call, World};
+use wire::{Note, Role, Stage};
+
+#[derive(Default)]
+pub struct Story {
+    /// In the order in which they began, each with the stages reached and how many of those have been told.
+    handoffs: Vec<(Handoff, Vec<Stage>, usize)>,
+    /// Calls that are still to be told of, each with its name and what was last said of it.
+    calls: BTreeMap<usize, (String, String)>,
+    pub elections: u64,
+}
+
+impl Story {
+    pub fn follow(&mut self, call: usize, name: String) {
+        self.calls.insert(call, (name, String::new()));
+    }
+
+    pub fn hear(&mut self, world: &mut World) {
+        for (_, note) in world.take_notes() {
+            self.elections += u64::from(matches!(note, Note::Leads { .. }));
+            let Note::Handoff { handoff, stage } = note else { continue };
+            match self.handoffs.iter_mut().find(|(known, ..)| *known == handoff) {
+                Some((_, stages, _)) => stages.extend(Some(stage).filter(|stage| Some(stage) > stages.last())),
+                None => self.handoffs.push((handoff, vec![stage], 0)),
+            }
+        }
+    }
+
+    pub fn handoffs(&self) -> usize {
+        self.handoffs.len()
+    }
+
+    pub fn has_reached(&self, handoff: usize, stage: Stage) -> bool {
+        self.handoffs.get(handoff).is_some_and(|(_, stages, _)| stages.last() >= Some(&stage))
+    }
+
+    /// What is new. Handoffs that shards begin by themselves are left out: their number depends on timing.
+    pub fn tell(&mut self, world: &World) -> String {
+        let mut text = String::new();
+        for (handoff, stages, told) in &mut self.handoffs {
+            let news: Vec<String> = stages[*told..].iter().map(|stage| format!("{stage:?}").to_lowercase()).collect();
+            *told = stages.len();
+            if !news.is_empty() && !world.shape().policy.autoscale {
+                let kind = if handoff.is_split() { "split" } else { "merge" };
+                writeln!(text, "{kind} of {}: {}", bits(handoff.giver.prefix), news.join(", ")).unwrap();
+            }
+        }
+        self.calls.retain(|call, (name, said)| {
+            let call = &world.calls()[*call];
+            if let Some(state) = state_of(call).filter(|state| state != said) {
+                writeln!(text, "{name}: {state}").unwrap();
+                *said = state;
+            }
+            call.is_open()
+        });
+        text
+    }
+}
+
+fn state_of(call: &Call) -> Option<String> {
+    Some(match call.reply.as_ref().map(|(_, reply)| reply) {
+        None | Some(Reply::Begun(Ok(_))) if matches!(call.ask, Ask::Split(_) | Ask::Merge(_)) => return None,
+        None => "no answer yet".into(),
+        Some(Reply::Paid(Ok(commit))) => {
+            let status = if call.settled.is_some() { "settled" } else { "committed" };
+            format!("{status} as entry {} of the payer, leaving {}", commit.sequence, commit.balance)
+        }
+        Some(Reply::Paid(Err(PayError::Rejected { reason: Rejection::InsufficientFunds { balance, .. }, .. }))) => {
+            format!("rejected, as the payer had {balance}")
+        }
+        Some(Reply::Read(Ok(Some(account)))) => format!("balance {}", account.balance),
+        Some(Reply::Begun(Err(error))) => format!("refused: {error}"),
+        Some(Reply::Trusted(Ok(replicas))) => format!("{replicas} trusted"),
+        Some(other) => format!("{other:?}"),
+    })
+}
+
+pub fn shards(world: &World) -> String {
+    let mut markers: Vec<Marker> = world.groups().values().filter_map(|group| group.serving).collect();
+    markers.sort();
+    format!("served: {}\n", markers.into_iter().map(marker).collect::<Vec<_>>().join(", "))
+}
+
+pub fn node(world: &World, name: &str, node: usize) -> String {
+    let replicas = world.replicas(node).into_iter().map(|replica| {
+        let ahead = world.nodes().flat_map(|other| world.replicas(other)).filter(|it| it.group == replica.group);
+        let behind = ahead.map(|it| it.commands - replica.commands.min(it.commands)).max().unwrap_or(0);
+        let remarks = [
+            (replica.role == Role::Leader).then(|| "leading".into()),
+            (!replica.vouched).then(|| "unvouched".into()),
+            replica.handoff.map(|(_, stage)| format!("{stage:?}").to_lowercase()),
+            (behind >= 50_000).then(|| "over 50,000 operations behind".into()),
+        ];
+        [Some(replica.marker.map_or("no keys".into(), marker))].into_iter().chain(remarks).flatten().collect()
+    });
+    let mut replicas: Vec<String> = replicas.map(|words: Vec<String>| words.join(", ")).collect();
+    replicas.sort();
+    if replicas.is_empty() {
+        replicas.push("no replica".into());
+    }
+    if world.files(node).iter().any(|file| file.starts_with("rejected")) {
+        replicas.push("its old files are set aside".into());
+    }
+    if !world.is_running(node) {
+        replicas = vec!["stopped".into()];
+    }
+    format!("{name}: {}\n", replicas.join("; "))
+}
+
+fn marker(marker: Marker) -> String {
+    format!("{} in epoch {}", bits(marker.prefix), marker.epoch.0)
+}
+
+pub fn bits(prefix: Prefix) -> String {
+    if prefix == Prefix::ROOT { "root".into() } else { prefix.to_string() }
+}

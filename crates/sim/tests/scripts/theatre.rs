@@ -1,0 +1,243 @@
+//! Carries out a script's commands on a simulated cluster.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use client::{Ask, Wait};
+use disk::Sizes;
+use ledger::{AccountId, Currency, Prefix, Transfer, TransferId};
+use node::Limits;
+use sim::{Damage, Fault, FaultId, Parties, Party, Path, Shape, World};
+use wire::{Hold, Policy, Stage};
+
+use crate::{
+    Result,
+    cast::Cast,
+    command::{Command, StageName},
+    story::{self, Story},
+};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+pub struct Theatre {
+    pub world: World,
+    cast: Cast,
+    story: Story,
+    currency: Currency,
+    accounts: BTreeMap<String, Vec<AccountId>>,
+    transfers: BTreeMap<String, Transfer>,
+    /// Each with the command that made it.
+    faults: Vec<(&'static str, FaultId)>,
+    last_id: u128,
+}
+
+impl Theatre {
+    pub fn open(command: &Command) -> Result<Theatre> {
+        let &Command::Cluster { nodes, tail_bytes, open_requests, split_above } = command else {
+            return Err("a script starts with `cluster`".into());
+        };
+        let usual = Limits::default();
+        let (autoscale, merge_below) = (split_above.is_some(), split_above.map(|ops| ops / 3));
+        let shape = Shape {
+            nodes,
+            clients: 2,
+            replicas: 3,
+            max_depth: 4,
+            policy: Policy { autoscale, split_above, merge_below, merge_after: 2 * SECOND },
+            limits: Limits {
+                tail_bytes: tail_bytes.unwrap_or(usual.tail_bytes),
+                open_requests: open_requests.unwrap_or(usual.open_requests),
+                ..usual
+            },
+            sizes: Sizes::default(),
+            network_latency: Duration::from_micros(200),
+            disk_latency: Duration::from_micros(200),
+            event_cost: Duration::from_micros(2),
+        };
+        let mut world = World::new(shape, 0, std::env::var_os("TRACE").is_some().into())?;
+        world.back_up(0);
+        let currency = "PNY".parse()?;
+        world.ask(0, Ask::Issue(currency, 1_000_000_000.try_into()?))?;
+        world.settle()?;
+        let (story, accounts, transfers, faults) = Default::default();
+        Ok(Theatre { cast: Cast::new(&world), world, story, currency, accounts, transfers, faults, last_id: 0 })
+    }
+
+    pub fn perform(&mut self, command: &Command) -> Result<String> {
+        let patience = |wait: &Option<humantime::Duration>| wait.map_or(SECOND, Duration::from);
+        let mut said = String::new();
+        match command {
+            Command::Name(name, part, prefix) => self.cast.name(&self.world, name, part, prefix.0)?,
+            Command::Open { name, under, balance, count } => self.open_accounts(name, under.0, *balance, count)?,
+            Command::Pay { name, from, to, amount, settled, client, wait } => {
+                let transfer = self.transfer(self.accounts(from)?[0], self.accounts(to)?[0], *amount)?;
+                self.transfers.insert(name.clone(), transfer);
+                let until = if *settled { Wait::Settled } else { Wait::Committed };
+                self.call(name.clone(), *client, Ask::Pay(transfer, until), patience(wait))?;
+            }
+            Command::Retry { name, client } => {
+                let transfer = *self.transfers.get(name).ok_or("no transfer has that name")?;
+                self.call(format!("{name} again"), *client, Ask::Pay(transfer, Wait::Committed), SECOND)?;
+            }
+            Command::Read { account, client, wait } => {
+                self.call(account.clone(), *client, Ask::Read(self.accounts(account)?[0]), patience(wait))?;
+            }
+            Command::Flood { from, to, rate, length, wait } => {
+                said = self.flood(from, to, *rate, **length, patience(wait))?
+            }
+            Command::Split { prefix, until, wait } => self.hand_off(Ask::Split(prefix.0), *until, patience(wait))?,
+            Command::Merge { prefix, until } => self.hand_off(Ask::Merge(prefix.0), *until, SECOND)?,
+            Command::Trust(name) => {
+                for node in self.cast.nodes(name)? {
+                    self.call(name.clone(), 0, Ask::Trust(Party::Node(node).addr()), SECOND)?;
+                }
+            }
+            Command::Run(span) => self.run_until(**span, |_| false)?,
+            Command::Settle => self.world.settle()?,
+            Command::Show(None) => said = story::shards(&self.world),
+            Command::Show(Some(name)) => {
+                let nodes = self.cast.nodes(name)?.into_iter();
+                let mut lines: Vec<String> = nodes.map(|node| story::node(&self.world, name, node)).collect();
+                lines.sort();
+                said = lines.concat();
+            }
+            Command::Expect { splits, merges } => {
+                let done = [Path::Split, Path::Merge].map(|path| self.world.coverage()[path]);
+                if done[0] < *splits || done[1] < *merges {
+                    return Err(format!("only {done:?} splits and merges have finished").into());
+                }
+            }
+            Command::BackUp(name) => self.cast.nodes(name)?.into_iter().for_each(|node| self.world.back_up(node)),
+            Command::Heal(kind) => {
+                let healed =
+                    self.faults.extract_if(.., |(made_by, _)| kind.as_ref().is_none_or(|kind| kind == made_by));
+                let healed: Vec<_> = healed.collect();
+                healed.first().ok_or("there is no such fault to heal")?;
+                healed.into_iter().try_for_each(|(_, fault)| self.world.heal(fault))?;
+            }
+            fault => self.inject(fault)?,
+        }
+        self.story.hear(&mut self.world);
+        Ok(self.story.tell(&self.world) + &said)
+    }
+
+    fn inject(&mut self, command: &Command) -> Result<()> {
+        let cast = &self.cast;
+        let each =
+            |name, fault: &dyn Fn(usize) -> Fault| Result::Ok(cast.nodes(name)?.into_iter().map(fault).collect());
+        let link = |from, to, fault: fn(Parties, Parties) -> Fault| cast.ends(from, to).map(|(a, b)| vec![fault(a, b)]);
+        let crash = |name, loses_power, damage| each(name, &|node| Fault::Crash { node, loses_power, damage });
+        let (kind, faults): (_, Vec<Fault>) = match command {
+            Command::Hold(stage) => ("hold", vec![Fault::Hold(Hold { prefix: Prefix::ROOT, stage: stage.0 })]),
+            Command::Cut(from, to) => ("cut", link(from, to, |from, to| Fault::Cut { from, to, both_ways: false })?),
+            Command::Stall(from, to) => ("stall", link(from, to, |from, to| Fault::Stall { from, to })?),
+            Command::Echo(from, to) => ("echo", link(from, to, |from, to| Fault::Echo { from, to })?),
+            Command::Isolate(name) => {
+                ("isolate", link(name, "others", |from, to| Fault::Cut { from, to, both_ways: true })?)
+            }
+            Command::Confine(client, name) => {
+                let (from, to) = (cast.parties(client)?, Parties::NODES.without(cast.parties(name)?));
+                ("confine", vec![Fault::Cut { from, to, both_ways: true }])
+            }
+            Command::Lag(name) => ("lag", each(name, &Fault::Lag)?),
+            Command::Pause(name) => ("pause", each(name, &|node| Fault::Pause { node, suspended: true })?),
+            Command::SlowDisk(name, delay) => {
+                ("slow_disk", each(name, &|node| Fault::SlowDisk { node, delay: **delay })?)
+            }
+            Command::FailDisk(name) => {
+                ("fail_disk", each(name, &|node| Fault::FailingDisk { node, after: 1, loses_power: false })?)
+            }
+            Command::Kill(name) => ("kill", crash(name, false, None)?),
+            Command::Unplug(name) => ("unplug", crash(name, true, None)?),
+            Command::Wipe(name) => ("wipe", crash(name, true, Some(Damage::Wipe))?),
+            Command::RollBack(name, reboot) => ("roll_back", crash(name, *reboot, Some(Damage::Rollback))?),
+            Command::Corrupt(name, reboot) => ("corrupt", crash(name, *reboot, Some(Damage::FlipBits(16)))?),
+            Command::Destroy(name) => ("destroy", crash(name, true, Some(Damage::Destroy))?),
+            _ => return Err("a script has only one cluster".into()),
+        };
+        for fault in faults {
+            let id = self.world.inject(fault)?;
+            match fault {
+                Fault::Crash { damage: Some(_), .. } => self.world.heal(id)?,
+                _ => self.faults.push((kind, id)),
+            }
+        }
+        Ok(())
+    }
+
+    fn run_until(&mut self, patience: Duration, is_done: impl Fn(&Theatre) -> bool) -> Result<()> {
+        let deadline = self.world.now() + patience;
+        while !is_done(self) && self.world.step(deadline)? {
+            self.story.hear(&mut self.world);
+        }
+        Ok(())
+    }
+
+    fn call(&mut self, name: String, client: usize, ask: Ask, patience: Duration) -> Result<()> {
+        let call = self.world.ask(client, ask)?;
+        self.story.follow(call, name);
+        self.run_until(patience, |theatre| !theatre.world.calls()[call].is_open())
+    }
+
+    fn hand_off(&mut self, ask: Ask, until: Option<StageName>, patience: Duration) -> Result<()> {
+        let name = match ask {
+            Ask::Split(prefix) => format!("split {}", story::bits(prefix)),
+            _ => "merge".into(),
+        };
+        let (handoff, call) = (self.story.handoffs(), self.world.ask(0, ask)?);
+        self.story.follow(call, name);
+        let stage = until.map_or(Stage::Released, |stage| stage.0);
+        self.run_until(patience, |theatre| theatre.story.has_reached(handoff, stage))?;
+        // Followers hear of the last commit with the next heartbeat.
+        if until.is_none() { self.run_until(SECOND / 10, |_| false) } else { Ok(()) }
+    }
+
+    fn accounts(&self, name: &str) -> Result<Vec<AccountId>> {
+        Ok(self.accounts.get(name).ok_or(format!("no account is called {name}"))?.clone())
+    }
+
+    fn transfer(&mut self, from: AccountId, to: AccountId, amount: u64) -> Result<Transfer> {
+        self.last_id += 1;
+        Ok(Transfer { id: TransferId::new(self.world.date(), self.last_id), from, to, amount: amount.try_into()? })
+    }
+
+    fn open_accounts(&mut self, name: &str, under: Prefix, balance: u64, count: &Option<usize>) -> Result<()> {
+        let ids = (self.last_id + 1..).map(AccountId::from).filter(|id| under.contains(id.key()));
+        let accounts: Vec<AccountId> = ids.take(count.unwrap_or(1)).collect();
+        for &account in &accounts {
+            self.last_id = self.last_id.max(account.into());
+            let funding = self.transfer(AccountId::reserve(self.currency), account, balance.max(1))?;
+            let funding = (balance > 0).then_some(Ask::Pay(funding, Wait::Settled));
+            for ask in [Ask::Open(account, self.currency)].into_iter().chain(funding) {
+                let call = self.world.ask(0, ask)?;
+                self.run_until(SECOND, |theatre| !theatre.world.calls()[call].is_open())?;
+            }
+        }
+        self.accounts.insert(name.into(), accounts);
+        Ok(())
+    }
+
+    fn flood(&mut self, from: &str, to: &str, rate: u32, length: Duration, patience: Duration) -> Result<String> {
+        let pairs = self.accounts(from)?.into_iter().cycle().zip(self.accounts(to)?.into_iter().cycle());
+        let count = (length.as_secs_f64() * f64::from(rate)) as usize;
+        let (first, open) = (self.world.calls().len(), self.world.open_calls());
+        let (elections, refusals) = (self.story.elections, self.world.coverage()[Path::Overloaded]);
+        for (from, to) in pairs.take(count) {
+            let transfer = self.transfer(from, to, 1)?;
+            self.world.ask(0, Ask::Pay(transfer, Wait::Committed))?;
+            self.run_until(SECOND / rate, |_| false)?;
+        }
+        self.run_until(patience, |theatre| theatre.world.open_calls() <= open)?;
+
+        let is_committed = |call: &&sim::Call| matches!(call.reply, Some((_, client::Reply::Paid(Ok(_)))));
+        let committed = self.world.calls()[first..].iter().filter(is_committed).count();
+        let mut said = format!("flood: {committed} of {count} committed\n");
+        if self.world.coverage()[Path::Overloaded] > refusals {
+            said += "flood: some were told to try again\n";
+            // New shards have elections of their own.
+            if !self.world.shape().policy.autoscale {
+                said += &format!("flood: {} elections\n", self.story.elections - elections);
+            }
+        }
+        Ok(said)
+    }
+}
