@@ -9,7 +9,7 @@ use mio::net::TcpStream;
 use node::{ClientId, Event};
 use wire::{Addr, Answer, FrameError, Hello, MAX_FRAME_BYTES, Request, Response};
 
-use crate::socket::Unsent;
+use crate::{seats::Seat, socket::Unsent};
 
 const HELLO_BYTES: usize = 1 << 10;
 const CLIENT_FRAME_BYTES: usize = 1 << 20;
@@ -31,6 +31,7 @@ pub struct Connection {
     pub id: ClientId,
     pub caller: Caller,
     socket: TcpStream,
+    _seat: Seat,
     /// The socket may hold more bytes.
     readable: bool,
     /// The end of the stream is on its way, and no further event will announce it.
@@ -44,11 +45,12 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(id: ClientId, socket: TcpStream) -> Connection {
+    pub fn new(id: ClientId, socket: TcpStream, seat: Seat) -> Connection {
         Connection {
             id,
             caller: Caller::Unknown,
             socket,
+            _seat: seat,
             readable: false,
             ending: false,
             partial: Vec::new(),

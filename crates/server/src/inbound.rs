@@ -4,18 +4,19 @@
 use std::{
     collections::VecDeque,
     io::{self, ErrorKind},
-    time::Duration,
 };
 
-use mio::{Interest, Registry, net::TcpListener};
+use mio::{
+    Interest, Registry,
+    net::{TcpListener, TcpStream},
+};
 use node::{ClientId, Event};
 use slab::Slab;
 use wire::Response;
 
 use crate::{
     connection::{Caller, Connection, NODE_READ_BYTES},
-    outbound::MAX_LINKS,
-    socket,
+    seats::{MAX_SEATS, Seats},
     tokens::Source,
 };
 
@@ -24,23 +25,21 @@ const ACCEPTS: usize = 64;
 const CLIENT_READS: usize = 512;
 const CLIENT_REQUESTS: usize = 8192;
 
-/// A client that leaves this much unread, or anything for this long, is closed.
+/// A client that leaves this much unread is closed.
 const UNSENT_BYTES: usize = 16 << 20;
-const PATIENCE: Duration = Duration::from_secs(10);
 
 /// Over all clients. Beyond it, those that hold more than a little are closed.
 const HELD_BYTES: usize = 256 << 20;
 const A_LITTLE_BYTES: usize = 16 << 10;
 
 /// A [`ClientId`] is a serial number and then this many bits of slot.
-const SLOT_BITS: u32 = 22;
+const SLOT_BITS: u32 = MAX_SEATS.ilog2();
 
 pub struct Inbound {
     listener: TcpListener,
     accepting: bool,
     accepted: u64,
-    max_connections: usize,
-    max_clients: usize,
+    seats: Seats,
     connections: Slab<Connection>,
     held_bytes: usize,
     /// The connections that have input, each once.
@@ -53,19 +52,14 @@ pub struct Inbound {
 }
 
 impl Inbound {
-    /// `open_files` is the process's limit. Clients never get so many that the log or another node goes without.
-    pub fn new(listener: std::net::TcpListener, registry: &Registry, open_files: usize) -> io::Result<Inbound> {
-        socket::give_up_after((&listener).into(), PATIENCE)?;
+    pub fn new(listener: std::net::TcpListener, registry: &Registry, seats: Seats) -> io::Result<Inbound> {
         let mut listener = TcpListener::from_std(listener);
         registry.register(&mut listener, Source::Listener.into(), Interest::READABLE)?;
-        let reserve = (2 * MAX_LINKS).min(open_files / 4);
-        let max_connections = (open_files - reserve).min(1 << SLOT_BITS);
         Ok(Inbound {
             listener,
             accepting: false,
             accepted: 0,
-            max_connections,
-            max_clients: max_connections - reserve / 2,
+            seats,
             connections: Slab::new(),
             held_bytes: 0,
             nodes: VecDeque::new(),
@@ -109,7 +103,7 @@ impl Inbound {
         let mut requests = 0;
         for _ in 0..self.clients.len().min(CLIENT_READS) {
             let id = self.clients.pop_front().expect("counted");
-            let full = self.connections.len() > self.max_clients;
+            let full = self.seats.are_scarce();
             self.serve(id, |connection, buffer, _| {
                 let new = connection.caller == Caller::Unknown;
                 connection.receive(buffer, &mut |event| {
@@ -147,21 +141,23 @@ impl Inbound {
                 return;
             }
             match self.listener.accept() {
-                Ok((mut socket, _)) if self.connections.len() < self.max_connections => {
-                    let entry = self.connections.vacant_entry();
-                    let (token, both) =
-                        (Source::Connection(entry.key()).into(), Interest::READABLE | Interest::WRITABLE);
-                    if socket.set_nodelay(true).and_then(|()| registry.register(&mut socket, token, both)).is_ok() {
-                        self.accepted += 1;
-                        let id = ClientId(self.accepted << SLOT_BITS | entry.key() as u64);
-                        entry.insert(Connection::new(id, socket));
-                    }
-                }
-                Ok(_) => {}
+                Ok((socket, _)) => self.seat(registry, socket),
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
                 // Either nobody waits or the system is short of something. The next caller wakes the listener again.
                 Err(_) => self.accepting = false,
             }
+        }
+    }
+
+    /// Closes the socket if there is no room for it.
+    fn seat(&mut self, registry: &Registry, mut socket: TcpStream) {
+        let Some(seat) = self.seats.take() else { return };
+        let entry = self.connections.vacant_entry();
+        let (token, both) = (Source::Connection(entry.key()).into(), Interest::READABLE | Interest::WRITABLE);
+        if socket.set_nodelay(true).and_then(|()| registry.register(&mut socket, token, both)).is_ok() {
+            self.accepted += 1;
+            let id = ClientId(self.accepted << SLOT_BITS | entry.key() as u64);
+            entry.insert(Connection::new(id, socket, seat));
         }
     }
 

@@ -22,6 +22,7 @@ mod inbox;
 pub mod local;
 mod machine;
 mod outbound;
+mod seats;
 mod socket;
 mod start;
 mod tokens;

@@ -11,7 +11,6 @@ use anyhow::{Context, Result};
 use disk::{Opened, Standing};
 use mio::Poll;
 use node::Config;
-use rustix::process::{Resource, getrlimit};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 use socket2::{Domain, Socket, Type};
 use wire::{Charter, ClusterId, Policy};
@@ -27,11 +26,16 @@ use crate::{
     inbound::Inbound,
     inbox::Postbox,
     outbound::Outbound,
+    seats::Seats,
+    socket::give_up_after,
     writers::Writers,
 };
 
 /// Notes that wait for a drill to read them.
 const NOTES: usize = 4096;
+
+/// A client that reads nothing of what it is sent for this long is closed.
+const PATIENCE: Duration = Duration::from_secs(10);
 
 pub struct Options {
     /// For clients and other nodes, as `host:port`.
@@ -69,14 +73,14 @@ pub fn serve(folder: &DataFolder, config: &Config, options: &Options) -> Result<
 
     let poll = Poll::new()?;
     let (postbox, inbox) = Postbox::new(poll.registry())?;
-    let open_files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
-    let inbound = Inbound::new(listen(frames, "--listen")?, poll.registry(), open_files)?;
+    let seats = Seats::new();
+    let inbound = Inbound::new(listen(frames, "--listen")?, poll.registry(), seats.clone())?;
     let outbound = Outbound::new(config.addr.clone(), postbox.clone());
     let writers = Writers::spawn(log, snapshots, &postbox)?;
     let archiver = Archiver::spawn(options.archive.clone(), postbox.clone())?;
     let notes = tokio::sync::broadcast::Sender::new(if options.drill { NOTES } else { 1 });
     let controls = options.drill.then(|| drill::router(postbox, notes.subscribe()));
-    door::open(listen(http, "--http")?, config.addr.clone(), controls.unwrap_or_default())?;
+    door::open(listen(http, "--http")?, seats, config.addr.clone(), controls.unwrap_or_default())?;
 
     let stop = stop_signal()?;
     tracing::info!("{} serves on {}, and HTTP on {}", config.name, config.addr, options.http);
@@ -98,6 +102,8 @@ fn bind(addr: &str, flag: &str) -> Result<Socket> {
         let socket = Socket::new(Domain::for_address(addr), Type::STREAM, None)?;
         socket.set_reuse_address(true)?;
         socket.set_nonblocking(true)?;
+        // Each connection inherits this.
+        give_up_after((&socket).into(), PATIENCE)?;
         socket.bind(&addr.into())?;
         Ok(socket)
     };

@@ -1,6 +1,6 @@
 //! Folders that are busy, foreign, wiped, full or without power.
 
-use std::{fs, process::Command, time::Duration};
+use std::{fs, io, time::Duration};
 
 use wire::{DiskId, Role};
 
@@ -96,17 +96,15 @@ fn a_damaged_folder_is_set_aside_and_its_node_joins_anew() {
 #[test]
 fn a_failed_write_stops_the_node_and_loses_nothing_acknowledged() {
     let mut bench = Bench::start(1);
-    bench.cluster.nodes[0].kill();
     // In blocks of 512 bytes: room for the first few segments, and not for the next.
-    let mut limited = Command::new("sh");
-    limited.args(["-c", "ulimit -f 2048; exec \"$@\"", "sh"]).args(&bench.cluster.nodes[0].command);
-    let limited = std::thread::spawn(move || limited.output().unwrap());
+    let mut limited = bench.limit("-f 2048");
     let (mut sent, mut acknowledged) = (0, 0);
-    while !limited.is_finished() {
+    while limited.0.try_wait().unwrap().is_none() {
         sent += 1000;
         acknowledged += bench.pay_within(1000, Duration::from_secs(2)).iter().flatten().count() as u64;
     }
-    assert_fails(&limited.join().unwrap(), "free some space");
+    assert_eq!(limited.0.wait().unwrap().code(), Some(1));
+    assert!(io::read_to_string(limited.0.stderr.take().unwrap()).unwrap().contains("free some space"));
     bench.cluster.nodes[0].start().unwrap();
     assert!(acknowledged > 0 && (acknowledged..=sent).contains(&bench.balance()));
 }

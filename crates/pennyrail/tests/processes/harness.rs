@@ -2,7 +2,7 @@
 
 use std::{
     ffi::OsStr,
-    process::{Command, Output},
+    process::{Child, Command, Output, Stdio},
     thread,
     time::{Duration, Instant},
 };
@@ -70,6 +70,14 @@ impl Bench {
         self.runtime.block_on(self.client.with_timeout(Duration::from_secs(3)).account(wallet())).is_ok()
     }
 
+    /// Starts the first node again under a `ulimit`.
+    pub fn limit(&mut self, limit: &str) -> Running {
+        let node = &mut self.cluster.nodes[0];
+        node.kill();
+        let script = format!("ulimit {limit}; exec \"$@\"");
+        Running::spawn(Command::new("sh").args(["-c", &script, "sh"]).args(&node.command).stderr(Stdio::piped()))
+    }
+
     pub fn leader(&mut self) -> usize {
         let shards = self.cluster.wait_until_serving(PATIENCE).unwrap();
         self.cluster.nodes.iter().position(|node| node.addr == shards[0].leader).unwrap()
@@ -79,6 +87,22 @@ impl Bench {
 impl Drop for Bench {
     fn drop(&mut self) {
         self.cluster.nodes.iter().for_each(|node| node.remove_witness().unwrap());
+    }
+}
+
+/// Killed when dropped.
+pub struct Running(pub Child);
+
+impl Running {
+    pub fn spawn(command: &mut Command) -> Running {
+        Running(command.stdout(Stdio::null()).spawn().unwrap())
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
     }
 }
 

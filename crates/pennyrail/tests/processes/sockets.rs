@@ -87,3 +87,18 @@ fn a_client_that_floods_and_never_reads_is_closed() {
     assert!(flooder.join().unwrap().is_err());
     assert_eq!(bench.balance(), 10);
 }
+
+#[test]
+fn no_crowd_of_connections_takes_the_files_that_the_log_needs() {
+    let mut bench = Bench::start(1);
+    let mut limited = bench.limit("-n 128");
+    bench.pay(1);
+    let node = &bench.cluster.nodes[0];
+    let crowd = |addr| (0..150).map(move |_| TcpStream::connect(addr).unwrap());
+    let _crowds: Vec<_> = crowd(node.http.trim_start_matches("http://")).chain(crowd(node.addr.as_str())).collect();
+    // Enough to need new segments.
+    for _ in 0..30 {
+        let outcomes = bench.pay_within(1000, PATIENCE / 6);
+        assert!(outcomes.iter().all(Result::is_ok) && limited.0.try_wait().unwrap().is_none());
+    }
+}

@@ -4,30 +4,14 @@ use std::{
     fs,
     net::{TcpListener, TcpStream},
     path::Path,
-    process::{Child, Command, Stdio},
+    process::{Command, Stdio},
 };
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use server::DataFolder;
 
-use crate::harness::{PROGRAM, assert_fails, eventually, run};
-
-/// Killed when dropped.
-struct Running(Child);
-
-impl Running {
-    fn spawn(command: &mut Command) -> Running {
-        Running(command.stdout(Stdio::null()).spawn().unwrap())
-    }
-}
-
-impl Drop for Running {
-    fn drop(&mut self) {
-        let _ = self.0.kill();
-        let _ = self.0.wait();
-    }
-}
+use crate::harness::{PROGRAM, Running, assert_fails, eventually, run};
 
 fn up(dir: &Path, args: &[&str]) -> (Running, Vec<Value>) {
     let mut up = Running::spawn(Command::new(PROGRAM).args(["up", "--data"]).arg(dir).args(args));

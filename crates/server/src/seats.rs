@@ -1,0 +1,37 @@
+//! The process's open files, shared out. Connections to either port never get so many that the log or a link would go
+//! without, and clients never so many that another node could not connect.
+
+use std::sync::Arc;
+
+use rustix::process::{Resource, getrlimit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::outbound::MAX_LINKS;
+
+pub const MAX_SEATS: usize = 1 << 22;
+
+/// Held for as long as a connection is open.
+pub type Seat = OwnedSemaphorePermit;
+
+#[derive(Clone)]
+pub struct Seats {
+    free: Arc<Semaphore>,
+    kept_for_nodes: usize,
+}
+
+impl Seats {
+    pub fn new() -> Seats {
+        let open_files = getrlimit(Resource::Nofile).current.map_or(MAX_SEATS, |limit| limit as usize).min(MAX_SEATS);
+        let own_use = (2 * MAX_LINKS).min(open_files / 4);
+        Seats { free: Arc::new(Semaphore::new(open_files - own_use)), kept_for_nodes: own_use / 2 }
+    }
+
+    pub fn take(&self) -> Option<Seat> {
+        self.free.clone().try_acquire_owned().ok()
+    }
+
+    /// Whether a client that has just sat down must leave again.
+    pub fn are_scarce(&self) -> bool {
+        self.free.available_permits() < self.kept_for_nodes
+    }
+}
