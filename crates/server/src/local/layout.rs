@@ -3,7 +3,6 @@
 use std::{
     fs::{self, File},
     io::{self, Write},
-    net::{Ipv4Addr, TcpListener},
     path::Path,
     process::Command,
 };
@@ -13,12 +12,12 @@ use archive::Location;
 use serde::{Deserialize, Serialize};
 use wire::Addr;
 
-use super::{ARCHIVE, Plan, Process};
+use super::{
+    ARCHIVE, Plan, Process,
+    ports::{self, Reservation},
+};
 
 const FILE: &str = "layout.json";
-
-/// Below the ports that the system gives to outgoing connections.
-const ANY_PORT: std::ops::Range<u16> = 15_000..30_000;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Layout {
@@ -40,25 +39,20 @@ impl Layout {
         layout.with_context(|| format!("cannot read {}", path.display()))?.checked().map(Some)
     }
 
-    pub fn choose(plan: &Plan) -> Result<Layout> {
+    pub fn choose(plan: &Plan) -> Result<(Layout, Reservation)> {
         let nodes = u16::try_from(plan.nodes).unwrap_or(u16::MAX);
         let replicas = plan.replicas.min(nodes.try_into().unwrap_or(u8::MAX));
         let archive = match &plan.archive {
             Some(Location::Folder(folder)) => Some(std::path::absolute(folder)?.display().to_string()),
             other => other.as_ref().map(Location::to_string),
         };
-        let at = |base_port| {
-            Layout { cluster: rand::random(), nodes, replicas, base_port, archive: archive.clone() }
-                .checked()?
-                .if_ports_free()
+        let (base_port, reservation) = match plan.base_port {
+            Some(base_port) => (base_port, Reservation::default()),
+            None => ports::reserve_any(nodes.saturating_mul(2))?,
         };
-        match plan.base_port {
-            Some(base_port) => at(base_port),
-            None => {
-                let anywhere = || at(rand::random_range(ANY_PORT));
-                (0..100).fold(anywhere(), |found, _| found.or_else(|_| anywhere()))
-            }
-        }
+        let layout = Layout { cluster: rand::random(), nodes, replicas, base_port, archive }.checked()?;
+        ports::ensure_free(base_port..base_port + 2 * nodes)?;
+        Ok((layout, reservation))
     }
 
     fn checked(self) -> Result<Layout> {
@@ -66,14 +60,6 @@ impl Layout {
         ensure!(self.base_port > 0, "--base-port cannot be 0");
         let last_port = u32::from(self.base_port) + 2 * u32::from(self.nodes);
         ensure!(last_port < u16::MAX.into(), "the ports would run past 65535; use fewer nodes or a lower --base-port");
-        Ok(self)
-    }
-
-    fn if_ports_free(self) -> Result<Layout> {
-        for port in self.base_port..self.base_port + 2 * self.nodes {
-            TcpListener::bind((Ipv4Addr::LOCALHOST, port))
-                .with_context(|| format!("cannot use port {port}; free it, or choose another --base-port"))?;
-        }
         Ok(self)
     }
 

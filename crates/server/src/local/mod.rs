@@ -1,6 +1,7 @@
 //! A cluster of separate processes on this machine, as `up`, `drill` and `demo` run it. All calls block.
 
 mod layout;
+mod ports;
 mod process;
 mod survey;
 
@@ -13,6 +14,7 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use layout::Layout;
+use ports::Reservation;
 pub use process::Process;
 use serde_json::json;
 pub use survey::{Shard, ask};
@@ -50,6 +52,7 @@ pub struct Cluster {
     dir: PathBuf,
     layout: Layout,
     _lock: File,
+    _ports: Reservation,
 }
 
 /// What a wait for the cluster returns when its time is up.
@@ -64,13 +67,14 @@ impl Cluster {
         // It is there only while the cluster serves.
         crate::folder::remove_if_there(&dir.join(DIRECTORY))?;
         let earlier = Layout::read(&dir)?;
-        let layout = earlier.clone().map_or_else(|| Layout::choose(plan), Ok)?;
+        let (layout, ports) =
+            earlier.clone().map_or_else(|| Layout::choose(plan), |layout| Ok((layout, Reservation::default())))?;
         let mut nodes = layout.processes(plan, &dir);
         if earlier.is_none() {
             layout.found(&dir, &nodes)?;
         }
         nodes.iter_mut().try_for_each(Process::start)?;
-        Ok(Cluster { nodes, founded: earlier.is_none(), dir, layout, _lock: lock })
+        Ok(Cluster { nodes, founded: earlier.is_none(), dir, layout, _lock: lock, _ports: ports })
     }
 
     pub fn base_port(&self) -> u16 {
