@@ -50,6 +50,7 @@ impl Args {
             replicas: 3,
             base_port: Some(self.base_port.unwrap_or(BASE_PORT)),
             archive: self.archive.clone(),
+            retry_window: None,
             drill: false,
         })?;
         let (nodes, base_port) = (cluster.nodes.len(), cluster.base_port());

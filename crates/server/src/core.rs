@@ -90,7 +90,9 @@ impl Core {
     fn read_inbox(&mut self, instant: Instant, now: Now) -> Result<()> {
         for message in self.inbox.try_iter() {
             match message {
-                Message::Event(event) => self.node.handle(now, event),
+                Message::Event(event) => {
+                    self.gate.admit(event).into_iter().for_each(|event| self.node.handle(now, event))
+                }
                 Message::Resolved(addr, found) => self.outbound.resolved(instant, self.poll.registry(), &addr, &found),
                 Message::DiskFailed(error) => bail!(
                     "stopping, because a write to the data folder failed: {error}. Nothing that was acknowledged is \

@@ -44,6 +44,7 @@ impl Blow {
             Fault::Kill(_) => vec![Ailment::Down(Loss::Disk)],
             Fault::Pause => vec![Ailment::Paused],
             Fault::Cut { from: Other::Clients, one_way } => vec![Ailment::Unreachable { one_way }],
+            Fault::Cut { from: Other::Archive, .. } => vec![Ailment::WithoutArchive],
             Fault::Cut { from: Other::Nodes(from), one_way } => {
                 let far = match from {
                     // A node cannot be cut off from itself.

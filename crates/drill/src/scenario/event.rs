@@ -69,6 +69,7 @@ pub enum Comeback {
 pub enum Other {
     Nodes(Nodes),
     Clients,
+    Archive,
 }
 
 /// Nodes, by their part in the shard that owns the lowest key of a prefix.
@@ -185,7 +186,11 @@ impl Written {
             "isolate" => Fault::Cut { from: Other::Nodes(Nodes::All), one_way: self.one_way.take() == Some(true) },
             "cut" => {
                 let from = self.from.take().ok_or(needs("from"))?;
-                let from = if from == "clients" { Other::Clients } else { Other::Nodes(from.parse()?) };
+                let from = match from.as_str() {
+                    "clients" => Other::Clients,
+                    "archive" => Other::Archive,
+                    nodes => Other::Nodes(nodes.parse()?),
+                };
                 Fault::Cut { from, one_way: self.one_way.take() == Some(true) }
             }
             "lag" => Fault::Lag { entries: self.entries.take().ok_or(needs("entries"))? },

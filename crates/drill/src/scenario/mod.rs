@@ -59,6 +59,7 @@ pub struct Cluster {
     pub split_above: Option<u32>,
     pub merge_below: Option<u32>,
     pub merge_after: Option<Seconds>,
+    pub retry_window: Option<Seconds>,
 }
 
 #[derive(Clone, Debug, Deserialize)]

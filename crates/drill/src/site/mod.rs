@@ -52,6 +52,7 @@ impl Site {
             replicas,
             base_port: None,
             archive: None,
+            retry_window: shape.retry_window.map(|window| window.0),
             drill: true,
         };
         let mut cluster = Cluster::start(&plan)?;

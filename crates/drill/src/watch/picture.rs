@@ -38,6 +38,7 @@ pub enum Ailment {
     Unreachable {
         one_way: bool,
     },
+    WithoutArchive,
     Lagging,
     Slow(Duration),
     Skewed {

@@ -39,6 +39,7 @@ impl State {
                     faults.mute_to_clients = true;
                     faults.deaf_to_clients |= !one_way;
                 }
+                Ailment::WithoutArchive => faults.without_archive = true,
                 Ailment::Lagging => faults.hold_replication = true,
                 Ailment::Slow(delay) => faults.delay += *delay,
                 Ailment::Skewed { ms } => faults.skew_ms += ms,

@@ -66,6 +66,7 @@ fn two_parts_drive_a_running_cluster_and_are_judged_together() {
         replicas: 3,
         base_port: None,
         archive: None,
+        retry_window: None,
         drill: true,
     };
     let mut cluster = Cluster::start(&plan).unwrap();

@@ -35,6 +35,7 @@ impl Bench {
             replicas: 3,
             base_port: None,
             archive: None,
+            retry_window: None,
             drill: true,
         };
         let mut cluster = Cluster::start(&plan).unwrap();

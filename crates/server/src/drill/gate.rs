@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, time::Instant};
 
-use node::{Effect, Event};
+use node::{ArchiveResult, Effect, Event};
 use wire::{Addr, Packet, PeerMessage};
 
 use super::{Faults, routes::Order};
@@ -43,6 +43,15 @@ impl Gate {
                     self.held.push_back(Event::Packet(from.clone(), Packet { messages: held, ..packet }));
                 }
                 Some(Event::Packet(from, Packet { messages: passed, ..packet }))
+            }
+            // The task has been done, so this is the hard kind of failure: a file can exist though its write failed.
+            Event::Archive(result) if self.faults.without_archive => {
+                let cut = Err("a drill has cut this node off from the archive".to_string());
+                Some(Event::Archive(match result {
+                    ArchiveResult::Checked(_) => ArchiveResult::Checked(cut),
+                    ArchiveResult::Written(file, _) => ArchiveResult::Written(file, cut),
+                    ArchiveResult::Read(question, _) => ArchiveResult::Read(question, None),
+                }))
             }
             event => Some(event),
         }

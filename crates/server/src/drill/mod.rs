@@ -30,6 +30,8 @@ pub struct Faults {
     pub deaf_to: Nodes,
     pub mute_to_clients: bool,
     pub deaf_to_clients: bool,
+    /// Whatever it asks of the archive fails.
+    pub without_archive: bool,
     /// Added to all that it sends to other nodes.
     pub delay: Duration,
     /// Entries and snapshots that arrive wait until this is unset. Heartbeats still pass.

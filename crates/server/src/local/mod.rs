@@ -40,6 +40,8 @@ pub struct Plan {
     pub base_port: Option<u16>,
     /// With none, the folder `archive` in `dir`.
     pub archive: Option<archive::Location>,
+    /// With none, the nodes' default.
+    pub retry_window: Option<Duration>,
     /// Whether the nodes take a drill's controls.
     pub drill: bool,
 }

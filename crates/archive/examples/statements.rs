@@ -1,0 +1,139 @@
+//! What history costs as a ledger ages: `cargo run --release -p archive --example statements [ENTRIES]`.
+//!
+//! One shard pays, archives to a temporary folder and forgets. At a tenth of its age and at the end, it reads statements.
+
+use std::time::{Duration, Instant};
+
+use archive::{Archive, Location};
+use ledger::*;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+const ACCOUNTS: u64 = 1_000_000;
+/// It is paid one transfer in ten.
+const TILL: u64 = 0;
+const TRANSFERS_A_FILE: u64 = 1 << 17;
+const STEP: u32 = 512;
+
+struct Ledger {
+    shard: Shard,
+    archive: Archive,
+    rng: SmallRng,
+    now: Timestamp,
+    transfers: u64,
+    bytes: u64,
+    /// On the shard's thread: paying, gathering, applying `Archived`, and finding and applying `Forget`.
+    spent: [Duration; 4],
+}
+
+fn account(number: u64) -> AccountId {
+    u128::from(number).into()
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() {
+    let entries = std::env::args().nth(1).map_or(100_000_000, |text| text.parse().expect("a number of entries"));
+    let folder = tempfile::tempdir().unwrap();
+    let archive = Archive::new(Location::Folder(folder.path().into()), 1).unwrap();
+    archive.claim().await.unwrap();
+    let (shard, rng, now) = (Shard::root(GroupId(1), 14), SmallRng::seed_from_u64(1), Timestamp(1_800_000_000_000));
+    let mut ledger = Ledger { shard, archive, rng, now, transfers: 0, bytes: 0, spent: Default::default() };
+
+    let currency = "PNY".parse().unwrap();
+    ledger.apply(Command::Issue { currency, supply: Amount::MAX });
+    for number in 0..ACCOUNTS {
+        ledger.apply(Command::Open { account: account(number), currency });
+        ledger.pay(AccountId::reserve(currency), account(number), 1_000_000).await;
+    }
+    for age in [entries / 10, entries] {
+        while 2 * ledger.transfers < age {
+            let [from, to] = [(); 2].map(|()| ledger.rng.random_range(1..ACCOUNTS));
+            let (to, amount) = (if to % 10 == 0 || to == from { TILL } else { to }, ledger.rng.random_range(100..600));
+            ledger.pay(account(from), account(to), amount).await;
+        }
+        ledger.retire_history().await;
+        let each = ledger.spent.map(|spent| spent.as_nanos() as u64 / ledger.transfers);
+        let bytes = ledger.bytes / ledger.transfers;
+        println!(
+            "{age} entries; a transfer takes {bytes} archived bytes, and {each:?} ns to pay, gather, mark, forget"
+        );
+        ledger.read_statements("riders", 1..101, 5).await;
+        ledger.read_statements("the till", TILL..TILL + 1, 100).await;
+    }
+}
+
+impl Ledger {
+    fn apply(&mut self, command: Command) {
+        self.shard.apply(self.now, command).unwrap();
+    }
+
+    fn timed<T>(&mut self, what: usize, work: impl FnOnce(&mut Ledger) -> T) -> T {
+        let start = Instant::now();
+        let result = work(self);
+        self.spent[what] += start.elapsed();
+        result
+    }
+
+    async fn pay(&mut self, from: AccountId, to: AccountId, amount: u64) {
+        self.now.0 += u64::from(self.transfers.is_multiple_of(16));
+        let id = TransferId::new(self.now, self.rng.random());
+        let transfer = Transfer { id, from, to, amount: amount.try_into().unwrap() };
+        self.timed(0, |ledger| ledger.apply(Command::Pay { transfer, payee: Payee::Unchecked }));
+        self.transfers += 1;
+        if self.transfers.is_multiple_of(TRANSFERS_A_FILE) {
+            self.retire_history().await;
+        }
+    }
+
+    async fn retire_history(&mut self) {
+        let mut gathering = Gathering::default();
+        self.timed(1, |ledger| while gathering.step(&ledger.shard, STEP) {});
+        let file = FileId(self.rng.random());
+        self.bytes += self.archive.write(file, gathering.rows).await.unwrap();
+        for spans in gathering.steps {
+            self.timed(2, |ledger| ledger.apply(Command::Archived { file, spans }));
+        }
+        self.now.0 += 1;
+        self.timed(3, |ledger| {
+            let mut forgetting = Forgetting::new(&ledger.shard, Duration::ZERO, 0);
+            while let Some(spans) = forgetting.step(&ledger.shard, ledger.now, STEP) {
+                ledger.apply(Command::Forget(spans));
+            }
+        });
+        self.now.0 += 1;
+    }
+
+    async fn read_statements(&self, who: &str, accounts: std::ops::Range<u64>, pages: usize) {
+        let (mut waits, mut most_reads) = (Vec::new(), 0);
+        for account in accounts.map(account) {
+            let mut from = None;
+            for _ in 0..pages {
+                let start = Instant::now();
+                let (page, reads) = self.page(Question::Statement { account, limit: 20, from }).await;
+                waits.push(start.elapsed());
+                (most_reads, from) = (reads.max(most_reads), page.next);
+                if from.is_none() {
+                    break;
+                }
+            }
+        }
+        waits.sort();
+        let (count, median, longest) = (waits.len(), waits[waits.len() / 2], waits[waits.len() - 1]);
+        println!(
+            "  {who}: {count} pages of 20, at most {most_reads} files each, median {median:.0?}, longest {longest:.0?}"
+        );
+    }
+
+    async fn page(&self, question: Question) -> (Page, u32) {
+        let (mut progress, mut reads) = (self.shard.search(question).unwrap(), 0);
+        loop {
+            match progress.unwrap() {
+                Progress::Found(Finding::Statement(Some(page))) => return (page, reads),
+                Progress::Found(other) => panic!("{other:?}"),
+                Progress::Unfinished(search) => {
+                    let (file, prefix) = search.wants();
+                    (progress, reads) = (search.absorb(self.archive.read(file, prefix).await.unwrap()), reads + 1);
+                }
+            }
+        }
+    }
+}
