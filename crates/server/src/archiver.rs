@@ -3,8 +3,8 @@
 
 use std::{
     io,
-    sync::{Arc, OnceLock},
-    time::Duration,
+    sync::{Arc, Mutex, OnceLock},
+    time::{Duration, Instant},
 };
 
 use archive::{Archive, Location};
@@ -16,6 +16,7 @@ use crate::inbox::{Message, Postbox};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+const QUIET: Duration = Duration::from_secs(10);
 /// For compression and local files.
 const BLOCKING_THREADS: usize = 8;
 
@@ -29,6 +30,7 @@ struct Link {
     place: ArchivePlace,
     archive: OnceLock<Archive>,
     postbox: Postbox,
+    quiet_until: Mutex<Instant>,
 }
 
 /// Where a node keeps its cluster's history.
@@ -61,7 +63,7 @@ impl Archiver {
     pub fn spawn(place: ArchivePlace, postbox: Postbox) -> io::Result<Archiver> {
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         runtime.thread_name("archive").worker_threads(1).max_blocking_threads(BLOCKING_THREADS).enable_all();
-        let link = Arc::new(Link { place, archive: OnceLock::new(), postbox });
+        let link = Arc::new(Link { place, archive: OnceLock::new(), postbox, quiet_until: Instant::now().into() });
         Ok(Archiver { runtime: Box::leak(Box::new(runtime.build()?)), link })
     }
 
@@ -80,16 +82,16 @@ impl Link {
             ArchiveTask::Check => {
                 let check = async { self.archive(cluster)?.verify().await };
                 ArchiveResult::Checked(
-                    within(READ_TIMEOUT, check).await.inspect(|()| tracing::info!("the archive is there")),
+                    self.within(READ_TIMEOUT, check).await.inspect(|()| tracing::info!("the archive is there")),
                 )
             }
             ArchiveTask::Write { file, rows } => {
                 let write = async { self.archive(cluster)?.write(file, rows).await.map(drop) };
-                ArchiveResult::Written(file, within(WRITE_TIMEOUT, write).await)
+                ArchiveResult::Written(file, self.within(WRITE_TIMEOUT, write).await)
             }
             ArchiveTask::Read { question, file, prefix } => {
                 let read = async { self.archive(cluster)?.read(file, prefix).await };
-                ArchiveResult::Read(question, within(READ_TIMEOUT, read).await.ok())
+                ArchiveResult::Read(question, self.within(READ_TIMEOUT, read).await.ok())
             }
         }
     }
@@ -101,12 +103,24 @@ impl Link {
         let archive = self.place.connect(cluster)?;
         Ok(self.archive.get_or_init(|| archive))
     }
-}
 
-async fn within<T>(limit: Duration, work: impl Future<Output = Result<T, archive::Error>>) -> Result<T, String> {
-    let result = match timeout(limit, work).await {
-        Ok(result) => result.map_err(|error| error.to_string()),
-        Err(_) => Err(format!("the archive did not answer within {limit:?}")),
-    };
-    result.inspect_err(|reason| tracing::warn!("{reason}"))
+    async fn within<T>(
+        &self,
+        limit: Duration,
+        work: impl Future<Output = Result<T, archive::Error>>,
+    ) -> Result<T, String> {
+        let result = match timeout(limit, work).await {
+            Ok(result) => result.map_err(|error| error.to_string()),
+            Err(_) => Err(format!("the archive did not answer within {limit:?}")),
+        };
+        // An outage fails every retry alike, and must not flood the log.
+        let mut quiet_until = self.quiet_until.lock().expect("no holder panics");
+        if let Err(reason) = &result
+            && Instant::now() >= *quiet_until
+        {
+            tracing::warn!("{reason}");
+            *quiet_until = Instant::now() + QUIET;
+        }
+        result
+    }
 }

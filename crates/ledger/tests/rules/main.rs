@@ -2,6 +2,7 @@
 
 mod audits;
 mod handoffs;
+mod history;
 mod payments;
 mod receipts;
 mod snapshots;

@@ -1,5 +1,6 @@
 //! Real processes, sockets and files: what an operator or a bad client can do to them.
 
+mod archives;
 mod controls;
 mod disks;
 mod harness;
