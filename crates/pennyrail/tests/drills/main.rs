@@ -1,5 +1,7 @@
 //! Short drills on real processes, through the command line.
 
+mod analyst;
+
 use std::{
     fs,
     path::Path,

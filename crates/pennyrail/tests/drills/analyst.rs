@@ -1,0 +1,103 @@
+//! The query in `docs/history.md`, on the archive that a drill with faults has left.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+    thread,
+    time::{Duration, Instant},
+};
+
+use client::Client;
+use ledger::{Account, AccountId};
+use server::local::{Cluster, Plan};
+
+use crate::{PROGRAM, SHORT, report};
+
+const DOCUMENT: &str = include_str!("../../../../docs/history.md");
+const DUCKDB: &str = "2.0.1";
+const PATIENCE: Duration = Duration::from_secs(60);
+
+const FAULTS: &str = "
+[[event]]
+at = 4
+do = 'reboot'
+on = 'all'
+when = 'sealed'
+for = 1
+
+[[event]]
+at = 10
+do = 'kill'
+on = 'leader:1'
+for = 1
+";
+
+#[test]
+#[ignore = "needs Python and pip, with which it installs DuckDB into the target folder"]
+fn an_analyst_sees_each_entry_once_and_gets_every_balance() {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("faults.toml"), format!("{SHORT}{FAULTS}")).unwrap();
+    report(dir.path(), "faults.toml --keep nodes", true);
+
+    let dir = dir.path().join("nodes");
+    let archive = dir.join("archive");
+    let plan = Plan {
+        program: PROGRAM.into(),
+        dir,
+        nodes: 5,
+        replicas: 3,
+        base_port: None,
+        archive: None,
+        retry_window: None,
+        drill: false,
+    };
+    let mut cluster = Cluster::start(&plan).unwrap();
+    cluster.wait_until_serving(PATIENCE).unwrap();
+    let started = Instant::now();
+    while cluster.statuses().iter().flat_map(|node| &node.replicas).any(|replica| replica.unarchived > 0) {
+        assert!(started.elapsed() < PATIENCE, "the archive does not catch up");
+        thread::sleep(Duration::from_millis(100));
+    }
+
+    // The faults may or may not have struck between a file and its commit, so make sure of repeated rows.
+    let first_in = |folder: PathBuf| folder.read_dir().unwrap().next().unwrap().unwrap().path();
+    let file = first_in(first_in(archive.join("history")));
+    fs::copy(&file, file.with_file_name("again.parquet")).unwrap();
+
+    let seen = query(&archive);
+    let ids: Vec<_> = seen.iter().map(|account| account.id).collect();
+    let (accounts, totals) = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(vec![cluster.nodes[0].addr.clone()]).with_timeout(PATIENCE);
+        (client.account_batch(&ids).await, client.audit().await.unwrap())
+    });
+    assert!(seen.len() > 2_000, "{} accounts", seen.len());
+    seen.iter().zip(accounts).for_each(|(seen, account)| assert_eq!(Ok(Some(*seen)), account));
+    assert_eq!(seen.iter().map(|account| account.balance).sum::<u64>(), totals[0].supply, "no account is missing");
+    cluster.destroy().unwrap();
+}
+
+/// Each account as the documented query has it, with the number of its entries as its sequence number.
+fn query(archive: &Path) -> Vec<Account> {
+    let sql = DOCUMENT.split_once("```sql").and_then(|(_, rest)| rest.split_once("```")).unwrap().0;
+    let script = "import duckdb, sys\nfor row in duckdb.execute(sys.argv[1]).fetchall(): print(*row)";
+    let mut python = Command::new("python3");
+    let output = python.args(["-c", script, sql]).env("PYTHONPATH", install()).current_dir(archive).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let account = |line: &str| {
+        let [id, currency, balance, entries] = Vec::from_iter(line.split(' '))[..] else { panic!("{line}") };
+        let (id, currency) = (id.parse::<AccountId>().unwrap(), currency.parse().unwrap());
+        Account { id, currency, balance: balance.parse().unwrap(), sequence: entries.parse().unwrap() }
+    };
+    String::from_utf8(output.stdout).unwrap().lines().map(account).collect()
+}
+
+fn install() -> PathBuf {
+    let folder = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("duckdb-{DUCKDB}"));
+    if !folder.join("duckdb").exists() {
+        let mut pip = Command::new("python3");
+        pip.args(["-m", "pip", "install", "--quiet", &format!("duckdb=={DUCKDB}"), "--target"]).arg(&folder);
+        assert!(pip.status().is_ok_and(|status| status.success()), "DuckDB could not be installed with pip");
+    }
+    folder
+}
