@@ -30,3 +30,7 @@ accounts or history, but it does with the number of currencies in a bucket. A sh
 receipts keeps no cut rather than copy them, and the audit names it. Cuts are not durable; only their number is.
 
 **What it cannot see.** Errors that cancel, such as a credit to the wrong account. The history checker sees those.
+
+**Evidence.** Every drill audits every 2 s, and every simulated run about once a second. 4,000 seeds had 23,227 answered
+audits, 4,119 of them with money in flight. With the leader's `Cut` ahead of its other commands taken out
+(`cut-only-when-asked`), 11 of 1,000 seeds report a wrong total.
