@@ -115,3 +115,11 @@
 - **Cause:** a damaged parcel gave an account another currency, and a later change in it put the account right, so the
   digest matched. The bucket's running sums kept a zero for the false currency.
 - **Fix:** a cut leaves out sums of zero.
+
+## Setting most clocks back stopped every transfer
+
+- **Symptom:** with every node's clock a day behind for 4 seconds, no shard answered a write for 4.3 seconds.
+- **Found:** by the drill `odd-faults`, as a broken promise of progress.
+- **Cause:** ids dated in the future are refused, by the median clock. That outvotes a minority of wrong clocks, but with
+  a majority behind, every new id looks early.
+- **Fix:** that check believes a step back only after 10 minutes. A node's elapsed time tells it that the step is one.

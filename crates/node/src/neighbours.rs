@@ -1,7 +1,8 @@
 //! What the nodes that wrote lately said of themselves: the time, how much they lead, and whether they reach the archive.
 //!
 //! The ledger refuses ids dated in the future. Were that judged by the leader's own clock, one slow clock would
-//! stop a shard, so a node goes by the median of its neighbours' clocks and its own.
+//! stop a shard, so a node goes by the median of its neighbours' clocks and its own. Most clocks can also be set back
+//! at once, by one bad time server, so for that judgement a step back is believed only after a while.
 
 use std::time::Duration;
 
@@ -12,11 +13,14 @@ use wire::{Addr, Packet};
 use crate::Now;
 
 const FORGET_AFTER: Duration = Duration::from_secs(3);
+const DOUBT_STEP_BACK: Duration = Duration::from_secs(600);
 
 pub(crate) struct Neighbours {
     nodes: FxHashMap<Addr, Neighbour>,
     /// The agreed time when this run's `elapsed` was zero.
     origin: Timestamp,
+    /// The latest that `origin` has lately been, and when.
+    latest: (Timestamp, Duration),
 }
 
 struct Neighbour {
@@ -28,7 +32,8 @@ struct Neighbour {
 
 impl Neighbours {
     pub fn new(now: Now) -> Neighbours {
-        Neighbours { nodes: FxHashMap::default(), origin: now.wall.minus(now.elapsed) }
+        let origin = now.wall.minus(now.elapsed);
+        Neighbours { nodes: FxHashMap::default(), origin, latest: (origin, now.elapsed) }
     }
 
     pub fn hear(&mut self, from: &Addr, packet: &Packet, now: Duration) {
@@ -42,6 +47,9 @@ impl Neighbours {
         origins.push(now.wall.minus(now.elapsed));
         origins.sort_unstable();
         self.origin = origins[origins.len() / 2];
+        if self.origin >= self.latest.0 || now.elapsed - self.latest.1 > DOUBT_STEP_BACK {
+            self.latest = (self.origin, now.elapsed);
+        }
     }
 
     pub fn time(&self, now: Duration) -> Timestamp {
@@ -50,6 +58,11 @@ impl Neighbours {
 
     pub fn reaches_archive(&self, node: &Addr) -> bool {
         self.nodes.get(node).is_some_and(|node| node.reaches_archive)
+    }
+
+    /// The latest that it might be.
+    pub fn latest_time(&self, now: Duration) -> Timestamp {
+        self.latest.0.plus(now)
     }
 
     pub fn led(&self, node: &Addr) -> Option<u32> {

@@ -125,7 +125,7 @@ impl Leader {
             }
             &Op::Pay(transfer) => {
                 self.meter.count(transfer.from.key());
-                if transfer.id.date() > cx.neighbours.time(cx.now).plus(FUTURE_TOLERANCE) {
+                if transfer.id.date() > cx.neighbours.latest_time(cx.now).plus(FUTURE_TOLERANCE) {
                     Err(Answer::Retry(Unavailable::FutureId))
                 } else if shard.receipts() >= cx.config.limits.outbox_receipts && !shard.serves(transfer.to.key()) {
                     Err(Answer::Retry(Unavailable::Overloaded))
