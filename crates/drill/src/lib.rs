@@ -52,8 +52,8 @@ use crate::{
 /// After the load, the cluster has this long to answer what is open and to deliver every receipt.
 const CALM: Duration = Duration::from_secs(30);
 
-/// The demo's full load is for a machine with this many cores.
-const DEMO_CORES: f64 = 24.0;
+/// The demo's load grows with the machine up to this many cores, which get all of it.
+const DEMO_CORES: f64 = 12.0;
 
 /// Runs a scenario on a cluster of its own. `program` is the `pennyrail` binary. If `keep` is given, the nodes'
 /// folders and logs go there, and stay.

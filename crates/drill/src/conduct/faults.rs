@@ -93,10 +93,12 @@ impl Conductor<'_> {
 
         let Fault::Kill(comeback) = blow.fault else {
             scope.spawn(move || {
-                if let Fault::Lag { entries } = blow.fault
-                    && !self.wait_for_lag(&blow, entries)
-                {
-                    self.record(number, None, format!("{names} never fell {entries} operations behind"));
+                if let Fault::Lag { entries } = blow.fault {
+                    let (fired, news) = match self.wait_for_lag(&blow, entries) {
+                        true => (Some(landed.into()), format!("by {:.1?}", self.watch.clock.elapsed())),
+                        false => (None, "never".into()),
+                    };
+                    self.record(number, fired, format!("{names}, {entries} operations behind {news}"));
                 }
                 thread::sleep(blow.lasts.unwrap_or(end).min(self.watch.clock.until(end)));
                 blow.ailments.iter().for_each(|(node, ailment)| self.attempt(self.heal(node, ailment)));
