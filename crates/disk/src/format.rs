@@ -109,7 +109,7 @@ impl<'a> Record<'a> {
 }
 
 /// The files that are ours. Any other in the folder is left alone.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Name {
     Head,
     /// The next head, until it is synced.
@@ -138,11 +138,8 @@ impl Name {
         }
     }
 
-    /// Those in `folder`, the head first.
     pub fn list(folder: &impl Folder) -> io::Result<Vec<Name>> {
-        let mut names: Vec<Name> = folder.list()?.iter().filter_map(|text| Name::parse(text)).collect();
-        names.sort();
-        Ok(names)
+        Ok(folder.list()?.iter().filter_map(|text| Name::parse(text)).collect())
     }
 
     /// Opens a file that must exist, and reads its label.

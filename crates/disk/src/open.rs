@@ -8,8 +8,8 @@
 //! | whole | disagrees | a new disk; the files are set aside |
 //! | damaged | any | a new disk; the files are set aside |
 //!
-//! A crash at any step leaves a folder that this table still judges rightly. The head is the first file to be set
-//! aside and the last to be made, and files without a head count as damaged.
+//! A crash at any step leaves a folder that this table still judges rightly. The head is the last file to be
+//! made and names all that must be there, so a folder that is half made or half set aside counts as damaged.
 
 use std::io;
 
@@ -177,9 +177,6 @@ impl<F: Folder> Disk<F> {
         let place = place.expect("some number is free");
         for name in Name::list(&self.folder)? {
             self.folder.rename(&name.text(), &format!("{place}/{}", name.text()))?;
-            if name == Name::Head {
-                self.folder.sync()?;
-            }
         }
         self.folder.sync()?;
         Ok(place)

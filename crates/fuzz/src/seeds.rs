@@ -21,7 +21,7 @@ pub struct Seeds {
     /// Names and contents in turn.
     pub folders: Vec<Vec<u8>>,
     pub snapshots: Vec<Vec<u8>>,
-    /// A key or a segment of a path, then a body.
+    /// A key, a query or a segment of a path, then a body.
     pub http: Vec<Vec<u8>>,
 }
 
@@ -47,7 +47,7 @@ impl Seeds {
             [b"01a2f0c8-7b10-7c3e-9d41-5be0a6f2c917", transfer],
             [b"PNY", br#"{"supply": 1000000000}"#],
             [b"1001", br#"{"currency": "PNY"}"#],
-            [b"01", br#"{"prefix": "01"}"#],
+            [b"cursor=7p1f&limit=1000", br#"{"prefix": "01"}"#],
         ];
         seeds.http = http.map(|parts| parts.join(SEPARATOR)).into();
         seeds.folders.sort();

@@ -112,12 +112,13 @@ pub fn snapshot(input: &[u8]) -> bool {
     parts(input).find_map(|slice| restore.absorb(slice).transpose()).is_some_and(|shard| shard.is_ok())
 }
 
-/// Each kind of path, key and body.
+/// Each kind of path, query, key and body.
 pub fn http(input: &[u8]) -> bool {
     let mut parts = parts(input);
     let (key, body) = (parts.next().unwrap_or_default(), parts.next().unwrap_or_default());
     let segment = String::from_utf8_lossy(key);
-    let _ = (parse::text::<AccountId>("id", &segment), parse::text::<Currency>("code", &segment));
+    let _ =
+        (parse::text::<AccountId>("id", &segment), parse::text::<Currency>("code", &segment), parse::page(&segment));
     parse::transfer(&[key], body).is_ok()
         | parse::supply(body).is_ok()
         | parse::currency(body).is_ok()
