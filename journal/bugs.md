@@ -123,3 +123,18 @@
 - **Cause:** ids dated in the future are refused, by the median clock. That outvotes a minority of wrong clocks, but with
   a majority behind, every new id looks early.
 - **Fix:** that check believes a step back only after 10 minutes. A node's elapsed time tells it that the step is one.
+
+## A crowd of HTTP connections could stop a node
+
+- **Symptom:** with the HTTP port holding all of the process's open files, the log cannot make its next segment, and the
+  node stops.
+- **Found:** by review, and then shown by a test under `ulimit -n 128`.
+- **Cause:** only the frame port had a cap on connections.
+- **Fix:** both ports draw on one allowance, which leaves files for the disk and for other nodes.
+
+## An unreadable entry under a good checksum panicked the node at every start
+
+- **Symptom:** `a committed batch is readable`, `a committed roster is readable`, or `2^255 buckets are too many`.
+- **Found:** by fuzzing files with their checksums made right.
+- **Cause:** recovery decoded a record, but left the entries inside it and the charter's depth until they were used.
+- **Fix:** recovery checks them, and treats the disk as damaged.
