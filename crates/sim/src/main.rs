@@ -40,6 +40,9 @@ enum Command {
     },
 }
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 thread_local! {
     static SEED: Cell<u64> = const { Cell::new(0) };
 }

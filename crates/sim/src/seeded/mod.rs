@@ -68,7 +68,8 @@ fn simulate(seed: u64, verbosity: u8) -> Result<Report, Failure> {
         if rng.random_ratio(9, 10) {
             world.settle()?;
         }
-        let mut nemesis = Nemesis::new(&world, SmallRng::from_rng(rng));
+        let make = if rng.random_ratio(1, 6) { Nemesis::of_elections } else { Nemesis::new };
+        let mut nemesis = make(&world, SmallRng::from_rng(rng));
         contend(&mut world, &mut load, &mut nemesis, length)?;
         world.trace(|| "the calm begins".into());
         match world.finish(vec![Outage { prefix: Prefix::ROOT, from: Time(0), until: Time::NEVER, total: true }]) {

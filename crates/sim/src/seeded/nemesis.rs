@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use ledger::{GroupId, Prefix};
 use rand::{Rng, rngs::SmallRng, seq::IteratorRandom};
-use strum::{EnumIter, IntoEnumIterator};
+use strum::{EnumCount, EnumIter, IntoEnumIterator};
 use wire::{Hold, Note, Stage};
 
 use super::{Adversary, pick, span};
 use crate::{Damage, Failure, Fault, FaultId, Parties, Party, Weather, World};
 
-#[derive(Clone, Copy, Debug, EnumIter)]
+#[derive(Clone, Copy, Debug, EnumCount, EnumIter)]
 enum Kind {
     Weather,
     Isolate,
@@ -22,6 +22,7 @@ enum Kind {
     CutLink,
     CutClients,
     Stall,
+    StallLink,
     Echo,
     Lag,
     Garble,
@@ -43,6 +44,8 @@ enum Kind {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Moment {
     Handoff(Stage),
+    /// A pre-vote, a request for a vote, or a vote is on its way.
+    Ballot,
     Election,
     RosterChange,
     /// A replica is created, restored, vouched for or dropped, or a checkpoint ends.
@@ -57,13 +60,14 @@ pub struct Nemesis {
     strike_due: Duration,
     /// What the next fault waits for, until it is due anyway.
     ambush: Option<Moment>,
+    stalks_ballots: bool,
     victim: Option<usize>,
     healings: Vec<(Duration, FaultId)>,
 }
 
 impl Nemesis {
     pub fn new(world: &World, mut rng: SmallRng) -> Nemesis {
-        let count = pick(&mut rng, &[1, 2, 3, 4, 6, 10, 23]);
+        let count = pick(&mut rng, &[1, 2, 3, 4, 6, 10, Kind::COUNT]);
         let mut kinds = Kind::iter().choose_multiple(&mut rng, count);
         // The rules for disks rest on argument alone, so they get more than their share.
         if rng.random_ratio(1, 3) {
@@ -71,8 +75,27 @@ impl Nemesis {
         }
         kinds.extend(rng.random_ratio(1, 4).then_some(Kind::Archive));
         let pace = (pick(&mut rng, &[1000, 2000, 4000]), pick(&mut rng, &[500, 2000, 5000]));
-        world.trace(|| format!("faults: {kinds:?}, pace {pace:?}"));
-        Nemesis { rng, kinds, pace, strike_due: world.now(), ambush: None, victim: None, healings: Vec::new() }
+        Nemesis {
+            rng,
+            kinds,
+            pace,
+            strike_due: world.now(),
+            ambush: None,
+            stalks_ballots: false,
+            victim: None,
+            healings: Vec::new(),
+        }
+    }
+
+    /// One that goes after elections, with all that can make a voter or its messages outlive what it knew.
+    pub fn of_elections(world: &World, mut rng: SmallRng) -> Nemesis {
+        use Kind::*;
+        let mut kinds = vec![Rollback, StallLink, StallLink];
+        kinds.extend(
+            [Rollback, Reboot, PowerCut, Kill, Pause, Isolate, Stall, Echo, Lag].iter().choose_multiple(&mut rng, 4),
+        );
+        let pace = (pick(&mut rng, &[500, 1000]), pick(&mut rng, &[1000, 2000]));
+        Nemesis { kinds, pace, stalks_ballots: true, ..Nemesis::new(world, rng) }
     }
 
     /// A node with a part in what was noted, if that is the moment awaited.
@@ -121,6 +144,7 @@ impl Nemesis {
             }
             Kind::CutClients => Fault::Cut { from: me, to: Parties::CLIENTS, both_ways: rng.random() },
             Kind::Stall => Fault::Stall { from, to },
+            Kind::StallLink => Fault::Stall { from: me, to: Parties::node(rng.random_range(0..world.shape().nodes)) },
             Kind::Echo => Fault::Echo { from: pick(rng, &[from, from, Parties::CLIENTS]), to: to | others },
             Kind::Lag => Fault::Lag(node),
             Kind::Garble => Fault::Garble,
@@ -170,9 +194,10 @@ impl Nemesis {
     fn plan(&mut self, world: &mut World) {
         let stages = [Stage::Begun, Stage::Copying, Stage::Sealed, Stage::Sealed, Stage::Activated, Stage::Released];
         let handoff = Some(Moment::Handoff(pick(&mut self.rng, &stages)));
-        let others = [Moment::Election, Moment::RosterChange, Moment::Upkeep].map(Some);
+        let others = [Moment::Ballot, Moment::Election, Moment::RosterChange, Moment::Upkeep].map(Some);
         let other = pick(&mut self.rng, &others);
-        self.ambush = pick(&mut self.rng, &[handoff, handoff, other, None]);
+        let favourite = if self.stalks_ballots { Some(Moment::Ballot) } else { handoff };
+        self.ambush = pick(&mut self.rng, &[favourite, favourite, other, None]);
         self.strike_due = world.now() + span(&mut self.rng, 60, self.pace.0);
         for node in world.nodes().collect::<Vec<_>>() {
             if self.kinds.iter().any(|kind| matches!(kind, Kind::Rollback)) && self.rng.random_ratio(1, 4) {
@@ -189,12 +214,12 @@ impl Adversary for Nemesis {
 
     fn act(&mut self, world: &mut World) -> Result<(), Failure> {
         let now = world.now();
-        for (node, note) in world.take_notes() {
-            if let Some(victim) = self.spot(world, node, &note) {
-                // At once, or a few messages later.
-                let delay = pick(&mut self.rng, &[0, 0, 1, 2, 4]) * world.shape().network_latency;
-                (self.ambush, self.victim, self.strike_due) = (None, Some(victim), now + delay);
-            }
+        let noted = world.take_notes().iter().find_map(|(node, note)| self.spot(world, *node, note));
+        let ballot = world.take_ballot().filter(|_| self.ambush == Some(Moment::Ballot) && self.rng.random());
+        if let Some(victim) = noted.or_else(|| Some(pick(&mut self.rng, &ballot?))) {
+            // At once, or a few messages later.
+            let delay = pick(&mut self.rng, &[0, 0, 1, 2, 4]) * world.shape().network_latency;
+            (self.ambush, self.victim, self.strike_due) = (None, Some(victim), now + delay);
         }
         while let Some(at) = self.healings.iter().position(|(due, _)| *due <= now) {
             world.heal(self.healings.swap_remove(at).1)?;

@@ -38,6 +38,7 @@ pub fn any(rng: &mut SmallRng) -> Shape {
 /// One on a good network and good disks, with room for its load. It owes the time promises too.
 pub fn healthy(rng: &mut SmallRng) -> Shape {
     let replicas = pick(rng, &[3, 3, 3, 3, 5]);
+    let nodes = usize::from(replicas) + pick(rng, &[0, 1, 1, 2, 2, 4]);
     let policy = Policy {
         autoscale: rng.random_ratio(1, 4),
         split_above: Some(pick(rng, &[10, 20])),
@@ -45,7 +46,8 @@ pub fn healthy(rng: &mut SmallRng) -> Shape {
         merge_after: Duration::from_millis(pick(rng, &[500, 2000])),
     };
     Shape {
-        nodes: usize::from(replicas) + pick(rng, &[0, 1, 1, 2, 2, 4]),
+        nodes,
+        machines: pick(rng, &[nodes, nodes, nodes, replicas.into()]),
         clients: rng.random_range(2..=4),
         replicas,
         max_depth: pick(rng, &[1, 2, 2, 3]),

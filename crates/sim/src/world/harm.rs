@@ -3,6 +3,8 @@
 //! The promises hold while a minority of each group has lost what it synced. A replica that lags goes by an old
 //! roster, so the bound is kept for every roster that any disk holds, and a learner counts as the voter it may become.
 
+use std::collections::BTreeSet;
+
 use disk::{Memory, Standing};
 use node::Identity;
 use rand::Rng;
@@ -63,13 +65,15 @@ impl World {
     /// Whether every group would keep a majority of unharmed disks, and enough machines to return to full strength.
     pub fn can_damage(&self, node: usize, damage: Damage) -> bool {
         let backup = self.harm.0.get(&node).and_then(|record| record.backup.as_ref());
+        let others = self.nodes().filter(|other| *other != node);
+        let machines_left: BTreeSet<usize> = others.map(|other| other % self.shape.machines).collect();
         let revived = match (damage, backup) {
             (Damage::Rollback, None) => return false,
             // A roster from before the first group was whole can elect nobody, so it is no threat however old.
             (Damage::Rollback, Some((_, replicas))) => {
                 replicas.iter().filter(|it| it.roster.voters.len() >= self.shape.replicas.into()).cloned().collect()
             }
-            (Damage::Destroy, _) if self.nodes().count() <= self.shape.replicas.into() => return false,
+            (Damage::Destroy, _) if machines_left.len() < self.shape.replicas.into() => return false,
             _ => Vec::new(),
         };
         let survives = |roster: &Roster| {

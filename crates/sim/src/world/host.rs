@@ -95,7 +95,7 @@ impl World {
         let addr = self.addrs[node].clone();
         Config {
             name: addr.as_str().into(),
-            machine: addr.as_str().into(),
+            machine: format!("m{}", node % self.shape.machines).into(),
             seeds: self.addrs.iter().filter(|seed| **seed != addr).cloned().collect(),
             addr,
             memory_bytes: 1 << 30,

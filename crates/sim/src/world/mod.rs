@@ -42,6 +42,8 @@ use crate::{Coverage, Failure, Path};
 #[derive(Clone, Debug)]
 pub struct Shape {
     pub nodes: usize,
+    /// Node n has the label of machine n modulo this. Faults still strike single nodes.
+    pub machines: usize,
     pub clients: usize,
     pub replicas: u8,
     pub max_depth: u8,
@@ -71,6 +73,7 @@ pub struct World {
     calls: Vec<Call>,
     open_calls: usize,
     notes: Vec<(usize, Note)>,
+    last_ballot: Option<[usize; 2]>,
     coverage: Coverage,
     fingerprint: FxHasher,
     verbosity: u8,
@@ -97,6 +100,7 @@ impl World {
             calls: Vec::new(),
             open_calls: 0,
             notes: Vec::new(),
+            last_ballot: None,
             coverage: Coverage::default(),
             fingerprint: FxHasher::default(),
             verbosity,
@@ -185,6 +189,11 @@ impl World {
         std::mem::take(&mut self.notes)
     }
 
+    /// The two ends of the last message of an election, if one has been sent since this was last called.
+    pub fn take_ballot(&mut self) -> Option<[usize; 2]> {
+        self.last_ballot.take()
+    }
+
     pub fn coverage(&self) -> &Coverage {
         &self.coverage
     }
@@ -201,6 +210,11 @@ impl World {
     }
 
     fn send(&mut self, from: Party, to: Party, message: Message) {
+        if let (Party::Node(from), Party::Node(to), Message::Packet(packet)) = (from, to, &message)
+            && packet.messages.iter().any(|it| matches!(it, PeerMessage::Raft(raft) if raft.run.is_some()))
+        {
+            self.last_ballot = Some([from, to]);
+        }
         self.network.send(self.now, &self.faults, Envelope { from, to, message });
     }
 

@@ -5,11 +5,12 @@ use std::{collections::VecDeque, io, time::Duration};
 
 use disk::{Chore, Log, Memory, Opened, Snapshots};
 use node::{ArchiveTask, Effect, Event, LogWrite, Node, SnapshotId, SnapshotWrite};
+use strum::{EnumIter, IntoEnumIterator};
 use wire::ReplicaId;
 
 const NEVER: Duration = Duration::MAX;
 
-#[derive(Clone, Copy, Debug, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, EnumIter)]
 pub enum Thread {
     Node,
     Log,
@@ -25,6 +26,8 @@ pub struct Process {
     pub dropped: Vec<ReplicaId>,
     /// When each [`Thread`] next has something to do.
     due: [Duration; 5],
+    /// The earliest of those. Every step of the world asks every process for it.
+    next: (Duration, Thread),
     log: Log<Memory>,
     /// What came during the sync that is under way.
     log_queue: Vec<LogJob>,
@@ -48,6 +51,7 @@ impl Process {
             inbox: Vec::new(),
             due: [now, NEVER, NEVER, NEVER, NEVER],
             dropped: Vec::new(),
+            next: (now, Thread::Node),
             log,
             log_queue: Vec::new(),
             chores: VecDeque::new(),
@@ -59,16 +63,17 @@ impl Process {
 
     /// The thread that runs next, and when.
     pub fn next(&self) -> (Duration, Thread) {
-        let threads = [Thread::Node, Thread::Log, Thread::Chores, Thread::Snapshots, Thread::Archive];
-        self.due.into_iter().zip(threads).min_by_key(|(due, _)| *due).expect("there are threads")
+        self.next
     }
 
     pub fn wake(&mut self, thread: Thread, by: Duration) {
         self.due[thread as usize] = self.due[thread as usize].min(by);
+        self.next = self.next.min((by, thread));
     }
 
     pub fn sleep(&mut self, thread: Thread) {
         self.due[thread as usize] = NEVER;
+        self.next = self.due.into_iter().zip(Thread::iter()).min().expect("there are threads");
     }
 
     /// Takes an effect that is for the disk, and gives back any other.
@@ -89,7 +94,8 @@ impl Process {
 
     pub fn finish_archive_task(&mut self) -> ArchiveTask {
         let (_, task) = self.archive_tasks.pop().expect("it was woken for one");
-        self.due[Thread::Archive as usize] = self.archive_tasks.last().map_or(NEVER, |(due, _)| *due);
+        self.sleep(Thread::Archive);
+        self.wake(Thread::Archive, self.archive_tasks.last().map_or(NEVER, |(due, _)| *due));
         task
     }
 

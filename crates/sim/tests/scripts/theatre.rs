@@ -39,6 +39,7 @@ impl Theatre {
         let (autoscale, merge_below) = (split_above.is_some(), split_above.map(|ops| ops / 3));
         let shape = Shape {
             nodes,
+            machines: nodes,
             clients: 2,
             replicas: 3,
             max_depth: 4,
