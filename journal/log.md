@@ -53,3 +53,5 @@ syncs (0.5 or 1 ms) ought to save some; we tried it on a machine too busy to sho
 
 Links give up on bytes that go unacknowledged for 2 s. With every packet dropped for 7 s and for 14 s, three nodes took a
 write 0.53 s and 0.23 s after the network came back.
+
+On a file system that was really full, a node stopped with status 1 and said why. With room again it came back vouched for.
