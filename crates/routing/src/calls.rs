@@ -17,7 +17,8 @@ use crate::{Routes, Target, contacts::Contacts, search::Search};
 /// A node that owes an answer and says nothing at all for this long is silent. Nodes hold a request for less.
 const SILENCE: Duration = Duration::from_millis(150);
 
-/// A node that answers other calls gets this long for one, before it is taken as lost.
+/// A node that answers other calls gets this long for one, before it is taken as lost. A slow node gets twice
+/// what it has lately needed, or else a long queue would fill with copies of itself.
 const PATIENCE: Duration = Duration::from_millis(400);
 
 /// The first and the longest pause after "try again".
@@ -128,6 +129,10 @@ impl<T> Calls<T> {
             Answer::Redirect(_) => self.redirected(now, routes, from, call),
             Answer::Retry(reason) => self.refused(now, routes, from, reason, call),
             answer => {
+                // After a second attempt, there is no telling which one was answered.
+                if let Some(attempt) = call.attempt.as_ref().filter(|attempt| call.timeouts == 0 && !attempt.relay) {
+                    self.contacts.note_lag(now, &attempt.node, now.saturating_sub(attempt.sent));
+                }
                 if matches!(call.search.target, Target::Group(_)) {
                     self.contacts.note_served(now, from);
                 }
@@ -236,7 +241,8 @@ impl<T> Calls<T> {
     fn wake(&mut self, now: Duration, routes: &Routes, mut call: Box<Call<T>>) {
         let Some(attempt) = &call.attempt else { return self.send(now, routes, call) };
         let quiet_since = self.contacts.last_heard(&attempt.node).unwrap_or_default().max(attempt.sent);
-        let (silent_at, lost_at) = (quiet_since + call.silence(), attempt.sent + call.patience());
+        let patience = call.patience().max(2 * self.contacts.lag(now, &attempt.node));
+        let (silent_at, lost_at) = (quiet_since + call.silence(), attempt.sent + patience);
         if silent_at <= now {
             self.contacts.note_silent(&attempt.node);
             call.search.move_on_from(&attempt.node);

@@ -11,6 +11,9 @@ const PROBE_EVERY: Duration = Duration::from_millis(250);
 /// A relayed answer teaches no route, so relaying lapses soon, and a redirect gets its chance to name a new leader.
 const RELAY_FOR: Duration = Duration::from_millis(250);
 
+/// How long a slow answer is remembered.
+const SLOW_FOR: Duration = Duration::from_secs(2);
+
 #[derive(Default)]
 pub(crate) struct Contacts(FxHashMap<Addr, Contact>);
 
@@ -20,6 +23,9 @@ struct Contact {
     /// When it last answered for a group.
     served: Option<Duration>,
     silence: Option<Silence>,
+    /// The longest that it has lately taken to answer, and until when that counts.
+    lag: Duration,
+    lag_until: Duration,
 }
 
 #[derive(Default)]
@@ -39,6 +45,16 @@ impl Contacts {
 
     pub fn last_heard(&self, node: &Addr) -> Option<Duration> {
         self.0.get(node)?.heard
+    }
+
+    pub fn note_lag(&mut self, now: Duration, node: &Addr, lag: Duration) {
+        if let Some(contact) = self.0.get_mut(node).filter(|contact| contact.lag <= lag || contact.lag_until <= now) {
+            (contact.lag, contact.lag_until) = (lag, now + SLOW_FOR);
+        }
+    }
+
+    pub fn lag(&self, now: Duration, node: &Addr) -> Duration {
+        self.0.get(node).filter(|contact| now < contact.lag_until).map_or(Duration::ZERO, |contact| contact.lag)
     }
 
     pub fn note_served(&mut self, now: Duration, node: &Addr) {

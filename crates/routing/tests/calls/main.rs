@@ -108,6 +108,16 @@ fn a_lost_request_is_sent_again_to_a_leader_that_answers_others() {
 }
 
 #[test]
+fn a_leader_whose_queue_grows_is_sent_no_copies() {
+    let mut world = World::new(0);
+    for _ in 0..1500 {
+        world.round_trip += 1;
+        world.load(4, 4);
+    }
+    assert_eq!((world.longest_wait(), world.sent.len()), (1501, 1500));
+}
+
+#[test]
 fn a_hopeless_call_sends_little_and_ends_with_the_last_reason() {
     let retry = |reason| (Mood::Says(Answer::Retry(reason)), Some(reason));
     for ((mood, reason), most) in [
