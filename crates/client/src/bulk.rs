@@ -75,7 +75,7 @@ impl Client {
         balance: impl Fn(u64) -> Option<Amount> + Clone + Send + 'static,
         mut progress: impl FnMut(u64),
     ) -> Result<(), BulkError> {
-        let clients = self.bulk_clients();
+        let clients = self.bulk_clients().await;
         let cashiers = Arc::new(Cashiers::new(currency, accounts.start));
         // Opening an account is one half of its work, and funding it the other.
         let mut halves = 0;
@@ -115,8 +115,10 @@ impl Client {
         await_credits(&clients[0], last_credits.into_values().collect()).await
     }
 
-    fn bulk_clients(&self) -> Vec<Client> {
-        let count = thread::available_parallelism().map_or(1, |cores| (cores.get() / 4).min(MAX_CLIENTS));
+    /// More calls than the shards can take would only queue.
+    async fn bulk_clients(&self) -> Vec<Client> {
+        let shards = self.routes(None).await.map_or(1, |routes| routes.len());
+        let count = thread::available_parallelism().map_or(1, |cores| cores.get() / 4).min(shards / 2).min(MAX_CLIENTS);
         let others = (1..count).map(|_| Client::new(self.seeds().to_vec()));
         [self.clone()].into_iter().chain(others).map(|client| client.with_timeout(self.timeout.max(TIMEOUT))).collect()
     }

@@ -17,6 +17,11 @@ use crate::{Routes, Target, contacts::Contacts, search::Search};
 /// A node that owes an answer and says nothing at all for this long is silent. Nodes hold a request for less.
 const SILENCE: Duration = Duration::from_millis(150);
 
+/// A node may answer a great many calls in one burst, after a long quiet. So a call that was sent behind many others
+/// allows this much more silence for each, up to a limit that keeps a failover under a second.
+const QUEUEING_PER_CALL: Duration = Duration::from_micros(30);
+const QUEUEING_LIMIT: Duration = Duration::from_millis(500);
+
 /// A node that answers other calls gets this long for one, before it is taken as lost. A slow node gets twice
 /// what it has lately needed, or else a long queue would fill with copies of itself.
 const PATIENCE: Duration = Duration::from_millis(400);
@@ -62,6 +67,7 @@ struct Attempt {
     node: Addr,
     sent: Duration,
     relay: bool,
+    queueing: Duration,
 }
 
 impl<T> Call<T> {
@@ -242,14 +248,16 @@ impl<T> Calls<T> {
         let Some(attempt) = &call.attempt else { return self.send(now, routes, call) };
         let quiet_since = self.contacts.last_heard(&attempt.node).unwrap_or_default().max(attempt.sent);
         let patience = call.patience().max(2 * self.contacts.lag(now, &attempt.node));
-        let (silent_at, lost_at) = (quiet_since + call.silence(), attempt.sent + patience);
+        let queueing = if self.contacts.is_silent(&attempt.node) { Duration::ZERO } else { attempt.queueing };
+        let (silent_at, lost_at) = (quiet_since + queueing + call.silence(), attempt.sent + queueing + patience);
         if silent_at <= now {
             self.contacts.note_silent(&attempt.node);
             call.search.move_on_from(&attempt.node);
         } else if now < lost_at {
             let has_moved = call.search.follow(routes) && call.search.leader() != Some(&attempt.node);
             if !has_moved {
-                return self.park(silent_at.min(lost_at), call);
+                // Looks again soon, in case another call finds the node silent or the route changed.
+                return self.park(silent_at.min(lost_at).min(now + SILENCE), call);
             }
         }
         call.timeouts = call.timeouts.saturating_add(1);
@@ -282,7 +290,8 @@ impl<T> Calls<T> {
 
     fn send_to(&mut self, now: Duration, node: Addr, relay: bool, mut call: Box<Call<T>>) {
         self.outgoing.push((node.clone(), Request { id: call.id, relay, op: call.op.clone() }));
-        call.attempt = Some(Attempt { node, sent: now, relay });
+        let queueing = (QUEUEING_PER_CALL * self.open.len() as u32).min(QUEUEING_LIMIT);
+        call.attempt = Some(Attempt { node, sent: now, relay, queueing });
         self.park(now + call.silence(), call);
     }
 

@@ -118,6 +118,28 @@ fn a_leader_whose_queue_grows_is_sent_no_copies() {
 }
 
 #[test]
+fn a_leader_that_answers_a_great_burst_late_is_not_taken_for_silent() {
+    let mut world = World::new(0);
+    world.round_trip = 100;
+    (0..10_000).for_each(|_| world.call(Target::Owner));
+    world.run(99);
+    world.round_trip = 400;
+    (0..10_000).for_each(|_| world.call(Target::Owner));
+    assert_eq!((world.longest_wait(), world.sent.len()), (400, 20_000));
+}
+
+#[test]
+fn a_very_busy_caller_still_leaves_a_paused_leader() {
+    let mut world = World::new(0);
+    world.round_trip = 100;
+    (0..30_000).for_each(|_| world.call(Target::Owner));
+    world.run(99);
+    (world.round_trip, world.moods[0], world.truth) = (1, Mood::Paused, route(2, [1, 2, 0]));
+    (0..30_000).for_each(|_| world.call(Target::Owner));
+    assert!(world.longest_wait() <= 700);
+}
+
+#[test]
 fn a_hopeless_call_sends_little_and_ends_with_the_last_reason() {
     let retry = |reason| (Mood::Says(Answer::Retry(reason)), Some(reason));
     for ((mood, reason), most) in [
