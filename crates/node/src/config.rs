@@ -32,7 +32,8 @@ pub struct Identity {
 pub struct Limits {
     /// Raft's unit of time. Heartbeats take 5, and an election starts after 27 to 40 without one.
     pub tick: Duration,
-    /// Requests that one node holds unanswered. Beyond this it says "try again".
+    /// Requests that one node holds unanswered. Beyond this it says "try again". They are about 100 ms of work:
+    /// callers who waited longer would send them again, and add to the load.
     pub open_requests: usize,
     /// Commands in one log entry.
     pub batch_commands: usize,
@@ -66,11 +67,11 @@ impl Default for Limits {
     fn default() -> Self {
         Limits {
             tick: Duration::from_millis(10),
-            open_requests: 100_000,
+            open_requests: 16_384,
             batch_commands: 4096,
             delivery_receipts: 4096,
             outbox_receipts: 2_000_000,
-            slice_records: 4096,
+            slice_records: 2560,
             tail_bytes: 64 << 20,
             log_bytes: 256 << 20,
             retry_window: Duration::from_secs(60),

@@ -42,8 +42,12 @@ pub(crate) struct Waiting {
 impl Node {
     pub(crate) fn admit(&mut self, caller: Caller, Request { relay, op, .. }: Request) {
         // Handoffs and deliveries are how an overloaded node gets out of it, so they are refused last.
-        let is_between_shards = matches!(op, Op::Peer(_));
-        let limit = self.cx.config.limits.open_requests * if is_between_shards { 2 } else { 1 };
+        let limit = self.cx.config.limits.open_requests
+            * match op {
+                Op::Peer(PeerOp::CurrencyOf(_)) => 2,
+                Op::Peer(_) => 4,
+                _ => 1,
+            };
         let invalid = match &op {
             Op::Pay(transfer) => transfer.validate().err().map(|invalid| invalid.0),
             Op::Open { account, .. } if account.is_reserve() => Some("that id is kept for a reserve; choose another"),
@@ -62,6 +66,9 @@ impl Node {
                 Answer::Done
             }
             (_, Op::Audit) => return self.auditor.request(caller, &mut self.cx),
+            (_, &Op::Peer(PeerOp::CurrencyOf(account))) if let Some(currency) = self.currency_held_here(account) => {
+                Answer::Holds(currency)
+            }
             _ if self.waiting.open >= limit => Answer::Retry(Unavailable::Overloaded),
             _ => {
                 self.waiting.open += 1;
@@ -75,9 +82,6 @@ impl Node {
         match ask.op {
             Op::Peer(PeerOp::Expect(handoff) | PeerOp::Import { handoff, .. }) => {
                 self.dispatch_to_receiver(handoff, ask)
-            }
-            Op::Peer(PeerOp::CurrencyOf(account)) if let Some(currency) = self.currency_held_here(account) => {
-                self.cx.outbox.answer(ask.caller, Answer::Holds(currency))
             }
             _ => self.dispatch_to_owner(ask.op.key().expect("every other request was answered on arrival"), ask),
         }

@@ -6,13 +6,16 @@
 //! There are no hot loops. A call is sent again at once only for a later route, for a node newly found silent,
 //! or to turn a plain attempt into a relayed one. Anything else waits for the timer.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
 use wire::{Addr, Answer, Op, Request, Response, Unavailable};
 
-use crate::{Routes, Target, contacts::Contacts, search::Search};
+use crate::{Routes, Target, contacts::Contacts, search::Search, throttle::Throttle};
 
 /// A node that owes an answer and says nothing at all for this long is silent. Nodes hold a request for less.
 const SILENCE: Duration = Duration::from_millis(150);
@@ -41,6 +44,7 @@ pub struct Calls<T> {
     open: FxHashMap<u64, Box<Call<T>>>,
     timers: BTreeSet<(Duration, u64)>,
     contacts: Contacts,
+    throttles: BTreeMap<Addr, Throttle>,
     seeds: Vec<Addr>,
     outgoing: Vec<(Addr, Request)>,
     last_id: u64,
@@ -56,7 +60,7 @@ struct Call<T> {
     may_relay: bool,
     deadline: Duration,
     timer: Duration,
-    /// None during a pause.
+    /// None during a pause, and while a throttle holds it.
     attempt: Option<Attempt>,
     pauses: u8,
     timeouts: u8,
@@ -93,6 +97,7 @@ impl<T> Calls<T> {
             open: FxHashMap::default(),
             timers: BTreeSet::new(),
             contacts: Contacts::default(),
+            throttles: BTreeMap::new(),
             seeds: Vec::new(),
             outgoing: Vec::new(),
             last_id: rng.random::<u64>() >> 1,
@@ -131,6 +136,9 @@ impl<T> Calls<T> {
             routes.learn(route.clone());
         }
         let call = self.take(response.id)?;
+        if response.answer != Answer::Retry(Unavailable::Overloaded) {
+            self.ease(now, routes, from, Throttle::answered);
+        }
         match response.answer {
             Answer::Redirect(_) => self.redirected(now, routes, from, call),
             Answer::Retry(reason) => self.refused(now, routes, from, reason, call),
@@ -175,11 +183,17 @@ impl<T> Calls<T> {
                 self.wake(now, routes, call);
             }
         }
+        while let Some((node, throttle)) = self.throttles.iter_mut().find(|(_, throttle)| throttle.next_probe <= now) {
+            throttle.next_probe = now + backoff(OVERLOAD_BACKOFF, throttle.pauses, &mut self.rng);
+            let node = node.clone();
+            self.ease(now, routes, &node, Throttle::probe);
+        }
         expired
     }
 
     pub fn next_tick(&self) -> Option<Duration> {
-        self.timers.first().map(|(timer, _)| *timer)
+        let probes = self.throttles.values().map(|throttle| throttle.next_probe);
+        probes.chain(self.timers.first().map(|(timer, _)| *timer)).min()
     }
 
     /// The requests to send.
@@ -234,12 +248,35 @@ impl<T> Calls<T> {
             self.park(call.timer, call);
         } else if call.search.follow(routes) {
             self.send(now, routes, call);
+        } else if reason == Unavailable::Overloaded {
+            let throttle = self.throttles.entry(from.clone()).or_default();
+            if throttle.refused() {
+                throttle.next_probe = now + backoff(OVERLOAD_BACKOFF, throttle.pauses, &mut self.rng);
+                throttle.pauses = throttle.pauses.saturating_add(1);
+            }
+            self.send_to(now, from.clone(), false, call);
         } else {
             if matches!(reason, Unavailable::NoOwner | Unavailable::TooFewNodes) {
                 call.search.move_on_from(from);
             }
-            let is_overloaded = matches!(reason, Unavailable::Overloaded | Unavailable::ArchiveBehind);
-            self.pause(now, if is_overloaded { OVERLOAD_BACKOFF } else { BACKOFF }, call);
+            self.pause(now, if reason == Unavailable::ArchiveBehind { OVERLOAD_BACKOFF } else { BACKOFF }, call);
+        }
+    }
+
+    /// Lets more calls through to `node`, if it is throttled. Those that now belong elsewhere all leave.
+    fn ease(&mut self, now: Duration, routes: &Routes, node: &Addr, by: fn(&mut Throttle)) {
+        let Some(throttle) = self.throttles.get_mut(node) else { return };
+        if throttle.is_empty() {
+            self.throttles.remove(node);
+            return;
+        }
+        by(throttle);
+        while let Some(id) = self.throttles.get_mut(node).and_then(Throttle::next) {
+            // A late answer may have ended it, or sent it on.
+            if self.open.get(&id).is_some_and(|call| call.attempt.is_none()) {
+                let call = self.take(id).expect("it was just seen");
+                self.send(now, routes, call);
+            }
         }
     }
 
@@ -289,17 +326,20 @@ impl<T> Calls<T> {
     }
 
     fn send_to(&mut self, now: Duration, node: Addr, relay: bool, mut call: Box<Call<T>>) {
+        if self.throttles.get_mut(&node).is_some_and(|throttle| !throttle.admit(call.id)) {
+            call.attempt = None;
+            return self.park(call.deadline, call);
+        }
         self.outgoing.push((node.clone(), Request { id: call.id, relay, op: call.op.clone() }));
         let queueing = (QUEUEING_PER_CALL * self.open.len() as u32).min(QUEUEING_LIMIT);
         call.attempt = Some(Attempt { node, sent: now, relay, queueing });
         self.park(now + call.silence(), call);
     }
 
-    fn pause(&mut self, now: Duration, [first, longest]: [Duration; 2], mut call: Box<Call<T>>) {
-        let span = (first * (1 << call.pauses.min(8))).min(longest);
+    fn pause(&mut self, now: Duration, range: [Duration; 2], mut call: Box<Call<T>>) {
+        let span = backoff(range, call.pauses, &mut self.rng);
         (call.attempt, call.pauses) = (None, call.pauses.saturating_add(1));
-        let jittered = span * self.rng.random_range(50..=100) / 100;
-        self.park(now + jittered, call);
+        self.park(now + span, call);
     }
 
     fn park(&mut self, until: Duration, mut call: Box<Call<T>>) {
@@ -313,4 +353,8 @@ impl<T> Calls<T> {
         self.timers.remove(&(call.timer, id));
         Some(call)
     }
+}
+
+fn backoff([first, longest]: [Duration; 2], pauses: u8, rng: &mut SmallRng) -> Duration {
+    (first * (1 << pauses.min(8))).min(longest) * rng.random_range(50..=100) / 100
 }

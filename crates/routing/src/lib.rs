@@ -7,6 +7,7 @@ mod calls;
 mod contacts;
 mod routes;
 mod search;
+mod throttle;
 
 pub use calls::Calls;
 pub use routes::Routes;

@@ -74,7 +74,8 @@ impl Copier {
                         self.next = Some(Place { bucket, part });
                         break 'walk;
                     }
-                    records -= 1;
+                    // History is several times the size of an account, and must be indexed on arrival.
+                    records = records.saturating_sub(if matches!(change, Change::Record(..)) { 3 } else { 1 });
                     self.write(&change);
                 }
             }

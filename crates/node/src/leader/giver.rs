@@ -20,6 +20,7 @@ use crate::{context::Context, replica::Group};
 const WINDOW: u64 = 8;
 /// The pause between parcels, which leaves most of each replica's thread to payments.
 const PACK_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_PARCEL_SLICES: f32 = 8.0;
 /// The pause after a call that came to nothing, and between parcels while a drill holds the handoff.
 const IDLE_INTERVAL: Duration = Duration::from_millis(20);
 /// Once everything is packed, each round carries only what changed during the last. If that is still a lot after
@@ -198,6 +199,9 @@ impl Giver {
         if unimported >= WINDOW || !cx.is_due(self.next_pack) {
             return None;
         }
+        // Where a commit takes longer than the pause, parcels grow so that the copy keeps its pace.
+        let missed = (cx.now - self.next_pack).div_duration_f32(PACK_INTERVAL);
+        let records = (records as f32 * (1.0 + missed).min(MAX_PARCEL_SLICES)) as u32;
         self.next_pack = cx.now + pause;
         self.rounds += u32::from(giving.is_packed() && pause == PACK_INTERVAL);
         Some(Step::Pack { handoff, imported: oldest, records })

@@ -39,6 +39,8 @@ pub(super) struct Proposal {
 
 #[derive(Default)]
 pub(super) struct Proposals {
+    /// The steps of a handoff go first: a split is how an overloaded shard gets out of it.
+    steps: VecDeque<(Command, Waiter)>,
     commands: VecDeque<(Command, Waiter)>,
     reads: Vec<(AccountId, Ask)>,
     in_flight: VecDeque<Proposal>,
@@ -52,7 +54,8 @@ pub(super) struct Proposals {
 impl Proposals {
     pub fn push(&mut self, command: Command, waiter: Waiter) {
         self.has_step |= matches!(waiter, Waiter::Step);
-        self.commands.push_back((command, waiter));
+        let queue = if matches!(command, Command::Handoff(_)) { &mut self.steps } else { &mut self.commands };
+        queue.push_back((command, waiter));
         self.len += 1;
     }
 
@@ -71,16 +74,20 @@ impl Proposals {
     }
 
     pub fn propose(&mut self, group: &mut Group, cx: &mut Context) {
-        let is_empty = self.commands.is_empty() && self.reads.is_empty();
+        let is_empty = self.steps.is_empty() && self.commands.is_empty() && self.reads.is_empty();
         if is_empty || self.in_flight.len() >= MAX_IN_FLIGHT || !group.consensus.can_propose() {
             return;
         }
         let limits = &cx.config.limits;
         let (most, slice) = (limits.batch_commands, limits.slice_records as usize);
-        if !self.in_flight.is_empty() && self.commands.len() < most && !cx.is_due(self.last_proposed + LINGER) {
+        let may_linger = !self.in_flight.is_empty() && self.steps.is_empty() && self.commands.len() < most;
+        if may_linger && !cx.is_due(self.last_proposed + LINGER) {
             return;
         }
 
+        while let Some(step) = self.steps.pop_back() {
+            self.commands.push_front(step);
+        }
         // Anything queued may have been caused after another shard took this cut.
         if std::mem::replace(&mut self.cut, cx.cut) < cx.cut {
             self.commands.push_front((Command::Cut(cx.cut), Waiter::Nobody));
@@ -119,7 +126,7 @@ impl Proposals {
     pub fn into_asks(self) -> impl Iterator<Item = Ask> {
         let queued = Proposal {
             index: 0,
-            waiters: self.commands.into_iter().map(|(_, waiter)| waiter).collect(),
+            waiters: self.steps.into_iter().chain(self.commands).map(|(_, waiter)| waiter).collect(),
             reads: self.reads,
         };
         self.in_flight.into_iter().chain([queued]).flat_map(|Proposal { waiters, reads, .. }| {

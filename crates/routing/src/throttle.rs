@@ -1,0 +1,56 @@
+//! Holds back the calls for a node that has said it is overloaded.
+//!
+//! If each call backed off by itself, a caller with a million open calls would still send a million retries a
+//! second, and the node would spend itself on refusing them. So they queue here, and only a few go as a probe. Each
+//! answer lets two more through, which finds the node's pace within a few round trips, in ever larger batches.
+
+use std::{collections::VecDeque, time::Duration};
+
+/// Calls let through after each pause.
+const PROBE: usize = 4;
+
+#[derive(Default)]
+pub(crate) struct Throttle {
+    waiting: VecDeque<u64>,
+    allowed: usize,
+    /// Whether the node has refused a call since the last probe.
+    has_refused: bool,
+    pub pauses: u8,
+    pub next_probe: Duration,
+}
+
+impl Throttle {
+    /// Whether this call may go now. If not, it is queued.
+    pub fn admit(&mut self, call: u64) -> bool {
+        let is_allowed = self.allowed > 0;
+        if is_allowed {
+            self.allowed -= 1;
+        } else {
+            self.waiting.push_back(call);
+        }
+        is_allowed
+    }
+
+    /// The next queued call, if one may go.
+    pub fn next(&mut self) -> Option<u64> {
+        self.waiting.pop_front_if(|_| self.allowed > 0)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    /// Returns whether this is the first refusal since the last probe, which starts a longer pause.
+    pub fn refused(&mut self) -> bool {
+        self.allowed = 0;
+        !std::mem::replace(&mut self.has_refused, true)
+    }
+
+    pub fn answered(&mut self) {
+        self.allowed += if self.has_refused { 1 } else { 2 };
+    }
+
+    pub fn probe(&mut self) {
+        (self.allowed, self.has_refused) = (PROBE, false);
+    }
+}
