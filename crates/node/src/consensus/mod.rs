@@ -9,6 +9,8 @@
 //! removes itself; a replica that may have lost data does not follow (`vouching`); timeouts are seeded (`timing`).
 
 mod codec;
+#[cfg(test)]
+mod interleavings;
 mod tail;
 mod timing;
 mod vouching;

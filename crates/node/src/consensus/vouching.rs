@@ -262,6 +262,29 @@ mod tests {
     }
 
     #[test]
+    fn a_candidate_that_has_forgotten_a_term_cannot_win_it_again() {
+        let voter = |id, vouched| Voter::new(id, &[1, 2, 3], vouched, id);
+        let (mut first, mut others) = (voter(1, true), [voter(2, true), voter(3, true)]);
+        let answer = |others: &mut [Voter], asked: &[RaftMessage]| -> Vec<RaftMessage> {
+            others.iter_mut().flat_map(|other| other.hear(asked)).collect()
+        };
+        let pre_votes = answer(&mut others, &first.campaign());
+        let votes = answer(&mut others, &first.hear(&pre_votes));
+        first.hear(&votes);
+        assert!(first.leads());
+
+        // Its entries are still on their way when it comes back as it was. It would write others in their places.
+        let mut again = Voter::new(1, &[1, 2, 3], false, 11);
+        again.campaign();
+        let requests = again.hear(&pre_votes);
+        assert_eq!(again.raft.state, StateRole::Candidate);
+        again.hear(&votes);
+        assert!(!again.leads(), "it counted the votes that its earlier run was given");
+        canvass(&mut again, &requests, &mut others);
+        assert!(!again.leads(), "it was given the same votes again");
+    }
+
+    #[test]
     fn a_short_roster_is_never_unanimous() {
         let voter = |id, vouched| Voter::new(id, &[1, 2], vouched, id);
         assert!(wins(voter(1, true), &mut [voter(2, true)]));

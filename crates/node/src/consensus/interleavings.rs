@@ -1,0 +1,244 @@
+//! Tests the rules for vouching on random interleavings of three replicas, with no clock and no shard.
+//!
+//! Breaking one of the finer rules takes half a dozen faults, each at the right message. The simulator spends its
+//! steps on heartbeats and payments, and does not get there. Here every step is a message, a timeout or a crash, and
+//! any message ever sent can arrive again.
+
+use std::collections::BTreeMap;
+
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+use wire::{Boot, Charter, ClusterId, DiskId, Member, Packet};
+
+use super::*;
+use crate::{Config, Effect, Identity, Limits, Node, Now, Recovery};
+
+const VOTERS: usize = 3;
+const STEPS: usize = 300;
+const GENESIS: Position = Position { index: 1, term: 1 };
+
+/// All that a replica has synced.
+#[derive(Clone)]
+struct Disk {
+    promise: Promise,
+    entries: Vec<RaftEntry>,
+    vouched: bool,
+}
+
+struct Voter {
+    consensus: Consensus,
+    cx: Context,
+    /// Every state that its disk has been in, the present one last.
+    disks: Vec<Disk>,
+    /// It was rolled back, and has not been vouched for since. Only one at a time may be.
+    is_harmed: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Upset {
+    /// A leader sends heartbeats. Anybody else campaigns.
+    Timeout,
+    /// Followers have heard nothing for long enough to listen to a candidate.
+    Lapse,
+    Propose,
+    /// One link stalls, or recovers.
+    Stall,
+    /// So do all that lead to one voter.
+    Deafen,
+    /// Delayed messages reach a voter.
+    Release,
+    /// Old ones reach it again.
+    Echo,
+    /// With or without its witness.
+    Restart,
+    RollBack,
+}
+
+struct Group {
+    rng: SmallRng,
+    voters: Vec<Voter>,
+    /// Messages on their way, oldest first; those that wait to be released; and all that there have ever been.
+    pending: Vec<RaftMessage>,
+    delayed: Vec<RaftMessage>,
+    sent: Vec<RaftMessage>,
+    /// By sender and receiver.
+    stalled: [[bool; VOTERS]; VOTERS],
+    committed: BTreeMap<u64, RaftEntry>,
+    /// How many entries were committed under a leader that had needed unvouched votes.
+    recoveries: u64,
+}
+
+fn member(voter: usize) -> Member {
+    let name = voter.to_string();
+    let (replica, addr) = (ReplicaId(voter as u64 + 1), name.as_str().into());
+    Member { replica, addr, name: name.as_str().into(), machine: name.into(), disk: DiskId(0), boot: Boot(0) }
+}
+
+fn place(replica: ReplicaId) -> usize {
+    replica.0 as usize - 1
+}
+
+fn start(voter: usize, disk: Disk, entropy: u64) -> (Consensus, Context) {
+    let Member { replica, name, addr, machine, boot, .. } = member(voter);
+    let config = Config { name, addr, machine, seeds: Vec::new(), memory_bytes: 0, entropy, limits: Limits::default() };
+    let charter = Some(Charter { cluster: ClusterId(0), replicas: VOTERS as u8, max_depth: 0 });
+    let (identity, recovery) = (Identity { disk: DiskId(0), boot }, Recovery { charter, ..Recovery::default() });
+    let mut cx = Node::start(config, identity, recovery, Now::default()).unwrap().cx;
+    let roster = Roster { version: 1, voters: (0..VOTERS).map(member).collect(), learners: Vec::new() };
+    let Disk { promise, entries, vouched } = disk;
+    (Consensus::new(replica, Start { applied: GENESIS, roster, promise, entries, vouched }, &mut cx), cx)
+}
+
+impl Group {
+    fn new(seed: u64) -> Group {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let voter = |voter| {
+            let disk = Disk { promise: Promise::default(), entries: Vec::new(), vouched: true };
+            let (consensus, cx) = start(voter, disk.clone(), rng.random());
+            Voter { consensus, cx, disks: vec![disk], is_harmed: false }
+        };
+        let voters = (0..VOTERS).map(voter).collect();
+        let (pending, delayed, sent, stalled, committed) = Default::default();
+        Group { rng, voters, pending, delayed, sent, stalled, committed, recoveries: 0 }
+    }
+
+    fn run(&mut self) -> Result<(), String> {
+        use Upset::*;
+        // Each run has its own mix, and leaves some kinds of upset out.
+        let usual =
+            [(Lapse, 8), (Propose, 6), (Stall, 4), (Deafen, 4), (Release, 6), (Echo, 4), (Restart, 2), (RollBack, 4)];
+        let mut mix =
+            usual.map(|(upset, weight)| (upset, weight * [0, 1, 1, 3].choose(&mut self.rng).unwrap())).to_vec();
+        mix.push((Timeout, 10));
+        let [delaying, upsetting] = [[0.0, 0.1, 0.3], [0.05, 0.1, 0.3]].map(|it| *it.choose(&mut self.rng).unwrap());
+        for _ in 0..STEPS {
+            let is_open = |it: &RaftMessage| !self.stalled[place(it.from)][place(it.to)];
+            let voter = match self.pending.iter().position(is_open).filter(|_| !self.rng.random_bool(upsetting)) {
+                Some(next) if self.rng.random_bool(delaying) => {
+                    self.delayed.push(self.pending.remove(next));
+                    continue;
+                }
+                Some(next) => {
+                    let message = self.pending.remove(next);
+                    self.deliver(message)
+                }
+                None => {
+                    let &(upset, _) = mix.choose_weighted(&mut self.rng, |(_, weight)| *weight).unwrap();
+                    self.upset(upset)
+                }
+            };
+            self.advance(voter)?;
+            if self.rng.random_ratio(9, 10) {
+                self.sync(voter);
+                self.advance(voter)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the voter that it concerned.
+    fn upset(&mut self, upset: Upset) -> usize {
+        let [me, other] = [0; 2].map(|_| self.rng.random_range(0..VOTERS));
+        let may_roll_back = (0..VOTERS).all(|voter| voter == me || !self.voters[voter].is_harmed);
+        let Voter { consensus, cx, disks, is_harmed } = &mut self.voters[me];
+        match upset {
+            Upset::Timeout if consensus.leads() => (0..timing::HEARTBEAT_TICKS).for_each(|_| _ = consensus.tick(cx)),
+            Upset::Timeout => while !consensus.tick(cx) {},
+            Upset::Lapse => {
+                let followers = self.voters.iter_mut().filter(|it| !it.consensus.leads());
+                followers.for_each(|it| it.consensus.raw.raft.election_elapsed = timing::LOYALTY_TICKS);
+            }
+            Upset::Propose if consensus.can_propose() => _ = consensus.propose(self.rng.random::<[u8; 8]>().to_vec()),
+            Upset::Stall => self.stalled[me][other] ^= true,
+            Upset::Deafen => {
+                let is_stalled = self.rng.random();
+                (0..VOTERS).for_each(|other| self.stalled[other][me] = is_stalled);
+            }
+            Upset::Release => {
+                let released = self.delayed.extract_if(.., |it| place(it.to) == me && self.rng.random_ratio(2, 3));
+                self.pending.splice(..0, released);
+            }
+            Upset::Echo => {
+                let is_wanted = |it: &&RaftMessage| place(it.to) == me && it.term.abs_diff(consensus.term()) <= 1;
+                let only_votes: bool = self.rng.random();
+                let echoes = self.sent.iter().filter(is_wanted).filter(|it| it.run.is_some() || !only_votes);
+                self.pending.splice(..0, echoes.filter(|_| self.rng.random_ratio(3, 4)).take(8).cloned());
+            }
+            Upset::Restart => {
+                let present = disks[disks.len() - 1].clone();
+                let vouched = present.vouched && self.rng.random();
+                self.restart(me, Disk { vouched, ..present });
+            }
+            Upset::RollBack if may_roll_back => {
+                let age = self.rng.random_range(0..disks.len()).min(self.rng.random_range(1..10));
+                let old = disks[disks.len() - 1 - age].clone();
+                *is_harmed = true;
+                self.restart(me, Disk { vouched: false, ..old });
+            }
+            Upset::Propose | Upset::RollBack => {}
+        }
+        me
+    }
+
+    fn restart(&mut self, me: usize, disk: Disk) {
+        let voter = &mut self.voters[me];
+        (voter.consensus, voter.cx) = start(me, disk.clone(), self.rng.random());
+        voter.disks.push(disk);
+    }
+
+    fn deliver(&mut self, message: RaftMessage) -> usize {
+        let (from, to) = (member(place(message.from)).addr, place(message.to));
+        let Voter { consensus, cx, .. } = &mut self.voters[to];
+        consensus.receive(&from, message, cx);
+        to
+    }
+
+    fn advance(&mut self, me: usize) -> Result<(), String> {
+        let Voter { consensus, cx, .. } = &mut self.voters[me];
+        for entry in consensus.advance(cx) {
+            consensus.raw.advance_apply_to(entry.index);
+            self.recoveries += u64::from(consensus.won_unanimously() && !self.committed.contains_key(&entry.index));
+            let first = self.committed.entry(entry.index).or_insert_with(|| entry.clone());
+            if *first != entry {
+                return Err(format!("both {first:?} and {entry:?} were committed"));
+            }
+        }
+        if consensus.is_due_vouching() {
+            consensus.vouch(cx);
+        }
+        let clock = Default::default();
+        cx.outbox.flush(|messages| Packet { cluster: None, clock, led: 0, reaches_archive: false, cut: 0, messages });
+        for effect in cx.outbox.effects.drain(..) {
+            let Effect::Send(_, packet) = effect else { continue };
+            for message in packet.messages {
+                let PeerMessage::Raft(message) = message else { continue };
+                self.pending.push(message.clone());
+                self.sent.push(message);
+            }
+        }
+        Ok(())
+    }
+
+    fn sync(&mut self, me: usize) {
+        let Voter { consensus, cx, disks, is_harmed } = &mut self.voters[me];
+        if !cx.log.is_synced(cx.log.latest()) {
+            cx.log.flush(false, &mut Vec::new());
+            cx.log.synced(cx.log.latest());
+            let (promise, vouched) = (consensus.promise(), consensus.is_vouched());
+            disks.push(Disk { promise, entries: consensus.entries_after(GENESIS.index), vouched });
+            *is_harmed &= !vouched;
+        }
+    }
+}
+
+/// `INTERLEAVINGS=10000000 cargo test --release -p node interleaving` runs more.
+#[test]
+fn no_interleaving_commits_two_entries_at_one_index() {
+    let runs = std::env::var("INTERLEAVINGS").map_or(20_000, |runs| runs.parse().unwrap());
+    let mut recoveries = 0;
+    for seed in 0..runs {
+        let mut group = Group::new(seed);
+        group.run().unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
+        recoveries += group.recoveries;
+    }
+    assert!(recoveries > runs / 10, "only {recoveries} entries were committed after a unanimous election");
+}
