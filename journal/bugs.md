@@ -138,3 +138,11 @@
 - **Found:** by fuzzing files with their checksums made right.
 - **Cause:** recovery decoded a record, but left the entries inside it and the charter's depth until they were used.
 - **Fix:** recovery checks them, and treats the disk as damaged.
+
+## A call that queued behind an overloaded node was never sent again
+
+- **Symptom:** after a spell of overload, one call waits until its deadline while the node answers all the others.
+- **Found:** by the simulator's calm phase, in one seed in thirteen (57 among them).
+- **Cause:** a late redirect for a queued call took it out of the table of open calls, and made room in the queue in
+  the same breath. If the room went to that very call it was skipped as ended, and then put back with no place.
+- **Fix:** room is made after the answer has been dealt with.

@@ -136,9 +136,8 @@ impl<T> Calls<T> {
             routes.learn(route.clone());
         }
         let call = self.take(response.id)?;
-        if response.answer != Answer::Retry(Unavailable::Overloaded) {
-            self.ease(now, routes, from, Throttle::answered);
-        }
+        let has_room = response.answer != Answer::Retry(Unavailable::Overloaded);
+        let mut ended = None;
         match response.answer {
             Answer::Redirect(_) => self.redirected(now, routes, from, call),
             Answer::Retry(reason) => self.refused(now, routes, from, reason, call),
@@ -153,10 +152,14 @@ impl<T> Calls<T> {
                 if self.open.is_empty() {
                     self.open.shrink_to(IDLE_CAPACITY);
                 }
-                return Some((call.tag, answer));
+                ended = Some((call.tag, answer));
             }
         }
-        None
+        // Only now: this call may be queued itself, and would lose its place if its turn came while it was out.
+        if has_room {
+            self.ease(now, routes, from, Throttle::answered);
+        }
+        ended
     }
 
     /// The connection to `node` broke, so calls that wait on it move on at once.
