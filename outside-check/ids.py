@@ -26,6 +26,6 @@ def new_account(rng):
     return str(uuid.UUID(int=rng.getrandbits(128), version=4))
 
 
-def new_key(rng):
-    millis = int(time.time() * 1000)
+def new_key(rng, age=0):
+    millis = int((time.time() - age) * 1000)
     return str(uuid.UUID(int=millis << 80 | 7 << 76 | rng.getrandbits(12) << 64 | 2 << 62 | rng.getrandbits(62)))

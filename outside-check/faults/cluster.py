@@ -44,6 +44,8 @@ def found(binary, folder, witnesses, writer):
     finally:
         up.terminate()
         up.wait()
+    for path in (folder / "archive", *(folder / "archive").rglob("*")):
+        path.chmod(0o777)  # the nodes' users share it
     nodes = [Node(entry, 61000 + n, witnesses, writer) for n, entry in enumerate(cluster["nodes"])]
     for node, witness in zip(nodes, held):
         shutil.move(witness, node.witnesses)

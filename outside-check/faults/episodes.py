@@ -111,6 +111,15 @@ class Episodes:
             await node.start()
         await sleep(REST)
 
+    async def lose_archive(self):
+        archive = self.nodes[0].archive
+        with self.fault("lose_archive", "one", []):
+            archive.chmod(0)
+            await sleep(3)
+            await self.kill()
+            archive.chmod(0o777)
+        await sleep(REST)
+
     async def lose_majority(self):
         """Pauses both followers of one shard, while no handoff blurs which shards that leaves a majority."""
         async with self.steward.hands_off:
@@ -202,6 +211,7 @@ class Episodes:
 ROUND = ["kill", "pause", "isolate"] * 2 + [
     "cut_partly",
     "lose_majority",
+    "lose_archive",
     "die",
     "reboot",
     "wipe",

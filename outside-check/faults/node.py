@@ -9,6 +9,8 @@ import time
 from pathlib import Path
 from urllib.parse import urlsplit
 
+RETRY_WINDOW = "2s"  # so that forgetting a key races with its retries and with handoffs
+
 
 class Node:
     def __init__(self, entry, uid, witnesses, writer):
@@ -16,10 +18,11 @@ class Node:
         self.addr, self.http = entry["addr"], urlsplit(entry["http"])
         self.port = int(self.addr.rsplit(":", 1)[1])
         self.data, self.log = Path(entry["data"]), entry["log"]
+        self.archive = self.data.parent / "archive"
         self.copy = self.data.with_suffix(".old")
         self.witnesses = witnesses / self.name
         self.witnesses.mkdir()
-        self.command = [*entry["command"], "--witness-dir", str(self.witnesses)]
+        self.command = [*entry["command"], "--witness-dir", str(self.witnesses), "--retry-window", RETRY_WINDOW]
         self.process = None
 
     async def start(self):
@@ -28,7 +31,7 @@ class Node:
         for path in (self.data, self.witnesses, *self.data.rglob("*"), *self.witnesses.iterdir()):
             os.chown(path, self.uid, -1)
         with open(self.log, "a") as log:
-            self.process = subprocess.Popen(self.command, stdout=log, stderr=log, user=self.uid)
+            self.process = subprocess.Popen(self.command, stdout=log, stderr=log, user=self.uid, umask=0)
         while self.process.poll() is None:
             try:
                 _, writer = await asyncio.open_connection(self.http.hostname, self.http.port)

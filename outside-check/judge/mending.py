@@ -8,7 +8,7 @@ REPLACED = 15  # 10 s of silence, and 5 s to copy a small shard
 def judge(history, verdicts):
     listed = views(history.lines)
     for fault in history.lines["fault"]:
-        if fault["scope"] != "one":
+        if fault["scope"] != "one" or not fault["nodes"]:
             continue
         for view in listed:
             if fault["at"] + REPLACED < view["start"] and view["end"] < fault["until"]:

@@ -20,6 +20,7 @@ class Clients:
             self.race_conflict: 2,
             self.resend_old: 5,
             self.borrow_key: 1,
+            self.pay_late: 1,
             self.race_opening: 0.3,
             self.pay_impossibly: 1,
             self.send_nonsense: 1,
@@ -44,7 +45,7 @@ class Clients:
         self.sent.append(transfer)
         wait = self.rng.choice(("committed", "settled"))
         for _ in range(self.rng.choice((1, 4, 4, 4))):
-            patience = self.rng.uniform(0.0005, 0.02) if self.rng.random() < 0.05 else 2.0
+            patience = self.rng.uniform(0.0005, 0.02) if self.rng.random() < 0.05 else self.rng.choice((2, 2, 7))
             status, _ = await self.api.transfer(*transfer, wait, patience=patience)
             if status in FINAL:
                 return
@@ -71,7 +72,10 @@ class Clients:
         await asyncio.gather(self.send(key, payer, payee, amount), self.send(key, payer, *rival))
 
     def earlier(self):
-        return self.rng.choice(self.sent) if self.sent else self.draft()
+        if not self.sent:
+            return self.draft()
+        # Half are from about when a shard forgets a key, and half are of any age.
+        return self.sent[-self.rng.randint(1, min(len(self.sent), self.rng.choice((1500, 10**9))))]
 
     async def resend_old(self):
         await self.send(*self.earlier())
@@ -79,6 +83,10 @@ class Clients:
     async def borrow_key(self):
         """A key belongs to its payer, so another payer may use it too."""
         await self.send(self.earlier()[0], *self.draft()[1:])
+
+    async def pay_late(self):
+        """A first attempt with a key that was made a while ago."""
+        await self.send(new_key(self.rng, age=self.rng.choice((2, 10, 3600)) * self.rng.random()), *self.draft()[1:])
 
     async def race_opening(self):
         """Pays to and from an account while it is being opened, and again afterwards."""

@@ -108,8 +108,18 @@ class Money(Case):
         for code in ("insufficient_funds", "unknown_account", "currency_mismatch", "id_too_old"):
             with self.subTest(code):
                 self.setUp()
-                self.ledger.note("transfer", *refusal(code), key="a", payer=ANN, payee=BOB, amount=100)
+                self.ledger.note("transfer", *refusal(code), key="z", payer=ANN, payee=BOB, amount=100)
                 self.breaks("reasons")
+
+    def test_a_key_below_one_that_was_used_may_be_too_old(self):
+        self.ledger.pay("b", ANN, BOB, 1)
+        self.ledger.note("transfer", *refusal("id_too_old"), key="a", payer=ANN, payee=BOB, amount=1)
+        self.holds()
+
+    def test_a_paid_key_that_is_later_too_old(self):
+        self.ledger.pay("a", ANN, BOB, 1)
+        self.ledger.note("transfer", *refusal("id_too_old"), key="a", payer=ANN, payee=BOB, amount=1)
+        self.breaks("once")
 
     def test_a_wrong_audit(self):
         self.ledger.audit()["reply"]["currencies"][0]["in_flight"] = 1
