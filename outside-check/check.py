@@ -6,6 +6,7 @@ import asyncio
 import json
 import random
 import shutil
+import signal
 import sys
 from contextlib import closing
 from pathlib import Path
@@ -42,7 +43,7 @@ def arguments():
         command.add_argument("--seed", type=int, default=1)
         command.add_argument("--rate", type=int, default=1600, help="client actions a second, each one or more requests")
     local.add_argument("--binary", default=Path(__file__).resolve().parents[1] / "target/release/pennyrail")
-    local.add_argument("--faults", nargs="*", choices=sorted(set(episodes.ROUND)), default=episodes.ROUND)
+    local.add_argument("--faults", nargs="*", choices=sorted({*episodes.ROUND, "sabotage"}), default=episodes.ROUND)
     remote.add_argument("--cluster", type=Path, required=True, help="a file in the form of cluster.json")
     remote.add_argument("--seconds", type=float, default=120)
     return parser.parse_args()
@@ -50,6 +51,7 @@ def arguments():
 
 def main():
     args = arguments()
+    signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))  # so that the nodes are stopped too
     if args.command == "record":
         args.folder.mkdir(parents=True)
         cluster = json.loads(args.cluster.read_text())

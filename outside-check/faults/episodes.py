@@ -157,6 +157,11 @@ class Episodes:
         node = await self.backed_up()
         await self.blackout("power_cut_with_old_disk", node.roll_back)
 
+    async def sabotage(self):
+        """Puts every disk back at once. No ledger survives that, so the check must fail."""
+        await self.blackout("back_up", lambda: [node.back_up() for node in self.nodes])
+        await self.blackout("sabotage", lambda: [node.roll_back() for node in self.nodes])
+
     async def power_cut_and_trust(self):
         """One disk does not survive, and its node stays down until the operator has trusted the rest."""
         lost = await self.aim()

@@ -7,6 +7,7 @@ from judge.timeline import Highest
 
 CONFLICT = "idempotency_conflict"
 TOO_OLD = "id_too_old"  # says that the key has no outcome, and never will
+FORGOTTEN = 10  # seconds, well over the retry window of the local cluster
 
 
 def outcome(line):
@@ -48,7 +49,8 @@ def judge_key(rivals, verdicts):
     for transfer in rivals:
         for later in transfer.answers[1:]:
             first = transfer.answers[0]
-            verdicts.expect("once", outcome(later) == outcome(first), "a retry got another outcome", first, later)
+            promise = "forgotten" if later["start"] - first["end"] > FORGOTTEN else "once"
+            verdicts.expect(promise, outcome(later) == outcome(first), "a retry got another outcome", first, later)
             if later["start"] > first["end"] and outcome(later) not in (CONFLICT, TOO_OLD):
                 verdicts.expect("form", later.get("replayed"), "a retry was not marked as replayed", first, later)
     answered = [transfer for transfer in rivals if transfer.answers]

@@ -83,6 +83,8 @@ def rule(prefix, start, faults, in_handoff):
             return ("majority", fault["until"], POWER) if lost_majority(prefix, fault) else ("majority", start, LEADER)
     if in_handoff:
         return "handoff", start, HANDOFF
+    if faults and all(fault["do"] == "lose_archive" for fault in faults):
+        return "archive", start, LEADER
     return "leader", start, LEADER
 
 

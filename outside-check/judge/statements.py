@@ -25,8 +25,11 @@ def judge_page(page, known, resumes_at, verdicts):
     numbers = [entry["sequence"] for entry in listed]
     in_order = len(listed) <= page["limit"] and all(a == b + 1 for a, b in pairwise(numbers))
     verdicts.expect("statements", in_order, "a page skips or repeats", page)
-    if page["cursor"]:
-        follows = numbers and numbers[0] in resumes_at[page["account"], page["cursor"]]
+    expected = resumes_at[page["account"], page["cursor"]] if page["cursor"] else set()
+    if cursor and not numbers:  # docs/history.md allows an empty page before the last
+        resumes_at[page["account"], cursor] |= expected
+    elif page["cursor"]:
+        follows = numbers and numbers[0] in expected
         verdicts.expect("statements", follows, "a page does not follow the one before", page)
     if numbers:
         verdicts.expect("statements", cursor or numbers[-1] == 1, "a statement ends early", page)

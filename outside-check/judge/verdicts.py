@@ -16,10 +16,12 @@ PROMISES = {
     "mends": "11. The cluster mends itself",
     "overload": "12. Overload is refused early",
     "input": "13. Bad input gets an error, and no node stops",
+    "statements": "14. Statements are complete and in order",
+    "look_ups": "14. A look-up gives the transfer's outcome",
+    "forgotten": "15. A key that is forgotten still has its first outcome",
+    "archive": "16. Shards serve without the archive",
     "reasons": "API: a rejection's reason is true",
     "form": "API: answers have their documented form",
-    "statements": "History: statements are complete and in order",
-    "look_ups": "History: a look-up gives the transfer's outcome",
 }
 EXCHANGES = ("transfer", "read", "open", "page", "look_up", "audit", "shards", "handoff", "nonsense")
 

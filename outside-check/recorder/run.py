@@ -15,6 +15,7 @@ from recorder.probes import probe
 from recorder.steward import Steward
 
 PROCESSES = 4
+CLOSING = 1800  # seconds. A broken ledger may never answer, and the judge then holds that against it
 
 
 async def run(cluster, folder, seed, rate, meanwhile):
@@ -43,7 +44,11 @@ async def run(cluster, folder, seed, rate, meanwhile):
             if process.exitcode:
                 raise RuntimeError("a client process failed, so the record is incomplete")
     with closing(record.Writer(folder, "closing")) as writer:
-        await close_books(Api(cluster, writer, random.Random(f"{seed} closing")), world, record.read(folder))
+        api, lines = Api(cluster, writer, random.Random(f"{seed} closing")), record.read(folder)
+        try:
+            await asyncio.wait_for(close_books(api, world, lines), CLOSING)
+        except TimeoutError:
+            writer.write("folded", prefixes=None)
 
 
 def play(name, cluster, folder, seed, rate, world, stop):

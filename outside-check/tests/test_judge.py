@@ -121,6 +121,13 @@ class Money(Case):
         self.ledger.note("transfer", *refusal("id_too_old"), key="a", payer=ANN, payee=BOB, amount=1)
         self.breaks("once")
 
+    def test_a_forgotten_key_applied_again(self):
+        self.ledger.pay("a", ANN, BOB, 30)
+        self.ledger.outcomes.clear()
+        self.ledger.now += 60
+        self.ledger.pay("a", ANN, BOB, 30)
+        self.breaks("forgotten")
+
     def test_a_wrong_audit(self):
         self.ledger.audit()["reply"]["currencies"][0]["in_flight"] = 1
         self.breaks("constant")

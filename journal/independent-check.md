@@ -1,0 +1,68 @@
+# The check from outside
+
+[`outside-check/`](../outside-check) was written from the documents alone, without reading the ledger's code or its checker.
+**It found no wrong answer and no lost money. Three time promises broke while the machine was heavily overloaded.**
+
+## The runs
+
+Five nodes on one shared 32-core machine, release builds, about 2,000 to 3,000 requests a second, 200,000 idle accounts
+for the handoffs to carry, and a split or merge asked for twice a second. These are all the runs but one short trial.
+
+| seed | commit | faults | transfer attempts | reads | audits | handoffs | load average | broken |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | `2eec685` | a whole round: 21, and 16 in a storm | 561,672 | 216,001 | 564 | 454 | 41-68 | nothing |
+| 2 | `737eb9b` | a whole round: 21, and 18 in a storm | 539,995 | 201,060 | 551 | 404 | 41-68 | nothing |
+| 3 | `ba092a5` | a whole round: 23, and 17 in a storm | 468,651 | 151,887 | 643 | 437 | 60-177 | 7, 8 |
+| 4 | `4a57012` | none that harm a disk: 28, and 31 in two storms | 349,355 | 118,019 | 534 | 372 | 78-177 | 7, 8, 9 |
+| 5 | `4a57012` | 6 | 100,074 | 36,031 | 97 | 91 | 24-34 | nothing |
+
+A round kills, pauses, isolates, half cuts off, reboots, wipes, corrupts and rolls back one node (with and without its
+witness), mostly the leader of a handoff that has just begun. It leaves a node dead, and pauses a majority. It cuts the power
+three times: plainly, with one old disk, and with one lost disk and `trust`. A storm batters all nodes at once for 12 s.
+Seed 1 had no archive yet. Seeds 3 to 5 had a retry window of 2 s and an outage of the archive.
+
+## The promises
+
+Numbered as in [docs/promises.md](../docs/promises.md), which covers the brief's. Each was judged on every operation above.
+
+| | how it was attacked and judged | verdict |
+| --- | --- | --- |
+| 1 never lost | every outcome is learnt; each balance seen must be explained by real credits, and the last by exactly all | held |
+| 2 not negative | 8 contended accounts; 235,000 answers of `insufficient_funds`, each reason checked against the balance | held |
+| 3 one outcome | racing duplicates and rival contents through random nodes, hang-ups, keys borrowed by other payers | held |
+| 4 linearizable | sequence numbers against real time, and settled credits; reads at paused, cut-off and old nodes | held |
+| 5 constant | two audits a second throughout, and the clients' own sum at the end | held |
+| 6 one owner | no two debits share a sequence number; each list of shards covers each key once | held |
+| 7 handoff, 2 s | 40 writes a second inside each eighth of the keys | 0.46 s at most at load 24-68. **Broken 8 times** at 159-177, the longest 3.6 s |
+| 8 leader, 1 s | the same writes | 0.35 s at most at load 24-68. **Broken 16 times** at 124-177, the longest 5.0 s |
+| 9 majority | both followers paused for 3 s, 5 times | no minority committed. **Bystanders stalled 1.5 s, once**, at load 165 |
+| 10 power cut, 5 s | 9 power cuts and 5 storms | held: 1.4 s at most |
+| 11 mends | a dead node leaves the rosters in 15 s; the next fault comes 15 s after a lost disk; all shards merge into one at the end | held, as far as HTTP shows |
+| 12 overload | | **not tested** |
+| 13 bad input | 19 kinds of bad transfer, 17,000 in all, and garbage at the nodes' own ports; no node may stop | held |
+| 14 history | pages and look-ups under faults, and every account's whole statement at the end | held (seeds 2 to 5) |
+| 15 old keys | retries of every age, and first attempts dated up to an hour back | held, but see below |
+| 16 no archive | its folder made unreadable for some seconds, with a kill; in seed 2, unwritable throughout | held; the budget was never reached |
+
+## What failed
+
+- **The time promises, under overload.** All 26 stalls came within two minutes, at 4 to 5.5 times as many runnable
+  tasks as cores. Seeds 3 and 4 ran side by side and stalled at some of the same moments, the probes themselves ran up to
+  0.9 s late, and a killed node took up to 13 s to come back. The logs show elections that took 1.5 to 4.5 s. Starvation is the likely cause,
+  but that is not proven, and the promises do not exclude it. The limits were left as they are.
+- **Old keys are dear.** With 5 minutes of history and 64 old keys asked at a time, the cluster answered 65 to 135 a
+  second while one node used 9 cores. The median wait was 40 ms for a quiet payer's key under a minute old, and 1.1 s
+  for a busy payer's at 5 minutes. Anybody who may pay can cause this work with old dates.
+- **The check's own mistake.** In seed 2 the nodes' users could not write to the archive, so nothing was forgotten. After that was
+  mended, `id_too_old` was judged by the documented floor instead of by the attempt's age, before any run had failed on it.
+
+## That it can fail
+
+35 unit tests feed the judge small records, most of them doctored. `--faults sabotage` puts all five disks back at
+once, which no ledger survives: on the record of that run, cut short while it read the last answers, the judge found 1, 2, 3, 4, 6 and 15 broken.
+
+## Not shown
+
+Separate machines; tokens and TLS; loss of unsynced writes; wrong clocks; packet loss; a full disk or a failed `fsync`;
+overload; a replica 50,000 operations behind; scaling by itself; orphan groups; S3 and the Parquet files; the Rust client
+and the command line; a port or folder in use; a bug planted in the ledger itself. Commits after `4a57012` are unchecked.
