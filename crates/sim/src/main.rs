@@ -13,7 +13,7 @@ use clap::Parser;
 use rayon::prelude::*;
 use sim::{
     Path,
-    seeded::{self, Report},
+    seeded::{self, Delay, Report},
 };
 use strum::IntoEnumIterator;
 
@@ -85,6 +85,12 @@ fn run_range(seeds: Range<u64>, most_failures: u64) -> bool {
     for path in Path::iter() {
         let (times, seeds) = (sum(&|it| it.coverage[path]), sum(&|it| it.coverage[path].min(1)));
         println!("{:<24}{times:>12}{seeds:>12}", format!("{path:?}"));
+    }
+    let timely: Vec<_> = reports.iter().filter_map(|report| report.longest_waits).collect();
+    println!("\nthe longest waits, in the {} seeds with one fault at a time", timely.len());
+    for delay in Delay::iter() {
+        let longest = timely.iter().map(|waits| waits[delay as usize]).max().unwrap_or_default();
+        println!("{:<24}{:>9} ms, of {:?}", format!("{delay:?}"), longest.as_millis(), delay.limit());
     }
     let failures = failures.into_inner();
     println!(

@@ -14,7 +14,7 @@ fn run(seed: u64) -> seeded::Report {
 #[test]
 fn a_slice_of_seeds_passes_and_reaches_every_rare_path() {
     let mut coverage = Coverage::default();
-    for report in (0..400).into_par_iter().map(run).collect::<Vec<_>>() {
+    for report in (0..800).into_par_iter().map(run).collect::<Vec<_>>() {
         coverage += &report.coverage;
     }
     let missed: Vec<Path> = Path::iter().filter(|path| coverage[*path] == 0).collect();

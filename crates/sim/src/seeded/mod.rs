@@ -13,7 +13,9 @@ use std::{
 use check::{Outage, Time};
 use ledger::Prefix;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
+use strum::EnumCount;
 
+pub use self::timely::Delay;
 use self::{load::Load, nemesis::Nemesis, timely::Timely};
 use crate::{Coverage, Failure, World};
 
@@ -25,6 +27,8 @@ pub struct Report {
     pub faults: u64,
     pub simulated: Duration,
     pub fingerprint: u64,
+    /// For each [`Delay`], if the run owed the time promises.
+    pub longest_waits: Option<[Duration; Delay::COUNT]>,
     /// It broke no invariant, but could not finish: only trusting a disk that was rolled back would have let it.
     pub is_beyond_trust: bool,
 }
@@ -54,14 +58,14 @@ fn simulate(seed: u64, verbosity: u8) -> Result<Report, Failure> {
     let mut load = Load::start(&mut world, SmallRng::from_rng(rng))?;
     let length = Duration::from_secs(rng.random_range(8..=20));
 
-    let mut is_beyond_trust = false;
+    let (mut longest_waits, mut is_beyond_trust) = (None, false);
     if is_timely {
         world.settle()?;
         let mut timely = Timely::new(&world, SmallRng::from_rng(rng));
         contend(&mut world, &mut load, &mut timely, length)?;
-        timely.heal(&mut world)?;
+        timely.end(&mut world)?;
         world.finish(timely.outages())?;
-        timely.judge(&world)?;
+        longest_waits = Some(timely.judge(&world)?);
     } else {
         world.back_up(0);
         // Some runs have faults even while the first group is still growing to its strength.
@@ -86,6 +90,7 @@ fn simulate(seed: u64, verbosity: u8) -> Result<Report, Failure> {
         faults: world.faults_injected(),
         simulated: world.now(),
         fingerprint: world.fingerprint(),
+        longest_waits,
         is_beyond_trust,
     })
 }

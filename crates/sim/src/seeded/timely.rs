@@ -7,17 +7,28 @@ use check::{Move, Outage, Time};
 use client::Ask;
 use ledger::{AccountId, Prefix};
 use rand::{Rng, rngs::SmallRng, seq::IteratorRandom};
+use strum::{EnumCount, EnumIter};
 use wire::{Note, Stage};
 
 use super::{Adversary, pick, span};
 use crate::{Call, Failure, Fault, FaultId, Parties, World};
 
-/// For a failed leader to be replaced, as clients see it.
-const FAILOVER: Duration = Duration::from_secs(1);
-/// For a range that is being moved.
-const HANDOFF: Duration = Duration::from_secs(2);
-/// From when the last node is back after a power cut.
-const POWER_CUT: Duration = Duration::from_secs(5);
+/// Why a call may have to wait. Each cause has its own promise.
+#[derive(Clone, Copy, Debug, EnumCount, EnumIter)]
+pub enum Delay {
+    /// A leader has failed.
+    Failover,
+    /// The call's range is being moved.
+    Handoff,
+    /// The wait counts from when the last node is back.
+    PowerCut,
+}
+
+impl Delay {
+    pub fn limit(self) -> Duration {
+        Duration::from_secs([1, 2, 5][self as usize])
+    }
+}
 
 enum Phase {
     /// Waits until every group is at full strength again.
@@ -34,18 +45,35 @@ pub struct Timely {
     due: Duration,
     /// From when the power went until the last node had it again.
     power_cuts: Vec<Outage>,
+    /// When the cluster was found whole after each fault.
+    recoveries: Vec<Time>,
 }
 
 impl Timely {
     pub fn new(world: &World, rng: SmallRng) -> Timely {
-        Timely { rng, start: world.now(), phase: Phase::Recovering, due: world.now(), power_cuts: Vec::new() }
+        Timely {
+            rng,
+            start: world.now(),
+            phase: Phase::Recovering,
+            due: world.now(),
+            power_cuts: Vec::new(),
+            recoveries: Vec::new(),
+        }
     }
 
     pub fn outages(&self) -> Vec<Outage> {
         self.power_cuts.clone()
     }
 
-    pub fn heal(&mut self, world: &mut World) -> Result<(), Failure> {
+    /// Heals the last fault, and notes when the cluster is whole again.
+    pub fn end(&mut self, world: &mut World) -> Result<(), Failure> {
+        self.heal(world)?;
+        world.settle()?;
+        self.recoveries.push(world.now().into());
+        Ok(())
+    }
+
+    fn heal(&mut self, world: &mut World) -> Result<(), Failure> {
         if let Some(cut) = self.power_cuts.last_mut().filter(|cut| cut.until == Time::NEVER) {
             cut.until = world.now().into();
         }
@@ -53,7 +81,9 @@ impl Timely {
         world.heal_all()
     }
 
-    pub fn judge(&self, world: &World) -> Result<(), Failure> {
+    /// Returns the longest wait for each [`Delay`].
+    pub fn judge(&self, world: &World) -> Result<[Duration; Delay::COUNT], Failure> {
+        let mut longest = [Duration::ZERO; Delay::COUNT];
         for call in world.calls().iter().filter(|call| call.start >= self.start) {
             let accounts = match call.ask {
                 Ask::Pay(transfer, _) => [transfer.from, transfer.to],
@@ -62,21 +92,26 @@ impl Timely {
                 _ => continue,
             };
             let (end, _) = call.reply.as_ref().expect("the run has settled");
-            let (took, limit) = (*end - call.start, self.limit(world, call, accounts, (*end).into()));
-            if took > limit {
-                return Err(Failure::Slow { call: format!("{call:?}"), took, limit });
+            let (delay, took) = self.wait(world, accounts, call.start.into(), (*end).into());
+            if took > delay.limit() {
+                return Err(Failure::Slow { call: format!("{call:?}"), took, limit: delay.limit() });
             }
+            longest[delay as usize] = took.max(longest[delay as usize]);
         }
-        Ok(())
+        Ok(longest)
     }
 
-    fn limit(&self, world: &World, call: &Call, accounts: [AccountId; 2], end: Time) -> Duration {
-        let start = Time::from(call.start);
+    /// A call that a power cut has held up is owed less. One that starts once the cluster is whole again is not.
+    fn wait(&self, world: &World, accounts: [AccountId; 2], start: Time, end: Time) -> (Delay, Duration) {
         let moves_it = |it: &Move| accounts.iter().any(|account| it.handoff.moving().contains(account.key()));
         let is_moved = world.moves().iter().any(|it| moves_it(it) && it.begun <= end && start <= it.ended);
-        let cuts = self.power_cuts.iter().filter(|cut| cut.from <= end);
-        let usual = if is_moved { HANDOFF } else { FAILOVER };
-        cuts.map(|cut| cut.until.plus(POWER_CUT).since(start)).fold(usual, Duration::max)
+        let usual = if is_moved { Delay::Handoff } else { Delay::Failover };
+        match self.power_cuts.iter().rfind(|cut| cut.from <= end) {
+            Some(cut) if !self.recoveries.iter().any(|at| (cut.until..=start).contains(at)) => {
+                (Delay::PowerCut, end.since(cut.until))
+            }
+            _ => (usual, end.since(start)),
+        }
     }
 
     fn strike(&mut self, world: &mut World, node: usize) -> Result<(), Failure> {
@@ -113,6 +148,7 @@ impl Adversary for Timely {
                 let is_behind = |call: &Call| call.is_open() && call.start + Duration::from_millis(100) < now;
                 self.due = now + Duration::from_millis(100);
                 if world.weakness().is_none() && !world.calls().iter().any(is_behind) {
+                    self.recoveries.push(now.into());
                     let stages = [Stage::Begun, Stage::Copying, Stage::Sealed, Stage::Activated];
                     self.phase = Phase::Aiming(pick(&mut self.rng, &stages));
                     self.due = now + span(&mut self.rng, 100, 2000);

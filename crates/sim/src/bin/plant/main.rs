@@ -22,6 +22,9 @@ struct Options {
     /// A bug has survived once this many seeds have passed
     #[arg(long, default_value_t = 20_000)]
     seeds: u64,
+    /// Tries every bug on these tests instead, as in "-p sim --test scripts"
+    #[arg(long, allow_hyphen_values = true)]
+    tests: Option<String>,
     /// Default: one for each core
     #[arg(long)]
     threads: Option<usize>,
@@ -48,7 +51,7 @@ fn main() -> Result<ExitCode> {
     let mut survivors = 0;
     for (name, bug) in &bugs {
         let start = Instant::now();
-        let evidence = match &bug.tests {
+        let evidence = match options.tests.as_ref().or(bug.tests.as_ref()) {
             Some(arguments) => copy.catch_by_tests(bug, arguments),
             None => copy.catch_by_seeds(bug, options.seeds, &sound),
         };
@@ -95,7 +98,9 @@ impl Copy {
         };
         succeed(&mut test()).context("the tests fail even without the bug")?;
         let run = self.with(bug, || succeed(test().arg("--no-run")).and_then(|_| Ok(test().output()?)))?;
-        Ok(String::from_utf8_lossy(&run.stdout).lines().find(|line| line.ends_with("FAILED")).map(String::from))
+        let printed = String::from_utf8_lossy(&run.stdout);
+        let failed = printed.lines().filter_map(|line| line.strip_prefix("test ")?.strip_suffix(" ... FAILED"));
+        Ok(Some(failed.collect::<Vec<_>>().join(", ")).filter(|tests| !tests.is_empty()))
     }
 
     /// Does `work` while the bug is in the copy.
