@@ -287,8 +287,11 @@ impl<T> Calls<T> {
     fn wake(&mut self, now: Duration, routes: &Routes, mut call: Box<Call<T>>) {
         let Some(attempt) = &call.attempt else { return self.send(now, routes, call) };
         let quiet_since = self.contacts.last_heard(&attempt.node).unwrap_or_default().max(attempt.sent);
-        let patience = call.patience().max(2 * self.contacts.lag(now, &attempt.node));
-        let queueing = if self.contacts.is_silent(&attempt.node) { Duration::ZERO } else { attempt.queueing };
+        let lag = self.contacts.lag(now, &attempt.node);
+        let patience = call.patience().max(2 * lag);
+        // Taking a slow node for a silent one would send each call to two more, just when all are busiest.
+        let queueing = attempt.queueing.max(2 * lag).min(QUEUEING_LIMIT);
+        let queueing = if self.contacts.is_silent(&attempt.node) { Duration::ZERO } else { queueing };
         let (silent_at, lost_at) = (quiet_since + queueing + call.silence(), attempt.sent + queueing + patience);
         if silent_at <= now {
             self.contacts.note_silent(&attempt.node);

@@ -31,6 +31,10 @@ use crate::{
 /// Links retry and signals are noticed at least this often.
 const LONGEST_WAIT: Duration = Duration::from_millis(20);
 
+/// Passes are at least this far apart. Waking a sleeping thread costs the sender as much as serving its request
+/// costs here, and a node that is only resting between passes needs no waking.
+const PASS_INTERVAL: Duration = Duration::from_micros(200);
+
 pub struct Core {
     pub node: Node,
     pub poll: Poll,
@@ -47,15 +51,19 @@ impl Core {
     /// Serves until `stop` is set. Nothing needs to be saved then: all that anyone was told is on the disk.
     pub fn run(mut self, stop: &AtomicBool) -> Result<()> {
         let (start, mut busy, mut events) = (Instant::now(), BusyMeter::new(), Events::with_capacity(4096));
+        let mut instant = start;
         while !stop.load(Ordering::Relaxed) {
             let before = Instant::now();
-            match self.poll.poll(&mut events, Some(self.wait(start, before))) {
+            if !self.wait(start, before).is_zero() {
+                std::thread::sleep((instant + PASS_INTERVAL).saturating_duration_since(before));
+            }
+            match self.poll.poll(&mut events, Some(self.wait(start, Instant::now()))) {
                 Err(error) if error.kind() != ErrorKind::Interrupted => {
                     return Err(error).context("cannot poll sockets");
                 }
                 _ => {}
             }
-            let instant = Instant::now();
+            instant = Instant::now();
             let now = clock::now(instant - start, self.gate.skew_ms());
             if let Some(share) = busy.waited(before, instant) {
                 self.node.handle(now, Event::Busy(share));

@@ -31,6 +31,7 @@ mod writers;
 pub use archiver::ArchivePlace;
 pub use folder::{DataFolder, WITNESS_DIR};
 pub use machine::{host_name, memory_bytes};
+pub use socket::send_unpaced;
 pub use start::{Options, found, serve, stop_signal};
 
 /// The longest prefix, so there can be 16,384 shards.

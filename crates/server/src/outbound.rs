@@ -157,6 +157,7 @@ impl Link {
     fn connect(&mut self, now: Instant, registry: &Registry, slot: usize, target: SocketAddr) -> io::Result<()> {
         let mut socket = TcpStream::connect(target)?;
         socket.set_nodelay(true)?;
+        socket::send_unpaced((&socket).into());
         socket::give_up_after((&socket).into(), PATIENCE)?;
         registry.register(&mut socket, Source::Link(slot).into(), Interest::READABLE | Interest::WRITABLE)?;
         self.state = State::Connecting { socket, deadline: now + CONNECT_TIMEOUT };

@@ -57,7 +57,12 @@ fn write(mut socket: &TcpStream, bytes: &[u8]) -> io::Result<usize> {
 /// Makes the connection fail once sent bytes have gone unacknowledged, or unread, for `patience`. TCP alone would back
 /// off for minutes, and so stay silent long after a partition had healed.
 pub fn give_up_after(socket: socket2::SockRef, patience: Duration) -> io::Result<()> {
-    #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(Some(patience))?;
     socket.set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(patience))
+}
+
+/// Some systems default to BBR, which spends a timer and a model of the path on every packet. Ours are a few bytes
+/// that must go at once. Where the system refuses, its default is only slower.
+pub fn send_unpaced(socket: socket2::SockRef) {
+    let _ = socket.set_tcp_congestion(b"reno");
 }

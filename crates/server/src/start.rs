@@ -27,7 +27,7 @@ use crate::{
     inbox::Postbox,
     outbound::Outbound,
     seats::Seats,
-    socket::give_up_after,
+    socket::{give_up_after, send_unpaced},
     writers::Writers,
 };
 
@@ -102,7 +102,8 @@ fn bind(addr: &str, flag: &str) -> Result<Socket> {
         let socket = Socket::new(Domain::for_address(addr), Type::STREAM, None)?;
         socket.set_reuse_address(true)?;
         socket.set_nonblocking(true)?;
-        // Each connection inherits this.
+        // Each connection inherits these.
+        send_unpaced((&socket).into());
         give_up_after((&socket).into(), PATIENCE)?;
         socket.bind(&addr.into())?;
         Ok(socket)

@@ -7,12 +7,16 @@ use std::{
     io,
     sync::mpsc::{self, Receiver, Sender},
     thread,
+    time::{Duration, Instant},
 };
 
 use disk::{Chore, Directory, Log, Snapshots};
 use node::{Event, LogWrite, SnapshotId, SnapshotWrite};
 
 use crate::inbox::{Message, Postbox};
+
+/// Syncs are at least this far apart. Each costs about 50 µs of CPU, and nodes may share a disk.
+const SYNC_INTERVAL: Duration = Duration::from_micros(500);
 
 pub enum LogTask {
     Write(LogWrite),
@@ -78,6 +82,7 @@ fn commit_groups(
             let _ = chores.send(chore);
         }
         let Ok(first) = tasks.recv() else { return Ok(()) };
+        let next_sync = Instant::now() + SYNC_INTERVAL;
         for task in [first].into_iter().chain(tasks.try_iter()) {
             match task {
                 LogTask::Write(write) => log.append(&write),
@@ -87,6 +92,7 @@ fn commit_groups(
         if let Some(number) = log.sync()? {
             postbox.post(Message::Event(Event::Logged(number)));
         }
+        thread::sleep(next_sync.saturating_duration_since(Instant::now()));
     }
 }
 

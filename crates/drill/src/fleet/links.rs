@@ -68,7 +68,7 @@ impl Links {
     }
 
     /// An error means that the link is broken.
-    pub fn send(&mut self, client: usize, node: &Addr, request: Request) -> io::Result<()> {
+    pub fn send(&mut self, client: usize, node: &Addr, requests: &[Request]) -> io::Result<()> {
         let key = match self.by_client[client].get(node) {
             Some(key) => *key,
             None => {
@@ -78,7 +78,7 @@ impl Links {
         };
         let link = &mut self.links[key];
         if link.unsent.len() < UNSENT_BYTES {
-            wire::encode(&[request][..], &mut link.unsent);
+            wire::encode(requests, &mut link.unsent);
         }
         link.flush().inspect_err(|_| self.close(key))
     }
@@ -120,6 +120,7 @@ impl Links {
 
     fn adopt(&mut self, client: usize, node: &Addr, mut stream: TcpStream) -> io::Result<usize> {
         stream.set_nodelay(true)?;
+        server::send_unpaced((&stream).into());
         // A hundred thousand sockets left in TIME_WAIT would use up the ports that the next drill needs.
         rustix::net::sockopt::set_socket_linger(&stream, Some(Duration::ZERO))?;
         let key = self.links.vacant_key();

@@ -5,7 +5,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::BinaryHeap,
+    collections::{BTreeMap, BinaryHeap},
     hash::{BuildHasher, RandomState},
     io::{self, Write},
     iter::Peekable,
@@ -17,6 +17,7 @@ use anyhow::{Context, Result};
 use client::{Ask, Session};
 use mio::Events;
 use serde::de::DeserializeOwned;
+use wire::{Addr, Request};
 
 use super::{
     Batch, Orders,
@@ -39,6 +40,11 @@ const ROUTES_EVERY: Duration = Duration::from_secs(5);
 
 /// A process that has fallen behind reads its answers after starting this many.
 const STARTS_PER_TURN: usize = 256;
+
+const FRAME_REQUESTS: usize = 1024;
+
+/// Turns are at least this far apart, which saves a timer and a wake-up for each operation. The delay counts in the waits.
+const TURN_INTERVAL: Duration = Duration::from_micros(200);
 
 /// Takes [`Orders`] and then a [`Clock`] from standard input, and writes [`Batch`]es to standard output. The first
 /// is empty, and says that it is ready for the clock.
@@ -114,12 +120,13 @@ impl Worker {
         batches: SyncSender<Batch>,
     ) -> Result<()> {
         let (mut events, mut responses) = (Events::with_capacity(1024), Vec::new());
-        let mut next_batch = BATCH_EVERY;
-        std::thread::sleep(self.clock.until(Duration::ZERO));
+        let (mut next_batch, mut next_turn) = (BATCH_EVERY, Duration::ZERO);
         while schedule.peek().is_some() || !self.recorder.is_idle() {
+            std::thread::sleep(self.clock.until(next_turn));
             let next_tick = self.timers.peek().map(|Reverse((time, _))| *time);
             let wake = [schedule.peek().map(|planned| planned.at), next_tick, self.next_refresh()];
             self.links.wait(&mut events, self.clock.until(wake.into_iter().flatten().fold(next_batch, Ord::min)))?;
+            next_turn = self.clock.elapsed() + TURN_INTERVAL;
 
             // Answers come before timers, so that a late turn does not make a node look silent.
             for event in &events {
@@ -176,8 +183,13 @@ impl Worker {
     fn flush(&mut self, client: usize, now: Duration) {
         let session = &mut self.sessions[client];
         loop {
-            let failed = |(node, request)| self.links.send(client, &node, request).is_err().then_some(node);
-            let broken: Vec<_> = session.requests().filter_map(failed).collect();
+            // As the library does, a client sends all that it has for one node at once.
+            let mut frames: BTreeMap<Addr, Vec<Request>> = BTreeMap::new();
+            session.requests().for_each(|(node, request)| frames.entry(node).or_default().push(request));
+            frames.retain(|node, requests| {
+                requests.chunks(FRAME_REQUESTS).any(|frame| self.links.send(client, node, frame).is_err())
+            });
+            let broken: Vec<_> = frames.into_keys().collect();
             if broken.is_empty() {
                 break;
             }

@@ -40,6 +40,8 @@ pub(super) struct Giver {
     /// The latest stage reported.
     stage: Stage,
     receiver: ReceiverState,
+    /// Why this leader no longer wants the handoff.
+    withdrawn: Option<&'static str>,
     /// The receiver has every parcel before `imported`. Those before `sent` are on their way.
     imported: u64,
     sent: u64,
@@ -84,6 +86,7 @@ impl Giver {
             handoff,
             stage,
             receiver,
+            withdrawn: None,
             imported: 0,
             sent: 0,
             calls: 0,
@@ -103,6 +106,11 @@ impl Giver {
 
     pub fn handoff(&self) -> Handoff {
         self.handoff
+    }
+
+    /// Aborts the handoff, unless it is sealed by then.
+    pub fn withdraw(&mut self, reason: &'static str) {
+        self.withdrawn = Some(reason);
     }
 
     pub fn has_receiver(&self) -> bool {
@@ -213,7 +221,7 @@ impl Giver {
             _ if giving.is_sealed() => None,
             ReceiverState::Refused(reason) => Some(reason.clone()),
             _ if cx.now - self.heard_at > cx.config.limits.abort_after => Some("the receiver does not answer".into()),
-            _ => None,
+            _ => self.withdrawn.map(String::from),
         }
     }
 }

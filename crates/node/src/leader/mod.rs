@@ -228,11 +228,17 @@ impl Leader {
             cx.outbox.answer(ask.caller, Answer::Retry(Unavailable::NotCredited));
         }
         self.repair.tick(group, cx);
-        if self.meter.tick(group, cx) && self.planner.is_idle(group) {
+        if !self.meter.tick(group, cx) {
+            return;
+        }
+        if let Some(giver) = self.giver.as_mut().filter(|giver| self.scaler.regrets(giver.handoff(), &self.meter, cx)) {
+            giver.withdraw("the load has come back");
+        }
+        if self.planner.is_idle(group) {
             self.scaler.review(&self.meter, &mut self.planner, group, cx);
-            if self.planner.is_idle(group) {
-                balance::review(self.weight(), group, cx);
-            }
+        }
+        if self.planner.is_idle(group) {
+            balance::review(self.weight(), group, cx);
         }
     }
 

@@ -15,8 +15,8 @@ use crate::{
     replica::{Batch, Group},
 };
 
-/// While an entry is in flight the next one fills, for this long at most. Every entry costs each replica a write
-/// and a few messages whatever it holds.
+/// Entries are this far apart, unless they are full. Each costs every replica a write and a few messages,
+/// whatever it holds.
 const LINGER: Duration = Duration::from_millis(1);
 const MAX_IN_FLIGHT: usize = 32;
 
@@ -80,7 +80,7 @@ impl Proposals {
         }
         let limits = &cx.config.limits;
         let (most, slice) = (limits.batch_commands, limits.slice_records as usize);
-        let may_linger = !self.in_flight.is_empty() && self.steps.is_empty() && self.commands.len() < most;
+        let may_linger = self.steps.is_empty() && self.commands.len() < most;
         if may_linger && !cx.is_due(self.last_proposed + LINGER) {
             return;
         }

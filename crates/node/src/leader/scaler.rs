@@ -4,12 +4,13 @@
 //! merged shard is at most three quarters as hot and as large as one that would split, so it does not
 //! flap. With no thresholds set, heat is the share of time that the node works, which suits any size of machine.
 
+use ledger::{Handoff, Marker};
 use routing::Target;
 use wire::{Answer, PeerOp};
 
 use super::{
     Errand,
-    meter::Meter,
+    meter::{Meter, Sample},
     planner::{Planner, Wish},
 };
 use crate::{Config, context::Context, replica::Group};
@@ -40,6 +41,10 @@ fn max_accounts(config: &Config) -> u64 {
 #[derive(Default)]
 pub(super) struct Scaler {
     asking_sibling: bool,
+    /// The marker under which it last decided to merge. An operator's merge is not its to take back.
+    merging: Option<Marker>,
+    /// The two shards' rate together at that time.
+    ops_at_merge: u32,
 }
 
 impl Scaler {
@@ -91,8 +96,18 @@ impl Scaler {
                 "it and its sibling peaked at {ops} a second over {:?}, and hold {accounts} accounts",
                 policy.merge_after
             );
+            (self.merging, self.ops_at_merge) = (group.shard.marker(), ops);
             planner.plan(Wish::Merge(marker), reason, group, cx);
         }
+    }
+
+    /// Whether a merge that it began should be given up. Neither shard can split until that merge has ended.
+    pub fn regrets(&self, handoff: Handoff, meter: &Meter, cx: &Context) -> bool {
+        // The copy itself keeps the node busy, so only the rate can tell.
+        let is_warm = |sample: &Sample| {
+            sample.ops > cx.hints.policy().merge_below.unwrap_or(self.ops_at_merge.max(MIN_HOT_OPS) * 2)
+        };
+        self.merging == Some(handoff.giver) && meter.has_lately(is_warm)
     }
 }
 
