@@ -5,6 +5,7 @@ use std::time::{Duration, Instant, SystemTime};
 use ledger::Timestamp;
 use node::Now;
 
+const SLOW: Duration = Duration::from_millis(25);
 const BUSY_WINDOW: Duration = Duration::from_millis(500);
 
 pub fn since_1970() -> Duration {
@@ -13,6 +14,14 @@ pub fn since_1970() -> Duration {
 
 pub fn now(elapsed: Duration, skew_ms: i64) -> Now {
     Now { elapsed, wall: Timestamp((since_1970().as_millis() as u64).saturating_add_signed(skew_ms)) }
+}
+
+/// Logs work that took long enough for a payer to notice.
+pub fn report_if_slow(work: &str, since: Instant) {
+    let took = since.elapsed();
+    if took > SLOW {
+        tracing::warn!("{work} took {} ms", took.as_millis());
+    }
 }
 
 pub struct BusyMeter {

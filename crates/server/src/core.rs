@@ -72,6 +72,7 @@ impl Core {
             self.read_inbox(instant, now)?;
             self.read_sockets(now);
             self.turn(instant, now)?;
+            clock::report_if_slow("a pass of the core thread", instant);
         }
         Ok(())
     }

@@ -13,7 +13,10 @@ use std::{
 use disk::{Chore, Directory, Log, Snapshots};
 use node::{Event, LogWrite, SnapshotId, SnapshotWrite};
 
-use crate::inbox::{Message, Postbox};
+use crate::{
+    clock::report_if_slow,
+    inbox::{Message, Postbox},
+};
 
 /// Syncs are at least this far apart. Each costs about 50 µs of CPU, and nodes may share a disk.
 const SYNC_INTERVAL: Duration = Duration::from_micros(500);
@@ -82,7 +85,7 @@ fn commit_groups(
             let _ = chores.send(chore);
         }
         let Ok(first) = tasks.recv() else { return Ok(()) };
-        let next_sync = Instant::now() + SYNC_INTERVAL;
+        let began = Instant::now();
         for task in [first].into_iter().chain(tasks.try_iter()) {
             match task {
                 LogTask::Write(write) => log.append(&write),
@@ -92,7 +95,8 @@ fn commit_groups(
         if let Some(number) = log.sync()? {
             postbox.post(Message::Event(Event::Logged(number)));
         }
-        thread::sleep(next_sync.saturating_duration_since(Instant::now()));
+        report_if_slow("a sync of the log", began);
+        thread::sleep(SYNC_INTERVAL.saturating_sub(began.elapsed()));
     }
 }
 
