@@ -146,3 +146,11 @@
 - **Cause:** a late redirect for a queued call took it out of the table of open calls, and made room in the queue in
   the same breath. If the room went to that very call it was skipped as ended, and then put back with no place.
 - **Fix:** room is made after the answer has been dealt with.
+
+## One slow answer made a caller wait too long for a lost one
+
+- **Symptom:** a call whose answer was lost is sent again after 1.1 to 1.8 s, on a healthy network.
+- **Found:** by the simulator's one-second bound, in seeds 417 and 3377.
+- **Cause:** a caller gives a node twice the longest that it has lately taken. A split that waited for a paused node,
+  or one burst after a pause, counted as the node's pace.
+- **Fix:** only payments, reads and openings count, and only the latest.

@@ -143,7 +143,9 @@ impl<T> Calls<T> {
             Answer::Retry(reason) => self.refused(now, routes, from, reason, call),
             answer => {
                 // After a second attempt, there is no telling which one was answered.
-                if let Some(attempt) = call.attempt.as_ref().filter(|attempt| call.timeouts == 0 && !attempt.relay) {
+                // And a split or a search takes its own time, however idle the node.
+                let is_telling = call.timeouts == 0 && matches!(call.op, Op::Pay(_) | Op::Read(_) | Op::Open { .. });
+                if let Some(attempt) = call.attempt.as_ref().filter(|attempt| is_telling && !attempt.relay) {
                     self.contacts.note_lag(now, &attempt.node, now.saturating_sub(attempt.sent));
                 }
                 if matches!(call.search.target, Target::Group(_)) {
@@ -289,10 +291,10 @@ impl<T> Calls<T> {
         let quiet_since = self.contacts.last_heard(&attempt.node).unwrap_or_default().max(attempt.sent);
         let lag = self.contacts.lag(now, &attempt.node);
         let patience = call.patience().max(2 * lag);
+        let queueing = if self.contacts.is_silent(&attempt.node) { Duration::ZERO } else { attempt.queueing };
         // Taking a slow node for a silent one would send each call to two more, just when all are busiest.
-        let queueing = attempt.queueing.max(2 * lag).min(QUEUEING_LIMIT);
-        let queueing = if self.contacts.is_silent(&attempt.node) { Duration::ZERO } else { queueing };
-        let (silent_at, lost_at) = (quiet_since + queueing + call.silence(), attempt.sent + queueing + patience);
+        let silence = (queueing + call.silence()).max(QUEUEING_LIMIT.min(3 * lag));
+        let (silent_at, lost_at) = (quiet_since + silence, attempt.sent + queueing + patience);
         if silent_at <= now {
             self.contacts.note_silent(&attempt.node);
             call.search.move_on_from(&attempt.node);

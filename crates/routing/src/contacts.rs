@@ -23,7 +23,7 @@ struct Contact {
     /// When it last answered for a group.
     served: Option<Duration>,
     silence: Option<Silence>,
-    /// The longest that it has lately taken to answer, and until when that counts.
+    /// How long its latest answer took, and until when that counts.
     lag: Duration,
     lag_until: Duration,
 }
@@ -48,7 +48,7 @@ impl Contacts {
     }
 
     pub fn note_lag(&mut self, now: Duration, node: &Addr, lag: Duration) {
-        if let Some(contact) = self.0.get_mut(node).filter(|contact| contact.lag <= lag || contact.lag_until <= now) {
+        if let Some(contact) = self.0.get_mut(node) {
             (contact.lag, contact.lag_until) = (lag, now + SLOW_FOR);
         }
     }
