@@ -154,3 +154,12 @@
 - **Cause:** a caller gives a node twice the longest that it has lately taken. A split that waited for a paused node,
   or one burst after a pause, counted as the node's pace.
 - **Fix:** only payments, reads and openings count, and only the latest.
+
+## For a moment in each repair, one machine held half of a group's votes
+
+- **Symptom:** a group with two sound voters out of three never elects a leader again.
+- **Found:** by the simulator's calm phase, in seed 1642.
+- **Cause:** a replacement was promoted first and the lost voter removed after, so there were briefly four voters. Both
+  were on one node, which failed between the two steps. Had that machine been destroyed, so had the shard.
+- **Fix:** the swap goes through Raft's joint consensus, in which the two sound voters are a quorum throughout.
+  Removing first would have closed this gap too, but leaves two voters, who cannot survive a power cut unaided.

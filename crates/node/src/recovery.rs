@@ -31,7 +31,7 @@ pub fn found(config: &Config, identity: Identity, charter: Charter, policy: Poli
         disk: identity.disk,
         boot: identity.boot,
     };
-    let roster = Roster { version: 1, voters: vec![member.clone()], learners: Vec::new() };
+    let roster = Roster::of(vec![member.clone()]);
     let root = Create { member, group: GroupId(rng.random()), roster, birth: Birth::Root };
     [Record::Joined(charter), Record::Policy(1, policy), Record::Created(root)].iter().flat_map(encode).collect()
 }

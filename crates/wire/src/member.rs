@@ -81,9 +81,17 @@ pub struct Roster {
     pub version: u64,
     pub voters: Vec<Member>,
     pub learners: Vec<Member>,
+    /// The last voter is taking this one's place. Until it has, a quorum is a majority of those who were voters
+    /// before together with a majority of those who will be.
+    pub leaving: Option<ReplicaId>,
 }
 
 impl Roster {
+    /// A group's first.
+    pub fn of(voters: Vec<Member>) -> Roster {
+        Roster { version: 1, voters, learners: Vec::new(), leaving: None }
+    }
+
     pub fn members(&self) -> impl Iterator<Item = &Member> {
         self.voters.iter().chain(&self.learners)
     }

@@ -19,7 +19,7 @@ pub fn roster(nodes: RangeInclusive<u64>) -> Roster {
         let (replica, disk, name) = (ReplicaId(node), DiskId(node), format!("n{node}"));
         Member { replica, name: name.as_str().into(), addr: addr(node), machine: name.into(), disk, boot: Boot(node) }
     };
-    Roster { version: 1, voters: nodes.map(member).collect(), learners: Vec::new() }
+    Roster::of(nodes.map(member).collect())
 }
 
 pub fn status(node: u64, disk: u64) -> Fact {

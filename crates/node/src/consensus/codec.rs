@@ -1,6 +1,9 @@
 //! The `raft` crate's messages in our own encoding. Its protobuf decoder never sees a byte from outside.
 
-use raft::eraftpb::{ConfState, Entry, EntryType, Message, MessageType};
+use raft::eraftpb::{
+    ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState, Entry, EntryType, Message,
+    MessageType,
+};
 use wire::{Member, RaftEntry, RaftMessage, ReplicaId, Roster};
 
 /// The only kinds that cross the network, by their number on the wire. Nothing is forwarded to a leader.
@@ -61,7 +64,7 @@ pub(super) fn decode(message: &RaftMessage) -> Option<Message> {
 
 /// A roster rides in the entry's context, because Raft parses the data of a change of members.
 pub(super) fn encode_entry(entry: &Entry) -> RaftEntry {
-    let changes_roster = entry.entry_type == EntryType::EntryConfChange;
+    let changes_roster = entry.entry_type != EntryType::EntryNormal;
     let data = if changes_roster { &entry.context } else { &entry.data };
     RaftEntry { term: entry.term, index: entry.index, data: data.clone(), changes_roster }
 }
@@ -76,5 +79,28 @@ pub(super) fn decode_entry(RaftEntry { term, index, data, changes_roster }: Raft
 
 pub(super) fn conf_state(roster: &Roster) -> ConfState {
     let ids = |members: &[Member]| members.iter().map(|member| member.replica.0).collect::<Vec<_>>();
-    (ids(&roster.voters), ids(&roster.learners)).into()
+    let mut state = ConfState::from((ids(&roster.voters), ids(&roster.learners)));
+    if let (Some(leaving), Some((_, before))) = (roster.leaving, roster.voters.split_last()) {
+        state.voters.retain(|&voter| voter != leaving.0);
+        state.voters_outgoing = ids(before);
+    }
+    state
+}
+
+/// What takes Raft from one roster to the next.
+pub(super) fn conf_change(old: &Roster, new: &Roster) -> ConfChangeV2 {
+    // An empty change ends a joint configuration.
+    if old.leaving.is_some() {
+        return ConfChangeV2::default();
+    }
+    let promoted = new.voters.iter().filter(|voter| !old.voters.contains(voter));
+    let added = new.learners.iter().filter(|learner| !old.learners.contains(learner));
+    let removed = old.members().map(|member| member.replica).filter(|&replica| new.member(replica).is_none());
+    let changes = promoted
+        .map(|member| (ConfChangeType::AddNode, member.replica))
+        .chain(added.map(|member| (ConfChangeType::AddLearnerNode, member.replica)))
+        .chain(removed.chain(new.leaving).map(|replica| (ConfChangeType::RemoveNode, replica)))
+        .map(|(change_type, replica)| ConfChangeSingle { change_type, node_id: replica.0, ..Default::default() });
+    let transition = if new.leaving.is_some() { ConfChangeTransition::Explicit } else { ConfChangeTransition::Auto };
+    ConfChangeV2 { transition, changes: changes.collect(), ..Default::default() }
 }

@@ -83,7 +83,7 @@ fn start(voter: usize, disk: Disk, entropy: u64) -> (Consensus, Context) {
     let charter = Some(Charter { cluster: ClusterId(0), replicas: VOTERS as u8, max_depth: 0 });
     let (identity, recovery) = (Identity { disk: DiskId(0), boot }, Recovery { charter, ..Recovery::default() });
     let mut cx = Node::start(config, identity, recovery, Now::default()).unwrap().cx;
-    let roster = Roster { version: 1, voters: (0..VOTERS).map(member).collect(), learners: Vec::new() };
+    let roster = Roster::of((0..VOTERS).map(member).collect());
     let Disk { promise, entries, vouched } = disk;
     (Consensus::new(replica, Start { applied: GENESIS, roster, promise, entries, vouched }, &mut cx), cx)
 }

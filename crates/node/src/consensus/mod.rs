@@ -19,7 +19,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use raft::{
     RaftState, RawNode, StateRole,
-    eraftpb::{ConfChange, ConfChangeSingle, ConfChangeType, ConfChangeV2, HardState, Message, MessageType},
+    eraftpb::{ConfChange, ConfChangeV2, HardState, Message, MessageType},
 };
 use rand::Rng;
 use rustc_hash::FxHashMap;
@@ -303,7 +303,11 @@ impl Consensus {
     /// The roster must differ from the present one in one member, who is not this leader.
     pub fn propose_roster(&mut self, roster: &Roster) {
         assert!(roster.voters.iter().any(|voter| voter.replica == self.id()));
-        let proposed = self.raw.propose_conf_change(crate::log::encode(roster), ConfChange::default());
+        // Raft looks only at whether the change ends a joint configuration. The roster says the rest.
+        let proposed = match self.roster.leaving {
+            Some(_) => self.raw.propose_conf_change(crate::log::encode(roster), ConfChangeV2::default()),
+            None => self.raw.propose_conf_change(crate::log::encode(roster), ConfChange::default()),
+        };
         proposed.expect("the caller checked can_change_roster");
     }
 
@@ -381,26 +385,12 @@ impl Consensus {
 
     pub fn apply_roster(&mut self, roster: Roster, cx: &mut Context) {
         assert_eq!(roster.version, self.roster.version + 1, "each change starts from the one before");
-        let change = |change_type, replica: ReplicaId| ConfChangeSingle {
-            change_type,
-            node_id: replica.0,
-            ..Default::default()
-        };
         let old = std::mem::replace(&mut self.roster, roster);
         let new = &self.roster;
-        let promoted = new.voters.iter().filter(|voter| !old.voters.contains(voter));
         let added = new.learners.iter().filter(|learner| !old.learners.contains(learner));
-        let removed = old.members().filter(|member| new.member(member.replica).is_none());
-        let changes = promoted
-            .map(|member| change(ConfChangeType::AddNode, member.replica))
-            .chain(added.clone().map(|member| change(ConfChangeType::AddLearnerNode, member.replica)))
-            .chain(removed.map(|member| change(ConfChangeType::RemoveNode, member.replica)))
-            .collect();
         self.heard.retain(|&replica, _| new.member(replica).is_some());
         self.heard.extend(added.map(|member| (member.replica, (member.addr.clone(), cx.now))));
-        self.raw
-            .apply_conf_change(&ConfChangeV2 { changes, ..Default::default() })
-            .expect("one member changes at a time");
+        self.raw.apply_conf_change(&codec::conf_change(&old, new)).expect("a leader proposes only what Raft allows");
 
         // Its predecessor proposed this. A removed leader would go on leading, and panic at the next commit.
         if self.leads() && self.roster.member(self.id()).is_none() {

@@ -66,9 +66,10 @@ impl Consensus {
     /// link slower than that.
     fn step_down_if_deserted(&mut self, cx: &Context) {
         let is_near = |replica| self.silence(replica, cx) < cx.config.limits.tick * DESERTED_TICKS;
-        let near = self.roster.voters.iter().filter(|voter| is_near(voter.replica)).count();
+        let near = self.roster.voters.iter().filter(|voter| is_near(voter.replica));
+        let near = near.map(|voter| voter.replica.0).collect();
         let raft = &mut self.raw.raft;
-        if near <= self.roster.voters.len() / 2 {
+        if !raft.prs().has_quorum(&near) {
             raft.become_follower(raft.term, raft::INVALID_ID);
         }
         raft.mut_prs().iter_mut().for_each(|(_, progress)| progress.recent_active = true);

@@ -43,3 +43,15 @@ pub(super) fn review(weight: u32, group: &mut Group, cx: &mut Context) {
         group.consensus.hand_over(successor);
     }
 }
+
+/// Hands the lead to the follower that is furthest on.
+pub(super) fn abdicate(reason: &str, group: &mut Group, cx: &mut Context) {
+    let consensus = &group.consensus;
+    let followers = consensus.roster().voters.iter().filter(|voter| voter.replica != consensus.id());
+    let fit = followers.filter(|voter| consensus.can_propose() && is_responsive(voter, group, cx));
+    if let Some(successor) = fit.min_by_key(|voter| consensus.progress(voter.replica).entries_behind) {
+        cx.decided(group.id, format!("hand the lead to {}: {reason}", successor.name));
+        let successor = successor.replica;
+        group.consensus.hand_over(successor);
+    }
+}

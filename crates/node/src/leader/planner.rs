@@ -132,7 +132,7 @@ impl Planner {
             State::Placing { placement, max_busy } => match placement.choose(cx)? {
                 Ok(chosen) if chosen.leader_busy > *max_busy => Err("no node has room to lead another shard".into()),
                 Ok(chosen) => {
-                    let address = encode(&Roster { version: 1, voters: chosen.members, learners: Vec::new() }).into();
+                    let address = encode(&Roster::of(chosen.members)).into();
                     plan.state = State::Decided { receiver: Receiver::New(GroupId(cx.rng.random())), address };
                     cx.wake_by(cx.now);
                     return None;

@@ -1,14 +1,18 @@
 //! Keeps a group at full strength: replaces the members that are lost.
 //!
-//! **Invariant:** the roster changes by one member at a time, and never has fewer voters than before a repair. A
-//! replacement joins as a learner under a new id, is promoted once it has caught up, and only then does the lost
-//! voter leave. Each step is chosen from the roster as it stands, so a new leader simply carries on.
+//! **Invariant:** a repair never makes a group depend on more than it did. A replacement joins as a learner under a
+//! new id. Once it has caught up it takes the lost voter's place through Raft's joint consensus, so the sound
+//! voters remain a quorum by themselves throughout. Each step is chosen from the roster as it stands, so a new
+//! leader simply carries on.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use wire::{Birth, Create, Member, PeerMessage, ReplicaId, Roster};
 
-use super::placement::{Need, Placement};
+use super::{
+    balance,
+    placement::{Need, Placement},
+};
 use crate::{context::Context, replica::Group};
 
 /// A member that has missed this many ticks of heartbeats is not relied on, and may never have been created.
@@ -49,6 +53,10 @@ impl Repair {
         if !group.consensus.can_change_roster() || group.shard.marker().is_none() {
             return;
         }
+        // It was taken for lost, and then won an election. Its successor will remove it.
+        if group.consensus.roster().leaving == Some(group.consensus.id()) {
+            return balance::abdicate("it is being replaced", group, cx);
+        }
         if let Some((mut roster, reason)) = self.next_roster(may_retry, group, cx) {
             roster.version += 1;
             cx.decided(group.id, reason);
@@ -69,15 +77,9 @@ impl Repair {
         let sound = || roster.voters.iter().filter(|voter| !self.is_lost(voter, group, cx));
         let is_short = sound().count() < wanted;
 
-        if roster.voters.len() > wanted {
-            // If the lost voter has come back, it may share a machine with its replacement.
-            let shares_machine =
-                |voter: &Member| roster.voters.iter().filter(|other| other.machine == voter.machine).count() > 1;
-            let others = roster.voters.iter().filter(|voter| voter.replica != consensus.id());
-            let worst = others.max_by_key(|voter| {
-                (self.is_lost(voter, group, cx), shares_machine(voter), consensus.silence(voter.replica, cx))
-            })?;
-            return Some((without(roster, worst), format!("remove the voter on {}: it has been replaced", worst.name)));
+        if let Some(leaving) = roster.leaving.and_then(|leaving| roster.member(leaving)) {
+            let reason = format!("remove the voter on {}: it has been replaced", leaving.name);
+            return Some((Roster { leaving: None, ..without(roster, leaving) }, reason));
         }
         if let Some(learner) = roster.learners.first() {
             let is_needless = !is_short || sound().any(|voter| voter.machine == learner.machine);
@@ -97,6 +99,10 @@ impl Repair {
             }
             let mut promoted = without(roster, learner);
             promoted.voters.push(learner.clone());
+            // Of several lost voters, one on the learner's machine must go first.
+            let lost = roster.voters.iter().filter(|voter| self.is_lost(voter, group, cx));
+            let replaced = lost.max_by_key(|voter| voter.machine == learner.machine);
+            promoted.leaving = replaced.filter(|_| roster.voters.len() >= wanted).map(|voter| voter.replica);
             return Some((promoted, format!("promote the learner on {}: it has caught up", learner.name)));
         }
 
@@ -117,7 +123,7 @@ impl Repair {
 
 fn without(roster: &Roster, member: &Member) -> Roster {
     let others = |members: &[Member]| members.iter().filter(|other| *other != member).cloned().collect();
-    Roster { version: roster.version, voters: others(&roster.voters), learners: others(&roster.learners) }
+    Roster { voters: others(&roster.voters), learners: others(&roster.learners), ..*roster }
 }
 
 /// Creates the members that do not answer, in case they do not exist. A node that cannot hold one says so.

@@ -52,7 +52,7 @@ pub fn route(term: u64, voters: [usize; 3]) -> Arc<Route> {
         disk: DiskId(0),
         boot: Boot(0),
     };
-    let roster = Roster { version: 1, voters: voters.map(member).into(), learners: Vec::new() };
+    let roster = Roster::of(voters.map(member).into());
     let marker = Marker { prefix: Prefix::ROOT, epoch: Epoch(1), group: GroupId(1) };
     Arc::new(Route { marker, term, leader: roster.voters[0].replica, roster })
 }
