@@ -41,6 +41,8 @@ type Raft = raft::Raft<Tail>;
 /// The most that is sent in one append, or applied in one turn, unless a single entry is larger.
 const BURST_BYTES: u64 = 1 << 20;
 
+const MAX_UNSYNCED: usize = 1024;
+
 /// What a replica's part in Raft starts from.
 pub(crate) struct Start {
     /// Where its state machine stands. At index 0 it is blank: it has no state yet, and never campaigns.
@@ -226,6 +228,10 @@ impl Consensus {
 
     pub fn receive(&mut self, from: &Addr, envelope: RaftMessage, cx: &mut Context) {
         let Some(message) = codec::decode(&envelope) else { return };
+        // While the disk hangs, entries would pile up here. The leader sends them again.
+        if self.unsynced.len() >= MAX_UNSYNCED && !message.entries.is_empty() {
+            return;
+        }
         let raft = &self.raw.raft;
         // Only a disk that an operator trusted wrongly can lack what it acknowledged. Raft would panic.
         let lost_entries = message.msg_type == MessageType::MsgHeartbeat
