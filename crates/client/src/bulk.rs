@@ -15,6 +15,9 @@ use crate::{Ask, Client, Error, PayError, Reply, Wait, client::ask_all, new_tran
 const CHUNK: u64 = 1024;
 const WINDOW: usize = 16;
 
+/// Accounts that are sorted into chunks at a time.
+const SLAB: u64 = 1 << 24;
+
 /// A client works on one thread, which a large cluster outruns. Together they stay below what one node will hold.
 const MAX_CLIENTS: usize = 4;
 
@@ -85,12 +88,12 @@ impl Client {
         };
 
         let (mut unfunded, mut owed) = (Vec::new(), [0; CASHIERS]);
-        let chunk = |first: u64| first..accounts.end.min(first.saturating_add(CHUNK));
-        let chunks = accounts.clone().step_by(CHUNK as usize).map(chunk);
+        let slab = |first: u64| first..accounts.end.min(first.saturating_add(SLAB));
+        let chunks = accounts.clone().step_by(SLAB as usize).map(slab).flat_map(chunks_of_neighbours);
         let open = |client, numbers| open_chunk(client, numbers, currency, balance.clone());
         in_window(&clients, chunks, open, |(chunk, sums)| {
             owed.iter_mut().zip(sums).for_each(|(owed, sum)| *owed += sum);
-            advance(chunk.is_due.len() as u64);
+            advance(chunk.accounts);
             unfunded.push(chunk);
         })
         .await?;
@@ -173,16 +176,23 @@ impl Cashiers {
 
 /// Accounts that are open.
 struct Chunk {
-    first: u64,
-    /// For each, whether its balance has never changed.
-    is_due: Vec<bool>,
+    accounts: u64,
+    /// Those whose balance has never changed.
+    due: Vec<u64>,
 }
 
 impl Chunk {
     fn dues(&self, balance: impl Fn(u64) -> Option<Amount>) -> impl Iterator<Item = (AccountId, Amount)> {
-        let due = self.is_due.iter().zip(self.first..).filter(|(is_due, _)| **is_due);
-        due.filter_map(move |(_, number)| Some((id(number), balance(number)?)))
+        self.due.iter().filter_map(move |&number| Some((id(number), balance(number)?)))
     }
+}
+
+/// A shard spends most of its time on an account waiting for memory, unless the last one had a key close by.
+/// So each chunk holds neighbours, and the next chunk lies as far away as can be, to keep every shard at work.
+fn chunks_of_neighbours(numbers: Range<u64>) -> Vec<Vec<u64>> {
+    let mut places = vec![Vec::new(); (SLAB / CHUNK) as usize];
+    numbers.for_each(|number| places[(id(number).key().0.reverse_bits() % (SLAB / CHUNK)) as usize].push(number));
+    places.concat().chunks(CHUNK as usize).map(Vec::from).collect()
 }
 
 fn id(number: u64) -> AccountId {
@@ -192,11 +202,13 @@ fn id(number: u64) -> AccountId {
 /// Also gives what each cashier owes the accounts.
 async fn open_chunk(
     client: Client,
-    numbers: Range<u64>,
+    numbers: Vec<u64>,
     currency: Currency,
     balance: impl Fn(u64) -> Option<Amount>,
 ) -> Result<(Chunk, [u128; CASHIERS]), BulkError> {
-    let chunk = Chunk { first: numbers.start, is_due: open_all(&client, numbers.map(id).collect(), currency).await? };
+    let is_due = open_all(&client, numbers.iter().copied().map(id).collect(), currency).await?;
+    let due = numbers.iter().zip(is_due).filter_map(|(&number, is_due)| is_due.then_some(number)).collect();
+    let chunk = Chunk { accounts: numbers.len() as u64, due };
     let mut owed = [0; CASHIERS];
     chunk.dues(balance).for_each(|(account, amount)| owed[Cashiers::place(account)] += u128::from(amount.get()));
     Ok((chunk, owed))
@@ -211,7 +223,7 @@ async fn fund_chunk(
 ) -> Result<(u64, Vec<Credit>), BulkError> {
     let payment = |(to, amount)| Payment { from: cashiers.ids[Cashiers::place(to)], to, amount };
     let payments = chunk.dues(balance).map(payment).collect();
-    Ok((chunk.is_due.len() as u64, pay_all(&client, payments).await?))
+    Ok((chunk.accounts, pay_all(&client, payments).await?))
 }
 
 /// Says of each whether its balance has never changed.
