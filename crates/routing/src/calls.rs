@@ -294,7 +294,8 @@ impl<T> Calls<T> {
         let queueing = if self.contacts.is_silent(&attempt.node) { Duration::ZERO } else { attempt.queueing };
         // Taking a slow node for a silent one would send each call to two more, just when all are busiest.
         let silence = (queueing + call.silence()).max(QUEUEING_LIMIT.min(3 * lag));
-        let (silent_at, lost_at) = (quiet_since + silence, attempt.sent + queueing + patience);
+        // A call is not lost sooner than its node could be silent: sending it again would start that wait afresh.
+        let (silent_at, lost_at) = (quiet_since + silence, attempt.sent + silence.max(queueing + patience));
         if silent_at <= now {
             self.contacts.note_silent(&attempt.node);
             call.search.move_on_from(&attempt.node);
