@@ -163,3 +163,11 @@
   were on one node, which failed between the two steps. Had that machine been destroyed, so had the shard.
 - **Fix:** the swap goes through Raft's joint consensus, in which the two sound voters are a quorum throughout.
   Removing first would have closed this gap too, but leaves two voters, who cannot survive a power cut unaided.
+
+## A client sent a call to a silent leader twice before it moved on
+
+- **Symptom:** a payment waits 0.9 s for a failover that took 0.27 s. No promise was broken, but by little.
+- **Found:** in the simulator's table of longest waits (seed 90449).
+- **Cause:** a node that had once been slow was allowed 500 ms of silence, but a call counted as lost after 400. It was
+  sent again to the same node, and that began the 500 ms afresh.
+- **Fix:** a call is not lost sooner than its node could be found silent.

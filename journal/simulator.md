@@ -1,0 +1,75 @@
+# The simulator, and how we know that it can fail
+
+**Problem.** Real processes give few handoffs, and a failure there cannot be run again. The bugs that matter need two or
+three faults, each within a millisecond or two of a seal, a vote or a sync.
+
+```sh
+cargo run --release -p sim -- seeds 0..100000   # totals, rare paths, longest waits
+cargo run --release -p sim -- trace 57          # one seed; --messages for every packet
+cargo run --release -p sim --bin plant          # every planted bug, about 4 minutes on 10 cores
+cargo test -p sim                               # 800 seeds, those that ever failed, and the scripts
+```
+
+## What runs
+
+The shipped `Node`, the log, snapshot, witness and recovery code of `disk`, and `client::Session`. The server's threads
+(node, log, chores, snapshots, archive) are played as queues that take time and keep no order with each other. Sockets,
+framing, HTTP and Parquet are not simulated: the drills and the fuzzer have those.
+
+A seed is about 18 simulated seconds, 450 calls, 19 finished handoffs and 34 faults, and costs about 80 ms of one core.
+A fifth of that once went on asking each process which of its threads was due, which it now remembers.
+
+- Five seeds in six mix faults without mercy, and owe right answers and an end. Each uses only some kinds of fault, and
+  most faults wait for a note (a stage, an election, a change of members) or for a vote in flight.
+- The sixth has one fault at a time on a good network, and owes the time promises for **every call**: 1 s for a failover,
+  2 s in a moving range, 5 s after a power cut.
+- A group is the most advanced state that any replica has applied. After every turn: one owner a key, rising epochs,
+  equal digests at equal indexes, one leader a term, no replica back from its tombstone, no sound disk set aside, and no
+  copy that fails its digest unless a fault garbled it. That last check exists because a repack hides a wrong copy.
+
+## What it holds back from
+
+- **Harm to disks stays a minority of every roster that any disk holds,** backups and laggards included, with learners
+  counted. That is narrower than "a minority of the present roster".
+- **The operator** gives `trust` only to a leaderless group that has lost a voter for good, or has never had all of its
+  voters, and never on a node that holds a rolled-back replica. Trust is given to whole nodes, so a group can need a
+  sound replica that shares its node with a harmed one. Such a seed keeps its invariants, but cannot finish or have its
+  history checked. It is counted apart: 6 of 95,000. We tried making `trust` skip a replica whose replacement is on the
+  same node; 22 of 5,000 seeds then stuck, because the older replica is usually the one that is needed.
+- **The calm** allows 30 s, and starts that afresh for each merge that cold shards begin by themselves, up to 120 s in
+  all. With parcels of two records, three merges in a row outlasted a flat 30 s while making steady progress (seed 4230).
+
+## Results
+
+Seeds 0..95,000, in three runs while the code was still changing: none failed, over 1,802,420 finished handoffs, 42.8
+million calls and 3.2 million faults. Before those, the simulator had found six bugs of progress, a panic, and an audit
+that listed a currency from a garbled parcel (`bugs.md`; review found two of them at the same time). In the 6,679 seeds
+of the last run that owed the time promises, the longest waits are now 821 ms for a failover, 884 ms in a moving range
+and 3,062 ms after a power cut. Elections take under 400 ms; the rest is a caller, or a node that relays for it, waiting
+on the old leader.
+
+## Where seeds are too shallow
+
+All 49 planted bugs are caught, 43 by seeds (37 within the first hundred, the last at seed 2,865) and one by the
+ledger's own randomized test. The other five break the finer rules for unvouched votes. Four were tried on 6,000 seeds,
+a seventh of them aimed at elections, and survived: each takes half a dozen faults at just the right messages, and a run
+spends its steps on heartbeats and payments.
+
+So `node/src/consensus/interleavings.rs` drives three replicas' consensus with no clock and no shard, where every step
+is a message, a timeout or a crash. A run costs a quarter of a millisecond.
+
+| rule taken out | runs until two entries are committed at one index |
+| --- | --- |
+| an unvouched vote, or candidate, needs unanimity | 49 and 120 |
+| follow only a leader that this run voted for | 5,061 |
+| be vouched for only once the leader's first entry is here | 6,132 |
+| count only votes that this run asked for | 26,771 |
+| vote only on a request that names this run | not in 3,000,000 |
+| give an unvouched candidate no term twice | not in 3,000,000 |
+| none | not in 3,000,000 |
+
+The last two rules rest on argument, and on unit tests that play their one interleaving by hand. There may be other
+faults that deep, and the search has a fixed roster: vouching together with changes of members is tested by seeds alone.
+
+The scripts were tried on 15 planted bugs as well (`plant --tests "-p sim --test scripts"`). They caught all 15, but three
+scripts passed with the very bug that they describe, and were sharpened until they did not.
