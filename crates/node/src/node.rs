@@ -72,10 +72,8 @@ impl Node {
             next_turn: now.elapsed,
             config,
         };
-        let replicas =
-            recovery.replicas.into_iter().map(|(id, recovered)| Ok((id, Replica::start(recovered, &mut cx)?)));
         Ok(Node {
-            replicas: replicas.collect::<Result<_, _>>()?,
+            replicas: Replica::restart_all(recovery.replicas, &mut cx)?,
             tombstones: recovery.tombstones,
             waiting: Waiting::default(),
             payees: Payees::new(cx.config.limits.cached_payees),

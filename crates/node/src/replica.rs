@@ -3,11 +3,11 @@
 //! **Invariant:** the shard changes only by applying committed entries in order, or by taking a snapshot of a
 //! replica that did. A replica leaves only when a committed fact shows that it will never be needed again.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc, thread};
 
 use ledger::{Command, GroupId, Shard, Timestamp};
 use serde::{Deserialize, Serialize};
-use wire::{Birth, Boot, Create, Note, RaftEntry, ReplicaStatus, Route, SnapshotEnd, Stage};
+use wire::{Birth, Boot, Create, Note, RaftEntry, ReplicaId, ReplicaStatus, Route, SnapshotEnd, Stage};
 
 use crate::{
     Damaged, Effect, SnapshotWrite,
@@ -27,6 +27,13 @@ const GENESIS: Position = Position { index: 1, term: 1 };
 pub(crate) struct Batch {
     pub at: Timestamp,
     pub commands: Vec<Command>,
+}
+
+impl Batch {
+    fn of(entry: &RaftEntry) -> Option<Batch> {
+        let has_batch = !entry.changes_roster && !entry.data.is_empty();
+        has_batch.then(|| postcard::from_bytes(&entry.data).expect("a committed batch is readable"))
+    }
 }
 
 /// The group, as far as this replica has followed it.
@@ -49,7 +56,9 @@ pub(crate) struct Replica {
     pub sending: Vec<Sending>,
     pub receiving: Option<Receiving>,
     /// What the hints were last told: the term and leader, and the epoch and roster.
-    published: Option<(u64, wire::ReplicaId, ledger::Epoch, u64)>,
+    published: Option<(u64, ReplicaId, ledger::Epoch, u64)>,
+    /// The shard had the batches up to this index before the replica began to follow its log.
+    replayed: u64,
 }
 
 impl Group {
@@ -67,6 +76,38 @@ impl Group {
 
 impl Replica {
     /// Returns with every entry known to be committed applied.
+    ///
+    /// Applying is most of a restart, and a node that is silent for long is replaced. So each shard is replayed on a
+    /// thread of its own. Shards share nothing, so the result does not depend on how the threads run.
+    pub fn restart_all(
+        recovered: BTreeMap<ReplicaId, Recovered>,
+        cx: &mut Context,
+    ) -> Result<BTreeMap<ReplicaId, Replica>, Damaged> {
+        let replicas = recovered.into_iter().map(|(id, recovered)| Ok((id, Replica::start(recovered, cx)?)));
+        let mut replicas: BTreeMap<_, _> = replicas.collect::<Result<_, _>>()?;
+        thread::scope(|scope| {
+            for Replica { group: Group { consensus, shard, applied, .. }, replayed, .. } in replicas.values_mut() {
+                let commit = consensus.promise().commit;
+                let entries = consensus.entries_after(applied.index).into_iter();
+                let committed = entries.take_while(move |entry| entry.index <= commit);
+                *replayed = commit;
+                scope.spawn(move || {
+                    for Batch { at, commands } in committed.filter_map(|entry| Batch::of(&entry)) {
+                        commands.into_iter().for_each(|command| _ = shard.apply(at, command));
+                    }
+                });
+            }
+        });
+        for replica in replicas.values_mut() {
+            while replica.group.consensus.has_work() {
+                replica.follow_log(cx);
+            }
+            assert!(replica.group.applied.index >= replica.replayed);
+        }
+        Ok(replicas)
+    }
+
+    /// Its shard is as its snapshot or its birth left it.
     pub fn start(recovered: Recovered, cx: &mut Context) -> Result<Replica, Damaged> {
         let Recovered { origin, vouched_in, promise, entries, snapshot, contents } = recovered;
         let (id, max_depth) = (origin.member.replica, cx.charter().max_depth);
@@ -93,7 +134,7 @@ impl Replica {
         let start =
             Start { applied, roster, promise, entries: entries.into(), vouched: vouched_in == cx.identity.boot };
         let group = Group { id: origin.group, consensus: Consensus::new(id, start, cx), shard, applied, commands };
-        let mut replica = Replica {
+        Ok(Replica {
             origin,
             group,
             leader: None,
@@ -102,11 +143,8 @@ impl Replica {
             sending: Vec::new(),
             receiving: None,
             published: None,
-        };
-        while replica.group.consensus.has_work() {
-            replica.follow_log(cx);
-        }
-        Ok(replica)
+            replayed: 0,
+        })
     }
 
     /// The first member of a new group was chosen to lead it, and need not wait out an election timeout.
@@ -171,9 +209,11 @@ impl Replica {
                 cx.outbox.note(Note::Roster { group: group.id, roster: group.consensus.roster().clone() });
             }
             cx.owners_changed = true;
-        } else if !entry.data.is_empty() {
-            let batch: Batch = postcard::from_bytes(&entry.data).expect("a committed batch is readable");
+        } else if let Some(batch) = Batch::of(&entry) {
             group.commands += batch.commands.len() as u64;
+            if entry.index <= self.replayed {
+                return;
+            }
             let results = batch.commands.into_iter().map(|command| group.shard.apply(batch.at, command));
             match &mut self.leader {
                 Some(leader) => leader.applied(results.collect(), group, cx),
