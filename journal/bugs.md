@@ -171,3 +171,10 @@
 - **Cause:** a node that had once been slow was allowed 500 ms of silence, but a call counted as lost after 400. It was
   sent again to the same node, and that began the 500 ms afresh.
 - **Fix:** a call is not lost sooner than its node could be found silent.
+
+## A restart took so long that the node was replaced
+
+- **Symptom:** at 40,000 transfers a second a killed node took 10 to 38 s to serve again, and lost its replicas meanwhile.
+- **Found:** by the first attempt at [the long run](long-run.md).
+- **Cause:** up to 1 GB of log was applied on one thread, one shard after another.
+- **Fix:** each shard is replayed on a thread of its own, which about halves the time on 4 cores.
