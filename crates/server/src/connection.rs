@@ -5,18 +5,18 @@ use std::{
     io::{self, ErrorKind, Read},
 };
 
-use mio::net::TcpStream;
+use mio::{Interest, Registry, net::TcpStream};
 use node::{ClientId, Event};
 use wire::{Addr, Answer, FrameError, Hello, MAX_FRAME_BYTES, Request, Response};
 
-use crate::{seats::Seat, socket::Unsent};
+use crate::{seats::Seat, socket::Unsent, tokens::Source};
 
 const HELLO_BYTES: usize = 1 << 10;
 const CLIENT_FRAME_BYTES: usize = 1 << 20;
 const RESPONSES_PER_FRAME: usize = 4096;
 
 /// What one connection may bring to one turn, so that a flood on it cannot starve the others.
-const CLIENT_READ_BYTES: usize = 64 << 10;
+pub const CLIENT_READ_BYTES: usize = 64 << 10;
 const CLIENT_REQUESTS: usize = 4096;
 pub const NODE_READ_BYTES: usize = 1 << 20;
 
@@ -58,6 +58,14 @@ impl Connection {
             responses: Vec::new(),
             unsent: Unsent::default(),
         }
+    }
+
+    pub fn register(&mut self, registry: &Registry, source: Source) -> io::Result<()> {
+        registry.register(&mut self.socket, source.into(), Interest::READABLE | Interest::WRITABLE)
+    }
+
+    pub fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
+        registry.deregister(&mut self.socket)
     }
 
     pub fn wake(&mut self, ending: bool) {

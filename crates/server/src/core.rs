@@ -1,9 +1,7 @@
-//! The core thread. It owns the node and every socket of the frame protocol, so a request meets no lock and no other
-//! thread but the log's. Each pass waits, feeds the node all that has come, turns it once, and carries out its effects.
-//! The busier the node, the more each pass batches.
+//! The core thread. It owns the node and its sockets to other nodes. Each pass waits, feeds the node all that has
+//! come, turns it once, and carries out its effects. The busier the node, the more each pass batches.
 
 use std::{
-    io::ErrorKind,
     sync::{
         atomic::{AtomicBool, Ordering},
         mpsc::Receiver,
@@ -12,18 +10,19 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use mio::{Events, Poll};
 use node::{Effect, Event, Node, Now};
 use tokio::sync::broadcast;
 use wire::Note;
 
 use crate::{
     archiver::Archiver,
-    clock::{self, BusyMeter},
+    clock,
     drill::{Control, Gate, Noted},
-    inbound::Inbound,
     inbox::Message,
     outbound::Outbound,
+    pacer::Pacer,
+    peers::Peers,
+    porter::Porter,
     tokens::Source,
     writers::{LogTask, Writers},
 };
@@ -31,15 +30,12 @@ use crate::{
 /// Links retry and signals are noticed at least this often.
 const LONGEST_WAIT: Duration = Duration::from_millis(20);
 
-/// Passes are at least this far apart. Waking a sleeping thread costs the sender as much as serving its request
-/// costs here, and a node that is only resting between passes needs no waking.
-const PASS_INTERVAL: Duration = Duration::from_micros(200);
-
 pub struct Core {
     pub node: Node,
-    pub poll: Poll,
+    pub pacer: Pacer,
     pub inbox: Receiver<Message>,
-    pub inbound: Inbound,
+    pub porter: Porter,
+    pub peers: Peers,
     pub outbound: Outbound,
     pub writers: Writers,
     pub archiver: Archiver,
@@ -50,25 +46,17 @@ pub struct Core {
 impl Core {
     /// Serves until `stop` is set. Nothing needs to be saved then: all that anyone was told is on the disk.
     pub fn run(mut self, stop: &AtomicBool) -> Result<()> {
-        let (start, mut busy, mut events) = (Instant::now(), BusyMeter::new(), Events::with_capacity(4096));
-        let mut instant = start;
+        let (start, cores) = (Instant::now(), std::thread::available_parallelism().map_or(1, usize::from));
         while !stop.load(Ordering::Relaxed) {
-            let before = Instant::now();
-            if !self.wait(start, before).is_zero() {
-                std::thread::sleep((instant + PASS_INTERVAL).saturating_duration_since(before));
-            }
-            match self.poll.poll(&mut events, Some(self.wait(start, Instant::now()))) {
-                Err(error) if error.kind() != ErrorKind::Interrupted => {
-                    return Err(error).context("cannot poll sockets");
-                }
-                _ => {}
-            }
-            instant = Instant::now();
+            let busy = self.pacer.wait(self.wait(start, Instant::now())).context("cannot poll sockets")?;
+            let instant = Instant::now();
             let now = clock::now(instant - start, self.gate.skew_ms());
-            if let Some(share) = busy.waited(before, instant) {
-                self.node.handle(now, Event::Busy(share));
+            if let Some(own) = busy {
+                // Either thread can be the limit, and on one core they both are.
+                let share = if cores == 1 { own + self.porter.busy() } else { own.max(self.porter.busy()) };
+                self.node.handle(now, Event::Busy(share.min(1.0)));
             }
-            self.wake_sockets(instant, &events);
+            self.wake_sockets(instant);
             self.read_inbox(instant, now)?;
             self.read_sockets(now);
             self.turn(instant, now)?;
@@ -78,19 +66,18 @@ impl Core {
     }
 
     fn wait(&self, start: Instant, now: Instant) -> Duration {
-        if self.inbound.has_input() || self.gate.has_released() {
+        if self.peers.has_input() || self.gate.has_released() {
             return Duration::ZERO;
         }
         let for_gate = self.gate.next_due().map_or(LONGEST_WAIT, |due| due.saturating_duration_since(now));
         self.node.next_turn().saturating_sub(now - start).min(for_gate).min(LONGEST_WAIT)
     }
 
-    fn wake_sockets(&mut self, instant: Instant, events: &Events) {
-        for event in events {
+    fn wake_sockets(&mut self, instant: Instant) {
+        for event in self.pacer.events() {
             match event.token().into() {
-                Source::Inbox => {}
-                Source::Listener => self.inbound.wake_listener(),
-                Source::Connection(slot) => self.inbound.wake(slot, event),
+                Source::Inbox | Source::Listener => {}
+                Source::Connection(slot) => self.peers.wake(slot, event),
                 Source::Link(slot) => self.outbound.wake(instant, slot, event),
             }
         }
@@ -102,7 +89,8 @@ impl Core {
                 Message::Event(event) => {
                     self.gate.admit(event).into_iter().for_each(|event| self.node.handle(now, event))
                 }
-                Message::Resolved(addr, found) => self.outbound.resolved(instant, self.poll.registry(), &addr, &found),
+                Message::Resolved(addr, found) => self.outbound.resolved(instant, self.pacer.registry(), &addr, &found),
+                Message::Peer(connection) => self.peers.adopt(self.pacer.registry(), *connection),
                 Message::DiskFailed(error) => bail!(
                     "stopping, because a write to the data folder failed: {error}. Nothing that was acknowledged is \
                      lost; free some space or replace the disk, and start the node again"
@@ -120,11 +108,9 @@ impl Core {
 
     fn read_sockets(&mut self, now: Now) {
         self.gate.released().for_each(|event| self.node.handle(now, event));
-        self.inbound.receive(self.poll.registry(), |event| {
-            if let Some(event) = self.gate.admit(event) {
-                self.node.handle(now, event);
-            }
-        });
+        let mut deliver = |event| self.gate.admit(event).into_iter().for_each(|event| self.node.handle(now, event));
+        self.peers.receive(&mut deliver);
+        self.porter.requests().for_each(deliver);
     }
 
     fn turn(&mut self, instant: Instant, now: Now) -> Result<()> {
@@ -133,7 +119,7 @@ impl Core {
         }
         for effect in self.node.turn(now) {
             match self.gate.emit(instant, effect) {
-                Some(Effect::Respond(client, response)) => self.inbound.respond(client, response),
+                Some(Effect::Respond(client, response)) => self.porter.respond(client, response),
                 Some(Effect::Send(to, packet)) => self.outbound.send(instant, &to, &packet),
                 Some(Effect::Log(write)) => self.writers.log(LogTask::Write(write)),
                 Some(Effect::TrimLog) => self.writers.log(LogTask::Trim),
@@ -148,9 +134,8 @@ impl Core {
                 None => {}
             }
         }
-        // Other nodes first: a whole batch of clients waits on each packet.
-        self.outbound.flush(instant, self.poll.registry());
-        self.inbound.flush();
+        self.porter.flush()?;
+        self.outbound.flush(instant, self.pacer.registry());
         Ok(())
     }
 }

@@ -1,5 +1,5 @@
 //! How the other threads speak to the core thread. Each message answers something that is bounded elsewhere: a write,
-//! a look-up or a drill's request.
+//! a look-up, a seat or a drill's request.
 
 use std::{
     io,
@@ -11,10 +11,12 @@ use mio::{Registry, Waker};
 use node::Event;
 use wire::Addr;
 
-use crate::{drill::Control, tokens::Source};
+use crate::{connection::Connection, drill::Control, tokens::Source};
 
 pub enum Message {
     Event(Event),
+    /// Another node has connected.
+    Peer(Box<Connection>),
     DiskFailed(io::Error),
     Resolved(Addr, Vec<SocketAddr>),
     Drill(Control),
@@ -33,9 +35,14 @@ impl Postbox {
     }
 
     pub fn post(&self, message: Message) {
-        // Sending fails only when the node is stopping. If waking fails, the next tick finds the message.
+        // Sending fails only when the node is stopping.
         if self.sender.send(message).is_ok() {
-            let _ = self.waker.wake();
+            self.wake();
         }
+    }
+
+    /// If this fails, the next tick wakes the core thread anyway.
+    pub fn wake(&self) {
+        let _ = self.waker.wake();
     }
 }

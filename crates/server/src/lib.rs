@@ -2,7 +2,8 @@
 //!
 //! | thread | does |
 //! | --- | --- |
-//! | core | the node, and all sockets of the frame protocol |
+//! | core | the node, and its sockets to other nodes |
+//! | porter | the sockets of clients |
 //! | log | group commit |
 //! | log-chores | makes segments ready, and retires them |
 //! | snapshots | writes snapshot files |
@@ -11,17 +12,20 @@
 //! | http | the HTTP API, and a drill's controls |
 
 mod archiver;
+mod clients;
 mod clock;
 mod connection;
 mod core;
 mod door;
 pub mod drill;
 mod folder;
-mod inbound;
 mod inbox;
 pub mod local;
 mod machine;
 mod outbound;
+mod pacer;
+mod peers;
+mod porter;
 mod seats;
 mod socket;
 mod start;

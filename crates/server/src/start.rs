@@ -23,9 +23,11 @@ use crate::{
     door,
     drill::{self, Gate},
     folder::once_released,
-    inbound::Inbound,
     inbox::Postbox,
     outbound::Outbound,
+    pacer::Pacer,
+    peers::Peers,
+    porter::Porter,
     seats::Seats,
     socket::{give_up_after, send_unpaced},
     writers::Writers,
@@ -74,7 +76,7 @@ pub fn serve(folder: &DataFolder, config: &Config, options: &Options) -> Result<
     let poll = Poll::new()?;
     let (postbox, inbox) = Postbox::new(poll.registry())?;
     let seats = Seats::new();
-    let inbound = Inbound::new(listen(frames, "--listen")?, poll.registry(), seats.clone())?;
+    let porter = Porter::spawn(listen(frames, "--listen")?, seats.clone(), postbox.clone())?;
     let outbound = Outbound::new(config.addr.clone(), postbox.clone());
     let writers = Writers::spawn(log, snapshots, &postbox)?;
     let archiver = Archiver::spawn(options.archive.clone(), postbox.clone())?;
@@ -84,7 +86,8 @@ pub fn serve(folder: &DataFolder, config: &Config, options: &Options) -> Result<
 
     let stop = stop_signal()?;
     tracing::info!("{} serves on {}, and HTTP on {}", config.name, config.addr, options.http);
-    Core { node, poll, inbox, inbound, outbound, writers, archiver, gate: Gate::default(), notes }.run(&stop)
+    let (pacer, peers, gate) = (Pacer::new(poll), Peers::new(), Gate::default());
+    Core { node, pacer, inbox, porter, peers, outbound, writers, archiver, gate, notes }.run(&stop)
 }
 
 /// Set by SIGINT or SIGTERM.

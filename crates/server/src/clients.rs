@@ -1,5 +1,5 @@
-//! The listener and its connections. In each turn every other node is heard first, and then clients in rotation, up
-//! to a budget. So no number of clients can delay a heartbeat or a tick by more than one short turn.
+//! The listener and its connections, which are read in rotation, up to a budget a turn. A connection that turns out
+//! to be another node's is handed on.
 
 use std::{
     collections::VecDeque,
@@ -15,7 +15,7 @@ use slab::Slab;
 use wire::Response;
 
 use crate::{
-    connection::{Caller, Connection, NODE_READ_BYTES},
+    connection::{CLIENT_READ_BYTES, Caller, Connection},
     seats::{MAX_SEATS, Seats},
     tokens::Source,
 };
@@ -35,7 +35,7 @@ const A_LITTLE_BYTES: usize = 16 << 10;
 /// A [`ClientId`] is a serial number and then this many bits of slot.
 const SLOT_BITS: u32 = MAX_SEATS.ilog2();
 
-pub struct Inbound {
+pub struct Clients {
     listener: TcpListener,
     accepting: bool,
     accepted: u64,
@@ -43,35 +43,33 @@ pub struct Inbound {
     connections: Slab<Connection>,
     held_bytes: usize,
     /// The connections that have input, each once.
-    nodes: VecDeque<ClientId>,
-    clients: VecDeque<ClientId>,
+    ready: VecDeque<ClientId>,
     /// Those that have responses.
     answered: Vec<ClientId>,
     read_buffer: Vec<u8>,
     write_buffer: Vec<u8>,
 }
 
-impl Inbound {
-    pub fn new(listener: std::net::TcpListener, registry: &Registry, seats: Seats) -> io::Result<Inbound> {
+impl Clients {
+    pub fn new(listener: std::net::TcpListener, registry: &Registry, seats: Seats) -> io::Result<Clients> {
         let mut listener = TcpListener::from_std(listener);
         registry.register(&mut listener, Source::Listener.into(), Interest::READABLE)?;
-        Ok(Inbound {
+        Ok(Clients {
             listener,
             accepting: false,
             accepted: 0,
             seats,
             connections: Slab::new(),
             held_bytes: 0,
-            nodes: VecDeque::new(),
-            clients: VecDeque::new(),
+            ready: VecDeque::new(),
             answered: Vec::new(),
-            read_buffer: vec![0; NODE_READ_BYTES],
+            read_buffer: vec![0; CLIENT_READ_BYTES],
             write_buffer: Vec::new(),
         })
     }
 
     pub fn has_input(&self) -> bool {
-        self.accepting || !self.nodes.is_empty() || !self.clients.is_empty()
+        self.accepting || !self.ready.is_empty()
     }
 
     pub fn wake_listener(&mut self) {
@@ -93,34 +91,33 @@ impl Inbound {
         }
     }
 
-    pub fn receive(&mut self, registry: &Registry, mut deliver: impl FnMut(Event)) {
+    /// Adds one turn's requests to `events`, and returns the connections that are other nodes'.
+    pub fn receive(&mut self, registry: &Registry, events: &mut Vec<Event>) -> Vec<Connection> {
         self.accept(registry);
-        for _ in 0..self.nodes.len() {
-            let id = self.nodes.pop_front().expect("counted");
-            self.serve(id, |connection, buffer, _| connection.receive(buffer, &mut deliver));
-            self.enqueue(id);
-        }
-        let mut requests = 0;
-        for _ in 0..self.clients.len().min(CLIENT_READS) {
-            let id = self.clients.pop_front().expect("counted");
+        let mut peers = Vec::new();
+        for _ in 0..self.ready.len().min(CLIENT_READS) {
+            let id = self.ready.pop_front().expect("counted");
             let full = self.seats.are_scarce();
             self.serve(id, |connection, buffer, _| {
                 let new = connection.caller == Caller::Unknown;
-                connection.receive(buffer, &mut |event| {
-                    requests += 1;
-                    deliver(event);
-                })?;
+                connection.receive(buffer, &mut |event| events.push(event))?;
                 let surplus = full && new && connection.caller == Caller::Client;
                 if surplus { Err(ErrorKind::QuotaExceeded.into()) } else { Ok(()) }
             });
+            if find(&mut self.connections, id).is_some_and(|connection| matches!(connection.caller, Caller::Node(_))) {
+                let mut peer = self.connections.remove(slot(id));
+                self.held_bytes -= peer.held_bytes();
+                peers.extend(peer.deregister(registry).ok().map(|()| peer));
+            }
             self.enqueue(id);
-            if requests >= CLIENT_REQUESTS {
+            if events.len() >= CLIENT_REQUESTS {
                 break;
             }
         }
+        peers
     }
 
-    /// Holds a response until [`Inbound::flush`].
+    /// Holds a response until [`Clients::flush`].
     pub fn respond(&mut self, id: ClientId, response: Response) {
         let Some(connection) = find(&mut self.connections, id) else { return };
         if connection.responses.is_empty() {
@@ -150,22 +147,20 @@ impl Inbound {
     }
 
     /// Closes the socket if there is no room for it.
-    fn seat(&mut self, registry: &Registry, mut socket: TcpStream) {
+    fn seat(&mut self, registry: &Registry, socket: TcpStream) {
         let Some(seat) = self.seats.take() else { return };
         let entry = self.connections.vacant_entry();
-        let (token, both) = (Source::Connection(entry.key()).into(), Interest::READABLE | Interest::WRITABLE);
-        if socket.set_nodelay(true).and_then(|()| registry.register(&mut socket, token, both)).is_ok() {
-            self.accepted += 1;
-            let id = ClientId(self.accepted << SLOT_BITS | entry.key() as u64);
-            entry.insert(Connection::new(id, socket, seat));
+        self.accepted += 1;
+        let (slot, has_no_delay) = (entry.key(), socket.set_nodelay(true).is_ok());
+        let mut connection = Connection::new(ClientId(self.accepted << SLOT_BITS | slot as u64), socket, seat);
+        if has_no_delay && connection.register(registry, Source::Connection(slot)).is_ok() {
+            entry.insert(connection);
         }
     }
 
     fn enqueue(&mut self, id: ClientId) {
-        match find(&mut self.connections, id).filter(|connection| connection.has_input()) {
-            Some(Connection { caller: Caller::Node(_), .. }) => self.nodes.push_back(id),
-            Some(_) => self.clients.push_back(id),
-            None => {}
+        if find(&mut self.connections, id).is_some_and(|connection| connection.has_input()) {
+            self.ready.push_back(id);
         }
     }
 

@@ -1,0 +1,54 @@
+//! How a thread waits for its sockets, and how much of its time it does not.
+
+use std::{
+    io::{self, ErrorKind},
+    time::{Duration, Instant},
+};
+
+use mio::{Events, Poll, Registry};
+
+/// Passes are at least this far apart. Waking a sleeping thread costs the sender as much as serving its request
+/// costs here, and a thread that is only resting between passes needs no waking.
+const PASS_INTERVAL: Duration = Duration::from_micros(200);
+
+const BUSY_WINDOW: Duration = Duration::from_millis(500);
+
+pub struct Pacer {
+    poll: Poll,
+    events: Events,
+    pass_began: Instant,
+    window_began: Instant,
+    idle: Duration,
+}
+
+impl Pacer {
+    pub fn new(poll: Poll) -> Pacer {
+        let now = Instant::now();
+        Pacer { poll, events: Events::with_capacity(4096), pass_began: now, window_began: now, idle: Duration::ZERO }
+    }
+
+    pub fn registry(&self) -> &Registry {
+        self.poll.registry()
+    }
+
+    pub fn events(&self) -> &Events {
+        &self.events
+    }
+
+    /// Waits for events, for about `limit` at most. Twice a second, returns the share of time spent not waiting.
+    pub fn wait(&mut self, limit: Duration) -> io::Result<Option<f32>> {
+        let before = Instant::now();
+        let rest = PASS_INTERVAL.saturating_sub(before - self.pass_began).min(limit);
+        std::thread::sleep(rest);
+        match self.poll.poll(&mut self.events, Some(limit - rest)) {
+            Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
+            _ => self.pass_began = Instant::now(),
+        }
+        self.idle += self.pass_began - before;
+        let window = self.pass_began - self.window_began;
+        Ok((window >= BUSY_WINDOW).then(|| {
+            self.window_began = self.pass_began;
+            (1.0 - std::mem::take(&mut self.idle).div_duration_f32(window)).max(0.0)
+        }))
+    }
+}
