@@ -25,6 +25,9 @@ pub trait File {
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
 
+    /// Says that what is synced will not be read again soon, so that it need not take up memory.
+    fn evict(&self) {}
+
     /// Up to `limit` bytes from `offset`: fewer where the file ends.
     fn read_up_to(&self, offset: u64, limit: u64) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; self.size()?.saturating_sub(offset).min(limit) as usize];
@@ -88,5 +91,9 @@ impl File for fs::File {
 
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
+    }
+
+    fn evict(&self) {
+        let _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::DontNeed);
     }
 }

@@ -73,6 +73,7 @@ impl<F: Folder> Snapshots<F> {
         snapshot.size += bytes.len() as u64;
         if kind == Kind::Mark || snapshot.size - snapshot.synced_size >= BACKGROUND_SYNC_BYTES {
             snapshot.file.sync()?;
+            snapshot.file.evict();
             snapshot.synced_size = snapshot.size;
         }
         Ok(())
