@@ -1,6 +1,7 @@
 //! The command line. Each subcommand has a file of its own, and none holds any of the ledger's logic.
 
 mod drills;
+mod heap;
 mod init;
 mod remote;
 mod serve;
@@ -12,9 +13,6 @@ use std::{
 };
 
 use clap::{Parser, Subcommand};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[derive(Parser)]
 #[command(version, about)]
@@ -58,6 +56,9 @@ fn main() -> ExitCode {
     // Every client has a socket of its own, and the usual soft limit is 1,024.
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
         tracing::warn!("cannot raise the limit on open files: {error}");
+    }
+    if matches!(cli.command, Command::Node(_) | Command::Drills(_)) {
+        heap::keep_warm();
     }
     match cli.command.run() {
         Ok(()) => ExitCode::SUCCESS,
