@@ -1,4 +1,36 @@
 # The journal
 
 One file for each decision that shaped the ledger: the problem, what was tried, the numbers, and why one option
-won. Wrong guesses stay in. Start with [main-job.md](main-job.md).
+won. Wrong guesses stay in.
+
+## The design
+
+- [main-job.md](main-job.md): the job, and the one number that we chase. Start here.
+- [handoff.md](handoff.md): one protocol for split and merge, and what real systems taught.
+- [receipts.md](receipts.md): crediting exactly once between shards that keep changing.
+- [idempotency.md](idempotency.md): at most once, for ever, in bounded memory.
+- [reads.md](reads.md): why a read rides on a log entry.
+- [vouching.md](vouching.md): why an old disk cannot vote.
+- [store.md](store.md): how a shard keeps its records, so that no step grows with it.
+- [log.md](log.md): the shared log, torn tails, and the threads around it.
+- [clients.md](clients.md): finding the leader, and loading forty million accounts.
+- [audit.md](audit.md): adding up the money without stopping it.
+- [history.md](history.md): how history leaves a shard and can still be paged.
+- [archive-files.md](archive-files.md): Parquet at under 100 bytes a transfer.
+- [dependencies.md](dependencies.md): what we build on, and the traps in `raft`.
+
+## The evidence
+
+- [checker.md](checker.md): checking every operation without a search, and what that cannot see.
+- [drill.md](drill.md): real processes, faults at a moment, and what excuses a stall.
+- [simulator.md](simulator.md): seeds, planted bugs, and where they are too shallow.
+- [fuzzing.md](fuzzing.md): what was fuzzed, what that found, and what is left out.
+- [independent-check.md](independent-check.md): a second check, written from the documents alone.
+- [test-changes.md](test-changes.md): each test that was changed after it failed, and whether it is as strict.
+- [bugs.md](bugs.md): each bug, how it was found, and its fix.
+
+## The figures
+
+- [baseline.md](baseline.md): the first complete version, which later ones are measured against.
+- [overload.md](overload.md): what happens under more load than a cluster can take.
+- [speed.md](speed.md): what made it faster, and what did not.

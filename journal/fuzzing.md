@@ -24,9 +24,10 @@ That is **59.6 million inputs and no panic**. An earlier run of 300 s had 44.2 m
 inputs hit seven different panics. Three were readers that trusted their bytes, and are fixed ([bugs.md](bugs.md)).
 
 The other four came from *applying* a history that is well formed and false: a credit to an account that never existed or
-has another currency, and a roster that skips a version or changes two members at once. Those assertions stay. Only a bug
+has another currency, and a roster that skips a version or is no change that Raft allows. Those assertions stay. Only a bug
 or a forger writes such a log, all replicas would hold the same one, and stopping with the files intact is better than all of
-them setting their disks aside. So `resealed-files` now ends before entries are applied.
+them setting their disks aside. So `resealed-files` now ends before entries are applied, which
+[gives up more than it needs to](test-changes.md).
 
 **Not covered.** Packets from other nodes are decoded but not acted on: a node trusts its peers not to lie, and the
 simulator supplies the honest disorder. Nor are the archive's Parquet files fuzzed.

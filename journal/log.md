@@ -38,9 +38,10 @@ a power cut that keeps any part of the unsynced bytes and names.
 We took out eight safeguards one at a time, and the tests caught seven. The eighth, a sync between setting aside the
 head and the other files, turned out to guard nothing, and is gone.
 
-## One core thread
+## One core thread, at first
 
-A stand-in node that only logs each request and answers it, with 10,000 connections and one request in each frame:
+Clients' sockets have since moved to a thread of their own, the porter. Before that, a stand-in node that only logged each
+request and answered it gave these figures, with 10,000 connections and one request in each frame:
 
 | requests a second | p50 / p99 (ms) | CPU for each: core thread | log thread |
 | --- | --- | --- | --- |
@@ -49,7 +50,8 @@ A stand-in node that only logs each request and answers it, with 10,000 connecti
 | 60,000 | 0.34 / 4.4 | 13 µs | 5 µs |
 
 Batches grow by themselves with the load. At light load most of the CPU goes to waking and syncing. A least gap between
-syncs (0.5 or 1 ms) ought to save some; we tried it on a machine too busy to show a difference, and left it out.
+syncs (0.5 or 1 ms) ought to save some; a first try, on a busy machine, showed no difference. Syncs are now at least
+0.5 ms apart, and a shard's entries 1 ms unless they are full ([speed.md](speed.md)).
 
 Links give up on bytes that go unacknowledged for 2 s. With every packet dropped for 7 s and for 14 s, three nodes took a
 write 0.53 s and 0.23 s after the network came back.

@@ -39,9 +39,11 @@ A fifth of that once went on asking each process which of its threads was due, w
 - **The calm** allows 30 s, and starts that afresh for each merge that cold shards begin by themselves, up to 120 s in
   all. With parcels of two records, three merges in a row outlasted a flat 30 s while making steady progress (seed 4230).
 
+The last two were added after seeds had failed: see [test-changes.md](test-changes.md).
+
 ## Results
 
-Seeds 0..95,000, in three runs while the code was still changing: none failed, over 1,802,420 finished handoffs, 42.8
+Seeds 0..95,000, in three runs while the code was still changing: none failed (but for the 6 that could not finish), over 1,802,420 finished handoffs, 42.8
 million calls and 3.2 million faults. Before those, the simulator had found six bugs of progress, a panic, and an audit
 that listed a currency from a garbled parcel (`bugs.md`; review found two of them at the same time). In the 6,679 seeds
 of the last run that owed the time promises, the longest waits are now 821 ms for a failover, 884 ms in a moving range

@@ -1,0 +1,78 @@
+# Tests that were changed
+
+When a fault test fails, we fix the ledger. If the test itself is wrong, its replacement must be as strict, and be checked
+by somebody who did not write it. This is that check, made by reading the code and its history up to `0d26e16`. Nothing was
+run again for it.
+
+**No change excuses a wrong answer that was seen. Four left a test less strict, and one of those excuses a real gap.**
+
+| change | was the old test wrong? | is the new one as strict? |
+| --- | --- | --- |
+| a seed that is beyond trust is counted apart (2676) | no | **no** |
+| the calm starts afresh at each merge (4230) | yes | **no**, on time alone |
+| the simulated operator reads every roster (1496), and trusts a short one | yes | **no**, it can step in too readily |
+| `resealed-files` applies no entries | in part | **no** |
+| seeds took other courses as the workload grew | it was not changed to pass | yes, but an old seed guards nothing |
+| the digest was pinned again | it is no fault test | yes |
+| the outside check: archive, `id_too_old`, empty pages | yes | yes |
+
+## A seed that is beyond trust
+
+The harm in such a seed is within the promises, and the group can never serve again without a risk to committed
+transfers. That is a gap in the ledger: a voter that never returns was to cost one safe command. It is now a stated
+[limit](../docs/promises.md#known-limits), which is honest, but is no fix. Trust for a named replica would be one.
+
+The excuse is also wider than the gap. It covers any `Stuck`, whichever group is stuck. The clients' history of such a
+seed is never checked, though these are among the worst runs that there are. And the seed is counted as passed, with no
+bound on how many may be: 6 of 95,000 so far. The invariants of every step still hold it.
+
+## The calm
+
+Merges that cold shards begin during the calm are new work, and no promise gives them 30 seconds. What never ends still
+fails, and the time promises are judged elsewhere, call by call. But a merge anywhere extends the bound for everything: a
+leaderless group or an unanswered call can now take 120 s. What was open when the calm began should still have 30.
+
+## The simulated operator
+
+A laggard's roster can omit the voter that its group is waiting for, so the old operator missed a group that did need
+`trust`. The new one also heeds rosters *older* than the replica's own, which may name a voter that was replaced long ago.
+Likewise `is_short` is true of any replica that still holds a roster from the founding, and not only of a group that was
+never whole. Either way a group that ought to elect by itself, and cannot, would be rescued unnoticed.
+
+This operator also knows which disks were harmed, and trusts node by node. `pennyrail trust` trusts every node that is up.
+
+## Fuzzing with corrected checksums
+
+A log that is well formed and false may stop a node, so the four assertions are no bug in a reader, and the readers are
+fuzzed as before. But the target gave up all of applying, and not just those four. It cannot find a fifth, and would not
+notice if recovery stopped checking its entries, which is the very bug that it found. That fix has no other test.
+
+## Seeds and the digest
+
+Audits, statements and the faults aimed at elections only added calls, faults and checks. Seed 1496 passed once they were
+in, but its cause was mended all the same. The lesson is that `failed-seeds.txt` replays numbers, and not stories. Of the
+bugs there, only the first snapshot, the missing member and the slow failover are among the planted bugs.
+
+`the_digest_never_changes` failed as it should, when the cut's number joined the state. It asks for a new file version, and
+none was made, since no release had written a snapshot. That reason ends with the first release.
+
+## The outside check
+
+- Its nodes could not write to the archive, so nothing was ever forgotten. Mending that, with a 2-second retry window and
+  late first attempts, made it harder.
+- `id_too_old` now needs a newer key that could have raised the floor. Before, any answer that took over a second could say so.
+- An empty page with a `next` was in [the documents](../docs/history.md) before the judge accepted it. The page after it must
+  still follow on, and each whole statement must still equal the committed transfers.
+- Its limits on stalls were not touched. **Seeds 3 and 4 broke promises 7, 8 and 9 on an overloaded machine, and that
+  stands.** Seed 5 had fewer faults and a quieter machine, so it does not clear them. The limit about CPU and disk was
+  written afterwards, on a cause that is likely and [not proven](independent-check.md).
+
+## The rest of the history
+
+- The six first scenarios are unchanged since the first commit. The other three are additions, and were not edited either.
+- Stricter: three scripts were sharpened, a call after a power cut is owed its second sooner, and the tests run 800 seeds
+  instead of 400 (which also gives them more chances to reach every rare path).
+- Neutral: the drill's clients batch their requests, but send the same operations, timed from when they were due. The drill
+  expects one debit of the reserve, as the loader now makes. A simulated cut outranks a stall or an echo on its link.
+- The demo's full load was halved, which changes its rates only on more than 12 cores. No result rests on it.
+- `crates/check` has not changed since it was finished.
