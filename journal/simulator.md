@@ -32,12 +32,12 @@ A fifth of that once went on asking each process which of its threads was due, w
 - **Harm to disks stays a minority of every roster that any disk holds,** backups and laggards included, with learners
   counted. That is narrower than "a minority of the present roster".
 - **The operator** gives `trust` only to a leaderless group that has lost a voter for good, or has never had all of its
-  voters, and never on a node that holds a rolled-back replica. Trust is given to whole nodes, so a group can need a
-  sound replica that shares its node with a harmed one. Such a seed keeps its invariants, but cannot finish or have its
-  history checked. It is counted apart: 6 of 95,000. We tried making `trust` skip a replica whose replacement is on the
-  same node; 22 of 5,000 seeds then stuck, because the older replica is usually the one that is needed.
+  voters, and never for a rolled-back replica. Trust was first given to whole nodes, so a group could need a sound
+  replica that shared its node with a harmed one: 6 of 95,000 seeds stuck so (2676 was the first). Making `trust` skip a
+  replica whose replacement is on the same node stuck 22 of 5,000, because the older replica is usually the one that is
+  needed. So `trust` now takes a prefix, and no seed is excused.
 - **The calm** allows 30 s, and starts that afresh for each merge that cold shards begin by themselves, up to 120 s in
-  all. With parcels of two records, three merges in a row outlasted a flat 30 s while making steady progress (seed 4230).
+  all; a call or a handoff that was open when it began still has 30. With parcels of two records, three merges in a row outlasted a flat 30 s while making steady progress (seed 4230).
 
 The last two were added after seeds had failed: see [test-changes.md](test-changes.md).
 

@@ -16,6 +16,11 @@ run again for it.
 | the digest was pinned again | it is no fault test | yes |
 | the outside check: archive, `id_too_old`, empty pages | yes | yes |
 
+**Since then** the four have been tightened as this check proposed. `trust` takes a prefix, and no seed is excused. A call or
+handoff that is open when the calm begins has 30 s. The operator ignores rosters older than the replica's own, and `is_short`
+needs every roster as new to be short. The three fixes to recovery have a unit test; `resealed-files` still applies no entries.
+What follows is the check as it was written.
+
 ## A seed that is beyond trust
 
 The harm in such a seed is within the promises, and the group can never serve again without a risk to committed

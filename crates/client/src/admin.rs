@@ -75,14 +75,14 @@ impl Client {
         ask!(self, Ask::SetPolicy(policy), Reply::PolicySet)
     }
 
-    /// Lets leaderless replicas on every node vote although nothing vouches for their disks, and says how many there
-    /// were on each. **A disk that was restored from an old copy may then undo committed transfers.**
-    pub async fn trust(&self) -> Result<Vec<(Addr, Result<u32, Error>)>, Error> {
+    /// Lets leaderless replicas of the shards under `prefix` vote although nothing vouches for their disks, and says how
+    /// many each node had. **A disk that was restored from an old copy may then undo committed transfers.**
+    pub async fn trust(&self, prefix: Prefix) -> Result<Vec<(Addr, Result<u32, Error>)>, Error> {
         let mut nodes = self.status(None).await?.nodes;
         nodes.extend_from_slice(self.seeds());
         nodes.sort();
         nodes.dedup();
-        let trusted = ask_all!(self, nodes.iter().cloned().map(Ask::Trust), Reply::Trusted);
+        let trusted = ask_all!(self, nodes.iter().map(|node| Ask::Trust(node.clone(), prefix)), Reply::Trusted);
         Ok(nodes.into_iter().zip(trusted).collect())
     }
 }

@@ -46,7 +46,7 @@ pub enum Ask {
     /// `PolicySet`.
     SetPolicy(Policy),
     /// `Trusted`.
-    Trust(Addr),
+    Trust(Addr, Prefix),
     /// `Audited`.
     Audit,
 }
@@ -64,7 +64,7 @@ impl Ask {
             Ask::Routes(_) => Kind::Routes,
             Ask::Status(_) => Kind::Status,
             Ask::SetPolicy(_) => Kind::PolicySet,
-            Ask::Trust(_) => Kind::Trusted,
+            Ask::Trust(..) => Kind::Trusted,
             Ask::Audit => Kind::Audited,
         }
     }
@@ -83,7 +83,7 @@ impl Ask {
             Ask::Routes(node) => (Op::Routes, node),
             Ask::Status(node) => (Op::Status, node),
             Ask::SetPolicy(policy) => (Op::SetPolicy(policy), None),
-            Ask::Trust(node) => (Op::Trust, Some(node)),
+            Ask::Trust(node, prefix) => (Op::Trust(prefix), Some(node)),
             Ask::Audit => (Op::Audit, None),
         }
     }

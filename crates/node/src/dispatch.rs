@@ -6,7 +6,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use ledger::{AccountId, GroupId, Handoff, Key, Payee, Shard};
+use ledger::{AccountId, GroupId, Handoff, Key, Payee, Prefix, Shard};
 use routing::Target;
 use wire::{Addr, Answer, Op, PeerOp, Request, Response, Room, Unavailable};
 
@@ -58,7 +58,7 @@ impl Node {
             (Some(problem), _) => Answer::Invalid(problem.into()),
             (_, Op::Status) => Answer::Status(Box::new(self.status())),
             (_, Op::Routes) => Answer::Routes(self.cx.hints.routes().spans().map(|(_, route)| route.clone()).collect()),
-            (_, Op::Trust) => Answer::Trusted(self.trust()),
+            (_, &Op::Trust(prefix)) => Answer::Trusted(self.trust(prefix)),
             (_, Op::Peer(PeerOp::Room)) => Answer::Room(Box::new(self.room())),
             _ if self.cx.charter.is_none() => Answer::Retry(Unavailable::NoOwner),
             (_, Op::SetPolicy(policy)) => {
@@ -238,8 +238,10 @@ impl Node {
     }
 
     /// Where a group has a leader, that replaces its unvouched replicas, and nothing need be taken on trust.
-    fn trust(&mut self) -> u32 {
-        let stranded = |replica: &&mut Replica| replica.group.consensus.is_stranded(&self.cx);
+    fn trust(&mut self, prefix: Prefix) -> u32 {
+        let stranded = |Replica { group, .. }: &&mut Replica| {
+            prefix.contains(group.shard.anchor().0) && group.consensus.is_stranded(&self.cx)
+        };
         let stranded: Vec<_> = self.replicas.values_mut().filter(stranded).collect();
         let count = stranded.len() as u32;
         stranded.into_iter().for_each(|replica| replica.vouch(&mut self.cx));

@@ -160,3 +160,31 @@ fn check(record: &Record) -> Result<(), Damaged> {
         _ => Ok(()),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use wire::ClusterId;
+
+    use super::*;
+
+    fn is_damage(record: Record) -> bool {
+        Recovery::default().replay(&encode(&record)).is_err()
+    }
+
+    #[test]
+    fn what_could_not_be_used_later_is_damage_now() {
+        let appended = |data, changes_roster| {
+            let entries = vec![RaftEntry { term: 1, index: 2, data, changes_roster }];
+            Record::Appended { replica: ReplicaId(1), promise: Promise::default(), entries }
+        };
+        assert!(!is_damage(appended(Bytes::new(), false)));
+        assert!(!is_damage(appended(encode(&Roster::default()).into(), true)));
+        assert!(is_damage(appended(Bytes::from_static(&[0xff]), false)));
+        assert!(is_damage(appended(Bytes::from_static(&[0xff]), true)));
+
+        let joined = |max_depth| Record::Joined(Charter { cluster: ClusterId(1), replicas: 3, max_depth });
+        assert!(!is_damage(joined(14)));
+        assert!(is_damage(joined(255)));
+    }
+}

@@ -326,6 +326,7 @@ impl Replica {
         ReplicaStatus {
             replica: consensus.id(),
             group: *id,
+            anchor: shard.anchor().0,
             marker: shard.marker(),
             roster: consensus.roster().clone(),
             role: consensus.role(),

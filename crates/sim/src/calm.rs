@@ -1,13 +1,10 @@
 //! The end of every run: the faults are healed, everything must finish, and the clients' history is checked.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeSet, time::Duration};
 
 use check::{Outage, Run, Time};
 use client::{Ask, Reply};
-use ledger::{Account, AccountId, Prefix, Timestamp};
+use ledger::{Account, AccountId, Key, Prefix, Timestamp};
 use wire::{Member, ReplicaStatus, Role};
 
 use crate::{Failure, Party, World};
@@ -30,14 +27,15 @@ impl World {
             // Shards that have gone cold merge, one level after another. Each such merge is new work, with its own bound.
             let merges = self.moves().iter().filter(|it| !it.handoff.is_split() && !it.aborted);
             let last_work = merges.map(|it| it.begun.since(Time(0))).fold(start, Duration::max).min(start + 3 * BOUND);
-            if self.now() > last_work + BOUND {
+            let is_overdue = self.now() > start + BOUND && self.has_work_from_before(start);
+            if is_overdue || self.now() > last_work + BOUND {
                 self.census().iter().for_each(|(node, replica)| self.trace(|| format!("n{node} holds {replica:?}")));
                 return Err(Failure::Stuck(unfinished));
             }
             if self.now() >= operator_due {
                 operator_due += OPERATOR_WAITS;
-                for (node, _) in self.nodes_to_trust().into_iter().filter(|(_, is_safe)| *is_safe) {
-                    self.ask(0, Ask::Trust(Party::Node(node).addr()))?;
+                for (node, anchor) in self.replicas_to_trust() {
+                    self.ask(0, Ask::Trust(Party::Node(node).addr(), Prefix::of(anchor, 64)))?;
                 }
             }
             self.run_for(POLL)?;
@@ -91,6 +89,11 @@ impl World {
         Ok(())
     }
 
+    fn has_work_from_before(&self, start: Duration) -> bool {
+        self.calls().iter().any(|call| call.is_open() && call.start <= start)
+            || self.moves().iter().any(|it| it.begun.since(Time(0)) <= start && it.ended == Time::NEVER)
+    }
+
     /// Something that a cluster at rest would not have, if there is any.
     fn unfinished(&self) -> Option<String> {
         let busy = || self.census().into_iter().find(|(_, replica)| replica.handoff.is_some() || replica.receipts > 0);
@@ -132,28 +135,26 @@ impl World {
         orphan.map(|(node, replica)| format!("n{node} keeps an orphan: {replica:?}"))
     }
 
-    /// The nodes that an operator would have to trust, each with whether that is safe: whether none of its unvouched
-    /// replicas has been harmed. One steps in only where the design says so: a group has no leader, and cannot be
-    /// unanimous because a fault took a voter for good, or because it has never had all of its voters.
-    fn nodes_to_trust(&self) -> BTreeMap<usize, bool> {
+    /// The unharmed replicas that an operator has to trust, by node and anchor. One steps in only where the design
+    /// says so: a group has no leader, and cannot be unanimous because a fault took a voter for good, or because it
+    /// has never had all of its voters.
+    fn replicas_to_trust(&self) -> Vec<(usize, Key)> {
         let census = self.census();
         let is_led = |group| census.iter().any(|(_, it)| it.group == group && it.role == Role::Leader);
         let is_harmed = |it: &ReplicaStatus| it.roster.member(it.replica).is_none_or(|me| self.has_lost(me));
         let is_gone = |voter: &Member| self.has_lost(voter) && find(&census, voter).is_none();
-        let waiting = || census.iter().filter(|(_, replica)| !replica.vouched);
-        let is_short = |it: &ReplicaStatus| it.roster.voters.len() < self.shape().replicas.into();
-        let lacks_voter =
-            |group| census.iter().any(|(_, it)| it.group == group && it.roster.voters.iter().any(is_gone));
-        let is_stuck = |it: &ReplicaStatus| !is_led(it.group) && (is_short(it) || lacks_voter(it.group));
-        let needy = waiting().filter(|(_, it)| !is_harmed(it) && is_stuck(it));
-        needy.map(|(node, _)| (*node, !waiting().any(|(at, it)| at == node && is_harmed(it)))).collect()
-    }
-
-    /// Trust is given to whole nodes. So a group can come to need a sound replica that shares its node with one
-    /// that was rolled back, and then no operator can safely help it.
-    pub(crate) fn is_beyond_trust(&self) -> bool {
-        let nodes = self.nodes_to_trust();
-        !nodes.is_empty() && nodes.values().all(|is_safe| !is_safe)
+        let peers = |of: &ReplicaStatus| {
+            let (group, version) = (of.group, of.roster.version);
+            census.iter().map(|(_, it)| it).filter(move |it| it.group == group && it.roster.version >= version)
+        };
+        let is_short = |of: &ReplicaStatus| peers(of).all(|it| it.roster.voters.len() < self.shape().replicas.into());
+        let lacks_voter = |of: &ReplicaStatus| peers(of).any(|it| it.roster.voters.iter().any(is_gone));
+        let is_stuck = |it: &ReplicaStatus| !is_led(it.group) && (is_short(it) || lacks_voter(it));
+        let waiting = || census.iter().filter(|(_, it)| !it.vouched);
+        // A replica and its replacement may share a node, and are then trusted together or not at all.
+        let harmed: Vec<_> = waiting().filter(|(_, it)| is_harmed(it)).map(|(node, it)| (*node, it.anchor)).collect();
+        let needy = waiting().filter(|(_, it)| is_stuck(it)).map(|(node, it)| (*node, it.anchor));
+        needy.filter(|place| !harmed.contains(place)).collect()
     }
 
     fn census(&self) -> Census {

@@ -102,7 +102,7 @@ fn run_range(seeds: Range<u64>, most_failures: u64) -> bool {
         sum(&|it| it.faults),
         sum(&|it| it.simulated.as_millis() as u64) / 1000,
     );
-    println!("{} of them ended waiting for a disk that no operator should trust", sum(&|it| it.is_beyond_trust.into()));
+
     failures == 0
 }
 

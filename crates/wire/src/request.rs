@@ -51,7 +51,8 @@ pub enum Op {
     /// `Done`. Gossip spreads it.
     SetPolicy(Policy),
     /// `Trusted`: this node's leaderless replicas may vote again, though nothing vouches for its disk.
-    Trust,
+    /// Only those of shards whose lowest key is under the prefix.
+    Trust(Prefix),
     /// `Audited` or `Unaudited`. Any node gathers it.
     Audit,
     /// Refused from clients.
@@ -93,7 +94,7 @@ impl Op {
             Op::Merge(prefix) => Some(prefix.parent().unwrap_or(*prefix).last()),
             Op::Peer(PeerOp::Deliver(delivery)) => Some(delivery.prefix.first()),
             Op::Peer(PeerOp::Load(key) | PeerOp::Cut { key, .. }) => Some(*key),
-            Op::Routes | Op::Status | Op::SetPolicy(_) | Op::Trust | Op::Audit => None,
+            Op::Routes | Op::Status | Op::SetPolicy(_) | Op::Trust(_) | Op::Audit => None,
             Op::Peer(PeerOp::Expect(_) | PeerOp::Import { .. } | PeerOp::Room) => None,
         }
     }

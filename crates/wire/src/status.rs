@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ledger::{GroupId, Handoff, Marker};
+use ledger::{GroupId, Handoff, Key, Marker};
 use serde::{Deserialize, Serialize};
 
 use crate::{Addr, Charter, DiskId, Policy, ReplicaId, Roster, Stage};
@@ -30,6 +30,8 @@ pub struct NodeStatus {
 pub struct ReplicaStatus {
     pub replica: ReplicaId,
     pub group: GroupId,
+    /// The group's lowest key.
+    pub anchor: Key,
     /// None while it waits for a split to activate it, or for its first snapshot.
     pub marker: Option<Marker>,
     pub roster: Roster,

@@ -5,6 +5,7 @@ use std::time::Duration;
 use clap::{Args, builder::BoolishValueParser};
 use client::Client;
 use http::Problem;
+use ledger::Prefix;
 use serde_json::json;
 use wire::Policy;
 
@@ -65,12 +66,16 @@ impl Action for Change {
 }
 
 #[derive(Args)]
-pub struct Trust {}
+pub struct Trust {
+    /// Only the shards under this prefix, such as 01
+    #[arg(default_value = "")]
+    prefix: Prefix,
+}
 
 impl Action for Trust {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
         let (mut lines, mut nodes) = (Vec::new(), Vec::new());
-        for (node, trusted) in client.trust().await? {
+        for (node, trusted) in client.trust(self.prefix).await? {
             lines.push(match &trusted {
                 Ok(replicas) => format!("{node}: {replicas} waiting replicas may now vote"),
                 Err(error) => format!("{node}: {error}"),

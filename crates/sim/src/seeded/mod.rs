@@ -29,8 +29,6 @@ pub struct Report {
     pub fingerprint: u64,
     /// For each [`Delay`], if the run owed the time promises.
     pub longest_waits: Option<[Duration; Delay::COUNT]>,
-    /// It broke no invariant, but could not finish: only trusting a disk that was rolled back would have let it.
-    pub is_beyond_trust: bool,
 }
 
 /// Injects and heals faults.
@@ -58,7 +56,7 @@ fn simulate(seed: u64, verbosity: u8) -> Result<Report, Failure> {
     let mut load = Load::start(&mut world, SmallRng::from_rng(rng))?;
     let length = Duration::from_secs(rng.random_range(8..=20));
 
-    let (mut longest_waits, mut is_beyond_trust) = (None, false);
+    let mut longest_waits = None;
     if is_timely {
         world.settle()?;
         let mut timely = Timely::new(&world, SmallRng::from_rng(rng));
@@ -76,14 +74,9 @@ fn simulate(seed: u64, verbosity: u8) -> Result<Report, Failure> {
         let mut nemesis = make(&world, SmallRng::from_rng(rng));
         contend(&mut world, &mut load, &mut nemesis, length)?;
         world.trace(|| "the calm begins".into());
-        match world.finish(vec![Outage { prefix: Prefix::ROOT, from: Time(0), until: Time::NEVER, total: true }]) {
-            Err(Failure::Stuck(_)) if world.is_beyond_trust() => is_beyond_trust = true,
-            finished => finished?,
-        }
+        world.finish(vec![Outage { prefix: Prefix::ROOT, from: Time(0), until: Time::NEVER, total: true }])?;
     }
-    if !is_beyond_trust {
-        world.check_records()?;
-    }
+    world.check_records()?;
     Ok(Report {
         coverage: world.coverage().clone(),
         calls: world.calls().len() as u64,
@@ -91,7 +84,6 @@ fn simulate(seed: u64, verbosity: u8) -> Result<Report, Failure> {
         simulated: world.now(),
         fingerprint: world.fingerprint(),
         longest_waits,
-        is_beyond_trust,
     })
 }
 

@@ -89,7 +89,7 @@ impl Theatre {
             Command::Merge { prefix, until } => self.hand_off(Ask::Merge(prefix.0), *until, SECOND)?,
             Command::Trust(name) => {
                 for node in self.cast.nodes(name)? {
-                    self.call(name.clone(), 0, Ask::Trust(Party::Node(node).addr()), SECOND)?;
+                    self.call(name.clone(), 0, Ask::Trust(Party::Node(node).addr(), Prefix::ROOT), SECOND)?;
                 }
             }
             Command::Run(span) => self.run_until(**span, |_| false)?,
