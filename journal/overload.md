@@ -1,0 +1,28 @@
+# Overload: the first full day collapsed
+
+**The problem.** Every scenario passed at a tenth of its size. The first run of `evening-rush.toml` at full size (`2eec685`)
+fell behind at about 50,000 transfers a second and never caught up. It finished 3 splits, its waits reached 200 s, and
+11 million operations were still open at the end. It lost nothing, but it could not get out: the cure for an overloaded
+shard is a split, and the overload stopped the split.
+
+## Why
+
+| what we had | what it did under overload | now |
+| --- | --- | --- |
+| A node held 100,000 requests. | That was seconds of work. Callers sent again after 0.4 s, so the queue filled with copies. | 16,384: about 100 ms. |
+| A handoff's steps waited in that queue, one at a time. | One parcel of 4,096 records for each trip through the queue. A split took 50 s. | Steps go first, and a parcel grows, up to eight times, to make up for a slow commit. |
+| Each refused call backed off by itself, to one second. | Millions of open calls meant millions of retries a second, and refusing costs most of what serving does. | A caller queues its calls for an overloaded node behind a probe (`routing::throttle`). |
+| A node that was quiet for 150 ms was taken for dead. | Each call then went to a follower, and again by relay: three times the load. | The limit follows the node's latest answer, up to 500 ms. |
+| A merge, once begun, ran to its end. | Neither sibling could split meanwhile. | A merge that the shards chose is aborted if the load returns before the seal. |
+
+## What it bought
+
+With the first three (`4316886`), the same day kept up to 110,000 a second, and then ran out of CPU on the whole machine.
+It drained its backlog and answered everything. The rest was cost, not control: see [speed.md](speed.md).
+
+## Wrong guesses
+
+- We thought that bounding every queue was the same as handling overload. The bound must be in *time*, and shorter than the
+  callers' patience.
+- The simulator did not find any of this. Its nodes work in no time, so a long queue costs nothing there.
+- The throttle's first version could lose a call, which the simulator did find ([bugs.md](bugs.md)).
