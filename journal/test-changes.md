@@ -19,7 +19,15 @@ run again for it.
 **Since then** the four have been tightened as this check proposed. `trust` takes a prefix, and no seed is excused. A call or
 handoff that is open when the calm begins has 30 s. The operator ignores rosters older than the replica's own, and `is_short`
 needs every roster as new to be short. The three fixes to recovery have a unit test; `resealed-files` still applies no entries.
-What follows is the check as it was written.
+
+**A second check**, again by reading alone, found that paragraph true and each test in `ef07c32` at least as strict as just
+before it; but a leaderless group, a receipt or an orphan that no open call waits for can still take 120 s of the calm, and
+not the first 30. It also judged `ddd4f2b`, made after a run on [separate machines](real-machines.md) failed: the drill was
+wrong, since it waited for ever on a stream from a machine that had lost power, and it is as strict now, since it only hears
+more notes and no rule, limit, load or seed changed. The next run stated a wider clock error, 11 ms, but the last passed at the
+first one's 4.
+
+What follows is the first check as it was written.
 
 ## A seed that is beyond trust
 
