@@ -17,7 +17,7 @@ shard is a split, and the overload stopped the split.
 
 ## What it bought
 
-With the first three (`4316886`), the same day kept up to 110,000 a second, and then ran out of CPU on the whole machine.
+With the first three (`4316886`), the first 100 s of that day kept up to 110,000 a second, and then ran out of CPU on the whole machine.
 It drained its backlog and answered everything. The rest was cost, not control: see [speed.md](speed.md).
 
 ## Wrong guesses
@@ -26,3 +26,20 @@ It drained its backlog and answered everything. The rest was cost, not control: 
   callers' patience.
 - The simulator did not find any of this. Its nodes work in no time, so a long queue costs nothing there.
 - The throttle's first version could lose a call, which the simulator did find ([bugs.md](bugs.md)).
+
+## Two scenarios that keep watch
+
+`overload.toml` offers one shard 300,000 transfers a second for 8 s. It served 180,000 a second throughout with no
+election, and its p99 was back at 7 ms within 5 s of the callers' backlog ending, which was 6 s after the load fell.
+
+`surge.toml` takes one shard from 4,000 to 150,000 a second in 10 s, under the default policy. **Its first run failed**: the
+split took 50 s, and nothing merged afterwards. Three things were wrong.
+
+- History was written faster than the largest parcel could copy it. A parcel now also grows with the commands applied
+  since the last one, so a saturated shard gives its time to the copy.
+- A leader compared its node's weight from before its own load changed with its weight after, and so handed a lone shard
+  back and forth. Each handover also restarted the measuring that a split waits for.
+- At 1,000 operations a second a node's time goes on entries, not on payments, so such shards never looked cold.
+
+It passes now, but that first split still takes 25 s, and waits reach 10 s meanwhile. A shard must split well before it is
+saturated, or split in four at once.

@@ -18,7 +18,7 @@ pennyrail drill flat.toml --seed $RANDOM
 A thread now rests 200 µs between passes instead of being woken for each request. Entries are at least 1 ms apart, and
 syncs 0.5 ms. Sockets use Reno where the system would use BBR. The drill's clients do likewise. We made these together and
 on a busy machine, so we cannot say what each gave: a like load collapsed to 65,000 a second before, and held 150,000 after.
-The price is at night, where the median commit is no longer about 1 ms.
+The price is at night, where the median commit went from about 1.0 to 1.5 ms.
 
 ## Clients' sockets on a thread of their own (`30b383b`)
 
@@ -48,10 +48,10 @@ baseline was measured with it. A better cure is to allocate less: history that r
 
 ## Loading accounts in order of key (`7b4660e`)
 
-Half of a bulk load's time went on cache misses. Sending neighbours together took 40 million accounts from 269 s to 104 s
+About half of a bulk load's time went on cache misses. Sending neighbours together took 40 million accounts from 269 s to 104 s
 (one run each; the first shared the machine with other work).
 
 ## Next
 
-A transfer still costs the nodes about 80 µs of CPU in all, of which the ledger's own work is about a fifth. See
+An operation still costs the nodes about 80 µs of CPU in all, of which the ledger's own work is about a fifth. See
 [baseline.md](baseline.md) for where the waits come from.

@@ -348,7 +348,10 @@ impl Consensus {
             let mut envelope = RaftMessage { replicated: self.replicated, ..codec::encode(&message) };
             self.vouching.stamp(&message, &mut envelope);
             // A heartbeat's answer promises nothing, so a slow disk need not look like a dead one.
-            let from_leader = matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgHeartbeat);
+            let from_leader = matches!(
+                message.msg_type,
+                MessageType::MsgAppend | MessageType::MsgHeartbeat | MessageType::MsgTimeoutNow
+            );
             if message.msg_type == MessageType::MsgHeartbeatResponse || from_leader && leader_may_send {
                 self.send(envelope, cx);
             } else {

@@ -15,7 +15,8 @@ pub(super) fn weight(ops: u32) -> u32 {
     ops.saturating_add(1_000)
 }
 
-pub(super) fn review(weight: u32, group: &mut Group, cx: &mut Context) {
+/// `led_besides` is the weight of the other shards that this node leads.
+pub(super) fn review(weight: u32, led_besides: u32, group: &mut Group, cx: &mut Context) {
     let consensus = &group.consensus;
     // Leaders on several nodes see the same idle node. They must not all move there at once.
     if cx.now < cx.load.next_handover || !consensus.can_change_roster() || cx.rng.random_bool(0.5) {
@@ -30,7 +31,7 @@ pub(super) fn review(weight: u32, group: &mut Group, cx: &mut Context) {
         return;
     };
     // With less of a gap, the move would only swap which node is the busier.
-    if cx.load.led.saturating_sub(led) > weight / 2 * 3 {
+    if led_besides.saturating_sub(led) > weight / 2 {
         cx.decided(
             group.id,
             format!(

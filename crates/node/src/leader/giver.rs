@@ -20,7 +20,9 @@ use crate::{context::Context, replica::Group};
 const WINDOW: u64 = 8;
 /// The pause between parcels, which leaves most of each replica's thread to payments.
 const PACK_INTERVAL: Duration = Duration::from_millis(1);
-const MAX_PARCEL_SLICES: f32 = 8.0;
+const MAX_PACED_SLICES: f32 = 8.0;
+const RECORDS_PER_COMMAND: u64 = 12;
+const MAX_PARCEL_SLICES: u64 = 64;
 /// The pause after a call that came to nothing, and between parcels while a drill holds the handoff.
 const IDLE_INTERVAL: Duration = Duration::from_millis(20);
 /// Once everything is packed, each round carries only what changed during the last. If that is still a lot after
@@ -47,6 +49,7 @@ pub(super) struct Giver {
     sent: u64,
     calls: usize,
     rounds: u32,
+    commands_at_pack: u64,
     heard_at: Duration,
     next_call: Duration,
     next_pack: Duration,
@@ -68,14 +71,14 @@ impl Giver {
             ended.reach(if ended.stage >= Stage::Sealed { Stage::Released } else { Stage::Aborted }, cx);
         }
         let Some(giving) = giving else { return };
-        let giver = giver.get_or_insert_with(|| Giver::new(giving, cx));
+        let giver = giver.get_or_insert_with(|| Giver::new(giving, group, cx));
         giver.reach(stage(giving), cx);
         if giving.is_sealed() && cx.hints.ending(giver.handoff).is_some() {
             giver.reach(Stage::Activated, cx);
         }
     }
 
-    fn new(giving: &Giving, cx: &mut Context) -> Giver {
+    fn new(giving: &Giving, group: &Group, cx: &mut Context) -> Giver {
         let (handoff, stage) = (giving.handoff(), stage(giving));
         cx.outbox.note(Note::Handoff { handoff, stage });
         // Nothing is packed until the receiver has agreed.
@@ -91,6 +94,7 @@ impl Giver {
             sent: 0,
             calls: 0,
             rounds: 0,
+            commands_at_pack: group.commands,
             heard_at: now,
             next_call: now,
             next_pack: now,
@@ -209,7 +213,10 @@ impl Giver {
         }
         // Where a commit takes longer than the pause, parcels grow so that the copy keeps its pace.
         let missed = (cx.now - self.next_pack).div_duration_f32(PACK_INTERVAL);
-        let records = (records as f32 * (1.0 + missed).min(MAX_PARCEL_SLICES)) as u32;
+        let paced = (records as f32 * (1.0 + missed).min(MAX_PACED_SLICES)) as u64;
+        // Each payment adds to what is left to copy. This is what throttles a shard that has no time to spare.
+        let commands = group.commands - std::mem::replace(&mut self.commands_at_pack, group.commands);
+        let records = (paced + commands * RECORDS_PER_COMMAND).min(u64::from(records) * MAX_PARCEL_SLICES) as u32;
         self.next_pack = cx.now + pause;
         self.rounds += u32::from(giving.is_packed() && pause == PACK_INTERVAL);
         Some(Step::Pack { handoff, imported: oldest, records })

@@ -234,6 +234,7 @@ impl Leader {
         }
         self.repair.tick(group, cx);
         self.watch_disk(group, cx);
+        let led_besides = cx.load.led.saturating_sub(self.weight());
         if !self.meter.tick(group, cx) {
             return;
         }
@@ -244,7 +245,7 @@ impl Leader {
             self.scaler.review(&self.meter, &mut self.planner, group, cx);
         }
         if self.planner.is_idle(group) {
-            balance::review(self.weight(), group, cx);
+            balance::review(self.weight(), led_besides, group, cx);
         }
     }
 

@@ -22,7 +22,9 @@ const SPARE_BUSY: f32 = 0.45;
 /// Two shards are cold if one node could carry both in this share of its time.
 const COLD_BUSY: f32 = 0.25;
 /// Below this, whatever keeps the node busy is not this shard's payments.
-const MIN_HOT_OPS: u32 = 1_000;
+const MIN_HOT_OPS: u32 = 4_000;
+/// Any node carries this. At such rates its time goes on entries, however little they hold, and a merge saves that.
+const COLD_OPS: u32 = 3_000;
 /// No split divides one account, so at least this share of the load must lie elsewhere.
 const MIN_DIVISIBLE: f32 = 0.3;
 /// The most accounts that can be moved in a few seconds.
@@ -136,7 +138,7 @@ fn reason_to_split(meter: &Meter, group: &Group, cx: &Context) -> Option<(Wish, 
 fn is_cold(ops: u32, busy: f32, cx: &Context) -> bool {
     let policy = cx.hints.policy();
     let would_stay_merged = policy.split_above.is_none_or(|limit| ops <= limit / 4 * 3);
-    would_stay_merged && policy.merge_below.map_or(busy < COLD_BUSY, |limit| ops < limit)
+    would_stay_merged && policy.merge_below.map_or(busy < COLD_BUSY || ops < COLD_OPS, |limit| ops < limit)
 }
 
 /// The answer to a sibling that thinks of merging.
