@@ -26,11 +26,14 @@ won. Wrong guesses stay in.
 - [simulator.md](simulator.md): seeds, planted bugs, and where they are too shallow.
 - [fuzzing.md](fuzzing.md): what was fuzzed, what that found, and what is left out.
 - [independent-check.md](independent-check.md): a second check, written from the documents alone.
+- [real-machines.md](real-machines.md): power cuts and partitions on twelve separate machines.
 - [test-changes.md](test-changes.md): each test that was changed after it failed, and whether it is as strict.
 - [bugs.md](bugs.md): each bug, how it was found, and its fix.
 
 ## The figures
 
 - [baseline.md](baseline.md): the first complete version, which later ones are measured against.
+- [scenarios.md](scenarios.md): every scenario at full size.
+- [long-run.md](long-run.md): half an hour, and what did not stay flat.
 - [overload.md](overload.md): what happens under more load than a cluster can take.
 - [speed.md](speed.md): what made it faster, and what did not.

@@ -29,8 +29,9 @@ It drained its backlog and answered everything. The rest was cost, not control: 
 
 ## Two scenarios that keep watch
 
-`overload.toml` offers one shard 300,000 transfers a second for 8 s. It served 180,000 a second throughout with no
-election, and its p99 was back at 7 ms within 5 s of the callers' backlog ending, which was 6 s after the load fell.
+`overload.toml` offers one shard 300,000 transfers a second for 8 s. It served about 180,000 a second, no leader was deposed,
+and 6 s after the load fell the callers' backlog had gone and the p99 was under 20 ms. The three nodes peaked at 4.4 GiB,
+which includes the history of what they served; whether memory is flat under a long overload is not measured.
 
 `surge.toml` takes one shard from 4,000 to 150,000 a second in 10 s, under the default policy. **Its first run failed**: the
 split took 50 s, and nothing merged afterwards. Three things were wrong.
