@@ -178,3 +178,19 @@
 - **Found:** by the first attempt at [the long run](long-run.md).
 - **Cause:** up to 1 GB of log was applied on one thread, one shard after another.
 - **Fix:** each shard is replayed on a thread of its own, which about halves the time on 4 cores.
+
+## A replaced voter left before a majority knew that it had
+
+- **Symptom:** after a run of reboots a group never elects a leader, though no voter is gone that it still needs.
+- **Found:** by the simulator's calm phase, in seed 61613: the only failure in some 80,000 seeds.
+- **Cause:** a removed voter left its tombstone once *one* remaining member had synced the removal. That member's disk was
+  then rolled back. The other two had lost power before they recorded the commit, so they still waited for its vote.
+- **Fix:** a replaced voter is demoted to a learner, and removed by a further change. That change can commit only once a
+  majority has the demotion's commit on disk.
+
+## A leader with a hung disk could not hand over
+
+- **Symptom:** none seen. It would have kept its shard stalled until the disk came back.
+- **Found:** by review. No test hangs a disk.
+- **Cause:** the message that tells the successor to campaign waited for the leader's own sync.
+- **Fix:** it goes at once, like an append.

@@ -1,6 +1,6 @@
 //! Everything that reads bytes from outside, as functions that must not panic on any input.
 //!
-//! `cargo test` mutates a real cluster's traffic and files for a few seconds. `crates/fuzz/run` starts from the same
+//! `cargo test -p fuzz` mutates a real cluster's traffic and files for a few seconds. `crates/fuzz/run` starts from the same
 //! seeds and is guided by coverage.
 
 mod rig;

@@ -22,6 +22,9 @@ use crate::{
 /// Where a new group's log starts. A blank replica is before even this, so it always needs a snapshot.
 const GENESIS: Position = Position { index: 1, term: 1 };
 
+/// Entries. A shorter log is simply followed.
+const WORTH_A_THREAD: u64 = 256;
+
 /// The contents of an ordinary log entry.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Batch {
@@ -88,6 +91,9 @@ impl Replica {
         thread::scope(|scope| {
             for Replica { group: Group { consensus, shard, applied, .. }, replayed, .. } in replicas.values_mut() {
                 let commit = consensus.promise().commit;
+                if commit - applied.index < WORTH_A_THREAD {
+                    continue;
+                }
                 let entries = consensus.entries_after(applied.index).into_iter();
                 let committed = entries.take_while(move |entry| entry.index <= commit);
                 *replayed = commit;

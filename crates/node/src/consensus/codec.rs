@@ -83,6 +83,7 @@ pub(super) fn conf_state(roster: &Roster) -> ConfState {
     if let (Some(leaving), Some((_, before))) = (roster.leaving, roster.voters.split_last()) {
         state.voters.retain(|&voter| voter != leaving.0);
         state.voters_outgoing = ids(before);
+        state.learners_next = vec![leaving.0];
     }
     state
 }
@@ -99,7 +100,8 @@ pub(super) fn conf_change(old: &Roster, new: &Roster) -> ConfChangeV2 {
     let changes = promoted
         .map(|member| (ConfChangeType::AddNode, member.replica))
         .chain(added.map(|member| (ConfChangeType::AddLearnerNode, member.replica)))
-        .chain(removed.chain(new.leaving).map(|replica| (ConfChangeType::RemoveNode, replica)))
+        .chain(new.leaving.map(|replica| (ConfChangeType::AddLearnerNode, replica)))
+        .chain(removed.map(|replica| (ConfChangeType::RemoveNode, replica)))
         .map(|(change_type, replica)| ConfChangeSingle { change_type, node_id: replica.0, ..Default::default() });
     let transition = if new.leaving.is_some() { ConfChangeTransition::Explicit } else { ConfChangeTransition::Auto };
     ConfChangeV2 { transition, changes: changes.collect(), ..Default::default() }

@@ -401,8 +401,8 @@ impl Consensus {
         self.heard.extend(added.map(|member| (member.replica, (member.addr.clone(), cx.now))));
         self.raw.apply_conf_change(&codec::conf_change(&old, new)).expect("a leader proposes only what Raft allows");
 
-        // Its predecessor proposed this. A removed leader would go on leading, and panic at the next commit.
-        if self.leads() && self.roster.member(self.id()).is_none() {
+        // Its predecessor proposed this. A demoted leader would go on leading, and panic at the next commit.
+        if self.leads() && !self.raw.raft.promotable() {
             let term = self.term();
             self.raw.raft.become_follower(term, raft::INVALID_ID);
         }

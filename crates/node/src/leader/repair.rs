@@ -78,8 +78,13 @@ impl Repair {
         let is_short = sound().count() < wanted;
 
         if let Some(leaving) = roster.leaving.and_then(|leaving| roster.member(leaving)) {
-            let reason = format!("remove the voter on {}: it has been replaced", leaving.name);
-            return Some((Roster { leaving: None, ..without(roster, leaving) }, reason));
+            // A removed replica leaves a tombstone, which no unanimous election can get past. So it is a learner
+            // first: by the time that its removal commits, a majority has on disk that it no longer votes.
+            let reason = format!("demote the voter on {}: it has been replaced", leaving.name);
+            return Some((
+                Roster { leaving: None, learners: vec![leaving.clone()], ..without(roster, leaving) },
+                reason,
+            ));
         }
         if let Some(learner) = roster.learners.first() {
             let is_needless = !is_short || sound().any(|voter| voter.machine == learner.machine);
