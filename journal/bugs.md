@@ -182,7 +182,7 @@
 ## A replaced voter left before a majority knew that it had
 
 - **Symptom:** after a run of reboots a group never elects a leader, though no voter is gone that it still needs.
-- **Found:** by the simulator's calm phase, in seed 61613: the only failure in some 80,000 seeds.
+- **Found:** by the simulator's calm phase, in seed 61613.
 - **Cause:** a removed voter left its tombstone once *one* remaining member had synced the removal. That member's disk was
   then rolled back. The other two had lost power before they recorded the commit, so they still waited for its vote.
 - **Fix:** a replaced voter is demoted to a learner, and removed by a further change. That change can commit only once a
