@@ -2,6 +2,7 @@
 
 [`outside-check/`](../outside-check) was written from the documents alone, without reading the ledger's code or its checker.
 **It found no wrong answer and no lost money. Three time promises broke while the machine was heavily overloaded.**
+[Repeated on `c952119`](#repeated-on-c952119), it again found no lost money, and 7 and 8 broke again, at a lower load.
 
 ## The runs
 
@@ -65,4 +66,58 @@ once, which no ledger survives: on the record of that run, cut short while it re
 
 Separate machines; tokens and TLS; loss of unsynced writes; wrong clocks; packet loss; a full disk or a failed `fsync`;
 overload; a replica 50,000 operations behind; scaling by itself; orphan groups; S3 and the Parquet files; the Rust client
-and the command line; a port or folder in use; a bug planted in the ledger itself. Commits after `4a57012` are unchecked.
+and the command line; a port or folder in use; a bug planted in the ledger itself.
+
+## Repeated on `c952119`
+
+**No money was lost or spent twice. Promises 7 and 8 broke again, and the judge objects to two kinds of answer.**
+Seeds 3 and 4 ran side by side, once, with the check unchanged, next to the test suite and the simulator. The load average,
+sampled every 10 s, rose from 32 to 103 during the faults.
+
+| seed | faults | transfer attempts | reads | audits | handoffs |
+| --- | --- | --- | --- | --- | --- |
+| 3 | a whole round: 23, and 16 in a storm | 590,514 | 196,770 | 576 | 403 |
+| 4 | none that harm a disk: 28, and 32 in two storms | 517,640 | 146,108 | 466 | 238 |
+
+Seed 4's first list of faults was not written down, so this one was rebuilt from its counts, and may differ:
+`kill pause isolate` six times, then `cut_partly lose_majority lose_archive storm` twice.
+
+**Both runs were stopped for lack of time**, 11 and 13 minutes into their closing questions. Seed 4 had learnt every outcome and read
+every balance, but no whole statement. Seed 3 still lacked 12,736 outcomes. On those records alone the judge therefore also fails
+14 for both, and 1, 2, 5 and 11 for seed 3. A one-off script read every statement, beside the closing questions and again after the
+stop, then the balances and the audit, and merged the shards. 1,394 of the missing outcomes were debits in the statements, and were given
+to the judge as commits; the other 11,342 moved no money, and stay unanswered. Verdicts marked † rest on that, which is weaker than a whole run.
+
+| | seed 3 | seed 4 |
+| --- | --- | --- |
+| 1 never lost | every balance is right †; flagged twice for empty first pages | held |
+| 2 not negative, 5 constant | held † | held |
+| 3 one outcome, 6 one owner, 13 bad input, 15 old keys, 16 no archive | held | held |
+| 4 linearizable | held for balances †; flagged 6 times for empty first pages | held |
+| 7 handoff, 2 s | **broken 4 times**, the longest 3.59 s | **broken 3 times**, the longest 3.03 s |
+| 8 leader, 1 s | **broken 7 times**, the longest 1.82 s | **broken 12 times**, the longest 3.08 s |
+| 9 majority | held | held |
+| 10 power cut, 5 s | held: 0.44 s at most | held after storms: 0.74 s at most |
+| 11 mends | the dead node was replaced, and the shards merged †; the outcomes were not all learnt | held † |
+| 12 overload | not tested | not tested |
+| 14 history | complete †; flagged 4 times for empty first pages | held † |
+
+### What failed
+
+- **26 stalls, all at a load of 91 to 98.** That is three times the cores, less than the known limit describes, and the probes ran
+  0.05 s late at most. Starvation alone does not explain them. In each seed's longest stall the logs show no election, and a handoff
+  that took 0.3 s or less. The cause is not known.
+- **The cluster fell into a slow state, and stayed there between faults.** From the first storm of seed 4 to its end, over two minutes, about
+  half or more of the probes got no answer in 3 s. Mostly one node answered quickly while the other four timed out, and reads timed
+  out too. Seed 3 had shorter spells. Of all probes that overlapped no fault, 13% and 27% went unanswered. The judge counts little of
+  this, since one write by any node ends a stall. Forwarding between nodes, and searches for old keys under the 2 s retry window, are suspects; neither was tested.
+- **A first page can be empty although the account has an entry.** Two accounts, idle since their only credit 11 minutes before, gave
+  no entries and a `next`, both times that each was asked. The second page had the entry, and the balances were right.
+  [history.md](../docs/history.md) allows empty pages, but also says that a statement starts with the very latest entry, and promise 14 makes the
+  first page a linearizable read. The judge takes it for an account that never changed. Either the ledger or that wording must change.
+- **One `id_too_old` was flagged in seed 4, and the judge seems to be wrong.** The key had the same millisecond as one that its payer had
+  used. The documented floor is a date, which covers it; the judge compares whole keys. The judge was left as it is.
+- **Old keys are still dear**, which is why the runs did not end: 700 to 8,000 answers a minute, while one node of each cluster used over 4 cores.
+
+No promise is new since the first runs. Two new statements are not covered: `trust` with a prefix, and resuming an interrupted `load`.
+All that is [not shown](#not-shown) above still applies. Commits after `c952119` are unchecked.
