@@ -194,3 +194,12 @@
 - **Found:** by review. No test hangs a disk.
 - **Cause:** the message that tells the successor to campaign waited for the leader's own sync.
 - **Fix:** it goes at once, like an append.
+
+## Searches for old keys held up every other call to their node
+
+- **Symptom:** for minutes, payments and reads through most nodes got no answer in 3 s, with no election and no handoff.
+- **Found:** by the outside check, which retries many forgotten keys.
+- **Cause,** by reading the code: a node with no room for another search of the archive said "overloaded". A caller then
+  queues *all* of its calls for that node behind a probe, and each HTTP port is one caller.
+- **Fix:** a limit on one kind of request has its own refusal, and only that call backs off. The runs that showed the
+  symptom have not been repeated since.

@@ -51,7 +51,7 @@ struct Round {
 impl Auditor {
     pub fn request(&mut self, caller: Caller, cx: &mut Context) {
         if self.next.len() >= MOST_CALLERS {
-            return cx.outbox.answer(caller, Answer::Retry(Unavailable::Overloaded));
+            return cx.outbox.answer(caller, Answer::Retry(Unavailable::Crowded));
         }
         self.next.push(caller);
         self.start_next(cx);

@@ -264,7 +264,8 @@ impl<T> Calls<T> {
             if matches!(reason, Unavailable::NoOwner | Unavailable::TooFewNodes) {
                 call.search.move_on_from(from);
             }
-            self.pause(now, if reason == Unavailable::ArchiveBehind { OVERLOAD_BACKOFF } else { BACKOFF }, call);
+            let is_lasting = matches!(reason, Unavailable::ArchiveBehind | Unavailable::Crowded);
+            self.pause(now, if is_lasting { OVERLOAD_BACKOFF } else { BACKOFF }, call);
         }
     }
 

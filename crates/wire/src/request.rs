@@ -180,6 +180,9 @@ pub enum Unavailable {
     ArchiveUnreadable,
     #[error("the archive is still being searched")]
     Searching,
+    /// Unlike `Overloaded`, it says nothing about the caller's other requests, which must not wait behind this one.
+    #[error("the node has as many requests of this kind as it can take")]
+    Crowded,
 }
 
 /// A node's answer to "could you hold another replica?"

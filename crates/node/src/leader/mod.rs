@@ -133,7 +133,7 @@ impl Leader {
                 if transfer.id.date() > cx.neighbours.latest_time(cx.now).plus(FUTURE_TOLERANCE) {
                     Err(Answer::Retry(Unavailable::FutureId))
                 } else if shard.receipts() >= cx.config.limits.outbox_receipts && !shard.serves(transfer.to.key()) {
-                    Err(Answer::Retry(Unavailable::Overloaded))
+                    Err(Answer::Retry(Unavailable::Crowded))
                 } else if shard.unarchived() >= cx.config.limits.unarchived_records
                     && shard.is_new(transfer.from, transfer.id)
                 {
