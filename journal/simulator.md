@@ -43,7 +43,11 @@ The last two were added after seeds had failed: see [test-changes.md](test-chang
 
 ## Results
 
-Seeds 0..95,000, in three runs while the code was still changing: none failed (but for the 6 that could not finish), over 1,802,420 finished handoffs, 42.8
+**Seeds 0..100,000 on `66739ce`: none failed and none was excused**, over 1,916,301 finished handoffs, 44.7 million calls and 3.4
+million faults, in 407 s on 24 threads. The longest waits were 845 ms for a failover, 905 ms in a moving range and 3,170 ms
+after a power cut. The run before it, on `c952119`, had stopped at seed 61613 ([bugs.md](bugs.md)).
+
+Earlier, seeds 0..95,000, in three runs while the code was still changing: none failed (but for the 6 that could not finish), over 1,802,420 finished handoffs, 42.8
 million calls and 3.2 million faults. Before those, the simulator had found six bugs of progress, a panic, and an audit
 that listed a currency from a garbled parcel (`bugs.md`; review found two of them at the same time). In the 6,679 seeds
 of the last run that owed the time promises, the longest waits are now 821 ms for a failover, 884 ms in a moving range
