@@ -1,0 +1,23 @@
+//! Which refusals hold up a caller's other calls to the same node.
+
+use std::time::Duration;
+
+use routing::{Calls, Routes, Target};
+use wire::{Addr, Answer, Op, Response, Unavailable};
+
+fn next_call_goes_at_once_after(reason: Unavailable) -> bool {
+    let (now, deadline, node) = (Duration::ZERO, Duration::from_secs(10), Addr::from("node:1"));
+    let (mut calls, mut routes) = (Calls::new(1), Routes::default());
+    calls.start(now, &routes, Op::Audit, Target::Node(node.clone()), deadline, ());
+    let (_, refused) = calls.drain().next().unwrap();
+    calls.handle(now, &mut routes, &node, Response { id: refused.id, answer: Answer::Retry(reason) });
+
+    calls.start(now, &routes, Op::Status, Target::Node(node), deadline, ());
+    calls.drain().any(|(_, request)| request.op == Op::Status)
+}
+
+#[test]
+fn an_overloaded_node_is_spared_every_call_but_a_crowded_one_only_that_call() {
+    assert!(!next_call_goes_at_once_after(Unavailable::Overloaded));
+    assert!(next_call_goes_at_once_after(Unavailable::Crowded));
+}
