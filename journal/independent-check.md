@@ -2,6 +2,7 @@
 
 [`outside-check/`](../outside-check) was written from the documents alone, without reading the ledger's code or its checker.
 **It found no wrong answer and no lost money. Three time promises broke while the machine was heavily overloaded.**
+That is seeds 1 to 5. [The repeat after the last fix](#after-the-last-fix) did not pass, and was cut short.
 [Repeated on `c952119`](#repeated-on-c952119), it again found no lost money, and 7 and 8 broke again, at a lower load.
 
 ## The runs
@@ -121,3 +122,36 @@ to the judge as commits; the other 11,342 moved no money, and stay unanswered. V
 
 No promise is new since the first runs. Two new statements are not covered: `trust` with a prefix, and resuming an interrupted `load`.
 All that is [not shown](#not-shown) above still applies. Commits after `c952119` are unchecked.
+
+## After the last fix
+
+**Seed 6, at `66739ce`, did not pass: 7 and 8 broke, service collapsed under load, and the money was only partly judged.**
+The check was unchanged, and was run once.
+
+```sh
+outside-check/check.py run /tmp/run-6 --seed 6 --faults wipe wipe roll_back roll_back_and_reboot corrupt reboot die \
+    power_cut power_cut_with_old_disk power_cut_and_trust kill isolate cut_partly
+```
+
+Four minutes, 16 faults, 507,990 transfer attempts, 153,668 reads, 495 audits and 250 handoffs, at a load average of 33 to 62
+on 32 cores, which the simulator shared. For lack of time it was stopped after 3 minutes of its final reading, with
+40,034 of 302,602 transfers still without an outcome, and before the last balances, audit, statements and merge.
+
+| | verdict |
+| --- | --- |
+| 3, 6, 13, 15, look-ups, the form of answers | held, on the answers that came |
+| 10 | held: 0.85 s at most, in 3 power cuts |
+| 7 | **broken 6 times**, the longest 3.25 s |
+| 8 | **broken 14 times**, the longest 3.09 s |
+| 1, 2, 4, 5, 11, statements, reasons | **the judge says broken** (3,915; 134,811; 41; 3; 40,034; 168,508; 84 times). It needs every outcome and the final reading, so these are neither shown nor refuted |
+| 9, 12, 16 | not tested |
+
+- **What needs no missing outcome held.** Judged apart, shortly before the stop: no balance was negative, no sequence number went
+  back or was spent twice, all 417 answered audits added up, and every balance was explained on the 954 of 2,644 accounts
+  that no open transfer touched. All 84 doubted reasons were given to payers that an open transfer touched.
+- **Service collapsed, and stayed so for the last two minutes of load.** From about the reboot on, 54% of transfer attempts got a 503 or
+  timed out, and 47% of reads timed out, between faults too. The operator had merged down to one or two shards by then.
+  Afterwards old keys were answered at about 100 a second, with one node on 4.5 cores. Retries that outlive the 2 s window
+  and search the archive may feed the overload, but the cause is not established, nor whether the last fix has a part in it.
+- **The stalls are not covered by the known limit.** Those listed came at a load of 60 to 62, the probes at most 0.07 s late,
+  and several with no fault under way. Seeds 1 and 2 held at such a load, though without the 2 s window.
