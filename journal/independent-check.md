@@ -155,3 +155,18 @@ on 32 cores, which the simulator shared. For lack of time it was stopped after 3
   and search the archive may feed the overload, but the cause is not established, nor whether the last fix has a part in it.
 - **The stalls are not covered by the known limit.** Those listed came at a load of 60 to 62, the probes at most 0.07 s late,
   and several with no fault under way. Seeds 1 and 2 held at such a load, though without the 2 s window.
+
+## Seed 6 again, after mending the throttle
+
+The same command on `2a97618`, where a full search table no longer holds up a caller's other calls ([bugs.md](bugs.md)). The load
+average was only 7 to 16, so **the fix and the quieter machine cannot be told apart**. 412,943 transfer attempts, 167,230
+reads, 420 handoffs and 16 faults. This run too was stopped during its final reading, with 110 outcomes still unknown.
+
+| | verdict |
+| --- | --- |
+| 2, 3, 4, 6, 13 | held |
+| 7, 8, 10 | held: 0.28 s, 0.26 s and 0.13 s at most |
+| 1, 5, 11, 14 | **the judge says broken.** They need the final balances, audit and statements, which were never read |
+| 9, 12 | not tested |
+
+One transfer attempt in nine still got no answer, and we have not looked at which. A whole run to its end is still owed.
