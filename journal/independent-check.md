@@ -160,7 +160,8 @@ on 32 cores, which the simulator shared. For lack of time it was stopped after 3
 
 The same command on `2a97618`, where a full search table no longer holds up a caller's other calls ([bugs.md](bugs.md)). The load
 average was only 7 to 16, so **the fix and the quieter machine cannot be told apart**. 412,943 transfer attempts, 167,230
-reads, 420 handoffs and 16 faults. This run too was stopped during its final reading, with 110 outcomes still unknown.
+reads, 420 handoffs and 16 faults. It was judged two minutes into its final reading, with 110 outcomes still unknown,
+and stopped three minutes later, unfinished.
 
 | | verdict |
 | --- | --- |
