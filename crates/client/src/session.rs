@@ -93,8 +93,6 @@ impl Ask {
 /// Times, deadlines included, are durations since any fixed moment.
 pub struct Session<T> {
     routes: Routes,
-    /// Where a call goes that names no node.
-    target: Target,
     calls: Calls<Pending<T>>,
     replies: Vec<(T, Reply)>,
 }
@@ -111,12 +109,7 @@ impl<T: Clone> Session<T> {
     pub fn new(entropy: u64, seeds: Vec<Addr>) -> Self {
         let mut calls = Calls::new(entropy);
         calls.set_seeds(seeds);
-        Session { routes: Routes::default(), target: Target::Owner, calls, replies: Vec::new() }
-    }
-
-    /// Sends everything to the first seed, which forwards it. The next seed stands in while that one fails.
-    pub fn through_gateway(entropy: u64, seeds: Vec<Addr>) -> Self {
-        Session { target: Target::Gateway, ..Session::new(entropy, seeds) }
+        Session { routes: Routes::default(), calls, replies: Vec::new() }
     }
 
     pub fn start(&mut self, now: Duration, ask: Ask, deadline: Duration, tag: T) {
@@ -128,7 +121,7 @@ impl<T: Clone> Session<T> {
             settle = (*wait == Wait::Settled).then_some((transfer.to, deadline));
         }
         let (kind, (op, node)) = (ask.kind(), ask.into_call());
-        let target = node.map_or_else(|| self.target.clone(), Target::Node);
+        let target = node.map_or(Target::Owner, Target::Node);
         self.calls.start(now, &self.routes, op, target, deadline, Pending { tag, kind, settle });
     }
 

@@ -134,8 +134,7 @@ impl Node {
         cx.log.flush(false, &mut cx.outbox.effects);
         let (cluster, led, cut) = (cx.charter.map(|charter| charter.cluster), cx.load.led, cx.cut);
         let reaches_archive = cx.archive.is_reached();
-        cx.outbox.flush(cx.now, |messages| Packet { cluster, clock: now.wall, led, reaches_archive, cut, messages });
-        cx.wake_by(cx.outbox.next_flush().unwrap_or(Duration::MAX));
+        cx.outbox.flush(|messages| Packet { cluster, clock: now.wall, led, reaches_archive, cut, messages });
         cx.outbox.effects.drain(..)
     }
 

@@ -1,8 +1,8 @@
 //! Gathers one turn's effects, so that each other node gets one packet however many replicas wrote to it.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
-use wire::{Addr, Answer, Note, Op, Packet, PeerMessage, Response};
+use wire::{Addr, Answer, Note, Packet, PeerMessage, Response};
 
 use crate::{ClientId, Effect, SnapshotId, SnapshotWrite};
 
@@ -16,16 +16,11 @@ pub(crate) enum Caller {
 /// Messages that carry entries, slices or parcels may be megabytes each. This many stay well within a frame.
 const PACKET_BULKY_MESSAGES: usize = 8;
 
-/// Clients' requests that are only passing through wait this long at most for a packet to share.
-const FORWARD_INTERVAL: Duration = Duration::from_millis(1);
-
 #[derive(Default)]
 pub(crate) struct Outbox {
     pub effects: Vec<Effect>,
     messages: BTreeMap<Addr, Vec<PeerMessage>>,
     responses: Vec<Effect>,
-    /// When the forwarded requests that wait in `messages` leave, with company or without.
-    next_forward: Duration,
 }
 
 impl Outbox {
@@ -56,20 +51,9 @@ impl Outbox {
         self.messages.remove(own).unwrap_or_default()
     }
 
-    /// When `flush` must run again, for what it held back.
-    pub fn next_flush(&self) -> Option<Duration> {
-        (!self.messages.is_empty()).then_some(self.next_forward)
-    }
-
     /// Clients come last: a write or a packet holds up a whole batch, and a response only one caller.
-    pub fn flush(&mut self, now: Duration, packet: impl Fn(Vec<PeerMessage>) -> Packet) {
-        let is_due = now >= self.next_forward;
-        for (to, mut messages) in
-            self.messages.extract_if(.., |_, messages| is_due || !messages.iter().all(is_forwarded))
-        {
-            if is_due && messages.iter().any(is_forwarded) {
-                self.next_forward = now + FORWARD_INTERVAL;
-            }
+    pub fn flush(&mut self, packet: impl Fn(Vec<PeerMessage>) -> Packet) {
+        for (to, mut messages) in std::mem::take(&mut self.messages) {
             while !messages.is_empty() {
                 let mut bulky = messages.iter().enumerate().filter(|(_, message)| message.is_bulky());
                 let end = bulky.nth(PACKET_BULKY_MESSAGES).map_or(messages.len(), |(position, _)| position);
@@ -79,8 +63,4 @@ impl Outbox {
         }
         self.effects.append(&mut self.responses);
     }
-}
-
-fn is_forwarded(message: &PeerMessage) -> bool {
-    matches!(message, PeerMessage::Request(request) if !matches!(request.op, Op::Peer(_)))
 }

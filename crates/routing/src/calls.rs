@@ -79,10 +79,6 @@ impl<T> Call<T> {
         self.attempt.as_ref().is_some_and(|attempt| attempt.node == *node)
     }
 
-    fn is_for_gateway(&self) -> bool {
-        self.search.target == Target::Gateway
-    }
-
     /// Stays short for as long as two elections take.
     fn silence(&self) -> Duration {
         SILENCE * (1 << (self.timeouts / 8).min(2))
@@ -149,9 +145,7 @@ impl<T> Calls<T> {
                 // After a second attempt, there is no telling which one was answered.
                 // And a split or a search takes its own time, however idle the node.
                 let is_telling = call.timeouts == 0 && matches!(call.op, Op::Pay(_) | Op::Read(_) | Op::Open { .. });
-                if let Some(attempt) =
-                    call.attempt.as_ref().filter(|attempt| is_telling && attempt.relay == call.is_for_gateway())
-                {
+                if let Some(attempt) = call.attempt.as_ref().filter(|attempt| is_telling && !attempt.relay) {
                     self.contacts.note_lag(now, &attempt.node, now.saturating_sub(attempt.sent));
                 }
                 if matches!(call.search.target, Target::Group(_)) {
@@ -265,7 +259,7 @@ impl<T> Calls<T> {
                 throttle.next_probe = now + backoff(OVERLOAD_BACKOFF, throttle.pauses, &mut self.rng);
                 throttle.pauses = throttle.pauses.saturating_add(1);
             }
-            self.send_to(now, from.clone(), call.is_for_gateway(), call);
+            self.send_to(now, from.clone(), false, call);
         } else {
             if matches!(reason, Unavailable::NoOwner | Unavailable::TooFewNodes) {
                 call.search.move_on_from(from);
@@ -321,24 +315,24 @@ impl<T> Calls<T> {
     fn send(&mut self, now: Duration, routes: &Routes, mut call: Box<Call<T>>) {
         call.search.follow(routes);
         let search = &call.search;
-        let is_indirect = call.is_for_gateway() || call.may_relay && matches!(search.target, Target::Group(_));
-        if let Some(node) = search.first_choice(&self.seeds).filter(|node| !self.contacts.is_silent(node)) {
-            return self.send_to(now, node.clone(), call.is_for_gateway(), call);
+        let is_for_group = call.may_relay && matches!(search.target, Target::Group(_));
+        if let Some(node) = search.first_choice().filter(|node| !self.contacts.is_silent(node)) {
+            return self.send_to(now, node.clone(), false, call);
         }
 
         let others = search.other_choices(routes, &self.seeds, &self.contacts);
-        let last_resort = search.first_choice(&self.seeds).or(search.leader());
+        let last_resort = search.first_choice().or(search.leader());
         let choices = || others.iter().copied().chain(last_resort);
         let Some(node) = choices().find(|node| !self.contacts.is_silent(node)).or(choices().next()) else {
             return self.pause(now, BACKOFF, call);
         };
         for passed in last_resort.into_iter().chain(choices().take_while(|choice| *choice != node)) {
             if passed != node && self.contacts.take_probe(now, passed) {
-                self.outgoing.push((passed.clone(), Request { id: call.id, relay: is_indirect, op: call.op.clone() }));
+                self.outgoing.push((passed.clone(), Request { id: call.id, relay: is_for_group, op: call.op.clone() }));
             }
         }
         let is_cut_off = search.leader().is_some_and(|leader| self.contacts.needs_relay(now, leader));
-        self.send_to(now, node.clone(), is_indirect || call.may_relay && is_cut_off, call);
+        self.send_to(now, node.clone(), is_for_group || call.may_relay && is_cut_off, call);
     }
 
     fn send_to(&mut self, now: Duration, node: Addr, relay: bool, mut call: Box<Call<T>>) {

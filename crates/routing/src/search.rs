@@ -16,8 +16,6 @@ use crate::{Routes, contacts::Contacts};
 pub enum Target {
     /// The owner of the operation's key. Without a key, any node.
     Owner,
-    /// The same, by way of the first seed that works. That node forwards the call, so the caller needs no routes.
-    Gateway,
     /// Any of these. The one that last answered is tried first.
     Group(Arc<[Addr]>),
     Node(Addr),
@@ -62,9 +60,8 @@ impl Search {
     }
 
     /// The leader, unless a detour is due.
-    pub fn first_choice<'a>(&'a self, seeds: &'a [Addr]) -> Option<&'a Addr> {
+    pub fn first_choice(&self) -> Option<&Addr> {
         match &self.target {
-            Target::Gateway => seeds.first().filter(|_| self.detours == 0),
             Target::Node(node) => Some(node),
             _ => self.leader().filter(|_| !self.doubts_leader),
         }
@@ -75,7 +72,6 @@ impl Search {
         let (salt, detours) = (usize::from(self.salt), usize::from(self.detours));
         match &self.target {
             Target::Node(_) => Vec::new(),
-            Target::Gateway => rotated(seeds.iter().collect(), detours),
             Target::Group(members) => {
                 let latest = (0..members.len()).rev().max_by_key(|&index| contacts.last_served(&members[index]));
                 rotated(members.iter().collect(), latest.unwrap_or(0) + detours)

@@ -56,12 +56,15 @@ impl Links {
         Ok(Links { poll, timer, links: Slab::new(), by_client, resolved: FxHashMap::default(), scratch })
     }
 
-    /// Waits for the connection, so that the node's queue of new ones never overflows.
-    pub fn warm_up(&mut self, client: usize, node: &Addr) -> io::Result<()> {
-        let stream = std::net::TcpStream::connect_timeout(&self.resolve(node)?, CONNECT_TIMEOUT)?;
-        stream.set_nonblocking(true)?;
-        let key = self.adopt(client, node, TcpStream::from_std(stream))?;
-        self.links[key].flush()
+    /// Connects every client to `node`, one after another, so that its queue of new connections never overflows.
+    pub fn warm_up(&mut self, node: &Addr) -> io::Result<()> {
+        for client in 0..self.by_client.len() {
+            let stream = std::net::TcpStream::connect_timeout(&self.resolve(node)?, CONNECT_TIMEOUT)?;
+            stream.set_nonblocking(true)?;
+            let key = self.adopt(client, node, TcpStream::from_std(stream))?;
+            self.links[key].flush()?;
+        }
+        Ok(())
     }
 
     /// An error means that the link is broken.

@@ -52,7 +52,7 @@ pub struct Fleet {
 }
 
 impl Fleet {
-    /// Returns once every client of `part` is connected to its gateway. None has yet asked anything.
+    /// Returns once every client of `part` is connected to every node. None has yet asked anything.
     pub fn muster(program: &Path, source: &Source, part: Part, nodes: &[Addr]) -> Result<Fleet> {
         let mut fleet = Fleet { processes: Vec::new(), readers: Vec::new(), batches: Arc::default() };
         let mut readiness = Vec::new();

@@ -54,15 +54,10 @@ pub fn work() -> Result<()> {
     let mut schedule = Schedule::new(&scenario, part)?;
     let (entropy, clients) = (RandomState::new(), part.clients(scenario.clients.count));
     let mut links = Links::new(clients.len())?;
-    let mut sessions = Vec::new();
-    for (position, client) in clients.enumerate() {
-        // Gateways are dealt evenly. Stand-ins are in random order, so that a dead gateway's clients spread out.
-        let mut seeds = nodes.clone();
-        seeds.swap(0, client as usize % nodes.len());
-        seeds[1..].sort_by_key(|node| entropy.hash_one((client, node)));
-        links.warm_up(position, &seeds[0]).with_context(|| format!("cannot connect a client to {}", seeds[0]))?;
-        sessions.push(Session::through_gateway(entropy.hash_one(client), seeds));
+    for node in &nodes {
+        links.warm_up(node).with_context(|| format!("cannot connect every client to {node}"))?;
     }
+    let sessions: Vec<_> = clients.map(|client| Session::new(entropy.hash_one(client), nodes.clone())).collect();
     let stale = (scenario.clients.stale.0 * f64::from(scenario.clients.count)).round() as u32;
 
     let (batches, queue) = mpsc::sync_channel(QUEUED_BATCHES);

@@ -183,22 +183,3 @@ fn a_call_for_one_node_goes_to_no_other() {
     assert!(world.longest_wait() <= 1300);
     assert!(world.sent.iter().all(|(node, _)| *node == 0));
 }
-
-#[test]
-fn another_gateway_stands_in_while_the_first_fails_and_no_longer() {
-    for mood in [Mood::Killed, Mood::Paused] {
-        let mut world = World::new(0);
-        world.calls.set_seeds(vec![addr(4), addr(3)]);
-        world.moods[4] = mood;
-        world.call(Target::Gateway);
-        assert!(world.longest_wait() <= 160);
-
-        world.moods[4] = Mood::Well;
-        world.call(Target::Gateway);
-        assert!(world.longest_wait() <= 2);
-        world.sent.clear();
-        world.call(Target::Gateway);
-        world.longest_wait();
-        assert_eq!(Vec::from_iter(world.sent.iter().map(|(node, request)| (*node, request.relay))), [(4, true)]);
-    }
-}
