@@ -53,6 +53,11 @@ impl Copies {
 }
 
 impl Shard {
+    /// Roughly what a snapshot would take now.
+    pub fn copy_bytes(&self) -> u64 {
+        24 * self.accounts() + 64 * (self.records() + self.receipts())
+    }
+
     /// The copy gathers changes in memory between slices, so it must be either driven to its end or cancelled.
     pub fn start_copy(&mut self) -> CopyId {
         self.copies.started += 1;

@@ -17,8 +17,9 @@ impl Node {
     /// Runs last in a turn, when everything that the replicas have is in the log.
     pub(crate) fn advance_checkpoint(&mut self) {
         let Some(Checkpoint(needed)) = &mut self.checkpoint else {
-            // Snapshots cost their size, so this spends at most as many bytes on them as on the log.
-            let snapshot_bytes = self.replicas.values().map(|replica| replica.snapshot_bytes()).sum();
+            // This spends about as many bytes on snapshots as on the log. The last snapshots' size would mislead:
+            // a shard shrinks to a third once it has forgotten the opening of its accounts.
+            let snapshot_bytes = self.replicas.values().map(|replica| replica.group.shard.copy_bytes()).sum();
             if self.cx.log.bytes() > self.cx.config.limits.log_bytes.max(snapshot_bytes) {
                 self.restate();
             }

@@ -47,7 +47,6 @@ pub(crate) struct Promise {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Saved {
     pub file: SnapshotId,
-    pub bytes: u64,
     pub end: SnapshotEnd,
 }
 

@@ -304,10 +304,6 @@ impl Replica {
         self.snapshot.as_ref().map_or(birth_position(self.origin.birth).index, |saved| saved.end.index)
     }
 
-    pub fn snapshot_bytes(&self) -> u64 {
-        self.snapshot.as_ref().map_or(0, |saved| saved.bytes)
-    }
-
     /// All that the log holds of this replica, except the entries that it has applied.
     pub fn restate(&self, boot: Boot) -> impl Iterator<Item = Record> + use<> {
         let Group { consensus, applied, .. } = &self.group;

@@ -30,18 +30,16 @@ const WINDOW: u64 = 8;
 /// A snapshot file that is being written.
 struct File {
     id: SnapshotId,
-    bytes: u64,
     appended: u64,
     written: u64,
 }
 
 impl File {
     fn new(cx: &mut Context) -> File {
-        File { id: SnapshotId(cx.rng.random()), bytes: 0, appended: 0, written: 0 }
+        File { id: SnapshotId(cx.rng.random()), appended: 0, written: 0 }
     }
 
     fn append(&mut self, slice: Bytes, last: bool, cx: &mut Context) {
-        self.bytes += slice.len() as u64;
         self.appended += 1;
         cx.outbox.write_snapshot(self.id, SnapshotWrite::Append(slice));
         if last {

@@ -97,7 +97,7 @@ impl Replica {
         }
         match receiving {
             Receiving { file, state: State::Syncing(shard, end), .. } if !consensus.reaches(position) => {
-                self.restart_from(*shard, Saved { file: file.id, bytes: file.bytes, end }, cx)
+                self.restart_from(*shard, Saved { file: file.id, end }, cx)
             }
             needless => needless.abandon(cx),
         }

@@ -54,7 +54,7 @@ impl Replica {
     pub(super) fn finish_saving(&mut self, file: SnapshotId, cx: &mut Context) {
         if let Some(Saving { file, state: State::Syncing(end) }) = self.saving.take_if(|saving| saving.file.id == file)
         {
-            self.adopt_snapshot(Saved { file: file.id, bytes: file.bytes, end }, false, cx);
+            self.adopt_snapshot(Saved { file: file.id, end }, false, cx);
         }
     }
 }
