@@ -1,8 +1,6 @@
 //! One replica's part in Raft, over the node's shared log. It knows nothing of accounts.
 //!
-//! **Invariant:** no vote or acknowledgement leaves the node before the write that it stands for is synced, and no
-//! entry is applied before it is both committed and synced here. Such messages wait in `unsynced`, behind this
-//! replica's latest write. A leader's appends do not wait: its own copy counts only once it is synced.
+//! Messages come in here. `output` lets nothing out before it is synced, and `members` keeps the roster.
 //!
 //! The `raft` crate is used within these bounds, each of which avoids a fault that it has:
 //! appends are never merged (`batch_append`); there is no ReadIndex, since reads ride on entries; a leader never
@@ -11,6 +9,8 @@
 mod codec;
 #[cfg(test)]
 mod interleavings;
+mod members;
+mod output;
 mod tail;
 mod timing;
 mod vouching;
@@ -19,7 +19,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use raft::{
     RaftState, RawNode, StateRole,
-    eraftpb::{ConfChange, ConfChangeV2, HardState, Message, MessageType},
+    eraftpb::{HardState, Message, MessageType},
 };
 use rand::Rng;
 use rustc_hash::FxHashMap;
@@ -27,6 +27,7 @@ use wire::{Addr, PeerMessage, RaftEntry, RaftMessage, ReplicaId, Role, Roster};
 
 pub(crate) use self::tail::Position;
 use self::{
+    output::Unsynced,
     tail::Tail,
     timing::Timing,
     vouching::{Verdict, Vouching},
@@ -71,23 +72,6 @@ pub(crate) struct Consensus {
     refused_at: Option<Duration>,
     /// Every member has the log up to here.
     replicated: u64,
-}
-
-struct Unsynced {
-    write: u64,
-    ready: u64,
-    messages: Vec<RaftMessage>,
-}
-
-/// What a leader knows of one member's log.
-pub(crate) struct Progress {
-    /// Whether it has acknowledged anything to this leader.
-    pub has_started: bool,
-    pub entries_behind: u64,
-    /// The entry that it is thought to need next.
-    pub next: u64,
-    /// That entry is no longer in memory.
-    pub needs_snapshot: bool,
 }
 
 impl Consensus {
@@ -167,15 +151,6 @@ impl Consensus {
         }
     }
 
-    pub fn roster(&self) -> &Roster {
-        &self.roster
-    }
-
-    /// Whether this replica is in its roster, and would still know that roster after a power cut.
-    pub fn keeps_roster(&self, cx: &Context) -> bool {
-        self.roster.member(self.id()).is_some() && cx.log.is_synced(self.roster_write)
-    }
-
     pub fn is_vouched(&self) -> bool {
         self.vouching.is_vouched()
     }
@@ -202,28 +177,6 @@ impl Consensus {
     pub fn reaches(&self, position: Position) -> bool {
         let log = &self.raw.raft.raft_log;
         position.index <= log.committed || log.match_term(position.index, position.term)
-    }
-
-    pub fn addr_of(&self, replica: ReplicaId) -> Option<&Addr> {
-        let listed = self.roster.member(replica).map(|member| &member.addr);
-        listed.or_else(|| self.heard.get(&replica).map(|(addr, _)| addr))
-    }
-
-    /// How long a member has said nothing, counted from no earlier than `since`.
-    pub fn silence(&self, replica: ReplicaId, cx: &Context) -> Duration {
-        let heard = self.heard.get(&replica).map_or(self.since, |&(_, at)| at.max(self.since));
-        if replica == self.id() { Duration::ZERO } else { cx.now - heard }
-    }
-
-    pub fn progress(&self, replica: ReplicaId) -> Progress {
-        let raft = &self.raw.raft;
-        let progress = raft.prs().get(replica.0).expect("Raft tracks every member of the roster");
-        Progress {
-            has_started: progress.matched > 0,
-            entries_behind: raft.raft_log.committed.saturating_sub(progress.matched),
-            next: progress.next_idx,
-            needs_snapshot: progress.next_idx < raft.raft_log.first_index(),
-        }
     }
 
     pub fn receive(&mut self, from: &Addr, envelope: RaftMessage, cx: &mut Context) {
@@ -302,117 +255,12 @@ impl Consensus {
         self.raw.raft.raft_log.last_index()
     }
 
-    pub fn can_change_roster(&self) -> bool {
-        self.can_propose() && !self.raw.raft.has_pending_conf()
-    }
-
-    /// The roster must differ from the present one in one member, who is not this leader.
-    pub fn propose_roster(&mut self, roster: &Roster) {
-        assert!(roster.voters.iter().any(|voter| voter.replica == self.id()));
-        // Raft looks only at whether the change ends a joint configuration. The roster says the rest.
-        let proposed = match self.roster.leaving {
-            Some(_) => self.raw.propose_conf_change(crate::log::encode(roster), ConfChangeV2::default()),
-            None => self.raw.propose_conf_change(crate::log::encode(roster), ConfChange::default()),
-        };
-        proposed.expect("the caller checked can_change_roster");
-    }
-
     pub fn hand_over(&mut self, successor: ReplicaId) {
         self.raw.transfer_leader(successor.0);
-    }
-
-    /// Writes and sends what Raft has ready, and returns the entries to apply. Follow it with `applied`.
-    pub fn advance(&mut self, cx: &mut Context) -> Vec<RaftEntry> {
-        self.release_synced(cx);
-        if !self.raw.has_ready() {
-            return Vec::new();
-        }
-        let mut ready = self.raw.ready();
-        if ready.must_sync() {
-            let entries = ready.take_entries();
-            self.write(entries.iter().map(codec::encode_entry).collect(), cx);
-            entries.into_iter().for_each(|entry| self.raw.mut_store().push(entry));
-            if ready.ss().is_some() && ready.hs().is_some() {
-                self.vote_write = self.last_write;
-            }
-        }
-        if self.leads() {
-            let matched = self.raw.raft.prs().iter().map(|(_, progress)| progress.matched).min();
-            self.replicated = matched.unwrap_or(0).min(self.raw.raft.raft_log.committed);
-        }
-
-        // A sole voter wins without waiting for anybody, so even a leader's term may not be synced yet.
-        let leader_may_send = self.leads() && cx.log.is_synced(self.vote_write);
-        let mut waiting = Vec::new();
-        for message in ready.take_messages().into_iter().chain(ready.take_persisted_messages()) {
-            let mut envelope = RaftMessage { replicated: self.replicated, ..codec::encode(&message) };
-            self.vouching.stamp(&message, &mut envelope);
-            // A heartbeat's answer promises nothing, so a slow disk need not look like a dead one.
-            let from_leader = matches!(
-                message.msg_type,
-                MessageType::MsgAppend | MessageType::MsgHeartbeat | MessageType::MsgTimeoutNow
-            );
-            if message.msg_type == MessageType::MsgHeartbeatResponse || from_leader && leader_may_send {
-                self.send(envelope, cx);
-            } else {
-                waiting.push(envelope);
-            }
-        }
-        let committed = ready.committed_entries().iter().map(codec::encode_entry).collect();
-        self.unsynced.push_back(Unsynced { write: self.last_write, ready: ready.number(), messages: waiting });
-        self.raw.advance_append_async(ready);
-        self.release_synced(cx);
-        committed
     }
 
     /// Whether an unvouched replica has just earned its vote back.
     pub fn is_due_vouching(&self) -> bool {
         self.vouching.is_due(&self.raw.raft)
-    }
-
-    /// Whether `advance` has more to do at once.
-    pub fn has_work(&self) -> bool {
-        self.raw.has_ready()
-    }
-
-    fn write(&mut self, entries: Vec<RaftEntry>, cx: &mut Context) {
-        self.last_write = cx.log.append(&Record::Appended { replica: self.id(), promise: self.promise(), entries });
-    }
-
-    fn release_synced(&mut self, cx: &mut Context) {
-        while let Some(synced) = self.unsynced.pop_front_if(|first| cx.log.is_synced(first.write)) {
-            self.raw.on_persist_ready(synced.ready);
-            synced.messages.into_iter().for_each(|message| self.send(message, cx));
-        }
-    }
-
-    fn send(&self, message: RaftMessage, cx: &mut Context) {
-        if let Some(addr) = self.addr_of(message.to) {
-            cx.outbox.send(addr, PeerMessage::Raft(message));
-        }
-    }
-
-    pub fn apply_roster(&mut self, roster: Roster, cx: &mut Context) {
-        assert_eq!(roster.version, self.roster.version + 1, "each change starts from the one before");
-        let old = std::mem::replace(&mut self.roster, roster);
-        let new = &self.roster;
-        let added = new.learners.iter().filter(|learner| !old.learners.contains(learner));
-        self.heard.retain(|&replica, _| new.member(replica).is_some());
-        self.heard.extend(added.map(|member| (member.replica, (member.addr.clone(), cx.now))));
-        self.raw.apply_conf_change(&codec::conf_change(&old, new)).expect("a leader proposes only what Raft allows");
-
-        // Its predecessor proposed this. A demoted leader would go on leading, and panic at the next commit.
-        if self.leads() && !self.raw.raft.promotable() {
-            let term = self.term();
-            self.raw.raft.become_follower(term, raft::INVALID_ID);
-        }
-        // Otherwise a power cut could bring back a voter that is gone, and every election would wait for it.
-        self.write(Vec::new(), cx);
-        self.roster_write = self.last_write;
-    }
-
-    pub fn applied(&mut self, index: u64, cx: &Context) {
-        self.raw.advance_apply_to(index);
-        self.raw.mut_store().trim(index, self.replicated, cx.config.limits.tail_bytes);
     }
 }

@@ -1,0 +1,89 @@
+//! Who is in the group, what is known of each member, and how the roster changes.
+//!
+//! **Invariant:** Raft's configuration is the roster, which changes only when its entry is applied, one version at a time.
+
+use std::time::Duration;
+
+use raft::eraftpb::{ConfChange, ConfChangeV2};
+use wire::{Addr, ReplicaId, Roster};
+
+use super::{Consensus, codec};
+use crate::context::Context;
+
+/// What a leader knows of one member's log.
+pub(crate) struct Progress {
+    /// Whether it has acknowledged anything to this leader.
+    pub has_started: bool,
+    pub entries_behind: u64,
+    /// The entry that it is thought to need next.
+    pub next: u64,
+    /// That entry is no longer in memory.
+    pub needs_snapshot: bool,
+}
+
+impl Consensus {
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    /// Whether this replica is in its roster, and would still know that roster after a power cut.
+    pub fn keeps_roster(&self, cx: &Context) -> bool {
+        self.roster.member(self.id()).is_some() && cx.log.is_synced(self.roster_write)
+    }
+
+    pub fn addr_of(&self, replica: ReplicaId) -> Option<&Addr> {
+        let listed = self.roster.member(replica).map(|member| &member.addr);
+        listed.or_else(|| self.heard.get(&replica).map(|(addr, _)| addr))
+    }
+
+    /// How long a member has said nothing, counted from no earlier than `since`.
+    pub fn silence(&self, replica: ReplicaId, cx: &Context) -> Duration {
+        let heard = self.heard.get(&replica).map_or(self.since, |&(_, at)| at.max(self.since));
+        if replica == self.id() { Duration::ZERO } else { cx.now - heard }
+    }
+
+    pub fn progress(&self, replica: ReplicaId) -> Progress {
+        let raft = &self.raw.raft;
+        let progress = raft.prs().get(replica.0).expect("Raft tracks every member of the roster");
+        Progress {
+            has_started: progress.matched > 0,
+            entries_behind: raft.raft_log.committed.saturating_sub(progress.matched),
+            next: progress.next_idx,
+            needs_snapshot: progress.next_idx < raft.raft_log.first_index(),
+        }
+    }
+
+    pub fn can_change_roster(&self) -> bool {
+        self.can_propose() && !self.raw.raft.has_pending_conf()
+    }
+
+    /// The roster must differ from the present one in one member, who is not this leader.
+    pub fn propose_roster(&mut self, roster: &Roster) {
+        assert!(roster.voters.iter().any(|voter| voter.replica == self.id()));
+        // Raft looks only at whether the change ends a joint configuration. The roster says the rest.
+        let proposed = match self.roster.leaving {
+            Some(_) => self.raw.propose_conf_change(crate::log::encode(roster), ConfChangeV2::default()),
+            None => self.raw.propose_conf_change(crate::log::encode(roster), ConfChange::default()),
+        };
+        proposed.expect("the caller checked can_change_roster");
+    }
+
+    pub fn apply_roster(&mut self, roster: Roster, cx: &mut Context) {
+        assert_eq!(roster.version, self.roster.version + 1, "each change starts from the one before");
+        let old = std::mem::replace(&mut self.roster, roster);
+        let new = &self.roster;
+        let added = new.learners.iter().filter(|learner| !old.learners.contains(learner));
+        self.heard.retain(|&replica, _| new.member(replica).is_some());
+        self.heard.extend(added.map(|member| (member.replica, (member.addr.clone(), cx.now))));
+        self.raw.apply_conf_change(&codec::conf_change(&old, new)).expect("a leader proposes only what Raft allows");
+
+        // Its predecessor proposed this. A demoted leader would go on leading, and panic at the next commit.
+        if self.leads() && !self.raw.raft.promotable() {
+            let term = self.term();
+            self.raw.raft.become_follower(term, raft::INVALID_ID);
+        }
+        // Otherwise a power cut could bring back a voter that is gone, and every election would wait for it.
+        self.write(Vec::new(), cx);
+        self.roster_write = self.last_write;
+    }
+}

@@ -1,0 +1,90 @@
+//! What Raft has ready: records to write, messages to send and entries to apply.
+//!
+//! **Invariant:** no vote or acknowledgement leaves the node before the write that it stands for is synced, and no
+//! entry is applied before it is both committed and synced here. Such messages wait in `unsynced`, behind this
+//! replica's latest write. A leader's appends do not wait: its own copy counts only once it is synced.
+
+use raft::eraftpb::MessageType;
+use wire::{PeerMessage, RaftEntry, RaftMessage};
+
+use super::{Consensus, codec};
+use crate::{context::Context, log::Record};
+
+pub(super) struct Unsynced {
+    write: u64,
+    ready: u64,
+    messages: Vec<RaftMessage>,
+}
+
+impl Consensus {
+    /// Writes and sends what Raft has ready, and returns the entries to apply. Follow it with `applied`.
+    pub fn advance(&mut self, cx: &mut Context) -> Vec<RaftEntry> {
+        self.release_synced(cx);
+        if !self.raw.has_ready() {
+            return Vec::new();
+        }
+        let mut ready = self.raw.ready();
+        if ready.must_sync() {
+            let entries = ready.take_entries();
+            self.write(entries.iter().map(codec::encode_entry).collect(), cx);
+            entries.into_iter().for_each(|entry| self.raw.mut_store().push(entry));
+            if ready.ss().is_some() && ready.hs().is_some() {
+                self.vote_write = self.last_write;
+            }
+        }
+        if self.leads() {
+            let matched = self.raw.raft.prs().iter().map(|(_, progress)| progress.matched).min();
+            self.replicated = matched.unwrap_or(0).min(self.raw.raft.raft_log.committed);
+        }
+
+        // A sole voter wins without waiting for anybody, so even a leader's term may not be synced yet.
+        let leader_may_send = self.leads() && cx.log.is_synced(self.vote_write);
+        let mut waiting = Vec::new();
+        for message in ready.take_messages().into_iter().chain(ready.take_persisted_messages()) {
+            let mut envelope = RaftMessage { replicated: self.replicated, ..codec::encode(&message) };
+            self.vouching.stamp(&message, &mut envelope);
+            // A heartbeat's answer promises nothing, so a slow disk need not look like a dead one.
+            let from_leader = matches!(
+                message.msg_type,
+                MessageType::MsgAppend | MessageType::MsgHeartbeat | MessageType::MsgTimeoutNow
+            );
+            if message.msg_type == MessageType::MsgHeartbeatResponse || from_leader && leader_may_send {
+                self.send(envelope, cx);
+            } else {
+                waiting.push(envelope);
+            }
+        }
+        let committed = ready.committed_entries().iter().map(codec::encode_entry).collect();
+        self.unsynced.push_back(Unsynced { write: self.last_write, ready: ready.number(), messages: waiting });
+        self.raw.advance_append_async(ready);
+        self.release_synced(cx);
+        committed
+    }
+
+    /// Whether `advance` has more to do at once.
+    pub fn has_work(&self) -> bool {
+        self.raw.has_ready()
+    }
+
+    pub fn applied(&mut self, index: u64, cx: &Context) {
+        self.raw.advance_apply_to(index);
+        self.raw.mut_store().trim(index, self.replicated, cx.config.limits.tail_bytes);
+    }
+
+    pub(super) fn write(&mut self, entries: Vec<RaftEntry>, cx: &mut Context) {
+        self.last_write = cx.log.append(&Record::Appended { replica: self.id(), promise: self.promise(), entries });
+    }
+
+    fn release_synced(&mut self, cx: &mut Context) {
+        while let Some(synced) = self.unsynced.pop_front_if(|first| cx.log.is_synced(first.write)) {
+            self.raw.on_persist_ready(synced.ready);
+            synced.messages.into_iter().for_each(|message| self.send(message, cx));
+        }
+    }
+
+    fn send(&self, message: RaftMessage, cx: &mut Context) {
+        if let Some(addr) = self.addr_of(message.to) {
+            cx.outbox.send(addr, PeerMessage::Raft(message));
+        }
+    }
+}
