@@ -7,8 +7,10 @@
 //! | `site`, `operator` | a cluster of the drill's own; setting up and reading back |
 //! | `watch`, `conduct`, `audits` | what the nodes say, the events, and the audits |
 //! | `play`, `judge`, `report` | a run, its check, and its figures |
+//! | `bench` | not a scenario: the most transfers that a cluster will take |
 
 mod audits;
+mod bench;
 mod clock;
 mod conduct;
 mod fleet;
@@ -34,6 +36,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use tokio::signal::unix::{SignalKind, signal};
 
+pub use bench::{Bench, Figures};
 pub use fleet::{WORKER_COMMAND, work};
 pub use load::Part;
 pub use outside::Outside;
@@ -106,6 +109,19 @@ pub fn judge(histories: &[PathBuf], outside: &Outside, clock_error: Duration) ->
 
 fn run_with(program: &Path, source: &Source, keep: Option<&Path>, view: &mut dyn View) -> Result<Report> {
     let scenario = read(source)?;
+    let site = start_site(program, &scenario, keep)?;
+    let report = operator::find_nodes(&site.urls()).and_then(|nodes| {
+        let operator = &Operator::new(nodes.keys().cloned().collect())?;
+        operator.prepare(&scenario, &nodes)?;
+        let play = Play { program, source, part: Part::WHOLE, start: None, nodes: &nodes, operator, site: Some(&site) };
+        judge::judge(vec![play.run(view)?], &Outside::default(), Duration::ZERO)
+    });
+    drop(site.close(!report.as_ref().is_ok_and(|report| report.passed))?);
+    report
+}
+
+/// An interrupt closes it, and ends the process.
+fn start_site(program: &Path, scenario: &Scenario, keep: Option<&Path>) -> Result<Arc<Site>> {
     let interrupted = catch_interrupts()?;
     eprintln!("Starting {} nodes", scenario.cluster.nodes);
     let site = Arc::new(Site::start(program, &scenario.cluster, keep)?);
@@ -117,15 +133,7 @@ fn run_with(program: &Path, source: &Source, keep: Option<&Path>, view: &mut dyn
         let _no_restarts = site.as_ref().map(|site| site.close(false));
         std::process::exit(130);
     });
-
-    let report = operator::find_nodes(&site.urls()).and_then(|nodes| {
-        let operator = &Operator::new(nodes.keys().cloned().collect())?;
-        operator.prepare(&scenario, &nodes)?;
-        let play = Play { program, source, part: Part::WHOLE, start: None, nodes: &nodes, operator, site: Some(&site) };
-        judge::judge(vec![play.run(view)?], &Outside::default(), Duration::ZERO)
-    });
-    drop(site.close(!report.as_ref().is_ok_and(|report| report.passed))?);
-    report
+    Ok(site)
 }
 
 /// From now on SIGINT and SIGTERM do not end the process. Gives a function that waits for one.

@@ -1,5 +1,6 @@
 //! The command line. Each subcommand has a file of its own, and none holds any of the ledger's logic.
 
+mod bench;
 mod drills;
 mod heap;
 mod init;
@@ -33,6 +34,8 @@ enum Command {
     Remote(remote::Command),
     #[command(flatten)]
     Drills(drills::Command),
+    /// Measure the most transfers that a local cluster will take, and check every answer
+    Bench(bench::Args),
 }
 
 impl Command {
@@ -43,6 +46,7 @@ impl Command {
             Command::Node(args) => args.run(),
             Command::Remote(command) => command.run(),
             Command::Drills(command) => command.run(),
+            Command::Bench(args) => args.run(),
         }
     }
 }

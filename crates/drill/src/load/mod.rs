@@ -4,5 +4,5 @@ mod accounts;
 mod arrivals;
 mod schedule;
 
-pub use accounts::{Book, SUPPLY};
+pub use accounts::{Book, Picker, SUPPLY};
 pub use schedule::{Part, Planned, Schedule, Task};

@@ -92,3 +92,16 @@ fn two_parts_drive_a_running_cluster_and_are_judged_together() {
     assert!((2_500..3_100).contains(&report["offered"].as_u64().unwrap()), "{report}");
     cluster.destroy().unwrap();
 }
+
+#[test]
+fn a_benchmark_passes_its_own_checks_and_cleans_up() {
+    let dir = tempfile::tempdir().unwrap();
+    let arguments = "bench --shards 2 --accounts 2000 --clients 4 --batch 50 --duration 1s".split(' ');
+    let output = Command::new(PROGRAM).args(arguments).env("TMPDIR", dir.path()).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+
+    let figures = String::from_utf8(output.stdout).unwrap();
+    let transfers: u32 = figures.split_whitespace().nth(1).unwrap().parse().unwrap();
+    assert!(transfers >= 200, "{figures}");
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
+}

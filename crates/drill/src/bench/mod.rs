@@ -1,0 +1,205 @@
+//! A benchmark: as many transfers as a cluster of its own will take, with every answer checked.
+//!
+//! A scenario offers load at a set rate. Here each client sends its next request when the last is answered, as the
+//! benchmarks of other databases do, so the figure is the rate.
+
+mod tally;
+
+use std::{
+    fmt,
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use client::{Client, Commit, Wait, new_transfer_id};
+use hdrhistogram::Histogram;
+use ledger::{Amount, Prefix, Transfer, TransferId};
+use rand::Rng;
+use tokio::task::JoinSet;
+
+use self::tally::Payment;
+use crate::{
+    Source,
+    load::{Book, Picker},
+    operator::{self, Operator},
+    scenario::{Pick, Pool, Scenario},
+    site::{Site, Usage},
+};
+
+/// What each account opens with. It covers every payment of any run, so that each does the whole work of a transfer.
+const BALANCE: u64 = 100_000_000;
+const LARGEST_AMOUNT: u16 = 600;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Bench {
+    pub nodes: u16,
+    pub shards: u32,
+    pub accounts: u32,
+    /// Every payment goes to one of so many, by Zipf's law. With none, payees are drawn evenly from the accounts.
+    pub merchants: u32,
+    /// Each has its own connections, and one request under way.
+    pub clients: u32,
+    /// Transfers in a request.
+    pub batch: u32,
+    pub duration: Duration,
+    pub seed: u64,
+}
+
+/// There are none unless every check passed.
+pub struct Figures {
+    transfers: usize,
+    elapsed: Duration,
+    /// Of each request, in microseconds.
+    waits: Histogram<u64>,
+    /// Until the last credit arrived.
+    usage: Usage,
+}
+
+impl fmt::Display for Figures {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let transfers = self.transfers as f64;
+        let wait = |quantile| self.waits.value_at_quantile(quantile) as f64 / 1e3;
+        writeln!(f, "transfers              {transfers}")?;
+        writeln!(f, "transfers_per_second   {:.0}", transfers / self.elapsed.as_secs_f64())?;
+        writeln!(f, "request_p50_ms         {:.1}", wait(0.5))?;
+        writeln!(f, "request_p99_ms         {:.1}", wait(0.99))?;
+        writeln!(f, "server_cpu_per_million {:.1}", self.usage.cpu_ms as f64 * 1e3 / transfers)?;
+        write!(f, "server_peak_rss_mb     {}", self.usage.peak_rss_bytes >> 20)
+    }
+}
+
+/// What all the clients draw from.
+struct Traffic {
+    book: Book,
+    payers: Picker,
+    payees: Picker,
+    batch: usize,
+}
+
+/// What one client sent and got back.
+#[derive(Default)]
+struct Record {
+    payments: Vec<Payment>,
+    waits: Vec<Duration>,
+    /// The first transfer of its last request, which is sent again afterwards.
+    sample: Option<(Transfer, Commit)>,
+}
+
+impl Bench {
+    /// `program` is the `pennyrail` binary.
+    pub fn run(&self, program: &Path) -> Result<Figures> {
+        ensure!(self.accounts >= 2 && self.batch >= 1, "it takes two accounts, and a transfer in each request");
+        let scenario = self.scenario()?;
+        let site = crate::start_site(program, &scenario, None)?;
+        let figures = self.run_on(&site, &scenario);
+        drop(site.close(figures.is_err())?);
+        figures
+    }
+
+    /// The cluster and its accounts, with no flows.
+    fn scenario(&self) -> Result<Scenario> {
+        let Bench { nodes, shards, accounts, merchants, clients, seed, .. } = self;
+        let duration = self.duration.as_secs_f64();
+        let text = format!(
+            "name = 'bench'
+            seed = 0
+            duration = {duration}
+            cluster = {{ nodes = {nodes}, replicas = 3, shards = {shards}, autoscale = false }}
+            accounts = {{ riders = {accounts}, merchants = {merchants}, rider_balance = [{BALANCE}, {BALANCE}] }}
+            clients = {{ count = {clients} }}"
+        );
+        Source { text, scale: 1.0, seed: Some(*seed) }.read().context("the benchmark cannot be run")
+    }
+
+    fn run_on(&self, site: &Site, scenario: &Scenario) -> Result<Figures> {
+        let nodes = operator::find_nodes(&site.urls())?;
+        let operator = Operator::new(nodes.keys().cloned().collect())?;
+        operator.prepare(scenario, &nodes)?;
+        let (traffic, runtime) = (Arc::new(self.traffic(scenario)?), tokio::runtime::Runtime::new()?);
+        let clients = runtime.block_on(connect(&operator.client, self.clients))?;
+
+        let mut usage = Usage::default();
+        usage.sample(site);
+        let started = Instant::now();
+        let records = runtime.block_on(async {
+            let pay = |(client, number)| keep_paying(client, number, traffic.clone(), started + self.duration);
+            clients.into_iter().zip(0..).map(pay).collect::<JoinSet<_>>().join_all().await
+        });
+        let elapsed = started.elapsed();
+        let records: Vec<Record> = records.into_iter().collect::<Result<_>>()?;
+        operator::shards_at_rest(&nodes)?;
+        usage.sample(site);
+
+        let mut waits = Histogram::new(3)?;
+        records.iter().flat_map(|record| &record.waits).try_for_each(|wait| waits.record(wait.as_micros() as u64))?;
+        let transfers = records.iter().map(|record| record.payments.len()).sum();
+        check(&operator, &traffic.book, records)?;
+        Ok(Figures { transfers, elapsed, waits, usage })
+    }
+
+    fn traffic(&self, scenario: &Scenario) -> Result<Traffic> {
+        let book = Book::new(scenario);
+        let picker = |pool, zipf| {
+            Picker::new(&book, Pick { pool, prefix: Prefix::ROOT, count: None, zipf }).map_err(anyhow::Error::msg)
+        };
+        let payers = picker(Pool::Riders, 0.0)?;
+        let payees = if self.merchants == 0 { picker(Pool::Riders, 0.0) } else { picker(Pool::Merchants, 1.001) }?;
+        Ok(Traffic { book, payers, payees, batch: self.batch as usize })
+    }
+}
+
+async fn connect(like: &Client, count: u32) -> Result<Vec<Client>> {
+    let mut clients = Vec::new();
+    for _ in 0..count {
+        clients.push(Client::connect(like.seeds().to_vec()).await?.with_timeout(crate::CALM));
+    }
+    Ok(clients)
+}
+
+async fn keep_paying(client: Client, number: u32, traffic: Arc<Traffic>, until: Instant) -> Result<Record> {
+    let Traffic { book, payers, payees, batch } = &*traffic;
+    let (mut random, mut record) = (book.random(("client", number)), Record::default());
+    while Instant::now() < until {
+        let (date, first) = (new_transfer_id().date(), record.payments.len());
+        let mut transfers = Vec::with_capacity(*batch);
+        for _ in 0..*batch {
+            let payer = payers.draw(&mut random);
+            let payee = payees.draw_other(payer, &mut random).expect("there are two accounts or more");
+            let amount = random.random_range(1..=LARGEST_AMOUNT);
+            record.payments.push(Payment { payer, payee, amount, sequence: 0, balance: 0 });
+            let (id, amount) = (TransferId::new(date, random.random()), Amount::try_from(u64::from(amount))?);
+            transfers.push(Transfer { id, from: book.id(payer), to: book.id(payee), amount });
+        }
+        let sent = Instant::now();
+        let outcomes = client.transfer_batch(&transfers, Wait::Committed).await;
+        record.waits.push(sent.elapsed());
+        record.sample = outcomes[0].clone().ok().map(|commit| (transfers[0], commit));
+        for ((outcome, payment), transfer) in outcomes.into_iter().zip(&mut record.payments[first..]).zip(transfers) {
+            let commit = outcome.with_context(|| format!("{transfer:?} should have been committed"))?;
+            (payment.sequence, payment.balance) = (commit.sequence.try_into()?, commit.balance);
+        }
+    }
+    Ok(record)
+}
+
+/// Retries get their first outcomes, the audit balances, and the answers fit the accounts as they are now.
+fn check(operator: &Operator, book: &Book, records: Vec<Record>) -> Result<()> {
+    let (again, firsts): (Vec<_>, Vec<_>) = records.iter().filter_map(|record| record.sample).unzip();
+    let outcomes = operator.block_on(operator.client.transfer_batch(&again, Wait::Committed));
+    for (outcome, first) in outcomes.into_iter().zip(firsts) {
+        ensure!(outcome == Ok(Commit { replayed: true, ..first }), "a retry of {first:?} got {outcome:?}");
+    }
+
+    let totals = operator.block_on(operator.client.audit()).context("cannot audit")?;
+    let is_sound = matches!(&totals[..], [total] if total.excess() == 0 && total.in_flight == 0);
+    ensure!(is_sound, "the audit found {totals:?}");
+
+    let ids: Vec<_> = (0..book.numbers(Pool::Reserve).start).map(|number| book.id(number)).collect();
+    let opening: Vec<_> = ids.iter().copied().filter_map(book.opening()).collect();
+    let (mut closing, unanswered) = operator.read_all(ids);
+    ensure!(unanswered.is_empty(), "{} accounts could not be read", unanswered.len());
+    closing.sort_unstable_by_key(|account| account.id);
+    tally::check(&opening, records.into_iter().flat_map(|record| record.payments).collect(), &closing)
+}
