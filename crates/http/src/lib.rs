@@ -1,4 +1,4 @@
-//! The HTTP API. It is an ordinary client of the cluster: it holds no state, so any node can take any request.
+//! The HTTP API. It is an ordinary client of the cluster: it holds nothing but caches, so any node can take any request.
 
 pub mod audit;
 mod history;
@@ -6,10 +6,11 @@ mod money;
 pub mod parse;
 mod problem;
 mod shards;
+mod status;
 pub mod view;
 
 use axum::{
-    Json, Router,
+    Extension, Json, Router,
     body::Bytes,
     extract::{
         DefaultBodyLimit, Path,
@@ -18,6 +19,7 @@ use axum::{
     routing::{get, post, put},
 };
 use client::Client;
+use monitor::Monitor;
 use utoipa::OpenApi;
 
 pub use crate::problem::Problem;
@@ -43,6 +45,8 @@ type Segment = Result<Path<String>, PathRejection>;
         shards::merge,
         audit::audit,
         shards::health,
+        status::status,
+        status::metrics,
     )
 )]
 struct Api;
@@ -59,6 +63,8 @@ pub fn router(client: Client) -> Router {
         .route("/v1/shards/split", post(shards::split))
         .route("/v1/shards/merge", post(shards::merge))
         .route("/v1/audit", get(audit::audit))
+        .route("/v1/status", get(status::status).layer(Extension(Monitor::default())))
+        .route("/metrics", get(status::metrics))
         .route("/healthz", get(shards::health))
         .route("/openapi.json", get(async || Json(Api::openapi())))
         .fallback(async || Problem::no_such_path())

@@ -15,6 +15,7 @@ use crate::{
     leader::Errand,
     log::Log,
     neighbours::Neighbours,
+    observer::Observer,
     outbox::{Caller, Outbox},
 };
 
@@ -35,6 +36,7 @@ pub(crate) struct Context {
     pub calls: Calls<Purpose>,
     pub archive: Archive,
     pub load: Load,
+    pub observer: Observer,
     /// The highest number of an audit's cut that it knows of.
     pub cut: u64,
     pub holds: Vec<Hold>,

@@ -31,6 +31,12 @@ pub(crate) struct Ask {
     pub checked: Option<Payee>,
 }
 
+impl Ask {
+    pub fn arrival(&self) -> Duration {
+        self.patience_ends - PATIENCE
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Waiting {
     /// Requests that have nowhere to go just now.

@@ -18,6 +18,7 @@ mod leader;
 mod log;
 mod neighbours;
 mod node;
+mod observer;
 mod outbox;
 mod payees;
 mod recovery;

@@ -21,6 +21,7 @@ use crate::{
     join::Joining,
     log::{Log, Record},
     neighbours::Neighbours,
+    observer::Observer,
     outbox::{Caller, Outbox},
     payees::Payees,
     recovery::Recovered,
@@ -65,6 +66,7 @@ impl Node {
             calls,
             archive: Archive::default(),
             load: Load::default(),
+            observer: Observer::default(),
             cut: 0,
             holds: Vec::new(),
             returned: Vec::new(),
@@ -135,6 +137,7 @@ impl Node {
         let (cluster, led, cut) = (cx.charter.map(|charter| charter.cluster), cx.load.led, cx.cut);
         let reaches_archive = cx.archive.is_reached();
         cx.outbox.flush(|messages| Packet { cluster, clock: now.wall, led, reaches_archive, cut, messages });
+        cx.observer.observe(&cx.outbox.effects, cx.now);
         cx.outbox.effects.drain(..)
     }
 
@@ -148,6 +151,7 @@ impl Node {
         NodeStatus {
             name: cx.config.name.clone(),
             addr: cx.config.addr.clone(),
+            machine: cx.config.machine.clone(),
             disk: cx.identity.disk,
             charter: cx.charter,
             policy: cx.hints.policy(),
@@ -155,7 +159,8 @@ impl Node {
             archive_trouble: cx.archive.trouble(),
             archive_budget: cx.config.limits.unarchived_records,
             nodes: cx.hints.nodes().iter().cloned().collect(),
-            replicas: self.replicas.values().map(Replica::status).collect(),
+            replicas: self.replicas.values().map(|replica| replica.status(cx)).collect(),
+            tally: cx.observer.tally(cx.now),
         }
     }
 

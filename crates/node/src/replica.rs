@@ -167,6 +167,9 @@ impl Replica {
         if self.group.consensus.tick(cx) {
             crate::leader::invite(&self.group, cx);
         }
+        if let Some(giving) = self.group.shard.giving() {
+            cx.observer.reach(giving.handoff(), crate::leader::stage(giving), cx.now);
+        }
         self.abandon_silent_snapshot(cx);
         self.review_laggards(cx);
         self.review_leadership(cx);
@@ -322,9 +325,11 @@ impl Replica {
         .flatten()
     }
 
-    pub fn status(&self) -> ReplicaStatus {
+    pub fn status(&self, cx: &Context) -> ReplicaStatus {
         let Group { id, consensus, shard, applied, commands } = &self.group;
         let giving = shard.giving().map(|giving| (giving.handoff(), crate::leader::stage(giving)));
+        let voters = consensus.roster().voters.iter().map(|voter| voter.replica);
+        let silent = voters.filter(|&voter| consensus.leads() && consensus.silence(voter, cx).as_secs() >= 1);
         ReplicaStatus {
             replica: consensus.id(),
             group: *id,
@@ -332,6 +337,7 @@ impl Replica {
             marker: shard.marker(),
             roster: consensus.roster().clone(),
             role: consensus.role(),
+            silent: silent.collect(),
             vouched: consensus.is_vouched(),
             term: consensus.term(),
             applied: applied.index,

@@ -7,6 +7,7 @@ mod peer;
 mod request;
 mod settings;
 mod status;
+mod tally;
 
 pub use frame::{FrameError, Hello, MAX_FRAME_BYTES, VERSION, decode, encode};
 pub use member::{Addr, Boot, ClusterId, DiskId, Member, ReplicaId, Roster, Route};
@@ -15,3 +16,4 @@ pub use peer::{Birth, Create, Gossip, Packet, PeerMessage, RaftEntry, RaftMessag
 pub use request::{Answer, Op, PeerOp, Request, Response, Room, Unavailable};
 pub use settings::{Charter, Policy};
 pub use status::{NodeStatus, ReplicaStatus, Role};
+pub use tally::{HandoffReport, Histogram, Tally};

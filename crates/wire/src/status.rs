@@ -5,12 +5,13 @@ use std::sync::Arc;
 use ledger::{GroupId, Handoff, Key, Marker};
 use serde::{Deserialize, Serialize};
 
-use crate::{Addr, Charter, DiskId, Policy, ReplicaId, Roster, Stage};
+use crate::{Addr, Charter, DiskId, Policy, ReplicaId, Roster, Stage, Tally};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub name: Arc<str>,
     pub addr: Addr,
+    pub machine: Arc<str>,
     pub disk: DiskId,
     /// None until it has joined.
     pub charter: Option<Charter>,
@@ -24,6 +25,7 @@ pub struct NodeStatus {
     /// Every node that it has heard of, itself included.
     pub nodes: Vec<Addr>,
     pub replicas: Vec<ReplicaStatus>,
+    pub tally: Tally,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -36,6 +38,8 @@ pub struct ReplicaStatus {
     pub marker: Option<Marker>,
     pub roster: Roster,
     pub role: Role,
+    /// If it leads: the voters that it has not heard from for a second.
+    pub silent: Vec<ReplicaId>,
     pub vouched: bool,
     pub term: u64,
     /// The index of the last entry applied.

@@ -26,6 +26,7 @@ pub fn status(node: u64, disk: u64) -> Fact {
     Fact::Status(Box::new(NodeStatus {
         name: format!("n{node}").into(),
         addr: addr(node),
+        machine: format!("n{node}").into(),
         disk: DiskId(disk),
         charter: None,
         policy: Policy::default(),
@@ -34,6 +35,7 @@ pub fn status(node: u64, disk: u64) -> Fact {
         archive_budget: 0,
         nodes: Vec::new(),
         replicas: Vec::new(),
+        tally: Default::default(),
     }))
 }
 

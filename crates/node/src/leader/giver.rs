@@ -181,6 +181,7 @@ impl Giver {
         }
         if let Some(reason) = self.reason_to_abort(giving, cx) {
             cx.decided(group.id, format!("abort the handoff of {:?}: {reason}", handoff.moving()));
+            cx.observer.explain(handoff, &reason, cx.now);
             return Some(Step::Abort(handoff));
         }
         let ready = match self.receiver {

@@ -278,7 +278,10 @@ impl Leader {
 /// Turns the result of a command into its caller's answer.
 fn answer(ask: Ask, result: Result<Applied, Refusal>, group: &Group, cx: &mut Context) {
     let answer = match (result, &ask.op) {
-        (Ok(Applied::Paid { outcome, replayed }), _) => Answer::Paid { outcome, replayed },
+        (Ok(Applied::Paid { outcome, replayed }), _) => {
+            cx.observer.paid(outcome, replayed, cx.now - ask.arrival());
+            Answer::Paid { outcome, replayed }
+        }
         (Ok(Applied::Opened { account, created }), _) => Answer::Opened { account, created },
         (Ok(Applied::Delivered(prefix)), _) => Answer::Delivered(prefix),
         (Ok(Applied::Staged { next }), _) => Answer::Staged { next, ready: is_ready_to_serve(group, cx) },

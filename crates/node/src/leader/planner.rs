@@ -144,6 +144,7 @@ impl Planner {
                 let (handoff, address) = (Handoff { giver: plan.giver, receiver: *receiver }, address.clone());
                 let action = if handoff.is_split() { "split" } else { "merge" };
                 cx.decided(group.id, format!("{action} {:?}: {}", plan.giver.prefix, plan.reason));
+                cx.observer.explain(handoff, &plan.reason, cx.now);
                 plan.state = State::Proposed(handoff);
                 return Some(Step::Begin { handoff, address });
             }

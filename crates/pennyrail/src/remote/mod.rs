@@ -6,6 +6,7 @@ mod load;
 mod money;
 mod policy;
 mod shards;
+mod status;
 
 use std::{io::Write, time::Duration};
 
@@ -33,6 +34,8 @@ pub enum Command {
     Load(Remote<load::Load>),
     /// Check that balances and credits in flight add up to each supply
     Audit(Remote<audit::Audit>),
+    /// Say what is wrong with the cluster, and what to do. Fails if anything needs attention
+    Status(Remote<status::Diagnose>),
     /// Show the shard tree
     Shards(Remote<shards::Tree>),
     /// Split a shard in two
@@ -59,6 +62,7 @@ impl Command {
             Command::Transfer(remote) => remote.run(),
             Command::Load(remote) => remote.run(),
             Command::Audit(remote) => remote.run(),
+            Command::Status(remote) => remote.run(),
             Command::Shards(remote) => remote.run(),
             Command::Split(remote) => remote.run(),
             Command::Merge(remote) => remote.run(),

@@ -107,7 +107,7 @@ impl Drop for Running {
     }
 }
 
-fn currency() -> Currency {
+pub fn currency() -> Currency {
     "PNY".parse().unwrap()
 }
 

@@ -5,4 +5,5 @@ mod controls;
 mod disks;
 mod harness;
 mod sockets;
+mod status;
 mod up;

@@ -1,0 +1,213 @@
+//! What is wrong, and what to do about it. There is one finding of each kind at most, however large the cluster.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeSet, HashSet},
+};
+
+use serde::Serialize;
+use utoipa::ToSchema;
+use wire::Charter;
+
+use crate::{Node, NodeState, Shard, ShardState, Status, Step, Survey};
+
+/// A sentence names this many, and counts the rest.
+const NAMED: usize = 5;
+/// A seal should last milliseconds, and is promised to last two seconds at most.
+const STUCK_SEALED_MS: f64 = 2_000.0;
+const STUCK_MS: f64 = 60_000.0;
+/// A receipt is acknowledged in milliseconds, so a shard never has more than a few, plus a second's worth.
+const USUAL_RECEIPTS: u64 = 1_000;
+const SATURATED: f32 = 0.9;
+
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct Finding {
+    pub severity: Severity,
+    /// Stable: programs should go by this.
+    #[schema(example = "node_down")]
+    pub code: &'static str,
+    pub summary: String,
+    pub advice: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Severity {
+    /// Nothing has to be done.
+    Ok,
+    /// Payments go through, but less stands between them and an outage.
+    Warning,
+    /// Some payments do not go through.
+    Critical,
+}
+
+pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
+    let Some(charter) = survey.charter() else {
+        let advice = "Start it with --join and a node of the cluster, or found one with `pennyrail init`.";
+        return Vec::from_iter(finding(Severity::Critical, "not_joined", "This node has joined no cluster.", advice));
+    };
+    let findings = [
+        forming(status, charter),
+        no_majority(status),
+        stranded(status),
+        leaderless(status),
+        nodes_down(status),
+        short(status, survey),
+        stuck_handoffs(status),
+        archive(status),
+        receipts(status),
+        saturated(status),
+        idle(status),
+        off(status),
+    ];
+    let mut findings: Vec<_> = findings.into_iter().flatten().collect();
+    findings.sort_by_key(|finding| Reverse(finding.severity));
+    findings
+}
+
+fn forming(status: &Status, charter: Charter) -> Option<Finding> {
+    shards(status, |shard| shard.state == ShardState::Forming)?;
+    let summary = format!("The cluster does not serve until it has {} copies of its first shard.", charter.replicas);
+    let advice = format!("Start nodes with --join until {} machines, by their --machine, have one.", charter.replicas);
+    finding(Severity::Critical, "too_few_nodes", summary, advice)
+}
+
+fn no_majority(status: &Status) -> Option<Finding> {
+    let is_lost = |shard: &Shard| matches!(shard.state, ShardState::NoMajority | ShardState::Unknown);
+    let lost = shards(status, is_lost)?;
+    let needed = missing(status, is_lost).unwrap_or("the nodes that are down".into());
+    let advice = format!(
+        "Bring back {needed}, with the same data folder. Nothing is lost while those disks exist; never restore \
+         one from a backup."
+    );
+    finding(Severity::Critical, "no_majority", format!("No majority, and so no payments, for {lost}."), advice)
+}
+
+fn stranded(status: &Status) -> Option<Finding> {
+    let is_stranded = |shard: &Shard| shard.state == ShardState::Stranded;
+    let (stranded, awaited) = (shards(status, is_stranded)?, missing(status, is_stranded)?);
+    let summary = format!("After a power cut, nothing vouches for the disks of {stranded}, which cannot serve.");
+    let advice = format!(
+        "Bring back {awaited}. If that cannot be, stop any node whose folder may be an old copy, and run \
+         `pennyrail trust`."
+    );
+    finding(Severity::Critical, "needs_trust", summary, advice)
+}
+
+fn leaderless(status: &Status) -> Option<Finding> {
+    let leaderless = shards(status, |shard| shard.state == ShardState::Leaderless)?;
+    let advice = "An election takes under a second. If this lasts, check that the nodes can reach each other.";
+    finding(Severity::Warning, "no_leader", format!("No leader just now for {leaderless}."), advice)
+}
+
+fn nodes_down(status: &Status) -> Option<Finding> {
+    let down = nodes(status, |node| node.state == NodeState::Down)?;
+    let advice = "Check the machine and the end of its log, and start it again. Any way of stopping a node is safe.";
+    finding(Severity::Warning, "node_down", format!("No answer from {down}."), advice)
+}
+
+fn short(status: &Status, survey: &Survey) -> Option<Finding> {
+    let is_short = |shard: &Shard| shard.state == ShardState::Short;
+    let (short, missing) = (shards(status, is_short)?, missing(status, is_short)?);
+    let machines: HashSet<_> = survey.up().map(|node| &node.machine).collect();
+    let advice = if machines.len() < survey.charter()?.replicas.into() {
+        format!("No machine is left to take a new copy. Bring back {missing}, or add a machine.")
+    } else {
+        format!("New copies are made by themselves. If this lasts, check the network to {missing}, or add a machine.")
+    };
+    finding(Severity::Warning, "short_of_replicas", format!("Too few copies of {short}."), advice)
+}
+
+fn stuck_handoffs(status: &Status) -> Option<Finding> {
+    let stuck = status.handoffs.iter().filter(|handoff| {
+        !handoff.has_ended()
+            && handoff.in_step_ms > if handoff.step == Step::Sealed { STUCK_SEALED_MS } else { STUCK_MS }
+    });
+    let stuck: Vec<_> = stuck.collect();
+    let names = stuck.iter().map(|handoff| {
+        let (kind, prefix, seconds) = (handoff.kind, &handoff.prefix, handoff.in_step_ms / 1e3);
+        format!("the {kind} of {prefix}* ({} for {seconds:.0} s)", handoff.step)
+    });
+    let summary = format!("Stuck: {}.", list(names.collect())?);
+    let (severity, advice) = if stuck.iter().any(|handoff| handoff.step == Step::Sealed) {
+        let advice = "Nobody serves sealed keys, and nothing undoes a seal. It ends by itself once both of its groups \
+                      have a majority and reach each other, so bring back their nodes.";
+        (Severity::Critical, advice)
+    } else {
+        (Severity::Warning, "Its keys are served meanwhile. Look for a slow disk or link on the nodes of its shards.")
+    };
+    finding(severity, "handoff_stuck", summary, advice)
+}
+
+fn archive(status: &Status) -> Option<Finding> {
+    let fullest = status.shards.iter().max_by_key(|shard| shard.unarchived)?;
+    let (held, budget) = (fullest.unarchived, status.archive_budget);
+    let mut summary = format!("Shard {}* holds {held} unarchived records, of a budget of {budget}.", fullest.prefix);
+    let troubled = nodes(status, |node| node.archive_trouble.is_some());
+    let (code, cure) = match troubled.zip(status.nodes.iter().find_map(|node| node.archive_trouble.as_ref())) {
+        Some((troubled, trouble)) => {
+            summary = format!("The archive fails on {troubled}: {}. {summary}", trouble.trim_end_matches('.'));
+            ("archive_down", "Mend the archive: its store, its credentials, or each node's --archive.")
+        }
+        None if held >= budget / 2 => ("archive_behind", "The archive is slower than the payments: check its store."),
+        None => return None,
+    };
+    let advice = format!("{cure} At the budget a shard refuses new transfers; --archive-budget buys time with memory.");
+    finding(if held >= budget { Severity::Critical } else { Severity::Warning }, code, summary, advice)
+}
+
+fn receipts(status: &Status) -> Option<Finding> {
+    let piled = shards(status, |shard| shard.receipts > USUAL_RECEIPTS + u64::from(shard.ops))?;
+    let summary = format!("Receipts are piling up on {piled}: {} credits are in flight.", status.receipts);
+    let advice = "No money is lost. The payees' shards are slow or do not serve, and are credited once they do.";
+    finding(Severity::Warning, "receipts_piling_up", summary, advice)
+}
+
+fn saturated(status: &Status) -> Option<Finding> {
+    let saturated = nodes(status, |node| node.busy > SATURATED)?;
+    let advice =
+        "Hot shards split by themselves if a node has room, and `pennyrail policy` allows. If not, add machines.";
+    finding(Severity::Ok, "node_saturated", format!("No time to spare on {saturated}."), advice)
+}
+
+fn idle(status: &Status) -> Option<Finding> {
+    let idle = nodes(status, |node| node.state == NodeState::Idle)?;
+    let advice = "An idle node can be switched off. While it is on, splits and repairs can use it.";
+    finding(Severity::Ok, "node_idle", format!("Nothing is kept on {idle}."), advice)
+}
+
+fn off(status: &Status) -> Option<Finding> {
+    let off = nodes(status, |node| node.state == NodeState::Off)?;
+    let advice = "No shard counts on such a node. If you did not switch it off, it has failed and been replaced.";
+    finding(Severity::Ok, "node_off", format!("Switched off or gone: {off}."), advice)
+}
+
+fn finding(severity: Severity, code: &'static str, summary: impl ToString, advice: impl ToString) -> Option<Finding> {
+    Some(Finding { severity, code, summary: summary.to_string(), advice: advice.to_string() })
+}
+
+/// "shard 01*", or "shards 00* and 01*". None if no shard is such.
+fn shards(status: &Status, is_such: impl Fn(&Shard) -> bool) -> Option<String> {
+    let such = status.shards.iter().filter(|shard| is_such(shard));
+    let names: Vec<_> = such.map(|shard| format!("{}*", shard.prefix)).collect();
+    Some(format!("{} {}", if names.len() == 1 { "shard" } else { "shards" }, list(names)?))
+}
+
+fn nodes(status: &Status, is_such: impl Fn(&Node) -> bool) -> Option<String> {
+    list(status.nodes.iter().filter(|node| is_such(node)).map(|node| node.name.clone()).collect())
+}
+
+/// The nodes that such shards miss.
+fn missing(status: &Status, is_such: impl Fn(&Shard) -> bool) -> Option<String> {
+    let such = status.shards.iter().filter(|shard| is_such(shard));
+    list(BTreeSet::from_iter(such.flat_map(|shard| shard.missing.clone())).into_iter().collect())
+}
+
+fn list(mut names: Vec<String>) -> Option<String> {
+    if names.len() > NAMED + 1 {
+        let rest = names.drain(NAMED..).count();
+        names.push(format!("{rest} more"));
+    }
+    let last = names.pop()?;
+    Some(if names.is_empty() { last } else { format!("{} and {last}", names.join(", ")) })
+}

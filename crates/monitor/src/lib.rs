@@ -1,0 +1,28 @@
+//! What operators see: a cluster's status and what is wrong with it, and a node's metrics.
+//!
+//! **Invariant:** it only reads, as any client may. A `survey` asks each node about itself, and all the rest is a
+//! pure function of the answers. They come from slightly different moments, so a finding is advice, never a verdict.
+
+mod findings;
+mod handoffs;
+mod metrics;
+mod nodes;
+mod shards;
+mod shared;
+mod status;
+mod survey;
+mod trend;
+
+pub use findings::{Finding, Severity};
+pub use handoffs::{Handoff, Step};
+pub use metrics::{METRICS_MEDIA_TYPE, metrics};
+pub use nodes::{Node, NodeState};
+pub use shards::{Shard, ShardState};
+pub use shared::Monitor;
+pub use status::Status;
+pub use survey::Survey;
+pub use trend::Point;
+
+fn millis(time: std::time::Duration) -> f64 {
+    time.as_micros() as f64 / 1e3
+}

@@ -1,0 +1,135 @@
+//! One node's status, as Prometheus metrics. Each node speaks only of itself, and of a shard only if it leads it, so
+//! sums over a cluster count nothing twice. `docs/alerts.yml` has alerts on them.
+
+use std::fmt;
+
+use prometheus_client::{
+    collector::Collector,
+    encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet, text},
+    metrics::{MetricType, TypedMetric, counter::ConstCounter, gauge::ConstGauge},
+    registry::Registry,
+};
+use strum::VariantArray;
+use wire::{Histogram, NodeStatus, ReplicaStatus, Role, Stage, Unavailable};
+
+pub const METRICS_MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+pub fn metrics(node: NodeStatus) -> String {
+    let (mut registry, mut page) = (Registry::with_prefix("pennyrail"), String::new());
+    registry.register_collector(Box::new(Metrics(node)));
+    text::encode(&mut page, &registry).expect("a string takes any text");
+    page
+}
+
+#[derive(Debug)]
+struct Metrics(NodeStatus);
+
+impl Collector for Metrics {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let mut page = Page(encoder);
+        self.work(&mut page)?;
+        self.node(&mut page)?;
+        self.shards(&mut page)
+    }
+}
+
+impl Metrics {
+    fn work(&self, page: &mut Page) -> fmt::Result {
+        let tally = &self.0.tally;
+        let outcomes = [("committed", tally.committed), ("rejected", tally.rejected), ("replayed", tally.replayed)];
+        page.counters("transfers", "Transfers that this node's leaders answered.", "outcome", outcomes)?;
+        page.histogram(
+            "transfer_wait_seconds",
+            "From a transfer's arrival at its leader to its answer.",
+            &tally.waits,
+        )?;
+        let refused = |reason: &Unavailable| (reason.into(), tally.refusals.get(reason).copied().unwrap_or(0));
+        let refusals = Unavailable::VARIANTS.iter().map(refused);
+        page.counters("refusals", "Times that a client was told to try again.", "reason", refusals)?;
+        let ends = [("split", tally.splits), ("merged", tally.merges), ("aborted", tally.aborts)];
+        page.counters("handoffs", "Handoffs that this node's leaders saw to their end.", "outcome", ends)?;
+        page.histogram("handoff_gap_seconds", "How long nobody served the moving keys.", &tally.gaps)?;
+        page.one("elections_won", "Times that a replica here began to lead.", ConstCounter::new(tally.elections_won))?;
+        page.one("roster_changes", "Steps of repairs and moves.", ConstCounter::new(tally.roster_changes))
+    }
+
+    fn node(&self, page: &mut Page) -> fmt::Result {
+        let node = &self.0;
+        let count = |is_such: fn(&&ReplicaStatus) -> bool| node.replicas.iter().filter(is_such).count() as f64;
+        let served = self.led().filter(|leader| !is_sealed_whole(leader)).filter_map(|leader| leader.marker);
+        let served = served.fold(0.0, |share, marker| share + 0.5f64.powi(marker.prefix.depth().into()));
+        [
+            ("busy_ratio", "The share of its time that the node works.", node.busy.into()),
+            ("known_nodes", "Nodes that it has heard of.", node.nodes.len() as f64),
+            ("replicas", "Replicas that it holds.", count(|_| true)),
+            ("unvouched_replicas", "Replicas whose disk nothing vouches for yet.", count(|replica| !replica.vouched)),
+            ("served_keys_ratio", "The share of all keys that it serves. A cluster's sum should be 1.", served),
+            ("archive_up", "1 unless it fails to use the archive.", u8::from(node.archive_trouble.is_none()).into()),
+            ("archive_budget_records", "The unarchived records at which a shard stops.", node.archive_budget as f64),
+        ]
+        .into_iter()
+        .try_for_each(|(name, help, value): (_, _, f64)| page.one(name, help, ConstGauge::new(value)))
+    }
+
+    fn shards(&self, page: &mut Page) -> fmt::Result {
+        let mut gauge = |name, help, of: &dyn Fn(&ReplicaStatus) -> f64| {
+            let shards = self.led().filter_map(|leader| Some((format!("{:?}", leader.marker?.prefix), leader)));
+            page.many(name, help, "shard", shards.map(|(shard, leader)| (shard, ConstGauge::new(of(leader)))))
+        };
+        gauge("shard_operations_per_second", "Transfers and reads.", &|leader| leader.ops.into())?;
+        gauge("shard_accounts", "Accounts.", &|leader| leader.accounts as f64)?;
+        gauge("shard_receipts", "Credits that it owes to other shards.", &|leader| leader.receipts as f64)?;
+        gauge("shard_unarchived_records", "History that is not archived yet.", &|leader| leader.unarchived as f64)?;
+        gauge("shard_silent_voters", "Voters that its leader does not hear.", &|leader| leader.silent.len() as f64)?;
+        gauge("shard_handoff_age_seconds", "How long it has been giving keys away, or 0.", &|leader| {
+            let is_its = |handoff| leader.handoff.is_some_and(|(own, _)| own == handoff);
+            let report = self.0.tally.handoffs.iter().find(|report| is_its(report.handoff));
+            report.map_or(0.0, |report| report.age.as_secs_f64())
+        })
+    }
+
+    fn led(&self) -> impl Iterator<Item = &ReplicaStatus> {
+        self.0.replicas.iter().filter(|replica| replica.role == Role::Leader)
+    }
+}
+
+/// The giver of a split has the marker of the half that it keeps. That of a merge keeps its marker, and serves nothing.
+fn is_sealed_whole(replica: &ReplicaStatus) -> bool {
+    matches!(replica.handoff, Some((handoff, Stage::Sealed)) if !handoff.is_split())
+}
+
+struct Page<'a>(DescriptorEncoder<'a>);
+
+impl Page<'_> {
+    fn one(&mut self, name: &str, help: &str, metric: impl EncodeMetric) -> fmt::Result {
+        metric.encode(self.0.encode_descriptor(name, help, None, metric.metric_type())?)
+    }
+
+    fn many<M: EncodeMetric + TypedMetric>(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &str,
+        metrics: impl IntoIterator<Item = (String, M)>,
+    ) -> fmt::Result {
+        let mut family = self.0.encode_descriptor(name, help, None, M::TYPE)?;
+        metrics.into_iter().try_for_each(|(value, metric)| metric.encode(family.encode_family(&[(label, value)])?))
+    }
+
+    fn counters(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &str,
+        counts: impl IntoIterator<Item = (&'static str, u64)>,
+    ) -> fmt::Result {
+        self.many(name, help, label, counts.into_iter().map(|(value, count)| (value.into(), ConstCounter::new(count))))
+    }
+
+    fn histogram(&mut self, name: &str, help: &str, times: &Histogram) -> fmt::Result {
+        let bounds = Histogram::BOUNDS_MICROS.into_iter().map(|micros| micros as f64 / 1e6).chain([f64::INFINITY]);
+        let buckets: Vec<_> = bounds.zip(times.counts).collect();
+        let mut metric = self.0.encode_descriptor(name, help, None, MetricType::Histogram)?;
+        metric.encode_histogram::<NoLabelSet>(times.sum_micros as f64 / 1e6, times.count(), &buckets, None)
+    }
+}

@@ -1,0 +1,126 @@
+//! Each shard's state, pieced together from its replicas.
+
+use std::{collections::HashMap, sync::Arc};
+
+use client::Routes;
+use ledger::{GroupId, Prefix};
+use serde::Serialize;
+use utoipa::ToSchema;
+use wire::{Member, ReplicaId, ReplicaStatus, Role, Route, Stage};
+
+use crate::Survey;
+
+#[derive(Clone, Debug, Default, Serialize, ToSchema)]
+#[schema(as = ShardStatus)]
+pub struct Shard {
+    pub prefix: String,
+    pub epoch: u64,
+    pub state: ShardState,
+    /// Null unless a node says that it leads.
+    pub leader: Option<String>,
+    /// The names of the nodes that vote.
+    pub replicas: Vec<String>,
+    /// Those of them that are down, have lost their disk, or are silent to the leader.
+    pub missing: Vec<String>,
+    pub accounts: u64,
+    /// Transfers and reads a second.
+    pub ops: u32,
+    /// Credits that it owes to other shards.
+    pub receipts: u64,
+    /// Records of history that are not archived yet.
+    pub unarchived: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ShardState {
+    Serving,
+    /// It serves, with fewer copies than it should have.
+    Short,
+    /// Between a handoff's seal and its activation.
+    Sealed,
+    /// It has the voters to elect a leader.
+    Leaderless,
+    /// A majority is there, but after a power cut it waits for the rest, or to be trusted.
+    Stranded,
+    NoMajority,
+    /// The cluster has never had enough nodes to serve.
+    Forming,
+    /// No node that answered knows who owns these keys.
+    #[default]
+    Unknown,
+}
+
+/// In key order. They cover every key.
+pub(crate) fn shards(survey: &Survey) -> Vec<Shard> {
+    let (mut routes, mut groups) = (Routes::default(), HashMap::<GroupId, Vec<_>>::new());
+    survey.routes.iter().for_each(|route| _ = routes.learn(route.clone()));
+    for replica in survey.replicas() {
+        groups.entry(replica.group).or_default().push(replica);
+        // Who leads is read from the replicas below, and never from a route.
+        let route = |marker| Route { marker, roster: replica.roster.clone(), term: replica.term, leader: ReplicaId(0) };
+        replica.marker.into_iter().for_each(|marker| _ = routes.learn(Arc::new(route(marker))));
+    }
+
+    let wanted = survey.charter().map_or(0, |charter| charter.replicas.into());
+    let shard = |prefix: Prefix, route: &Route| {
+        let replicas = groups.get(&route.marker.group).map_or(&[][..], Vec::as_slice);
+        Shard::new(prefix, route, replicas, wanted, survey)
+    };
+    let (mut shards, mut left) = (Vec::new(), vec![Prefix::ROOT]);
+    let mut spans = routes.spans().peekable();
+    while let Some(prefix) = left.pop() {
+        if let Some((_, route)) = spans.next_if(|(span, _)| *span == prefix) {
+            shards.push(shard(prefix, route));
+        } else if spans.peek().is_some_and(|(span, _)| prefix.covers(*span)) {
+            left.extend(prefix.halves().into_iter().flatten().rev());
+        } else {
+            shards.push(Shard { prefix: prefix.to_string(), ..Shard::default() });
+        }
+    }
+    shards
+}
+
+impl Shard {
+    fn new(prefix: Prefix, route: &Route, replicas: &[&ReplicaStatus], wanted: usize, survey: &Survey) -> Shard {
+        let voters = &route.roster.voters;
+        let leaders = replicas.iter().filter(|replica| replica.role == Role::Leader);
+        let leader = leaders.max_by_key(|leader| leader.term);
+        let is_missing = |voter: &&Member| {
+            !survey.has_found(voter) || leader.is_some_and(|leader| leader.silent.contains(&voter.replica))
+        };
+        let missing: Vec<_> = voters.iter().filter(is_missing).map(|voter| voter.name.to_string()).collect();
+        let found = voters.len() - missing.len();
+        let votes = |replica: &&&ReplicaStatus| voters.iter().any(|voter| voter.replica == replica.replica);
+        let unvouched = replicas.iter().filter(votes).filter(|replica| !replica.vouched).count();
+        // The half that a split has sealed is all that is left under its giver's old marker.
+        let is_sealed = prefix != route.marker.prefix
+            || leader.is_some_and(
+                |leader| matches!(leader.handoff, Some((handoff, Stage::Sealed)) if handoff.moving() == prefix),
+            );
+
+        let state = match leader {
+            Some(_) if voters.len() < wanted => ShardState::Forming,
+            Some(_) if is_sealed => ShardState::Sealed,
+            Some(_) if found < wanted => ShardState::Short,
+            Some(_) => ShardState::Serving,
+            None if 2 * found <= voters.len() => ShardState::NoMajority,
+            None if !missing.is_empty() && 2 * found.saturating_sub(unvouched) <= voters.len() => ShardState::Stranded,
+            None => ShardState::Leaderless,
+        };
+        let latest = leader.or(replicas.iter().max_by_key(|replica| replica.applied));
+        let latest = latest.filter(|_| prefix == route.marker.prefix);
+        Shard {
+            prefix: prefix.to_string(),
+            epoch: route.marker.epoch.0,
+            state,
+            leader: leader.and_then(|leader| leader.roster.member(leader.replica)).map(|own| own.name.to_string()),
+            replicas: voters.iter().map(|voter| voter.name.to_string()).collect(),
+            missing,
+            accounts: latest.map_or(0, |replica| replica.accounts),
+            ops: latest.map_or(0, |replica| replica.ops),
+            receipts: latest.map_or(0, |replica| replica.receipts),
+            unarchived: latest.map_or(0, |replica| replica.unarchived),
+        }
+    }
+}

@@ -1,0 +1,52 @@
+//! The whole cluster at a glance.
+
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use crate::{Finding, Handoff, Node, Point, Severity, Shard, Survey, findings, handoffs, nodes, shards, shared};
+
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct Status {
+    /// That of the worst finding.
+    pub health: Severity,
+    /// What is wrong or worth knowing, and what to do about it. The worst comes first.
+    pub findings: Vec<Finding>,
+    pub accounts: u64,
+    /// Transfers and reads a second.
+    pub ops: u64,
+    /// Credits on their way from one shard to another.
+    pub receipts: u64,
+    /// The unarchived records at which a shard refuses new transfers.
+    pub archive_budget: u64,
+    pub nodes: Vec<Node>,
+    /// In key order. Every key is under exactly one.
+    pub shards: Vec<Shard>,
+    /// Those under way, and then the latest that have ended.
+    pub handoffs: Vec<Handoff>,
+    /// Oldest first. A node keeps it only while somebody keeps asking it.
+    pub trend: Vec<Point>,
+    /// Asking a node again sooner than this gets the same answer.
+    pub fresh_for_ms: u64,
+}
+
+impl Status {
+    pub fn of(survey: &Survey) -> Status {
+        let shards = shards::shards(survey);
+        let mut status = Status {
+            health: Severity::Ok,
+            findings: Vec::new(),
+            accounts: shards.iter().map(|shard| shard.accounts).sum(),
+            ops: shards.iter().map(|shard| u64::from(shard.ops)).sum(),
+            receipts: shards.iter().map(|shard| shard.receipts).sum(),
+            archive_budget: survey.up().map(|node| node.archive_budget).min().unwrap_or(u64::MAX),
+            nodes: nodes::nodes(survey, &shards),
+            shards,
+            handoffs: handoffs::handoffs(survey),
+            trend: Vec::new(),
+            fresh_for_ms: shared::rest(survey.nodes.len()).as_millis() as u64,
+        };
+        status.findings = findings::findings(&status, survey);
+        status.health = status.findings.first().map_or(Severity::Ok, |worst| worst.severity);
+        status
+    }
+}

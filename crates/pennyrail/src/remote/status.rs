@@ -1,0 +1,57 @@
+//! `pennyrail status`.
+
+use clap::Args;
+use client::Client;
+use http::Problem;
+use monitor::{Finding, Severity, Status, Survey};
+
+use super::{Action, Report};
+
+#[derive(Args)]
+pub struct Diagnose {
+    /// List every node too
+    #[arg(long)]
+    nodes: bool,
+}
+
+impl Action for Diagnose {
+    async fn act(self, client: &Client) -> Result<Report, Problem> {
+        let status = Status::of(&Survey::take(client).await?);
+        let mut paragraphs = vec![overview(&status)];
+        paragraphs.extend(self.nodes.then(|| nodes(&status)));
+        paragraphs.extend(status.findings.iter().map(advice));
+        let failure = (status.health > Severity::Ok).then_some("the cluster needs attention");
+        paragraphs.extend(failure.is_none().then(|| "All is well.".into()));
+        Ok(Report { failure, ..Report::new(paragraphs.join("\n\n"), status) })
+    }
+}
+
+fn overview(status: &Status) -> String {
+    let Status { nodes, shards, handoffs, accounts, ops, receipts, .. } = status;
+    let up = nodes.iter().filter(|node| node.is_up()).count();
+    let moving = handoffs.iter().filter(|handoff| !handoff.has_ended()).count();
+    format!(
+        "nodes     {up} of {} up\nshards    {}, with {moving} splitting or merging\naccounts  {accounts}\n\
+         load      {ops} transfers and reads a second, {receipts} credits in flight",
+        nodes.len(),
+        shards.len(),
+    )
+}
+
+fn nodes(status: &Status) -> String {
+    let name = status.nodes.iter().map(|node| node.name.len()).fold(4, usize::max);
+    let rows = status.nodes.iter().map(|node| {
+        let (state, busy) = (format!("{:?}", node.state).to_lowercase(), node.busy * 100.0);
+        format!("\n{:name$}  {state:8}  {busy:3.0}%  {:8}  {:5}  {}", node.name, node.replicas, node.leads, node.addr)
+    });
+    format!("{:name$}  state     busy  replicas  leads  address{}", "node", rows.collect::<String>())
+}
+
+fn advice(finding: &Finding) -> String {
+    let label = match finding.severity {
+        Severity::Ok => "note",
+        Severity::Warning => "WARNING",
+        Severity::Critical => "CRITICAL",
+    };
+    format!("{label:10}{}\n{:10}{}", finding.summary, "", finding.advice)
+}

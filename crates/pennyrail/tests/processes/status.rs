@@ -1,0 +1,187 @@
+//! `pennyrail status` and the metrics, on clusters that really are ill.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use client::{Wait, new_transfer_id};
+use ledger::{AccountId, Prefix, Transfer};
+use serde_json::{Value, json};
+use server::drill::{Faults, Nodes};
+use wire::{Hold, Stage};
+
+use crate::harness::{Bench, PATIENCE, currency, eventually, run};
+
+const ALERTS: &str = include_str!("../../../../docs/alerts.yml");
+
+/// The last node is the one that these tests keep up.
+fn status(bench: &Bench, flags: &[&str]) -> (bool, String) {
+    let node = bench.cluster.nodes.last().unwrap().addr.as_str();
+    let output = run(["status", "--node", node].iter().chain(flags));
+    (output.status.success(), String::from_utf8(output.stdout).unwrap())
+}
+
+/// Waits until exactly these things need attention.
+#[track_caller]
+fn expect(bench: &Bench, codes: &[&str]) -> Value {
+    eventually(|| {
+        let (succeeded, text) = status(bench, &["--json"]);
+        let status: Value = serde_json::from_str(&text).unwrap();
+        let findings = status["findings"].as_array()?.iter().filter(|finding| finding["severity"] != "ok");
+        let found: Vec<_> = findings.map(|finding| finding["code"].as_str().unwrap()).collect();
+        println!("{found:?}");
+        assert_eq!(succeeded, found.is_empty());
+        (found == codes).then(|| status.clone())
+    })
+}
+
+fn get(bench: &Bench, node: usize, path: &str) -> String {
+    let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+    let url = format!("{}{path}", bench.cluster.nodes[node].http);
+    agent.get(url).call().unwrap().body_mut().read_to_string().unwrap()
+}
+
+/// The sum, over the whole cluster, of the series that start so.
+fn total(bench: &Bench, series: &str) -> f64 {
+    let pages: String = (0..bench.cluster.nodes.len()).map(|node| get(bench, node, "/metrics")).collect();
+    let lines = pages.lines().filter(|line| line.starts_with(&format!("pennyrail_{series}")));
+    lines.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).sum()
+}
+
+fn set_holds(bench: &Bench, holds: &[Hold]) {
+    bench.cluster.nodes.iter().for_each(|node| node.remote().set_holds(holds).unwrap());
+}
+
+#[test]
+fn it_names_dead_nodes_and_tells_a_lost_copy_from_a_lost_majority() {
+    let mut bench = Bench::start(3);
+    assert_eq!(expect(&bench, &[])["accounts"], 2);
+    bench.cluster.nodes[0].kill();
+    let ill = expect(&bench, &["node_down", "short_of_replicas"]);
+    assert_eq!((&ill["health"], &ill["shards"][0]["missing"]), (&json!("warning"), &json!(["n1"])));
+    assert!(ill["findings"][1]["advice"].as_str().unwrap().contains("Bring back n1, or add a machine"));
+
+    bench.cluster.nodes[1].kill();
+    expect(&bench, &["no_majority", "node_down"]);
+    let (_, text) = status(&bench, &["--nodes"]);
+    assert!(text.contains("1 of 3 up") && text.contains("n2    down") && text.contains("back n1 and n2"), "{text}");
+    let by_http: Value = serde_json::from_str(&get(&bench, 2, "/v1/status")).unwrap();
+    assert_eq!(by_http["health"], "critical");
+
+    bench.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+    expect(&bench, &[]);
+}
+
+#[test]
+fn it_sees_a_copy_that_is_up_but_cut_off() {
+    let bench = Bench::start(3);
+    bench.cluster.nodes[0].remote().set_faults(&Faults { mute_to: Nodes::All, ..Faults::default() }).unwrap();
+    assert_eq!(expect(&bench, &["short_of_replicas"])["shards"][0]["missing"], json!(["n1"]));
+    eventually(|| (total(&bench, "shard_silent_voters") == 1.0).then_some(()));
+}
+
+#[test]
+fn it_asks_for_trust_after_a_power_cut_and_trust_helps() {
+    let mut bench = Bench::start(3);
+    bench.cluster.nodes.iter_mut().for_each(|node| node.kill());
+    bench.cluster.nodes.iter_mut().for_each(|node| node.lose_power().unwrap());
+    bench.cluster.nodes[1..].iter_mut().for_each(|node| node.start().unwrap());
+    let stranded = expect(&bench, &["needs_trust", "node_down"]);
+    assert!(stranded["findings"][0]["advice"].as_str().unwrap().contains("`pennyrail trust`"));
+    eventually(|| {
+        run(["trust", "--timeout", "1s", "--node", bench.cluster.nodes[2].addr.as_str()]);
+        bench.is_readable().then_some(())
+    });
+    expect(&bench, &["node_down", "short_of_replicas"]);
+}
+
+#[test]
+fn a_node_that_holds_nothing_may_be_switched_off() {
+    let mut bench = Bench::start(4);
+    let nodes = expect(&bench, &[])["nodes"].as_array().unwrap().clone();
+    let idle = nodes.iter().position(|node| node["state"] == "idle").unwrap();
+    assert!(status(&bench, &[]).1.contains(&format!("Nothing is kept on n{}", idle + 1)));
+    bench.cluster.nodes.swap(0, idle);
+    bench.cluster.nodes[0].kill();
+    assert!(expect(&bench, &[])["findings"].to_string().contains("node_off"));
+}
+
+#[test]
+fn it_sees_a_stuck_seal_and_the_receipts_behind_it_and_then_the_gap() {
+    let mut bench = Bench::start(3);
+    let upper: Prefix = "1".parse().unwrap();
+    let [payer, payee] = [false, true]
+        .map(|is_upper| (1..).map(AccountId::from).find(|id| upper.contains(id.key()) == is_upper).unwrap());
+    let pay = |from, to, amount: u64| Transfer { id: new_transfer_id(), from, to, amount: amount.try_into().unwrap() };
+    let client = &bench.client;
+    bench.runtime.block_on(async {
+        client.open(payer, currency()).await.unwrap();
+        client.open(payee, currency()).await.unwrap();
+        client.transfer(pay(AccountId::reserve(currency()), payer, 5_000), Wait::Settled).await.unwrap();
+    });
+    bench.cluster.split_to(2, PATIENCE).unwrap();
+
+    set_holds(&bench, &[Hold { prefix: upper, stage: Stage::Sealed }]);
+    eventually(|| bench.runtime.block_on(bench.client.merge(upper)).ok());
+    let stuck = expect(&bench, &["handoff_stuck"]);
+    assert_eq!((&stuck["health"], &stuck["shards"][1]["state"]), (&json!("critical"), &json!("sealed")));
+    eventually(|| (total(&bench, "served_keys_ratio") == 0.5).then_some(()));
+    assert!(total(&bench, "shard_handoff_age_seconds") > 2.0);
+
+    let transfers: Vec<_> = (0..2_000).map(|_| pay(payer, payee, 1)).collect();
+    let outcomes = bench.runtime.block_on(bench.client.transfer_batch(&transfers, Wait::Committed));
+    assert!(outcomes.iter().all(Result::is_ok));
+    assert_eq!(expect(&bench, &["handoff_stuck", "receipts_piling_up"])["receipts"], 2_000);
+
+    set_holds(&bench, &[]);
+    bench.cluster.wait_until_serving(PATIENCE).unwrap();
+    let merge = &expect(&bench, &[])["handoffs"][0];
+    assert_eq!([&merge["kind"], &merge["step"], &merge["reason"]], ["merge", "released", "an operator asked"]);
+    assert!(merge["gap_ms"].as_f64().unwrap() > 2_000.0);
+    assert_eq!(["split", "merged"].map(|end| total(&bench, &format!("handoffs_total{{outcome=\"{end}\""))), [1.0; 2]);
+    assert!(total(&bench, "handoff_gap_seconds_sum") > 2.0);
+}
+
+#[test]
+fn it_says_how_much_of_the_budget_an_outage_of_the_archive_has_spent() {
+    let mut bench = Bench::start(1);
+    let node = &mut bench.cluster.nodes[0];
+    node.kill();
+    node.command.extend(["--archive-budget".into(), "1000".into()]);
+    node.start().unwrap();
+    let faults = Faults { without_archive: true, ..Faults::default() };
+    eventually(|| node.remote().set_faults(&faults).ok());
+
+    bench.pay(200);
+    assert_eq!(expect(&bench, &["archive_down"])["health"], "warning");
+    assert_eq!(total(&bench, "archive_up"), 0.0);
+    bench.pay(400);
+    assert!(bench.pay_within(1, Duration::from_secs(1))[0].is_err());
+    let full = &expect(&bench, &["archive_down"])["findings"][0];
+    assert!(full["severity"] == "critical" && full["summary"].as_str().unwrap().contains("budget of 1000"), "{full}");
+    assert!(total(&bench, "refusals_total{reason=\"archive_behind\"") >= 1.0);
+
+    bench.cluster.nodes[0].remote().set_faults(&Faults::default()).unwrap();
+    expect(&bench, &[]);
+}
+
+#[test]
+fn the_metrics_count_each_transfer_once_and_have_all_that_the_alerts_name() {
+    let mut bench = Bench::start(3);
+    bench.pay(300);
+    // One that is committed as its leader changes is answered by the next, as a replay.
+    let [committed, replayed] =
+        ["committed", "replayed"].map(|outcome| total(&bench, &format!("transfers_total{{outcome=\"{outcome}\"")));
+    assert!(committed <= 300.0 && committed + replayed >= 300.0, "{committed} and {replayed}");
+    assert!(total(&bench, "transfer_wait_seconds_bucket{le=\"+Inf\"") >= 300.0);
+
+    let leader = bench.leader();
+    let page = get(&bench, leader, "/metrics");
+    let words = |text: &'_ str| -> BTreeSet<String> {
+        let lines = text.lines().filter(|line| !line.trim_start().starts_with('#'));
+        lines.flat_map(|line| line.split(|c: char| c != '_' && !c.is_alphanumeric())).map(String::from).collect()
+    };
+    let (served, named) = (words(&page), words(ALERTS));
+    let reasons = ALERTS.split("reason=~\"").skip(1).flat_map(|rest| rest.split('"').next().unwrap().split('|'));
+    let named: Vec<_> = named.iter().map(String::as_str).filter(|word| word.starts_with("pennyrail_")).collect();
+    assert!(named.len() > 10);
+    named.into_iter().chain(reasons).for_each(|name| assert!(served.contains(name), "{name} is not in\n{page}"));
+}

@@ -1,0 +1,86 @@
+# Example Prometheus alerts. They assume one job, named pennyrail, that scrapes /metrics on every node of one cluster.
+# When one fires, `pennyrail status` names the nodes and shards, and says what to do.
+groups:
+  - name: pennyrail
+    rules:
+      - alert: KeysNotServed
+        # The smallest shard is 1/16,384 of the keys. A handoff's gap is over long before the next scrape.
+        expr: (sum(pennyrail_served_keys_ratio) or vector(0)) < 0.99999
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: Only {{ $value | humanizePercentage }} of accounts can pay. A shard has no majority, or a handoff is stuck.
+
+      - alert: PaymentsRefused
+        expr: sum by (reason) (rate(pennyrail_refusals_total{reason=~"overloaded|crowded|archive_behind"}[1m])) > 10
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: Clients are told to try again ({{ $labels.reason }}) {{ $value | humanize }} times a second.
+
+      - alert: PaymentsSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(pennyrail_transfer_wait_seconds_bucket[2m]))) > 0.1
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: One payment in a hundred waits over {{ $value | humanizeDuration }} at its leader.
+
+      - alert: ArchiveBudgetHalfSpent
+        expr: max by (instance) (pennyrail_shard_unarchived_records) / on (instance) pennyrail_archive_budget_records > 0.5
+        labels: { severity: page }
+        annotations:
+          summary: A shard on {{ $labels.instance }} will refuse transfers unless the archive catches up.
+
+      - alert: ArchiveDown
+        expr: pennyrail_archive_up == 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the archive. Its log says why."
+
+      - alert: NodeDown
+        # A node that held nothing when it was last seen may have been switched off on purpose.
+        expr: up{job="pennyrail"} == 0 and on (instance) last_over_time(pennyrail_replicas[1h]) > 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+
+      - alert: ShortOfReplicas
+        expr: pennyrail_shard_silent_voters > 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: Shard {{ $labels.shard }} has lost a copy that has not been replaced. It may need another machine.
+
+      - alert: DisksAwaitTrust
+        expr: pennyrail_unvouched_replicas > 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: After a power cut, replicas on {{ $labels.instance }} wait for another node, or for `pennyrail trust`.
+
+      - alert: HandoffStuck
+        expr: pennyrail_shard_handoff_age_seconds > 120
+        labels: { severity: ticket }
+        annotations:
+          summary: Shard {{ $labels.shard }} has been splitting or merging for {{ $value | humanizeDuration }}.
+
+      - alert: HandoffGapLong
+        expr: histogram_quantile(1, sum by (le) (increase(pennyrail_handoff_gap_seconds_bucket[10m]))) > 0.3
+        labels: { severity: ticket }
+        annotations:
+          summary: A split or merge left its keys unserved for over 300 ms.
+
+      - alert: ReceiptsPilingUp
+        expr: pennyrail_shard_receipts > 1000 + pennyrail_shard_operations_per_second
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: Shard {{ $labels.shard }} owes {{ $value | humanize }} credits to shards that are slow or do not serve.
+
+      - alert: NodeSaturated
+        expr: avg_over_time(pennyrail_busy_ratio[5m]) > 0.85
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has no time to spare. Add machines."
