@@ -17,7 +17,8 @@ pub trait Folder: Clone {
     fn sync(&self) -> io::Result<()>;
 }
 
-/// A power cut may undo any part of what was written since the last [`File::sync`].
+/// A power cut may undo any part of what was written since the last [`File::sync`]. So it may with what was written
+/// before a sync that failed, though that can still be read and later syncs succeed, unless it is written again.
 pub trait File {
     fn size(&self) -> io::Result<u64>;
     /// Fills all of `buffer`.

@@ -34,6 +34,9 @@ type Inode = Arc<Mutex<Contents>>;
 #[derive(Clone, Default)]
 struct Contents {
     synced: Vec<u8>,
+    /// What a failed sync gave up on, and all that has been synced over it. It can be read until the power goes,
+    /// but no later sync writes it: Linux marks such pages clean.
+    cached: Vec<(usize, Vec<u8>)>,
     unsynced: Vec<(usize, Vec<u8>)>,
 }
 
@@ -41,7 +44,20 @@ impl Contents {
     fn settle(&mut self) {
         for (offset, bytes) in self.unsynced.drain(..) {
             overwrite(&mut self.synced, offset, &bytes);
+            if !self.cached.is_empty() {
+                self.cached.push((offset, bytes));
+            }
         }
+    }
+
+    /// Makes the disk hold just what a reader sees.
+    fn flatten(&mut self) {
+        self.unsynced.splice(..0, self.cached.drain(..));
+        self.settle();
+    }
+
+    fn layers(&self) -> impl Iterator<Item = (usize, &Vec<u8>)> {
+        [(0, &self.synced)].into_iter().chain(self.cached.iter().chain(&self.unsynced).map(|(at, bytes)| (*at, bytes)))
     }
 }
 
@@ -73,7 +89,8 @@ impl Memory {
             names.extend(came);
         }
         for inode in names.values() {
-            let Contents { synced, unsynced } = &mut *lock(inode);
+            let Contents { synced, cached, unsynced } = &mut *lock(inode);
+            cached.clear();
             for (offset, bytes) in unsynced.drain(..) {
                 for (n, piece) in bytes.chunks(PIECE_BYTES).enumerate().filter(|_| rng.random_bool(kept)) {
                     overwrite(synced, offset + n * PIECE_BYTES, piece);
@@ -87,7 +104,7 @@ impl Memory {
     pub fn copy(&self) -> Memory {
         let copy = |(name, inode): (&String, &Inode)| {
             let mut contents = lock(inode).clone();
-            contents.settle();
+            contents.flatten();
             (name.clone(), Arc::new(Mutex::new(contents)))
         };
         let names: BTreeMap<_, _> = lock(&self.0).names.iter().map(copy).collect();
@@ -101,7 +118,7 @@ impl Memory {
         let files: Vec<_> = state.names.iter().filter(|(name, _)| !name.contains('/')).collect();
         let &(name, inode) = files.get(rng.random_range(0..files.len().max(1)))?;
         let mut contents = lock(inode);
-        contents.settle();
+        contents.flatten();
         let last = contents.synced.iter().rposition(|&byte| byte != 0)?;
         contents.synced[rng.random_range(0..=last)] ^= 1 << rng.random_range(0..8);
         Some(name.clone())
@@ -174,9 +191,7 @@ pub struct MemoryFile {
 
 impl File for MemoryFile {
     fn size(&self) -> io::Result<u64> {
-        let contents = lock(&self.inode);
-        let ends = contents.unsynced.iter().map(|(offset, bytes)| offset + bytes.len());
-        Ok(ends.fold(contents.synced.len(), usize::max) as u64)
+        Ok(lock(&self.inode).layers().map(|(offset, bytes)| offset + bytes.len()).fold(0, usize::max) as u64)
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
@@ -186,8 +201,7 @@ impl File for MemoryFile {
         }
         buffer.fill(0);
         let contents = lock(&self.inode);
-        let layers = contents.unsynced.iter().map(|(at, bytes)| (*at, bytes));
-        for (at, bytes) in [(0, &contents.synced)].into_iter().chain(layers) {
+        for (at, bytes) in contents.layers() {
             let (from, to) = (start.max(at), end.min(at + bytes.len()));
             if from < to {
                 buffer[from - start..to - start].copy_from_slice(&bytes[from - at..to - at]);
@@ -206,8 +220,12 @@ impl File for MemoryFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        drop(self.folder.change()?);
-        lock(&self.inode).settle();
-        Ok(())
+        let result = self.folder.change().map(drop);
+        let contents = &mut *lock(&self.inode);
+        match result {
+            Ok(()) => contents.settle(),
+            Err(_) => contents.cached.append(&mut contents.unsynced),
+        }
+        result
     }
 }

@@ -7,6 +7,8 @@
 //!
 //! No later record speaks for the very last sync. The witness does, and without one the disk is not vouched for.
 
+use std::collections::VecDeque;
+
 use crate::{
     Fault, File, Folder,
     format::{Kind, Record},
@@ -35,7 +37,10 @@ pub fn replay<F: Folder>(
     for number in head.segments() {
         let segment = Segment::open(folder, head.disk, number)?;
         let bytes = segment.file.read_up_to(0, segment.size)?;
-        for (_, record) in Record::scan(segment.salt, &bytes).filter(|(_, record)| record.number >= head.start.record) {
+        let mut unconfirmed = VecDeque::new();
+        for (offset, record) in
+            Record::scan(segment.salt, &bytes).filter(|(_, record)| record.number >= head.start.record)
+        {
             if record.number < next || record.synced >= next {
                 return Err(damaged(next));
             }
@@ -48,8 +53,14 @@ pub fn replay<F: Folder>(
             };
             tail = Some(Tail { run: run.ok_or_else(|| damaged(next))?, record: next, segment: number });
             next += 1;
+            while unconfirmed.pop_front_if(|(number, _)| *number <= record.synced).is_some() {}
+            unconfirmed.push_back((record.number, offset..offset + record.size()));
         }
-        // What a killed process wrote may still be only in the kernel's cache, and this run will rely on it.
+        // The last writes may be only in the kernel's cache, and this run will rely on them. If their sync failed, the
+        // kernel has given up on them, and a sync alone would succeed without writing anything.
+        for (_, span) in unconfirmed {
+            segment.file.write(span.start as u64, &bytes[span])?;
+        }
         segment.file.sync()?;
     }
     tail.ok_or_else(|| damaged(next))
