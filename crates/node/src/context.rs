@@ -17,6 +17,7 @@ use crate::{
     neighbours::Neighbours,
     observer::Observer,
     outbox::{Caller, Outbox},
+    stall::Stall,
 };
 
 /// How long a call to another node is tried before whoever made it decides afresh.
@@ -30,6 +31,7 @@ pub(crate) struct Context {
     pub now: Duration,
     pub rng: SmallRng,
     pub log: Log,
+    pub stall: Stall,
     pub outbox: Outbox,
     pub hints: Hints,
     pub neighbours: Neighbours,

@@ -24,6 +24,7 @@ mod payees;
 mod recovery;
 mod replica;
 mod snapshot;
+mod stall;
 
 pub use config::{Config, Identity, Limits};
 pub use io::{ArchiveResult, ArchiveTask, ClientId, Effect, Event, LogWrite, Now, SnapshotId, SnapshotWrite};

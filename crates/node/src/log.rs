@@ -84,6 +84,10 @@ impl Log {
         write <= self.synced
     }
 
+    pub fn last_synced(&self) -> u64 {
+        self.synced
+    }
+
     pub fn bytes(&self) -> u64 {
         self.bytes
     }

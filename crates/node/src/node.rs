@@ -5,10 +5,10 @@ use std::{
     time::Duration,
 };
 
-use ledger::Shard;
+use ledger::{GroupId, Shard};
 use rand::{SeedableRng, rngs::SmallRng};
 use routing::Calls;
-use wire::{Addr, Birth, Create, NodeStatus, Note, Packet, PeerMessage, ReplicaId};
+use wire::{Addr, Birth, Create, NodeStatus, Note, Op, Packet, PeerMessage, PeerOp, ReplicaId, Request};
 
 use crate::{
     ArchiveResult, Config, Damaged, Effect, Event, Identity, Now, Recovery,
@@ -26,6 +26,7 @@ use crate::{
     payees::Payees,
     recovery::Recovered,
     replica::Replica,
+    stall::Stall,
 };
 
 /// Ticks between rounds of gossip.
@@ -60,6 +61,7 @@ impl Node {
             now: now.elapsed,
             rng: SmallRng::seed_from_u64(config.entropy),
             log: Log::new(recovery.log_bytes),
+            stall: Stall::default(),
             outbox: Outbox::default(),
             hints: Hints::new(recovery.nodes.into_iter().chain([config.addr.clone()]), recovery.policy),
             neighbours: Neighbours::new(now),
@@ -169,6 +171,13 @@ impl Node {
         self.replicas.iter().map(|(&id, replica)| (id, replica.group.applied.index, &replica.group.shard))
     }
 
+    /// The groups in which a replica here has won an election against others, with the term. It may not serve yet.
+    pub fn victories(&self) -> impl Iterator<Item = (GroupId, u64)> {
+        let groups = self.replicas.values().map(|replica| &replica.group);
+        let led = groups.filter(|group| group.consensus.leads() && group.consensus.roster().voters.len() > 1);
+        led.map(|group| (group.id, group.consensus.term()))
+    }
+
     /// Ticks missed in a pause are not made up: a node that wakes has no cause to suspect everybody at once.
     fn tick(&mut self, now: Now) {
         let cx = &mut self.cx;
@@ -181,6 +190,7 @@ impl Node {
             }
         }
         self.ticks += 1;
+        cx.stall.tick(&cx.log, self.replicas.values().any(|replica| replica.group.consensus.is_outrun()));
 
         let leaders = || self.replicas.values().filter_map(|replica| replica.leader.as_ref());
         cx.load.ops = leaders().map(|leader| leader.ops()).sum();
@@ -219,6 +229,11 @@ impl Node {
     fn receive(&mut self, from: &Addr, message: PeerMessage) {
         let cx = &mut self.cx;
         match message {
+            PeerMessage::Raft(_)
+            | PeerMessage::Snapshot(_)
+            | PeerMessage::Create(_)
+            | PeerMessage::Request(Request { op: Op::Peer(PeerOp::Room), .. })
+                if cx.stall.silences() => {}
             PeerMessage::Raft(message) => {
                 let Some(replica) = self.replicas.get_mut(&message.to) else { return };
                 replica.group.consensus.receive(from, message, cx);

@@ -170,6 +170,9 @@ impl Replica {
         if let Some(giving) = self.group.shard.giving() {
             cx.observer.reach(giving.handoff(), crate::leader::stage(giving), cx.now);
         }
+        if cx.stall.bars_leading() {
+            crate::leader::abdicate("its own disk is stalling what the others have committed", &mut self.group, cx);
+        }
         self.abandon_silent_snapshot(cx);
         self.review_laggards(cx);
         self.review_leadership(cx);

@@ -181,8 +181,8 @@ impl Consensus {
 
     pub fn receive(&mut self, from: &Addr, envelope: RaftMessage, cx: &mut Context) {
         let Some(message) = codec::decode(&envelope) else { return };
-        // While the disk hangs, entries would pile up here. The leader sends them again.
-        if self.unsynced.len() >= MAX_UNSYNCED && !message.entries.is_empty() {
+        // While the disk hangs, writes would pile up here. Raft repeats what is lost.
+        if self.unsynced.len() >= MAX_UNSYNCED {
             return;
         }
         let raft = &self.raw.raft;

@@ -10,6 +10,9 @@ use wire::{PeerMessage, RaftEntry, RaftMessage};
 use super::{Consensus, codec};
 use crate::{context::Context, log::Record};
 
+/// Messages behind one write. Only a hung disk gathers so many, and Raft repeats what is lost.
+const MAX_WAITING: usize = 256;
+
 pub(super) struct Unsynced {
     write: u64,
     ready: u64,
@@ -55,7 +58,10 @@ impl Consensus {
             }
         }
         let committed = ready.committed_entries().iter().map(codec::encode_entry).collect();
-        self.unsynced.push_back(Unsynced { write: self.last_write, ready: ready.number(), messages: waiting });
+        let earlier = self.unsynced.pop_back_if(|last| last.write == self.last_write);
+        let mut messages = earlier.map_or_else(Vec::new, |earlier| earlier.messages);
+        messages.extend(waiting.into_iter().take(MAX_WAITING - messages.len()));
+        self.unsynced.push_back(Unsynced { write: self.last_write, ready: ready.number(), messages });
         self.raw.advance_append_async(ready);
         self.release_synced(cx);
         committed
@@ -69,6 +75,12 @@ impl Consensus {
     pub fn applied(&mut self, index: u64, cx: &Context) {
         self.raw.advance_apply_to(index);
         self.raw.mut_store().trim(index, self.replicated, cx.config.limits.tail_bytes);
+    }
+
+    /// Whether others have committed an entry that it has yet to sync.
+    pub fn is_outrun(&self) -> bool {
+        let log = &self.raw.raft.raft_log;
+        log.committed > log.persisted
     }
 
     pub(super) fn write(&mut self, entries: Vec<RaftEntry>, cx: &mut Context) {

@@ -54,7 +54,7 @@ impl Consensus {
             self.step_down_if_deserted(cx);
         }
         let raft = &mut self.raw.raft;
-        if raft.election_elapsed >= LOYALTY_TICKS && !self.vouching.may_campaign(raft) {
+        if cx.stall.silences() || raft.election_elapsed >= LOYALTY_TICKS && !self.vouching.may_campaign(raft) {
             // Forgets its leader, and starts the timeout afresh before it can run out.
             raft.become_follower(raft.term, raft::INVALID_ID);
         }

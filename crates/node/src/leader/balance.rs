@@ -46,7 +46,7 @@ pub(super) fn review(weight: u32, led_besides: u32, group: &mut Group, cx: &mut 
 }
 
 /// Hands the lead to the follower that is furthest on.
-pub(super) fn abdicate(reason: &str, group: &mut Group, cx: &mut Context) {
+pub(crate) fn abdicate(reason: &str, group: &mut Group, cx: &mut Context) {
     let consensus = &group.consensus;
     let followers = consensus.roster().voters.iter().filter(|voter| voter.replica != consensus.id());
     let fit = followers.filter(|voter| consensus.can_propose() && is_responsive(voter, group, cx));

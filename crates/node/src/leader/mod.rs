@@ -33,6 +33,7 @@ use self::{
     scaler::Scaler,
 };
 pub(crate) use self::{
+    balance::abdicate,
     giver::stage,
     repair::{invite, is_responsive},
     scaler::accounts_that_fit,
@@ -46,12 +47,8 @@ use crate::{
 /// An id dated later than this would, once forgotten, make every honest id of its payer look old.
 const FUTURE_TOLERANCE: Duration = Duration::from_secs(10);
 
-const DISK_PATIENCE: Duration = Duration::from_millis(400);
-
 pub(crate) struct Leader {
     term: u64,
-    /// The last entry applied, and since when committed entries have waited behind it.
-    applying: (u64, Duration),
     proposals: Proposals,
     /// Requests that wait for a credit to arrive.
     awaiting_credit: Vec<Ask>,
@@ -85,7 +82,6 @@ impl Leader {
         cx.outbox.note(Note::Leads { group: group.id, marker: group.shard.marker(), term, unanimous });
         Leader {
             term,
-            applying: (group.applied.index, cx.now),
             proposals: Proposals::default(),
             awaiting_credit: Vec::new(),
             courier: Courier::default(),
@@ -233,7 +229,6 @@ impl Leader {
             cx.outbox.answer(ask.caller, Answer::Retry(Unavailable::NotCredited));
         }
         self.repair.tick(group, cx);
-        self.watch_disk(group, cx);
         let led_besides = cx.load.led.saturating_sub(self.weight());
         if !self.meter.tick(group, cx) {
             return;
@@ -246,16 +241,6 @@ impl Leader {
         }
         if self.planner.is_idle(group) {
             balance::review(self.weight(), led_besides, group, cx);
-        }
-    }
-
-    /// A leader whose disk hangs still sends heartbeats, and can apply nothing. Its followers would never depose it.
-    fn watch_disk(&mut self, group: &mut Group, cx: &mut Context) {
-        let (applied, since) = self.applying;
-        if applied != group.applied.index || applied == group.consensus.promise().commit {
-            self.applying = (group.applied.index, cx.now);
-        } else if cx.now - since > DISK_PATIENCE {
-            balance::abdicate("its own disk is stalling what the others have committed", group, cx);
         }
     }
 

@@ -28,6 +28,7 @@ enum Kind {
     Garble,
     Pause,
     SlowDisk,
+    HungDisk,
     FailingDisk,
     Clock,
     Kill,
@@ -150,6 +151,7 @@ impl Nemesis {
             Kind::Garble => Fault::Garble,
             Kind::Pause => Fault::Pause { node, suspended: rng.random() },
             Kind::SlowDisk => Fault::SlowDisk { node, delay: span(rng, 5, 1000) },
+            Kind::HungDisk => Fault::HungDisk(node),
             Kind::FailingDisk => Fault::FailingDisk { node, after: rng.random_range(0..24), loses_power: rng.random() },
             Kind::Clock => {
                 let skew_ms = span(rng, 100, 100_000_000).as_millis() as i64 * pick(rng, &[-1, 1]);

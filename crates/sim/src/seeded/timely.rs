@@ -77,7 +77,10 @@ impl Timely {
         if let Some(cut) = self.power_cuts.last_mut().filter(|cut| cut.until == Time::NEVER) {
             cut.until = world.now().into();
         }
-        self.phase = Phase::Recovering;
+        // A slow write that has begun still takes its time, and is the same fault until it ends.
+        let slowness = |fault| if let Fault::SlowDisk { delay, .. } = fault { Some(delay) } else { None };
+        (self.phase, self.due) =
+            (Phase::Recovering, world.now() + world.faults().find_map(slowness).unwrap_or_default());
         world.heal_all()
     }
 
@@ -117,12 +120,14 @@ impl Timely {
     fn strike(&mut self, world: &mut World, node: usize) -> Result<(), Failure> {
         let (me, others) = (Parties::node(node), Parties::NODES.without(Parties::node(node)));
         let reboot = |node| Fault::Crash { node, loses_power: true, damage: None };
-        let faults = match self.rng.random_range(0..8) {
+        let faults = match self.rng.random_range(0..10) {
             0 | 1 => vec![Fault::Crash { node, loses_power: false, damage: None }],
             2 => vec![reboot(node)],
             3 | 4 => vec![Fault::Pause { node, suspended: self.rng.random() }],
             5 => vec![Fault::Cut { from: me, to: others, both_ways: self.rng.random() }],
             6 => vec![Fault::Cut { from: me, to: Parties::CLIENTS, both_ways: self.rng.random() }],
+            7 => vec![Fault::HungDisk(node)],
+            8 => vec![Fault::SlowDisk { node, delay: span(&mut self.rng, 1000, 4000) }],
             _ => {
                 let from = world.now().into();
                 self.power_cuts.push(Outage { prefix: Prefix::ROOT, from, until: Time::NEVER, total: true });

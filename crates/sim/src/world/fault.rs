@@ -43,6 +43,8 @@ pub enum Fault {
         node: usize,
         delay: Duration,
     },
+    /// No write or sync returns until the healing.
+    HungDisk(usize),
     /// After this many more changes the disk fails, and the node must stop at that very step.
     FailingDisk {
         node: usize,

@@ -31,6 +31,7 @@ pub struct Host {
     /// The process stopped on a disk error, and waits for the disk to be mended.
     has_failed: bool,
     is_paused: bool,
+    is_hung: bool,
     clock: Clock,
     disk_delay: Duration,
     holds: Vec<Hold>,
@@ -51,6 +52,7 @@ impl Host {
             is_harmed: false,
             has_failed: false,
             is_paused: false,
+            is_hung: false,
             clock: Clock::start(Duration::ZERO),
             disk_delay: Duration::ZERO,
             holds: Vec::new(),
@@ -60,7 +62,11 @@ impl Host {
     }
 
     pub fn next(&self) -> (Duration, Thread) {
-        self.process.as_ref().filter(|_| !self.is_paused).map_or((Duration::MAX, Thread::Node), |it| it.next())
+        match self.process.as_ref().filter(|_| !self.is_paused) {
+            Some(process) if self.is_hung => process.next_without_disk(),
+            Some(process) => process.next(),
+            None => (Duration::MAX, Thread::Node),
+        }
     }
 
     pub fn mend(&mut self) {
@@ -124,8 +130,9 @@ impl World {
             if host.process.is_none() && !is_down && !host.has_failed && !host.is_destroyed {
                 self.start(me)?;
             }
+            let is_hung = self.faults().any(|fault| fault == Fault::HungDisk(me));
             let host = &mut self.hosts[me];
-            (host.is_paused, host.disk_delay) = (is_paused, disk_delay);
+            (host.is_paused, host.is_hung, host.disk_delay) = (is_paused, is_hung, disk_delay);
             host.clock.set(self.now, if is_suspended { 0 } else { clock.0 }, clock.1);
             if host.holds != holds {
                 host.holds = holds.clone();
@@ -156,7 +163,7 @@ impl World {
         // A flipped bit can lie unread for several runs.
         host.is_harmed &= matches!(opened.standing, Standing::Vouched | Standing::Unvouched);
         (host.clock, host.holds) = (clock, Vec::new());
-        host.process = Some(Box::new(Process::new(opened, self.now)));
+        host.process = Some(Box::new(Process::new(opened, config.entropy, self.now)));
         Ok(())
     }
 
@@ -222,6 +229,10 @@ impl World {
         process.sleep(Thread::Node);
         process.wake(Thread::Node, host.clock.when(process.node.next_turn()).max(host.free_at));
         self.invariants.observe(self.now, node, process.node.shards(), &mut self.coverage)?;
+        process
+            .node
+            .victories()
+            .try_for_each(|(group, term)| self.invariants.observe_victory(group, term, process.run))?;
 
         let from = Party::Node(node);
         for effect in effects {

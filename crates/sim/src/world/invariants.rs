@@ -34,6 +34,8 @@ pub struct Invariants {
     seen: FxHashMap<(usize, ReplicaId), (GroupId, u64)>,
     digests: FxHashMap<(GroupId, u64), u64>,
     leaders: FxHashMap<(GroupId, u64), usize>,
+    /// The run of a node that won each term.
+    winners: FxHashMap<(GroupId, u64), u64>,
 }
 
 impl Invariants {
@@ -67,6 +69,14 @@ impl Invariants {
         }
         if let Some(known) = self.groups.get_mut(&group) {
             known.leader = known.leader.max(Some((term, node)));
+        }
+        Ok(())
+    }
+
+    /// Not even the same replica may win a term again: it may have forgotten what it wrote in it.
+    pub fn observe_victory(&mut self, group: GroupId, term: u64, run: u64) -> Result<(), Failure> {
+        if *self.winners.entry((group, term)).or_insert(run) != run {
+            return Err(Failure::TwoLeaders { group, term });
         }
         Ok(())
     }

@@ -170,6 +170,11 @@ impl World {
         host.process.as_ref().map_or_else(|| host.last_replicas.clone(), |process| process.node.status().replicas)
     }
 
+    /// How many writes wait for the node's disk.
+    pub fn backlog(&self, node: usize) -> usize {
+        self.hosts[node].process.as_ref().map_or(0, |process| process.backlog())
+    }
+
     /// The names in the node's folder.
     pub fn files(&self, node: usize) -> Vec<String> {
         self.hosts[node].folder.list().expect("a fake folder can always be listed")

@@ -21,6 +21,8 @@ pub enum Thread {
 
 pub struct Process {
     pub node: Node,
+    /// No other run of any node has this number.
+    pub run: u64,
     pub inbox: Vec<Event>,
     /// The replicas that it has dropped in this run.
     pub dropped: Vec<ReplicaId>,
@@ -44,10 +46,11 @@ enum LogJob {
 }
 
 impl Process {
-    pub fn new(opened: Opened<Memory, Node>, now: Duration) -> Process {
+    pub fn new(opened: Opened<Memory, Node>, run: u64, now: Duration) -> Process {
         let Opened { node, log, snapshots, .. } = opened;
         Process {
             node,
+            run,
             inbox: Vec::new(),
             due: [now, NEVER, NEVER, NEVER, NEVER],
             dropped: Vec::new(),
@@ -64,6 +67,17 @@ impl Process {
     /// The thread that runs next, and when.
     pub fn next(&self) -> (Duration, Thread) {
         self.next
+    }
+
+    /// The same, while those that wait for the disk never wake.
+    pub fn next_without_disk(&self) -> (Duration, Thread) {
+        let [node, archive] = [Thread::Node, Thread::Archive].map(|thread| (self.due[thread as usize], thread));
+        node.min(archive)
+    }
+
+    /// The writes that its threads have yet to begin.
+    pub fn backlog(&self) -> usize {
+        self.log_queue.len() + self.snapshot_queue.len()
     }
 
     pub fn wake(&mut self, thread: Thread, by: Duration) {

@@ -32,6 +32,7 @@ impl Cast {
             "leader" => vec![leader(giver)?],
             "follower" => followers.filter(is_unnamed).take(1).collect(),
             "followers" => followers.collect(),
+            "outsider" => world.nodes().filter(|node| !holds(*node, giver)).filter(is_unnamed).take(1).collect(),
             "replicas" => members(giver).collect(),
             "receiver" => vec![leader(receiver()?)?],
             "newcomer" => members(receiver()?).filter(is_unnamed).take(1).collect(),

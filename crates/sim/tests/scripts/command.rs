@@ -21,7 +21,7 @@ pub enum Command {
         split_above: Option<u32>,
     },
     /// Names the `leader`, a `follower`, the `followers` or the `replicas` of the shard that has this prefix's first
-    /// key; or the `receiver` (its leader) or a `newcomer` (a follower) in a handoff of that key.
+    /// key, or an `outsider` to it; or the `receiver` (its leader) or a `newcomer` (a follower) in a handoff of that key.
     Name(String, String, Bits),
     /// Opens and funds an account, or `count` of them, whose keys start so.
     Open {
@@ -86,10 +86,16 @@ pub enum Command {
     Trust(String),
 
     Run(Duration),
+    /// Runs to the very step at which one node sends the other a pre-vote, a request for a vote, or a vote.
+    AwaitBallot(String, String),
+    /// Runs to the very step at which a leader applies a change of members.
+    AwaitRoster,
     /// Heals every fault, and runs until nothing is left to do.
     Settle,
     /// Prints the shards, or what one node believes.
     Show(Option<String>),
+    /// Prints whether more writes wait for the node's disk than when this was last asked.
+    Backlog(String),
     /// Fails unless this many splits and merges have finished in all.
     Expect {
         #[arg(key, optional)]
@@ -113,6 +119,7 @@ pub enum Command {
     Lag(String),
     Pause(String),
     SlowDisk(String, Duration),
+    HangDisk(String),
     FailDisk(String),
     Kill(String),
     /// The machine loses power, and has it back at the healing.

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, fmt::Write};
 use client::{Ask, PayError, Reply};
 use ledger::{Handoff, Marker, Prefix, Rejection};
 use sim::{Call, World};
-use wire::{Note, Role, Stage};
+use wire::{Note, Role, Roster, Stage};
 
 #[derive(Default)]
 pub struct Story {
@@ -15,6 +15,7 @@ pub struct Story {
     /// Calls that are still to be told of, each with its name and what was last said of it.
     calls: BTreeMap<usize, (String, String)>,
     pub elections: u64,
+    pub rosters: Vec<Roster>,
 }
 
 impl Story {
@@ -25,6 +26,9 @@ impl Story {
     pub fn hear(&mut self, world: &mut World) {
         for (_, note) in world.take_notes() {
             self.elections += u64::from(matches!(note, Note::Leads { .. }));
+            if let Note::Roster { roster, .. } = &note {
+                self.rosters.push(roster.clone());
+            }
             let Note::Handoff { handoff, stage } = note else { continue };
             match self.handoffs.iter_mut().find(|(known, ..)| *known == handoff) {
                 Some((_, stages, _)) => stages.extend(Some(stage).filter(|stage| Some(stage) > stages.last())),
@@ -86,6 +90,15 @@ pub fn shards(world: &World) -> String {
     let mut markers: Vec<Marker> = world.groups().values().filter_map(|group| group.serving).collect();
     markers.sort();
     format!("served: {}\n", markers.into_iter().map(marker).collect::<Vec<_>>().join(", "))
+}
+
+pub fn roster(roster: &Roster) -> String {
+    let remark = match (roster.leaving, roster.learners.is_empty()) {
+        (Some(_), _) => ", of which one is leaving",
+        (None, false) => " and a learner",
+        (None, true) => "",
+    };
+    format!("roster: {} voters{remark}\n", roster.voters.len())
 }
 
 pub fn node(world: &World, name: &str, node: usize) -> String {

@@ -28,6 +28,7 @@ pub struct Theatre {
     /// Each with the command that made it.
     faults: Vec<(&'static str, FaultId)>,
     last_id: u128,
+    backlog: usize,
 }
 
 impl Theatre {
@@ -60,7 +61,17 @@ impl Theatre {
         world.ask(0, Ask::Issue(currency, 1_000_000_000.try_into()?))?;
         world.settle()?;
         let (story, accounts, transfers, faults) = Default::default();
-        Ok(Theatre { cast: Cast::new(&world), world, story, currency, accounts, transfers, faults, last_id: 0 })
+        Ok(Theatre {
+            cast: Cast::new(&world),
+            world,
+            story,
+            currency,
+            accounts,
+            transfers,
+            faults,
+            last_id: 0,
+            backlog: 0,
+        })
     }
 
     pub fn perform(&mut self, command: &Command) -> Result<String> {
@@ -93,6 +104,19 @@ impl Theatre {
                 }
             }
             Command::Run(span) => self.run_until(**span, |_| false)?,
+            Command::AwaitBallot(from, to) => {
+                self.await_ballot([self.cast.nodes(from)?[0], self.cast.nodes(to)?[0]])?
+            }
+            Command::AwaitRoster => {
+                let seen = self.story.rosters.len();
+                self.run_until(20 * SECOND, |theatre| theatre.story.rosters.len() > seen)?;
+                said = story::roster(self.story.rosters.get(seen).ok_or("no roster changed")?);
+            }
+            Command::Backlog(name) => {
+                let backlog = self.world.backlog(self.cast.nodes(name)?[0]);
+                let has_grown = std::mem::replace(&mut self.backlog, backlog) < backlog;
+                said = format!("{name}: {} writes wait\n", if has_grown { "more" } else { "no more" });
+            }
             Command::Settle => self.world.settle()?,
             Command::Show(None) => said = story::shards(&self.world),
             Command::Show(Some(name)) => {
@@ -144,6 +168,7 @@ impl Theatre {
             Command::SlowDisk(name, delay) => {
                 ("slow_disk", each(name, &|node| Fault::SlowDisk { node, delay: **delay })?)
             }
+            Command::HangDisk(name) => ("hang_disk", each(name, &Fault::HungDisk)?),
             Command::FailDisk(name) => {
                 ("fail_disk", each(name, &|node| Fault::FailingDisk { node, after: 1, loses_power: false })?)
             }
@@ -169,6 +194,17 @@ impl Theatre {
         let deadline = self.world.now() + patience;
         while !is_done(self) && self.world.step(deadline)? {
             self.story.hear(&mut self.world);
+        }
+        Ok(())
+    }
+
+    fn await_ballot(&mut self, ends: [usize; 2]) -> Result<()> {
+        let deadline = self.world.now() + 5 * SECOND;
+        self.world.take_ballot();
+        while self.world.take_ballot() != Some(ends) {
+            if !self.world.step(deadline)? {
+                return Err("no such ballot was sent".into());
+            }
         }
         Ok(())
     }

@@ -71,7 +71,8 @@ impl Copy {
         let mut copy = Command::new("cp");
         copy.current_dir(&original).args(["-R", "Cargo.toml", "Cargo.lock", "crates"]).arg(tree.path());
         succeed(&mut copy)?;
-        Ok(Copy { target: original.join("target/planted"), tree, threads: threads.to_string() })
+        let target = std::env::var_os("CARGO_TARGET_DIR").map_or_else(|| original.join("target"), PathBuf::from);
+        Ok(Copy { target: std::path::absolute(target)?.join("planted"), tree, threads: threads.to_string() })
     }
 
     /// A seed counts only if it passes without the bug.

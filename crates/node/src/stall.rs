@@ -1,0 +1,44 @@
+//! Notices that this node's disk has stopped answering. Only how soon a group recovers depends on this.
+//!
+//! Heartbeats wait for no disk, so Raft alone would keep such a node as a leader, and as a voter, for ever. First its
+//! leaders hand over. Then its replicas fall silent, as in a pause: they take in nothing that could pile up, and are
+//! replaced in time. The first sync to finish ends all that.
+//!
+//! The short limits count only time in which a majority elsewhere has synced what this disk has not. So a volume that
+//! is slow for every node at once starts no election.
+
+use crate::log::Log;
+
+const OUTRUN_TICKS_TO_HAND_OVER: u32 = 30;
+/// This leaves time for the handovers.
+const OUTRUN_TICKS_TO_SILENCE: u32 = 80;
+/// A node that only receives a snapshot is outrun by nobody.
+const TICKS_TO_SILENCE: u32 = 500;
+
+#[derive(Default)]
+pub(crate) struct Stall {
+    /// The last write that was synced.
+    synced: u64,
+    ticks: u32,
+    outrun_ticks: u32,
+}
+
+impl Stall {
+    /// `is_outrun`: some replica here knows an entry to be committed that it has not synced.
+    pub fn tick(&mut self, log: &Log, is_outrun: bool) {
+        if log.is_synced(log.latest()) || log.last_synced() != self.synced {
+            *self = Stall { synced: log.last_synced(), ..Stall::default() };
+        } else {
+            self.ticks = self.ticks.saturating_add(1);
+            self.outrun_ticks = self.outrun_ticks.saturating_add(is_outrun.into());
+        }
+    }
+
+    pub fn bars_leading(&self) -> bool {
+        self.outrun_ticks >= OUTRUN_TICKS_TO_HAND_OVER
+    }
+
+    pub fn silences(&self) -> bool {
+        self.outrun_ticks >= OUTRUN_TICKS_TO_SILENCE || self.ticks >= TICKS_TO_SILENCE
+    }
+}
