@@ -1,6 +1,7 @@
 //! What history costs as a ledger ages: `cargo run --release -p archive --example statements [ENTRIES]`.
 //!
-//! One shard pays, archives to a temporary folder and forgets. At a tenth of its age and at the end, it reads statements.
+//! One shard pays, archives to a temporary folder and forgets. At a tenth of its age and at the end, it reads
+//! statements and looks up old ids, on one thread.
 
 use std::time::{Duration, Instant};
 
@@ -21,6 +22,8 @@ struct Ledger {
     now: Timestamp,
     transfers: u64,
     bytes: u64,
+    /// One transfer in a thousand.
+    samples: Vec<Transfer>,
     /// On the shard's thread: paying, gathering, applying `Archived`, and finding and applying `Forget`.
     spent: [Duration; 4],
 }
@@ -36,7 +39,8 @@ async fn main() {
     let archive = Archive::new(Location::Folder(folder.path().into()), 1).unwrap();
     archive.claim().await.unwrap();
     let (shard, rng, now) = (Shard::root(GroupId(1), 14), SmallRng::seed_from_u64(1), Timestamp(1_800_000_000_000));
-    let mut ledger = Ledger { shard, archive, rng, now, transfers: 0, bytes: 0, spent: Default::default() };
+    let mut ledger =
+        Ledger { shard, archive, rng, now, transfers: 0, bytes: 0, samples: Vec::new(), spent: Default::default() };
 
     let currency = "PNY".parse().unwrap();
     ledger.apply(Command::Issue { currency, supply: Amount::MAX });
@@ -58,6 +62,8 @@ async fn main() {
         );
         ledger.read_statements("riders", 1..101, 5).await;
         ledger.read_statements("the till", TILL..TILL + 1, 100).await;
+        ledger.look_up("ids of any age", 0).await;
+        ledger.look_up("ids that were never used", 1).await;
     }
 }
 
@@ -78,6 +84,7 @@ impl Ledger {
         let id = TransferId::new(self.now, self.rng.random());
         let transfer = Transfer { id, from, to, amount: amount.try_into().unwrap() };
         self.timed(0, |ledger| ledger.apply(Command::Pay { transfer, payee: Payee::Unchecked }));
+        self.samples.extend(self.transfers.is_multiple_of(1000).then_some(transfer));
         self.transfers += 1;
         if self.transfers.is_multiple_of(TRANSFERS_A_FILE) {
             self.retire_history().await;
@@ -88,9 +95,9 @@ impl Ledger {
         let mut gathering = Gathering::default();
         self.timed(1, |ledger| while gathering.step(&ledger.shard, STEP) {});
         let file = FileId(self.rng.random());
-        self.bytes += self.archive.write(file, gathering.rows).await.unwrap();
-        for spans in gathering.steps {
-            self.timed(2, |ledger| ledger.apply(Command::Archived { file, spans }));
+        self.bytes += self.archive.write(file, gathering.contents).await.unwrap();
+        for step in gathering.steps {
+            self.timed(2, |ledger| ledger.apply(Command::Archived(file, step)));
         }
         self.now.0 += 1;
         self.timed(3, |ledger| {
@@ -108,7 +115,8 @@ impl Ledger {
             let mut from = None;
             for _ in 0..pages {
                 let start = Instant::now();
-                let (page, reads) = self.page(Question::Statement { account, limit: 20, from }).await;
+                let (found, reads) = self.find(Question::Statement { account, limit: 20, from }).await;
+                let Finding::Statement(Some(page)) = found else { panic!("{found:?}") };
                 waits.push(start.elapsed());
                 (most_reads, from) = (reads.max(most_reads), page.next);
                 if from.is_none() {
@@ -119,19 +127,31 @@ impl Ledger {
         waits.sort();
         let (count, median, longest) = (waits.len(), waits[waits.len() / 2], waits[waits.len() - 1]);
         println!(
-            "  {who}: {count} pages of 20, at most {most_reads} files each, median {median:.0?}, longest {longest:.0?}"
+            "  {who}: {count} pages of 20, at most {most_reads} reads each, median {median:.0?}, longest {longest:.0?}"
         );
     }
 
-    async fn page(&self, question: Question) -> (Page, u32) {
+    /// `spoil` is what each id is made to differ by.
+    async fn look_up(&mut self, what: &str, spoil: u128) {
+        const COUNT: u32 = 5000;
+        let (start, mut most_reads) = (Instant::now(), 0);
+        for _ in 0..COUNT {
+            let Transfer { id, from: payer, .. } = self.samples[self.rng.random_range(0..self.samples.len())];
+            let (found, reads) = self.find(Question::Outcome { payer, id: (u128::from(id) ^ spoil).into() }).await;
+            assert_eq!(found == Finding::Outcome(None), spoil != 0);
+            most_reads = most_reads.max(reads);
+        }
+        println!("  {what}: at most {most_reads} reads each, {:.0?} on average", start.elapsed() / COUNT);
+    }
+
+    async fn find(&self, question: Question) -> (Finding, u32) {
         let (mut progress, mut reads) = (self.shard.search(question).unwrap(), 0);
         loop {
             match progress.unwrap() {
-                Progress::Found(Finding::Statement(Some(page))) => return (page, reads),
-                Progress::Found(other) => panic!("{other:?}"),
+                Progress::Found(finding) => return (finding, reads),
                 Progress::Unfinished(search) => {
-                    let (file, prefix) = search.wants();
-                    (progress, reads) = (search.absorb(self.archive.read(file, prefix).await.unwrap()), reads + 1);
+                    let (file, wanted) = search.wants();
+                    (progress, reads) = (search.absorb(self.archive.read(file, wanted).await.unwrap()), reads + 1);
                 }
             }
         }

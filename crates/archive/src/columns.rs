@@ -1,9 +1,11 @@
 //! Rows as Parquet columns. Analysts read these names, so they can be added to but never changed.
 
-use std::num::NonZeroU64;
+use std::{num::NonZeroU64, ops::Range};
 
 use bytes::Bytes;
-use ledger::{Entry, Fact, FileId, Key, Link, ReceiptId, Record, Rejection, Row, Stream, Timestamp, Transfer};
+use ledger::{
+    AccountId, Entry, Fact, FileId, Key, ReceiptId, Record, Rejection, Row, Rows, Stream, Timestamp, Transfer,
+};
 use parquet::{
     basic::{Compression, Encoding, ZstdLevel},
     column::reader::ColumnReader,
@@ -28,8 +30,12 @@ pub const SCHEMA: &str = "message history {
     optional int64 receipt_stream (INTEGER(64,false));
     optional int64 receipt_number;
     optional int64 previous_file (INTEGER(64,false));
-    optional int64 previous_newest;
 }";
+
+/// The places in the schema of the columns by which rows are found.
+const ACCOUNT: usize = 0;
+const SEQUENCE: usize = 2;
+const TRANSFER: usize = 6;
 
 pub fn properties() -> WriterProperties {
     let mut properties = WriterProperties::builder()
@@ -42,7 +48,7 @@ pub fn properties() -> WriterProperties {
     for few_values in ["kind", "currency", "receipt_stream", "previous_file"] {
         properties = properties.set_column_dictionary_enabled(few_values.into(), true);
     }
-    for number in ["sequence", "amount", "balance", "time", "receipt_number", "previous_newest"] {
+    for number in ["sequence", "amount", "balance", "time", "receipt_number"] {
         properties = properties.set_column_encoding(number.into(), Encoding::DELTA_BINARY_PACKED);
     }
     properties.build()
@@ -92,8 +98,7 @@ pub fn write(group: &mut SerializedRowGroupWriter<Vec<u8>>, rows: &[Row]) -> Res
     write_numbers(group, records().map(|it| Some(it.at.0)))?;
     write_numbers(group, records().map(|it| Some(receipt(it)?.stream.0.0)))?;
     write_numbers(group, records().map(|it| Some(receipt(it)?.number)))?;
-    write_numbers(group, rows.iter().map(|row| Some(row.previous?.file.0.get())))?;
-    write_numbers(group, rows.iter().map(|row| Some(row.previous?.newest.0)))
+    write_numbers(group, rows.iter().map(|row| Some(row.previous?.0.get())))
 }
 
 fn write_ids(group: &mut SerializedRowGroupWriter<Vec<u8>>, ids: impl Iterator<Item = u128>) -> Result<()> {
@@ -117,13 +122,29 @@ fn write_column<T: DataType>(
     column.close()
 }
 
-/// Reads one row group, and gives the rows whose account's key is wanted.
+/// Reads the wanted rows of one row group. `column` opens a column by its place in the schema.
+///
+/// Two columns are enough to find them, and of the others only those rows are decoded.
 pub fn read(
-    columns: impl Iterator<Item = Result<ColumnReader>>,
+    column: impl Fn(usize) -> Result<ColumnReader>,
     rows: usize,
-    is_wanted: impl Fn(Key) -> bool,
+    account: AccountId,
+    which: Rows,
 ) -> Result<Vec<Row>> {
-    let mut reader = Reader { columns, rows };
+    let reader = |next, rows| Reader { column: &column, next, rows };
+    let own = reader(ACCOUNT, 0..rows).narrow(Reader::ids, |id| AccountId::from(id) == account)?;
+    let Some(own) = own else { return Ok(Vec::new()) };
+    let near = match which {
+        Rows::Outcome(wanted) => reader(TRANSFER, own).narrow(Reader::ids, |id| id == u128::from(wanted))?,
+        Rows::Entries(first, last) => reader(SEQUENCE, own)
+            .narrow(Reader::numbers, |sequence| sequence.is_some_and(|it| (first..=last).contains(&it)))?,
+    };
+    let mut rows = near.map_or(Ok(Vec::new()), |near| decode(reader(ACCOUNT, near)))?;
+    rows.retain(|row| which.include(&row.record));
+    Ok(rows)
+}
+
+fn decode(mut reader: Reader) -> Result<Vec<Row>> {
     let accounts = reader.ids()?;
     let kinds = reader.column::<ByteArrayType>()?;
     let sequences = reader.numbers()?;
@@ -131,8 +152,7 @@ pub fn read(
     let balances = reader.numbers()?;
     let currencies = reader.column::<ByteArrayType>()?;
     let (transfers, counterparties, times) = (reader.ids()?, reader.ids()?, reader.numbers()?);
-    let (streams, numbers) = (reader.numbers()?, reader.numbers()?);
-    let (files, newests) = (reader.numbers()?, reader.numbers()?);
+    let (streams, numbers, files) = (reader.numbers()?, reader.numbers()?, reader.numbers()?);
 
     let row = |at: usize| {
         let (sequence, balance) = (sequences[at], balances[at]);
@@ -156,22 +176,30 @@ pub fn read(
         let (account, other, amount) = (accounts[at].into(), counterparties[at].into(), amounts[at]?);
         let (from, to) = if amount < 0 { (account, other) } else { (other, account) };
         let transfer = Transfer { id: transfers[at].into(), from, to, amount: amount.unsigned_abs().try_into().ok()? };
-        let previous = match files[at] {
-            Some(file) => Some(Link { file: FileId(NonZeroU64::new(file)?), newest: Timestamp(newests[at]?) }),
-            None => None,
-        };
+        let previous = files[at].and_then(NonZeroU64::new).map(FileId);
         Some(Row { record: Record { at: Timestamp(times[at]?), transfer, fact }, previous })
     };
-    let wanted = (0..rows).filter(|&at| is_wanted(ledger::AccountId::from(accounts[at]).key()));
-    wanted.map(row).collect::<Option<_>>().ok_or_else(|| malformed("a row makes no sense"))
+    (0..accounts.len()).map(row).collect::<Option<_>>().ok_or_else(|| malformed("a row makes no sense"))
 }
 
-struct Reader<I> {
-    columns: I,
-    rows: usize,
+/// Reads the same rows of one column after another.
+struct Reader<'a> {
+    column: &'a dyn Fn(usize) -> Result<ColumnReader>,
+    next: usize,
+    rows: Range<usize>,
 }
 
-impl<I: Iterator<Item = Result<ColumnReader>>> Reader<I> {
+impl Reader<'_> {
+    /// From the first row whose cell is wanted to the last, if there is one.
+    fn narrow<T: Copy>(
+        mut self,
+        cells: fn(&mut Self) -> Result<Vec<T>>,
+        is_wanted: impl Fn(T) -> bool,
+    ) -> Result<Option<Range<usize>>> {
+        let wanted = cells(&mut self)?.into_iter().zip(self.rows).filter(|&(cell, _)| is_wanted(cell));
+        Ok(wanted.map(|(_, at)| at..at + 1).reduce(|first, last| first.start..last.end))
+    }
+
     fn ids(&mut self) -> Result<Vec<u128>> {
         let id = |cell: Option<FixedLenByteArray>| Some(u128::from_be_bytes(cell?.data().try_into().ok()?));
         let ids: Option<_> = self.column::<FixedLenByteArrayType>()?.into_iter().map(id).collect();
@@ -183,14 +211,16 @@ impl<I: Iterator<Item = Result<ColumnReader>>> Reader<I> {
     }
 
     fn column<T: DataType>(&mut self) -> Result<Vec<Option<T::T>>> {
-        let column = self.columns.next().transpose()?.and_then(T::get_column_reader);
-        let mut column = column.ok_or_else(|| malformed("a column is missing"))?;
+        let column = T::get_column_reader((self.column)(self.next)?);
+        let mut column = column.ok_or_else(|| malformed("a column has another type"))?;
+        self.next += 1;
         let (mut present, mut values) = (Vec::new(), Vec::new());
-        if column.read_records(self.rows, Some(&mut present), None, &mut values)?.0 != self.rows {
+        let skipped = column.skip_records(self.rows.start)?;
+        if skipped + column.read_records(self.rows.len(), Some(&mut present), None, &mut values)?.0 != self.rows.end {
             return Err(malformed("a column is short"));
         }
         // A required column has no levels.
-        present.resize(self.rows, 1);
+        present.resize(self.rows.len(), 1);
         let mut values = values.into_iter();
         Ok(present.into_iter().map(|present| if present == 1 { values.next() } else { None }).collect())
     }

@@ -1,19 +1,19 @@
-//! One file. Its rows are sorted by their account's key and cut into small row groups, so those of any account or
-//! prefix lie in one span of bytes.
+//! One file. Its rows are sorted by their account's key and cut into small row groups, so those of any account lie in
+//! one span of bytes.
 //!
-//! It is plain Parquet, with two additions that other readers ignore. The footer lists each row group's keys and
-//! checksum, which spares a column of keys. And the four bytes before the footer are the footer's checksum, so
-//! nothing is parsed or believed before it has been checked.
+//! It is plain Parquet, with additions that other readers ignore. The forks follow the last row group, in blocks. The
+//! footer lists the keys, place and checksum of each group and block, which spares a column of keys. And the four bytes
+//! before the footer are the footer's checksum, so nothing is parsed or believed before it has been checked.
 
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use ledger::{Key, Prefix, Row};
+use ledger::{Contents, Excerpt, Key, Link, Row, Wanted};
 use parquet::{
     column::reader::get_column_reader,
-    errors::Result,
+    errors::{ParquetError, Result},
     file::{
-        metadata::{KeyValue, ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData},
+        metadata::{KeyValue, ParquetMetaData, ParquetMetaDataReader},
         reader::{ChunkReader, Length},
         serialized_reader::SerializedPageReader,
         writer::SerializedFileWriter,
@@ -23,58 +23,66 @@ use parquet::{
 
 use crate::columns::{self, malformed};
 
-/// What a look-up reads and decodes: 400 KB at most. Smaller groups compress worse.
-const GROUP_ROWS: usize = 8192;
+/// What a look-up reads: 200 KB at most. Smaller groups compress worse.
+const GROUP_ROWS: usize = 4096;
+const BLOCK_FORKS: usize = 128;
 
-/// The key of the index in the footer. Its number is the format's version.
-const INDEX: &str = "pennyrail.index.1";
+/// The keys of the two indexes in the footer. The number is the format's version.
+const GROUPS: &str = "pennyrail.groups.2";
+const BLOCKS: &str = "pennyrail.forks.2";
 
 /// The footer's length, and "PAR1".
 const TRAILER: usize = 8;
 const CHECKSUM: usize = 4;
 
-pub fn encode(mut rows: Vec<Row>) -> Bytes {
+pub fn encode(Contents { mut rows, forks }: Contents) -> Bytes {
     rows.sort_by_cached_key(|Row { record, .. }| {
         let sequence = columns::state(record).map(|(sequence, _)| sequence);
         (record.account().key(), record.account(), sequence, record.entry().is_none(), record.transfer.id)
     });
-    let mut file = write(&rows).expect("rows fit the schema, and memory takes any write");
+    let mut file = write(&rows, &Vec::from_iter(forks)).expect("rows fit the schema, and memory takes any write");
     let footer = file.len() + CHECKSUM - Footer::size(&file).expect("a file has a footer") as usize;
     file.splice(footer..footer, crc32fast::hash(&file[footer..]).to_le_bytes());
     file.into()
 }
 
-fn write(rows: &[Row]) -> Result<Vec<u8>> {
+fn write(rows: &[Row], forks: &[(Key, Vec<Link>)]) -> Result<Vec<u8>> {
     let schema = parse_message_type(columns::SCHEMA)?;
     let mut writer = SerializedFileWriter::new(Vec::new(), schema.into(), columns::properties().into())?;
-    let mut index = Vec::new();
+    let (mut groups, mut blocks) = (Vec::new(), Vec::new());
+    let describe = |writer: &mut SerializedFileWriter<Vec<u8>>, [first, last]: [Key; 2], start: usize| {
+        writer.flush()?;
+        let (end, checksum) = (writer.bytes_written(), crc32fast::hash(&writer.inner()[start..]));
+        Ok::<_, ParquetError>(format!("{first}-{last}-{start:x}-{end:x}-{checksum:x}"))
+    };
     for rows in rows.chunks(GROUP_ROWS) {
+        let start = writer.bytes_written();
         let mut group = writer.next_row_group()?;
         columns::write(&mut group, rows)?;
-        let span = span(&*group.close()?);
-        writer.flush()?;
-        let checksum = crc32fast::hash(&writer.inner()[span.start as usize..span.end as usize]);
-        let [first, last] = [0, rows.len() - 1].map(|at| rows[at].record.account().key());
-        index.push(format!("{first}-{last}-{checksum:08x}"));
+        group.close()?;
+        groups.push(describe(&mut writer, [0, rows.len() - 1].map(|at| rows[at].record.account().key()), start)?);
     }
-    writer.append_key_value_metadata(KeyValue::new(INDEX.into(), index.join(" ")));
+    for forks in forks.chunks(BLOCK_FORKS) {
+        let start = writer.bytes_written();
+        writer.write_all(&zstd::bulk::compress(&postcard::to_stdvec(forks).expect("links can be encoded"), 3)?)?;
+        blocks.push(describe(&mut writer, [0, forks.len() - 1].map(|at| forks[at].0), start)?);
+    }
+    writer.append_key_value_metadata(KeyValue::new(GROUPS.into(), groups.join(" ")));
+    writer.append_key_value_metadata(KeyValue::new(BLOCKS.into(), blocks.join(" ")));
     writer.into_inner()
-}
-
-/// A row group's columns lie side by side.
-fn span(group: &RowGroupMetaData) -> Range<u64> {
-    let start = group.columns().first().map_or(0, |column| column.byte_range().0);
-    start..start + group.compressed_size() as u64
 }
 
 pub struct Footer {
     metadata: ParquetMetaData,
-    index: Vec<Indexed>,
+    groups: Vec<Indexed>,
+    blocks: Vec<Indexed>,
 }
 
+/// A row group, or a block of forks.
 struct Indexed {
     first: Key,
     last: Key,
+    span: Range<u64>,
     checksum: u32,
 }
 
@@ -96,45 +104,66 @@ impl Footer {
             return Err(malformed("its footer fails its checksum"));
         }
         let metadata = ParquetMetaDataReader::decode_metadata(&footer[..footer.len() - TRAILER])?;
-        let index = index(&metadata).filter(|index| index.len() == metadata.num_row_groups());
-        Ok(Footer { index: index.ok_or_else(|| malformed("it has no index that this version can read"))?, metadata })
+        let groups = index(&metadata, GROUPS).filter(|groups| groups.len() == metadata.num_row_groups());
+        let indexes = groups.zip(index(&metadata, BLOCKS));
+        let (groups, blocks) = indexes.ok_or_else(|| malformed("it has no index that this version can read"))?;
+        Ok(Footer { metadata, groups, blocks })
     }
 
-    fn groups(&self, prefix: Prefix) -> impl Iterator<Item = (&RowGroupMetaData, &Indexed)> {
-        let groups = self.metadata.row_groups().iter().zip(&self.index);
-        groups.filter(move |(_, keys)| keys.first <= prefix.last() && prefix.first() <= keys.last)
+    pub fn memory(&self) -> usize {
+        self.metadata.memory_size()
     }
 
-    /// The bytes that hold all rows under `prefix`, if there can be any.
-    pub fn span(&self, prefix: Prefix) -> Option<Range<u64>> {
-        self.groups(prefix).map(|(group, _)| span(group)).reduce(|first, last| first.start..last.end)
+    /// The groups or blocks that may hold it, with their numbers.
+    fn holders(&self, wanted: Wanted) -> impl Iterator<Item = (usize, &Indexed)> {
+        let (index, key) = match wanted {
+            Wanted::Fork(bucket) => (&self.blocks, bucket),
+            Wanted::Rows(account, _) => (&self.groups, account.key()),
+        };
+        index.iter().enumerate().filter(move |(_, holder)| (holder.first..=holder.last).contains(&key))
     }
 
-    /// `bytes` start where the prefix's span does.
-    pub fn decode(&self, prefix: Prefix, bytes: Bytes) -> Result<Vec<Row>> {
-        let part = Arc::new(Part { start: self.span(prefix).map_or(0, |span| span.start), bytes });
-        let mut rows = Vec::new();
-        for (group, indexed) in self.groups(prefix) {
-            let (span, count) = (span(group), group.num_rows() as usize);
-            if crc32fast::hash(&part.get_bytes(span.start, (span.end - span.start) as usize)?) != indexed.checksum {
-                return Err(malformed("a row group fails its checksum"));
+    /// The bytes that `decode` needs, if it needs any.
+    pub fn span(&self, wanted: Wanted) -> Option<Range<u64>> {
+        self.holders(wanted).map(|(_, holder)| holder.span.clone()).reduce(|first, last| first.start..last.end)
+    }
+
+    pub fn decode(&self, wanted: Wanted, bytes: Bytes) -> Result<Excerpt> {
+        let part = Arc::new(Part { start: self.span(wanted).map_or(0, |span| span.start), bytes });
+        let (mut rows, mut fork) = (Vec::new(), Vec::new());
+        for (number, Indexed { span, checksum, .. }) in self.holders(wanted) {
+            let bytes = part.get_bytes(span.start, (span.end - span.start) as usize)?;
+            if crc32fast::hash(&bytes) != *checksum {
+                return Err(malformed("a part of it fails its checksum"));
             }
-            let columns = group.columns().iter().map(|column| {
-                let pages = SerializedPageReader::new(part.clone(), column, count, None)?;
-                Ok(get_column_reader(column.column_descr_ptr(), Box::new(pages)))
-            });
-            rows.extend(columns::read(columns, count, |key| prefix.contains(key))?);
+            match wanted {
+                Wanted::Fork(bucket) => {
+                    let block = postcard::from_bytes::<Vec<(Key, Vec<Link>)>>(&zstd::decode_all(&bytes[..])?);
+                    let block = block.map_err(|_| malformed("its forks make no sense"))?;
+                    fork.extend(block.into_iter().filter(|(key, _)| *key == bucket).flat_map(|(_, links)| links));
+                }
+                Wanted::Rows(account, which) => {
+                    let group = self.metadata.row_group(number);
+                    let count = group.num_rows() as usize;
+                    let column = |at: usize| {
+                        let column = group.columns().get(at).ok_or_else(|| malformed("a column is missing"))?;
+                        let pages = SerializedPageReader::new(part.clone(), column, count, None)?;
+                        Ok(get_column_reader(column.column_descr_ptr(), Box::new(pages)))
+                    };
+                    rows.extend(columns::read(column, count, account, which)?);
+                }
+            }
         }
-        Ok(rows)
+        Ok(if matches!(wanted, Wanted::Fork(_)) { Excerpt::Fork(fork) } else { Excerpt::Rows(rows) })
     }
 }
 
-fn index(metadata: &ParquetMetaData) -> Option<Vec<Indexed>> {
-    let pair = metadata.file_metadata().key_value_metadata()?.iter().find(|pair| pair.key == INDEX)?;
+fn index(metadata: &ParquetMetaData, name: &str) -> Option<Vec<Indexed>> {
+    let pair = metadata.file_metadata().key_value_metadata()?.iter().find(|pair| pair.key == name)?;
     let indexed = |text: &str| {
-        let mut numbers = text.split('-').map(|hex| u64::from_str_radix(hex, 16).ok());
-        let (first, last, checksum) = (numbers.next()??, numbers.next()??, numbers.next()??);
-        Some(Indexed { first: Key(first), last: Key(last), checksum: checksum.try_into().ok()? })
+        let numbers: Option<Vec<_>> = text.split('-').map(|hex| u64::from_str_radix(hex, 16).ok()).collect();
+        let [first, last, start, end, checksum] = numbers?.try_into().ok()?;
+        Some(Indexed { first: Key(first), last: Key(last), span: start..end, checksum: checksum.try_into().ok()? })
     };
     pair.value.as_deref()?.split_whitespace().map(indexed).collect()
 }

@@ -11,8 +11,9 @@ mod location;
 use std::{ffi::OsString, sync::Arc};
 
 use bytes::Bytes;
-use ledger::{FileId, Prefix, Row};
+use ledger::{Contents, Excerpt, FileId, Wanted};
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, path::Path};
+use quick_cache::{Weighter, sync::Cache};
 
 use crate::file::Footer;
 pub use crate::location::Location;
@@ -21,7 +22,10 @@ pub use crate::location::Location;
 const OWNER: &str = "cluster";
 
 /// Bytes read from the end of a file in the hope that they hold its footer: enough for 400,000 rows.
-const TAIL: u64 = 64 << 10;
+const TAIL: u64 = 128 << 10;
+
+/// Memory for the footers of the files that were read lately: those of 100 full files, or thousands of small ones.
+const FOOTER_BYTES: u64 = 32 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -44,12 +48,22 @@ pub enum Error {
     Folder(#[from] std::io::Error),
 }
 
-/// One cluster's archive. Clones share their connections.
+/// One cluster's archive. Clones share their connections and their cache.
 #[derive(Clone)]
 pub struct Archive {
     store: Arc<dyn ObjectStore>,
     location: Location,
     owner: Bytes,
+    footers: Arc<Cache<FileId, Arc<Footer>, ByMemory>>,
+}
+
+#[derive(Clone)]
+struct ByMemory;
+
+impl Weighter<FileId, Arc<Footer>> for ByMemory {
+    fn weight(&self, _: &FileId, footer: &Arc<Footer>) -> u64 {
+        footer.memory() as u64
+    }
 }
 
 impl Archive {
@@ -65,7 +79,8 @@ impl Archive {
         cluster: u64,
         variables: impl IntoIterator<Item = (String, String)>,
     ) -> Result<Archive, Error> {
-        Ok(Archive { store: location.connect(variables)?, location, owner: format!("{cluster:016x}\n").into() })
+        let (store, owner) = (location.connect(variables)?, format!("{cluster:016x}\n").into());
+        Ok(Archive { store, location, owner, footers: Cache::with_weighter(256, FOOTER_BYTES, ByMemory).into() })
     }
 
     /// Marks the archive as this cluster's. Only founding does this, so that a node with a folder of its own
@@ -85,40 +100,38 @@ impl Archive {
         }
     }
 
-    /// Writes a new file, and gives its size. It is safe to repeat with the same rows.
-    pub async fn write(&self, id: FileId, rows: Vec<Row>) -> Result<u64, Error> {
-        let contents = compute(|| file::encode(rows)).await;
+    /// Writes a new file, and gives its size. It is safe to repeat with the same contents.
+    pub async fn write(&self, id: FileId, contents: Contents) -> Result<u64, Error> {
+        let contents = compute(|| file::encode(contents)).await;
         let size = contents.len() as u64;
         // A shared folder that was unmounted since the start looks just like an empty one.
         self.verify().await?;
         self.create(&path(id), contents).await?.then_some(size).ok_or(Error::Taken(id))
     }
 
-    /// The file's rows whose account's key is under `prefix`, each account's oldest first.
-    /// However big the file, this takes four requests at most.
-    pub async fn read(&self, id: FileId, prefix: Prefix) -> Result<Vec<Row>, Error> {
-        let damaged = |error: parquet::errors::ParquetError| Error::Damaged(id, error.to_string());
-        let failed = |error| match error {
-            object_store::Error::NotFound { .. } => Error::Missing(id),
-            error => Error::Unreachable(error),
+    /// However big the file, this takes one request, and three more at most if it has not been read lately.
+    /// It decodes on the caller's thread, for some hundreds of microseconds.
+    pub async fn read(&self, id: FileId, wanted: Wanted) -> Result<Excerpt, Error> {
+        let footer = self.footers.get_or_insert_async(&id, self.footer(id)).await?;
+        let bytes = match footer.span(wanted) {
+            Some(span) => self.store.get_range(&path(id), span).await.map_err(failed(id))?,
+            None => Bytes::new(),
         };
-        let path = path(id);
-        let get = async |range| self.store.get_range(&path, range).await.map_err(failed);
+        footer.decode(wanted, bytes).map_err(damaged(id))
+    }
 
+    async fn footer(&self, id: FileId) -> Result<Arc<Footer>, Error> {
+        let path = path(id);
         // Not every server can give "the last n bytes" of a shorter object, so ask for its size.
-        let size = self.store.head(&path).await.map_err(failed)?.size;
-        let mut tail = get(size.saturating_sub(TAIL)..size).await?;
-        let wanted = Footer::size(&tail).map_err(damaged)?;
+        let size = self.store.head(&path).await.map_err(failed(id))?.size;
+        let last =
+            async |bytes| self.store.get_range(&path, size.saturating_sub(bytes)..size).await.map_err(failed(id));
+        let mut tail = last(TAIL).await?;
+        let wanted = Footer::size(&tail).map_err(damaged(id))?;
         if wanted > tail.len() as u64 {
-            tail = get(size.saturating_sub(wanted)..size).await?;
+            tail = last(wanted).await?;
         }
-        let footer = Footer::parse(&tail).map_err(damaged)?;
-        let Some(span) = footer.span(prefix) else { return Ok(Vec::new()) };
-        let bytes = match span.start.checked_sub(size - tail.len() as u64) {
-            Some(offset) => tail.slice(offset as usize..),
-            None => get(span).await?,
-        };
-        compute(move || footer.decode(prefix, bytes)).await.map_err(damaged)
+        Footer::parse(&tail).map(Arc::new).map_err(damaged(id))
     }
 
     async fn get(&self, path: &Path) -> object_store::Result<Bytes> {
@@ -132,6 +145,17 @@ impl Archive {
             result => result.map(|_| true),
         }
     }
+}
+
+fn failed(id: FileId) -> impl Fn(object_store::Error) -> Error {
+    move |error| match error {
+        object_store::Error::NotFound { .. } => Error::Missing(id),
+        error => Error::Unreachable(error),
+    }
+}
+
+fn damaged(id: FileId) -> impl Fn(parquet::errors::ParquetError) -> Error {
+    move |error| Error::Damaged(id, error.to_string())
 }
 
 /// In 256 folders, so that none grows too long to list.

@@ -10,7 +10,7 @@ use crate::{Problem, Segment, parse, problem::MEDIA_TYPE, view};
 
 /// List an account's entries
 ///
-/// Newest first, starting with the very latest. A page may be short and still have a `next`.
+/// Newest first, starting with the very latest. A page of over 63 may be short and still have a `next`.
 #[utoipa::path(
     get, path = "/v1/accounts/{id}/entries",
     params(

@@ -4,7 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, AccountId, Amount, Currency, Delivery, FileId, Handoff, Marker, Outcome, Prefix, Span, Stream, Transfer,
+    Account, AccountId, Amount, Currency, Delivery, FileId, Gathered, Handoff, Marker, Outcome, Prefix, Span, Stream,
+    Transfer,
 };
 
 /// Any command may be applied late, twice, or in the wrong group: it is then refused, and changes nothing.
@@ -34,11 +35,8 @@ pub enum Command {
     Handoff(Step),
     /// Takes the audit's cut of this number, unless it has been taken.
     Cut(u64),
-    /// This file is durable, and holds the rows of these spans.
-    Archived {
-        file: FileId,
-        spans: Vec<Span>,
-    },
+    /// This file is durable, and holds this.
+    Archived(FileId, Gathered),
     /// Drops archived records, and raises their payers' floors.
     Forget(Vec<Span>),
 }

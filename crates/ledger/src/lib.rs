@@ -27,8 +27,8 @@ pub use currency::Currency;
 pub use cut::{Cut, Total, audit};
 pub use handoff::{Giving, Taking};
 pub use history::{
-    Bookmark, Entry, Fact, FileId, Finding, Forgetting, Gathering, Link, Page, Progress, Question, Record, Row, Search,
-    Span,
+    Bookmark, Contents, Entry, Excerpt, Fact, FileId, Finding, Fold, Forgetting, Gathered, Gathering, Link, Page,
+    Progress, Question, Record, Row, Rows, Search, Span, Wanted,
 };
 pub use key::{Key, Prefix};
 pub use marker::{Epoch, GroupId, Handoff, Marker, Receiver};

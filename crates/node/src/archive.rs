@@ -8,13 +8,13 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use ledger::{Finding, Invalid, Outcome, Progress, Question, Rejection, Row, Search, Shard};
+use ledger::{Excerpt, Finding, Invalid, Outcome, Progress, Question, Rejection, Search, Shard};
 use wire::{Answer, Op, Unavailable};
 
 use crate::{ArchiveTask, Effect, context::Context, dispatch::Ask};
 
 /// Searches that are under way, or whose findings are kept.
-const MOST_SEARCHES: usize = 256;
+const MOST_SEARCHES: usize = 1024;
 /// A search that nobody has asked after for this long is dropped.
 const INTEREST: Duration = Duration::from_secs(30);
 /// So is a finding. Callers retry sooner.
@@ -52,7 +52,7 @@ enum Job {
 #[derive(Clone, Copy)]
 enum Failure {
     Unreadable,
-    /// The rows were not what the link or the bookmark promised.
+    /// The file did not have what the link or the bookmark promised.
     Broken(Invalid),
 }
 
@@ -122,9 +122,9 @@ impl Context {
         }
     }
 
-    pub fn archive_read(&mut self, question: Question, rows: Option<Vec<Row>>) {
+    pub fn archive_read(&mut self, question: Question, excerpt: Option<Excerpt>) {
         let Some(Job::Reading { search, asks, asked }) = self.archive.searches.remove(&question) else { return };
-        let finding = match rows.map(|rows| search.absorb(rows)) {
+        let finding = match excerpt.map(|excerpt| search.absorb(excerpt)) {
             None => Err(Failure::Unreadable),
             Some(Err(invalid)) => Err(Failure::Broken(invalid)),
             Some(Ok(Progress::Found(finding))) => Ok(finding),
@@ -139,8 +139,8 @@ impl Context {
     }
 
     fn read_for(&mut self, search: Search, asks: Vec<Ask>, asked: Duration) {
-        let (question, (file, prefix)) = (search.question(), search.wants());
-        self.use_archive(ArchiveTask::Read { question, file, prefix });
+        let (question, (file, wanted)) = (search.question(), search.wants());
+        self.use_archive(ArchiveTask::Read { question, file, wanted });
         self.archive.searches.insert(question, Job::Reading { search, asks, asked });
     }
 

@@ -3,7 +3,7 @@
 use std::{any::Any, time::Duration};
 
 use bytes::Bytes;
-use ledger::{FileId, Prefix, Question, Row, Timestamp};
+use ledger::{Contents, Excerpt, FileId, Question, Timestamp, Wanted};
 use serde::{Deserialize, Serialize};
 use wire::{Addr, ClusterId, Hold, Note, Packet, Request, Response};
 
@@ -83,13 +83,13 @@ pub enum ArchiveTask {
     Check,
     Write {
         file: FileId,
-        rows: Vec<Row>,
+        contents: Contents,
     },
-    /// The file's rows under the prefix, for the search with this question.
+    /// A part of the file, for the search with this question.
     Read {
         question: Question,
         file: FileId,
-        prefix: Prefix,
+        wanted: Wanted,
     },
 }
 
@@ -100,5 +100,5 @@ pub enum ArchiveResult {
     /// `Ok` only once the file is durable. After an error it may or may not exist.
     Written(FileId, Result<(), String>),
     /// None if the file could not be read.
-    Read(Question, Option<Vec<Row>>),
+    Read(Question, Option<Excerpt>),
 }

@@ -209,7 +209,7 @@ impl Node {
                 leaders.for_each(|leader| leader.file_written(file, result.is_ok()));
                 result.unwrap_or_else(|reason| self.cx.archive_write_failed(reason));
             }
-            ArchiveResult::Read(question, rows) => self.cx.archive_read(question, rows),
+            ArchiveResult::Read(question, excerpt) => self.cx.archive_read(question, excerpt),
         }
     }
 

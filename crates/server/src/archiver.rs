@@ -1,5 +1,8 @@
 //! The threads that wait for the archive. Whatever happens to a task, the node hears how it ended, and it has only a
 //! few open at a time.
+//!
+//! Anybody who may pay can cause searches. So they have threads of their own, which give way to all others, and
+//! can hold up neither payments nor archiving.
 
 use std::{
     io,
@@ -9,7 +12,10 @@ use std::{
 
 use archive::{Archive, Location};
 use node::{ArchiveResult, ArchiveTask, Event};
-use tokio::{runtime::Runtime, time::timeout};
+use tokio::{
+    runtime::{Builder, Runtime},
+    time::timeout,
+};
 use wire::ClusterId;
 
 use crate::inbox::{Message, Postbox};
@@ -19,8 +25,16 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 const QUIET: Duration = Duration::from_secs(10);
 /// For compression and local files.
 const BLOCKING_THREADS: usize = 8;
+/// Searches decode on one thread for this many cores, and on four at most.
+const CORES_A_SEARCHER: usize = 4;
 
 pub struct Archiver {
+    writing: Crew,
+    searching: Crew,
+}
+
+/// Threads with their own connections to the archive.
+struct Crew {
     /// Never shut down: that would wait for a folder that hangs.
     runtime: &'static Runtime,
     link: Arc<Link>,
@@ -54,20 +68,44 @@ impl ArchivePlace {
 
     /// Part of founding.
     pub(crate) fn claim(&self, cluster: ClusterId) -> anyhow::Result<()> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let runtime = Builder::new_current_thread().enable_all().build()?;
         Ok(runtime.block_on(async { self.connect(cluster)?.claim().await })?)
     }
 }
 
 impl Archiver {
     pub fn spawn(place: ArchivePlace, postbox: Postbox) -> io::Result<Archiver> {
-        let mut runtime = tokio::runtime::Builder::new_multi_thread();
-        runtime.thread_name("archive").worker_threads(1).max_blocking_threads(BLOCKING_THREADS).enable_all();
-        let link = Arc::new(Link { place, archive: OnceLock::new(), postbox, quiet_until: Instant::now().into() });
-        Ok(Archiver { runtime: Box::leak(Box::new(runtime.build()?)), link })
+        let [mut writing, mut searching] = [(); 2].map(|()| Builder::new_multi_thread());
+        let searchers = (std::thread::available_parallelism()?.get() / CORES_A_SEARCHER).clamp(1, 4);
+        writing.thread_name("archive").worker_threads(1);
+        searching.thread_name("search").worker_threads(searchers).on_thread_start(give_way);
+        Ok(Archiver {
+            writing: Crew::spawn(writing, place.clone(), postbox.clone())?,
+            searching: Crew::spawn(searching, place, postbox)?,
+        })
     }
 
     pub fn start(&self, cluster: ClusterId, task: ArchiveTask) {
+        let crew = if matches!(task, ArchiveTask::Read { .. }) { &self.searching } else { &self.writing };
+        crew.start(cluster, task);
+    }
+}
+
+/// Leaves the calling thread a tenth of a contested core. Only on Linux has each thread a priority of its own.
+fn give_way() {
+    if cfg!(target_os = "linux") {
+        _ = rustix::process::setpriority_process(None, 10);
+    }
+}
+
+impl Crew {
+    fn spawn(mut threads: Builder, place: ArchivePlace, postbox: Postbox) -> io::Result<Crew> {
+        let runtime = threads.max_blocking_threads(BLOCKING_THREADS).enable_all().build()?;
+        let link = Arc::new(Link { place, archive: OnceLock::new(), postbox, quiet_until: Instant::now().into() });
+        Ok(Crew { runtime: Box::leak(Box::new(runtime)), link })
+    }
+
+    fn start(&self, cluster: ClusterId, task: ArchiveTask) {
         let link = self.link.clone();
         self.runtime.spawn(async move {
             let result = link.run(cluster, task).await;
@@ -85,12 +123,12 @@ impl Link {
                     self.within(READ_TIMEOUT, check).await.inspect(|()| tracing::info!("the archive is there")),
                 )
             }
-            ArchiveTask::Write { file, rows } => {
-                let write = async { self.archive(cluster)?.write(file, rows).await.map(drop) };
+            ArchiveTask::Write { file, contents } => {
+                let write = async { self.archive(cluster)?.write(file, contents).await.map(drop) };
                 ArchiveResult::Written(file, self.within(WRITE_TIMEOUT, write).await)
             }
-            ArchiveTask::Read { question, file, prefix } => {
-                let read = async { self.archive(cluster)?.read(file, prefix).await };
+            ArchiveTask::Read { question, file, wanted } => {
+                let read = async { self.archive(cluster)?.read(file, wanted).await };
                 ArchiveResult::Read(question, self.within(READ_TIMEOUT, read).await.ok())
             }
         }

@@ -6,8 +6,8 @@ use std::{collections::HashMap, num::NonZeroU64, path::Path, time::Instant};
 
 use archive::{Archive, Error, Location};
 use ledger::{
-    AccountId, Entry, Fact, FileId, Key, Link, Prefix, ReceiptId, Record, Rejection, Row, Stream, Timestamp, Transfer,
-    TransferId,
+    AccountId, Contents, Entry, Excerpt, Fact, FileId, Key, Link, ReceiptId, Record, Rejection, Row, Rows, Stream,
+    Timestamp, Transfer, TransferId, Wanted,
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
@@ -23,7 +23,7 @@ fn in_folder(folder: &Path, cluster: u64) -> Archive {
 
 /// Both rows of each fare in a busy few seconds, a bad case for size: every id is a random UUID, no rider pays
 /// twice, and merchants are as skewed as at the rush.
-fn fares(count: u64, seed: u64) -> Vec<Row> {
+fn fares(count: u64, seed: u64) -> Contents {
     let mut rng = SmallRng::seed_from_u64(seed);
     let currency = "PNY".parse().unwrap();
     let merchants: Vec<AccountId> = (0..200_000).map(|_| rng.random::<u128>().into()).collect();
@@ -34,13 +34,7 @@ fn fares(count: u64, seed: u64) -> Vec<Row> {
         let to = merchants[200_000f64.powf(rng.random()) as usize - 1];
         let (id, amount) = (TransferId::new(at, rng.random()), rng.random_range(100..600));
         let transfer = Transfer { id, from: rng.random::<u128>().into(), to, amount: amount.try_into().unwrap() };
-        let mut link = || {
-            let age = rng.random_range(1..2_000u64);
-            Some(Link {
-                file: file(age.wrapping_mul(0x9e37_79b9_7f4a_7c15)),
-                newest: Timestamp(1_800_000_000_000 - age * 5_000),
-            })
-        };
+        let mut link = || Some(file(rng.random_range(1..2_000u64).wrapping_mul(0x9e37_79b9_7f4a_7c15)));
         let (payers, payees) = (link(), link());
         let (till, link) = tills.entry(to).or_insert((Entry { currency, sequence: 9_000, balance: 3_000_000 }, payees));
         *till = Entry { currency, sequence: till.sequence + 1, balance: till.balance + amount };
@@ -49,11 +43,18 @@ fn fares(count: u64, seed: u64) -> Vec<Row> {
         rows.push(Row { record: Record { at, transfer, fact: Fact::Debited(entry, receipt) }, previous: payers });
         rows.push(Row { record: Record { at, transfer, fact: Fact::Credited(*till) }, previous: *link });
     }
-    rows
+    // One of a shard's eight files has a fork for each of its buckets. This has an eighth of them.
+    let mut link = |age: u64| {
+        let oldest = Timestamp(1_800_000_000_000 + 5_000 * age + rng.random_range(0..200));
+        let dates = Some((oldest, Timestamp(oldest.0 + rng.random_range(4_800..5_000))));
+        Link { file: file(!age), level: 0, start: 1_000_000 + 100 * age + rng.random_range(0..100), dates }
+    };
+    let forks = (0..256).map(|bucket| (Key(bucket << 53), (0..8).map(&mut link).collect())).collect();
+    Contents { rows, forks }
 }
 
 /// One row of every kind, with the largest numbers that each field can hold.
-fn oddities() -> Vec<Row> {
+fn oddities() -> Contents {
     let entry = Entry { currency: "ZZZZZZ".parse().unwrap(), sequence: u64::MAX, balance: (1 << 53) - 1 };
     let facts = [
         Fact::Issued(entry),
@@ -69,31 +70,43 @@ fn oddities() -> Vec<Row> {
     ];
     let row = |(fact, n): (Fact, u128)| {
         let transfer = Transfer { id: (!n).into(), from: n.into(), to: (!n).into(), amount: ledger::Amount::MAX };
-        let previous = (n % 2 == 0).then_some(Link { file: file(u64::MAX), newest: Timestamp(0) });
+        let previous = (n % 2 == 0).then_some(file(u64::MAX));
         Row { record: Record { at: Timestamp(0), transfer, fact }, previous }
     };
-    facts.into_iter().zip(0..).map(row).collect()
+    let link = Link { file: file(u64::MAX), level: u8::MAX, start: u64::MAX, dates: None };
+    Contents { rows: facts.into_iter().zip(0..).map(row).collect(), forks: [(Key(u64::MAX), vec![link])].into() }
 }
+
+/// The ways to ask for a row, and for what is near it.
+fn around(row: &Row) -> [Wanted; 4] {
+    let Record { transfer, .. } = row.record;
+    let sequence = row.record.entry().map_or(0, |entry| entry.sequence);
+    let ways = [
+        Rows::Outcome(transfer.id),
+        Rows::Entries(sequence, sequence),
+        Rows::Entries(sequence.saturating_sub(5000), sequence),
+        Rows::Entries(0, 0),
+    ];
+    ways.map(|which| Wanted::Rows(row.record.account(), which))
+}
+
+const ODD_FORK: Wanted = Wanted::Fork(Key(u64::MAX));
 
 async fn gives_back_exactly_what_was_written(archive: &Archive) {
     archive.claim().await.unwrap();
     // Enough that the footer is longer than the first guess.
-    let mut rows = [fares(400_000, 1), oddities()].concat();
-    archive.write(file(1), rows.clone()).await.unwrap();
-    archive.write(file(2), oddities()).await.unwrap();
-    archive.write(file(3), Vec::new()).await.unwrap();
-
-    let accounts = rows.iter().step_by(40_001).map(|row| Prefix::of(row.record.account().key(), 64));
-    let others = ["", "0", "1011", "0000000000000000000000000000000"].map(|bits| bits.parse().unwrap());
-    let prefixes: Vec<_> = accounts.chain(others).collect();
-    rows.sort_by_key(|row| (row.record.account().key(), row.record.entry().map(|entry| entry.sequence)));
-    for prefix in prefixes {
-        let expected: Vec<_> = rows.iter().filter(|row| prefix.contains(row.record.account().key())).copied().collect();
-        assert!(archive.read(file(1), prefix).await.unwrap() == expected, "{prefix:?}");
+    let files = [fares(300_000, 1), oddities(), Contents::default()];
+    for (contents, number) in files.iter().zip(1..) {
+        archive.write(file(number), contents.clone()).await.unwrap();
     }
-    assert_eq!(archive.read(file(2), Prefix::ROOT).await.unwrap().len(), oddities().len());
-    assert_eq!(archive.read(file(3), Prefix::ROOT).await.unwrap(), []);
-    assert!(matches!(archive.read(file(4), Prefix::ROOT).await, Err(Error::Missing(_))));
+    let rows = files[0].rows.iter().step_by(20_001).chain(&files[1].rows).flat_map(around);
+    let forks = [0, 1, 127 << 53, 128 << 53, 256 << 53].map(|key| Wanted::Fork(Key(key)));
+    for wanted in rows.chain(forks).chain([ODD_FORK]) {
+        for (contents, number) in files.iter().zip(1..) {
+            assert!(archive.read(file(number), wanted).await.unwrap() == contents.excerpt(wanted), "{wanted:?}");
+        }
+    }
+    assert!(matches!(archive.read(file(4), ODD_FORK).await, Err(Error::Missing(_))));
 
     archive.write(file(2), oddities()).await.unwrap();
     assert!(matches!(archive.write(file(2), fares(1, 1)).await, Err(Error::Taken(_))));
@@ -116,10 +129,10 @@ async fn on_s3_and_through_an_outage() {
 
     drop(server);
     assert!(matches!(archive.write(file(5), oddities()).await, Err(Error::Unreachable(_))));
-    assert!(matches!(archive.read(file(2), Prefix::ROOT).await, Err(Error::Unreachable(_))));
+    assert!(matches!(archive.read(file(2), ODD_FORK).await, Err(Error::Unreachable(_))));
     let _server = s3::Server::start(root.path(), Some(port));
     archive.write(file(5), oddities()).await.unwrap();
-    assert_eq!(archive.read(file(5), Prefix::ROOT).await.unwrap(), archive.read(file(2), Prefix::ROOT).await.unwrap());
+    assert_eq!(archive.read(file(5), ODD_FORK).await.unwrap(), archive.read(file(2), ODD_FORK).await.unwrap());
 }
 
 #[tokio::test]
@@ -153,7 +166,15 @@ async fn damage_anywhere_is_an_error_and_never_other_rows() {
         flipped[at] ^= 1 << (at % 8);
         for damaged in [&flipped[..], &whole[..at], &whole[at..]] {
             std::fs::write(&path, damaged).unwrap();
-            assert!(archive.read(file(1), Prefix::ROOT).await.is_err(), "byte {at}");
+            let archive = in_folder(folder.path(), CLUSTER);
+            let mut has_failed = false;
+            for wanted in [around(&oddities().rows[1])[0], ODD_FORK] {
+                match archive.read(file(1), wanted).await {
+                    Ok(excerpt) => assert_eq!(excerpt, oddities().excerpt(wanted), "byte {at}"),
+                    Err(_) => has_failed = true,
+                }
+            }
+            assert!(has_failed, "byte {at}");
         }
     }
 }
@@ -164,13 +185,13 @@ async fn a_transfer_takes_at_most_100_bytes() {
     let folder = tempfile::tempdir().unwrap();
     let archive = in_folder(folder.path(), CLUSTER);
     archive.claim().await.unwrap();
-    let rows = fares(FARES, 2);
-    let rider = Prefix::of(rows[0].record.account().key(), 64);
+    let contents = fares(FARES, 2);
+    let first = contents.rows[0];
 
     let started = Instant::now();
-    let size = archive.write(file(1), rows).await.unwrap();
+    let size = archive.write(file(1), contents).await.unwrap();
     let written = started.elapsed();
-    assert_eq!(archive.read(file(1), rider).await.unwrap().len(), 1);
+    assert_eq!(archive.read(file(1), around(&first)[0]).await.unwrap(), Excerpt::Rows(vec![first]));
     println!(
         "{} bytes a transfer, written in {written:?}; a look-up took {:?}",
         size / FARES,

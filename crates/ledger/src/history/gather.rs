@@ -3,15 +3,15 @@
 
 use std::{ops::Range, time::Duration};
 
-use super::{Link, Row, Span};
+use super::{Contents, Fold, Gathered, Row, Span};
 use crate::{Key, Shard, Timestamp, store::Bucket};
 
-/// The rows of one archive file, as they are collected.
+/// One archive file, as it is collected.
 #[derive(Default)]
 pub struct Gathering {
-    pub rows: Vec<Row>,
-    /// What each step collected: the spans of one `Archived` command.
-    pub steps: Vec<Vec<Span>>,
+    pub contents: Contents,
+    /// Each makes one `Archived` command.
+    pub steps: Vec<Gathered>,
     walk: Walk,
     /// The positions collected so far in the bucket where the last step stopped.
     partial: Option<Range<u64>>,
@@ -20,7 +20,7 @@ pub struct Gathering {
 impl Gathering {
     /// Collects up to `records` more. False once it has passed the shard's last bucket.
     pub fn step(&mut self, shard: &Shard, records: u32) -> bool {
-        let (mut left, mut spans) = (u64::from(records), Vec::new());
+        let (mut left, mut step) = (u64::from(records), Gathered::default());
         while left > 0
             && let Some((key, bucket)) = self.walk.current(shard)
         {
@@ -32,11 +32,17 @@ impl Gathering {
             let (start, end) = (taken.end, held.min(taken.end + left));
             for (_, stored) in bucket.history.from(start).take((end - start) as usize) {
                 let record = stored.record();
-                let own = || shard.store.account(record.account())?.link(&bucket.header);
-                let previous: Option<Link> = if record.is_strangers() { bucket.header.strangers } else { own() };
-                self.rows.push(Row { record, previous });
+                let previous = record.entry().and_then(|_| shard.store.account(record.account())?.file);
+                self.contents.rows.push(Row { record, previous });
             }
-            spans.extend((start < end).then_some(Span { key, start, end }));
+            if taken.is_empty()
+                && start < end
+                && let Some((fold, fork)) = Fold::due(key, &bucket.catalogue)
+            {
+                self.contents.forks.insert(key, fork.to_vec());
+                step.folds.push(fold);
+            }
+            step.spans.extend((start < end).then_some(Span { key, start, end }));
             left -= (end - start).max(1);
             if end < held {
                 self.partial = Some(archived..end);
@@ -44,7 +50,7 @@ impl Gathering {
                 self.walk.advance(shard);
             }
         }
-        self.steps.extend((!spans.is_empty()).then_some(spans));
+        self.steps.extend((!step.spans.is_empty()).then_some(step));
         self.walk.current(shard).is_some()
     }
 

@@ -3,13 +3,15 @@
 //! A record is first only in its bucket, then also in a file of the archive, then only there:
 //! [`Gathering`] collects rows for a file, `Archived` says that it is durable, and `Forget` drops what is archived.
 //!
-//! **Invariant:** each of an account's records is in its bucket, or in a file reached by the links that start at the
-//! account; and an id above its payer's floor has not been forgotten. `Archived` moves the links before `Forget` may
-//! drop a record, and `Forget` raises the floor as it drops one. Both are filed under the account's key, so
-//! handoffs carry them like a balance.
+//! **Invariant:** each record is in its bucket, or in a file that the bucket's [`catalogue`] leads to; an account's
+//! archived entries are also chained, file by file, from the account; and an id above its payer's floor has not been
+//! forgotten. `Archived` moves the links before `Forget` may drop a record, and `Forget` raises the floor as it drops
+//! one. All are filed under the account's key, so handoffs carry them like a balance.
 //!
-//! Payers that do not exist share their bucket's link and floor.
+//! Payers that do not exist share their bucket's floor.
 
+mod catalogue;
+mod file;
 mod gather;
 mod record;
 mod search;
@@ -17,12 +19,14 @@ mod search;
 use serde::{Deserialize, Serialize};
 
 pub use self::{
+    catalogue::{Fold, Link},
+    file::{Contents, Excerpt, FileId, Row, Rows, Wanted},
     gather::{Forgetting, Gathering},
-    record::{Entry, Fact, FileId, Link, Record, Row},
+    record::{Entry, Fact, Record},
     search::{Bookmark, Finding, Page, Progress, Question, Search},
 };
 use crate::{
-    Applied, Key, Refusal, Timestamp,
+    Applied, Key, Refusal,
     books::Books,
     store::{Change, Header, StoredAccount, U48, U56},
 };
@@ -35,26 +39,33 @@ pub struct Span {
     pub end: u64,
 }
 
+/// What one step of a [`Gathering`] put in its file.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gathered {
+    pub spans: Vec<Span>,
+    pub folds: Vec<Fold>,
+}
+
 impl Books<'_> {
     /// A span that is served elsewhere, or is not the next to be archived, is left for a later file.
-    pub(crate) fn archived(&mut self, file: FileId, spans: &[Span]) -> Result<Applied, Refusal> {
+    pub(crate) fn archived(&mut self, file: FileId, Gathered { spans, folds }: &Gathered) -> Result<Applied, Refusal> {
+        for fold in folds.iter().filter(|fold| self.served.contains(fold.key)) {
+            fold.apply(file, self.store);
+        }
         for &span in spans {
-            let mut header = self.store.header(span.key);
+            let header = self.store.header(span.key);
             if span.start != header.archived.get() || !self.holds(span) {
                 continue;
             }
-            for record in self.records(span) {
-                let date = record.outcome().map_or(Timestamp(0), |_| record.transfer.id.date());
-                header.newest = header.newest.max(date);
-                if record.is_strangers() {
-                    let newest = header.strangers.map_or(date, |link| link.newest.max(date));
-                    header.strangers = Some(Link { file, newest });
-                } else if let Some(account) = self.store.account(record.account())
+            let records = self.records(span);
+            for record in records.iter().filter(|record| record.entry().is_some()) {
+                if let Some(account) = self.store.account(record.account())
                     && { account.file } != Some(file)
                 {
                     self.store.change(Change::Account(StoredAccount { file: Some(file), ..account }));
                 }
             }
+            catalogue::extend(self.store, span.key, file, span.start, &records);
             self.store.change(Change::Header(span.key, Header { archived: U56::new(span.end), ..header }));
         }
         Ok(Applied::Done)

@@ -1,6 +1,4 @@
-//! One record for each change of a balance and for each rejection, and the rows that the archive makes of them.
-
-use std::{fmt, num::NonZeroU64};
+//! One record for each change of a balance and for each rejection.
 
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +48,10 @@ impl Record {
         }
     }
 
+    pub(super) fn sequence(&self) -> Option<u64> {
+        self.entry().map(|entry| entry.sequence)
+    }
+
     /// What it added to the account's balance.
     pub fn signed_amount(&self) -> i64 {
         let amount = self.transfer.amount.get() as i64;
@@ -71,11 +73,6 @@ impl Record {
         }
     }
 
-    /// Whether it is the rejection of a payer that did not exist.
-    pub(super) fn is_strangers(&self) -> bool {
-        self.fact == Fact::Rejected(Rejection::UnknownPayer)
-    }
-
     /// What a later transfer with this payer and id is told, and whether that is a replay.
     pub fn answer(&self, retry: &Transfer) -> (Outcome, bool) {
         match self.outcome() {
@@ -83,33 +80,4 @@ impl Record {
             _ => (Outcome::Rejected(Rejection::IdempotencyConflict), false),
         }
     }
-}
-
-/// Names one file of the archive. Drawn at random; a file is written once and never replaced.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct FileId(pub NonZeroU64);
-
-impl fmt::Display for FileId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:016x}", self.0)
-    }
-}
-
-/// Where an account's older records are.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Link {
-    pub file: FileId,
-    /// No debit or rejection there, or further back, has an id dated later than this.
-    pub newest: Timestamp,
-}
-
-/// One row of an archive file. The archive has only to write a file of rows, given in any order, and to read
-/// back, exactly, those of one file whose account's key lies under a prefix.
-///
-/// A leader that fails between writing a file and committing its name leaves records that the next will write
-/// again. So a record can be in several files, the same in each.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Row {
-    pub record: Record,
-    pub previous: Option<Link>,
 }

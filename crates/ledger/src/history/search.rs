@@ -1,17 +1,16 @@
-//! Statements and look-ups. A search starts in the shard, and goes on through the archive's links, newest first.
+//! Statements and look-ups. A search starts in the shard, and goes on in the archive: down its bucket's catalogue
+//! to a file, and for a statement along the account's chain from there.
 //!
 //! Once it has left the shard it reads only files, which never change, so no later handoff can disturb it.
 
-use std::{cmp::Reverse, fmt, str::FromStr};
+use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use super::{FileId, Link, Record, Row};
-use crate::{AccountId, Invalid, Prefix, Refusal, Shard, TransferId};
+use super::{Excerpt, FileId, Link, Record, Rows, Wanted, catalogue};
+use crate::{AccountId, Invalid, Key, Refusal, Shard, TransferId};
 
-/// Files that a page may read without finding an entry: ones with only rejections, or with what the shard has too.
-const SPARE_READS: u32 = 16;
-/// Files that a page may read in all. A page that runs out of reads is short, and its bookmark goes on from there.
+/// Files of rows that a page may read. Each but the first gives it an entry at least, so only a long page ends short.
 const MAX_READS: u32 = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -32,7 +31,7 @@ pub enum Finding {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Page {
-    /// Their sequence numbers fall by one. There may be fewer than were asked for, even when more follow.
+    /// Their sequence numbers fall by one. A page of over 63 may be short even when more follow, but never empty.
     pub entries: Vec<Record>,
     pub next: Option<Bookmark>,
 }
@@ -46,9 +45,9 @@ pub struct Bookmark {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 enum Place {
-    /// The low bits of the entry's position in its bucket, unless it has been forgotten since.
-    Bucket(u32),
-    /// The entry is in this file, or further back.
+    /// This position in the bucket's history has the entry, or the one after it.
+    Bucket(u64),
+    /// So has this file.
     Archive(FileId),
 }
 
@@ -61,18 +60,29 @@ pub enum Progress {
 #[derive(Debug)]
 pub struct Search {
     question: Question,
-    file: FileId,
+    /// The lowest key of the account's bucket.
+    bucket: Key,
     goal: Goal,
 }
 
 #[derive(Debug)]
 enum Goal {
-    /// The entry with this sequence number is wanted next, and `wanted` in all.
-    Entries { account: AccountId, found: Vec<Record>, sequence: u64, wanted: usize, reads_left: u32 },
-    /// `strangers` is where to go on once the payer's own links end.
-    Own { payer: AccountId, id: TransferId, bucket: Prefix, strangers: Option<Link> },
-    /// Among the rejections of payers that did not exist.
-    Strangers { payer: AccountId, id: TransferId, bucket: Prefix },
+    /// A page, while it looks for the file with this position. The link leads to a fork.
+    Position(Draft, u64, Link),
+    /// A page, on the account's chain.
+    Entries(Draft, FileId),
+    /// The link to follow now, and the others that may lead to the id.
+    Outcome(TransferId, Link, Vec<Link>),
+}
+
+/// A page that is being filled.
+#[derive(Debug)]
+struct Draft {
+    found: Vec<Record>,
+    /// That of the next entry.
+    sequence: u64,
+    limit: usize,
+    reads: u32,
 }
 
 const BROKEN: Invalid = Invalid("the cursor is not one that this account's statement gave, or the archive is damaged");
@@ -104,41 +114,48 @@ impl Shard {
         let (Some(account), Some(bucket)) = (self.store.account(id), self.store.bucket(id.key())) else {
             return Ok(Progress::Found(Finding::Statement(None)));
         };
-        let first = from.unwrap_or(Bookmark { sequence: account.sequence.get(), place: Place::Bucket(account.latest) });
-        if first.sequence > account.sequence.get() {
+        let held = |low_bits: u32, sequence: u64| {
+            let stored = bucket.history.near(low_bits).filter(|stored| stored.account() == id)?;
+            (stored.record().sequence() == Some(sequence)).then(|| (bucket.history.position_near(low_bits), stored))
+        };
+        let latest = account.sequence.get();
+        let place = held(account.latest, latest).map(|(position, _)| Place::Bucket(position));
+        let newest = place.or(account.file.map(Place::Archive)).map(|place| Bookmark { sequence: latest, place });
+        let Some(first) = from.or(newest) else {
+            return Ok(Progress::Found(Finding::Statement(Some(Page { entries: Vec::new(), next: None }))));
+        };
+        if first.sequence > latest {
             return Err(BROKEN);
         }
-        let (wanted, mut found, mut next) = (limit.clamp(1, Question::MAX_LIMIT).into(), Vec::new(), first);
-        while let (Place::Bucket(position), 1..) = (next.place, next.sequence) {
-            let stored = bucket.history.near(position).filter(|stored| stored.account() == id);
-            match stored.filter(|stored| sequence_of(&stored.record()) == Some(next.sequence)) {
-                Some(_) if found.len() == wanted => break,
-                Some(stored) => {
-                    found.push(stored.record());
-                    next = Bookmark { sequence: next.sequence - 1, place: Place::Bucket(stored.previous) };
-                }
-                None => next.place = Place::Archive(account.file.ok_or(BROKEN)?),
-            }
+
+        let limit = limit.clamp(1, Question::MAX_LIMIT);
+        let mut draft = Draft { found: Vec::new(), sequence: first.sequence, limit: limit.into(), reads: 0 };
+        let mut place = first.place;
+        while let (Place::Bucket(position), false) = (place, draft.is_done()) {
+            let by_later = || held(held(position as u32, draft.sequence + 1)?.1.previous, draft.sequence);
+            let Some((position, stored)) = held(position as u32, draft.sequence).or_else(by_later) else { break };
+            draft.add(stored.record())?;
+            place = Place::Bucket(position);
         }
-        Ok(match next.place {
-            Place::Archive(file) if next.sequence > 0 && found.len() < wanted => {
-                let reads_left = MAX_READS.min((wanted - found.len()) as u32 + SPARE_READS);
-                let goal = Goal::Entries { account: id, found, sequence: next.sequence, wanted, reads_left };
-                let question = Question::Statement { account: id, limit, from: Some(first) };
-                Progress::Unfinished(Search { question, file, goal })
+        let goal = match place {
+            _ if draft.is_done() => return Ok(draft.finish(place)),
+            Place::Archive(file) => Goal::Entries(draft, file),
+            Place::Bucket(position) if position < bucket.header.archived.get() => {
+                draft.towards(position, &bucket.catalogue)?
             }
-            _ => page(found, next),
-        })
+            Place::Bucket(_) => Goal::Entries(draft, account.file.ok_or(BROKEN)?),
+        };
+        let question = Question::Statement { account: id, limit, from: Some(first) };
+        Ok(Progress::Unfinished(Search { question, bucket: self.store.prefix_of(id.key()).first(), goal }))
     }
 
     fn outcome(&self, payer: AccountId, id: TransferId) -> Progress {
-        let (key, account) = (payer.key(), self.store.account(payer));
-        let (header, remembered) = (self.store.header(key), self.store.outcome(payer, id));
-        if remembered.is_some() || id.date() > self.store.floor(key, account) {
+        let (key, remembered) = (payer.key(), self.store.outcome(payer, id));
+        if remembered.is_some() || id.date() > self.store.floor(key, self.store.account(payer)) {
             return Progress::Found(Finding::Outcome(remembered.map(Box::new)));
         }
-        let goal = Goal::Own { payer, id, bucket: self.store.prefix_of(key), strangers: header.strangers };
-        follow(Question::Outcome { payer, id }, account.and_then(|account| account.link(&header)), goal)
+        let (question, bucket) = (Question::Outcome { payer, id }, self.store.prefix_of(key).first());
+        look_up(question, bucket, id, self.store.catalogue(key), Vec::new())
     }
 }
 
@@ -148,72 +165,84 @@ impl Search {
         self.question
     }
 
-    /// The rows that it needs next: those of this file, under this prefix.
-    pub fn wants(&self) -> (FileId, Prefix) {
-        match self.goal {
-            Goal::Strangers { bucket, .. } => (self.file, bucket),
-            Goal::Entries { .. } | Goal::Own { .. } => (self.file, Prefix::of(self.question.account().key(), 64)),
-        }
-    }
-
-    /// Fails if the rows are not what the link promised. It never takes their absence for an answer.
-    pub fn absorb(self, mut rows: Vec<Row>) -> Result<Progress, Invalid> {
-        let Search { question, file, goal } = self;
-        rows.retain(|row| match goal {
-            Goal::Strangers { .. } => row.record.is_strangers(),
-            _ => !row.record.is_strangers() && row.record.account() == question.account(),
-        });
-        let previous = rows.first().ok_or(BROKEN)?.previous;
-        let mut records = rows.into_iter().map(|row| row.record);
-        match goal {
-            Goal::Own { payer, id, .. } | Goal::Strangers { payer, id, .. } => {
-                let is_it = |it: &Record| it.outcome().is_some() && (it.transfer.from, it.transfer.id) == (payer, id);
-                Ok(match records.find(is_it) {
-                    Some(record) => Progress::Found(Finding::Outcome(Some(Box::new(record)))),
-                    None => follow(question, previous, goal),
-                })
-            }
-            Goal::Entries { account, mut found, mut sequence, wanted, reads_left } => {
-                let mut older: Vec<_> = records.filter(|it| sequence_of(it).is_some_and(|n| n <= sequence)).collect();
-                older.sort_unstable_by_key(|record| Reverse(sequence_of(record)));
-                let is_used_up = older.len() <= wanted - found.len();
-                for record in older.into_iter().take(wanted - found.len()) {
-                    if sequence_of(&record) != Some(sequence) || sequence == 0 {
-                        return Err(BROKEN);
-                    }
-                    found.push(record);
-                    sequence -= 1;
-                }
-                let file = if is_used_up && sequence > 0 { previous.ok_or(BROKEN)?.file } else { file };
-                if sequence == 0 || found.len() == wanted || reads_left == 1 {
-                    return Ok(page(found, Bookmark { sequence, place: Place::Archive(file) }));
-                }
-                let goal = Goal::Entries { account, found, sequence, wanted, reads_left: reads_left - 1 };
-                Ok(Progress::Unfinished(Search { question, file, goal }))
+    /// What it needs next.
+    pub fn wants(&self) -> (FileId, Wanted) {
+        let rows = |which| Wanted::Rows(self.question.account(), which);
+        match &self.goal {
+            Goal::Outcome(id, Link { file, level: 0, .. }, _) => (*file, rows(Rows::Outcome(*id))),
+            Goal::Outcome(_, link, _) | Goal::Position(_, _, link) => (link.file, Wanted::Fork(self.bucket)),
+            // The entry after the next is asked for too: it may be all that the file has, and it names the file before.
+            Goal::Entries(Draft { found, sequence, limit, .. }, file) => {
+                let after = sequence + 1;
+                (*file, rows(Rows::Entries(after.saturating_sub((limit - found.len()) as u64), after)))
             }
         }
     }
-}
 
-/// Takes a look-up along `link`, if the id could be there.
-fn follow(question: Question, link: Option<Link>, goal: Goal) -> Progress {
-    match (link, &goal) {
-        (Some(Link { file, newest }), Goal::Own { id, .. } | Goal::Strangers { id, .. }) if id.date() <= newest => {
-            Progress::Unfinished(Search { question, file, goal })
-        }
-        (_, &Goal::Own { payer, id, bucket, strangers }) => {
-            follow(question, strangers, Goal::Strangers { payer, id, bucket })
-        }
-        _ => Progress::Found(Finding::Outcome(None)),
+    /// Fails if the excerpt is not what the link promised.
+    pub fn absorb(self, excerpt: Excerpt) -> Result<Progress, Invalid> {
+        let Search { question, bucket, goal } = self;
+        let goal = match (goal, excerpt) {
+            (Goal::Position(draft, position, _), Excerpt::Fork(fork)) => draft.towards(position, &fork)?,
+            (Goal::Entries(mut draft, file), Excerpt::Rows(rows)) => {
+                let (previous, next) = (rows.first().ok_or(BROKEN)?.previous, draft.sequence);
+                let records = rows.into_iter().rev().map(|row| row.record);
+                records
+                    .filter(|record| record.sequence() != Some(next + 1))
+                    .try_for_each(|record| draft.add(record))?;
+                draft.reads += 1;
+                if draft.is_done() {
+                    return Ok(draft.finish(Place::Archive(file)));
+                }
+                Goal::Entries(draft, previous.ok_or(BROKEN)?)
+            }
+            (Goal::Outcome(id, _, others), Excerpt::Fork(fork)) if !fork.is_empty() => {
+                return Ok(look_up(question, bucket, id, &fork, others));
+            }
+            (Goal::Outcome(id, _, others), Excerpt::Rows(rows)) => {
+                return Ok(match rows.first() {
+                    Some(row) => Progress::Found(Finding::Outcome(Some(Box::new(row.record)))),
+                    None => look_up(question, bucket, id, &[], others),
+                });
+            }
+            _ => return Err(BROKEN),
+        };
+        Ok(Progress::Unfinished(Search { question, bucket, goal }))
     }
 }
 
-fn page(entries: Vec<Record>, next: Bookmark) -> Progress {
-    Progress::Found(Finding::Statement(Some(Page { entries, next: (next.sequence > 0).then_some(next) })))
+/// Goes on with the oldest link that may lead to the id. Later ones cover its date only because of late first attempts.
+fn look_up(question: Question, bucket: Key, id: TransferId, links: &[Link], mut others: Vec<Link>) -> Progress {
+    others.extend(links.iter().rev().filter(|link| link.may_hold(id.date())));
+    match others.pop() {
+        Some(link) => Progress::Unfinished(Search { question, bucket, goal: Goal::Outcome(id, link, others) }),
+        None => Progress::Found(Finding::Outcome(None)),
+    }
 }
 
-fn sequence_of(record: &Record) -> Option<u64> {
-    record.entry().map(|entry| entry.sequence)
+impl Draft {
+    fn add(&mut self, record: Record) -> Result<(), Invalid> {
+        if record.sequence() != Some(self.sequence) || self.sequence == 0 {
+            return Err(BROKEN);
+        }
+        self.found.push(record);
+        self.sequence -= 1;
+        Ok(())
+    }
+
+    fn towards(self, position: u64, links: &[Link]) -> Result<Goal, Invalid> {
+        let link = catalogue::towards(links, position).ok_or(BROKEN)?;
+        Ok(if link.level == 0 { Goal::Entries(self, link.file) } else { Goal::Position(self, position, link) })
+    }
+
+    fn is_done(&self) -> bool {
+        self.sequence == 0 || self.found.len() == self.limit || self.reads == MAX_READS
+    }
+
+    fn finish(self, place: Place) -> Progress {
+        let next = (self.sequence > 0).then_some(Bookmark { sequence: self.sequence, place });
+        Progress::Found(Finding::Statement(Some(Page { entries: self.found, next })))
+    }
 }
 
 impl Bookmark {
@@ -240,7 +269,7 @@ impl FromStr for Bookmark {
             let (sequence, place) = text.split_once(['p', 'r'])?;
             let place = u64::from_str_radix(place, 16).ok()?;
             let place = match text.contains('p') {
-                true => Place::Bucket(place.try_into().ok()?),
+                true => Place::Bucket(place),
                 false => Place::Archive(FileId(place.try_into().ok()?)),
             };
             Some(Bookmark { sequence: sequence.parse().ok()?, place })

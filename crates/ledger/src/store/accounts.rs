@@ -6,11 +6,10 @@ use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Header,
     narrow::{U48, U56},
     queue::Queue,
 };
-use crate::{Account, AccountId, Currency, FileId, Key, Link};
+use crate::{Account, AccountId, Currency, FileId, Key};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[repr(C, packed(4))]
@@ -19,7 +18,7 @@ pub(crate) struct StoredAccount {
     pub currency: Currency,
     /// The low bits of its newest entry's position in the bucket's history, which may have forgotten it.
     pub latest: u32,
-    /// The archive file with its newest archived record.
+    /// The archive file with its newest archived entry.
     pub file: Option<FileId>,
     pub balance: U56,
     pub sequence: U56,
@@ -28,13 +27,6 @@ pub(crate) struct StoredAccount {
 }
 
 const _: () = assert!(size_of::<StoredAccount>() == 52);
-
-impl StoredAccount {
-    /// Where its archived records are. It has no room for a date, and its bucket's is late enough.
-    pub fn link(self, header: &Header) -> Option<Link> {
-        self.file.map(|file| Link { file, newest: header.newest })
-    }
-}
 
 impl From<StoredAccount> for Account {
     fn from(StoredAccount { id, currency, balance, sequence, .. }: StoredAccount) -> Account {

@@ -10,11 +10,13 @@ use super::{
     history::History,
     narrow::{U48, U56},
 };
-use crate::{Amount, Currency, Key, Link, Outbox, Stream, Timestamp};
+use crate::{Amount, Currency, Key, Link, Outbox, Stream};
 
 #[derive(Default)]
 pub(crate) struct Bucket {
     pub header: Header,
+    /// In the order of their starts.
+    pub catalogue: Vec<Link>,
     pub supplies: BTreeMap<Currency, Amount>,
     pub(super) accounts: Accounts,
     pub history: History,
@@ -28,18 +30,16 @@ pub(crate) struct Header {
     pub forgotten: U56,
     /// Records before this position are in the archive.
     pub archived: U56,
-    /// The date of the newest id among the archived debits and rejections.
-    pub newest: Timestamp,
     /// The floor of the payers that do not exist. A new account inherits it.
     pub floor: U48,
-    /// Where their rejections are archived.
-    pub strangers: Option<Link>,
 }
 
 /// A place in a bucket, in the order that a copy walks it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(super) enum Part {
     Header,
+    /// By start.
+    Link(u64),
     Supply(Currency),
     /// By slot.
     Account(u32),
@@ -59,12 +59,13 @@ impl Bucket {
     pub(super) fn walk(&self, key: Key, from: Part) -> impl Iterator<Item = (Part, Change)> {
         let first = Stream(key);
         let (slot, position, reached, number) = match from {
-            Part::Header | Part::Supply(_) => (0, 0, first, 0),
+            Part::Header | Part::Link(_) | Part::Supply(_) => (0, 0, first, 0),
             Part::Account(slot) => (slot, 0, first, 0),
             Part::Record(position) => (u32::MAX, position, first, 0),
             Part::Outbox(stream, number) => (u32::MAX, u64::MAX, stream, number),
         };
         let header = [(Part::Header, Change::Header(key, self.header))];
+        let links = self.catalogue.iter().map(move |&link| (Part::Link(link.start), Change::Link(key, link)));
         let supplies = self.supplies.iter().map(|(&code, &supply)| (Part::Supply(code), Change::Supply(code, supply)));
         let accounts = self.accounts.from(slot).map(|(slot, account)| (Part::Account(slot), Change::Account(account)));
         let records = self.history.from(position).map(|(at, &record)| (Part::Record(at), Change::Record(at, record)));
@@ -74,8 +75,15 @@ impl Bucket {
                 receipts.map(move |&receipt| (Part::Outbox(stream, receipt.number), Change::Receipt(stream, receipt))),
             )
         });
-        let all = header.into_iter().chain(supplies).chain(accounts).chain(records).chain(outboxes);
+        let all = header.into_iter().chain(links).chain(supplies).chain(accounts).chain(records).chain(outboxes);
         all.filter(move |(part, _)| *part >= from)
+    }
+
+    /// Sets or drops the link with this start, and gives the one that was there.
+    pub(super) fn relink(&mut self, start: u64, link: Option<Link>) -> Option<Link> {
+        let from = self.catalogue.partition_point(|link| link.start < start);
+        let to = self.catalogue.partition_point(|link| link.start <= start);
+        self.catalogue.splice(from..to, link).next()
     }
 
     pub(super) fn records(&self) -> u64 {

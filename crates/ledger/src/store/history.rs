@@ -129,6 +129,11 @@ impl History {
         self.records.get(low_bits.wrapping_sub(self.start as u32) as usize)
     }
 
+    /// The whole position of that record.
+    pub fn position_near(&self, low_bits: u32) -> u64 {
+        self.start + u64::from(low_bits.wrapping_sub(self.start as u32))
+    }
+
     /// The debit or rejection that this payer got for this id.
     pub fn outcome(&self, payer: AccountId, id: TransferId) -> Option<Record> {
         let is_it = |stored: &StoredRecord| stored.transfer.id == id && stored.transfer.from == payer;

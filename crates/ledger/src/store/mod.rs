@@ -27,7 +27,7 @@ pub(crate) use self::{
     narrow::{U48, U56},
 };
 use crate::{
-    AccountId, Amount, Currency, Invalid, Key, Outbox, Prefix, Receipt, Record, Stream, Timestamp, TransferId,
+    AccountId, Amount, Currency, Invalid, Key, Link, Outbox, Prefix, Receipt, Record, Stream, Timestamp, TransferId,
     digest::digest,
 };
 
@@ -38,6 +38,9 @@ const SWEEP: usize = 1024;
 pub(crate) enum Change {
     /// Replaces the header of this key's bucket, and drops the records that it calls forgotten.
     Header(Key, Header),
+    /// Puts a link in the catalogue of this key's bucket, in place of any with the same start.
+    Link(Key, Link),
+    Unlink(Key, u64),
     Supply(Currency, Amount),
     Account(StoredAccount),
     /// Appends the record at this position.
@@ -53,7 +56,7 @@ pub(crate) enum Change {
 impl Change {
     fn key(&self) -> Key {
         match *self {
-            Change::Header(key, _) => key,
+            Change::Header(key, _) | Change::Link(key, _) | Change::Unlink(key, _) => key,
             Change::Supply(currency, _) => AccountId::reserve(currency).key(),
             Change::Account(StoredAccount { id, .. }) => id.key(),
             Change::Record(_, ref record) => record.account().key(),
@@ -140,6 +143,10 @@ impl Store {
         self.bucket(key).map(|bucket| bucket.header).unwrap_or_default()
     }
 
+    pub fn catalogue(&self, key: Key) -> &[Link] {
+        self.bucket(key).map_or(&[], |bucket| &bucket.catalogue)
+    }
+
     pub fn account(&self, id: AccountId) -> Option<StoredAccount> {
         let key = id.key();
         self.bucket(key)?.accounts.get(key, id)
@@ -192,6 +199,14 @@ impl Store {
                 replace(sum, Some(std::mem::replace(&mut bucket.header, header)), Some(header));
                 bucket.history.start_at(header.forgotten.get(), |at, record| replace(sum, Some((at, record)), None));
                 Part::Header
+            }
+            Change::Link(_, link) => {
+                replace(sum, bucket.relink(link.start, Some(link)), Some(link));
+                Part::Link(link.start)
+            }
+            Change::Unlink(_, start) => {
+                replace(sum, bucket.relink(start, None), None);
+                Part::Link(start)
             }
             Change::Supply(currency, supply) => {
                 let old = bucket.supplies.insert(currency, supply);

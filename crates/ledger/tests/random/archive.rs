@@ -3,11 +3,11 @@
 use ledger::*;
 
 #[derive(Default)]
-pub struct Archive(Vec<Vec<Row>>);
+pub struct Archive(Vec<Contents>);
 
 impl Archive {
-    pub fn write(&mut self, rows: Vec<Row>) -> FileId {
-        self.0.push(rows);
+    pub fn write(&mut self, contents: Contents) -> FileId {
+        self.0.push(contents);
         FileId((self.0.len() as u64).try_into().unwrap())
     }
 
@@ -24,7 +24,8 @@ impl Archive {
         loop {
             let (finding, reads) = self.answer(shard, Question::Statement { account, limit, from });
             let Finding::Statement(Some(page)) = finding else { panic!("{finding:?}") };
-            assert!(page.entries.len() <= limit.into() && reads <= limit + 16);
+            assert_eq!(page.entries.len() as u64, sequence.min(limit.into()));
+            assert!(u32::from(reads) <= u32::from(limit) + 1 + self.0.len().max(1).ilog(8));
             for record in page.entries {
                 assert_eq!((record.account(), record.entry()), (account, Some(Entry { currency, sequence, balance })));
                 (sequence, balance) = (sequence - 1, balance.checked_add_signed(-record.signed_amount()).unwrap());
@@ -43,9 +44,8 @@ impl Archive {
                 Progress::Found(finding) => return (finding, reads),
                 Progress::Unfinished(search) => search,
             };
-            let (file, prefix) = search.wants();
-            let rows = self.0[file.0.get() as usize - 1].iter();
-            progress = search.absorb(rows.filter(|row| prefix.contains(row.record.account().key())).copied().collect());
+            let (file, wanted) = search.wants();
+            progress = search.absorb(self.0[file.0.get() as usize - 1].excerpt(wanted));
             reads += 1;
         }
     }

@@ -113,9 +113,9 @@ impl<'a> World<'a> {
         if gathering.step(&group.shard, self.rng.random_range(1..12)) && self.rng.random_bool(0.7) {
             return;
         }
-        let Gathering { rows, steps, .. } = std::mem::replace(gathering, gathering.successor(&group.shard));
-        let file = self.archive.write(rows);
-        steps.into_iter().for_each(|spans| _ = self.send(id, Command::Archived { file, spans }));
+        let Gathering { contents, steps, .. } = std::mem::replace(gathering, gathering.successor(&group.shard));
+        let file = self.archive.write(contents);
+        steps.into_iter().for_each(|step| _ = self.send(id, Command::Archived(file, step)));
     }
 
     fn forget(&mut self, id: GroupId) {

@@ -16,11 +16,10 @@ fn gather(shard: &Shard) -> Gathering {
     gathering
 }
 
-/// Gives the file's rows.
-fn archive(shard: &mut Shard, number: u64) -> Vec<Row> {
-    let Gathering { rows, steps, .. } = gather(shard);
-    steps.into_iter().for_each(|spans| _ = shard.run(Command::Archived { file: file(number), spans }));
-    rows
+fn archive(shard: &mut Shard, number: u64) -> Contents {
+    let Gathering { contents, steps, .. } = gather(shard);
+    steps.into_iter().for_each(|step| _ = shard.run(Command::Archived(file(number), step)));
+    contents
 }
 
 fn forget(shard: &mut Shard, now: Timestamp, limit: u64) {
@@ -39,11 +38,31 @@ fn start(shard: &Shard, question: Question) -> Search {
     search
 }
 
+/// With the number of reads that it took. The files are numbered from 1.
+fn find(shard: &Shard, files: &[Contents], question: Question) -> (Finding, u32) {
+    let (mut progress, mut reads) = (shard.search(question).unwrap().unwrap(), 0);
+    loop {
+        let search = match progress {
+            Progress::Found(finding) => return (finding, reads),
+            Progress::Unfinished(search) => search,
+        };
+        let (file, wanted) = search.wants();
+        (progress, reads) = (search.absorb(files[file.0.get() as usize - 1].excerpt(wanted)).unwrap(), reads + 1);
+    }
+}
+
+fn page(shard: &Shard, files: &[Contents], account: AccountId, from: Option<Bookmark>) -> (Page, u32) {
+    match find(shard, files, Question::Statement { account, limit: 20, from }) {
+        (Finding::Statement(Some(page)), reads) => (page, reads),
+        other => panic!("{other:?}"),
+    }
+}
+
 #[test]
 fn nothing_is_forgotten_before_it_is_archived() {
     let mut shard = funded(&[under("", 0)]);
     forget_all(&mut shard);
-    gather(&shard).steps.into_iter().for_each(|spans| _ = shard.run(Command::Forget(spans)));
+    gather(&shard).steps.into_iter().for_each(|step| _ = shard.run(Command::Forget(step.spans)));
     assert_eq!((shard.records(), shard.unarchived()), (3, 3));
 }
 
@@ -83,33 +102,44 @@ fn a_payer_that_did_not_exist_keeps_its_rejection_whenever_it_is_opened() {
     let mut shard = funded(&[payee]);
     [early, late].into_iter().for_each(|payer| _ = shard.pay(transfer(5, payer, payee, 1)));
     shard.run(Command::Open { account: early, currency: pny() }).unwrap();
-    let rows = archive(&mut shard, 1);
+    let files = [archive(&mut shard, 1)];
     forget_all(&mut shard);
     assert_eq!(shard.pay(transfer(5, late, payee, 1)), Err(Refusal::Forgotten));
     shard.run(Command::Open { account: late, currency: pny() }).unwrap();
     for payer in [early, late] {
         let retry = transfer(5, payer, payee, 1);
         assert_eq!(shard.pay(retry), Err(Refusal::Forgotten));
-        let found = start(&shard, Question::Outcome { payer, id: retry.id }).absorb(rows.clone());
-        let Ok(Progress::Found(Finding::Outcome(Some(first)))) = found else { panic!("it is in the file") };
+        let (found, _) = find(&shard, &files, Question::Outcome { payer, id: retry.id });
+        let Finding::Outcome(Some(first)) = found else { panic!("it is in the file") };
         assert_eq!(first.answer(&retry), (Outcome::Rejected(Rejection::UnknownPayer), true));
     }
 }
 
 #[test]
-fn a_file_without_the_promised_rows_is_an_error_and_not_an_answer() {
+fn a_file_without_what_its_link_promised_is_an_error_and_not_an_answer() {
     let (a, b) = (under("", 0), under("", 1));
     let mut shard = funded(&[a, b]);
-    shard.pay(transfer(5, a, b, 1)).unwrap();
-    let mut rows = archive(&mut shard, 1);
+    let mut last = Contents::default();
+    for number in 1..10 {
+        (0..2).for_each(|half| _ = shard.pay(transfer(2 * number + half, a, b, 1)));
+        last = archive(&mut shard, number);
+    }
     forget_all(&mut shard);
-    assert!(start(&shard, Question::Outcome { payer: a, id: transfer(5, a, b, 1).id }).absorb(Vec::new()).is_err());
-    rows.retain(|row| row.record.signed_amount() > 0);
-    assert!(start(&shard, Question::Statement { account: a, limit: 20, from: None }).absorb(rows).is_err());
+    let fails = |question, contents: &Contents| {
+        let search = start(&shard, question);
+        let (_, wanted) = search.wants();
+        search.absorb(contents.excerpt(wanted)).is_err()
+    };
+    let outcome = Question::Outcome { payer: a, id: transfer(5, a, b, 1).id };
+    let statement = Question::Statement { account: a, limit: 20, from: None };
+    assert!(!fails(outcome, &last) && !fails(statement, &last));
+    assert!(fails(outcome, &Contents::default()) && fails(statement, &Contents::default()));
+    last.rows.retain(|row| row.record.transfer.id != transfer(19, a, b, 1).id);
+    assert!(fails(statement, &last));
 }
 
 #[test]
-fn a_page_stops_short_rather_than_read_through_years_of_rejections() {
+fn rejections_cost_a_page_nothing() {
     let (a, b) = (under("", 0), under("", 1));
     let mut shard = funded(&[a, b]);
     let mut files = vec![archive(&mut shard, 1)];
@@ -118,16 +148,39 @@ fn a_page_stops_short_rather_than_read_through_years_of_rejections() {
         files.push(archive(&mut shard, number));
     }
     forget_all(&mut shard);
-    let (mut search, mut reads) = (start(&shard, Question::Statement { account: a, limit: 20, from: None }), 1);
-    let page = loop {
-        let rows = files[search.wants().0.0.get() as usize - 1].clone();
-        match search.absorb(rows).unwrap() {
-            Progress::Unfinished(further) => (search, reads) = (further, reads + 1),
-            Progress::Found(Finding::Statement(page)) => break page.unwrap(),
-            Progress::Found(other) => panic!("{other:?}"),
+    let (page, reads) = page(&shard, &files, a, None);
+    assert_eq!((page.entries.len(), page.next, reads), (1, None, 1));
+}
+
+#[test]
+fn reads_grow_with_the_logarithm_of_the_ledgers_age() {
+    const FILES: u64 = 5000;
+    const DEPTH: u32 = FILES.ilog(8);
+    let (a, b) = (under("", 0), under("", 1));
+    let mut shard = funded(&[a, b]);
+    let (mut files, mut early_cursor) = (Vec::new(), None);
+    for number in 1..=FILES {
+        for (id, from, to) in
+            [(10 * number, a, b), (10 * number + 2, a, b), (10 * number, b, a), (10 * number + 2, b, a)]
+        {
+            shard.pay(transfer(id, from, to, 1)).unwrap();
         }
-    };
-    assert_eq!((reads, page.entries.len()), (36, 0));
-    let next = start(&shard, Question::Statement { account: a, limit: 20, from: page.next });
-    assert_eq!(next.wants().0, file(99 - 36));
+        files.push(archive(&mut shard, number));
+        if number == 30 {
+            early_cursor = page(&shard, &files, a, None).0.next;
+        }
+    }
+    forget_all(&mut shard);
+
+    for id in 1..10 * FILES {
+        let (found, reads) = find(&shard, &files, Question::Outcome { payer: a, id: transfer(id, a, b, 1).id });
+        assert_eq!(found != Finding::Outcome(None), id >= 10 && [0, 2].contains(&(id % 10)), "{id}");
+        assert!(reads <= DEPTH + 1, "{reads}");
+    }
+    let (page, reads) = page(&shard, &files, a, early_cursor);
+    assert_eq!(
+        Vec::from_iter(page.entries.iter().map(|it| it.entry().unwrap().sequence)),
+        Vec::from_iter((82..=101).rev())
+    );
+    assert!(reads <= DEPTH + 6, "{reads}");
 }

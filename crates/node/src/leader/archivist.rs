@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use ledger::{Command, FileId, Forgetting, Gathering, Span};
+use ledger::{Command, FileId, Forgetting, Gathered, Gathering};
 use rand::Rng;
 
 use super::proposals::{Proposals, Waiter};
@@ -36,8 +36,8 @@ pub(super) struct Archivist {
 enum Stage {
     Resting,
     Gathering,
-    Writing(FileId, Vec<Vec<Span>>),
-    Marking(FileId, VecDeque<Vec<Span>>),
+    Writing(FileId, Vec<Gathered>),
+    Marking(FileId, VecDeque<Gathered>),
 }
 
 impl Archivist {
@@ -94,15 +94,15 @@ impl Archivist {
             }
             Stage::Gathering => {
                 let has_more = self.gathering.step(shard, step_size(shard.unarchived(), cx));
-                if !has_more || self.gathering.rows.len() as u64 >= limits.file_rows {
+                if !has_more || self.gathering.contents.rows.len() as u64 >= limits.file_rows {
                     self.write(group, cx);
                 }
             }
             Stage::Writing(..) => return false,
             Stage::Marking(..) if self.marks >= WINDOW => return false,
             Stage::Marking(file, steps) => match steps.pop_front() {
-                Some(spans) => {
-                    proposals.push(Command::Archived { file: *file, spans }, Waiter::Archived);
+                Some(step) => {
+                    proposals.push(Command::Archived(*file, step), Waiter::Archived);
                     self.marks += 1;
                 }
                 None => self.stage = Stage::Resting,
@@ -113,11 +113,11 @@ impl Archivist {
 
     fn write(&mut self, group: &Group, cx: &mut Context) {
         let next = self.gathering.successor(&group.shard);
-        let Gathering { rows, steps, .. } = std::mem::replace(&mut self.gathering, next);
+        let Gathering { contents, steps, .. } = std::mem::replace(&mut self.gathering, next);
         self.stage = Stage::Resting;
-        if !rows.is_empty() {
+        if !steps.is_empty() {
             let file = FileId(cx.rng.random());
-            cx.use_archive(ArchiveTask::Write { file, rows });
+            cx.use_archive(ArchiveTask::Write { file, contents });
             self.stage = Stage::Writing(file, steps);
         }
     }

@@ -6,7 +6,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use ledger::{AccountId, Command, Step};
+use ledger::{AccountId, Command, Gathered, Step};
 
 use crate::{
     context::Context,
@@ -97,7 +97,7 @@ impl Proposals {
         while let Some((command, waiter)) = self.commands.pop_front_if(|_| work < most) {
             work += match &command {
                 Command::Deliver(delivery) => 1 + delivery.receipts.len(),
-                Command::Archived { spans, .. } | Command::Forget(spans) => {
+                Command::Archived(_, Gathered { spans, .. }) | Command::Forget(spans) => {
                     spans.iter().map(|span| (span.end - span.start) as usize).sum()
                 }
                 Command::Handoff(Step::Import { .. }) => slice / 2,

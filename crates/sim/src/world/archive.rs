@@ -2,19 +2,19 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use ledger::{FileId, Row};
+use ledger::{Contents, FileId, Row};
 use node::{ArchiveResult, ArchiveTask, Event};
 use rand::Rng;
 
 use super::{Fault, Party, World, network::up_to};
 use crate::Path;
 
-pub type Files = BTreeMap<FileId, Vec<Row>>;
+pub type Files = BTreeMap<FileId, Contents>;
 
 impl World {
     /// Every row of every file, whether or not a shard ever named it.
     pub fn archived_rows(&self) -> impl Iterator<Item = &Row> {
-        self.archive.values().flatten()
+        self.archive.values().flat_map(|contents| &contents.rows)
     }
 
     pub(super) fn start_archive_task(&mut self, node: usize, task: ArchiveTask) {
@@ -29,19 +29,19 @@ impl World {
         let result = if self.rng.random_bool(failing) { Err("the store is down".to_string()) } else { Ok(()) };
         let result = match task {
             ArchiveTask::Check => ArchiveResult::Checked(result),
-            ArchiveTask::Write { file, rows } => {
+            ArchiveTask::Write { file, contents } => {
                 self.coverage.count(if result.is_ok() { Path::FileWritten } else { Path::FileNotWritten });
                 // It may be only the answer that is lost.
                 if result.is_ok() || self.rng.random() {
-                    assert!(self.archive.insert(file, rows).is_none(), "file {file} was written twice");
+                    assert!(self.archive.insert(file, contents).is_none(), "file {file} was written twice");
                 }
                 ArchiveResult::Written(file, result)
             }
-            ArchiveTask::Read { question, file, prefix } => {
+            ArchiveTask::Read { question, file, wanted } => {
                 self.coverage.count_if(result.is_ok(), Path::FileRead);
-                let rows = self.archive.get(&file).unwrap_or_else(|| panic!("a link names the missing file {file}"));
-                let rows = rows.iter().filter(|row| prefix.contains(row.record.account().key()));
-                ArchiveResult::Read(question, result.is_ok().then(|| rows.copied().collect()))
+                let contents =
+                    self.archive.get(&file).unwrap_or_else(|| panic!("a link names the missing file {file}"));
+                ArchiveResult::Read(question, result.is_ok().then(|| contents.excerpt(wanted)))
             }
         };
         self.hosts[node].tell(self.now, Event::Archive(result));

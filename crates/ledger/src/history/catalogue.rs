@@ -1,0 +1,78 @@
+//! Which file holds a bucket's record, given its position or its id's date, in a few reads however many files there are.
+//!
+//! Each file that has records of the bucket adds a link to its catalogue. Once eight links have the same level, the
+//! next file stores them as a *fork*, and one link to that fork, a level higher, takes their place. So the catalogue
+//! is the top of a tree whose lower parts are in the archive. Ten years of a file every ten seconds make it 8 deep.
+//!
+//! **Invariant:** the links, in order, cover every archived position of the bucket once, and a link's dates cover
+//! the id of every debit and rejection under it. A fold keeps this because it applies only to the very links that
+//! its file stores.
+
+use serde::{Deserialize, Serialize};
+
+use super::{FileId, Record};
+use crate::{
+    Key, Timestamp,
+    digest::digest,
+    store::{Change, Store},
+};
+
+const FAN_OUT: usize = 8;
+
+/// Leads to a bucket's records from `start` up to where the next link starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Link {
+    pub file: FileId,
+    /// At 0 the file has the records. Above, it has a fork of links that are one level lower.
+    pub level: u8,
+    pub start: u64,
+    /// The earliest and the latest date among the ids of the debits and rejections, if there are any.
+    pub dates: Option<(Timestamp, Timestamp)>,
+}
+
+/// Says that a file stores the fork that was due in this key's bucket when it was gathered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fold {
+    pub(super) key: Key,
+    digest: u64,
+}
+
+impl Link {
+    pub(super) fn may_hold(&self, date: Timestamp) -> bool {
+        self.dates.is_some_and(|(oldest, newest)| (oldest..=newest).contains(&date))
+    }
+}
+
+impl Fold {
+    /// With the links that the file must store.
+    pub(super) fn due(key: Key, catalogue: &[Link]) -> Option<(Fold, &[Link])> {
+        let fork = catalogue.chunk_by(|a, b| a.level == b.level).rfind(|links| links.len() >= FAN_OUT)?;
+        Some((Fold { key, digest: digest(&fork) }, fork))
+    }
+
+    /// If another file has changed the links meanwhile, a later one folds them.
+    pub(super) fn apply(self, file: FileId, store: &mut Store) {
+        let due = Fold::due(self.key, store.catalogue(self.key)).filter(|(due, _)| *due == self);
+        let Some(fork) = due.map(|(_, fork)| fork.to_vec()) else { return };
+        let dates = hull(fork.iter().filter_map(|link| link.dates));
+        store.change(Change::Link(self.key, Link { file, level: fork[0].level + 1, start: fork[0].start, dates }));
+        fork[1..].iter().for_each(|link| store.change(Change::Unlink(self.key, link.start)));
+    }
+}
+
+/// Enters the bucket's next archived records, the first of which is at `start`.
+pub(super) fn extend(store: &mut Store, key: Key, file: FileId, start: u64, records: &[Record]) {
+    let last = store.catalogue(key).last().filter(|last| (last.file, last.level) == (file, 0));
+    let link = last.copied().unwrap_or(Link { file, level: 0, start, dates: None });
+    let dates = records.iter().filter(|record| record.outcome().is_some()).map(|record| record.transfer.id.date());
+    store.change(Change::Link(key, Link { dates: hull(dates.map(|date| (date, date)).chain(link.dates)), ..link }));
+}
+
+/// The link that leads to this position.
+pub(super) fn towards(links: &[Link], position: u64) -> Option<Link> {
+    links.iter().rfind(|link| link.start <= position).copied()
+}
+
+fn hull(dates: impl Iterator<Item = (Timestamp, Timestamp)>) -> Option<(Timestamp, Timestamp)> {
+    dates.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))
+}

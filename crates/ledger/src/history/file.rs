@@ -1,0 +1,83 @@
+//! What the ledger asks of the archive: to write a file once, and to read back small parts of it, exactly.
+
+use std::{collections::BTreeMap, fmt, num::NonZeroU64};
+
+use serde::{Deserialize, Serialize};
+
+use super::{Link, Record};
+use crate::{AccountId, Key, TransferId};
+
+/// Names one file of the archive. Drawn at random; a file is written once and never replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FileId(pub NonZeroU64);
+
+impl fmt::Display for FileId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Contents {
+    /// In any order.
+    pub rows: Vec<Row>,
+    /// Parts of buckets' catalogues, by each bucket's lowest key.
+    pub forks: BTreeMap<Key, Vec<Link>>,
+}
+
+/// A leader that fails between writing a file and committing its name leaves records that the next will write
+/// again. So a record can be in several files, the same in each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Row {
+    pub record: Record,
+    /// For an entry: the file with the account's newest entry before those of this file.
+    pub previous: Option<FileId>,
+}
+
+/// A part of a file. It is small however busy the account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wanted {
+    Fork(Key),
+    Rows(AccountId, Rows),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rows {
+    /// The entries with these sequence numbers, and those between.
+    Entries(u64, u64),
+    /// The debit or rejection with this id.
+    Outcome(TransferId),
+}
+
+/// What a file has of what was wanted, which may be nothing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Excerpt {
+    Fork(Vec<Link>),
+    /// By rising sequence number.
+    Rows(Vec<Row>),
+}
+
+impl Rows {
+    /// Whether this record of the account is among them.
+    pub fn include(self, record: &Record) -> bool {
+        match self {
+            Rows::Entries(first, last) => record.sequence().is_some_and(|number| (first..=last).contains(&number)),
+            Rows::Outcome(id) => record.transfer.id == id && record.outcome().is_some(),
+        }
+    }
+}
+
+impl Contents {
+    /// What a read of the written file must give.
+    pub fn excerpt(&self, wanted: Wanted) -> Excerpt {
+        match wanted {
+            Wanted::Fork(bucket) => Excerpt::Fork(self.forks.get(&bucket).cloned().unwrap_or_default()),
+            Wanted::Rows(account, which) => {
+                let is_wanted = |row: &&Row| row.record.account() == account && which.include(&row.record);
+                let mut rows = Vec::from_iter(self.rows.iter().filter(is_wanted).copied());
+                rows.sort_by_key(|row| row.record.sequence());
+                Excerpt::Rows(rows)
+            }
+        }
+    }
+}
