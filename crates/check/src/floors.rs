@@ -6,26 +6,36 @@
 use ledger::Timestamp;
 
 use crate::{
-    Promise, Run, Time, Verdict, Violation,
+    Payment, Promise, Run, Slice, Time, Verdict, Violation,
     attempts::{Fate, TOO_OLD},
 };
 
-/// `fates` are in the order of their payers.
-pub fn judge(fates: &[Fate], run: &Run, verdict: &mut Verdict) {
-    if fates.iter().all(|fate| fate.outcome() != Some(TOO_OLD)) {
-        return;
+/// The fates of payers that did not exist at first, each with its start. They are judged together, after the last slice.
+#[derive(Default)]
+pub struct Newcomers(Vec<(Payment, Time)>);
+
+impl Newcomers {
+    pub fn judge(&self, run: &Run, verdict: &mut Verdict) {
+        let fates = self.0.iter().map(|(payment, start)| Fate { payment, start: *start, settled: Time::NEVER });
+        judge_one_floor(&Vec::from_iter(fates), run, verdict);
     }
-    let mut newcomers = Vec::new();
-    for payer in fates.chunk_by(|a, b| a.payment.transfer.from == b.payment.transfer.from) {
-        match (run.opening)(payer[0].payment.transfer.from) {
-            Some(_) => judge_one_floor(payer, run, verdict),
-            None => newcomers.extend_from_slice(payer),
+}
+
+/// `fates` are in the order of their payers.
+pub fn judge(fates: &[Fate], slice: Slice, run: &Run, newcomers: &mut Newcomers, verdict: &mut Verdict) {
+    for fates in fates.chunk_by(|a, b| a.payment.transfer.from == b.payment.transfer.from) {
+        match Some(fates[0].payment.transfer.from).filter(|payer| slice.has_account(*payer)).map(run.opening) {
+            Some(Some(_)) => judge_one_floor(fates, run, verdict),
+            Some(None) => newcomers.0.extend(fates.iter().map(|fate| (*fate.payment, fate.start))),
+            None => {}
         }
     }
-    judge_one_floor(&newcomers, run, verdict);
 }
 
 fn judge_one_floor(fates: &[Fate], run: &Run, verdict: &mut Verdict) {
+    if fates.iter().all(|fate| fate.outcome() != Some(TOO_OLD)) {
+        return;
+    }
     let date = |fate: &Fate| fate.payment.transfer.id.date();
     let (too_old, recorded): (Vec<&Fate>, Vec<&Fate>) = fates.iter().partition(|fate| fate.outcome() == Some(TOO_OLD));
 

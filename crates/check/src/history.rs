@@ -62,12 +62,7 @@ impl History {
 
     /// The accounts that need a final read, each once.
     pub fn touched(&self) -> Vec<AccountId> {
-        let paid = self.payments.iter().flat_map(|payment| [payment.transfer.from, payment.transfer.to]);
-        let read = self.reads.iter().map(|read| read.account);
-        let mut accounts: Vec<_> = paid.chain(read).chain(self.opens.iter().map(|open| open.account)).collect();
-        crate::spread::sort_by_key(&mut accounts, |account| *account);
-        accounts.dedup();
-        accounts
+        crate::Slice::WHOLE.touched(self)
     }
 }
 

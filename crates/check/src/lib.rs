@@ -9,45 +9,73 @@ mod matching;
 mod mention;
 mod progress;
 mod run;
+mod slice;
 mod spread;
 mod timeline;
 mod totals;
 mod verdict;
 
-use std::collections::BTreeMap;
+use std::{borrow::Borrow, collections::BTreeMap, convert::Infallible};
 
 use ledger::AccountId;
 
-use crate::{attempts::Fate, mention::Mention, timeline::Timeline, totals::Gains};
+use crate::{attempts::Fate, floors::Newcomers, mention::Mention, progress::Ranges, timeline::Timeline, totals::Gains};
 pub use crate::{
     history::{Audit, History, Open, Paid, Payment, Read, Settlement, Time},
     run::{Move, Outage, Run},
+    slice::Slice,
     verdict::{Promise, Transfers, Verdict, Violation},
 };
 
 /// Checks every operation.
 pub fn check(history: &History, run: &Run) -> Verdict {
-    let mut verdict = progress::judge(&history.payments, run);
-    let fates = judge_ids(&history.payments, run, &mut verdict);
-    floors::judge(&fates, run, &mut verdict);
-    judge_accounts(history, &fates, run, &mut verdict);
-    totals::judge_audits(&history.audits, run, &mut verdict);
-
-    let reads = history.reads.iter().filter(|read| read.answer.is_none()).map(Mention::Read);
-    for mention in reads.chain(history.opens.iter().filter(|open| open.answer.is_none()).map(Mention::Open)) {
-        verdict.report(Violation::new(Promise::Answered, "a request was left unanswered".into(), [mention]));
-    }
+    let Ok(verdict) = check_in_slices(run, 1, &history.audits, |_| Ok::<_, Infallible>(history));
     verdict
 }
 
-/// Gives the fates in the order of their payers.
-fn judge_ids<'a>(payments: &'a [Payment], run: &Run, verdict: &mut Verdict) -> Vec<Fate<'a>> {
-    let mut attempts: Vec<_> = payments.iter().map(|it| ((it.transfer.from, it.transfer.id), it)).collect();
+/// Checks every operation, holding only one of `count` slices at a time. For each, `load` gives at least the payments
+/// that it [needs](Slice::needs), the reads of its accounts, all opens, and the final reads of what it
+/// [touched](Slice::touched).
+pub fn check_in_slices<H: Borrow<History>, E>(
+    run: &Run,
+    count: u32,
+    audits: &[Audit],
+    mut load: impl FnMut(Slice) -> Result<H, E>,
+) -> Result<Verdict, E> {
+    let (mut ranges, mut newcomers, mut gains) = (Ranges::new(run), Newcomers::default(), Gains::default());
+    let mut verdict = Verdict::default();
+    for slice in (0..count).map(|index| Slice { index, count }) {
+        let history = load(slice)?;
+        let history = history.borrow();
+        ranges.go_back_through(history.payments.iter().filter(|payment| slice.has_end(payment, run)));
+        let fates = judge_ids(&history.payments, slice, run, &mut verdict);
+        floors::judge(&fates, slice, run, &mut newcomers, &mut verdict);
+        gains.absorb(judge_accounts(history, &fates, slice, run, &mut verdict));
+
+        let reads = history.reads.iter().filter(|it| it.answer.is_none() && slice.has_account(it.account));
+        let opens = history.opens.iter().filter(|it| it.answer.is_none() && slice.has_account(it.account));
+        for mention in reads.map(Mention::Read).chain(opens.map(Mention::Open)) {
+            verdict.report(Violation::new(Promise::Answered, "a request was left unanswered".into(), [mention]));
+        }
+    }
+    newcomers.judge(run, &mut verdict);
+    gains.judge(&mut verdict);
+    totals::judge_audits(audits, run, &mut verdict);
+    let mut all = ranges.finish();
+    all.absorb(verdict);
+    Ok(all)
+}
+
+/// Gives the fates that bear on the slice's accounts, in the order of their payers.
+fn judge_ids<'a>(payments: &'a [Payment], slice: Slice, run: &Run, verdict: &mut Verdict) -> Vec<Fate<'a>> {
+    let attempts = payments.iter().filter(|payment| slice.has_either_account(payment));
+    let mut attempts: Vec<_> = attempts.map(|it| ((it.transfer.from, it.transfer.id), it)).collect();
     spread::sort_by_key(&mut attempts, |(id, _)| *id);
-    let pieces = spread::fold_groups(&attempts, |(fates, verdict): &mut (Vec<_>, Verdict), _, attempts| {
+    let pieces = spread::fold_groups(&attempts, |(fates, verdict): &mut (Vec<_>, Verdict), (payer, _), attempts| {
+        let verdict = if slice.has_account(payer) { verdict } else { &mut Verdict::default() };
         attempts::judge(attempts, run.clock_error, fates, verdict);
     });
-    let mut all = Vec::with_capacity(payments.len());
+    let mut all = Vec::with_capacity(attempts.len());
     for (fates, piece) in pieces {
         all.extend(fates);
         verdict.absorb(piece);
@@ -55,13 +83,14 @@ fn judge_ids<'a>(payments: &'a [Payment], run: &Run, verdict: &mut Verdict) -> V
     all
 }
 
-fn judge_accounts(history: &History, fates: &[Fate], run: &Run, verdict: &mut Verdict) {
-    let mut mentions = Vec::with_capacity(2 * fates.len() + history.reads.len() + history.finals.len());
-    mentions.extend(fates.iter().map(|fate| (fate.payment.transfer.from, Mention::Payer(fate))));
-    mentions.extend(fates.iter().map(|fate| (fate.payment.transfer.to, Mention::Payee(fate))));
-    mentions.extend(history.reads.iter().map(|read| (read.account, Mention::Read(read))));
-    mentions.extend(history.opens.iter().map(|open| (open.account, Mention::Open(open))));
-    mentions.extend(history.finals.iter().map(|account| (account.id, Mention::Final(account))));
+fn judge_accounts(history: &History, fates: &[Fate], slice: Slice, run: &Run, verdict: &mut Verdict) -> Gains {
+    let payers = fates.iter().map(|fate| (fate.payment.transfer.from, Mention::Payer(fate)));
+    let payees = fates.iter().map(|fate| (fate.payment.transfer.to, Mention::Payee(fate)));
+    let reads = history.reads.iter().map(|read| (read.account, Mention::Read(read)));
+    let opens = history.opens.iter().map(|open| (open.account, Mention::Open(open)));
+    let finals = history.finals.iter().map(|account| (account.id, Mention::Final(account)));
+    let mentions = payers.chain(payees).chain(reads).chain(opens).chain(finals);
+    let mut mentions: Vec<_> = mentions.filter(|(id, _)| slice.has_account(*id)).collect();
     spread::sort_by_key(&mut mentions, |(id, _)| *id);
 
     let mut newcomers: BTreeMap<AccountId, _> = history.opens.iter().map(|open| (open.account, None)).collect();
@@ -88,5 +117,5 @@ fn judge_accounts(history: &History, fates: &[Fate], run: &Run, verdict: &mut Ve
         all.absorb(gains);
         verdict.absorb(piece);
     }
-    all.judge(verdict);
+    all
 }

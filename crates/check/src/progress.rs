@@ -23,20 +23,69 @@ struct Write<'a> {
     payment: &'a Payment,
 }
 
-pub fn judge(payments: &[Payment], run: &Run) -> Verdict {
-    let mut outages = run.outages.clone();
-    outages.sort_by_key(|outage| outage.from);
-    let mut writes: Vec<_> = payments.iter().map(|payment| Write::of(payment, run, &outages)).collect();
-    spread::sort_by_key(&mut writes, |write| write.end);
+/// Follows every range from the end of the run to its start.
+pub struct Ranges<'a> {
+    run: &'a Run<'a>,
+    /// In the order in which they began.
+    outages: Vec<Outage>,
+    ranges: Vec<Followed>,
+}
 
-    let ranges: Vec<_> = lifetimes(run).into_iter().collect();
-    let mut verdict = Verdict::default();
-    for range in
-        spread::map(&ranges, writes.len(), |(prefix, lives)| judge_range(*prefix, lives, &writes, run, &outages))
-    {
-        verdict.absorb(range);
+#[derive(Clone)]
+struct Followed {
+    prefix: Prefix,
+    lives: Vec<Range<Time>>,
+    moving: Vec<Range<Time>>,
+    waiting: Option<Waiting>,
+    verdict: Verdict,
+}
+
+/// Going back in time, the writes seen so far are those that wait, if they have started, for the next answer.
+#[derive(Clone, Copy)]
+struct Waiting {
+    first_start: Time,
+    first_due: (Time, Payment),
+    first_end: (Time, Payment),
+}
+
+impl<'a> Ranges<'a> {
+    pub fn new(run: &'a Run<'a>) -> Ranges<'a> {
+        let mut outages = run.outages.clone();
+        outages.sort_by_key(|outage| outage.from);
+        let follow = |(prefix, lives)| {
+            let moving = run.moves.iter().filter(|it| it.handoff.moving() == prefix).map(|it| it.begun..it.ended);
+            Followed { prefix, lives, moving: moving.collect(), waiting: None, verdict: Verdict::default() }
+        };
+        Ranges { run, outages, ranges: lifetimes(run).into_iter().map(follow).collect() }
     }
-    verdict
+
+    /// These payments must have ended before all that it has been given so far.
+    pub fn go_back_through<'p>(&mut self, payments: impl Iterator<Item = &'p Payment>) {
+        let mut writes: Vec<_> = payments.map(|payment| Write::of(payment, self.run, &self.outages)).collect();
+        spread::sort_by_key(&mut writes, |write| write.end);
+        self.ranges = spread::map(&self.ranges, writes.len(), |range| {
+            let (mut range, prefix) = (range.clone(), range.prefix);
+            for write in writes.iter().rev().filter(|write| prefix.contains(write.key)) {
+                range.judge_silence(write.end, self.run, &self.outages);
+                let (first_due, first_end) = ((write.due, *write.payment), (write.end, *write.payment));
+                let waiting = range.waiting.get_or_insert(Waiting { first_start: write.start, first_due, first_end });
+                (waiting.first_start, waiting.first_end) = (waiting.first_start.min(write.start), first_end);
+                if write.due < waiting.first_due.0 {
+                    waiting.first_due = first_due;
+                }
+            }
+            range
+        });
+    }
+
+    pub fn finish(self) -> Verdict {
+        let mut verdict = Verdict::default();
+        for mut range in self.ranges {
+            range.judge_silence(Time(0), self.run, &self.outages);
+            verdict.absorb(range.verdict);
+        }
+        verdict
+    }
 }
 
 impl<'a> Write<'a> {
@@ -82,34 +131,27 @@ fn lifetimes(run: &Run) -> BTreeMap<Prefix, Vec<Range<Time>>> {
     lives
 }
 
-fn judge_range(prefix: Prefix, lives: &[Range<Time>], writes: &[Write], run: &Run, outages: &[Outage]) -> Verdict {
-    let overlap = |a: &Range<Time>, b: &Range<Time>| a.start <= b.end && b.start <= a.end;
-    let moves = run.moves.iter().filter(|it| it.handoff.moving() == prefix);
-    let moving: Vec<_> = moves.map(|it| it.begun..it.ended).collect();
-    let outages = outages.iter().filter(|outage| outage.prefix.overlaps(prefix));
+impl Followed {
+    /// Judges the time from one answer to the next.
+    fn judge_silence(&mut self, last_answer: Time, run: &Run, outages: &[Outage]) {
+        let Some(Waiting { first_start, first_due: (due, longest), first_end: (end, answered) }) = &self.waiting else {
+            return;
+        };
+        let overlap = |a: &Range<Time>, b: &Range<Time>| a.start <= b.end && b.start <= a.end;
+        let (prefix, verdict) = (self.prefix, &mut self.verdict);
 
-    // Going back in time, the writes seen so far are those that wait, if they have started, for the next answer.
-    let mut verdict = Verdict::default();
-    let mut writes = writes.iter().rev().filter(|write| prefix.contains(write.key)).peekable();
-    let Some(mut first_due) = writes.peek().copied() else { return verdict };
-    let mut first_start = Time::NEVER;
-    while let Some(write) = writes.next() {
-        first_start = first_start.min(write.start);
-        first_due = if write.due < first_due.due { write } else { first_due };
-        let last_answer = writes.peek().map_or(Time(0), |earlier| earlier.end);
-
-        let gap = last_answer.max(first_start)..write.end;
-        if gap.end.since(gap.start) > verdict.longest_gap && moving.iter().any(|moving| overlap(moving, &gap)) {
+        let gap = last_answer.max(*first_start)..*end;
+        if gap.end.since(gap.start) > verdict.longest_gap && self.moving.iter().any(|moving| overlap(moving, &gap)) {
             verdict.longest_gap = gap.end.since(gap.start);
         }
-        let stall = last_answer.max(first_due.due)..write.end;
+        let stall = last_answer.max(*due)..*end;
+        let outages = outages.iter().filter(|outage| outage.prefix.overlaps(prefix));
         if stall.end.since(stall.start) > LIMIT
-            && stall.end > deadline(stall.start, outages.clone()).plus(run.clock_error)
-            && lives.iter().any(|life| overlap(life, &stall))
+            && stall.end > deadline(stall.start, outages).plus(run.clock_error)
+            && self.lives.iter().any(|life| overlap(life, &stall))
         {
             let what = format!("range {prefix:?} had writes waiting and answered none in {stall:?}");
-            verdict.report(Violation::new(Promise::Progress, what, [first_due.payment, write.payment]));
+            verdict.report(Violation::new(Promise::Progress, what, [longest, answered]));
         }
     }
-    verdict
 }

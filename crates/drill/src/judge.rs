@@ -1,14 +1,16 @@
 //! Puts the recordings together, reads every account that they touched, and has the whole checked.
 
-use std::time::Duration;
+use std::{sync::Mutex, thread, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use check::{History, Move, Promise, Run, Time};
+use check::{History, Move, Promise, Run, Slice, Time};
+use rayon::prelude::*;
+use sysinfo::System;
 use wire::Stage;
 
 use crate::{
     CALM, clock,
-    fleet::Batch,
+    fleet::Packed,
     load::{Book, SUPPLY},
     operator::Operator,
     outside::Outside,
@@ -16,6 +18,9 @@ use crate::{
     report::{Findings, Report, Tally},
     watch::{self, Picture, Progress},
 };
+
+/// What the checker needs for each operation that it holds.
+const BYTES_AN_OPERATION: u64 = 320;
 
 pub fn judge(recordings: Vec<Recording>, outside: &Outside, clock_error: Duration) -> Result<Report> {
     let (headings, batches): (Vec<_>, Vec<_>) = recordings.into_iter().map(|it| (it.heading, it.batches)).unzip();
@@ -30,13 +35,6 @@ pub fn judge(recordings: Vec<Recording>, outside: &Outside, clock_error: Duratio
     let outages = watch::outages(&mut picture, &watched.log);
 
     let batches: Vec<_> = batches.into_iter().flatten().collect();
-    let tally = Tally::of(&batches, &picture.handoffs, scenario.end(), end);
-    let mut history = history(batches);
-    let (finals, unread) = Operator::new(nodes)?.read_all(history.touched());
-    history.finals = finals;
-    history.audits = watched.audits.answered.clone();
-
-    eprintln!("Checking {} transfers and {} reads", history.payments.len(), history.reads.len());
     let run = Run {
         opening: &book.opening(),
         newest_earlier_id: clock::date(start).minus(Duration::from_millis(1)),
@@ -47,7 +45,23 @@ pub fn judge(recordings: Vec<Recording>, outside: &Outside, clock_error: Duratio
         moves: picture.handoffs.iter().map(as_move).collect(),
         outages,
     };
-    let mut verdict = check::check(&history, &run);
+    let operations = batches.iter().map(|batch| u64::from(batch.operations)).sum();
+    let (count, operator, mut unread) = (slices(operations), Operator::new(nodes)?, Vec::new());
+    eprintln!("Checking {operations} operations{}", if count > 1 { format!(" in {count} slices") } else { "".into() });
+    let (verdict, tally) = thread::scope(|scope| {
+        // A batch that cannot be unpacked fails the check.
+        let tally =
+            scope.spawn(|| Tally::of(batches.iter().flat_map(Packed::unpack), &picture.handoffs, scenario.end(), end));
+        let verdict = check::check_in_slices(&run, count, &watched.audits.answered, |slice| {
+            let mut history = history(&batches, slice, &run).context("a history is damaged")?;
+            let (finals, unanswered) = operator.read_all(slice.touched(&history));
+            history.finals = finals;
+            unread.extend(unanswered);
+            anyhow::Ok(history)
+        });
+        (verdict, tally.join().expect("it does not panic"))
+    });
+    let mut verdict = verdict?;
     if !unread.is_empty() {
         let (promise, what) = (Promise::Answered, format!("{} of the final reads got no answer", unread.len()));
         let operations = unread.iter().take(10).map(|id| format!("read of {id}, whose key is {}", id.key())).collect();
@@ -74,15 +88,28 @@ fn first_of_all(mut headings: Vec<Heading>) -> Result<Heading> {
     Ok(headings.swap_remove(0))
 }
 
-fn history(batches: Vec<Batch>) -> History {
-    let mut history = History::default();
-    history.payments.reserve_exact(batches.iter().map(|batch| batch.payments.len() + batch.resends.len()).sum());
-    history.reads.reserve_exact(batches.iter().map(|batch| batch.reads.len()).sum());
-    for batch in batches {
-        history.payments.extend(batch.payments.into_iter().chain(batch.resends));
-        history.reads.extend(batch.reads);
+/// A payment can be in three slices: its payer's, its payee's and its time's. No account is divided, so one that has
+/// many of them needs what memory is left over.
+fn slices(operations: u64) -> u32 {
+    let mut system = System::new();
+    system.refresh_memory();
+    let memory = system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory);
+    match (operations * BYTES_AN_OPERATION).div_ceil(memory / 2) {
+        0 | 1 => 1,
+        times => 3 * times as u32,
     }
-    history
+}
+
+fn history(batches: &[Packed], slice: Slice, run: &Run) -> Result<History> {
+    let history = Mutex::new(History::default());
+    batches.par_iter().try_for_each(|batch| {
+        let batch = batch.unpack()?;
+        let payments = batch.payments.into_iter().chain(batch.resends).filter(|it| slice.needs(it, run)).collect();
+        let reads = batch.reads.into_iter().filter(|read| slice.has_account(read.account)).collect();
+        history.lock().expect("no holder panics").append(History { payments, reads, ..History::default() });
+        anyhow::Ok(())
+    })?;
+    Ok(history.into_inner().expect("no holder panics"))
 }
 
 fn as_move(progress: &Progress) -> Move {

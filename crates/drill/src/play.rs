@@ -3,14 +3,14 @@
 use std::{
     collections::BTreeMap,
     fs::File,
-    io::{BufWriter, Write},
+    io::{BufWriter, Read, Write},
     path::Path,
-    sync::Mutex,
+    sync::{Arc, Mutex},
     thread,
     time::{Duration, SystemTime},
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use ledger::Marker;
 use serde::{Deserialize, Serialize};
 use server::drill::Remote;
@@ -21,7 +21,7 @@ use crate::{
     audits::{self, Audits},
     clock::Clock,
     conduct::{Conductor, Occurrence},
-    fleet::{self, Batch, Fleet},
+    fleet::{Fleet, Packed},
     load::{Book, Part},
     operator::{self, Operator},
     scenario::Source,
@@ -38,7 +38,7 @@ const LEAD: Duration = Duration::from_millis(300);
 
 pub struct Recording {
     pub heading: Heading,
-    pub batches: Vec<Batch>,
+    pub batches: Vec<Packed>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -137,30 +137,27 @@ impl Play<'_> {
     }
 }
 
-/// A history file is batches and then the heading, so one that was cut short is never taken for whole.
-#[derive(Serialize, Deserialize)]
-enum Frame {
-    Batch(Batch),
-    Heading(Box<Heading>),
-}
-
+/// A history file is the heading with the number of batches, and then those. So one that was cut short is never taken
+/// for whole.
 impl Recording {
     pub fn write(self, file: File) -> Result<()> {
-        let (mut file, mut bytes) = (BufWriter::new(file), Vec::new());
-        for frame in self.batches.into_iter().map(Frame::Batch).chain([Frame::Heading(self.heading.into())]) {
-            bytes.clear();
-            wire::encode(&frame, &mut bytes);
-            file.write_all(&bytes)?;
-        }
+        let (mut file, mut heading) = (BufWriter::new(file), Vec::new());
+        wire::encode(&(self.heading, self.batches.len()), &mut heading);
+        file.write_all(&heading)?;
+        self.batches.iter().try_for_each(|batch| batch.write(&mut file))?;
         Ok(file.flush()?)
     }
 
-    pub fn read(file: File) -> Result<Recording> {
-        let (mut heading, mut batches) = (None, Vec::new());
-        fleet::read_frames(file, |frame| match frame {
-            Frame::Batch(batch) => batches.push(batch),
-            Frame::Heading(last) => heading = Some(*last),
-        })?;
-        Ok(Recording { heading: heading.context("it is not a whole history")?, batches })
+    pub fn read(mut file: File) -> Result<Recording> {
+        const BROKEN: &str = "it is not a whole history";
+        let mut length = [0; 4];
+        file.read_exact(&mut length).context(BROKEN)?;
+        let mut frame = length.to_vec();
+        (&file).take(u32::from_le_bytes(length).into()).read_to_end(&mut frame)?;
+        let (heading, count): (_, usize) = wire::decode(&mut &frame[..], u32::MAX as usize)?.context(BROKEN)?;
+        let (file, mut offset) = (Arc::new(file), frame.len() as u64);
+        let batches = (0..count).map(|_| Packed::locate(&file, &mut offset).context(BROKEN)).collect::<Result<_>>()?;
+        ensure!(offset == file.metadata()?.len(), BROKEN);
+        Ok(Recording { heading, batches })
     }
 }

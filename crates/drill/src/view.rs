@@ -9,7 +9,7 @@ use wire::Stage;
 
 use crate::{
     conduct::Occurrence,
-    fleet::Batch,
+    fleet::Packed,
     report::Waits,
     scenario::Scenario,
     watch::{Picture, Progress},
@@ -32,13 +32,13 @@ impl<'a> Glimpse<'a> {
     /// `seen` counts the batches that earlier glimpses have had.
     pub fn new(
         time: Duration,
-        batches: &[Batch],
+        batches: &[Packed],
         seen: &mut usize,
         picture: &'a Picture,
         occurrences: &'a [Occurrence],
     ) -> Self {
         let mut waits = Waits::default();
-        for payment in batches[*seen..].iter().flat_map(|batch| &batch.payments) {
+        for payment in batches[*seen..].iter().flat_map(Packed::unpack).flat_map(|batch| batch.payments) {
             payment.answer.into_iter().for_each(|paid| waits.record(paid.at.since(payment.start)));
         }
         *seen = batches.len();

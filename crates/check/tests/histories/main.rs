@@ -62,7 +62,7 @@ fn an_evening_rush() {
     let shape = Shape { accounts: 40_000_000, operations: 31_000_000, hot: 0.05, pace: 10, ..HOT };
     let history: History = generate(shape, 1);
     let started = Instant::now();
-    let verdict = shape.check(&history, Duration::ZERO);
+    let verdict = check::check(&history, &model::run(&|id| shape.opening(id)));
     println!(
         "{} payments and {} reads in {:?}: {verdict:?}",
         history.payments.len(),

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use check::{History, Open, Paid, Payment, Read, Run, Settlement, Time, Verdict};
+use check::{History, Open, Paid, Payment, Promise, Read, Run, Settlement, Time, Verdict};
 use ledger::{
     Account, AccountId, Currency, Key, Outcome, Prefix, ReceiptId, Rejection, Stream, Timestamp, Transfer, TransferId,
 };
@@ -36,8 +36,37 @@ impl Shape {
     }
 
     pub fn check(self, history: &History, clock_error: Duration) -> Verdict {
-        check::check(history, &Run { clock_error, ..run(&|id| self.opening(id)) })
+        check_both_ways(history, &Run { clock_error, ..run(&|id| self.opening(id)) })
     }
+}
+
+/// Gives the verdict on the whole, having made sure that slices, each with only what it needs, break the same promises.
+pub fn check_both_ways(history: &History, run: &Run) -> Verdict {
+    let whole = check::check(history, run);
+    // The stretches of time follow the run's end, so the histories must reach across them.
+    let last = history.payments.iter().map(|payment| payment.answered()).filter(|at| *at < run.end).max();
+    let is_all_answered = history.payments.iter().all(|payment| payment.answered() < run.end);
+    let end = last.filter(|_| is_all_answered).unwrap_or(run.end);
+    let (supplies, shards) = (run.supplies.clone(), run.shards.clone());
+    let run = &Run { end, supplies, shards, moves: run.moves.clone(), outages: run.outages.clone(), ..*run };
+    for count in [2, 7] {
+        let sliced = check::check_in_slices(run, count, &history.audits, |slice| {
+            let mut part = history.clone();
+            part.payments.retain(|payment| slice.needs(payment, run));
+            part.reads.retain(|read| slice.has_account(read.account));
+            let touched = slice.touched(&part);
+            part.finals.retain(|account| touched.binary_search(&account.id).is_ok());
+            Ok::<_, ()>(part)
+        });
+        let summary = |it: &Verdict| (Vec::from_iter(it.broken.keys().copied()), it.transfers, it.longest_gap);
+        let mut sliced = sliced.unwrap();
+        // An id that was committed for two payees is a credit to each in its own slice, which may break more.
+        if whole.broken.contains_key(&Promise::AtMostOnce) {
+            sliced.broken.retain(|promise, _| whole.broken.contains_key(promise));
+        }
+        assert_eq!(summary(&sliced), summary(&whole), "in {count} slices");
+    }
+    whole
 }
 
 pub fn run(opening: &(dyn Fn(AccountId) -> Option<Account> + Sync)) -> Run<'_> {

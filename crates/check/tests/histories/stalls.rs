@@ -42,7 +42,7 @@ fn judge(stall: Range<u64>, outages: &[Outage]) -> Verdict {
     let giver = Marker { prefix: Prefix::ROOT, epoch: Epoch(1), group: GroupId(1) };
     let handoff = Handoff { giver, receiver: Receiver::New(GroupId(2)) };
     let moves = vec![Move { handoff, begun: ms(10_000), ended: ms(11_000), aborted: false }];
-    check::check(&history, &Run { moves, outages: outages.to_vec(), ..model::run(&opening) })
+    model::check_both_ways(&history, &Run { moves, outages: outages.to_vec(), ..model::run(&opening) })
 }
 
 fn stalled(verdict: Verdict) -> bool {

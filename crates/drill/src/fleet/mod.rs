@@ -2,6 +2,7 @@
 //! may open only so many files.
 
 mod links;
+mod packed;
 mod recorder;
 mod worker;
 
@@ -19,6 +20,7 @@ use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use wire::Addr;
 
+pub use packed::Packed;
 pub use recorder::Batch;
 pub use worker::work;
 
@@ -48,7 +50,7 @@ struct Orders {
 pub struct Fleet {
     processes: Vec<Child>,
     readers: Vec<JoinHandle<Result<()>>>,
-    batches: Arc<Mutex<Vec<Batch>>>,
+    batches: Arc<Mutex<Vec<Packed>>>,
 }
 
 impl Fleet {
@@ -72,7 +74,10 @@ impl Fleet {
             fleet.readers.push(thread::spawn(move || {
                 read_frames(output, |batch| match ready.take() {
                     Some(ready) => ready.send(()).unwrap_or_default(),
-                    None => batches.lock().expect("no holder panics").push(batch),
+                    None => {
+                        let packed = Packed::new(&batch);
+                        batches.lock().expect("no holder panics").push(packed);
+                    }
                 })
             }));
         }
@@ -87,7 +92,7 @@ impl Fleet {
     }
 
     /// All that the clients have recorded so far.
-    pub fn batches(&self) -> MutexGuard<'_, Vec<Batch>> {
+    pub fn batches(&self) -> MutexGuard<'_, Vec<Packed>> {
         self.batches.lock().expect("no holder panics")
     }
 
@@ -96,7 +101,7 @@ impl Fleet {
         self.readers.iter().all(JoinHandle::is_finished)
     }
 
-    pub fn finish(mut self) -> Result<Vec<Batch>> {
+    pub fn finish(mut self) -> Result<Vec<Packed>> {
         for (reader, process) in self.readers.drain(..).zip(&mut self.processes) {
             reader.join().expect("a reader does not panic")?;
             let status = process.wait()?;
@@ -133,8 +138,8 @@ fn tell(process: &mut Child, message: &impl Serialize) -> Result<()> {
     writeln!(input, "{}", serde_json::to_string(message)?).context("a process of clients has stopped")
 }
 
-/// Passes on each frame of a pipe or a file, until its end.
-pub fn read_frames<T: DeserializeOwned>(mut input: impl Read, mut each: impl FnMut(T)) -> Result<()> {
+/// Passes on each frame of a pipe, until its end.
+fn read_frames<T: DeserializeOwned>(mut input: impl Read, mut each: impl FnMut(T)) -> Result<()> {
     let (mut unread, mut scratch) = (Vec::new(), vec![0; 1 << 20]);
     loop {
         let bytes = input.read(&mut scratch)?;

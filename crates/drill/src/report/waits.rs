@@ -96,7 +96,7 @@ pub struct Moving {
 
 impl Tally {
     /// The load lasted `duration`, and the clients stopped waiting at `end`.
-    pub fn of(batches: &[Batch], handoffs: &[Progress], duration: Duration, end: Time) -> Tally {
+    pub fn of(batches: impl IntoIterator<Item = Batch>, handoffs: &[Progress], duration: Duration, end: Time) -> Tally {
         let seconds = vec![Second::default(); duration.as_secs_f64().ceil() as usize];
         let moves = handoffs.iter().map(Moving::new).collect();
         let mut tally = Tally { seconds, moves, end, ..Tally::default() };
@@ -253,7 +253,7 @@ mod tests {
             Payment { transfer, start: ms(start), answer, settlement: Settlement::NotAsked }
         };
         let batch = Batch { payments: writes.into_iter().map(payment).collect(), ..Batch::default() };
-        Tally::of(&[batch], &[Progress { handoff, stages, accounts: 0 }], Duration::from_secs(40), ms(70_000))
+        Tally::of([batch], &[Progress { handoff, stages, accounts: 0 }], Duration::from_secs(40), ms(70_000))
     }
 
     #[test]
