@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use check::{History, Open, Paid, Payment, Promise, Read, Run, Settlement, Time, Verdict};
+use check::{History, Open, Paid, Payment, Read, Run, Settlement, Time, Verdict};
 use ledger::{
     Account, AccountId, Currency, Key, Outcome, Prefix, ReceiptId, Rejection, Stream, Timestamp, Transfer, TransferId,
 };
@@ -58,13 +58,11 @@ pub fn check_both_ways(history: &History, run: &Run) -> Verdict {
             part.finals.retain(|account| touched.binary_search(&account.id).is_ok());
             Ok::<_, ()>(part)
         });
-        let summary = |it: &Verdict| (Vec::from_iter(it.broken.keys().copied()), it.transfers, it.longest_gap);
-        let mut sliced = sliced.unwrap();
-        // An id that was committed for two payees is a credit to each in its own slice, which may break more.
-        if whole.broken.contains_key(&Promise::AtMostOnce) {
-            sliced.broken.retain(|promise, _| whole.broken.contains_key(promise));
-        }
-        assert_eq!(summary(&sliced), summary(&whole), "in {count} slices");
+        // Of two commits of one id either may be taken for the true one, and what else that breaks is chance.
+        let is_twice = |it: &Verdict| it.violations.iter().any(|it| it.what == "one id was committed in two ways");
+        let broken = |it: &Verdict| (!is_twice(it)).then(|| Vec::from_iter(it.broken.keys().copied()));
+        let summary = |it: &Verdict| (broken(it), it.transfers, it.longest_gap);
+        assert_eq!(summary(&sliced.unwrap()), summary(&whole), "in {count} slices");
     }
     whole
 }
