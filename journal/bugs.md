@@ -203,3 +203,11 @@
   queues *all* of its calls for that node behind a probe, and each HTTP port is one caller.
 - **Fix:** a limit on one kind of request has its own refusal, and only that call backs off. The runs that showed the
   symptom have not been repeated since.
+
+## A made-up cursor looked like a damaged archive
+
+- **Symptom:** `entries?cursor=2rb` waited 5 s and got a 503, and the node told its operator to restore a missing file.
+- **Found:** by Schemathesis.
+- **Cause:** a cursor names an archive file, and a node cannot tell a file that never was from one that is lost.
+- **Fix:** cursors carry check digits, so a wrong one gets a 400 at once. They are no secret: a caller who may read, and
+  forges them, can still raise that false alarm.

@@ -1,12 +1,8 @@
 //! The client that applications use, on tokio.
 
-use std::{
-    io,
-    sync::Arc,
-    time::{Duration, SystemTime},
-};
+use std::{io, sync::Arc, time::Duration};
 
-use ledger::{Account, AccountId, Amount, Currency, Timestamp, Transfer, TransferId};
+use ledger::{Account, AccountId, Amount, Currency, Transfer};
 use tokio::{
     sync::{mpsc, oneshot},
     time::{Instant, timeout_at},
@@ -22,12 +18,6 @@ use crate::{
 /// Outlasts any failover or handoff in which the shards keep their majorities.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
 const DEFAULT_SETTLE_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// A fresh idempotency key. Make one for each payment, and keep it for every retry of that payment.
-pub fn new_transfer_id() -> TransferId {
-    let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    TransferId::new(Timestamp(0).plus(since_1970), rand::random())
-}
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConnectError {

@@ -8,7 +8,7 @@ use tokio::{
     sync::{mpsc, oneshot},
     time::{Instant, sleep_until},
 };
-use wire::{Addr, Request};
+use wire::{Addr, Answer, Request, Unavailable};
 
 use crate::{
     Ask, Reply, Session,
@@ -114,7 +114,14 @@ impl Driver {
         let now = self.now();
         match news {
             Heard::Responses(responses) => {
-                responses.into_iter().for_each(|response| self.session.handle(now, node, response));
+                for response in responses {
+                    // A wrong clock will not mend within a timeout, so the caller had better hear of it now.
+                    let (id, is_hopeless) = (response.id, response.answer == Answer::Retry(Unavailable::FutureId));
+                    self.session.handle(now, node, response);
+                    if is_hopeless {
+                        self.session.give_up(now, id);
+                    }
+                }
             }
             Heard::Broken => {
                 self.links.remove(node);

@@ -26,13 +26,15 @@ mod bulk;
 mod client;
 mod driver;
 mod history;
+mod ids;
 mod link;
 mod reply;
 mod session;
 
 pub use bulk::{Bulk, BulkError};
-pub use client::{Client, ConnectError, new_transfer_id};
+pub use client::{Client, ConnectError};
 pub use history::PastTransfer;
+pub use ids::{new_transfer_id, transfer_id_for};
 pub use reply::{Commit, Error, Opened, PayError, Reply, Unknown};
 pub use routing::Routes;
 pub use session::{Ask, Session, Wait};

@@ -149,6 +149,11 @@ impl<T: Clone> Session<T> {
         self.calls.unreachable(now, &self.routes, node);
     }
 
+    /// Ends the call that this request is for at the next tick, as its deadline would have.
+    pub fn give_up(&mut self, now: Duration, request: u64) {
+        self.calls.give_up(now, request);
+    }
+
     pub fn tick(&mut self, now: Duration) {
         for (Pending { tag, kind, .. }, reason) in self.calls.tick(now, &self.routes) {
             self.replies.push((tag, kind.failed(reason.map_or(Unknown::Silence, Unknown::Unavailable).into())));

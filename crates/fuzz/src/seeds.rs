@@ -47,7 +47,7 @@ impl Seeds {
             [b"01a2f0c8-7b10-7c3e-9d41-5be0a6f2c917", transfer],
             [b"PNY", br#"{"supply": 1000000000}"#],
             [b"1001", br#"{"currency": "PNY"}"#],
-            [b"cursor=7p1f&limit=1000", br#"{"prefix": "01"}"#],
+            [b"cursor=7p1f.aaacdd90&limit=1000", br#"{"prefix": "01"}"#],
         ];
         seeds.http = http.map(|parts| parts.join(SEPARATOR)).into();
         seeds.folders.sort();

@@ -6,7 +6,7 @@ use axum::{
 };
 use client::Client;
 
-use crate::{Problem, Segment, parse, problem::MEDIA_TYPE, view};
+use crate::{Problem, Segment, parse, problem::MEDIA_TYPE, schema, view};
 
 /// List an account's entries
 ///
@@ -14,7 +14,7 @@ use crate::{Problem, Segment, parse, problem::MEDIA_TYPE, view};
 #[utoipa::path(
     get, path = "/v1/accounts/{id}/entries",
     params(
-        ("id" = String, Path, description = "A UUID or a decimal number"),
+        ("id" = schema::AccountId, Path),
         ("limit" = Option<u16>, Query, description = "At most this many; 20 unless given", minimum = 1, maximum = 1000),
         ("cursor" = Option<String>, Query, description = "The `next` of the page before. It never expires"),
     ),
@@ -40,8 +40,8 @@ pub async fn get_entries(
 #[utoipa::path(
     get, path = "/v1/accounts/{id}/transfers/{key}",
     params(
-        ("id" = String, Path, description = "The paying account"),
-        ("key" = String, Path, description = "The transfer's idempotency key"),
+        ("id" = schema::AccountId, Path, description = "The paying account"),
+        ("key" = schema::IdempotencyKey, Path),
     ),
     responses(
         (status = 200, description = "It was committed or rejected", body = view::PastTransfer),

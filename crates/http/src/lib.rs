@@ -1,10 +1,12 @@
 //! The HTTP API. It is an ordinary client of the cluster: it holds nothing but caches, so any node can take any request.
 
 pub mod audit;
+mod batch;
 mod history;
 mod money;
 pub mod parse;
 mod problem;
+pub mod schema;
 mod shards;
 mod status;
 pub mod view;
@@ -38,6 +40,7 @@ type Segment = Result<Path<String>, PathRejection>;
         money::put_account,
         money::get_account,
         money::post_transfer,
+        batch::post_batch,
         history::get_entries,
         history::get_transfer,
         shards::list,
@@ -47,7 +50,8 @@ type Segment = Result<Path<String>, PathRejection>;
         shards::health,
         status::status,
         status::metrics,
-    )
+    ),
+    components(schemas(schema::AccountId, schema::IdempotencyKey, schema::CurrencyCode))
 )]
 struct Api;
 
@@ -59,6 +63,7 @@ pub fn router(client: Client) -> Router {
         .route("/v1/accounts/{id}/entries", get(history::get_entries))
         .route("/v1/accounts/{id}/transfers/{key}", get(history::get_transfer))
         .route("/v1/transfers", post(money::post_transfer))
+        .route("/v1/transfers/batch", post(batch::post_batch).layer(DefaultBodyLimit::max(batch::MAX_BODY_BYTES)))
         .route("/v1/shards", get(shards::list))
         .route("/v1/shards/split", post(shards::split))
         .route("/v1/shards/merge", post(shards::merge))

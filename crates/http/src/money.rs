@@ -8,12 +8,12 @@ use axum::{
 };
 use client::{Client, Commit, Opened, PayError};
 
-use crate::{Body, Problem, Segment, parse, problem::MEDIA_TYPE, view};
+use crate::{Body, Problem, Segment, parse, problem::MEDIA_TYPE, schema, view};
 
 /// Create a currency
 #[utoipa::path(
     put, path = "/v1/currencies/{code}",
-    params(("code" = String, Path, description = "3 to 6 capital letters or digits", example = "PNY")),
+    params(("code" = schema::CurrencyCode, Path)),
     request_body = parse::NewCurrency,
     responses(
         (status = 201, description = "Created", body = view::Currency),
@@ -35,12 +35,13 @@ pub async fn put_currency(
 /// Open an account
 #[utoipa::path(
     put, path = "/v1/accounts/{id}",
-    params(("id" = String, Path, description = "A UUID or a decimal number, of the caller's choosing")),
+    params(("id" = schema::AccountId, Path)),
     request_body = parse::NewAccount,
     responses(
         (status = 201, description = "Opened, and empty", body = view::Account),
         (status = 200, description = "It exists with this currency", body = view::Account),
         (status = 409, description = "It exists with another currency", body = Problem, content_type = MEDIA_TYPE),
+        (status = 422, description = "There is no such currency", body = Problem, content_type = MEDIA_TYPE),
         (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
@@ -58,7 +59,7 @@ pub async fn put_account(
 /// The read is linearizable: it reflects everything that was applied to the account before it was sent.
 #[utoipa::path(
     get, path = "/v1/accounts/{id}",
-    params(("id" = String, Path, description = "A UUID or a decimal number")),
+    params(("id" = schema::AccountId, Path)),
     responses(
         (status = 200, description = "The account", body = view::Account),
         (status = 404, description = "There is no such account", body = Problem, content_type = MEDIA_TYPE),
@@ -76,12 +77,13 @@ pub async fn get_account(State(client): State<Client>, id: Segment) -> Result<Js
 /// Only a 201, a 400 or a 422 is final. After anything else, or no answer, send the same key again.
 #[utoipa::path(
     post, path = "/v1/transfers",
-    params(("Idempotency-Key" = String, Header, description = "A UUIDv7: new for each payment, the same for its retries")),
+    params(("Idempotency-Key" = schema::IdempotencyKey, Header)),
     request_body = parse::NewTransfer,
     responses(
         (status = 201, description = "Paid", body = view::Transfer,
             headers(("Idempotent-Replayed" = bool, description = "An earlier attempt had this outcome"))),
         (status = 400, description = "Malformed", body = Problem, content_type = MEDIA_TYPE),
+        (status = 409, description = "The key is dated in the future", body = Problem, content_type = MEDIA_TYPE),
         (status = 422, description = "Rejected for good", body = Problem, content_type = MEDIA_TYPE),
         (status = "default", description = "The outcome is unknown", body = Problem, content_type = MEDIA_TYPE),
     )
@@ -90,14 +92,15 @@ pub async fn post_transfer(State(client): State<Client>, headers: HeaderMap, bod
     let keys: Vec<_> = headers.get_all("idempotency-key").iter().map(HeaderValue::as_bytes).collect();
     let (transfer, wait) = parse::transfer(&keys, &body?)?;
     let outcome = client.transfer(transfer, wait).await;
-
-    let replayed =
-        matches!(outcome, Ok(Commit { replayed: true, .. }) | Err(PayError::Rejected { replayed: true, .. }));
-    let mark = replayed.then_some([("idempotent-replayed", "true")]);
+    let mark = is_replayed(&outcome).then_some([("idempotent-replayed", "true")]);
     Ok(match outcome {
         Ok(commit) => (StatusCode::CREATED, mark, Json(view::Transfer::new(transfer, wait, commit))).into_response(),
         Err(error) => (mark, Problem::from(error)).into_response(),
     })
+}
+
+pub(crate) fn is_replayed(outcome: &Result<Commit, PayError>) -> bool {
+    matches!(outcome, Ok(Commit { replayed: true, .. }) | Err(PayError::Rejected { replayed: true, .. }))
 }
 
 fn status_of(opened: Opened) -> StatusCode {

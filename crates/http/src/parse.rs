@@ -1,16 +1,16 @@
-//! From the bytes of a request to the ledger's types. Every function here is pure, and refuses with a 400.
+//! From the bytes of a request to the ledger's types. Every function here refuses with a 400.
 //!
 //! Fields are read as any JSON first, so that the message can name the field and say what it should be.
 
 use std::str::FromStr;
 
 use client::Wait;
-use ledger::{Amount, Bookmark, Currency, Invalid, Prefix, Question, Transfer};
-use serde::{Deserialize, de::DeserializeOwned};
-use serde_json::Value;
+use ledger::{Amount, Bookmark, Currency, Invalid, Prefix, Question, Transfer, TransferId};
+use serde::Deserialize;
+use serde_json::{Value, value::RawValue};
 use utoipa::ToSchema;
 
-use crate::Problem;
+use crate::{Problem, batch::MAX_TRANSFERS, schema};
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -23,30 +23,53 @@ pub(crate) struct NewCurrency {
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct NewAccount {
-    #[schema(value_type = String, example = "PNY")]
+    #[schema(value_type = schema::CurrencyCode)]
     currency: Value,
 }
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct NewTransfer {
-    #[schema(value_type = String, example = "1001")]
+    #[schema(value_type = schema::AccountId)]
     from: Value,
-    #[schema(value_type = String, example = "1002")]
+    #[schema(value_type = schema::AccountId, example = "1002")]
     to: Value,
     /// In the currency's smallest unit.
     #[schema(value_type = u64, minimum = 1, maximum = 9007199254740991u64, example = 250)]
     amount: Value,
-    /// `committed` answers once the payer is debited. `settled`, the default, waits up to 1 s more for the credit.
-    #[schema(value_type = Option<String>, pattern = "^(committed|settled)$")]
+    #[schema(value_type = Option<schema::Wait>)]
     wait: Option<Value>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct NewBatch<'a> {
+    #[serde(borrow)]
+    #[schema(value_type = Vec<KeyedTransfer>, max_items = 1000)]
+    transfers: Vec<&'a RawValue>,
+    #[schema(value_type = Option<schema::Wait>)]
+    wait: Option<Value>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct KeyedTransfer {
+    #[schema(value_type = schema::IdempotencyKey)]
+    id: Value,
+    #[schema(value_type = schema::AccountId)]
+    from: Value,
+    #[schema(value_type = schema::AccountId, example = "1002")]
+    to: Value,
+    /// In the currency's smallest unit.
+    #[schema(value_type = u64, minimum = 1, maximum = 9007199254740991u64, example = 250)]
+    amount: Value,
 }
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct ShardName {
     /// Exactly a shard's prefix, in bits.
-    #[schema(value_type = String, example = "01")]
+    #[schema(value_type = schema::Prefix)]
     prefix: Value,
 }
 
@@ -70,23 +93,37 @@ pub fn prefix(body: &[u8]) -> Result<Prefix, Problem> {
 
 /// The `Idempotency-Key` headers and the body of `POST /v1/transfers`.
 pub fn transfer(keys: &[&[u8]], body: &[u8]) -> Result<(Transfer, Wait), Problem> {
-    let [key] = keys else {
-        return Err(Problem::invalid(
-            "send one Idempotency-Key header with a UUIDv7: a new one for each payment, the same for its retries",
-        ));
+    let [header] = keys else {
+        return Err(Problem::bad_key("send one Idempotency-Key header, with a UUIDv7"));
     };
     // The IETF draft writes the key in quotes, and most callers do not.
-    let id = text("Idempotency-Key", String::from_utf8_lossy(key).trim_matches('"'))?;
+    let id = key("Idempotency-Key", String::from_utf8_lossy(header).trim_matches('"'))?;
 
     let fields: NewTransfer = object(body, r#"{"from": "1001", "to": "1002", "amount": 250}"#)?;
     let (from, to) = (string("from", &fields.from)?, string("to", &fields.to)?);
     let transfer = Transfer { id, from, to, amount: amount("amount", &fields.amount)? };
     transfer.validate().map_err(Problem::invalid)?;
-    match fields.wait.as_ref().map(Value::as_str) {
-        None | Some(Some("settled")) => Ok((transfer, Wait::Settled)),
-        Some(Some("committed")) => Ok((transfer, Wait::Committed)),
-        Some(_) => Err(Problem::invalid(r#"wait: give "committed" or "settled", or leave it out"#)),
+    Ok((transfer, wait(fields.wait)?))
+}
+
+/// The body of `POST /v1/transfers/batch`.
+pub fn batch(body: &[u8]) -> Result<(Vec<Transfer>, Wait), Problem> {
+    let keyed = |json: &RawValue| {
+        let fields: KeyedTransfer =
+            object(json.get().as_bytes(), r#"{"id": KEY, "from": "1001", "to": "1002", "amount": 250}"#)?;
+        let id = key("id", fields.id.as_str().unwrap_or_default())?;
+        let (from, to) = (string("from", &fields.from)?, string("to", &fields.to)?);
+        Ok(Transfer { id, from, to, amount: amount("amount", &fields.amount)? })
+    };
+    let fields: NewBatch = object(body, r#"{"transfers": [...]}"#).map_err(|problem| problem.of_batch("the body"))?;
+    if fields.transfers.len() > MAX_TRANSFERS {
+        return Err(Problem::invalid(format!("send {MAX_TRANSFERS} at most")).of_batch("transfers"));
     }
+    let transfers =
+        fields.transfers.into_iter().enumerate().map(|(place, json)| {
+            keyed(json).map_err(|problem: Problem| problem.of_batch(&format!("transfers[{place}]")))
+        });
+    Ok((transfers.collect::<Result<_, _>>()?, wait(fields.wait).map_err(|problem| problem.of_batch("the body"))?))
 }
 
 /// The query of `GET /v1/accounts/{id}/entries`. An empty value is the same as none.
@@ -108,10 +145,10 @@ pub fn text<T: FromStr<Err = Invalid>>(name: &str, text: &str) -> Result<T, Prob
     text.parse().map_err(|invalid| Problem::invalid(format!("{name}: {invalid}")))
 }
 
-fn object<T: DeserializeOwned>(body: &[u8], example: &str) -> Result<T, Problem> {
+fn object<'a, T: Deserialize<'a>>(body: &'a [u8], example: &str) -> Result<T, Problem> {
     // Serde would take an array for a struct, and so pay by position.
     if !body.trim_ascii_start().starts_with(b"{") {
-        return Err(Problem::invalid(format!("the body must be a JSON object like {example}")));
+        return Err(Problem::invalid(format!("send a JSON object like {example}")));
     }
     serde_json::from_slice(body)
         .map_err(|error| Problem::invalid(format!("{error}; send a JSON object like {example}")))
@@ -119,6 +156,18 @@ fn object<T: DeserializeOwned>(body: &[u8], example: &str) -> Result<T, Problem>
 
 fn string<T: FromStr<Err = Invalid>>(name: &str, value: &Value) -> Result<T, Problem> {
     text(name, value.as_str().ok_or_else(|| Problem::invalid(format!("{name}: write it as a string, in quotes")))?)
+}
+
+fn key(name: &str, text: &str) -> Result<TransferId, Problem> {
+    text.parse().map_err(|invalid| Problem::bad_key(format!("{name}: {invalid}")))
+}
+
+fn wait(value: Option<Value>) -> Result<Wait, Problem> {
+    match value.as_ref().map(Value::as_str) {
+        None | Some(Some("settled")) => Ok(Wait::Settled),
+        Some(Some("committed")) => Ok(Wait::Committed),
+        Some(_) => Err(Problem::invalid(r#"wait: give "committed" or "settled", or leave it out"#)),
+    }
 }
 
 fn amount(name: &str, value: &Value) -> Result<Amount, Problem> {
@@ -172,8 +221,16 @@ mod tests {
     #[test]
     fn a_page_has_a_bounded_limit_and_a_real_cursor() {
         assert_eq!(page("limit=&cursor="), Ok((20, None)));
-        assert_eq!(page("cursor=7p1f&limit=1000"), Ok((1000, "7p1f".parse().ok())));
-        for query in ["limit=0", "limit=1001", "limit=-1", "cursor=7", "cursor=7r0", "after=7p1f"] {
+        assert_eq!(page("cursor=7p1f.aaacdd90&limit=1000"), Ok((1000, "7p1f.aaacdd90".parse().ok())));
+        for query in [
+            "limit=0",
+            "limit=1001",
+            "limit=-1",
+            "cursor=7",
+            "cursor=7r0.cb8c79f0",
+            "cursor=8p1f.aaacdd90",
+            "after=7p1f",
+        ] {
             assert!(page(query).is_err(), "{query}");
         }
     }
@@ -182,7 +239,27 @@ mod tests {
     fn a_transfer_needs_exactly_one_dated_key() {
         let body = r#"{"from": "1", "to": "2", "amount": 5}"#;
         for keys in [&[][..], &[KEY, KEY], &[b"\xff"], &[b"6f1d2c3e-7b10-4c3e-9d41-5be0a6f2c917"]] {
-            assert!(refusal(keys, body).contains("UUIDv7"));
+            let detail = refusal(keys, body);
+            assert!(detail.contains("UUIDv7"));
+            let shown = detail.rsplit(' ').next().unwrap();
+            assert!(transfer(&[shown.as_bytes()], body.as_bytes()).is_ok(), "{detail}");
+        }
+    }
+
+    #[test]
+    fn a_malformed_batch_is_refused_whole_and_says_where() {
+        let good = format!(r#"{{"id": "{}", "from": "1", "to": "2", "amount": 5}}"#, KEY.escape_ascii());
+        let parse = |transfers: &[&str]| batch(format!(r#"{{"transfers": [{}]}}"#, transfers.join(",")).as_bytes());
+        assert_eq!(parse(&[good.as_str(); MAX_TRANSFERS]).unwrap().0.len(), MAX_TRANSFERS);
+        for (transfers, hint) in [
+            (&[good.as_str(); MAX_TRANSFERS + 1][..], "1000 at most"),
+            (&[&good, &good.replace("5}", "0}")], "transfers[1]: amount: "),
+            (&[&good.replace("5}", r#"5, "amount": 500}"#)], "transfers[0]: duplicate field"),
+            (&[&good.replace("-7c3e", "-4c3e")], "transfers[0]: id: "),
+            (&[&format!(r#"["{}", "1", "2", 5]"#, KEY.escape_ascii())], "transfers[0]: send a JSON object"),
+        ] {
+            let problem = parse(transfers).unwrap_err();
+            assert!(problem.code == "invalid_batch" && problem.detail.contains(hint), "{problem:?}");
         }
     }
 }

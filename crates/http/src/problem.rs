@@ -2,18 +2,21 @@
 //!
 //! Invariant: a transfer gets a 400 or a 422 only if it has not moved money and never will.
 
+use std::fmt::Display;
+
 use axum::{
     Json,
     extract::rejection::{BytesRejection, PathRejection},
     http::{HeaderValue, StatusCode, header},
     response::{IntoResponse, Response},
 };
-use client::{Error, PayError};
+use client::{Error, PayError, Unknown};
 use ledger::{AccountId, Rejection, TransferId};
 use serde::Serialize;
 use utoipa::ToSchema;
+use wire::Unavailable;
 
-use crate::MAX_BODY_BYTES;
+use crate::{MAX_BODY_BYTES, batch};
 
 pub(crate) const MEDIA_TYPE: &str = "application/problem+json";
 
@@ -38,6 +41,18 @@ impl Problem {
 
     pub fn invalid(detail: impl ToString) -> Problem {
         Problem::new(StatusCode::BAD_REQUEST, "invalid_request", detail)
+    }
+
+    /// The example is new each time: a fixed one would soon be used, or too old.
+    pub(crate) fn bad_key(why: impl Display) -> Problem {
+        let example = client::new_transfer_id();
+        Problem::invalid(format!("{why}. Make one for each payment and keep it for every retry, such as {example}"))
+    }
+
+    /// It gets a code of its own, since it is final for none of the batch's transfers.
+    pub(crate) fn of_batch(self, place: &str) -> Problem {
+        let advice = "this request paid nothing; mend it, and send its transfers again with the keys that they had";
+        Problem { code: "invalid_batch", detail: format!("{advice}. In {place}: {}", self.detail), ..self }
     }
 
     pub fn no_such_account(id: AccountId) -> Problem {
@@ -68,6 +83,10 @@ impl From<PayError> for Problem {
     fn from(error: PayError) -> Problem {
         let code = match error {
             PayError::Invalid(why) => return Problem::invalid(why),
+            // No fault of the server's, but not final either: the key's time will come.
+            PayError::Unknown(Unknown::Unavailable(Unavailable::FutureId)) => {
+                return Problem::new(StatusCode::CONFLICT, "id_in_future", error);
+            }
             PayError::Unknown(_) => return Problem::new(StatusCode::SERVICE_UNAVAILABLE, "outcome_unknown", error),
             PayError::Rejected { reason, .. } => code_of(reason),
         };
@@ -106,7 +125,8 @@ impl From<PathRejection> for Problem {
 impl From<BytesRejection> for Problem {
     fn from(rejection: BytesRejection) -> Problem {
         if rejection.status() == StatusCode::PAYLOAD_TOO_LARGE {
-            let detail = format!("the body is over {MAX_BODY_BYTES} bytes; send only the fields in /openapi.json");
+            let detail =
+                format!("a body has {MAX_BODY_BYTES} bytes at most, and a batch {}; send less", batch::MAX_BODY_BYTES);
             Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "body_too_large", detail)
         } else {
             Problem::new(StatusCode::REQUEST_TIMEOUT, "body_incomplete", "the body did not arrive whole; send it again")

@@ -82,8 +82,8 @@ impl FromStr for TransferId {
     fn from_str(text: &str) -> Result<Self, Invalid> {
         let is_v7 = |uuid: &Uuid| uuid.get_version_num() == 7 && uuid.get_variant() == Variant::RFC4122;
         Uuid::try_parse(text).ok().filter(is_v7).map(|uuid| uuid.as_u128().into()).ok_or(Invalid(
-            "an idempotency key is a UUIDv7, such as 01a2f0c8-7b10-7c3e-9d41-5be0a6f2c917: \
-             its date lets the ledger tell a new payment from an old retry for ever",
+            "a key must be a UUIDv7, and no other kind of UUID or text: it starts with its date, by which the ledger \
+             tells a new payment from an old retry for ever. `pennyrail key` makes one",
         ))
     }
 }

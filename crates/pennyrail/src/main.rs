@@ -4,6 +4,7 @@ mod bench;
 mod drills;
 mod heap;
 mod init;
+mod key;
 mod remote;
 mod serve;
 mod up;
@@ -32,6 +33,8 @@ enum Command {
     Node(serve::Args),
     #[command(flatten)]
     Remote(remote::Command),
+    /// Print an idempotency key for a payment
+    Key(key::Args),
     #[command(flatten)]
     Drills(drills::Command),
     /// Measure the most transfers that a local cluster will take, and check every answer
@@ -45,6 +48,7 @@ impl Command {
             Command::Init(args) => args.run(),
             Command::Node(args) => args.run(),
             Command::Remote(command) => command.run(),
+            Command::Key(args) => args.run(),
             Command::Drills(command) => command.run(),
             Command::Bench(args) => args.run(),
         }

@@ -177,6 +177,14 @@ impl<T> Calls<T> {
         }
     }
 
+    /// Brings a call's deadline forward to `now`.
+    pub fn give_up(&mut self, now: Duration, id: u64) {
+        if let Some(mut call) = self.take(id) {
+            call.deadline = now;
+            self.park(now, call);
+        }
+    }
+
     /// Sends again what is due. Returns the calls that are past their deadline, each with the last reason given.
     pub fn tick(&mut self, now: Duration, routes: &Routes) -> Vec<(T, Option<Unavailable>)> {
         let mut expired = Vec::new();

@@ -8,7 +8,7 @@ use std::{fmt, str::FromStr};
 use serde::{Deserialize, Serialize};
 
 use super::{Excerpt, FileId, Link, Record, Rows, Wanted, catalogue};
-use crate::{AccountId, Invalid, Key, Refusal, Shard, TransferId};
+use crate::{AccountId, Invalid, Key, Refusal, Shard, TransferId, account::mix};
 
 /// Files of rows that a page may read. Each but the first gives it an entry at least, so only a long page ends short.
 const MAX_READS: u32 = 64;
@@ -254,11 +254,17 @@ impl Bookmark {
 
 impl fmt::Display for Bookmark {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.place {
-            Place::Bucket(position) => write!(f, "{}p{position:x}", self.sequence),
-            Place::Archive(file) => write!(f, "{}r{file}", self.sequence),
-        }
+        let text = match self.place {
+            Place::Bucket(position) => format!("{}p{position:x}", self.sequence),
+            Place::Archive(file) => format!("{}r{file}", self.sequence),
+        };
+        write!(f, "{text}.{}", check_digits(&text))
     }
+}
+
+/// Without them, a mistyped cursor would name a file that never was, and look like damage to the archive.
+fn check_digits(text: &str) -> String {
+    format!("{:08x}", text.bytes().fold(0, |sum, byte| mix(sum ^ u64::from(byte))) as u32)
 }
 
 impl FromStr for Bookmark {
@@ -266,6 +272,7 @@ impl FromStr for Bookmark {
 
     fn from_str(text: &str) -> Result<Self, Invalid> {
         let read = || {
+            let (text, _) = text.split_once('.').filter(|(text, digits)| *digits == check_digits(text))?;
             let (sequence, place) = text.split_once(['p', 'r'])?;
             let place = u64::from_str_radix(place, 16).ok()?;
             let place = match text.contains('p') {

@@ -67,7 +67,7 @@ fn bad_input_is_explained_and_moves_no_money() {
     up.pay(&key, 1, 2, 101).assert_problem(422, "insufficient_funds");
     up.pay(&key, 1, 2, 5).assert_problem(422, "idempotency_conflict");
     // A key that would block its payer for years is not rejected for good, since the wrong clock may be ours.
-    up.pay("0fffffff-ffff-7000-8000-000000000000", 1, 2, 5).assert_problem(503, "outcome_unknown");
+    up.pay("0fffffff-ffff-7000-8000-000000000000", 1, 2, 5).assert_problem(409, "id_in_future");
 
     up.get("/v1/accounts/99").assert_problem(404, "account_not_found");
     up.get("/v1/accounts/-1").assert_problem(400, "invalid_request");
@@ -122,4 +122,29 @@ fn every_outcome_outlives_splits_merges_and_a_restart() {
     assert_unchanged(&up);
     up.restart(1);
     assert_unchanged(&up);
+}
+
+#[test]
+fn a_batch_has_an_outcome_for_each_transfer_and_is_safe_to_repeat() {
+    let up = Up::with_accounts(4, 500);
+    let transfer = |from: u64, to: u64, amount: u64| json!({ "id": new_key(), "from": from.to_string(), "to": to.to_string(), "amount": amount });
+    let mut transfers = vec![transfer(1, 2, SUPPLY), transfer(1, 999, 5), transfer(1, 1, 5)];
+    transfers.extend((2..=500).map(|from| transfer(from, 1, 10)));
+    transfers.push(transfers[3].clone());
+    let send = |transfers: &[_]| up.send("POST", "/v1/transfers/batch", json!({ "transfers": transfers }));
+
+    send(&[transfers[3].clone(), transfer(2, 1, 0)]).assert_problem(400, "invalid_batch");
+    assert_eq!(up.balance(2), 100);
+    for is_retry in [false, true] {
+        let answer = send(&transfers);
+        let outcomes = answer.body["outcomes"].as_array().unwrap_or_else(|| panic!("{answer:?}"));
+        assert!(outcomes.iter().map(|outcome| &outcome["id"]).eq(transfers.iter().map(|transfer| &transfer["id"])));
+        let (refused, paid) = outcomes.split_at(3);
+        let refusals = refused.iter().map(|outcome| format!("{} {}", outcome["status"], outcome["problem"]["code"]));
+        assert!(refusals.eq([r#"422 "insufficient_funds""#, r#"422 "unknown_account""#, r#"400 "invalid_request""#]));
+        assert!(paid.iter().all(|outcome| outcome["status"] == 201 && outcome["transfer"]["balance"] == 90));
+        assert!(!is_retry || paid.iter().all(|outcome| outcome["replayed"] == true));
+        eventually("the credits arrive", || (up.balance(1) == 100 + 499 * 10).then_some(()));
+    }
+    assert_eq!(up.balance(2), 90);
 }

@@ -87,7 +87,7 @@ fn history_outlives_the_shards_that_made_it() {
     let yesterdays = TransferId::new(Timestamp(new_transfer_id().date().0 - 86_400_000), 0);
     assert_eq!(up.pay(&yesterdays.to_string(), 3, 4, 1).status, 201, "account 3 has forgotten no id");
     up.get("/v1/accounts/78/entries").assert_problem(404, "account_not_found");
-    up.get("/v1/accounts/1/entries?cursor=99p0").assert_problem(400, "invalid_request");
+    up.get("/v1/accounts/1/entries?cursor=99p0.74d31fe2").assert_problem(400, "invalid_request");
 }
 
 #[test]

@@ -3,7 +3,10 @@
 mod api;
 mod audit;
 mod commands;
+mod examples;
 mod frames;
 mod history;
 mod library;
+mod openapi;
+mod python;
 mod up;

@@ -110,12 +110,16 @@ impl Up {
         command.find(|word| *word == "--listen").and(command.next()).unwrap().as_str().unwrap()
     }
 
+    pub fn url(&self, node: usize) -> &str {
+        self.nodes[node]["http"].as_str().unwrap()
+    }
+
     pub fn signal(&self, node: usize, signal: Signal) {
         kill_process(Pid::from_raw(self.nodes[node]["pid"].as_i64().unwrap() as i32).unwrap(), signal).unwrap();
     }
 
     pub fn request(&self, node: usize, method: &str, path: &str, key: Option<&str>, body: &str) -> Answer {
-        let url = format!("{}{path}", self.nodes[node]["http"].as_str().unwrap());
+        let url = format!("{}{path}", self.url(node));
         let mut request = ureq::http::Request::builder().method(method).uri(url);
         if let Some(key) = key {
             request = request.header("Idempotency-Key", key);

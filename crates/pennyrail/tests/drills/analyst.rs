@@ -3,7 +3,6 @@
 use std::{
     fs,
     path::{Path, PathBuf},
-    process::Command,
     thread,
     time::{Duration, Instant},
 };
@@ -12,7 +11,7 @@ use client::Client;
 use ledger::{Account, AccountId};
 use server::local::{Cluster, Plan};
 
-use crate::{PROGRAM, SHORT, report};
+use crate::{PROGRAM, SHORT, python::python_with, report};
 
 const DOCUMENT: &str = include_str!("../../../../docs/history.md");
 const DUCKDB: &str = "2.0.1";
@@ -81,8 +80,8 @@ fn an_analyst_sees_each_entry_once_and_gets_every_balance() {
 fn query(archive: &Path) -> Vec<Account> {
     let sql = DOCUMENT.split_once("```sql").and_then(|(_, rest)| rest.split_once("```")).unwrap().0;
     let script = "import duckdb, sys\nfor row in duckdb.execute(sys.argv[1]).fetchall(): print(*row)";
-    let mut python = Command::new("python3");
-    let output = python.args(["-c", script, sql]).env("PYTHONPATH", install()).current_dir(archive).output().unwrap();
+    let mut python = python_with("duckdb", DUCKDB);
+    let output = python.args(["-c", script, sql]).current_dir(archive).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     let account = |line: &str| {
         let [id, currency, balance, entries] = Vec::from_iter(line.split(' '))[..] else { panic!("{line}") };
@@ -90,14 +89,4 @@ fn query(archive: &Path) -> Vec<Account> {
         Account { id, currency, balance: balance.parse().unwrap(), sequence: entries.parse().unwrap() }
     };
     String::from_utf8(output.stdout).unwrap().lines().map(account).collect()
-}
-
-fn install() -> PathBuf {
-    let folder = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("duckdb-{DUCKDB}"));
-    if !folder.join("duckdb").exists() {
-        let mut pip = Command::new("python3");
-        pip.args(["-m", "pip", "install", "--quiet", &format!("duckdb=={DUCKDB}"), "--target"]).arg(&folder);
-        assert!(pip.status().is_ok_and(|status| status.success()), "DuckDB could not be installed with pip");
-    }
-    folder
 }

@@ -1,6 +1,8 @@
 //! Short drills on real processes, through the command line.
 
 mod analyst;
+#[path = "../clients/python.rs"]
+mod python;
 
 use std::{
     fs,

@@ -1,0 +1,71 @@
+//! Many transfers in one request.
+//!
+//! Invariant: each outcome means what the answer to that transfer alone would have meant. A problem with the request
+//! as a whole is no outcome: some of its transfers may have been made by an earlier one.
+
+use axum::{Json, extract::State};
+use client::{Client, Commit, PayError, Wait};
+use ledger::Transfer;
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use crate::{Body, Problem, money::is_replayed, parse, problem::MEDIA_TYPE, view};
+
+pub(crate) const MAX_TRANSFERS: usize = 1000;
+
+/// Room for the most transfers, with the longest ids and any usual indentation.
+pub(crate) const MAX_BODY_BYTES: usize = MAX_TRANSFERS * 256;
+
+#[derive(Serialize, ToSchema)]
+pub(crate) struct Outcomes {
+    /// One for each transfer, in the same order.
+    outcomes: Vec<Outcome>,
+}
+
+/// What `POST /v1/transfers` would have answered.
+#[derive(Serialize, ToSchema)]
+struct Outcome {
+    /// The idempotency key.
+    id: String,
+    /// Only 201, 400 and 422 are final. After any other, send this transfer again with the same key.
+    status: u16,
+    /// An earlier attempt had this outcome.
+    replayed: bool,
+    /// With a 201.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    transfer: Option<view::Transfer>,
+    /// With any other status.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    problem: Option<Problem>,
+}
+
+impl Outcome {
+    fn new(transfer: Transfer, wait: Wait, result: Result<Commit, PayError>) -> Outcome {
+        let (id, replayed) = (transfer.id.to_string(), is_replayed(&result));
+        match result.map(|commit| view::Transfer::new(transfer, wait, commit)).map_err(Problem::from) {
+            Ok(transfer) => Outcome { id, status: 201, replayed, transfer: Some(transfer), problem: None },
+            Err(problem) => Outcome { id, status: problem.status, replayed, transfer: None, problem: Some(problem) },
+        }
+    }
+}
+
+/// Pay many
+///
+/// Each transfer stands alone: they are not atomic, and may be applied in any order. Only an outcome can be final.
+#[utoipa::path(
+    post, path = "/v1/transfers/batch",
+    request_body = parse::NewBatch,
+    responses(
+        (status = 200, description = "An outcome for each transfer, good or bad", body = Outcomes),
+        (status = 400, description = "Malformed, so this request paid nothing", body = Problem, content_type = MEDIA_TYPE),
+        (status = "default", description = "Every outcome is unknown", body = Problem, content_type = MEDIA_TYPE),
+    )
+)]
+pub(crate) async fn post_batch(State(client): State<Client>, body: Body) -> Result<Json<Outcomes>, Problem> {
+    let (transfers, wait) = parse::batch(&body?)?;
+    let results = client.transfer_batch(&transfers, wait).await;
+    let outcomes = transfers.into_iter().zip(results).map(|(transfer, result)| Outcome::new(transfer, wait, result));
+    Ok(Json(Outcomes { outcomes: outcomes.collect() }))
+}

@@ -1,0 +1,34 @@
+//! The kinds of value that requests hold, as `/openapi.json` describes them. [`parse`](crate::parse) reads them.
+
+use utoipa::ToSchema;
+
+/// 128 bits of the caller's choosing: a UUID, or a decimal number below 2^128.
+#[derive(ToSchema)]
+#[schema(pattern = "^([0-9]{1,39}|[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12})$", example = "1001")]
+pub struct AccountId(pub String);
+
+/// A UUIDv7: new for each payment, and the same for its retries. It belongs to the paying account.
+#[derive(ToSchema)]
+#[schema(
+    pattern = "^[0-9a-fA-F]{8}-[0-9a-fA-F]{4}-7[0-9a-fA-F]{3}-[89abAB][0-9a-fA-F]{3}-[0-9a-fA-F]{12}$",
+    example = "019b76da-a800-7c3e-9d41-5be0a6f2c917"
+)]
+pub struct IdempotencyKey(pub String);
+
+/// 3 to 6 capital letters or digits.
+#[derive(ToSchema)]
+#[schema(pattern = "^[A-Z0-9]{3,6}$", example = "PNY")]
+pub struct CurrencyCode(pub String);
+
+/// The bits that a shard's keys start with. The empty one is every key.
+#[derive(ToSchema)]
+#[schema(pattern = "^[01]{0,64}$", example = "01")]
+pub struct Prefix(pub String);
+
+/// `committed` answers once the payer is debited. `settled`, the default, waits up to 1 s more for the credit.
+#[derive(ToSchema)]
+#[schema(rename_all = "lowercase")]
+pub enum Wait {
+    Committed,
+    Settled,
+}

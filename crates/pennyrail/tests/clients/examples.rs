@@ -1,0 +1,96 @@
+//! The README's own commands and the programs in `examples/`, on a real cluster.
+
+use std::{
+    env,
+    io::{self, BufRead, BufReader, Read, Write},
+    net::{Shutdown, TcpListener, TcpStream},
+    path::Path,
+    process::{Child, Command, Stdio},
+    thread,
+};
+
+use crate::up::{PROGRAM, Up, eventually};
+
+const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+const README: &str = include_str!("../../../../README.md");
+
+/// The blocks in one language, of the section on a first payment.
+fn blocks(language: &str) -> Vec<&'static str> {
+    let section = README.split("\n## ").find(|section| section.starts_with("A first payment")).unwrap();
+    section.split("```").skip(1).step_by(2).filter_map(|block| block.strip_prefix(language)).collect()
+}
+
+#[test]
+fn the_readme_shows_the_rust_example_as_it_is() {
+    assert_eq!(blocks("rust\n"), [include_str!("../../../../examples/pay.rs")]);
+}
+
+#[test]
+#[ignore = "needs curl, jq and Python"]
+fn the_readme_pays_by_curl_the_command_line_rust_and_python() {
+    // The first block installs the program and starts a cluster. This one has other ports and another folder.
+    let (up, blocks) = (Up::start(1), blocks("sh\n"));
+    let script = blocks[1..]
+        .concat()
+        .replace("http://127.0.0.1:7101", up.url(0))
+        .replace("data/", up.path("").to_str().unwrap())
+        .replace("examples/", &format!("{ROOT}/examples/"))
+        .replace("cargo run", &format!("cargo run --manifest-path {ROOT}/Cargo.toml"));
+    let path = format!("{}:{}", Path::new(PROGRAM).parent().unwrap().display(), env::var("PATH").unwrap());
+    let mut bash = Command::new("bash");
+    bash.args(["-exo", "pipefail", "-c", &script]).env("PATH", path).env("PENNYRAIL_NODE", up.addr(0));
+    assert!(bash.current_dir(up.path("")).status().unwrap().success());
+
+    eventually("four fares have arrived", || (up.balance(1002) == 1000).then_some(()));
+    assert_eq!(up.balance(1001), 4000);
+}
+
+#[test]
+#[ignore = "needs Python"]
+fn the_fare_gate_charges_each_tap_once_through_lost_answers_and_a_crash() {
+    let up = Up::with_accounts(2, 3);
+    let gate = |nodes: &[&str], taps: &str| -> Child {
+        let mut python = Command::new("python3");
+        python.arg(format!("{ROOT}/examples/fare_gate.py")).args(["--merchant", "3", "--fare", "30"]).args(nodes);
+        python.env("PENNYRAIL_TOKEN", "").current_dir(up.path(""));
+        let mut gate = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        gate.stdin.take().unwrap().write_all(taps.as_bytes()).unwrap();
+        gate
+    };
+    let (mute, misleading) = (proxy(up.url(0), ""), proxy(up.url(1), UNAVAILABLE));
+
+    // The ledger makes both payments, and the gate never hears so.
+    let mut crashing = gate(&[&mute, &misleading], "1\n2\n");
+    let verdicts = BufReader::new(crashing.stdout.take().unwrap()).lines().take(2).map(Result::unwrap);
+    assert_eq!(Vec::from_iter(verdicts), ["1 open on trust", "2 open on trust"]);
+    eventually("both are paid", || (up.balance(3) == 160).then_some(()));
+    crashing.kill().and_then(|()| crashing.wait()).unwrap();
+
+    assert!(gate(&[&mute, &misleading, up.url(2)], "1\n1\n1\n99\n").wait_with_output().unwrap().status.success());
+    eventually("the credits arrive", || (up.balance(3) == 220).then_some(()));
+    assert_eq!([up.balance(1), up.balance(2)], [10, 70]);
+    let query =
+        "import sqlite3\nfor row in sqlite3.connect('gate-1.sqlite').execute('SELECT outcome FROM taps'): print(*row)";
+    let outcomes = Command::new("python3").args(["-c", query]).current_dir(up.path("")).output().unwrap().stdout;
+    let mut outcomes = Vec::from_iter(str::from_utf8(&outcomes).unwrap().lines());
+    outcomes.sort();
+    assert_eq!(outcomes, ["insufficient_funds", "paid", "paid", "paid", "paid", "unknown_account"]);
+}
+
+const UNAVAILABLE: &str = "HTTP/1.1 503 Service Unavailable\r\n\r\n{\"detail\": \"the answer was lost\"}";
+
+/// Passes each request on to a node, and once that has answered, says `instead`. Gives its own URL.
+fn proxy(node: &str, instead: &'static str) -> String {
+    let (listener, node) = (TcpListener::bind("127.0.0.1:0").unwrap(), node.trim_start_matches("http://").to_owned());
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let serve = move |mut caller: TcpStream| -> io::Result<()> {
+        let mut node = TcpStream::connect(&node)?;
+        let (mut from, mut to) = (caller.try_clone()?, node.try_clone()?);
+        thread::spawn(move || io::copy(&mut from, &mut to));
+        node.read_exact(&mut [0])?;
+        caller.write_all(instead.as_bytes())?;
+        caller.shutdown(Shutdown::Write)
+    };
+    thread::spawn(move || listener.incoming().flatten().for_each(|caller| _ = serve(caller)));
+    url
+}

@@ -1,0 +1,32 @@
+"""The rules that JSON Schema cannot state. A request that breaks one may get a 400, though it fits the description."""
+
+import re
+import uuid
+
+import schemathesis
+from schemathesis.openapi.checks import RejectedPositiveData
+
+RESERVES = 0x5245_5345_5256_0045
+
+
+def number(account):
+    return int(account) if account.isdigit() else uuid.UUID(account).int
+
+
+def breaks_a_rule(case):
+    body = case.body if isinstance(case.body, dict) else {}
+    objects = [body, case.path_parameters or {}, *body.get("transfers", [])]
+    values = [value for fields in objects for value in fields.values()]
+    return (
+        # To JSON Schema 250.0 is an integer. To us it is a caller who may mean pounds, not pence.
+        any(isinstance(value, float) for value in values)
+        or any(re.fullmatch("[0-9]{39}", str(value)) and int(value) >> 128 for value in values)
+        or "cursor" in (case.query or {})  # only one that the ledger gave is good
+        or ("from" in body and number(body["from"]) == number(body["to"]))
+        or (case.operation.label == "PUT /v1/accounts/{id}" and number(case.path_parameters["id"]) >> 64 == RESERVES)
+    )
+
+
+@schemathesis.hook
+def filter_failure(context, failure, case, response):
+    return not (isinstance(failure, RejectedPositiveData) and response.status_code == 400 and breaks_a_rule(case))

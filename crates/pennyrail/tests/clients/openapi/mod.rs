@@ -1,0 +1,30 @@
+//! Schemathesis holds the API to its own description, with requests that fit it and requests that do not.
+
+use crate::{python::python_with, up::Up};
+
+const SCHEMATHESIS: &str = "4.32.5";
+const HERE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/clients/openapi");
+
+#[test]
+#[ignore = "needs Python and pip, with which it installs Schemathesis into the target folder"]
+fn schemathesis_finds_no_fault() {
+    // The description's examples pay from 1001 to 1002.
+    let up = Up::with_accounts(2, 1002);
+    up.says("pay reserve:PNY 1001 1000000");
+
+    let mut schemathesis = python_with("schemathesis", SCHEMATHESIS);
+    schemathesis.args([
+        "-B",
+        "-m",
+        "schemathesis.cli",
+        "--config-file",
+        &format!("{HERE}/schemathesis.toml"),
+        "run",
+        "--checks",
+        "all",
+    ]);
+    schemathesis.arg(format!("{}/openapi.json", up.url(0))).current_dir(up.path(""));
+    schemathesis.env("SCHEMATHESIS_HOOKS", format!("{HERE}/hooks.py"));
+    assert!(schemathesis.status().unwrap().success());
+    up.says("audit");
+}
