@@ -6,15 +6,15 @@ use axum::{
 };
 use client::Client;
 
-use crate::{Problem, Segment, parse, problem::MEDIA_TYPE, view};
+use crate::{Problem, Segment, parse, problem::MEDIA_TYPE, schema, view};
 
 /// List an account's entries
 ///
-/// Newest first, starting with the very latest. A page may be short and still have a `next`.
+/// Newest first, starting with the very latest. A page of over 63 may be short and still have a `next`.
 #[utoipa::path(
     get, path = "/v1/accounts/{id}/entries",
     params(
-        ("id" = String, Path, description = "A UUID or a decimal number"),
+        ("id" = schema::AccountId, Path),
         ("limit" = Option<u16>, Query, description = "At most this many; 20 unless given", minimum = 1, maximum = 1000),
         ("cursor" = Option<String>, Query, description = "The `next` of the page before. It never expires"),
     ),
@@ -40,8 +40,8 @@ pub async fn get_entries(
 #[utoipa::path(
     get, path = "/v1/accounts/{id}/transfers/{key}",
     params(
-        ("id" = String, Path, description = "The paying account"),
-        ("key" = String, Path, description = "The transfer's idempotency key"),
+        ("id" = schema::AccountId, Path, description = "The paying account"),
+        ("key" = schema::IdempotencyKey, Path),
     ),
     responses(
         (status = 200, description = "It was committed or rejected", body = view::PastTransfer),

@@ -1,15 +1,18 @@
-//! The HTTP API. It is an ordinary client of the cluster: it holds no state, so any node can take any request.
+//! The HTTP API. It is an ordinary client of the cluster: it holds nothing but caches, so any node can take any request.
 
 pub mod audit;
+mod batch;
 mod history;
 mod money;
 pub mod parse;
 mod problem;
+pub mod schema;
 mod shards;
+mod status;
 pub mod view;
 
 use axum::{
-    Json, Router,
+    Extension, Json, Router,
     body::Bytes,
     extract::{
         DefaultBodyLimit, Path,
@@ -18,6 +21,7 @@ use axum::{
     routing::{get, post, put},
 };
 use client::Client;
+use monitor::Monitor;
 use utoipa::OpenApi;
 
 pub use crate::problem::Problem;
@@ -36,6 +40,7 @@ type Segment = Result<Path<String>, PathRejection>;
         money::put_account,
         money::get_account,
         money::post_transfer,
+        batch::post_batch,
         history::get_entries,
         history::get_transfer,
         shards::list,
@@ -43,7 +48,10 @@ type Segment = Result<Path<String>, PathRejection>;
         shards::merge,
         audit::audit,
         shards::health,
-    )
+        status::status,
+        status::metrics,
+    ),
+    components(schemas(schema::AccountId, schema::IdempotencyKey, schema::CurrencyCode))
 )]
 struct Api;
 
@@ -55,10 +63,13 @@ pub fn router(client: Client) -> Router {
         .route("/v1/accounts/{id}/entries", get(history::get_entries))
         .route("/v1/accounts/{id}/transfers/{key}", get(history::get_transfer))
         .route("/v1/transfers", post(money::post_transfer))
+        .route("/v1/transfers/batch", post(batch::post_batch).layer(DefaultBodyLimit::max(batch::MAX_BODY_BYTES)))
         .route("/v1/shards", get(shards::list))
         .route("/v1/shards/split", post(shards::split))
         .route("/v1/shards/merge", post(shards::merge))
         .route("/v1/audit", get(audit::audit))
+        .route("/v1/status", get(status::status).layer(Extension(Monitor::default())))
+        .route("/metrics", get(status::metrics))
         .route("/healthz", get(shards::health))
         .route("/openapi.json", get(async || Json(Api::openapi())))
         .fallback(async || Problem::no_such_path())

@@ -15,7 +15,9 @@ use crate::{
     leader::Errand,
     log::Log,
     neighbours::Neighbours,
+    observer::Observer,
     outbox::{Caller, Outbox},
+    stall::Stall,
 };
 
 /// How long a call to another node is tried before whoever made it decides afresh.
@@ -29,12 +31,14 @@ pub(crate) struct Context {
     pub now: Duration,
     pub rng: SmallRng,
     pub log: Log,
+    pub stall: Stall,
     pub outbox: Outbox,
     pub hints: Hints,
     pub neighbours: Neighbours,
     pub calls: Calls<Purpose>,
     pub archive: Archive,
     pub load: Load,
+    pub observer: Observer,
     /// The highest number of an audit's cut that it knows of.
     pub cut: u64,
     pub holds: Vec<Hold>,

@@ -18,11 +18,13 @@ mod leader;
 mod log;
 mod neighbours;
 mod node;
+mod observer;
 mod outbox;
 mod payees;
 mod recovery;
 mod replica;
 mod snapshot;
+mod stall;
 
 pub use config::{Config, Identity, Limits};
 pub use io::{ArchiveResult, ArchiveTask, ClientId, Effect, Event, LogWrite, Now, SnapshotId, SnapshotWrite};

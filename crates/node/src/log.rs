@@ -47,7 +47,6 @@ pub(crate) struct Promise {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Saved {
     pub file: SnapshotId,
-    pub bytes: u64,
     pub end: SnapshotEnd,
 }
 
@@ -83,6 +82,10 @@ impl Log {
 
     pub fn is_synced(&self, write: u64) -> bool {
         write <= self.synced
+    }
+
+    pub fn last_synced(&self) -> u64 {
+        self.synced
     }
 
     pub fn bytes(&self) -> u64 {

@@ -5,10 +5,10 @@ use std::{
     time::Duration,
 };
 
-use ledger::Shard;
+use ledger::{GroupId, Shard};
 use rand::{SeedableRng, rngs::SmallRng};
 use routing::Calls;
-use wire::{Addr, Birth, Create, NodeStatus, Note, Packet, PeerMessage, ReplicaId};
+use wire::{Addr, Birth, Create, NodeStatus, Note, Op, Packet, PeerMessage, PeerOp, ReplicaId, Request};
 
 use crate::{
     ArchiveResult, Config, Damaged, Effect, Event, Identity, Now, Recovery,
@@ -21,10 +21,12 @@ use crate::{
     join::Joining,
     log::{Log, Record},
     neighbours::Neighbours,
+    observer::Observer,
     outbox::{Caller, Outbox},
     payees::Payees,
     recovery::Recovered,
     replica::Replica,
+    stall::Stall,
 };
 
 /// Ticks between rounds of gossip.
@@ -59,12 +61,14 @@ impl Node {
             now: now.elapsed,
             rng: SmallRng::seed_from_u64(config.entropy),
             log: Log::new(recovery.log_bytes),
+            stall: Stall::default(),
             outbox: Outbox::default(),
             hints: Hints::new(recovery.nodes.into_iter().chain([config.addr.clone()]), recovery.policy),
             neighbours: Neighbours::new(now),
             calls,
             archive: Archive::default(),
             load: Load::default(),
+            observer: Observer::default(),
             cut: 0,
             holds: Vec::new(),
             returned: Vec::new(),
@@ -135,6 +139,7 @@ impl Node {
         let (cluster, led, cut) = (cx.charter.map(|charter| charter.cluster), cx.load.led, cx.cut);
         let reaches_archive = cx.archive.is_reached();
         cx.outbox.flush(|messages| Packet { cluster, clock: now.wall, led, reaches_archive, cut, messages });
+        cx.observer.observe(&cx.outbox.effects, cx.now);
         cx.outbox.effects.drain(..)
     }
 
@@ -148,6 +153,7 @@ impl Node {
         NodeStatus {
             name: cx.config.name.clone(),
             addr: cx.config.addr.clone(),
+            machine: cx.config.machine.clone(),
             disk: cx.identity.disk,
             charter: cx.charter,
             policy: cx.hints.policy(),
@@ -155,13 +161,21 @@ impl Node {
             archive_trouble: cx.archive.trouble(),
             archive_budget: cx.config.limits.unarchived_records,
             nodes: cx.hints.nodes().iter().cloned().collect(),
-            replicas: self.replicas.values().map(Replica::status).collect(),
+            replicas: self.replicas.values().map(|replica| replica.status(cx)).collect(),
+            tally: cx.observer.tally(cx.now),
         }
     }
 
     /// Each replica's state, and the index of the last entry applied to it.
     pub fn shards(&self) -> impl Iterator<Item = (ReplicaId, u64, &Shard)> {
         self.replicas.iter().map(|(&id, replica)| (id, replica.group.applied.index, &replica.group.shard))
+    }
+
+    /// The groups in which a replica here has won an election against others, with the term. It may not serve yet.
+    pub fn victories(&self) -> impl Iterator<Item = (GroupId, u64)> {
+        let groups = self.replicas.values().map(|replica| &replica.group);
+        let led = groups.filter(|group| group.consensus.leads() && group.consensus.roster().voters.len() > 1);
+        led.map(|group| (group.id, group.consensus.term()))
     }
 
     /// Ticks missed in a pause are not made up: a node that wakes has no cause to suspect everybody at once.
@@ -176,6 +190,7 @@ impl Node {
             }
         }
         self.ticks += 1;
+        cx.stall.tick(&cx.log, self.replicas.values().any(|replica| replica.group.consensus.is_outrun()));
 
         let leaders = || self.replicas.values().filter_map(|replica| replica.leader.as_ref());
         cx.load.ops = leaders().map(|leader| leader.ops()).sum();
@@ -194,7 +209,7 @@ impl Node {
                 leaders.for_each(|leader| leader.file_written(file, result.is_ok()));
                 result.unwrap_or_else(|reason| self.cx.archive_write_failed(reason));
             }
-            ArchiveResult::Read(question, rows) => self.cx.archive_read(question, rows),
+            ArchiveResult::Read(question, excerpt) => self.cx.archive_read(question, excerpt),
         }
     }
 
@@ -214,6 +229,11 @@ impl Node {
     fn receive(&mut self, from: &Addr, message: PeerMessage) {
         let cx = &mut self.cx;
         match message {
+            PeerMessage::Raft(_)
+            | PeerMessage::Snapshot(_)
+            | PeerMessage::Create(_)
+            | PeerMessage::Request(Request { op: Op::Peer(PeerOp::Room), .. })
+                if cx.stall.silences() => {}
             PeerMessage::Raft(message) => {
                 let Some(replica) = self.replicas.get_mut(&message.to) else { return };
                 replica.group.consensus.receive(from, message, cx);

@@ -167,6 +167,12 @@ impl Replica {
         if self.group.consensus.tick(cx) {
             crate::leader::invite(&self.group, cx);
         }
+        if let Some(giving) = self.group.shard.giving() {
+            cx.observer.reach(giving.handoff(), crate::leader::stage(giving), cx.now);
+        }
+        if cx.stall.bars_leading() {
+            crate::leader::abdicate("its own disk is stalling what the others have committed", &mut self.group, cx);
+        }
         self.abandon_silent_snapshot(cx);
         self.review_laggards(cx);
         self.review_leadership(cx);
@@ -304,10 +310,6 @@ impl Replica {
         self.snapshot.as_ref().map_or(birth_position(self.origin.birth).index, |saved| saved.end.index)
     }
 
-    pub fn snapshot_bytes(&self) -> u64 {
-        self.snapshot.as_ref().map_or(0, |saved| saved.bytes)
-    }
-
     /// All that the log holds of this replica, except the entries that it has applied.
     pub fn restate(&self, boot: Boot) -> impl Iterator<Item = Record> + use<> {
         let Group { consensus, applied, .. } = &self.group;
@@ -326,9 +328,11 @@ impl Replica {
         .flatten()
     }
 
-    pub fn status(&self) -> ReplicaStatus {
+    pub fn status(&self, cx: &Context) -> ReplicaStatus {
         let Group { id, consensus, shard, applied, commands } = &self.group;
         let giving = shard.giving().map(|giving| (giving.handoff(), crate::leader::stage(giving)));
+        let voters = consensus.roster().voters.iter().map(|voter| voter.replica);
+        let silent = voters.filter(|&voter| consensus.leads() && consensus.silence(voter, cx).as_secs() >= 1);
         ReplicaStatus {
             replica: consensus.id(),
             group: *id,
@@ -336,6 +340,7 @@ impl Replica {
             marker: shard.marker(),
             roster: consensus.roster().clone(),
             role: consensus.role(),
+            silent: silent.collect(),
             vouched: consensus.is_vouched(),
             term: consensus.term(),
             applied: applied.index,

@@ -1,8 +1,10 @@
 //! The command line. Each subcommand has a file of its own, and none holds any of the ledger's logic.
 
+mod bench;
 mod drills;
 mod heap;
 mod init;
+mod key;
 mod remote;
 mod serve;
 mod up;
@@ -31,8 +33,12 @@ enum Command {
     Node(serve::Args),
     #[command(flatten)]
     Remote(remote::Command),
+    /// Print an idempotency key for a payment
+    Key(key::Args),
     #[command(flatten)]
     Drills(drills::Command),
+    /// Measure the most transfers that a local cluster will take, and check every answer
+    Bench(bench::Args),
 }
 
 impl Command {
@@ -42,7 +48,9 @@ impl Command {
             Command::Init(args) => args.run(),
             Command::Node(args) => args.run(),
             Command::Remote(command) => command.run(),
+            Command::Key(args) => args.run(),
             Command::Drills(command) => command.run(),
+            Command::Bench(args) => args.run(),
         }
     }
 }
