@@ -133,7 +133,7 @@ impl Ledger {
 
     /// `spoil` is what each id is made to differ by.
     async fn look_up(&mut self, what: &str, spoil: u128) {
-        const COUNT: u32 = 5000;
+        const COUNT: u32 = 2000;
         let (start, mut most_reads) = (Instant::now(), 0);
         for _ in 0..COUNT {
             let Transfer { id, from: payer, .. } = self.samples[self.rng.random_range(0..self.samples.len())];

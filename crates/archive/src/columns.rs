@@ -8,13 +8,14 @@ use ledger::{
 };
 use parquet::{
     basic::{Compression, Encoding, ZstdLevel},
-    column::reader::ColumnReader,
+    column::{page::PageReader, reader::ColumnReaderImpl},
     data_type::{ByteArray, ByteArrayType, DataType, FixedLenByteArray, FixedLenByteArrayType, Int64Type},
     errors::{ParquetError, Result},
     file::{
         properties::{EnabledStatistics, WriterProperties},
         writer::SerializedRowGroupWriter,
     },
+    schema::types::ColumnDescPtr,
 };
 
 pub const SCHEMA: &str = "message history {
@@ -41,6 +42,7 @@ pub fn properties() -> WriterProperties {
     let mut properties = WriterProperties::builder()
         .set_compression(Compression::ZSTD(ZstdLevel::try_new(3).expect("zstd has a level 3")))
         .set_dictionary_enabled(false)
+        .set_encoding(Encoding::PLAIN)
         .set_statistics_enabled(EnabledStatistics::None)
         .set_offset_index_disabled(true)
         // Lets a query for one day skip the files of the others.
@@ -122,11 +124,13 @@ fn write_column<T: DataType>(
     column.close()
 }
 
+pub type Column = (ColumnDescPtr, Box<dyn PageReader>);
+
 /// Reads the wanted rows of one row group. `column` opens a column by its place in the schema.
 ///
 /// Two columns are enough to find them, and of the others only those rows are decoded.
 pub fn read(
-    column: impl Fn(usize) -> Result<ColumnReader>,
+    column: impl Fn(usize) -> Result<Column>,
     rows: usize,
     account: AccountId,
     which: Rows,
@@ -184,7 +188,7 @@ fn decode(mut reader: Reader) -> Result<Vec<Row>> {
 
 /// Reads the same rows of one column after another.
 struct Reader<'a> {
-    column: &'a dyn Fn(usize) -> Result<ColumnReader>,
+    column: &'a dyn Fn(usize) -> Result<Column>,
     next: usize,
     rows: Range<usize>,
 }
@@ -200,10 +204,17 @@ impl Reader<'_> {
         Ok(wanted.map(|(_, at)| at..at + 1).reduce(|first, last| first.start..last.end))
     }
 
+    fn open(&mut self) -> Result<Column> {
+        self.next += 1;
+        (self.column)(self.next - 1)
+    }
+
+    /// A page of these is just the ids in a row. The library would count a reference for each, at ten times the cost.
     fn ids(&mut self) -> Result<Vec<u128>> {
-        let id = |cell: Option<FixedLenByteArray>| Some(u128::from_be_bytes(cell?.data().try_into().ok()?));
-        let ids: Option<_> = self.column::<FixedLenByteArrayType>()?.into_iter().map(id).collect();
-        ids.ok_or_else(|| malformed("an id is not 16 bytes"))
+        let pages = self.open()?.1.collect::<Result<Vec<_>>>()?;
+        let ids = pages.iter().flat_map(|page| page.buffer().as_chunks().0).skip(self.rows.start).take(self.rows.len());
+        let ids = Vec::from_iter(ids.map(|id| u128::from_be_bytes(*id)));
+        (ids.len() == self.rows.len()).then_some(ids).ok_or_else(|| malformed("a column is short"))
     }
 
     fn numbers(&mut self) -> Result<Vec<Option<u64>>> {
@@ -211,9 +222,8 @@ impl Reader<'_> {
     }
 
     fn column<T: DataType>(&mut self) -> Result<Vec<Option<T::T>>> {
-        let column = T::get_column_reader((self.column)(self.next)?);
-        let mut column = column.ok_or_else(|| malformed("a column has another type"))?;
-        self.next += 1;
+        let (description, pages) = self.open()?;
+        let mut column = ColumnReaderImpl::<T>::new(description, pages);
         let (mut present, mut values) = (Vec::new(), Vec::new());
         let skipped = column.skip_records(self.rows.start)?;
         if skipped + column.read_records(self.rows.len(), Some(&mut present), None, &mut values)?.0 != self.rows.end {

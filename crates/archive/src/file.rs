@@ -2,15 +2,18 @@
 //! one span of bytes.
 //!
 //! It is plain Parquet, with additions that other readers ignore. The forks follow the last row group, in blocks. The
-//! footer lists the keys, place and checksum of each group and block, which spares a column of keys. And the four bytes
+//! footer lists the keys, place and checksum of each group and block, which spares a column of keys; and the sequence
+//! numbers and ids' dates in each group, so that a busy account's many groups need not all be read. The four bytes
 //! before the footer are the footer's checksum, so nothing is parsed or believed before it has been checked.
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+};
 
 use bytes::Bytes;
-use ledger::{Contents, Excerpt, Key, Link, Row, Wanted};
+use ledger::{Contents, Excerpt, Key, Link, Record, Row, Rows, Wanted};
 use parquet::{
-    column::reader::get_column_reader,
     errors::{ParquetError, Result},
     file::{
         metadata::{KeyValue, ParquetMetaData, ParquetMetaDataReader},
@@ -50,26 +53,34 @@ fn write(rows: &[Row], forks: &[(Key, Vec<Link>)]) -> Result<Vec<u8>> {
     let schema = parse_message_type(columns::SCHEMA)?;
     let mut writer = SerializedFileWriter::new(Vec::new(), schema.into(), columns::properties().into())?;
     let (mut groups, mut blocks) = (Vec::new(), Vec::new());
-    let describe = |writer: &mut SerializedFileWriter<Vec<u8>>, [first, last]: [Key; 2], start: usize| {
+    let describe = |writer: &mut SerializedFileWriter<Vec<u8>>, [first, last]: [Key; 2], start: usize, rows: &[Row]| {
         writer.flush()?;
         let (end, checksum) = (writer.bytes_written(), crc32fast::hash(&writer.inner()[start..]));
-        Ok::<_, ParquetError>(format!("{first}-{last}-{start:x}-{end:x}-{checksum:x}"))
+        let sequences = extremes(rows, |record| Some(record.entry()?.sequence));
+        let dates = extremes(rows, |record| record.outcome().map(|_| record.transfer.id.date().0));
+        Ok::<_, ParquetError>(format!("{first}-{last}-{start:x}-{end:x}-{checksum:x}-{sequences}-{dates}"))
     };
     for rows in rows.chunks(GROUP_ROWS) {
         let start = writer.bytes_written();
         let mut group = writer.next_row_group()?;
         columns::write(&mut group, rows)?;
         group.close()?;
-        groups.push(describe(&mut writer, [0, rows.len() - 1].map(|at| rows[at].record.account().key()), start)?);
+        groups.push(describe(&mut writer, [0, rows.len() - 1].map(|at| rows[at].record.account().key()), start, rows)?);
     }
     for forks in forks.chunks(BLOCK_FORKS) {
         let start = writer.bytes_written();
         writer.write_all(&zstd::bulk::compress(&postcard::to_stdvec(forks).expect("links can be encoded"), 3)?)?;
-        blocks.push(describe(&mut writer, [0, forks.len() - 1].map(|at| forks[at].0), start)?);
+        blocks.push(describe(&mut writer, [0, forks.len() - 1].map(|at| forks[at].0), start, &[])?);
     }
     writer.append_key_value_metadata(KeyValue::new(GROUPS.into(), groups.join(" ")));
     writer.append_key_value_metadata(KeyValue::new(BLOCKS.into(), blocks.join(" ")));
     writer.into_inner()
+}
+
+/// The least and the greatest. With none, the greatest is below the least.
+fn extremes(rows: &[Row], number: fn(&Record) -> Option<u64>) -> String {
+    let numbers = || rows.iter().filter_map(|row| number(&row.record));
+    format!("{:x}-{:x}", numbers().min().unwrap_or(1), numbers().max().unwrap_or(0))
 }
 
 pub struct Footer {
@@ -80,8 +91,9 @@ pub struct Footer {
 
 /// A row group, or a block of forks.
 struct Indexed {
-    first: Key,
-    last: Key,
+    keys: RangeInclusive<Key>,
+    sequences: RangeInclusive<u64>,
+    dates: RangeInclusive<u64>,
     span: Range<u64>,
     checksum: u32,
 }
@@ -116,11 +128,13 @@ impl Footer {
 
     /// The groups or blocks that may hold it, with their numbers.
     fn holders(&self, wanted: Wanted) -> impl Iterator<Item = (usize, &Indexed)> {
-        let (index, key) = match wanted {
-            Wanted::Fork(bucket) => (&self.blocks, bucket),
-            Wanted::Rows(account, _) => (&self.groups, account.key()),
-        };
-        index.iter().enumerate().filter(move |(_, holder)| (holder.first..=holder.last).contains(&key))
+        let index = if matches!(wanted, Wanted::Fork(_)) { &self.blocks } else { &self.groups };
+        index.iter().enumerate().filter(move |(_, Indexed { keys, sequences, dates, .. })| match wanted {
+            Wanted::Fork(bucket) => keys.contains(&bucket),
+            Wanted::Rows(account, _) if !keys.contains(&account.key()) => false,
+            Wanted::Rows(_, Rows::Entries(first, last)) => first <= *sequences.end() && *sequences.start() <= last,
+            Wanted::Rows(_, Rows::Outcome(id)) => dates.contains(&id.date().0),
+        })
     }
 
     /// The bytes that `decode` needs, if it needs any.
@@ -148,7 +162,7 @@ impl Footer {
                     let column = |at: usize| {
                         let column = group.columns().get(at).ok_or_else(|| malformed("a column is missing"))?;
                         let pages = SerializedPageReader::new(part.clone(), column, count, None)?;
-                        Ok(get_column_reader(column.column_descr_ptr(), Box::new(pages)))
+                        Ok((column.column_descr_ptr(), Box::new(pages) as _))
                     };
                     rows.extend(columns::read(column, count, account, which)?);
                 }
@@ -162,8 +176,9 @@ fn index(metadata: &ParquetMetaData, name: &str) -> Option<Vec<Indexed>> {
     let pair = metadata.file_metadata().key_value_metadata()?.iter().find(|pair| pair.key == name)?;
     let indexed = |text: &str| {
         let numbers: Option<Vec<_>> = text.split('-').map(|hex| u64::from_str_radix(hex, 16).ok()).collect();
-        let [first, last, start, end, checksum] = numbers?.try_into().ok()?;
-        Some(Indexed { first: Key(first), last: Key(last), span: start..end, checksum: checksum.try_into().ok()? })
+        let [first, last, start, end, checksum, lowest, highest, oldest, newest] = numbers?.try_into().ok()?;
+        let (keys, sequences, dates) = (Key(first)..=Key(last), lowest..=highest, oldest..=newest);
+        Some(Indexed { keys, sequences, dates, span: start..end, checksum: checksum.try_into().ok()? })
     };
     pair.value.as_deref()?.split_whitespace().map(indexed).collect()
 }
