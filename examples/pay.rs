@@ -1,12 +1,12 @@
 use std::{env, time::SystemTime};
 
-use client::{Client, PayError, Wait, transfer_id_for};
+use client::{Client, Credentials, PayError, Unknown, Wait, transfer_id_for};
 use ledger::Transfer;
 
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let node = env::var("PENNYRAIL_NODE").unwrap_or("127.0.0.1:7100".into());
-    let client = Client::connect(vec![node.as_str().into()]).await?;
+    let client = Client::connect(vec![node.as_str().into()], Credentials::from_env()?).await?;
 
     // Store these two with the order. They give the same id after a crash, and an id is paid at most once.
     let (order, created) = ("order-17", SystemTime::now());
@@ -15,6 +15,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     loop {
         match client.transfer(transfer, Wait::Settled).await {
             Ok(commit) => break println!("paid; {} left", commit.balance),
+            Err(PayError::Unknown(Unknown::Denied(why))) => break eprintln!("send it again later, because {why}"),
             Err(PayError::Unknown(why)) => eprintln!("sending it again, because {why}"),
             Err(refusal) => break println!("not paid: {refusal}"),
         }

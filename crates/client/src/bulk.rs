@@ -122,7 +122,7 @@ impl Client {
     async fn bulk_clients(&self) -> Vec<Client> {
         let shards = self.routes(None).await.map_or(1, |routes| routes.len());
         let count = thread::available_parallelism().map_or(1, |cores| cores.get() / 4).min(shards / 2).min(MAX_CLIENTS);
-        let others = (1..count).map(|_| Client::new(self.seeds().to_vec()));
+        let others = (1..count).map(|_| self.twin());
         [self.clone()].into_iter().chain(others).map(|client| client.with_timeout(self.timeout.max(TIMEOUT))).collect()
     }
 }

@@ -2,12 +2,13 @@
 
 use std::{io, sync::Arc, time::Duration};
 
+use access::Credentials;
 use ledger::{Account, AccountId, Amount, Currency, Transfer};
 use tokio::{
     sync::{mpsc, oneshot},
     time::{Instant, timeout_at},
 };
-use wire::{Addr, Unavailable};
+use wire::{Addr, Denial, Unavailable};
 
 use crate::{
     Ask, Commit, Error, Opened, PayError, Reply, Unknown, Wait,
@@ -25,8 +26,12 @@ pub enum ConnectError {
     NoSeeds,
     #[error("cannot connect to {node}: {reason}; check the address, and that the node is running")]
     Unreachable { node: Addr, reason: io::Error },
-    #[error("{0} takes connections but does not answer; check that this is a node's own port, not its HTTP port")]
+    #[error(
+        "{0} takes connections but does not answer; check that this is a node's own port, not its HTTP port, and that PENNYRAIL_CA is set if the cluster has certificates"
+    )]
     Mute(Addr),
+    #[error("{0}")]
+    Denied(Denial),
 }
 
 /// A handle to a cluster. Clones are cheap, and share one routing map and one connection to each node.
@@ -36,6 +41,7 @@ pub enum ConnectError {
 pub struct Client {
     pub(crate) jobs: mpsc::Sender<Job>,
     seeds: Arc<[Addr]>,
+    credentials: Credentials,
     pub(crate) timeout: Duration,
     settle_timeout: Duration,
 }
@@ -60,27 +66,38 @@ pub(crate) use {ask, ask_all};
 
 impl Client {
     /// Connects to nobody until the first call. Any one node is seed enough. Must be called inside a tokio runtime.
-    pub fn new(seeds: Vec<Addr>) -> Client {
+    pub fn new(seeds: Vec<Addr>, credentials: Credentials) -> Client {
         Client {
-            jobs: driver::spawn(seeds.clone()),
+            jobs: driver::spawn(seeds.clone(), credentials.clone()),
             seeds: seeds.into(),
+            credentials,
             timeout: DEFAULT_TIMEOUT,
             settle_timeout: DEFAULT_SETTLE_TIMEOUT,
         }
     }
 
     /// Like [`Client::new`], but fetches the routes now, and says what is wrong if no seed answers.
-    pub async fn connect(seeds: Vec<Addr>) -> Result<Client, ConnectError> {
-        let client = Client::new(seeds);
+    pub async fn connect(seeds: Vec<Addr>, credentials: Credentials) -> Result<Client, ConnectError> {
+        let client = Client::new(seeds, credentials);
         let mut failure = ConnectError::NoSeeds;
         for node in client.seeds.iter().cloned() {
-            failure = match link::dial(&node).await.map(drop) {
+            failure = match link::dial(&node, &client.credentials).await.map(drop) {
                 Err(reason) => ConnectError::Unreachable { node, reason },
-                Ok(()) if client.routes(None).await.is_ok() => return Ok(client.clone()),
-                Ok(()) => return Err(ConnectError::Mute(node)),
+                Ok(()) => {
+                    return match client.routes(None).await {
+                        Ok(_) => Ok(client.clone()),
+                        Err(Error::Denied(denial)) => Err(ConnectError::Denied(denial)),
+                        Err(_) => Err(ConnectError::Mute(node)),
+                    };
+                }
             };
         }
         Err(failure)
+    }
+
+    /// Unlike a clone, it has a task and connections of its own.
+    pub fn twin(&self) -> Client {
+        Client { jobs: driver::spawn(self.seeds.to_vec(), self.credentials.clone()), ..self.clone() }
     }
 
     pub fn seeds(&self) -> &[Addr] {

@@ -2,13 +2,14 @@
 
 use std::{collections::HashMap, time::Duration};
 
+use access::Credentials;
 use routing::Routes;
 use slab::Slab;
 use tokio::{
     sync::{mpsc, oneshot},
     time::{Instant, sleep_until},
 };
-use wire::{Addr, Answer, Request, Unavailable};
+use wire::{Addr, Answer, Denial, Request, Response, Unavailable};
 
 use crate::{
     Ask, Reply, Session,
@@ -20,6 +21,9 @@ const MAX_OPEN_CALLS: usize = 50_000;
 
 /// The length of the driver's two queues. Their senders wait when they are full.
 const QUEUED: usize = 1024;
+
+/// A node that has refused the token is not asked again for this long. Its refusal answers every call to it.
+const REFUSAL_LASTS: Duration = Duration::from_secs(1);
 
 pub(crate) enum Job {
     /// Calls that give one reply each.
@@ -42,19 +46,23 @@ struct Driver {
     /// A call's tag is its batch and its place there.
     session: Session<(usize, usize)>,
     batches: Slab<Batch>,
+    credentials: Credentials,
     links: HashMap<Addr, Link>,
+    refusals: HashMap<Addr, (Denial, Duration)>,
     heard: mpsc::Sender<(Addr, Heard)>,
 }
 
 /// The task ends when the last sender is dropped.
-pub(crate) fn spawn(seeds: Vec<Addr>) -> mpsc::Sender<Job> {
+pub(crate) fn spawn(seeds: Vec<Addr>, credentials: Credentials) -> mpsc::Sender<Job> {
     let (job_sender, jobs) = mpsc::channel(QUEUED);
     let (heard_sender, heard) = mpsc::channel(QUEUED);
     let driver = Driver {
         started: Instant::now(),
         session: Session::new(rand::random(), seeds),
         batches: Slab::new(),
+        credentials,
         links: HashMap::new(),
+        refusals: HashMap::new(),
         heard: heard_sender,
     };
     tokio::spawn(driver.run(jobs, heard));
@@ -113,6 +121,9 @@ impl Driver {
     fn hear(&mut self, node: &Addr, news: Heard) {
         let now = self.now();
         match news {
+            Heard::Responses(responses) if let [Response { id: 0, answer: Answer::Denied(denial) }] = responses[..] => {
+                self.refusals.insert(node.clone(), (denial, now + REFUSAL_LASTS));
+            }
             Heard::Responses(responses) => {
                 for response in responses {
                     // A wrong clock will not mend within a timeout, so the caller had better hear of it now.
@@ -136,10 +147,13 @@ impl Driver {
             by_node.entry(node).or_default().push(request);
         }
         for (node, requests) in by_node {
-            self.links
-                .entry(node)
-                .or_insert_with_key(|node| Link::open(node.clone(), self.heard.clone()))
-                .send(requests);
+            if let Some(&(denial, _)) = self.refusals.get(&node).filter(|(_, until)| self.now() < *until) {
+                let refuse = |Request { id, .. }| Response { id, answer: Answer::Denied(denial) };
+                self.hear(&node, Heard::Responses(requests.into_iter().map(refuse).collect()));
+                continue;
+            }
+            let open = |node: &Addr| Link::open(node.clone(), self.credentials.clone(), self.heard.clone());
+            self.links.entry(node).or_insert_with_key(open).send(requests);
         }
     }
 

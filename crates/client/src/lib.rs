@@ -4,16 +4,17 @@
 //! [`Session`] is the same protocol with no sockets and no clock.
 //!
 //! ```no_run
-//! use client::{Client, PayError, Wait, new_transfer_id};
+//! use client::{Client, Credentials, PayError, Unknown, Wait, new_transfer_id};
 //! use ledger::Transfer;
 //!
 //! # async fn pay() -> Result<(), Box<dyn std::error::Error>> {
-//! let client = Client::connect(vec!["127.0.0.1:7100".into()]).await?;
+//! let client = Client::connect(vec!["127.0.0.1:7100".into()], Credentials::from_env()?).await?;
 //! // Store the id before the first attempt: it is the only way to ask what became of the transfer.
 //! let transfer = Transfer { id: new_transfer_id(), from: 1001.into(), to: 1002.into(), amount: 250.try_into()? };
 //! loop {
 //!     match client.transfer(transfer, Wait::Committed).await {
 //!         Ok(commit) => break println!("paid; {} left", commit.balance),
+//!         Err(PayError::Unknown(Unknown::Denied(why))) => break println!("send it again with another token: {why}"),
 //!         Err(PayError::Unknown(_)) => continue,
 //!         Err(refusal) => break println!("not paid: {refusal}"),
 //!     }
@@ -30,7 +31,9 @@ mod ids;
 mod link;
 mod reply;
 mod session;
+mod tokens;
 
+pub use access::Credentials;
 pub use bulk::{Bulk, BulkError};
 pub use client::{Client, ConnectError};
 pub use history::PastTransfer;
@@ -38,3 +41,4 @@ pub use ids::{new_transfer_id, transfer_id_for};
 pub use reply::{Commit, Error, Opened, PayError, Reply, Unknown};
 pub use routing::Routes;
 pub use session::{Ask, Session, Wait};
+pub use tokens::Spread;

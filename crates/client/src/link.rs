@@ -6,17 +6,16 @@ use std::{
     time::Duration,
 };
 
+use access::Credentials;
 use bytes::{Buf, BytesMut};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::{
-        TcpStream,
-        tcp::{ReadHalf, WriteHalf},
-    },
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    net::TcpStream,
     sync::mpsc,
     time::timeout,
 };
-use wire::{Addr, Hello, MAX_FRAME_BYTES, Request, Response};
+use tokio_rustls::TlsConnector;
+use wire::{Addr, Hello, MAX_FRAME_BYTES, Request, Response, Secret};
 
 /// A request takes under 100 bytes, so this keeps a frame well below the 1 MiB that nodes accept.
 const REQUESTS_PER_FRAME: usize = 4096;
@@ -27,6 +26,9 @@ const QUEUED_BATCHES: usize = 1024;
 /// After a partition TCP may back off for minutes, so a connection that owes an answer this long is given up.
 const STALLED: Duration = Duration::from_secs(2);
 
+type Reader = Box<dyn AsyncRead + Send + Unpin>;
+type Writer = Box<dyn AsyncWrite + Send + Unpin>;
+
 pub(crate) enum Heard {
     Responses(Vec<Response>),
     Broken,
@@ -36,10 +38,10 @@ pub(crate) enum Heard {
 pub(crate) struct Link(mpsc::Sender<Vec<Request>>);
 
 impl Link {
-    pub fn open(node: Addr, heard: mpsc::Sender<(Addr, Heard)>) -> Link {
+    pub fn open(node: Addr, credentials: Credentials, heard: mpsc::Sender<(Addr, Heard)>) -> Link {
         let (sender, batches) = mpsc::channel(QUEUED_BATCHES);
         tokio::spawn(async move {
-            if talk(&node, batches, &heard).await.is_err() {
+            if talk(&node, &credentials, batches, &heard).await.is_err() {
                 _ = heard.send((node, Heard::Broken)).await;
             }
         });
@@ -51,33 +53,40 @@ impl Link {
     }
 }
 
-pub(crate) async fn dial(node: &Addr) -> io::Result<TcpStream> {
+pub(crate) async fn dial(node: &Addr, credentials: &Credentials) -> io::Result<(Reader, Writer)> {
     let stream = timeout(STALLED, TcpStream::connect(node.as_str())).await??;
     stream.set_nodelay(true)?;
-    Ok(stream)
+    let Some(tls) = credentials.tls() else {
+        let (reader, writer) = stream.into_split();
+        return Ok((Box::new(reader), Box::new(writer)));
+    };
+    let stream = timeout(STALLED, TlsConnector::from(tls.clone()).connect(access::node_name(), stream)).await??;
+    let (reader, writer) = tokio::io::split(stream);
+    Ok((Box::new(reader), Box::new(writer)))
 }
 
 async fn talk(
     node: &Addr,
+    credentials: &Credentials,
     batches: mpsc::Receiver<Vec<Request>>,
     heard: &mpsc::Sender<(Addr, Heard)>,
 ) -> io::Result<()> {
-    let mut stream = dial(node).await?;
-    let (reader, writer) = stream.split();
+    let (reader, writer) = dial(node, credentials).await?;
     let owes_answer = AtomicBool::new(false);
     tokio::select! {
-        ended = write(writer, batches, &owes_answer) => ended,
+        ended = write(writer, credentials.secret(), batches, &owes_answer) => ended,
         ended = read(reader, node, heard, &owes_answer) => ended,
     }
 }
 
 async fn write(
-    mut writer: WriteHalf<'_>,
+    mut writer: Writer,
+    token: &Secret,
     mut batches: mpsc::Receiver<Vec<Request>>,
     owes_answer: &AtomicBool,
 ) -> io::Result<()> {
     let mut bytes = Vec::new();
-    wire::encode(&Hello::Client, &mut bytes);
+    wire::encode(&Hello::Client(token.clone()), &mut bytes);
     while let Some(mut requests) = batches.recv().await {
         while requests.len() < REQUESTS_PER_FRAME
             && let Ok(more) = batches.try_recv()
@@ -88,6 +97,7 @@ async fn write(
             wire::encode(frame, &mut bytes);
             owes_answer.store(true, Relaxed);
             writer.write_all(&bytes).await?;
+            writer.flush().await?;
             bytes.clear();
         }
     }
@@ -95,7 +105,7 @@ async fn write(
 }
 
 async fn read(
-    mut reader: ReadHalf<'_>,
+    mut reader: Reader,
     node: &Addr,
     heard: &mpsc::Sender<(Addr, Heard)>,
     owes_answer: &AtomicBool,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ledger::{Account, Finding, Handoff, Outcome, Page, Prefix, ReceiptId, Record, Rejection, Total};
-use wire::{Answer, NodeStatus, Route, Unavailable};
+use wire::{Answer, Denial, NodeStatus, Route, Token, Unavailable};
 
 /// What a [`Session`](crate::Session) reports. Each [`Ask`](crate::Ask) names its own.
 #[derive(Clone, Debug, PartialEq)]
@@ -22,6 +22,8 @@ pub enum Reply {
     /// How many replicas may now vote.
     Trusted(Result<u32, Error>),
     Audited(Result<Vec<Total>, Error>),
+    Tokens(Result<Vec<Arc<Token>>, Error>),
+    TokenPut(Result<(), Error>),
 }
 
 /// The payer has been debited, for good, and the payee has been or will be credited.
@@ -68,6 +70,8 @@ pub enum Error {
     /// The request does not fit the ledger's state.
     #[error("{0}")]
     Conflict(String),
+    #[error("{0}")]
+    Denied(Denial),
     #[error("there is no such currency; create it first")]
     UnknownCurrency,
     #[error("the shards {0:?} could not be reached, or are behind with their credits; audit again once they serve")]
@@ -85,6 +89,9 @@ pub enum Unknown {
     /// The last reason given before the deadline.
     #[error("{0}")]
     Unavailable(Unavailable),
+    /// This attempt at a transfer was not looked at, but an earlier one may have been.
+    #[error("{0}")]
+    Denied(Denial),
     #[error("a node's answer did not fit the question")]
     Misunderstood,
     #[error("the client has stopped")]
@@ -106,6 +113,8 @@ pub(crate) enum Kind {
     PolicySet,
     Trusted,
     Audited,
+    Tokens,
+    TokenPut,
 }
 
 impl Kind {
@@ -130,6 +139,9 @@ impl Kind {
             (Kind::Trusted, Answer::Trusted(replicas)) => Reply::Trusted(Ok(replicas)),
             (Kind::Audited, Answer::Audited(totals)) => Reply::Audited(Ok(totals)),
             (Kind::Audited, Answer::Unaudited(shards)) => self.failed(Error::Unaudited(shards)),
+            (Kind::Tokens, Answer::Tokens(tokens)) => Reply::Tokens(Ok(tokens)),
+            (Kind::TokenPut, Answer::Done) => Reply::TokenPut(Ok(())),
+            (_, Answer::Denied(denial)) => self.failed(Error::Denied(denial)),
             (_, Answer::Invalid(why)) => self.failed(Error::Invalid(why)),
             (_, Answer::Conflict(why)) => self.failed(Error::Conflict(why)),
             _ => self.failed(Unknown::Misunderstood.into()),
@@ -141,6 +153,7 @@ impl Kind {
             Kind::Paid => Reply::Paid(Err(match error {
                 Error::Invalid(why) => PayError::Invalid(why),
                 Error::Unknown(why) => PayError::Unknown(why),
+                Error::Denied(denial) => PayError::Unknown(Unknown::Denied(denial)),
                 // Only an outcome may be taken as a rejection.
                 Error::Conflict(_) | Error::UnknownCurrency | Error::Unaudited(_) => {
                     PayError::Unknown(Unknown::Misunderstood)
@@ -157,6 +170,8 @@ impl Kind {
             Kind::PolicySet => Reply::PolicySet(Err(error)),
             Kind::Trusted => Reply::Trusted(Err(error)),
             Kind::Audited => Reply::Audited(Err(error)),
+            Kind::Tokens => Reply::Tokens(Err(error)),
+            Kind::TokenPut => Reply::TokenPut(Err(error)),
         }
     }
 }

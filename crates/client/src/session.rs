@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use ledger::{AccountId, Amount, Currency, Prefix, Question, ReceiptId, Transfer};
 use routing::{Calls, Routes, Target};
-use wire::{Addr, Op, Policy, Request, Response, Route};
+use wire::{Addr, Op, Policy, Request, Response, Route, Token};
 
 use crate::{Commit, Error, Reply, Unknown, reply::Kind};
 
@@ -49,6 +49,10 @@ pub enum Ask {
     Trust(Addr, Prefix),
     /// `Audited`.
     Audit,
+    /// `Tokens`, from any node.
+    Tokens,
+    /// `TokenPut`.
+    PutToken(Addr, Arc<Token>),
 }
 
 impl Ask {
@@ -66,6 +70,8 @@ impl Ask {
             Ask::SetPolicy(_) => Kind::PolicySet,
             Ask::Trust(..) => Kind::Trusted,
             Ask::Audit => Kind::Audited,
+            Ask::Tokens => Kind::Tokens,
+            Ask::PutToken(..) => Kind::TokenPut,
         }
     }
 
@@ -85,6 +91,8 @@ impl Ask {
             Ask::SetPolicy(policy) => (Op::SetPolicy(policy), None),
             Ask::Trust(node, prefix) => (Op::Trust(prefix), Some(node)),
             Ask::Audit => (Op::Audit, None),
+            Ask::Tokens => (Op::Tokens, None),
+            Ask::PutToken(node, token) => (Op::PutToken(token), Some(node)),
         }
     }
 }

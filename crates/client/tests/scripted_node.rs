@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use client::{Bulk, Client, Commit, ConnectError, PayError, Unknown, Wait, new_transfer_id};
+use client::{Bulk, Client, Commit, ConnectError, Credentials, PayError, Unknown, Wait, new_transfer_id};
 use ledger::{Account, Amount, Key, Outcome, ReceiptId, Rejection, Stream, Transfer};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -30,7 +30,7 @@ async fn node(script: impl FnMut(Op) -> Option<Answer> + Send + 'static) -> Addr
 
 async fn serve(mut stream: TcpStream, mut script: impl FnMut(Op) -> Option<Answer>) -> Option<()> {
     const LIMIT: usize = 1 << 20;
-    assert_eq!(wire::decode(&mut &frame(&mut stream).await?[..], LIMIT), Ok(Some(Hello::Client)));
+    assert_eq!(wire::decode(&mut &frame(&mut stream).await?[..], LIMIT), Ok(Some(Hello::Client("".into()))));
     loop {
         let requests: Vec<Request> = wire::decode(&mut &frame(&mut stream).await?[..], LIMIT).unwrap().unwrap();
         let respond = |Request { id, op, .. }| Some(Response { id, answer: script(op)? });
@@ -65,7 +65,7 @@ async fn a_broken_connection_is_opened_again_for_the_same_transfer() {
         attempts += 1;
         committed(attempts, None).filter(|_| attempts == 3)
     });
-    let commit = Client::new(vec![node.await]).transfer(sent, Wait::Settled).await.unwrap();
+    let commit = Client::new(vec![node.await], Credentials::default()).transfer(sent, Wait::Settled).await.unwrap();
     assert_eq!((commit.balance, commit.settled), (3, true));
 }
 
@@ -76,7 +76,8 @@ async fn a_batch_too_big_for_one_frame_keeps_its_order() {
         _ => None,
     });
     let transfers: Vec<_> = (1..=60_000).map(transfer).collect();
-    let outcomes = Client::new(vec![node.await]).transfer_batch(&transfers, Wait::Committed).await;
+    let outcomes =
+        Client::new(vec![node.await], Credentials::default()).transfer_batch(&transfers, Wait::Committed).await;
     assert!(outcomes.into_iter().map(|outcome| outcome.unwrap().balance).eq(1..=60_000));
 }
 
@@ -87,7 +88,7 @@ async fn a_late_credit_leaves_a_transfer_committed() {
         Op::AwaitCredit { receipt, .. } if receipt.number == 2 => Some(Answer::Done),
         _ => Some(Answer::Retry(Unavailable::NotCredited)),
     });
-    let client = Client::new(vec![node.await]).with_settle_timeout(Duration::from_millis(500));
+    let client = Client::new(vec![node.await], Credentials::default()).with_settle_timeout(Duration::from_millis(500));
     let outcomes = client.transfer_batch(&[transfer(1), transfer(2)], Wait::Settled).await;
     assert!(matches!(outcomes[..], [Ok(Commit { settled: false, .. }), Ok(Commit { settled: true, .. })]));
 }
@@ -100,7 +101,8 @@ async fn nothing_but_an_outcome_is_taken_for_a_rejection() {
         (Some(Answer::Conflict("busy".into())), Unknown::Misunderstood),
         (Some(Answer::Done), Unknown::Misunderstood),
     ] {
-        let client = Client::new(vec![node(move |_| answer.clone()).await]).with_timeout(Duration::from_millis(500));
+        let client = Client::new(vec![node(move |_| answer.clone()).await], Credentials::default())
+            .with_timeout(Duration::from_millis(500));
         assert_eq!(client.transfer(transfer(5), Wait::Committed).await, Err(PayError::Unknown(why)));
     }
 }
@@ -108,9 +110,9 @@ async fn nothing_but_an_outcome_is_taken_for_a_rejection() {
 #[tokio::test]
 async fn connecting_skips_a_dead_seed_and_names_it_if_there_is_no_other() {
     let (dead, alive) = (Addr::from("127.0.0.1:1"), node(|_| Some(Answer::Routes(Vec::new()))).await);
-    assert!(Client::connect(vec![dead.clone(), alive]).await.is_ok());
+    assert!(Client::connect(vec![dead.clone(), alive], Credentials::default()).await.is_ok());
     assert!(
-        matches!(Client::connect(vec![dead.clone()]).await, Err(ConnectError::Unreachable { node, .. }) if node == dead)
+        matches!(Client::connect(vec![dead.clone()], Credentials::default()).await, Err(ConnectError::Unreachable { node, .. }) if node == dead)
     );
 }
 
@@ -143,7 +145,7 @@ async fn a_load_funds_each_new_account_once_even_when_ids_are_too_old() {
     });
     let bulk = Bulk { accounts: 0..3000, currency: "PNY".parse().unwrap(), balance: Amount::try_from(7).ok() };
     let mut done = 0;
-    Client::new(vec![node.await]).load(bulk, |accounts| done = accounts).await.unwrap();
+    Client::new(vec![node.await], Credentials::default()).load(bulk, |accounts| done = accounts).await.unwrap();
 
     let mut funded: Vec<u128> = funded.lock().unwrap().iter().map(|(account, _)| *account).collect();
     funded.sort();

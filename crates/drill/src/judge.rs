@@ -4,6 +4,7 @@ use std::{sync::Mutex, thread, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use check::{History, Move, Promise, Run, Slice, Time};
+use client::Credentials;
 use rayon::prelude::*;
 use sysinfo::System;
 use wire::Stage;
@@ -22,7 +23,12 @@ use crate::{
 /// What the checker needs for each operation that it holds.
 const BYTES_AN_OPERATION: u64 = 320;
 
-pub fn judge(recordings: Vec<Recording>, outside: &Outside, clock_error: Duration) -> Result<Report> {
+pub fn judge(
+    recordings: Vec<Recording>,
+    outside: &Outside,
+    clock_error: Duration,
+    credentials: Credentials,
+) -> Result<Report> {
     let (headings, batches): (Vec<_>, Vec<_>) = recordings.into_iter().map(|it| (it.heading, it.batches)).unzip();
     let Heading { source, start, nodes, watched, .. } = first_of_all(headings)?;
     let (scenario, mut watched) = (source.read()?, watched.context("the first part has no record of the nodes")?);
@@ -46,7 +52,7 @@ pub fn judge(recordings: Vec<Recording>, outside: &Outside, clock_error: Duratio
         outages,
     };
     let operations = batches.iter().map(|batch| u64::from(batch.operations)).sum();
-    let (count, operator, mut unread) = (slices(operations), Operator::new(nodes)?, Vec::new());
+    let (count, operator, mut unread) = (slices(operations), Operator::new(nodes, credentials)?, Vec::new());
     eprintln!("Checking {operations} operations{}", if count > 1 { format!(" in {count} slices") } else { "".into() });
     let (verdict, tally) = thread::scope(|scope| {
         // A batch that cannot be unpacked fails the check.

@@ -34,6 +34,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use client::Credentials;
 use tokio::signal::unix::{SignalKind, signal};
 
 pub use bench::{Bench, Figures};
@@ -60,8 +61,8 @@ const DEMO_CORES: f64 = 12.0;
 
 /// Runs a scenario on a cluster of its own. `program` is the `pennyrail` binary. If `keep` is given, the nodes'
 /// folders and logs go there, and stay.
-pub fn run(program: &Path, source: &Source, keep: Option<&Path>) -> Result<Report> {
-    run_with(program, source, keep, &mut Lines::default())
+pub fn run(program: &Path, source: &Source, keep: Option<&Path>, tls: bool) -> Result<Report> {
+    run_with(program, source, keep, tls, &mut Lines::default())
 }
 
 /// Plays a day in a minute, with a load that suits this machine.
@@ -70,15 +71,15 @@ pub fn demo(program: &Path) -> Result<Report> {
     let scale = ((cores as f64 / DEMO_CORES).min(1.0) * 100.0).round() / 100.0;
     let source = Source { text: include_str!("demo.toml").into(), scale, seed: None };
     match Screen::new() {
-        Some(mut screen) => run_with(program, &source, None, &mut screen),
-        None => run(program, &source, None),
+        Some(mut screen) => run_with(program, &source, None, false, &mut screen),
+        None => run(program, &source, None, false),
     }
 }
 
 /// Gives a running cluster the scenario's shards and accounts. `urls` are the HTTP ports of all its nodes.
-pub fn prepare(source: &Source, urls: &[String]) -> Result<()> {
-    let (scenario, nodes) = (read_for_others(source)?, operator::find_nodes(urls)?);
-    Operator::new(nodes.keys().cloned().collect())?.prepare(&scenario, &nodes)
+pub fn prepare(source: &Source, urls: &[String], credentials: Credentials) -> Result<()> {
+    let (scenario, nodes) = (read_for_others(source)?, operator::find_nodes(urls, &credentials)?);
+    Operator::new(nodes.keys().cloned().collect(), credentials)?.prepare(&scenario, &nodes)
 }
 
 /// Plays one part of the load on a running cluster, and writes its history.
@@ -86,45 +87,51 @@ pub fn play(
     program: &Path,
     source: &Source,
     urls: &[String],
+    credentials: Credentials,
     part: Part,
     start: SystemTime,
     history: &Path,
 ) -> Result<()> {
     read_for_others(source)?;
     let file = File::create(history).with_context(|| format!("cannot create {}", history.display()))?;
-    let nodes = &operator::find_nodes(urls)?;
-    let operator = &Operator::new(nodes.keys().cloned().collect())?;
+    let nodes = &operator::find_nodes(urls, &credentials)?;
+    let operator = &Operator::new(nodes.keys().cloned().collect(), credentials)?;
     let play = Play { program, source, part, start: Some(start), nodes, operator, site: None };
     play.run(&mut Lines::default())?.write(file).with_context(|| format!("cannot write {}", history.display()))
 }
 
 /// Reads the accounts of a running cluster, and checks the histories of all the parts together.
-pub fn judge(histories: &[PathBuf], outside: &Outside, clock_error: Duration) -> Result<Report> {
+pub fn judge(
+    histories: &[PathBuf],
+    outside: &Outside,
+    clock_error: Duration,
+    credentials: Credentials,
+) -> Result<Report> {
     let read = |path: &PathBuf| {
         let recording = File::open(path).map_err(Into::into).and_then(Recording::read);
         recording.with_context(|| format!("cannot read the history {}", path.display()))
     };
-    judge::judge(histories.iter().map(read).collect::<Result<_>>()?, outside, clock_error)
+    judge::judge(histories.iter().map(read).collect::<Result<_>>()?, outside, clock_error, credentials)
 }
 
-fn run_with(program: &Path, source: &Source, keep: Option<&Path>, view: &mut dyn View) -> Result<Report> {
+fn run_with(program: &Path, source: &Source, keep: Option<&Path>, tls: bool, view: &mut dyn View) -> Result<Report> {
     let scenario = read(source)?;
-    let site = start_site(program, &scenario, keep)?;
-    let report = operator::find_nodes(&site.urls()).and_then(|nodes| {
-        let operator = &Operator::new(nodes.keys().cloned().collect())?;
+    let site = start_site(program, &scenario, keep, tls)?;
+    let report = operator::find_nodes(&site.urls(), site.credentials()).and_then(|nodes| {
+        let operator = &Operator::new(nodes.keys().cloned().collect(), site.credentials().clone())?;
         operator.prepare(&scenario, &nodes)?;
         let play = Play { program, source, part: Part::WHOLE, start: None, nodes: &nodes, operator, site: Some(&site) };
-        judge::judge(vec![play.run(view)?], &Outside::default(), Duration::ZERO)
+        judge::judge(vec![play.run(view)?], &Outside::default(), Duration::ZERO, site.credentials().clone())
     });
     drop(site.close(!report.as_ref().is_ok_and(|report| report.passed))?);
     report
 }
 
 /// An interrupt closes it, and ends the process.
-fn start_site(program: &Path, scenario: &Scenario, keep: Option<&Path>) -> Result<Arc<Site>> {
+fn start_site(program: &Path, scenario: &Scenario, keep: Option<&Path>, tls: bool) -> Result<Arc<Site>> {
     let interrupted = catch_interrupts()?;
     eprintln!("Starting {} nodes", scenario.cluster.nodes);
-    let site = Arc::new(Site::start(program, &scenario.cluster, keep)?);
+    let site = Arc::new(Site::start(program, &scenario.cluster, keep, tls)?);
     let doomed = Arc::downgrade(&site);
     thread::spawn(move || {
         interrupted();

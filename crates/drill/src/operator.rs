@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use client::Client;
+use client::{Client, Credentials};
 use indicatif::{ProgressBar, ProgressStyle};
 use ledger::{Account, AccountId, Amount, Marker};
 use server::drill::Remote;
@@ -38,12 +38,13 @@ const READ_WINDOW: usize = 4;
 pub struct Operator {
     runtime: Runtime,
     pub client: Client,
+    pub credentials: Credentials,
 }
 
 /// Asks each node's HTTP port for the address that clients use.
-pub fn find_nodes(urls: &[String]) -> Result<BTreeMap<Addr, Remote>> {
+pub fn find_nodes(urls: &[String], credentials: &Credentials) -> Result<BTreeMap<Addr, Remote>> {
     let find = |url: &String| {
-        let remote = Remote::new(&if url.contains("://") { url.clone() } else { format!("http://{url}") });
+        let remote = Remote::new(url, credentials.clone());
         let status =
             remote.status().with_context(|| format!("{url} is not the HTTP port of a node run with --drill"))?;
         Ok((status.addr, remote))
@@ -69,11 +70,11 @@ pub fn shards_at_rest(nodes: &BTreeMap<Addr, Remote>) -> Result<Vec<Marker>> {
 }
 
 impl Operator {
-    pub fn new(seeds: Vec<Addr>) -> Result<Operator> {
+    pub fn new(seeds: Vec<Addr>, credentials: Credentials) -> Result<Operator> {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(bulk_clients() + 1).enable_all().build()?;
-        let client = runtime.block_on(async { Client::new(seeds).with_timeout(TIMEOUT) });
-        Ok(Operator { runtime, client })
+        let client = runtime.block_on(async { Client::new(seeds, credentials.clone()).with_timeout(TIMEOUT) });
+        Ok(Operator { runtime, client, credentials })
     }
 
     pub fn block_on<T>(&self, work: impl Future<Output = T>) -> T {
@@ -129,7 +130,7 @@ impl Operator {
         ids.sort_by_cached_key(|id| id.key());
         let (bar, has_failed) = (progress_bar("Reading accounts", ids.len() as u64), Arc::new(AtomicBool::new(false)));
         let read = self.block_on(async {
-            let clients: Vec<_> = (0..bulk_clients()).map(|_| Client::new(self.client.seeds().to_vec())).collect();
+            let clients: Vec<_> = (0..bulk_clients()).map(|_| self.client.twin()).collect();
             let (share, mut reads) = (ids.len().div_ceil(clients.len() * READ_WINDOW).max(1), JoinSet::new());
             for (ids, client) in ids.chunks(share).zip(clients.iter().cycle()) {
                 reads.spawn(read_share(client.clone(), ids.to_vec(), bar.clone(), has_failed.clone()));

@@ -40,7 +40,9 @@ impl Seeds {
                 seeds.folders.extend(rig.nodes.iter().map(|(folder, _)| image(folder)));
             }
         }
-        seeds.frames.extend([frame(&Hello::Client), frame(&Hello::Node("n1:7100".into()))]);
+        seeds
+            .frames
+            .extend([frame(&Hello::Client("pny_0".into())), frame(&Hello::Node("n1:7100".into(), "pny_1".into()))]);
         let transfer =
             br#"{"from": "1001", "to": "01a2f0c8-7b10-7c3e-9d41-5be0a6f2c917", "amount": 2, "wait": "settled"}"#;
         let http: [[&[u8]; 2]; 4] = [

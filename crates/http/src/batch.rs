@@ -8,8 +8,9 @@ use client::{Client, Commit, PayError, Wait};
 use ledger::Transfer;
 use serde::Serialize;
 use utoipa::ToSchema;
+use wire::Op;
 
-use crate::{Body, Problem, money::is_replayed, parse, problem::MEDIA_TYPE, view};
+use crate::{Body, Problem, guard::Caller, money::is_replayed, parse, problem::MEDIA_TYPE, view};
 
 pub(crate) const MAX_TRANSFERS: usize = 1000;
 
@@ -63,8 +64,14 @@ impl Outcome {
         (status = "default", description = "Every outcome is unknown", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
-pub(crate) async fn post_batch(State(client): State<Client>, body: Body) -> Result<Json<Outcomes>, Problem> {
+pub(crate) async fn post_batch(
+    State(client): State<Client>,
+    caller: Caller,
+    body: Body,
+) -> Result<Json<Outcomes>, Problem> {
     let (transfers, wait) = parse::batch(&body?)?;
+    transfers.iter().try_for_each(|&transfer| caller.permit(&Op::Pay(transfer)))?;
+    caller.spend(transfers.len().saturating_sub(1) as u32)?;
     let results = client.transfer_batch(&transfers, wait).await;
     let outcomes = transfers.into_iter().zip(results).map(|(transfer, result)| Outcome::new(transfer, wait, result));
     Ok(Json(Outcomes { outcomes: outcomes.collect() }))

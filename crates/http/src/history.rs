@@ -5,8 +5,10 @@ use axum::{
     extract::{Path, RawQuery, State, rejection::PathRejection},
 };
 use client::Client;
+use ledger::Question;
+use wire::Op;
 
-use crate::{Problem, Segment, parse, problem::MEDIA_TYPE, schema, view};
+use crate::{Problem, Segment, guard::Caller, parse, problem::MEDIA_TYPE, schema, view};
 
 /// List an account's entries
 ///
@@ -51,10 +53,12 @@ pub async fn get_entries(
 )]
 pub async fn get_transfer(
     State(client): State<Client>,
+    caller: Caller,
     segments: Result<Path<(String, String)>, PathRejection>,
 ) -> Result<Json<view::PastTransfer>, Problem> {
     let Path((payer, id)) = segments?;
     let (payer, id) = (parse::text("id", &payer)?, parse::text("key", &id)?);
+    caller.permit(&Op::Search(Question::Outcome { payer, id }))?;
     let past = client.look_up(payer, id).await?.ok_or_else(|| Problem::no_such_transfer(payer, id))?;
     Ok(Json(past.into()))
 }

@@ -2,6 +2,7 @@
 
 pub mod audit;
 mod batch;
+mod guard;
 mod history;
 mod money;
 pub mod parse;
@@ -9,6 +10,7 @@ mod problem;
 pub mod schema;
 mod shards;
 mod status;
+pub mod tokens;
 pub mod view;
 
 use axum::{
@@ -18,13 +20,16 @@ use axum::{
         DefaultBodyLimit, Path,
         rejection::{BytesRejection, PathRejection},
     },
-    routing::{get, post, put},
+    routing::{delete, get, post, put},
 };
 use client::Client;
 use monitor::Monitor;
 use utoipa::OpenApi;
 
-pub use crate::problem::Problem;
+pub use crate::{
+    guard::{Visitor, guarded},
+    problem::Problem,
+};
 
 const MAX_BODY_BYTES: usize = 16 << 10;
 
@@ -47,6 +52,9 @@ type Segment = Result<Path<String>, PathRejection>;
         shards::split,
         shards::merge,
         audit::audit,
+        tokens::post_token,
+        tokens::get_tokens,
+        tokens::delete_token,
         shards::health,
         status::status,
         status::metrics,
@@ -55,7 +63,7 @@ type Segment = Result<Path<String>, PathRejection>;
 )]
 struct Api;
 
-/// The client's first seed should be the node that serves this: `/healthz` reports on it.
+/// The client's first seed should be the node that serves this: `/healthz` reports on it. It must be [`guarded`].
 pub fn router(client: Client) -> Router {
     Router::new()
         .route("/v1/currencies/{code}", put(money::put_currency))
@@ -70,6 +78,8 @@ pub fn router(client: Client) -> Router {
         .route("/v1/audit", get(audit::audit))
         .route("/v1/status", get(status::status).layer(Extension(Monitor::default())))
         .route("/metrics", get(status::metrics))
+        .route("/v1/tokens", post(tokens::post_token).get(tokens::get_tokens))
+        .route("/v1/tokens/{id}", delete(tokens::delete_token))
         .route("/healthz", get(shards::health))
         .route("/openapi.json", get(async || Json(Api::openapi())))
         .fallback(async || Problem::no_such_path())

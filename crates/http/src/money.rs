@@ -7,8 +7,9 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use client::{Client, Commit, Opened, PayError};
+use wire::Op;
 
-use crate::{Body, Problem, Segment, parse, problem::MEDIA_TYPE, schema, view};
+use crate::{Body, Problem, Segment, guard::Caller, parse, problem::MEDIA_TYPE, schema, view};
 
 /// Create a currency
 #[utoipa::path(
@@ -47,10 +48,13 @@ pub async fn put_currency(
 )]
 pub async fn put_account(
     State(client): State<Client>,
+    caller: Caller,
     id: Segment,
     body: Body,
 ) -> Result<(StatusCode, Json<view::Account>), Problem> {
-    let opened = client.open(parse::text("id", &id?)?, parse::currency(&body?)?).await?;
+    let (account, currency) = (parse::text("id", &id?)?, parse::currency(&body?)?);
+    caller.permit(&Op::Open { account, currency })?;
+    let opened = client.open(account, currency).await?;
     Ok((status_of(opened), Json(opened.account.into())))
 }
 
@@ -88,9 +92,15 @@ pub async fn get_account(State(client): State<Client>, id: Segment) -> Result<Js
         (status = "default", description = "The outcome is unknown", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
-pub async fn post_transfer(State(client): State<Client>, headers: HeaderMap, body: Body) -> Result<Response, Problem> {
+pub async fn post_transfer(
+    State(client): State<Client>,
+    caller: Caller,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response, Problem> {
     let keys: Vec<_> = headers.get_all("idempotency-key").iter().map(HeaderValue::as_bytes).collect();
     let (transfer, wait) = parse::transfer(&keys, &body?)?;
+    caller.permit(&Op::Pay(transfer))?;
     let outcome = client.transfer(transfer, wait).await;
     let mark = is_replayed(&outcome).then_some([("idempotent-replayed", "true")]);
     Ok(match outcome {

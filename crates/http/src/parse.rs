@@ -145,7 +145,7 @@ pub fn text<T: FromStr<Err = Invalid>>(name: &str, text: &str) -> Result<T, Prob
     text.parse().map_err(|invalid| Problem::invalid(format!("{name}: {invalid}")))
 }
 
-fn object<'a, T: Deserialize<'a>>(body: &'a [u8], example: &str) -> Result<T, Problem> {
+pub(crate) fn object<'a, T: Deserialize<'a>>(body: &'a [u8], example: &str) -> Result<T, Problem> {
     // Serde would take an array for a struct, and so pay by position.
     if !body.trim_ascii_start().starts_with(b"{") {
         return Err(Problem::invalid(format!("send a JSON object like {example}")));

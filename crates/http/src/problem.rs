@@ -14,7 +14,7 @@ use client::{Error, PayError, Unknown};
 use ledger::{AccountId, Rejection, TransferId};
 use serde::Serialize;
 use utoipa::ToSchema;
-use wire::Unavailable;
+use wire::{Denial, Unavailable};
 
 use crate::{MAX_BODY_BYTES, batch};
 
@@ -69,6 +69,15 @@ impl Problem {
         Problem::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", detail)
     }
 
+    pub(crate) fn no_such_token() -> Problem {
+        let detail = "there is no such token; give its id from the list of tokens, not its secret";
+        Problem::new(StatusCode::NOT_FOUND, "token_not_found", detail)
+    }
+
+    pub(crate) fn incomplete() -> Problem {
+        Problem::new(StatusCode::REQUEST_TIMEOUT, "body_incomplete", "the body did not arrive whole; send it again")
+    }
+
     pub(crate) fn no_such_path() -> Problem {
         Problem::new(StatusCode::NOT_FOUND, "not_found", "there is no such path; /openapi.json lists them")
     }
@@ -87,6 +96,7 @@ impl From<PayError> for Problem {
             PayError::Unknown(Unknown::Unavailable(Unavailable::FutureId)) => {
                 return Problem::new(StatusCode::CONFLICT, "id_in_future", error);
             }
+            PayError::Unknown(Unknown::Denied(denial)) => return denial.into(),
             PayError::Unknown(_) => return Problem::new(StatusCode::SERVICE_UNAVAILABLE, "outcome_unknown", error),
             PayError::Rejected { reason, .. } => code_of(reason),
         };
@@ -108,10 +118,22 @@ impl From<Error> for Problem {
     fn from(error: Error) -> Problem {
         match error {
             Error::Invalid(_) => Problem::invalid(error),
+            Error::Denied(denial) => denial.into(),
             Error::Conflict(_) => Problem::new(StatusCode::CONFLICT, "conflict", error),
             Error::UnknownCurrency => Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "unknown_currency", error),
             Error::Unknown(_) | Error::Unaudited(_) => Problem::unavailable(error),
         }
+    }
+}
+
+impl From<Denial> for Problem {
+    fn from(denial: Denial) -> Problem {
+        let (status, code) = match denial {
+            Denial::NoToken | Denial::UnknownToken | Denial::Revoked => (StatusCode::UNAUTHORIZED, "unauthorized"),
+            Denial::Forbidden | Denial::NotAMember => (StatusCode::FORBIDDEN, "forbidden"),
+            Denial::TooManyConnections | Denial::TooFast => (StatusCode::TOO_MANY_REQUESTS, "over_limit"),
+        };
+        Problem::new(status, code, denial)
     }
 }
 
@@ -129,7 +151,7 @@ impl From<BytesRejection> for Problem {
                 format!("a body has {MAX_BODY_BYTES} bytes at most, and a batch {}; send less", batch::MAX_BODY_BYTES);
             Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "body_too_large", detail)
         } else {
-            Problem::new(StatusCode::REQUEST_TIMEOUT, "body_incomplete", "the body did not arrive whole; send it again")
+            Problem::incomplete()
         }
     }
 }
@@ -138,8 +160,10 @@ impl IntoResponse for Problem {
     fn into_response(self) -> Response {
         let status = StatusCode::from_u16(self.status).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
         let mut response = (status, [(header::CONTENT_TYPE, MEDIA_TYPE)], Json(self)).into_response();
-        if status == StatusCode::SERVICE_UNAVAILABLE {
+        if matches!(status, StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS) {
             response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from(1));
+        } else if status == StatusCode::UNAUTHORIZED {
+            response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }
         response
     }

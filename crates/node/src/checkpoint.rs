@@ -43,9 +43,10 @@ impl Node {
         }
         cx.log.flush(false, &mut cx.outbox.effects);
         let joined = cx.charter.map(Record::Joined);
+        let tokens = cx.tokens.all().cloned().map(Record::Token);
         let tombstones = self.tombstones.iter().copied().map(Record::Dropped);
         let replicas = self.replicas.values().flat_map(|replica| replica.restate(cx.identity.boot));
-        for record in joined.into_iter().chain(cx.hints.restate()).chain(tombstones).chain(replicas) {
+        for record in joined.into_iter().chain(cx.hints.restate()).chain(tokens).chain(tombstones).chain(replicas) {
             cx.log.append(&record);
         }
         cx.log.flush(true, &mut cx.outbox.effects);

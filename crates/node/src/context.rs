@@ -18,6 +18,7 @@ use crate::{
     observer::Observer,
     outbox::{Caller, Outbox},
     stall::Stall,
+    tokens::Tokens,
 };
 
 /// How long a call to another node is tried before whoever made it decides afresh.
@@ -34,6 +35,7 @@ pub(crate) struct Context {
     pub stall: Stall,
     pub outbox: Outbox,
     pub hints: Hints,
+    pub tokens: Tokens,
     pub neighbours: Neighbours,
     pub calls: Calls<Purpose>,
     pub archive: Archive,

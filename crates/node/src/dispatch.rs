@@ -71,6 +71,8 @@ impl Node {
                 self.cx.set_policy(*policy);
                 Answer::Done
             }
+            (_, Op::Tokens) => Answer::Tokens(self.cx.tokens.all().cloned().collect()),
+            (_, Op::PutToken(token)) => return self.cx.put_token(caller, token.clone()),
             (_, Op::Audit) => return self.auditor.request(caller, &mut self.cx),
             (_, &Op::Peer(PeerOp::CurrencyOf(account))) if let Some(currency) = self.currency_held_here(account) => {
                 Answer::Holds(currency)

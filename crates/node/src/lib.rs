@@ -25,8 +25,10 @@ mod recovery;
 mod replica;
 mod snapshot;
 mod stall;
+mod tokens;
 
 pub use config::{Config, Identity, Limits};
 pub use io::{ArchiveResult, ArchiveTask, ClientId, Effect, Event, LogWrite, Now, SnapshotId, SnapshotWrite};
 pub use node::Node;
 pub use recovery::{Damaged, Recovery, found};
+pub use tokens::Tokens;

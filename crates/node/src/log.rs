@@ -1,9 +1,9 @@
 //! The node's one write-ahead log: what it holds, and the batching that lets every replica share a sync.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use wire::{Addr, Boot, Charter, Create, Policy, RaftEntry, ReplicaId, SnapshotEnd};
+use wire::{Addr, Boot, Charter, Create, Policy, RaftEntry, ReplicaId, SnapshotEnd, Token};
 
 use crate::{Effect, LogWrite, SnapshotId};
 
@@ -33,6 +33,7 @@ pub(crate) enum Record {
     },
     /// A tombstone: this replica is never made again.
     Dropped(ReplicaId),
+    Token(Arc<Token>),
 }
 
 /// Raft's hard state.

@@ -8,10 +8,10 @@ use std::{
 use ledger::{GroupId, Shard};
 use rand::{SeedableRng, rngs::SmallRng};
 use routing::Calls;
-use wire::{Addr, Birth, Create, NodeStatus, Note, Op, Packet, PeerMessage, PeerOp, ReplicaId, Request};
+use wire::{Addr, Birth, Create, NodeStatus, Note, Op, Packet, PeerMessage, PeerOp, ReplicaId, Request, Token};
 
 use crate::{
-    ArchiveResult, Config, Damaged, Effect, Event, Identity, Now, Recovery,
+    ArchiveResult, Config, Damaged, Effect, Event, Identity, Now, Recovery, Tokens,
     archive::Archive,
     audit::Auditor,
     checkpoint::Checkpoint,
@@ -64,6 +64,7 @@ impl Node {
             stall: Stall::default(),
             outbox: Outbox::default(),
             hints: Hints::new(recovery.nodes.into_iter().chain([config.addr.clone()]), recovery.policy),
+            tokens: recovery.tokens,
             neighbours: Neighbours::new(now),
             calls,
             archive: Archive::default(),
@@ -137,8 +138,8 @@ impl Node {
         }
         cx.log.flush(false, &mut cx.outbox.effects);
         let (cluster, led, cut) = (cx.charter.map(|charter| charter.cluster), cx.load.led, cx.cut);
-        let reaches_archive = cx.archive.is_reached();
-        cx.outbox.flush(|messages| Packet { cluster, clock: now.wall, led, reaches_archive, cut, messages });
+        let (reaches_archive, tokens) = (cx.archive.is_reached(), cx.tokens.version());
+        cx.outbox.flush(|messages| Packet { cluster, clock: now.wall, led, reaches_archive, cut, tokens, messages });
         cx.observer.observe(&cx.outbox.effects, cx.now);
         cx.outbox.effects.drain(..)
     }
@@ -164,6 +165,16 @@ impl Node {
             replicas: self.replicas.values().map(|replica| replica.status(cx)).collect(),
             tally: cx.observer.tally(cx.now),
         }
+    }
+
+    /// The tokens that it knows, and whether it has reason to think that they are all.
+    pub fn tokens(&self) -> (&Tokens, bool) {
+        (&self.cx.tokens, self.cx.tokens_are_current())
+    }
+
+    /// For the token that the cluster was made with. If that has been revoked, it stays so.
+    pub fn learn_token(&mut self, token: Token) {
+        self.cx.learn_token(token.into());
     }
 
     /// Each replica's state, and the index of the last entry applied to it.
@@ -218,6 +229,7 @@ impl Node {
         if is_ours {
             self.cx.neighbours.hear(from, &packet, self.cx.now);
             self.cx.cut = self.cx.cut.max(packet.cut);
+            self.cx.compare_tokens(from, packet.tokens);
         }
         for message in packet.messages {
             if is_ours || matches!(message, PeerMessage::Join | PeerMessage::Welcome(_)) {
@@ -260,6 +272,8 @@ impl Node {
                 cx.outbox.send(from, PeerMessage::Welcome(charter));
             }
             PeerMessage::Welcome(charter) => self.joining.welcomed(from, charter, cx),
+            PeerMessage::WhichTokens => cx.outbox.send(from, PeerMessage::Tokens(cx.tokens.all().cloned().collect())),
+            PeerMessage::Tokens(tokens) => cx.hear_tokens(tokens),
             PeerMessage::Gossip(gossip) => cx.hear_gossip(from, *gossip),
         }
     }

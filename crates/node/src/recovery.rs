@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use wire::{Addr, Birth, Boot, Charter, Create, Member, Policy, RaftEntry, ReplicaId, Roster};
 
 use crate::{
-    Config, Identity, SnapshotId,
+    Config, Identity, SnapshotId, Tokens,
     log::{Promise, Record, Saved, encode},
     replica::Batch,
 };
@@ -41,6 +41,7 @@ pub struct Recovery {
     pub(crate) charter: Option<Charter>,
     pub(crate) nodes: Vec<Addr>,
     pub(crate) policy: Option<(u64, Policy)>,
+    pub(crate) tokens: Tokens,
     pub(crate) replicas: BTreeMap<ReplicaId, Recovered>,
     pub(crate) tombstones: BTreeSet<ReplicaId>,
     pub(crate) log_bytes: u64,
@@ -95,6 +96,7 @@ impl Recovery {
             Record::Joined(charter) => self.charter = Some(charter),
             Record::Met(nodes) => self.nodes.extend(nodes),
             Record::Policy(version, policy) => self.policy = Some((version, policy)),
+            Record::Token(token) => _ = self.tokens.merge(&token),
             Record::Created(origin) => {
                 self.replicas.entry(origin.member.replica).or_insert_with(|| Recovered::new(origin));
             }

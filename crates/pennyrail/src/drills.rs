@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
+use client::Credentials;
 use drill::{Outside, Part, Report, Source};
 
 #[derive(Subcommand)]
@@ -32,6 +33,9 @@ pub struct Drill {
     /// Put the nodes' folders and logs in this empty folder, and leave them there
     #[arg(long, value_name = "DIR")]
     keep: Option<PathBuf>,
+    /// Use TLS for every connection: clients, nodes and controls
+    #[arg(long)]
+    tls: bool,
     #[command(subcommand)]
     step: Option<Step>,
 }
@@ -90,7 +94,7 @@ struct Scenario {
 
 #[derive(Args)]
 struct Cluster {
-    /// The HTTP port of every node. They must run with --drill
+    /// The HTTP port of every node. They must run with --drill. Each step reads PENNYRAIL_TOKEN and PENNYRAIL_CA
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
     nodes: Vec<String>,
 }
@@ -111,16 +115,26 @@ impl Drill {
         match self.step {
             None => {
                 let source = self.scenario.context("name a scenario file")?.source()?;
-                conclude(self.report, || drill::run(program, &source, self.keep.as_deref()))
+                conclude(self.report, || drill::run(program, &source, self.keep.as_deref(), self.tls))
             }
-            Some(Step::Prepare { scenario, cluster }) => drill::prepare(&scenario.source()?, &cluster.nodes),
+            Some(Step::Prepare { scenario, cluster }) => {
+                drill::prepare(&scenario.source()?, &cluster.nodes, Credentials::from_env()?)
+            }
             Some(Step::Play { scenario, cluster, part, start, history }) => {
                 let start = SystemTime::UNIX_EPOCH + Duration::from_secs(start.into());
-                drill::play(program, &scenario.source()?, &cluster.nodes, part, start, &history)
+                drill::play(
+                    program,
+                    &scenario.source()?,
+                    &cluster.nodes,
+                    Credentials::from_env()?,
+                    part,
+                    start,
+                    &history,
+                )
             }
             Some(Step::Judge { histories, clock_error, faults, report }) => {
                 let outside = faults.map(|path| Outside::read(&read(&path)?)).transpose()?.unwrap_or_default();
-                conclude(report, || drill::judge(&histories, &outside, clock_error))
+                conclude(report, || drill::judge(&histories, &outside, clock_error, Credentials::from_env()?))
             }
         }
     }

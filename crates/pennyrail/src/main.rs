@@ -1,6 +1,7 @@
 //! The command line. Each subcommand has a file of its own, and none holds any of the ledger's logic.
 
 mod bench;
+mod credentials;
 mod drills;
 mod heap;
 mod init;
@@ -27,6 +28,8 @@ struct Cli {
 enum Command {
     /// Start a cluster of separate processes on this machine, or start it again
     Up(up::Args),
+    /// Make a cluster's certificates, the secret of its nodes, and its first token
+    Credentials(credentials::Args),
     /// Found a new cluster in an empty folder. Do it once, on one machine, and then run `node` there
     Init(init::Args),
     /// Run one node. On an empty folder it joins a cluster, and never founds one
@@ -45,6 +48,7 @@ impl Command {
     fn run(self) -> anyhow::Result<()> {
         match self {
             Command::Up(args) => args.run(),
+            Command::Credentials(args) => args.run(),
             Command::Init(args) => args.run(),
             Command::Node(args) => args.run(),
             Command::Remote(command) => command.run(),

@@ -2,6 +2,7 @@
 
 use std::{io, net::SocketAddr, num::ParseIntError, path::PathBuf, process, thread, time::Duration};
 
+use access::Membership;
 use anyhow::{Result, ensure};
 use archive::Location;
 use bytesize::ByteSize;
@@ -19,6 +20,12 @@ pub struct Args {
     /// Nodes of the cluster. Any one that is up is enough
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = address)]
     join: Vec<Addr>,
+    /// The `node` folder that `pennyrail credentials` made. Without it, whoever reaches this node may do anything
+    #[arg(long, value_name = "DIR")]
+    credentials: Option<PathBuf>,
+    /// Listen beyond loopback without TLS. Never for real money
+    #[arg(long)]
+    insecure: bool,
     /// The memory that this node may use, such as 8GiB [default: all of the machine's]
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,
@@ -31,7 +38,7 @@ pub struct Args {
     /// Refuse a data folder of any other cluster than this, as `init` printed it
     #[arg(long, value_name = "ID", value_parser = cluster_id)]
     cluster: Option<ClusterId>,
-    /// Let anyone who reaches the HTTP port cut, delay and hold this node. Never for real money
+    /// Let an admin cut, delay and hold this node. Never for real money
     #[arg(long)]
     drill: bool,
     /// For a parent that starts nodes: they then end with it, however it ends
@@ -108,6 +115,8 @@ impl Args {
             http: self.http.to_string(),
             cluster: self.cluster,
             archive: self.node.archive(),
+            membership: self.credentials.as_deref().map(Membership::read).transpose()?.unwrap_or_default(),
+            insecure: self.insecure,
             drill: self.drill,
         };
         server::serve(&self.node.lock()?, &config, &options)

@@ -52,6 +52,7 @@ impl Args {
             archive: self.archive.clone(),
             retry_window: None,
             drill: false,
+            tls: false,
         })?;
         let (nodes, base_port) = (cluster.nodes.len(), cluster.base_port());
         ensure!(
@@ -65,6 +66,7 @@ impl Args {
                 println!("{:<5} {}  {}", node.name, node.addr, node.http);
             }
             println!("The cluster is serving; see {}. Ctrl-C stops it.", directory.display());
+            println!("To use it: export PENNYRAIL_TOKEN=$(cat {})", cluster.authority.admin_token().display());
         }
         while !stop.load(Ordering::Relaxed) {
             cluster.nodes.iter_mut().filter_map(|node| node.died()).for_each(|death| tracing::warn!("{death}"));

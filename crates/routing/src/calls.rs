@@ -272,7 +272,7 @@ impl<T> Calls<T> {
             if matches!(reason, Unavailable::NoOwner | Unavailable::TooFewNodes) {
                 call.search.move_on_from(from);
             }
-            let is_lasting = matches!(reason, Unavailable::ArchiveBehind | Unavailable::Crowded);
+            let is_lasting = matches!(reason, Unavailable::ArchiveBehind | Unavailable::Crowded | Unavailable::TooFast);
             self.pause(now, if is_lasting { OVERLOAD_BACKOFF } else { BACKOFF }, call);
         }
     }

@@ -1,9 +1,12 @@
 //! The listener and its connections, which are read in rotation, up to a budget a turn. A connection that turns out
-//! to be another node's is handed on.
+//! to be another node's is handed on. Strangers have a small budget of their own, since a handshake costs as much as a
+//! hundred requests.
 
 use std::{
     collections::VecDeque,
     io::{self, ErrorKind},
+    net::IpAddr,
+    time::{Duration, Instant},
 };
 
 use mio::{
@@ -16,14 +19,19 @@ use wire::Response;
 
 use crate::{
     connection::{CLIENT_READ_BYTES, Caller, Connection},
-    seats::{MAX_SEATS, Seats},
+    guard::Guard,
+    lobby::Lobby,
+    seats::MAX_SEATS,
     tokens::Source,
 };
 
 /// For one turn. At a few microseconds for each system call, each of these is a millisecond or two.
 const ACCEPTS: usize = 64;
+const HANDSHAKES: usize = 16;
 const CLIENT_READS: usize = 512;
 const CLIENT_REQUESTS: usize = 8192;
+
+const REVIEW_EVERY: Duration = Duration::from_secs(1);
 
 /// A client that leaves this much unread is closed.
 const UNSENT_BYTES: usize = 16 << 20;
@@ -39,11 +47,14 @@ pub struct Clients {
     listener: TcpListener,
     accepting: bool,
     accepted: u64,
-    seats: Seats,
+    guard: Guard,
+    lobby: Lobby,
+    next_review: Instant,
     connections: Slab<Connection>,
     held_bytes: usize,
     /// The connections that have input, each once.
     ready: VecDeque<ClientId>,
+    ready_strangers: VecDeque<ClientId>,
     /// Those that have responses.
     answered: Vec<ClientId>,
     read_buffer: Vec<u8>,
@@ -51,17 +62,20 @@ pub struct Clients {
 }
 
 impl Clients {
-    pub fn new(listener: std::net::TcpListener, registry: &Registry, seats: Seats) -> io::Result<Clients> {
+    pub fn new(listener: std::net::TcpListener, registry: &Registry, guard: Guard) -> io::Result<Clients> {
         let mut listener = TcpListener::from_std(listener);
         registry.register(&mut listener, Source::Listener.into(), Interest::READABLE)?;
         Ok(Clients {
             listener,
             accepting: false,
             accepted: 0,
-            seats,
+            lobby: Lobby::new(guard.seats.for_strangers()),
+            guard,
+            next_review: Instant::now(),
             connections: Slab::new(),
             held_bytes: 0,
             ready: VecDeque::new(),
+            ready_strangers: VecDeque::new(),
             answered: Vec::new(),
             read_buffer: vec![0; CLIENT_READ_BYTES],
             write_buffer: Vec::new(),
@@ -69,7 +83,7 @@ impl Clients {
     }
 
     pub fn has_input(&self) -> bool {
-        self.accepting || !self.ready.is_empty()
+        self.accepting || !self.ready.is_empty() || !self.ready_strangers.is_empty()
     }
 
     pub fn wake_listener(&mut self) {
@@ -93,23 +107,20 @@ impl Clients {
 
     /// Adds one turn's requests to `events`, and returns the connections that are other nodes'.
     pub fn receive(&mut self, registry: &Registry, events: &mut Vec<Event>) -> Vec<Connection> {
-        self.accept(registry);
+        let now = Instant::now();
+        self.review(now);
+        self.accept(registry, now);
         let mut peers = Vec::new();
+        for _ in 0..self.ready_strangers.len().min(if self.guard.tls.is_some() { HANDSHAKES } else { ACCEPTS }) {
+            let id = self.ready_strangers.pop_front().expect("counted");
+            peers.extend(self.greet(registry, id, events));
+            if events.len() >= CLIENT_REQUESTS {
+                break;
+            }
+        }
         for _ in 0..self.ready.len().min(CLIENT_READS) {
             let id = self.ready.pop_front().expect("counted");
-            let full = self.seats.are_scarce();
-            self.serve(id, |connection, buffer, _| {
-                let new = connection.caller == Caller::Unknown;
-                connection.receive(buffer, &mut |event| events.push(event))?;
-                let surplus = full && new && connection.caller == Caller::Client;
-                if surplus { Err(ErrorKind::QuotaExceeded.into()) } else { Ok(()) }
-            });
-            if find(&mut self.connections, id).is_some_and(|connection| matches!(connection.caller, Caller::Node(_))) {
-                let mut peer = self.connections.remove(slot(id));
-                self.held_bytes -= peer.held_bytes();
-                peers.extend(peer.deregister(registry).ok().map(|()| peer));
-            }
-            self.enqueue(id);
+            self.read(id, events);
             if events.len() >= CLIENT_REQUESTS {
                 break;
             }
@@ -132,13 +143,15 @@ impl Clients {
         self.answered = answered;
     }
 
-    fn accept(&mut self, registry: &Registry) {
-        for _ in 0..ACCEPTS {
+    /// No faster than strangers are heard: the rest wait in the system's queue, where they cost nothing.
+    fn accept(&mut self, registry: &Registry, now: Instant) {
+        let room = ACCEPTS.min(self.guard.seats.for_strangers() / 2);
+        for _ in self.ready_strangers.len()..room {
             if !self.accepting {
                 return;
             }
             match self.listener.accept() {
-                Ok((socket, _)) => self.seat(registry, socket),
+                Ok((socket, from)) => self.seat(registry, socket, from.ip(), now),
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
                 // Either nobody waits or the system is short of something. The next caller wakes the listener again.
                 Err(_) => self.accepting = false,
@@ -147,20 +160,51 @@ impl Clients {
     }
 
     /// Closes the socket if there is no room for it.
-    fn seat(&mut self, registry: &Registry, socket: TcpStream) {
-        let Some(seat) = self.seats.take() else { return };
+    fn seat(&mut self, registry: &Registry, socket: TcpStream, from: IpAddr, now: Instant) {
+        let Some(seat) = self.guard.seats.take() else { return };
         let entry = self.connections.vacant_entry();
         self.accepted += 1;
-        let (slot, has_no_delay) = (entry.key(), socket.set_nodelay(true).is_ok());
-        let mut connection = Connection::new(ClientId(self.accepted << SLOT_BITS | slot as u64), socket, seat);
-        if has_no_delay && connection.register(registry, Source::Connection(slot)).is_ok() {
+        let (slot, id) = (entry.key(), ClientId(self.accepted << SLOT_BITS | entry.key() as u64));
+        let Ok(mut connection) = Connection::new(id, socket, seat, &self.guard) else { return };
+        if connection.register(registry, Source::Connection(slot)).is_ok() {
             entry.insert(connection);
+            self.lobby.enter(id.0, from, now).and_then(|displaced| self.remove(ClientId(displaced)));
+        }
+    }
+
+    fn read(&mut self, id: ClientId, events: &mut Vec<Event>) {
+        self.serve(id, |connection, buffer, _| connection.receive(buffer, &mut |event| events.push(event)));
+        self.enqueue(id);
+    }
+
+    /// Hears a stranger. Returns its connection if it proves to be another node.
+    fn greet(&mut self, registry: &Registry, id: ClientId, events: &mut Vec<Event>) -> Option<Connection> {
+        self.read(id, events);
+        match find(&mut self.connections, id)?.caller {
+            Caller::Unknown(_) => {}
+            Caller::Client(_) if self.guard.seats.are_scarce() => drop(self.remove(id)),
+            Caller::Client(_) => self.lobby.leave(id.0),
+            Caller::Node(_) => {
+                return self.remove(id).and_then(|mut peer| peer.deregister(registry).ok().map(|()| peer));
+            }
+        }
+        None
+    }
+
+    fn review(&mut self, now: Instant) {
+        if now >= self.next_review {
+            self.next_review = now + REVIEW_EVERY;
+            let mut unwanted = Vec::from_iter(std::iter::from_fn(|| self.lobby.overdue(now)).map(ClientId));
+            unwanted.extend(self.connections.iter_mut().filter_map(|(_, it)| it.review().then_some(it.id)));
+            unwanted.into_iter().for_each(|id| drop(self.remove(id)));
         }
     }
 
     fn enqueue(&mut self, id: ClientId) {
-        if find(&mut self.connections, id).is_some_and(|connection| connection.has_input()) {
-            self.ready.push_back(id);
+        match find(&mut self.connections, id).filter(|connection| connection.has_input()) {
+            Some(Connection { caller: Caller::Unknown(_), .. }) => self.ready_strangers.push_back(id),
+            Some(_) => self.ready.push_back(id),
+            None => {}
         }
     }
 
@@ -171,12 +215,18 @@ impl Clients {
         let result = work(connection, &mut self.read_buffer, &mut self.write_buffer);
         let held = connection.held_bytes();
         let crowding = held > A_LITTLE_BYTES && self.held_bytes + held > HELD_BYTES;
-        let greedy = connection.unsent_bytes() > UNSENT_BYTES || (crowding && connection.caller == Caller::Client);
+        let greedy =
+            connection.unsent_bytes() > UNSENT_BYTES || (crowding && !matches!(connection.caller, Caller::Node(_)));
+        self.held_bytes += held;
         if result.is_err() || greedy {
-            self.connections.remove(slot(id));
-        } else {
-            self.held_bytes += held;
+            self.remove(id);
         }
+    }
+
+    fn remove(&mut self, id: ClientId) -> Option<Connection> {
+        self.held_bytes -= find(&mut self.connections, id)?.held_bytes();
+        self.lobby.leave(id.0);
+        Some(self.connections.remove(slot(id)))
     }
 }
 

@@ -1,15 +1,20 @@
 //! One connection that a client or another node opened: bytes in, events out, and a client's responses.
+//!
+//! **Invariant:** nothing reaches the node from a caller that has not shown who it is. Only a node's connection yields
+//! packets, and a client's yields only the requests that its token allows at that moment.
 
 use std::{
     collections::VecDeque,
     io::{self, ErrorKind, Read},
+    sync::Arc,
 };
 
+use access::{Keyring, Refusal, Tls, Visit};
 use mio::{Interest, Registry, net::TcpStream};
 use node::{ClientId, Event};
-use wire::{Addr, Answer, FrameError, Hello, MAX_FRAME_BYTES, Request, Response};
+use wire::{Addr, Answer, Denial, FrameError, Hello, MAX_FRAME_BYTES, Request, Response, Unavailable};
 
-use crate::{seats::Seat, socket::Unsent, tokens::Source};
+use crate::{guard::Guard, seats::Seat, socket::Unsent, tokens::Source};
 
 const HELLO_BYTES: usize = 1 << 10;
 const CLIENT_FRAME_BYTES: usize = 1 << 20;
@@ -20,10 +25,12 @@ pub const CLIENT_READ_BYTES: usize = 64 << 10;
 const CLIENT_REQUESTS: usize = 4096;
 pub const NODE_READ_BYTES: usize = 1 << 20;
 
-#[derive(PartialEq, Eq)]
+/// A client has this many reviews, a second apart, to finish a frame that it has begun.
+const REVIEWS_PER_FRAME: u8 = 10;
+
 pub enum Caller {
-    Unknown,
-    Client,
+    Unknown(Arc<Keyring>),
+    Client(Visit),
     Node(Addr),
 }
 
@@ -31,33 +38,47 @@ pub struct Connection {
     pub id: ClientId,
     pub caller: Caller,
     socket: TcpStream,
+    tls: Option<Tls>,
     _seat: Seat,
     /// The socket may hold more bytes.
     readable: bool,
     /// The end of the stream is on its way, and no further event will announce it.
     ending: bool,
-    /// The start of a frame.
+    /// The start of a frame, and the reviews that have found it unfinished.
     partial: Vec<u8>,
+    reviews: u8,
     /// Read, but beyond this connection's share of a turn.
     backlog: VecDeque<Request>,
     pub responses: Vec<Response>,
     unsent: Unsent,
 }
 
+/// Why a connection must close, as its caller is told.
+struct Farewell(Answer);
+
+impl From<FrameError> for Farewell {
+    fn from(error: FrameError) -> Farewell {
+        Farewell(Answer::Invalid(error.to_string()))
+    }
+}
+
 impl Connection {
-    pub fn new(id: ClientId, socket: TcpStream, seat: Seat) -> Connection {
-        Connection {
+    pub fn new(id: ClientId, socket: TcpStream, seat: Seat, guard: &Guard) -> io::Result<Connection> {
+        socket.set_nodelay(true)?;
+        Ok(Connection {
             id,
-            caller: Caller::Unknown,
+            caller: Caller::Unknown(guard.keyring.clone()),
             socket,
+            tls: guard.tls.as_ref().map(|tls| Tls::server(&tls.frames)).transpose()?,
             _seat: seat,
             readable: false,
             ending: false,
             partial: Vec::new(),
+            reviews: 0,
             backlog: VecDeque::new(),
             responses: Vec::new(),
             unsent: Unsent::default(),
-        }
+        })
     }
 
     pub fn register(&mut self, registry: &Registry, source: Source) -> io::Result<()> {
@@ -85,39 +106,53 @@ impl Connection {
         self.unsent.len() + self.partial.len() + self.backlog.len() * size_of::<Request>()
     }
 
+    /// Once a second. Returns whether it must be closed: it dawdles over a frame, or its token has been revoked.
+    pub fn review(&mut self) -> bool {
+        self.reviews = self.reviews.saturating_add(u8::from(!self.partial.is_empty()));
+        self.reviews > REVIEWS_PER_FRAME || matches!(&self.caller, Caller::Client(visit) if visit.pass().is_revoked())
+    }
+
     /// Delivers this connection's share of a turn. After an error it must be closed.
     pub fn receive(&mut self, buffer: &mut [u8], deliver: &mut impl FnMut(Event)) -> io::Result<()> {
         if self.backlog.is_empty() {
             let share = if matches!(self.caller, Caller::Node(_)) { NODE_READ_BYTES } else { CLIENT_READ_BYTES };
             let count = self.read(&mut buffer[..share])?;
-            if let Err(error) = self.absorb(&buffer[..count], deliver) {
-                self.refuse(&error.to_string());
-                return Err(ErrorKind::InvalidData.into());
+            let bytes = self.decrypt(&buffer[..count])?;
+            if let Err(Farewell(answer)) = self.absorb(bytes, deliver) {
+                self.responses.push(Response { id: 0, answer });
+                return self.send(&mut Vec::new()).and(Err(ErrorKind::InvalidData.into()));
             }
         }
-        let share = self.backlog.len().min(CLIENT_REQUESTS);
-        self.backlog.drain(..share).for_each(|request| deliver(Event::Request(self.id, request)));
+        let Caller::Client(visit) = &self.caller else { return Ok(()) };
+        let answered = self.responses.len();
+        for request in self.backlog.drain(..self.backlog.len().min(CLIENT_REQUESTS)) {
+            let id = request.id;
+            match visit.pass().permit(&request.op).and_then(|()| visit.pass().spend(1)) {
+                Ok(()) => deliver(Event::Request(self.id, request)),
+                Err(Denial::TooFast) => {
+                    self.responses.push(Response { id, answer: Answer::Retry(Unavailable::TooFast) })
+                }
+                Err(denial) => self.responses.push(Response { id, answer: Answer::Denied(denial) }),
+            }
+        }
         if self.backlog.is_empty() {
             self.backlog = VecDeque::new();
         }
-        Ok(())
+        if self.responses.len() > answered { self.send(&mut Vec::new()) } else { Ok(()) }
     }
 
     /// Writes all of a turn's responses at once.
     pub fn send(&mut self, buffer: &mut Vec<u8>) -> io::Result<()> {
         buffer.clear();
         std::mem::take(&mut self.responses).chunks(RESPONSES_PER_FRAME).for_each(|frame| wire::encode(frame, buffer));
+        if let Some(tls) = &mut self.tls {
+            tls.seal(buffer, 0)?;
+        }
         self.unsent.send(&self.socket, buffer)
     }
 
     pub fn flush(&mut self) -> io::Result<()> {
         self.unsent.flush(&self.socket)
-    }
-
-    /// Says why the connection is about to close, if the socket takes it.
-    fn refuse(&mut self, reason: &str) {
-        self.responses.push(Response { id: 0, answer: Answer::Invalid(reason.into()) });
-        let _ = self.send(&mut Vec::new());
     }
 
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
@@ -133,32 +168,38 @@ impl Connection {
         Ok(count)
     }
 
+    /// With TLS, moves all that the bytes say to `partial`, and leaves none.
+    fn decrypt<'a>(&mut self, bytes: &'a [u8]) -> io::Result<&'a [u8]> {
+        let Some(tls) = &mut self.tls else { return Ok(bytes) };
+        let opened = tls.open(bytes, &mut self.partial);
+        if tls.has_output() {
+            self.send(&mut Vec::new())?;
+        }
+        opened.map(|()| &[][..])
+    }
+
     /// Takes whole frames straight from the shared buffer, and keeps only what is left over.
-    fn absorb(&mut self, bytes: &[u8], deliver: &mut impl FnMut(Event)) -> Result<(), FrameError> {
+    fn absorb(&mut self, bytes: &[u8], deliver: &mut impl FnMut(Event)) -> Result<(), Farewell> {
         if self.partial.is_empty() {
             self.partial = self.take_frames(bytes, deliver)?.to_vec();
         } else {
             let mut joined = std::mem::take(&mut self.partial);
             joined.extend_from_slice(bytes);
             let rest = self.take_frames(&joined, deliver)?;
-            self.partial = if rest.len() == joined.len() { joined } else { rest.to_vec() };
+            (self.partial, self.reviews) =
+                if rest.len() == joined.len() { (joined, self.reviews) } else { (rest.to_vec(), 0) };
         }
         Ok(())
     }
 
-    fn take_frames<'a>(
-        &mut self,
-        mut bytes: &'a [u8],
-        deliver: &mut impl FnMut(Event),
-    ) -> Result<&'a [u8], FrameError> {
+    fn take_frames<'a>(&mut self, mut bytes: &'a [u8], deliver: &mut impl FnMut(Event)) -> Result<&'a [u8], Farewell> {
         loop {
             match &self.caller {
-                Caller::Unknown => match wire::decode(&mut bytes, HELLO_BYTES)? {
-                    Some(Hello::Client) => self.caller = Caller::Client,
-                    Some(Hello::Node(addr)) => self.caller = Caller::Node(addr),
+                Caller::Unknown(keyring) => match wire::decode(&mut bytes, HELLO_BYTES)? {
+                    Some(hello) => self.caller = identify(hello, keyring, self.tls.as_ref()).map_err(Farewell)?,
                     None => return Ok(bytes),
                 },
-                Caller::Client => match wire::decode::<Vec<Request>>(&mut bytes, CLIENT_FRAME_BYTES)? {
+                Caller::Client(_) => match wire::decode::<Vec<Request>>(&mut bytes, CLIENT_FRAME_BYTES)? {
                     Some(requests) if self.backlog.is_empty() => self.backlog = requests.into(),
                     Some(requests) => self.backlog.extend(requests),
                     None => return Ok(bytes),
@@ -169,5 +210,19 @@ impl Connection {
                 },
             }
         }
+    }
+}
+
+/// A node must have the cluster's secret, and over TLS its certificate too.
+fn identify(hello: Hello, keyring: &Keyring, tls: Option<&Tls>) -> Result<Caller, Answer> {
+    match hello {
+        Hello::Node(addr, secret) if keyring.is_a_nodes(&secret) && tls.is_none_or(Tls::is_from_a_node) => {
+            Ok(Caller::Node(addr))
+        }
+        Hello::Node(..) => Err(Answer::Denied(Denial::NotAMember)),
+        Hello::Client(secret) => keyring.admit(&secret).map(Caller::Client).map_err(|refusal| match refusal {
+            Refusal::Denied(denial) => Answer::Denied(denial),
+            Refusal::CannotTell => Answer::Retry(Unavailable::NoOwner),
+        }),
     }
 }

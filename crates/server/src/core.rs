@@ -18,6 +18,7 @@ use crate::{
     archiver::Archiver,
     clock,
     drill::{Control, Gate, Noted},
+    guard::Guard,
     inbox::Message,
     outbound::Outbound,
     pacer::Pacer,
@@ -39,6 +40,7 @@ pub struct Core {
     pub outbound: Outbound,
     pub writers: Writers,
     pub archiver: Archiver,
+    pub guard: Guard,
     pub gate: Gate,
     pub notes: broadcast::Sender<Noted>,
 }
@@ -134,6 +136,7 @@ impl Core {
                 None => {}
             }
         }
+        self.guard.follow(&self.node);
         self.porter.flush()?;
         self.outbound.flush(instant, self.pacer.registry());
         Ok(())

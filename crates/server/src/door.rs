@@ -1,48 +1,127 @@
 //! The HTTP door. It has a thread of its own, and reaches the node through the frame port like any other client.
+//! It does so with the nodes' secret, so it is the HTTP API that holds each caller to its token.
 
-use std::{io, sync::Arc, thread};
-
-use axum::{
-    Router,
-    serve::{Listener, ListenerExt},
+use std::{
+    cell::RefCell,
+    collections::HashMap,
+    io,
+    rc::Rc,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
 };
+
+use access::Credentials;
+use axum::{Router, extract::Request, serve::Listener};
 use client::Client;
-use tokio::net::{TcpListener, TcpStream};
+use http::Visitor;
+use hyper::{server::conn::http1, service::Service};
+use hyper_util::{
+    rt::{TokioIo, TokioTimer},
+    service::TowerToHyperService,
+};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::{TcpListener, TcpStream},
+    task::{AbortHandle, LocalSet, spawn_local},
+};
+use tokio_rustls::TlsAcceptor;
 use wire::Addr;
 
-use crate::seats::{Seat, Seats};
+use crate::{guard::Guard, lobby::Lobby, seats::Seat};
+
+/// From the end of one request to the end of the next one's head.
+const IDLE: Duration = Duration::from_secs(120);
+const HEAD_BYTES: usize = 32 << 10;
+const REVIEW_EVERY: Duration = Duration::from_secs(1);
 
 /// `controls` is served beside the API.
-pub fn open(listener: std::net::TcpListener, seats: Seats, node: Addr, controls: Router) -> io::Result<()> {
+pub fn open(
+    listener: std::net::TcpListener,
+    guard: Guard,
+    (node, credentials): (Addr, Credentials),
+    controls: Router,
+) -> io::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let _inside = runtime.enter();
-    let door =
-        Door { listener: TcpListener::from_std(listener)?, seats }.tap_io(|socket| drop(socket.set_nodelay(true)));
-    let routes = http::router(Client::new(vec![node])).merge(controls);
-    let server = axum::serve(door, routes.into_make_service_with_connect_info::<Arc<Seat>>());
-    thread::Builder::new().name("http".into()).spawn(move || runtime.block_on(server.into_future())).map(drop)
+    let listener = TcpListener::from_std(listener)?;
+    let routes = http::guarded(http::router(Client::new(vec![node], credentials)).merge(controls));
+    let run = move || {
+        let lobby = RefCell::new(Lobby::new(guard.seats.for_strangers()));
+        let door = Rc::new(Door { guard, routes, lobby, open: RefCell::default() });
+        LocalSet::new().block_on(&runtime, door.run(listener));
+    };
+    thread::Builder::new().name("http".into()).spawn(run).map(drop)
 }
 
 struct Door {
-    listener: TcpListener,
-    seats: Seats,
+    guard: Guard,
+    routes: Router,
+    lobby: RefCell<Lobby>,
+    open: RefCell<HashMap<u64, (AbortHandle, Arc<Visitor>)>>,
 }
 
-impl Listener for Door {
-    type Io = TcpStream;
-    /// Axum keeps a connection's "address" for just as long as it is open.
-    type Addr = Arc<Seat>;
-
-    async fn accept(&mut self) -> (TcpStream, Arc<Seat>) {
-        loop {
-            let (socket, _) = Listener::accept(&mut self.listener).await;
-            if let Some(seat) = self.seats.take().filter(|_| !self.seats.are_scarce()) {
-                return (socket, Arc::new(seat));
+impl Door {
+    async fn run(self: Rc<Door>, mut listener: TcpListener) {
+        let mut reviews = tokio::time::interval(REVIEW_EVERY);
+        for id in 0.. {
+            tokio::select! {
+                (socket, from) = Listener::accept(&mut listener) => {
+                    let seats = &self.guard.seats;
+                    let Some(seat) = seats.take().filter(|_| !seats.are_scarce()) else { continue };
+                    let visitor = Arc::new(Visitor::new(self.guard.keyring.clone()));
+                    let task = spawn_local(self.clone().host(id, socket, seat, visitor.clone()));
+                    self.open.borrow_mut().insert(id, (task.abort_handle(), visitor));
+                    let displaced = self.lobby.borrow_mut().enter(id, from.ip(), Instant::now());
+                    displaced.into_iter().for_each(|id| self.turn_away(id));
+                    // Those inside go first, and the newcomer has its say before the next one can displace it.
+                    tokio::task::yield_now().await;
+                }
+                _ = reviews.tick() => self.review(),
             }
         }
     }
 
-    fn local_addr(&self) -> io::Result<Arc<Seat>> {
-        Err(io::ErrorKind::Unsupported.into())
+    fn review(&self) {
+        while let Some(id) = self.lobby.borrow_mut().overdue(Instant::now()) {
+            self.turn_away(id);
+        }
+        // The next request would be refused anyway. This is for a response that streams.
+        let mut open = self.open.borrow_mut();
+        open.extract_if(|_, (_, visitor)| visitor.is_revoked()).for_each(|(_, (task, _))| task.abort());
+    }
+
+    /// Closes a connection that has left the lobby, unless it has shown a token.
+    fn turn_away(&self, id: u64) {
+        let mut open = self.open.borrow_mut();
+        if open.get(&id).is_some_and(|(_, visitor)| !visitor.is_known()) {
+            open.remove(&id).into_iter().for_each(|(task, _)| task.abort());
+        }
+    }
+
+    async fn host(self: Rc<Door>, id: u64, socket: TcpStream, _seat: Seat, visitor: Arc<Visitor>) {
+        let _ = socket.set_nodelay(true);
+        match &self.guard.tls {
+            None => self.converse(socket, visitor).await,
+            Some(tls) => {
+                if let Ok(stream) = TlsAcceptor::from(tls.http.clone()).accept(socket).await {
+                    self.converse(stream, visitor).await;
+                }
+            }
+        }
+        self.lobby.borrow_mut().leave(id);
+        self.open.borrow_mut().remove(&id);
+    }
+
+    async fn converse(&self, stream: impl AsyncRead + AsyncWrite + Unpin, visitor: Arc<Visitor>) {
+        let routes = TowerToHyperService::new(self.routes.clone());
+        let service = hyper::service::service_fn(|mut request: Request<_>| {
+            request.extensions_mut().insert(visitor.clone());
+            routes.call(request)
+        });
+        let mut http = http1::Builder::new();
+        http.timer(TokioTimer::new()).header_read_timeout(IDLE).max_buf_size(HEAD_BYTES);
+        // However it ends, there is nobody left to tell.
+        let _ = http.serve_connection(TokioIo::new(stream), service).await;
     }
 }

@@ -12,6 +12,7 @@
 //! | http | the HTTP API, and a drill's controls |
 
 mod archiver;
+mod channel;
 mod clients;
 mod clock;
 mod connection;
@@ -19,7 +20,9 @@ mod core;
 mod door;
 pub mod drill;
 mod folder;
+mod guard;
 mod inbox;
+mod lobby;
 pub mod local;
 mod machine;
 mod outbound;

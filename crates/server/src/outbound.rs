@@ -8,12 +8,14 @@ use std::{
     time::{Duration, Instant},
 };
 
+use access::{Membership, Tls};
 use mio::{Interest, Registry, net::TcpStream};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use wire::{Addr, Hello, Packet};
 
 use crate::{
+    channel::Channel,
     inbox::{Message, Postbox},
     socket::{self, Unsent},
     tokens::Source,
@@ -31,11 +33,14 @@ const BACKOFF: Duration = Duration::from_millis(50);
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
 const PATIENCE: Duration = Duration::from_secs(2);
 
+const COMPLAIN_EVERY: Duration = Duration::from_secs(60);
+
 /// Each look-up of a name has a thread, because one that hangs must not hold up the others.
 const MAX_LOOKUPS: usize = 16;
 
 pub struct Outbound {
     hello: Hello,
+    membership: Membership,
     postbox: Postbox,
     links: Slab<Link>,
     slots: FxHashMap<Addr, usize>,
@@ -51,19 +56,21 @@ struct Link {
     unsent: Unsent,
     last_used: Instant,
     failures: usize,
+    complained: Option<Instant>,
 }
 
 enum State {
     Down { retry_at: Instant },
     Resolving,
-    Connecting { socket: TcpStream, deadline: Instant },
-    Up(TcpStream),
+    Connecting { channel: Channel, deadline: Instant },
+    Up(Channel),
 }
 
 impl Outbound {
-    pub fn new(own_addr: Addr, postbox: Postbox) -> Outbound {
+    pub fn new(own_addr: Addr, membership: Membership, postbox: Postbox) -> Outbound {
         let (links, slots, fed) = Default::default();
-        Outbound { hello: Hello::Node(own_addr), postbox, links, slots, fed, lookups: 0, next_sweep: Instant::now() }
+        let hello = Hello::Node(own_addr, membership.credentials.secret().clone());
+        Outbound { hello, membership, postbox, links, slots, fed, lookups: 0, next_sweep: Instant::now() }
     }
 
     /// Holds a packet until [`Outbound::flush`].
@@ -96,15 +103,17 @@ impl Outbound {
 
     pub fn wake(&mut self, now: Instant, slot: usize, event: &mio::event::Event) {
         let Some(link) = self.links.get_mut(slot) else { return };
-        // Nothing is ever sent back on a link, so anything to read is its end.
-        if event.is_readable() || event.is_error() || event.is_write_closed() {
-            return link.fail(now);
+        match link.wake(event) {
+            Ok(()) => self.fed.push(slot),
+            Err(error) => {
+                if error.kind() == ErrorKind::InvalidData && link.complained.is_none_or(|at| now > at + COMPLAIN_EVERY)
+                {
+                    link.complained = Some(now);
+                    tracing::warn!("cannot link to {}: {error}; give every node the same --credentials", link.addr);
+                }
+                link.fail(now);
+            }
         }
-        link.state = match std::mem::replace(&mut link.state, State::Resolving) {
-            State::Connecting { socket, .. } if socket.peer_addr().is_ok() => State::Up(socket),
-            state => state,
-        };
-        self.fed.push(slot);
     }
 
     pub fn resolved(&mut self, now: Instant, registry: &Registry, addr: &Addr, found: &[SocketAddr]) {
@@ -114,7 +123,7 @@ impl Outbound {
         if matches!(link.state, State::Resolving) {
             // A name may have several addresses, of which the node listens on one.
             let target = found.get(link.failures % found.len().max(1)).ok_or(ErrorKind::NotFound.into());
-            if target.and_then(|&target| link.connect(now, registry, slot, target)).is_err() {
+            if target.and_then(|&target| link.connect(now, registry, slot, target, &self.membership)).is_err() {
                 link.fail(now);
             }
         }
@@ -126,7 +135,14 @@ impl Outbound {
             self.slots.remove(&self.links.remove(idlest).addr);
         }
         let state = State::Down { retry_at: now };
-        let link = Link { addr: addr.clone(), state, unsent: Unsent::default(), last_used: now, failures: 0 };
+        let link = Link {
+            addr: addr.clone(),
+            state,
+            unsent: Unsent::default(),
+            last_used: now,
+            failures: 0,
+            complained: None,
+        };
         let slot = self.links.insert(link);
         self.slots.insert(addr.clone(), slot);
         slot
@@ -134,11 +150,11 @@ impl Outbound {
 
     fn advance(&mut self, now: Instant, registry: &Registry, slot: usize) {
         let Some(link) = self.links.get_mut(slot) else { return };
-        let result = match &link.state {
-            State::Up(socket) => link.unsent.flush(socket),
+        let result = match &mut link.state {
+            State::Up(channel) => channel.flush(&mut link.unsent),
             State::Connecting { deadline, .. } if now >= *deadline => Err(ErrorKind::TimedOut.into()),
             State::Down { retry_at } if now >= *retry_at && link.unsent.len() > 0 => match link.addr.as_str().parse() {
-                Ok(target) => link.connect(now, registry, slot, target),
+                Ok(target) => link.connect(now, registry, slot, target, &self.membership),
                 Err(_) if self.lookups < MAX_LOOKUPS => look_up(link.addr.clone(), self.postbox.clone()).map(|()| {
                     self.lookups += 1;
                     link.state = State::Resolving;
@@ -154,13 +170,39 @@ impl Outbound {
 }
 
 impl Link {
-    fn connect(&mut self, now: Instant, registry: &Registry, slot: usize, target: SocketAddr) -> io::Result<()> {
+    fn connect(
+        &mut self,
+        now: Instant,
+        registry: &Registry,
+        slot: usize,
+        target: SocketAddr,
+        own: &Membership,
+    ) -> io::Result<()> {
         let mut socket = TcpStream::connect(target)?;
         socket.set_nodelay(true)?;
         socket::send_unpaced((&socket).into());
         socket::give_up_after((&socket).into(), PATIENCE)?;
         registry.register(&mut socket, Source::Link(slot).into(), Interest::READABLE | Interest::WRITABLE)?;
-        self.state = State::Connecting { socket, deadline: now + CONNECT_TIMEOUT };
+        let tls = own.links.as_ref().map(Tls::client).transpose()?;
+        let round_trips = 1 + u32::from(tls.is_some());
+        self.state =
+            State::Connecting { channel: Channel::new(socket, tls), deadline: now + CONNECT_TIMEOUT * round_trips };
+        Ok(())
+    }
+
+    fn wake(&mut self, event: &mio::event::Event) -> io::Result<()> {
+        let (State::Connecting { channel, .. } | State::Up(channel)) = &mut self.state else { return Ok(()) };
+        if event.is_readable() {
+            channel.read()?;
+        }
+        if event.is_error() || event.is_write_closed() {
+            return Err(ErrorKind::ConnectionReset.into());
+        }
+        let is_open = channel.open()?;
+        self.state = match std::mem::replace(&mut self.state, State::Resolving) {
+            State::Connecting { channel, .. } if is_open => State::Up(channel),
+            state => state,
+        };
         Ok(())
     }
 

@@ -18,9 +18,9 @@ use wire::Response;
 
 use crate::{
     clients::Clients,
+    guard::Guard,
     inbox::{Message, Postbox},
     pacer::Pacer,
-    seats::Seats,
     tokens::Source,
 };
 
@@ -41,10 +41,10 @@ pub struct Porter {
 }
 
 impl Porter {
-    pub fn spawn(listener: std::net::TcpListener, seats: Seats, postbox: Postbox) -> io::Result<Porter> {
+    pub fn spawn(listener: std::net::TcpListener, guard: Guard, postbox: Postbox) -> io::Result<Porter> {
         let poll = Poll::new()?;
         let waker = Waker::new(poll.registry(), Source::Inbox.into())?;
-        let clients = Clients::new(listener, poll.registry(), seats)?;
+        let clients = Clients::new(listener, poll.registry(), guard)?;
         let ((to_core, requests), (responses, from_core)) = (mpsc::sync_channel(QUEUED_BATCHES), mpsc::channel());
         let busy = Arc::new(AtomicU32::new(0));
         let work = Work { pacer: Pacer::new(poll), clients, to_core, from_core, postbox, busy: busy.clone() };

@@ -10,12 +10,16 @@ use crate::outbound::MAX_LINKS;
 
 pub const MAX_SEATS: usize = 1 << 22;
 
+/// At each port.
+const MAX_STRANGERS: usize = 2048;
+
 /// Held for as long as a connection is open.
 pub type Seat = OwnedSemaphorePermit;
 
 #[derive(Clone)]
 pub struct Seats {
     free: Arc<Semaphore>,
+    count: usize,
     kept_for_nodes: usize,
 }
 
@@ -23,11 +27,17 @@ impl Seats {
     pub fn new() -> Seats {
         let open_files = getrlimit(Resource::Nofile).current.map_or(MAX_SEATS, |limit| limit as usize).min(MAX_SEATS);
         let own_use = (2 * MAX_LINKS).min(open_files / 4);
-        Seats { free: Arc::new(Semaphore::new(open_files - own_use)), kept_for_nodes: own_use / 2 }
+        let count = open_files - own_use;
+        Seats { free: Arc::new(Semaphore::new(count)), count, kept_for_nodes: own_use / 2 }
     }
 
     pub fn take(&self) -> Option<Seat> {
         self.free.clone().try_acquire_owned().ok()
+    }
+
+    /// How many connections to one port may be waiting to show who they are.
+    pub fn for_strangers(&self) -> usize {
+        (self.count / 4).clamp(2, MAX_STRANGERS)
     }
 
     /// Whether a client that has just sat down must leave again.

@@ -23,13 +23,20 @@ impl Unsent {
     }
 
     pub fn flush(&mut self, socket: &TcpStream) -> io::Result<()> {
-        self.sent += write(socket, &self.bytes[self.sent..])?;
+        write(socket, self.waiting()).map(|count| self.consume(count))
+    }
+
+    pub fn waiting(&self) -> &[u8] {
+        &self.bytes[self.sent..]
+    }
+
+    pub fn consume(&mut self, count: usize) {
+        self.sent += count;
         if self.len() == 0 && self.bytes.capacity() > Unsent::KEPT_BYTES {
             *self = Unsent::default();
         } else if self.sent >= self.len() {
             self.bytes.drain(..std::mem::take(&mut self.sent));
         }
-        Ok(())
     }
 
     /// Sends `bytes` after what is waiting, copying only what the socket does not take at once.

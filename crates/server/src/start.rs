@@ -7,7 +7,8 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result};
+use access::Membership;
+use anyhow::{Context, Result, ensure};
 use disk::{Opened, Standing};
 use mio::Poll;
 use node::Config;
@@ -23,12 +24,12 @@ use crate::{
     door,
     drill::{self, Gate},
     folder::once_released,
+    guard::Guard,
     inbox::Postbox,
     outbound::Outbound,
     pacer::Pacer,
     peers::Peers,
     porter::Porter,
-    seats::Seats,
     socket::{give_up_after, send_unpaced},
     writers::Writers,
 };
@@ -46,6 +47,9 @@ pub struct Options {
     /// If given, a folder of any other cluster is refused.
     pub cluster: Option<ClusterId>,
     pub archive: ArchivePlace,
+    pub membership: Membership,
+    /// Whether it may listen beyond loopback without TLS.
+    pub insecure: bool,
     pub drill: bool,
 }
 
@@ -67,27 +71,31 @@ pub fn found(
 pub fn serve(folder: &DataFolder, config: &Config, options: &Options) -> Result<()> {
     // Ports come first, so that a mistake in them leaves the disk untouched. They listen only once the node can answer.
     let (frames, http) = (bind(&options.listen, "--listen")?, bind(&options.http, "--http")?);
+    check_exposure(options, [&frames, &http])?;
     // Without a handler, a write beyond the limit on file size would kill the process instead of failing.
     signal_hook::flag::register(SIGXFSZ, Arc::default())?;
     let opened = folder.disk().open(config, options.cluster, clock::now(Duration::ZERO, 0));
-    let Opened { node, standing, log, snapshots, .. } = opened.with_context(|| folder.unusable())?;
+    let Opened { mut node, standing, log, snapshots, .. } = opened.with_context(|| folder.unusable())?;
     report(&standing);
 
     let poll = Poll::new()?;
     let (postbox, inbox) = Postbox::new(poll.registry())?;
-    let seats = Seats::new();
-    let porter = Porter::spawn(listen(frames, "--listen")?, seats.clone(), postbox.clone())?;
-    let outbound = Outbound::new(config.addr.clone(), postbox.clone());
+    let (membership, mut guard) = (&options.membership, Guard::new(&options.membership));
+    membership.first_token.iter().for_each(|token| node.learn_token(token.clone()));
+    guard.follow(&node);
+    let porter = Porter::spawn(listen(frames, "--listen")?, guard.clone(), postbox.clone())?;
+    let outbound = Outbound::new(config.addr.clone(), membership.clone(), postbox.clone());
     let writers = Writers::spawn(log, snapshots, &postbox)?;
     let archiver = Archiver::spawn(options.archive.clone(), postbox.clone())?;
     let notes = tokio::sync::broadcast::Sender::new(if options.drill { NOTES } else { 1 });
     let controls = options.drill.then(|| drill::router(postbox, notes.subscribe()));
-    door::open(listen(http, "--http")?, seats, config.addr.clone(), controls.unwrap_or_default())?;
+    let own = (config.addr.clone(), membership.credentials.clone());
+    door::open(listen(http, "--http")?, guard.clone(), own, controls.unwrap_or_default())?;
 
     let stop = stop_signal()?;
     tracing::info!("{} serves on {}, and HTTP on {}", config.name, config.addr, options.http);
     let (pacer, peers, gate) = (Pacer::new(poll), Peers::new(), Gate::default());
-    Core { node, pacer, inbox, porter, peers, outbound, writers, archiver, gate, notes }.run(&stop)
+    Core { node, pacer, inbox, porter, peers, outbound, writers, archiver, guard, gate, notes }.run(&stop)
 }
 
 /// Set by SIGINT or SIGTERM.
@@ -113,6 +121,20 @@ fn bind(addr: &str, flag: &str) -> Result<Socket> {
     };
     once_released(bind)
         .with_context(|| format!("cannot listen on {addr}; stop what uses that port, or give {flag} another"))
+}
+
+fn check_exposure(options: &Options, sockets: [&Socket; 2]) -> Result<()> {
+    for addr in sockets.iter().filter_map(|socket| socket.local_addr().ok()?.as_socket()) {
+        ensure!(
+            addr.ip().to_canonical().is_loopback() || options.membership.servers.is_some() || options.insecure,
+            "{addr} can be reached from other machines, and this node has no certificate; make the cluster's with \
+             `pennyrail credentials` and give --credentials, or give --insecure"
+        );
+    }
+    if options.membership.secret().is_none() {
+        tracing::warn!("there are no --credentials, so whoever reaches this node may do anything");
+    }
+    Ok(())
 }
 
 fn listen(socket: Socket, flag: &str) -> Result<TcpListener> {

@@ -5,18 +5,20 @@
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::Addr;
+use crate::{Addr, Secret};
 
 /// Postcard has no field tags, so any change to a message needs a new version.
-pub const VERSION: u8 = 1;
+pub const VERSION: u8 = 2;
 
 /// The most that one node sends another at once. Clients are held to less.
 pub const MAX_FRAME_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Hello {
-    Client,
-    Node(Addr),
+    /// With a token.
+    Client(Secret),
+    /// With the secret that the cluster's nodes share.
+    Node(Addr, Secret),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -8,6 +8,7 @@ mod request;
 mod settings;
 mod status;
 mod tally;
+mod token;
 
 pub use frame::{FrameError, Hello, MAX_FRAME_BYTES, VERSION, decode, encode};
 pub use member::{Addr, Boot, ClusterId, DiskId, Member, ReplicaId, Roster, Route};
@@ -17,3 +18,4 @@ pub use request::{Answer, Op, PeerOp, Request, Response, Room, Unavailable};
 pub use settings::{Charter, Policy};
 pub use status::{NodeStatus, ReplicaStatus, Role};
 pub use tally::{HandoffReport, Histogram, Tally};
+pub use token::{Denial, Fingerprint, Grant, Scope, Secret, Token, TokensVersion};

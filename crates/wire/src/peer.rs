@@ -6,7 +6,10 @@ use bytes::Bytes;
 use ledger::{Epoch, GroupId, Handoff, Key, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{Addr, Charter, ClusterId, Member, Op, PeerOp, Policy, ReplicaId, Request, Response, Roster, Route};
+use crate::{
+    Addr, Charter, ClusterId, Member, Op, PeerOp, Policy, ReplicaId, Request, Response, Roster, Route, Token,
+    TokensVersion,
+};
 
 /// What one node has for another in one turn.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -21,6 +24,7 @@ pub struct Packet {
     pub reaches_archive: bool,
     /// The highest number of an audit's cut that the sender knows of.
     pub cut: u64,
+    pub tokens: TokensVersion,
     pub messages: Vec<PeerMessage>,
 }
 
@@ -46,6 +50,9 @@ pub enum PeerMessage {
     Join,
     Welcome(Charter),
     Gossip(Box<Gossip>),
+    WhichTokens,
+    /// All that the sender knows.
+    Tokens(Vec<Arc<Token>>),
 }
 
 impl PeerMessage {

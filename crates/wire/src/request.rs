@@ -8,7 +8,7 @@ use ledger::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Addr, Boot, DiskId, NodeStatus, Policy, Route};
+use crate::{Addr, Boot, Denial, DiskId, NodeStatus, Policy, Route, Token};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Request {
@@ -25,7 +25,8 @@ pub struct Response {
     pub answer: Answer,
 }
 
-/// Each variant names its answer. `Redirect`, `Retry` and `Invalid` can answer any.
+/// Each variant names its answer. `Redirect`, `Retry`, `Invalid` and `Denied` can answer any.
+/// [`Grant::allows`](crate::Grant::allows) says who may ask it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Op {
     /// `Paid`, once the transfer is committed or rejected.
@@ -55,6 +56,10 @@ pub enum Op {
     Trust(Prefix),
     /// `Audited` or `Unaudited`. Any node gathers it.
     Audit,
+    /// `Tokens`: those that this node knows.
+    Tokens,
+    /// `Done`, once this node has the token or its revocation on disk. Or `Conflict`, if there are too many.
+    PutToken(Arc<Token>),
     /// Refused from clients.
     Peer(PeerOp),
 }
@@ -95,6 +100,7 @@ impl Op {
             Op::Peer(PeerOp::Deliver(delivery)) => Some(delivery.prefix.first()),
             Op::Peer(PeerOp::Load(key) | PeerOp::Cut { key, .. }) => Some(*key),
             Op::Routes | Op::Status | Op::SetPolicy(_) | Op::Trust(_) | Op::Audit => None,
+            Op::Tokens | Op::PutToken(_) => None,
             Op::Peer(PeerOp::Expect(_) | PeerOp::Import { .. } | PeerOp::Room) => None,
         }
     }
@@ -108,6 +114,8 @@ pub enum Answer {
     Retry(Unavailable),
     /// The request could never succeed. With id 0, the frame was unreadable and the connection is closing.
     Invalid(String),
+    /// It says nothing about earlier attempts. With id 0, the hello was refused and the connection is closing.
+    Denied(Denial),
     /// The request does not fit the ledger's state, for this reason.
     Conflict(String),
     Paid {
@@ -130,6 +138,7 @@ pub enum Answer {
     Audited(Vec<Total>),
     /// The shards that could not be counted.
     Unaudited(Vec<Prefix>),
+    Tokens(Vec<Arc<Token>>),
     Done,
 
     Holds(Currency),
@@ -197,6 +206,8 @@ pub enum Unavailable {
     /// Unlike `Overloaded`, it says nothing about the caller's other requests, which must not wait behind this one.
     #[error("the node has as many requests of this kind as it can take")]
     Crowded,
+    #[error("{}", Denial::TooFast)]
+    TooFast,
 }
 
 /// A node's answer to "could you hold another replica?"

@@ -92,7 +92,7 @@ impl Bench {
     pub fn run(&self, program: &Path) -> Result<Figures> {
         ensure!(self.accounts >= 2 && self.batch >= 1, "it takes two accounts, and a transfer in each request");
         let scenario = self.scenario()?;
-        let site = crate::start_site(program, &scenario, None)?;
+        let site = crate::start_site(program, &scenario, None, false)?;
         let figures = self.run_on(&site, &scenario);
         drop(site.close(figures.is_err())?);
         figures
@@ -114,11 +114,11 @@ impl Bench {
     }
 
     fn run_on(&self, site: &Site, scenario: &Scenario) -> Result<Figures> {
-        let nodes = operator::find_nodes(&site.urls())?;
-        let operator = Operator::new(nodes.keys().cloned().collect())?;
+        let nodes = operator::find_nodes(&site.urls(), site.credentials())?;
+        let operator = Operator::new(nodes.keys().cloned().collect(), site.credentials().clone())?;
         operator.prepare(scenario, &nodes)?;
         let (traffic, runtime) = (Arc::new(self.traffic(scenario)?), tokio::runtime::Runtime::new()?);
-        let clients = runtime.block_on(connect(&operator.client, self.clients))?;
+        let clients = runtime.block_on(connect(&operator, self.clients))?;
 
         let mut usage = Usage::default();
         usage.sample(site);
@@ -150,10 +150,12 @@ impl Bench {
     }
 }
 
-async fn connect(like: &Client, count: u32) -> Result<Vec<Client>> {
+async fn connect(like: &Operator, count: u32) -> Result<Vec<Client>> {
     let mut clients = Vec::new();
     for _ in 0..count {
-        clients.push(Client::connect(like.seeds().to_vec()).await?.with_timeout(crate::CALM));
+        clients.push(
+            Client::connect(like.client.seeds().to_vec(), like.credentials.clone()).await?.with_timeout(crate::CALM),
+        );
     }
     Ok(clients)
 }

@@ -3,13 +3,19 @@
 use std::{
     io::{self, ErrorKind, Read, Write},
     net::{SocketAddr, ToSocketAddrs},
+    ops::RangeInclusive,
     os::fd::{AsRawFd, OwnedFd},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
+use access::{Credentials, Tls};
 use mio::{Events, Interest, Poll, Token, event::Event, net::TcpStream, unix::SourceFd};
 use rustc_hash::FxHashMap;
-use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+use rustix::{
+    event::{PollFd, PollFlags},
+    time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec},
+};
+use serde::Serialize;
 use slab::Slab;
 use wire::{Addr, Hello, MAX_FRAME_BYTES, Request, Response};
 
@@ -18,10 +24,12 @@ const TIMER: Token = Token(usize::MAX);
 /// A node that has left this much unread gets no more. The session will ask again.
 const UNSENT_BYTES: usize = 64 << 10;
 
+const HANDSHAKES: usize = 32;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Each client's own connection to each node.
 pub struct Links {
+    credentials: Credentials,
     poll: Poll,
     /// `Poll` rounds a timeout up to a millisecond, which would show in every wait.
     timer: OwnedFd,
@@ -36,6 +44,7 @@ struct Link {
     client: usize,
     node: Addr,
     stream: TcpStream,
+    tls: Option<Tls>,
     unsent: Vec<u8>,
     unread: Vec<u8>,
 }
@@ -48,21 +57,39 @@ pub struct Heard {
 }
 
 impl Links {
-    pub fn new(clients: usize) -> io::Result<Links> {
+    pub fn new(clients: usize, credentials: Credentials) -> io::Result<Links> {
         let poll = Poll::new()?;
         let timer = rustix::time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
         poll.registry().register(&mut SourceFd(&timer.as_raw_fd()), TIMER, Interest::READABLE)?;
         let (by_client, scratch) = (vec![FxHashMap::default(); clients], vec![0; 64 << 10]);
-        Ok(Links { poll, timer, links: Slab::new(), by_client, resolved: FxHashMap::default(), scratch })
+        Ok(Links { credentials, poll, timer, links: Slab::new(), by_client, resolved: FxHashMap::default(), scratch })
     }
 
     /// Connects every client to `node`, one after another, so that its queue of new connections never overflows.
+    /// The handshakes of TLS are done too, a few at a time.
     pub fn warm_up(&mut self, node: &Addr) -> io::Result<()> {
         for client in 0..self.by_client.len() {
             let stream = std::net::TcpStream::connect_timeout(&self.resolve(node)?, CONNECT_TIMEOUT)?;
             stream.set_nonblocking(true)?;
             let key = self.adopt(client, node, TcpStream::from_std(stream))?;
             self.links[key].flush()?;
+            if client % HANDSHAKES == HANDSHAKES - 1 || client + 1 == self.by_client.len() {
+                self.finish_handshakes(node, client - client % HANDSHAKES..=client)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn finish_handshakes(&mut self, node: &Addr, clients: RangeInclusive<usize>) -> io::Result<()> {
+        let deadline = Instant::now() + CONNECT_TIMEOUT;
+        for client in clients {
+            let link = &mut self.links[self.by_client[client][node]];
+            while link.tls.as_ref().is_some_and(Tls::is_handshaking) {
+                let left = deadline.checked_duration_since(Instant::now()).ok_or(ErrorKind::TimedOut)?;
+                let left = left.try_into().map_err(io::Error::other)?;
+                rustix::event::poll(&mut [PollFd::new(&link.stream, PollFlags::IN)], Some(&left))?;
+                link.read(&mut self.scratch, false, &mut Vec::new()).and_then(|()| link.flush())?;
+            }
         }
         Ok(())
     }
@@ -78,7 +105,7 @@ impl Links {
         };
         let link = &mut self.links[key];
         if link.unsent.len() < UNSENT_BYTES {
-            wire::encode(requests, &mut link.unsent);
+            link.queue(requests)?;
         }
         link.flush().inspect_err(|_| self.close(key))
     }
@@ -125,10 +152,11 @@ impl Links {
         rustix::net::sockopt::set_socket_linger(&stream, Some(Duration::ZERO))?;
         let key = self.links.vacant_key();
         self.poll.registry().register(&mut stream, Token(key), Interest::READABLE | Interest::WRITABLE)?;
-        let mut unsent = Vec::new();
-        wire::encode(&Hello::Client, &mut unsent);
+        let tls = self.credentials.tls().map(Tls::client).transpose()?;
+        let mut link = Link { client, node: node.clone(), stream, tls, unsent: Vec::new(), unread: Vec::new() };
+        link.queue(&Hello::Client(self.credentials.secret().clone()))?;
         self.by_client[client].insert(node.clone(), key);
-        Ok(self.links.insert(Link { client, node: node.clone(), stream, unsent, unread: Vec::new() }))
+        Ok(self.links.insert(link))
     }
 
     fn close(&mut self, key: usize) {
@@ -138,6 +166,12 @@ impl Links {
 }
 
 impl Link {
+    fn queue(&mut self, message: &(impl Serialize + ?Sized)) -> io::Result<()> {
+        let end = self.unsent.len();
+        wire::encode(message, &mut self.unsent);
+        self.tls.as_mut().map_or(Ok(()), |tls| tls.seal(&mut self.unsent, end))
+    }
+
     fn flush(&mut self) -> io::Result<()> {
         while !self.unsent.is_empty() {
             match self.stream.write(&self.unsent) {
@@ -157,7 +191,14 @@ impl Link {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
                 Err(error) => return Err(error),
             };
-            self.unread.extend_from_slice(&scratch[..bytes]);
+            match &mut self.tls {
+                None => self.unread.extend_from_slice(&scratch[..bytes]),
+                Some(tls) => {
+                    tls.open(&scratch[..bytes], &mut self.unread)?;
+                    let end = self.unsent.len();
+                    tls.seal(&mut self.unsent, end)?;
+                }
+            }
             let mut rest = &self.unread[..];
             while let Some(frame) = wire::decode::<Vec<_>>(&mut rest, MAX_FRAME_BYTES).map_err(io::Error::other)? {
                 responses.extend(frame);

@@ -16,6 +16,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use client::Credentials;
 use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use wire::Addr;
@@ -44,6 +45,7 @@ struct Orders {
     source: Source,
     part: Part,
     nodes: Vec<Addr>,
+    credentials: Credentials,
 }
 
 /// Dropping it kills the processes.
@@ -55,7 +57,13 @@ pub struct Fleet {
 
 impl Fleet {
     /// Returns once every client of `part` is connected to every node. None has yet asked anything.
-    pub fn muster(program: &Path, source: &Source, part: Part, nodes: &[Addr]) -> Result<Fleet> {
+    pub fn muster(
+        program: &Path,
+        source: &Source,
+        part: Part,
+        nodes: &[Addr],
+        credentials: &Credentials,
+    ) -> Result<Fleet> {
         let mut fleet = Fleet { processes: Vec::new(), readers: Vec::new(), batches: Arc::default() };
         let mut readiness = Vec::new();
         for part in part.divide(processes(&source.read()?, part, nodes.len())?) {
@@ -64,7 +72,9 @@ impl Fleet {
             command.arg(WORKER_COMMAND).stdin(Stdio::piped()).stdout(Stdio::piped()).process_group(0);
             let mut process = command.spawn().with_context(|| format!("cannot run {}", program.display()))?;
             let (output, batches) = (process.stdout.take().expect("it is piped"), fleet.batches.clone());
-            let told = tell(&mut process, &Orders { source: source.clone(), part, nodes: nodes.to_vec() });
+            let orders =
+                Orders { source: source.clone(), part, nodes: nodes.to_vec(), credentials: credentials.clone() };
+            let told = tell(&mut process, &orders);
             fleet.processes.push(process);
             told?;
 

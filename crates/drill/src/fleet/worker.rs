@@ -49,11 +49,11 @@ const TURN_INTERVAL: Duration = Duration::from_micros(200);
 /// Takes [`Orders`] and then a [`Clock`] from standard input, and writes [`Batch`]es to standard output. The first
 /// is empty, and says that it is ready for the clock.
 pub fn work() -> Result<()> {
-    let Orders { source, part, nodes } = read_line()?;
+    let Orders { source, part, nodes, credentials } = read_line()?;
     let scenario = source.read()?;
     let mut schedule = Schedule::new(&scenario, part)?;
     let (entropy, clients) = (RandomState::new(), part.clients(scenario.clients.count));
-    let mut links = Links::new(clients.len())?;
+    let mut links = Links::new(clients.len(), credentials)?;
     for node in &nodes {
         links.warm_up(node).with_context(|| format!("cannot connect every client to {node}"))?;
     }

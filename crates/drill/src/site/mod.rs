@@ -12,6 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use client::Credentials;
 use rustix::process::{Pid, Signal, kill_process};
 use server::local::{Cluster, Plan, Process};
 use wire::Addr;
@@ -32,12 +33,12 @@ pub struct Site {
     /// The folder was named by the user, and is left as it is.
     keep: bool,
     /// Holds the lock on the folder.
-    _cluster: Cluster,
+    cluster: Cluster,
 }
 
 impl Site {
     /// Returns once it serves, with one shard.
-    pub fn start(program: &Path, shape: &scenario::Cluster, keep: Option<&Path>) -> Result<Site> {
+    pub fn start(program: &Path, shape: &scenario::Cluster, keep: Option<&Path>, tls: bool) -> Result<Site> {
         let dir = match keep {
             Some(dir) => dir.to_owned(),
             None => tempfile::Builder::new().prefix("pennyrail-drill-").tempdir()?.keep(),
@@ -54,16 +55,21 @@ impl Site {
             archive: None,
             retry_window: shape.retry_window.map(|window| window.0),
             drill: true,
+            tls,
         };
         let mut cluster = Cluster::start(&plan)?;
         let serving = cluster.wait_until_serving(START_WITHIN);
         let nodes = cluster.nodes.drain(..).map(|node| (node.addr.clone(), Mutex::new(node))).collect();
-        let site = Site { dir, nodes, keep: keep.is_some(), _cluster: cluster };
+        let site = Site { dir, nodes, keep: keep.is_some(), cluster };
         if let Err(error) = serving {
             drop(site.close(true)?);
             return Err(error);
         }
         Ok(site)
+    }
+
+    pub fn credentials(&self) -> &Credentials {
+        &self.cluster.admin
     }
 
     pub fn urls(&self) -> Vec<String> {

@@ -206,7 +206,15 @@ impl Group {
             consensus.vouch(cx);
         }
         let clock = Default::default();
-        cx.outbox.flush(|messages| Packet { cluster: None, clock, led: 0, reaches_archive: false, cut: 0, messages });
+        cx.outbox.flush(|messages| Packet {
+            cluster: None,
+            clock,
+            led: 0,
+            reaches_archive: false,
+            cut: 0,
+            tokens: <_>::default(),
+            messages,
+        });
         for effect in cx.outbox.effects.drain(..) {
             let Effect::Send(_, packet) = effect else { continue };
             for message in packet.messages {

@@ -162,7 +162,14 @@ impl Leader {
             }
             Op::Peer(PeerOp::Load(_)) => Err(scaler::report_load(&self.meter, group, cx)),
             &Op::Peer(PeerOp::Cut { number, .. }) => Ok(Command::Cut(number)),
-            Op::Routes | Op::Audit | Op::Status | Op::SetPolicy(_) | Op::Trust(_) | Op::Peer(PeerOp::Room) => {
+            Op::Routes
+            | Op::Audit
+            | Op::Tokens
+            | Op::PutToken(_)
+            | Op::Status
+            | Op::SetPolicy(_)
+            | Op::Trust(_)
+            | Op::Peer(PeerOp::Room) => {
                 unreachable!("the node answers these itself")
             }
         };

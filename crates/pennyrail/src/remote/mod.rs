@@ -7,11 +7,12 @@ mod money;
 mod policy;
 mod shards;
 mod status;
+mod tokens;
 
 use std::{io::Write, time::Duration};
 
 use clap::{Args, Subcommand};
-use client::Client;
+use client::{Client, ConnectError, Credentials};
 use http::Problem;
 use serde::Serialize;
 use wire::Addr;
@@ -44,6 +45,9 @@ pub enum Command {
     Merge(Remote<shards::Merge>),
     /// Show or change when shards split and merge by themselves
     Policy(Remote<policy::Change>),
+    /// Make, list and revoke tokens
+    #[command(subcommand)]
+    Token(tokens::Command),
     /// After a power cut that a node did not survive, let the remaining disks vote
     ///
     /// Be sure that none of them has been restored from an older copy: such a disk may undo committed transfers.
@@ -67,6 +71,7 @@ impl Command {
             Command::Split(remote) => remote.run(),
             Command::Merge(remote) => remote.run(),
             Command::Policy(remote) => remote.run(),
+            Command::Token(command) => command.run(),
             Command::Trust(remote) => remote.run(),
         }
     }
@@ -92,6 +97,7 @@ impl Report {
 }
 
 #[derive(Args)]
+#[command(after_help = "The token is read from PENNYRAIL_TOKEN. For TLS, PENNYRAIL_CA names the cluster's ca.pem.")]
 pub struct Remote<A: Action> {
     #[command(flatten)]
     action: A,
@@ -115,12 +121,15 @@ pub struct Remote<A: Action> {
 impl<A: Action> Remote<A> {
     fn run(self) -> anyhow::Result<()> {
         let Remote { action, node, timeout, json } = self;
+        let credentials = Credentials::from_env()?;
         let result = tokio::runtime::Runtime::new()?.block_on(async {
-            let client = Client::connect(node.iter().map(|node| Addr::from(node.as_str())).collect()).await;
-            let client = client.map_err(|error| {
-                Problem::unavailable(format!(
+            let client =
+                Client::connect(node.iter().map(|node| Addr::from(node.as_str())).collect(), credentials).await;
+            let client = client.map_err(|error| match error {
+                ConnectError::Denied(denial) => denial.into(),
+                _ => Problem::unavailable(format!(
                     "{error}. Name a node with --node, or start a cluster with `pennyrail up`"
-                ))
+                )),
             })?;
             action.act(&client.with_timeout(timeout)).await
         });

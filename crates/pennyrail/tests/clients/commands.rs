@@ -1,13 +1,10 @@
 //! The command line.
 
-use std::{
-    process::{Command, Output},
-    time::Duration,
-};
+use std::{process::Output, time::Duration};
 
 use serde_json::Value;
 
-use crate::up::{PROGRAM, Up, eventually, new_key};
+use crate::up::{Up, eventually, new_key};
 
 #[track_caller]
 fn assert_fails(output: Output, hint: &str) {
@@ -63,7 +60,7 @@ fn a_load_that_was_killed_can_be_finished_with_not_a_penny_to_spare() {
     let up = Up::start(2);
     up.says(&format!("currency PNY {}", 3 * ACCOUNTS));
     let load = format!("load {ACCOUNTS} PNY --balance 3 --node {}", up.addr(0));
-    let mut first = Command::new(PROGRAM).args(load.split(' ')).spawn().unwrap();
+    let mut first = up.command(&load).spawn().unwrap();
     eventually("some are funded", || (up.get("/v1/accounts/1").body["balance"] == 3).then_some(()));
     first.kill().unwrap();
     first.wait().unwrap();

@@ -52,7 +52,7 @@ fn the_fare_gate_charges_each_tap_once_through_lost_answers_and_a_crash() {
     let gate = |nodes: &[&str], taps: &str| -> Child {
         let mut python = Command::new("python3");
         python.arg(format!("{ROOT}/examples/fare_gate.py")).args(["--merchant", "3", "--fare", "30"]).args(nodes);
-        python.env("PENNYRAIL_TOKEN", "").current_dir(up.path(""));
+        python.env("PENNYRAIL_TOKEN", &up.token).current_dir(up.path(""));
         let mut gate = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         gate.stdin.take().unwrap().write_all(taps.as_bytes()).unwrap();
         gate

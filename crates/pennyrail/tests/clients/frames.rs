@@ -7,7 +7,7 @@ use std::{
 };
 
 use ledger::Transfer;
-use wire::{Answer, Hello, MAX_FRAME_BYTES, Op, PeerOp, Request, Response};
+use wire::{Answer, Denial, Hello, MAX_FRAME_BYTES, Op, PeerOp, Request, Response};
 
 use crate::up::{NODES, Up, new_key};
 
@@ -42,20 +42,21 @@ fn a_bad_frame_is_explained_and_stops_no_node() {
     let mut of_nothing = request(Op::Pay(Transfer { to: 2.into(), ..to_itself }));
     *of_nothing.last_mut().unwrap() = 0;
 
-    let hello = frame(&Hello::Client);
+    let hello = frame(&Hello::Client(up.token.as_str().into()));
     let cases = [
         ([&hello[..], &[0xff; 4]].concat(), "over the limit"),
         ([&hello[..], &[0; 4]].concat(), "not a Pennyrail message"),
         ([&hello[..], &[4, 0, 0, 0, wire::VERSION, 0xff, 0xff, 0x7f]].concat(), "not a Pennyrail message"),
         ([&hello[..], &of_nothing].concat(), "not a Pennyrail message"),
         ([&hello[..], &request(Op::Pay(to_itself))].concat(), "different accounts"),
-        ([&hello[..], &request(Op::Peer(PeerOp::Room))].concat(), "only a node"),
     ];
     for node in 0..NODES {
         for (bytes, hint) in &cases {
             let answer = first_answer(up.addr(node), bytes);
             assert!(matches!(&answer, Answer::Invalid(why) if why.contains(hint)), "{bytes:?} got {answer:?}");
         }
+        let of_a_node = [&hello[..], &request(Op::Peer(PeerOp::Room))].concat();
+        assert_eq!(first_answer(up.addr(node), &of_a_node), Answer::Denied(Denial::Forbidden));
         assert_eq!(up.request(node, "GET", "/healthz", None, "").status, 200);
     }
     assert_eq!([1, 2].map(|account| up.balance(account)), [100, 100]);

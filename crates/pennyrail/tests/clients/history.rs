@@ -22,9 +22,11 @@ fn forgetful() -> Up {
 
 fn wait_until_forgotten(up: &Up) {
     for node in 0..NODES {
-        eventually("the shards hold no history", || match server::local::ask(&up.addr(node).into(), Op::Status) {
-            Ok(Answer::Status(status)) => status.replicas.iter().all(|replica| replica.records == 0).then_some(()),
-            _ => None,
+        eventually("the shards hold no history", || {
+            match server::local::ask(&up.addr(node).into(), &up.credentials(), Op::Status) {
+                Ok(Answer::Status(status)) => status.replicas.iter().all(|replica| replica.records == 0).then_some(()),
+                _ => None,
+            }
         });
     }
 }

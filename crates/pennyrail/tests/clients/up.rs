@@ -25,6 +25,7 @@ pub struct Up {
     child: Child,
     /// From `cluster.json`.
     nodes: Vec<Value>,
+    pub token: String,
     agent: ureq::Agent,
 }
 
@@ -80,7 +81,7 @@ impl Up {
         });
         let child = spawn(&dir, base_port, shards, &settings);
         let agent = ureq::Agent::config_builder().http_status_as_error(false).proxy(None).build().into();
-        let mut up = Up { dir, base_port, settings, child, nodes: Vec::new(), agent };
+        let mut up = Up { dir, base_port, settings, child, nodes: Vec::new(), token: String::new(), agent };
         up.wait_until_serving();
         up
     }
@@ -121,6 +122,7 @@ impl Up {
     pub fn request(&self, node: usize, method: &str, path: &str, key: Option<&str>, body: &str) -> Answer {
         let url = format!("{}{path}", self.url(node));
         let mut request = ureq::http::Request::builder().method(method).uri(url);
+        request = request.header("Authorization", format!("Bearer {}", self.token));
         if let Some(key) = key {
             request = request.header("Idempotency-Key", key);
         }
@@ -170,7 +172,17 @@ impl Up {
     }
 
     pub fn run(&self, words: &str) -> Output {
-        Command::new(PROGRAM).args(words.split(' ')).env("PENNYRAIL_NODE", self.addr(0)).output().unwrap()
+        self.command(words).output().unwrap()
+    }
+
+    pub fn command(&self, words: &str) -> Command {
+        let mut command = Command::new(PROGRAM);
+        command.args(words.split(' ')).env("PENNYRAIL_NODE", self.addr(0)).env("PENNYRAIL_TOKEN", &self.token);
+        command
+    }
+
+    pub fn credentials(&self) -> client::Credentials {
+        client::Credentials::new(&self.token)
     }
 
     /// Runs a command that must succeed.
@@ -187,6 +199,7 @@ impl Up {
             serde_json::from_slice(&fs::read(self.dir.path().join("cluster.json")).ok()?).ok()
         });
         self.nodes = cluster["nodes"].as_array().unwrap().clone();
+        self.token = cluster["token"].as_str().unwrap().into();
     }
 
     fn stop(&mut self) {

@@ -50,6 +50,7 @@ fn an_analyst_sees_each_entry_once_and_gets_every_balance() {
         archive: None,
         retry_window: None,
         drill: false,
+        tls: false,
     };
     let mut cluster = Cluster::start(&plan).unwrap();
     cluster.wait_until_serving(PATIENCE).unwrap();
@@ -67,7 +68,7 @@ fn an_analyst_sees_each_entry_once_and_gets_every_balance() {
     let seen = query(&archive);
     let ids: Vec<_> = seen.iter().map(|account| account.id).collect();
     let (accounts, totals) = tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let client = Client::new(vec![cluster.nodes[0].addr.clone()]).with_timeout(PATIENCE);
+        let client = Client::new(vec![cluster.nodes[0].addr.clone()], cluster.admin.clone()).with_timeout(PATIENCE);
         (client.account_batch(&ids).await, client.audit().await.unwrap())
     });
     assert!(seen.len() > 2_000, "{} accounts", seen.len());

@@ -26,7 +26,11 @@ fn drill(dir: &Path, arguments: &str) -> Command {
 
 /// Runs a command that writes `report.json`, and gives that if it exits as `passes` says.
 fn report(dir: &Path, arguments: &str, passes: bool) -> Value {
-    let output = drill(dir, &format!("{arguments} --report report.json")).output().unwrap();
+    report_of(dir, drill(dir, arguments), passes)
+}
+
+fn report_of(dir: &Path, mut command: Command, passes: bool) -> Value {
+    let output = command.args(["--report", "report.json"]).output().unwrap();
     let said = String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned();
     assert_eq!(output.status.success(), passes, "{said}");
     serde_json::from_slice(&fs::read(dir.join("report.json")).unwrap()).expect(&said)
@@ -59,7 +63,7 @@ fn a_missed_event_or_an_unmet_expectation_fails_the_drill() {
 }
 
 #[test]
-fn two_parts_drive_a_running_cluster_and_are_judged_together() {
+fn two_parts_drive_a_secured_cluster_and_are_judged_together() {
     let temporary = tempfile::tempdir().unwrap();
     let dir = temporary.path();
     fs::write(dir.join("short.toml"), SHORT.replace("duration = 12", "duration = 7")).unwrap();
@@ -72,11 +76,19 @@ fn two_parts_drive_a_running_cluster_and_are_judged_together() {
         archive: None,
         retry_window: None,
         drill: true,
+        tls: true,
     };
     let mut cluster = Cluster::start(&plan).unwrap();
     cluster.wait_until_serving(Duration::from_secs(30)).unwrap();
     let urls: Vec<_> = cluster.nodes.iter().map(|node| node.http.as_str()).collect();
     let scenario = format!("short.toml --nodes {}", urls.join(","));
+
+    let (token, ca) = (cluster.admin.secret().reveal(), cluster.authority.ca());
+    let drill = |dir, arguments: &str| {
+        let mut command = drill(dir, arguments);
+        command.env("PENNYRAIL_TOKEN", token).env("PENNYRAIL_CA", &ca);
+        command
+    };
 
     let prepare = || drill(dir, &format!("prepare {scenario}")).output().unwrap();
     assert!(prepare().status.success());
@@ -90,7 +102,7 @@ fn two_parts_drive_a_running_cluster_and_are_judged_together() {
 
     let alone = drill(dir, "judge 1 --clock-error 5ms").output().unwrap();
     assert!(String::from_utf8_lossy(&alone.stderr).contains("the run had 2 parts"));
-    let report = report(dir, "judge 1 2 --clock-error 5ms", true);
+    let report = report_of(dir, drill(dir, "judge 1 2 --clock-error 5ms"), true);
     assert!((2_500..3_100).contains(&report["offered"].as_u64().unwrap()), "{report}");
     cluster.destroy().unwrap();
 }

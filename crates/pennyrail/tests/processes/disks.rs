@@ -42,8 +42,10 @@ fn a_folder_of_another_cluster_is_refused() {
     theirs.pay(2);
     theirs.cluster.nodes[0].kill();
 
-    // It asks to join us from where it is.
+    // It asks to join us from where it is, and has even been given our credentials.
     let mut command = theirs.cluster.nodes[0].command.clone();
+    let flag = command.iter().position(|word| word == "--credentials").unwrap();
+    command[flag + 1] = ours.cluster.authority.node().display().to_string();
     command.extend(["--join".into(), ours.cluster.nodes[0].addr.to_string()]);
     assert_fails(&run(&command[1..]), "another cluster");
     assert_eq!(ours.balance(), 0);
@@ -130,7 +132,7 @@ fn after_a_power_cut_that_a_voter_does_not_survive_it_waits_for_trust() {
     survivors.iter().for_each(|&node| bench.cluster.nodes[node].start().unwrap());
     assert!(!bench.is_readable());
 
-    let trust = run(["trust", "--node", bench.cluster.nodes[survivors[0]].addr.as_str()]);
+    let trust = bench.run(["trust", "--node", bench.cluster.nodes[survivors[0]].addr.as_str()]);
     assert!(trust.status.success(), "{trust:?}");
     bench.pay(1);
     assert_eq!(bench.balance(), 6);

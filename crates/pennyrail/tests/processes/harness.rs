@@ -27,6 +27,10 @@ pub struct Bench {
 
 impl Bench {
     pub fn start(nodes: usize) -> Bench {
+        Bench::start_with(nodes, false)
+    }
+
+    pub fn start_with(nodes: usize, tls: bool) -> Bench {
         let dir = tempfile::tempdir().unwrap();
         let plan = Plan {
             program: PROGRAM.into(),
@@ -37,13 +41,14 @@ impl Bench {
             archive: None,
             retry_window: None,
             drill: true,
+            tls,
         };
         let mut cluster = Cluster::start(&plan).unwrap();
         cluster.wait_until_serving(PATIENCE).unwrap();
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let client = runtime.block_on(async {
-            let client =
-                Client::new(cluster.nodes.iter().map(|node| node.addr.clone()).collect()).with_timeout(PATIENCE);
+            let seeds = cluster.nodes.iter().map(|node| node.addr.clone()).collect();
+            let client = Client::new(seeds, cluster.admin.clone()).with_timeout(PATIENCE);
             client.issue(currency(), 1_000_000_000.try_into().unwrap()).await.unwrap();
             client.open(wallet(), currency()).await.unwrap();
             client
@@ -77,6 +82,14 @@ impl Bench {
         node.kill();
         let script = format!("ulimit {limit}; exec \"$@\"");
         Running::spawn(Command::new("sh").args(["-c", &script, "sh"]).args(&node.command).stderr(Stdio::piped()))
+    }
+
+    /// Runs a command as the admin.
+    pub fn run(&self, args: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Output {
+        let ca = self.cluster.admin.tls().map(|_| ("PENNYRAIL_CA", self.cluster.authority.ca()));
+        let mut command = Command::new(PROGRAM);
+        command.env("PENNYRAIL_TOKEN", self.cluster.admin.secret().reveal()).envs(ca);
+        command.env("PENNYRAIL_NODE", self.cluster.nodes[0].addr.as_str()).args(args).output().unwrap()
     }
 
     pub fn leader(&mut self) -> usize {

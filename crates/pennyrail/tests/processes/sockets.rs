@@ -16,9 +16,9 @@ fn connect(bench: &Bench) -> TcpStream {
     socket
 }
 
-fn hello() -> Vec<u8> {
+fn hello(bench: &Bench) -> Vec<u8> {
     let mut bytes = Vec::new();
-    wire::encode(&Hello::Client, &mut bytes);
+    wire::encode(&Hello::Client(bench.cluster.admin.secret().clone()), &mut bytes);
     bytes
 }
 
@@ -50,8 +50,8 @@ fn a_bad_frame_is_told_what_is_wrong_and_closed() {
     for (bytes, advice) in [
         (b"GET / HTTP/1.1\r\n\r\n".to_vec(), "HTTP port"),
         (vec![2, 0, 0, 0, 200, 0], "version 200"),
-        ([hello(), vec![1, 0, 16, 0]].concat(), "over the limit of 1048576"),
-        ([hello(), vec![3, 0, 0, 0, wire::VERSION, 255, 255]].concat(), "not a Pennyrail message"),
+        ([hello(&bench), vec![1, 0, 16, 0]].concat(), "over the limit of 1048576"),
+        ([hello(&bench), vec![3, 0, 0, 0, wire::VERSION, 255, 255]].concat(), "not a Pennyrail message"),
     ] {
         let mut socket = connect(&bench);
         socket.write_all(&bytes).unwrap();
@@ -67,7 +67,7 @@ fn frames_may_arrive_in_any_pieces_and_be_larger_than_a_turn() {
     let bench = Bench::start(1);
     let mut socket = connect(&bench);
     let op = Op::Read(7.into());
-    for byte in [hello(), frame(1..3, &op)].concat() {
+    for byte in [hello(&bench), frame(1..3, &op)].concat() {
         socket.write_all(&[byte]).unwrap();
     }
     socket.write_all(&[frame(3..30_000, &op), frame(30_000..30_001, &op)].concat()).unwrap();
@@ -80,7 +80,7 @@ fn frames_may_arrive_in_any_pieces_and_be_larger_than_a_turn() {
 fn a_client_that_floods_and_never_reads_is_closed() {
     let bench = Bench::start(1);
     let mut socket = connect(&bench);
-    socket.write_all(&hello()).unwrap();
+    socket.write_all(&hello(&bench)).unwrap();
     let flood = frame(1..100_000, &Op::Status);
     let flooder = std::thread::spawn(move || (0..200).try_for_each(|_| socket.write_all(&flood)));
     bench.pay(10);

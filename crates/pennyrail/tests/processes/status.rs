@@ -8,14 +8,14 @@ use serde_json::{Value, json};
 use server::drill::{Faults, Nodes};
 use wire::{Hold, Stage};
 
-use crate::harness::{Bench, PATIENCE, currency, eventually, run};
+use crate::harness::{Bench, PATIENCE, currency, eventually};
 
 const ALERTS: &str = include_str!("../../../../docs/alerts.yml");
 
 /// The last node is the one that these tests keep up.
 fn status(bench: &Bench, flags: &[&str]) -> (bool, String) {
     let node = bench.cluster.nodes.last().unwrap().addr.as_str();
-    let output = run(["status", "--node", node].iter().chain(flags));
+    let output = bench.run(["status", "--node", node].iter().chain(flags));
     (output.status.success(), String::from_utf8(output.stdout).unwrap())
 }
 
@@ -36,7 +36,8 @@ fn expect(bench: &Bench, codes: &[&str]) -> Value {
 fn get(bench: &Bench, node: usize, path: &str) -> String {
     let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
     let url = format!("{}{path}", bench.cluster.nodes[node].http);
-    agent.get(url).call().unwrap().body_mut().read_to_string().unwrap()
+    let bearer = format!("Bearer {}", bench.cluster.admin.secret().reveal());
+    agent.get(url).header("Authorization", bearer).call().unwrap().body_mut().read_to_string().unwrap()
 }
 
 /// The sum, over the whole cluster, of the series that start so.
@@ -87,7 +88,7 @@ fn it_asks_for_trust_after_a_power_cut_and_trust_helps() {
     let stranded = expect(&bench, &["needs_trust", "node_down"]);
     assert!(stranded["findings"][0]["advice"].as_str().unwrap().contains("`pennyrail trust`"));
     eventually(|| {
-        run(["trust", "--timeout", "1s", "--node", bench.cluster.nodes[2].addr.as_str()]);
+        bench.run(["trust", "--timeout", "1s", "--node", bench.cluster.nodes[2].addr.as_str()]);
         bench.is_readable().then_some(())
     });
     expect(&bench, &["node_down", "short_of_replicas"]);

@@ -13,13 +13,21 @@ use server::DataFolder;
 
 use crate::harness::{PROGRAM, Running, assert_fails, eventually, run};
 
+/// Each node's entry gets the token too.
 fn up(dir: &Path, args: &[&str]) -> (Running, Vec<Value>) {
     let mut up = Running::spawn(Command::new(PROGRAM).args(["up", "--data"]).arg(dir).args(args));
     let text = eventually(|| {
         assert_eq!(up.0.try_wait().unwrap(), None);
         fs::read(dir.join("cluster.json")).ok()
     });
-    (up, serde_json::from_slice::<Value>(&text).unwrap()["nodes"].as_array().unwrap().clone())
+    let cluster: Value = serde_json::from_slice(&text).unwrap();
+    let mut nodes = cluster["nodes"].as_array().unwrap().clone();
+    nodes.iter_mut().for_each(|node| node["token"] = cluster["token"].clone());
+    (up, nodes)
+}
+
+fn token(node: &Value) -> &str {
+    node["token"].as_str().unwrap()
 }
 
 fn url(node: &Value, path: &str) -> String {
@@ -28,7 +36,7 @@ fn url(node: &Value, path: &str) -> String {
 
 fn get(node: &Value, path: &str) -> Result<Value, ureq::Error> {
     let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
-    agent.get(url(node, path)).call()?.body_mut().read_json()
+    agent.get(url(node, path)).header("Authorization", format!("Bearer {}", token(node))).call()?.body_mut().read_json()
 }
 
 fn is_listening(node: &Value) -> bool {
@@ -46,7 +54,9 @@ fn it_starts_stops_and_starts_again_without_its_first_folder() {
     let base_port = free_ports(8).to_string();
     let (mut first, nodes) =
         up(dir.path(), &["--nodes", "4", "--shards", "3", "--no-autoscale", "--base-port", &base_port]);
-    let opened = run(["currency", "PNY", "500", "--json", "--node", nodes[1]["addr"].as_str().unwrap()]);
+    let issue = ["currency", "PNY", "500", "--json", "--node", nodes[1]["addr"].as_str().unwrap()];
+    assert_fails(&run(issue), "PENNYRAIL_TOKEN");
+    let opened = Command::new(PROGRAM).args(issue).env("PENNYRAIL_TOKEN", token(&nodes[1])).output().unwrap();
     let currency: Value = serde_json::from_slice(&opened.stdout).unwrap();
     let reserve = format!("/v1/accounts/{}", currency["reserve"].as_str().unwrap());
     assert_eq!(get(&nodes[2], "/v1/shards").unwrap()["shards"].as_array().unwrap().len(), 3);

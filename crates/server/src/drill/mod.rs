@@ -1,6 +1,7 @@
 //! What a drill can do to a node that was started with `--drill`. Any other node has none of it.
 //!
-//! The controls are on the HTTP port, which the faults never cut. They last until they are replaced or the process ends.
+//! The controls are on the HTTP port, which the faults never cut, and need an admin's token. They last until they are
+//! replaced or the process ends.
 //!
 //! | request | |
 //! | --- | --- |

@@ -6,10 +6,11 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result};
-use serde::Serialize;
+use access::Credentials;
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use serde_json::Deserializer;
 use socket2::{SockRef, TcpKeepalive};
-use ureq::Agent;
 use wire::{Hold, NodeStatus};
 
 use super::{Faults, Noted};
@@ -23,16 +24,15 @@ const PROBES: TcpKeepalive =
 
 #[derive(Clone, Debug)]
 pub struct Remote {
-    agent: Agent,
+    /// As `host:port`.
     http: String,
+    credentials: Credentials,
 }
 
 impl Remote {
-    /// `http` is like `http://127.0.0.1:7101`.
-    pub fn new(http: &str) -> Remote {
-        // A kept connection would fail the first call after each restart of the node.
-        let config = Agent::config_builder().proxy(None).max_idle_connections(0).timeout_global(Some(TIMEOUT));
-        Remote { agent: config.build().into(), http: http.into() }
+    /// `http` is like `http://127.0.0.1:7101`. Whether it is TLS goes by the credentials, which must be an admin's.
+    pub fn new(http: &str, credentials: Credentials) -> Remote {
+        Remote { http: http.rsplit("://").next().unwrap_or(http).trim_end_matches('/').into(), credentials }
     }
 
     pub fn set_faults(&self, faults: &Faults) -> Result<()> {
@@ -44,28 +44,42 @@ impl Remote {
     }
 
     pub fn status(&self) -> Result<NodeStatus> {
-        Ok(self.agent.get(self.url("status")).call()?.body_mut().read_json()?)
+        let body = self.call("GET", "status", "", Some(TIMEOUT))?;
+        Ok(NodeStatus::deserialize(&mut Deserializer::from_reader(body))?)
     }
 
     /// Blocks for each note, and ends with the node's process or its machine.
     pub fn notes(&self) -> Result<impl Iterator<Item = Noted> + Send + use<>> {
-        // `ureq` does not expose its socket. In HTTP/1.0 the body is simply all that follows the head.
-        let mut addrs = self.http.trim_start_matches("http://").to_socket_addrs()?;
-        let stream = addrs.find_map(|addr| TcpStream::connect_timeout(&addr, TIMEOUT).ok());
-        let mut stream = stream.with_context(|| format!("cannot connect to {}", self.http))?;
-        SockRef::from(&stream).set_tcp_keepalive(&PROBES)?;
-        stream.write_all(b"GET /drill/notes HTTP/1.0\r\n\r\n")?;
-        let mut lines = BufReader::new(stream);
-        lines.by_ref().lines().map_while(Result::ok).find(String::is_empty).context("the node did not answer")?;
-        Ok(serde_json::Deserializer::from_reader(lines).into_iter().map_while(Result::ok))
+        Ok(Deserializer::from_reader(self.call("GET", "notes", "", None)?).into_iter().map_while(Result::ok))
     }
 
     fn put(&self, control: &str, value: impl Serialize) -> Result<()> {
-        self.agent.put(self.url(control)).send_json(value)?;
-        Ok(())
+        self.call("PUT", control, &serde_json::to_string(&value)?, Some(TIMEOUT)).map(drop)
     }
 
-    fn url(&self, control: &str) -> String {
-        format!("{}/drill/{control}", self.http)
+    /// By hand, because HTTP libraries hide the socket that needs the probes. In HTTP/1.0 the body is simply all that
+    /// follows the head.
+    fn call(&self, method: &str, control: &str, body: &str, timeout: Option<Duration>) -> Result<impl Read + use<>> {
+        let socket = self.http.to_socket_addrs()?.find_map(|addr| TcpStream::connect_timeout(&addr, TIMEOUT).ok());
+        let socket = socket.with_context(|| format!("cannot connect to {}", self.http))?;
+        SockRef::from(&socket).set_tcp_keepalive(&PROBES)?;
+        socket.set_nodelay(true)?;
+        socket.set_read_timeout(timeout)?;
+        let (mut stream, token) = (self.credentials.wrap(socket)?, self.credentials.secret().reveal());
+        let head = format!(
+            "Authorization: Bearer {token}\r\nContent-Type: application/json\r\nContent-Length: {}",
+            body.len()
+        );
+        stream.write_all(format!("{method} /drill/{control} HTTP/1.0\r\n{head}\r\n\r\n{body}").as_bytes())?;
+
+        let (mut reader, mut status) = (BufReader::new(stream), String::new());
+        reader.read_line(&mut status)?;
+        ensure!(
+            status.contains(" 200 "),
+            "the node answered {:?}; check PENNYRAIL_TOKEN and PENNYRAIL_CA",
+            status.trim()
+        );
+        reader.by_ref().lines().map_while(Result::ok).find(String::is_empty).context("the node did not answer")?;
+        Ok(reader)
     }
 }

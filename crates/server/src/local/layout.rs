@@ -7,13 +7,14 @@ use std::{
     process::Command,
 };
 
+use access::Credentials;
 use anyhow::{Context, Result, ensure};
 use archive::Location;
 use serde::{Deserialize, Serialize};
 use wire::Addr;
 
 use super::{
-    ARCHIVE, Plan, Process,
+    ARCHIVE, Plan, Process, authority,
     ports::{self, Reservation},
 };
 
@@ -63,7 +64,8 @@ impl Layout {
         Ok(self)
     }
 
-    pub fn processes(&self, plan: &Plan, dir: &Path) -> Vec<Process> {
+    pub fn processes(&self, plan: &Plan, dir: &Path, own: &Credentials) -> Vec<Process> {
+        let scheme = if own.tls().is_some() { "https" } else { "http" };
         let port = |i: u16| self.base_port + 2 * (i - 1);
         let addr = |i| format!("127.0.0.1:{}", port(i));
         let memory = crate::memory_bytes() / u64::from(self.nodes);
@@ -77,13 +79,14 @@ impl Layout {
             flag("machine", name.clone());
             flag("listen", addr(i));
             flag("http", http.clone());
+            flag("credentials", authority(dir).node().display().to_string());
             flag("archive", self.archive(dir));
             plan.retry_window.iter().for_each(|window| flag("retry-window", format!("{}ms", window.as_millis())));
             flag("memory", memory.to_string());
             flag("cluster", format!("{:016x}", self.cluster));
             (1..=self.nodes).filter(|&seed| seed != i).take(4).for_each(|seed| flag("join", addr(seed)));
             command.extend(plan.drill.then(|| "--drill".into()));
-            Process::new(name, Addr::from(&addr(i)[..]), format!("http://{http}"), data, command)
+            Process::new(name, Addr::from(&addr(i)[..]), format!("{scheme}://{http}"), data, command, own.clone())
         };
         (1..=self.nodes).map(process).collect()
     }

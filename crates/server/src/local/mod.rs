@@ -7,11 +7,14 @@ mod survey;
 
 use std::{
     fs::{self, File},
-    path::PathBuf,
+    io::Write,
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
     thread,
     time::{Duration, Instant},
 };
 
+use access::{Authority, Credentials, Membership};
 use anyhow::{Result, bail, ensure};
 use layout::Layout;
 use ports::Reservation;
@@ -44,6 +47,8 @@ pub struct Plan {
     pub retry_window: Option<Duration>,
     /// Whether the nodes take a drill's controls.
     pub drill: bool,
+    /// Whether a new cluster gets certificates. Any has tokens.
+    pub tls: bool,
 }
 
 /// Dropping it kills the nodes, and so does the end of this process, however that comes.
@@ -51,6 +56,11 @@ pub struct Cluster {
     pub nodes: Vec<Process>,
     /// Whether this start founded it. It then has one shard, and does not scale by itself.
     pub founded: bool,
+    pub authority: Authority,
+    /// With the first token.
+    pub admin: Credentials,
+    /// The nodes' own, which nobody can revoke.
+    own: Credentials,
     dir: PathBuf,
     layout: Layout,
     _lock: File,
@@ -71,12 +81,28 @@ impl Cluster {
         let earlier = Layout::read(&dir)?;
         let (layout, ports) =
             earlier.clone().map_or_else(|| Layout::choose(plan), |layout| Ok((layout, Reservation::default())))?;
-        let mut nodes = layout.processes(plan, &dir);
+        let authority = authority(&dir);
+        authority.make_secrets()?;
+        if plan.tls && earlier.is_none() {
+            authority.certify(&[])?;
+        }
+        let (admin, own) = (authority.admin()?, Membership::read(&authority.node())?.credentials);
+        let mut nodes = layout.processes(plan, &dir, &own);
         if earlier.is_none() {
             layout.found(&dir, &nodes)?;
         }
         nodes.iter_mut().try_for_each(Process::start)?;
-        Ok(Cluster { nodes, founded: earlier.is_none(), dir, layout, _lock: lock, _ports: ports })
+        Ok(Cluster {
+            nodes,
+            founded: earlier.is_none(),
+            authority,
+            admin,
+            own,
+            dir,
+            layout,
+            _lock: lock,
+            _ports: ports,
+        })
     }
 
     pub fn base_port(&self) -> u16 {
@@ -91,11 +117,13 @@ impl Cluster {
                 "name": name, "addr": addr, "http": http, "pid": node.pid(), "data": data, "log": log, "command": command
             })
         };
-        let directory = json!({ "token": null, "nodes": self.nodes.iter().map(describe).collect::<Vec<_>>() });
+        let token = self.admin.secret().reveal();
+        let directory = json!({ "token": token, "nodes": self.nodes.iter().map(describe).collect::<Vec<_>>() });
         let path = self.dir.join(DIRECTORY);
         // A script that waits for the file must never read half of it.
         let draft = path.with_extension("new");
-        fs::write(&draft, format!("{directory:#}\n"))?;
+        let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+        writeln!(file, "{directory:#}")?;
         fs::rename(draft, &path)?;
         Ok(path)
     }
@@ -103,7 +131,7 @@ impl Cluster {
     /// Of the running nodes that answer.
     pub fn statuses(&self) -> Vec<NodeStatus> {
         let running = self.nodes.iter().filter(|node| node.pid().is_some());
-        running.filter_map(|node| survey::status(&node.addr)).collect()
+        running.filter_map(|node| survey::status(&node.addr, &self.own)).collect()
     }
 
     /// Waits until every running node has joined, and every key has a leader with all of its voters and no handoff.
@@ -125,7 +153,7 @@ impl Cluster {
                 let widest = shards.iter().filter(|shard| Some(shard.marker.prefix.depth()) == depth);
                 let mut answer = None;
                 for shard in widest.take(count - have) {
-                    answer = ask(&shard.leader, Op::Split(shard.marker.prefix)).ok();
+                    answer = ask(&shard.leader, &cluster.own, Op::Split(shard.marker.prefix)).ok();
                 }
                 Err(NotReady(format!("no shard splits; the last answer was {answer:?}")))
             })?;
@@ -139,7 +167,7 @@ impl Cluster {
         self.wait(patience, |cluster| {
             let statuses = cluster.statuses();
             let Some(behind) = statuses.iter().find(|status| status.policy != policy) else { return Ok(()) };
-            taken = taken || matches!(ask(&behind.addr, Op::SetPolicy(policy)), Ok(Answer::Done));
+            taken = taken || matches!(ask(&behind.addr, &cluster.own, Op::SetPolicy(policy)), Ok(Answer::Done));
             Err(NotReady(format!("{} does not have the new policy", behind.name)))
         })
     }
@@ -176,6 +204,10 @@ impl Cluster {
             }
         }
     }
+}
+
+fn authority(dir: &Path) -> Authority {
+    Authority(dir.join("credentials"))
 }
 
 impl Drop for Cluster {

@@ -8,6 +8,7 @@ use std::{
     process::{Child, Command, Stdio},
 };
 
+use access::Credentials;
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
 use wire::Addr;
@@ -24,12 +25,21 @@ pub struct Process {
     pub log: PathBuf,
     /// Starts it, program first.
     pub command: Vec<String>,
+    /// The node's own, which nobody can revoke.
+    credentials: Credentials,
     child: Option<Child>,
 }
 
 impl Process {
-    pub(super) fn new(name: String, addr: Addr, http: String, data: PathBuf, command: Vec<String>) -> Process {
-        Process { name, addr, http, log: data.with_extension("log"), data, command, child: None }
+    pub(super) fn new(
+        name: String,
+        addr: Addr,
+        http: String,
+        data: PathBuf,
+        command: Vec<String>,
+        credentials: Credentials,
+    ) -> Process {
+        Process { name, addr, http, log: data.with_extension("log"), data, command, credentials, child: None }
     }
 
     /// None once it has been killed, or seen to have died.
@@ -38,7 +48,7 @@ impl Process {
     }
 
     pub fn remote(&self) -> Remote {
-        Remote::new(&self.http)
+        Remote::new(&self.http, self.credentials.clone())
     }
 
     /// Starts it unless it is running, and does not wait for it to serve.

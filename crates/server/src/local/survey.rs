@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use access::Credentials;
 use anyhow::{Context, Result, ensure};
 use ledger::{Key, Marker};
 use wire::{Addr, Answer, Hello, MAX_FRAME_BYTES, NodeStatus, Op, Request, Response, Role, Roster};
@@ -21,11 +22,12 @@ pub struct Shard {
 }
 
 /// Puts one request to one node, once. It follows no redirect.
-pub fn ask(node: &Addr, op: Op) -> Result<Answer> {
-    let mut socket = TcpStream::connect(node.as_str())?;
+pub fn ask(node: &Addr, credentials: &Credentials, op: Op) -> Result<Answer> {
+    let socket = TcpStream::connect(node.as_str())?;
     socket.set_read_timeout(Some(TIMEOUT))?;
-    let mut bytes = Vec::new();
-    wire::encode(&Hello::Client, &mut bytes);
+    socket.set_nodelay(true)?;
+    let (mut socket, mut bytes) = (credentials.wrap(socket)?, Vec::new());
+    wire::encode(&Hello::Client(credentials.secret().clone()), &mut bytes);
     wire::encode(&vec![Request { id: 1, relay: false, op }], &mut bytes);
     socket.write_all(&bytes)?;
     bytes.clear();
@@ -40,8 +42,8 @@ pub fn ask(node: &Addr, op: Op) -> Result<Answer> {
     }
 }
 
-pub fn status(node: &Addr) -> Option<NodeStatus> {
-    match ask(node, Op::Status) {
+pub fn status(node: &Addr, credentials: &Credentials) -> Option<NodeStatus> {
+    match ask(node, credentials, Op::Status) {
         Ok(Answer::Status(status)) => Some(*status),
         _ => None,
     }

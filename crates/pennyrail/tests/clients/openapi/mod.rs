@@ -24,6 +24,7 @@ fn schemathesis_finds_no_fault() {
         "all",
     ]);
     schemathesis.arg(format!("{}/openapi.json", up.url(0))).current_dir(up.path(""));
+    schemathesis.env("PENNYRAIL_TOKEN", &up.token);
     schemathesis.env("SCHEMATHESIS_HOOKS", format!("{HERE}/hooks.py"));
     assert!(schemathesis.status().unwrap().success());
     up.says("audit");

@@ -1,0 +1,112 @@
+//! The folder that holds all of a cluster's secrets.
+//!
+//! | file | goes to |
+//! | --- | --- |
+//! | `admin.token` | the operator |
+//! | `ca.pem` | every client |
+//! | `ca.key` | nobody: it is needed only to sign again |
+//! | `node/` | every node, and nobody else |
+
+use std::{
+    fs::{self, DirBuilder, File},
+    io::Write,
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
+};
+
+use crate::{Credentials, fingerprint, new_secret, tls::NODE_NAME};
+
+const ADMIN_TOKEN: &str = "admin.token";
+const CA_KEY: &str = "ca.key";
+pub(crate) const CA: &str = "ca.pem";
+
+pub(crate) const SECRET: &str = "secret";
+pub(crate) const ADMIN_FINGERPRINT: &str = "admin.sha256";
+pub(crate) const CERTIFICATE: &str = "node.pem";
+pub(crate) const KEY: &str = "node.key";
+
+pub struct Authority(pub PathBuf);
+
+impl Authority {
+    /// Makes the nodes' secret and the first token, unless they have been made.
+    pub fn make_secrets(&self) -> Result<()> {
+        let node = self.node();
+        let made = DirBuilder::new().recursive(true).mode(0o700).create(&node);
+        made.with_context(|| format!("cannot make {}", node.display()))?;
+        if !node.join(SECRET).exists() {
+            let token = new_secret();
+            write(&self.admin_token(), token.reveal())?;
+            write(&node.join(ADMIN_FINGERPRINT), &hex::encode(fingerprint(&token).0))?;
+            write(&node.join(SECRET), new_secret().reveal())?;
+        }
+        Ok(())
+    }
+
+    /// Gives the nodes a new certificate, from the same authority as any earlier one. HTTPS clients may reach them
+    /// by any of `hosts`.
+    pub fn certify(&self, hosts: &[String]) -> Result<()> {
+        let names = [NODE_NAME, "localhost", "127.0.0.1"].map(String::from);
+        let mut node =
+            CertificateParams::new([&names, hosts].concat()).context("a host is a DNS name or an address")?;
+        node.distinguished_name.push(DnType::CommonName, NODE_NAME);
+        node.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        node.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        node.use_authority_key_identifier_extension = true;
+        let key = KeyPair::generate()?;
+        let certificate = node.signed_by(&key, &self.issuer()?)?;
+        write(&self.node().join(CA), &read(&self.ca())?)?;
+        write(&self.node().join(KEY), &key.serialize_pem())?;
+        write(&self.node().join(CERTIFICATE), &certificate.pem())
+    }
+
+    /// What `pennyrail node --credentials` takes.
+    pub fn node(&self) -> PathBuf {
+        self.0.join("node")
+    }
+
+    pub fn admin_token(&self) -> PathBuf {
+        self.0.join(ADMIN_TOKEN)
+    }
+
+    pub fn ca(&self) -> PathBuf {
+        self.0.join(CA)
+    }
+
+    pub fn admin(&self) -> Result<Credentials> {
+        let credentials = Credentials::new(&read(&self.admin_token())?);
+        if self.ca().exists() { credentials.trusting(&read(&self.ca())?) } else { Ok(credentials) }
+    }
+
+    fn issuer(&self) -> Result<Issuer<'static, KeyPair>> {
+        let mut ca = CertificateParams::default();
+        ca.distinguished_name.push(DnType::CommonName, "Pennyrail cluster");
+        ca.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        ca.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        if !self.ca().exists() {
+            let key = KeyPair::generate()?;
+            write(&self.0.join(CA_KEY), &key.serialize_pem())?;
+            write(&self.ca(), &ca.self_signed(&key)?.pem())?;
+        }
+        Ok(Issuer::new(ca, KeyPair::from_pem(&read(&self.0.join(CA_KEY))?)?))
+    }
+}
+
+pub(crate) fn read(path: &Path) -> Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// For its owner's eyes only, and durably.
+fn write(path: &Path, text: &str) -> Result<()> {
+    let write = || {
+        let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path)?;
+        writeln!(file, "{}", text.trim_end())?;
+        file.sync_all()?;
+        path.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}

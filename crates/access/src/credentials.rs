@@ -1,0 +1,85 @@
+//! What a client needs to get in: a token, and for TLS the certificate of the cluster's authority.
+
+use std::{
+    env,
+    io::{self, Read, Write},
+    net::TcpStream,
+    path::Path,
+    sync::Arc,
+};
+
+use anyhow::{Context, Result};
+use rustls::{ClientConfig, ClientConnection, StreamOwned};
+use serde::{Deserialize, Serialize};
+use wire::Secret;
+
+use crate::{authority::read, tls};
+
+/// The default has no token, and speaks in the clear.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(try_from = "Written", into = "Written")]
+pub struct Credentials {
+    secret: Secret,
+    ca: Option<(Arc<str>, Arc<ClientConfig>)>,
+}
+
+/// A blocking connection, with or without TLS.
+pub trait Stream: Read + Write + Send {}
+
+impl<T: Read + Write + Send> Stream for T {}
+
+impl Credentials {
+    pub fn new(token: &str) -> Credentials {
+        Credentials { secret: token.into(), ca: None }
+    }
+
+    /// The token in `PENNYRAIL_TOKEN`, and TLS if `PENNYRAIL_CA` names a `ca.pem`.
+    pub fn from_env() -> Result<Credentials> {
+        let credentials = Credentials::new(&env::var("PENNYRAIL_TOKEN").unwrap_or_default());
+        let Some(path) = env::var_os("PENNYRAIL_CA").filter(|path| !path.is_empty()) else { return Ok(credentials) };
+        read(Path::new(&path)).and_then(|pem| credentials.trusting(&pem)).context("PENNYRAIL_CA must name a ca.pem")
+    }
+
+    /// Speaks TLS, and only to the nodes of the cluster whose `ca.pem` has this text.
+    pub fn trusting(self, pem: &str) -> Result<Credentials> {
+        let config = tls::client(tls::roots(pem)?).with_no_client_auth();
+        Ok(Credentials { ca: Some((pem.into(), Arc::new(config))), ..self })
+    }
+
+    pub fn with_token(&self, token: &str) -> Credentials {
+        Credentials { secret: token.into(), ca: self.ca.clone() }
+    }
+
+    pub fn secret(&self) -> &Secret {
+        &self.secret
+    }
+
+    pub fn tls(&self) -> Option<&Arc<ClientConfig>> {
+        self.ca.as_ref().map(|(_, config)| config)
+    }
+
+    /// The handshake happens with the first read or write.
+    pub fn wrap(&self, socket: TcpStream) -> io::Result<Box<dyn Stream>> {
+        let Some(config) = self.tls() else { return Ok(Box::new(socket)) };
+        let connection = ClientConnection::new(config.clone(), tls::node_name()).map_err(io::Error::other)?;
+        Ok(Box::new(StreamOwned::new(connection, socket)))
+    }
+}
+
+/// For a pipe to another process.
+#[derive(Serialize, Deserialize)]
+struct Written(Secret, Option<Arc<str>>);
+
+impl From<Credentials> for Written {
+    fn from(credentials: Credentials) -> Written {
+        Written(credentials.secret, credentials.ca.map(|(pem, _)| pem))
+    }
+}
+
+impl TryFrom<Written> for Credentials {
+    type Error = anyhow::Error;
+
+    fn try_from(Written(secret, pem): Written) -> Result<Credentials> {
+        pem.iter().try_fold(Credentials { secret, ca: None }, |credentials, pem| credentials.trusting(pem))
+    }
+}

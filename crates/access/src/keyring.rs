@@ -1,0 +1,130 @@
+//! The tokens as a node's two ports see them.
+//!
+//! **Invariant:** all connections with one token share one [`Pass`], and look at it for every request. So the token is
+//! hashed once for a connection, and yet a revocation reaches them all at once.
+
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc, RwLock,
+        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst},
+    },
+    time::Instant,
+};
+
+use wire::{Denial, Fingerprint, Grant, Op, Secret, Token};
+
+use crate::{Membership, fingerprint};
+
+const SECOND_NANOS: u64 = 1_000_000_000;
+
+pub struct Keyring {
+    /// Of the nodes' secret. With none, anybody may do anything.
+    nodes: Option<Fingerprint>,
+    unlimited: Arc<Pass>,
+    passes: RwLock<HashMap<Fingerprint, Arc<Pass>>>,
+    is_current: AtomicBool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    Denied(Denial),
+    /// The token is unknown, but this node has only just started, and may not have heard of it.
+    CannotTell,
+}
+
+impl Keyring {
+    pub fn new(membership: &Membership) -> Keyring {
+        Keyring {
+            nodes: membership.secret().map(fingerprint),
+            unlimited: Pass::new(Grant::unlimited("nodes")),
+            passes: RwLock::default(),
+            is_current: AtomicBool::new(false),
+        }
+    }
+
+    pub fn learn<'a>(&self, tokens: impl Iterator<Item = &'a Token>, is_current: bool) {
+        let mut passes = self.passes.write().expect("no holder panics");
+        for token in tokens {
+            let pass = passes.entry(token.fingerprint).or_insert_with(|| Pass::new(token.grant.clone()));
+            pass.revoked.fetch_or(token.revoked, SeqCst);
+        }
+        self.is_current.store(is_current, SeqCst);
+    }
+
+    pub fn is_a_nodes(&self, secret: &Secret) -> bool {
+        self.nodes.is_none_or(|nodes| nodes == fingerprint(secret))
+    }
+
+    /// Lets one connection in.
+    pub fn admit(&self, secret: &Secret) -> Result<Visit, Refusal> {
+        let passes = self.passes.read().expect("no holder panics");
+        let pass = match passes.get(&fingerprint(secret)) {
+            Some(pass) => pass,
+            None if self.is_a_nodes(secret) => &self.unlimited,
+            None if secret.reveal().is_empty() => return Err(Refusal::Denied(Denial::NoToken)),
+            None if self.is_current.load(SeqCst) => return Err(Refusal::Denied(Denial::UnknownToken)),
+            None => return Err(Refusal::CannotTell),
+        };
+        let (others, visit) = (pass.connections.fetch_add(1, SeqCst), Visit(pass.clone()));
+        if pass.is_revoked() {
+            Err(Refusal::Denied(Denial::Revoked))
+        } else if others >= pass.grant.connections {
+            Err(Refusal::Denied(Denial::TooManyConnections))
+        } else {
+            Ok(visit)
+        }
+    }
+}
+
+/// One token at one node.
+pub struct Pass {
+    pub grant: Grant,
+    revoked: AtomicBool,
+    connections: AtomicU32,
+    made: Instant,
+    /// Nanoseconds from `made` until all its requests so far are paid for, at its rate.
+    paid_until: AtomicU64,
+}
+
+impl Pass {
+    fn new(grant: Grant) -> Arc<Pass> {
+        let (revoked, connections, paid_until) = Default::default();
+        Arc::new(Pass { grant, revoked, connections, made: Instant::now(), paid_until })
+    }
+
+    pub fn is_revoked(&self) -> bool {
+        self.revoked.load(SeqCst)
+    }
+
+    pub fn permit(&self, op: &Op) -> Result<(), Denial> {
+        match (self.is_revoked(), self.grant.allows(op)) {
+            (true, _) => Err(Denial::Revoked),
+            (false, false) => Err(Denial::Forbidden),
+            (false, true) => Ok(()),
+        }
+    }
+
+    /// Counts requests against the token's rate. They may run a second ahead of it, and the last of them further.
+    pub fn spend(&self, requests: u32) -> Result<(), Denial> {
+        let Some(rate) = self.grant.rate else { return Ok(()) };
+        let (now, cost) = (self.made.elapsed().as_nanos() as u64, SECOND_NANOS * u64::from(requests) / u64::from(rate));
+        let spend = |until: u64| (until < now + SECOND_NANOS).then(|| until.max(now) + cost);
+        self.paid_until.fetch_update(SeqCst, SeqCst, spend).map(drop).map_err(|_| Denial::TooFast)
+    }
+}
+
+/// Counts against a token's connections until it is dropped.
+pub struct Visit(Arc<Pass>);
+
+impl Visit {
+    pub fn pass(&self) -> &Arc<Pass> {
+        &self.0
+    }
+}
+
+impl Drop for Visit {
+    fn drop(&mut self) {
+        self.0.connections.fetch_sub(1, SeqCst);
+    }
+}

@@ -1,0 +1,22 @@
+//! Who may come in. `docs/security.md` has the threat model.
+//!
+//! | module | |
+//! | --- | --- |
+//! | `authority` | makes a cluster's secrets and certificates |
+//! | `membership`, `credentials` | what a node shows, and what a client shows |
+//! | `keyring` | checks a token, and holds its caller to its grant |
+//! | `tls` | encryption, for any kind of socket |
+
+mod authority;
+mod credentials;
+mod keyring;
+mod membership;
+mod secret;
+mod tls;
+
+pub use authority::Authority;
+pub use credentials::{Credentials, Stream};
+pub use keyring::{Keyring, Pass, Refusal, Visit};
+pub use membership::{Membership, ServerConfigs};
+pub use secret::{fingerprint, new_secret};
+pub use tls::{Tls, node_name};

@@ -1,0 +1,17 @@
+//! Making secrets, and hashing them.
+
+use aws_lc_rs::digest::{SHA256, digest};
+use wire::{Fingerprint, Secret};
+
+/// 256 random bits, behind a prefix that a scanner for leaked secrets can look for.
+pub fn new_secret() -> Secret {
+    let mut bits = [0; 32];
+    aws_lc_rs::rand::fill(&mut bits).expect("the system has random numbers");
+    format!("pny_{}", hex::encode(bits)).as_str().into()
+}
+
+/// A secret is too long to guess, so the hash need be neither slow nor salted. And since only hashes are ever
+/// compared, the time that a comparison takes says nothing about the secret.
+pub fn fingerprint(secret: &Secret) -> Fingerprint {
+    Fingerprint(digest(&SHA256, secret.reveal().as_bytes()).as_ref().try_into().expect("SHA-256 has 32 bytes"))
+}

@@ -1,0 +1,65 @@
+//! Making and revoking tokens.
+//!
+//! **Invariant:** a change succeeds only once a majority of some shard's voters have it on disk. That is where a payment
+//! is, so it survives whatever a payment survives. Nodes pass it on among themselves from there.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use wire::{Addr, Grant, Route, Secret, Token, Unavailable};
+
+use crate::{
+    Ask, Client, Error, Reply, Unknown,
+    client::{ask, ask_all},
+};
+
+/// How long a dead node holds up a change.
+const CONFIRM_WITHIN: Duration = Duration::from_secs(2);
+
+/// A change to a token, and how far it has got.
+#[derive(Clone, Debug)]
+pub struct Spread {
+    pub token: Arc<Token>,
+    /// It is in force on every other node.
+    pub unconfirmed: Vec<Addr>,
+}
+
+impl Client {
+    /// Revoked ones too.
+    pub async fn tokens(&self) -> Result<Vec<Arc<Token>>, Error> {
+        ask!(self, Ask::Tokens, Reply::Tokens)
+    }
+
+    /// The secret is made here, and the cluster is told only its fingerprint.
+    pub async fn make_token(&self, grant: Grant) -> Result<(Secret, Spread), Error> {
+        grant.validate().map_err(|problem| Error::Invalid(problem.into()))?;
+        let secret = access::new_secret();
+        let token = Token { fingerprint: access::fingerprint(&secret), grant, revoked: false };
+        Ok((secret, self.spread(token).await?))
+    }
+
+    /// None if there is no token with this [`id`](wire::Fingerprint::id). It is safe to repeat.
+    pub async fn revoke_token(&self, id: u64) -> Result<Option<Spread>, Error> {
+        let tokens = self.tokens().await?;
+        let Some(token) = tokens.iter().find(|token| token.fingerprint.id() == id) else { return Ok(None) };
+        self.spread(Token { revoked: true, ..Token::clone(token) }).await.map(Some)
+    }
+
+    async fn spread(&self, token: Token) -> Result<Spread, Error> {
+        let (token, routes) = (Arc::new(token), self.routes(None).await?);
+        let members = routes.iter().flat_map(|route| route.roster.members()).map(|member| member.addr.clone());
+        let nodes: BTreeSet<Addr> = self.status(None).await?.nodes.into_iter().chain(members).collect();
+        let asks = nodes.iter().map(|node| Ask::PutToken(node.clone(), token.clone()));
+        let answers = ask_all!(self.with_timeout(CONFIRM_WITHIN), asks, Reply::TokenPut);
+        let failures = nodes.into_iter().zip(answers).filter_map(|(node, answer)| Some((node, answer.err()?)));
+        let (unconfirmed, errors): (Vec<_>, Vec<_>) = failures.unzip();
+
+        let has_majority = |route: &Arc<Route>| {
+            let voters = &route.roster.voters;
+            2 * voters.iter().filter(|voter| !unconfirmed.contains(&voter.addr)).count() > voters.len()
+        };
+        if routes.iter().any(has_majority) {
+            return Ok(Spread { token, unconfirmed });
+        }
+        Err(errors.into_iter().next().unwrap_or(Unknown::Unavailable(Unavailable::NoOwner).into()))
+    }
+}

@@ -1,0 +1,141 @@
+//! Making, listing and revoking tokens.
+
+use axum::{Json, extract::State, http::StatusCode};
+use client::{Client, Spread};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+use wire::{Grant, Scope};
+
+use crate::{Body, Problem, Segment, parse, problem::MEDIA_TYPE};
+
+pub const DEFAULT_CONNECTIONS: u32 = 1_000;
+pub const DEFAULT_RATE: u32 = 10_000;
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewToken {
+    #[schema(min_length = 1, max_length = 64, example = "gate-17")]
+    pub name: String,
+    /// Any of `read`, `pay`, `reserve` and `admin`.
+    #[schema(value_type = Vec<String>, min_items = 1, example = json!(["pay"]))]
+    pub scopes: Vec<Scope>,
+    /// The only accounts that it may pay from. Without this, any.
+    #[schema(min_items = 1, max_items = 100)]
+    pub payers: Option<Vec<String>>,
+    /// Open at once, at each node.
+    #[schema(minimum = 1, maximum = 4294967295u32, default = 1000)]
+    pub connections: Option<u32>,
+    /// Requests a second, at each node.
+    #[schema(minimum = 1, maximum = 4294967295u32, default = 10000)]
+    pub rate: Option<u32>,
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Token {
+    /// Names it, and is no secret.
+    pub id: String,
+    pub name: String,
+    pub scopes: Vec<String>,
+    pub payers: Option<Vec<String>>,
+    pub connections: u32,
+    pub rate: Option<u32>,
+    pub revoked: bool,
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Tokens {
+    pub tokens: Vec<Token>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct TokenChange {
+    #[serde(flatten)]
+    pub about: Token,
+    /// The secret of a token that has just been made. It cannot be shown again.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub token: Option<String>,
+    /// The change is in force on every node but these, which learn it when they next hear from another.
+    pub unconfirmed: Vec<String>,
+}
+
+impl From<&wire::Token> for Token {
+    fn from(&wire::Token { fingerprint, ref grant, revoked }: &wire::Token) -> Token {
+        Token {
+            id: format!("{:016x}", fingerprint.id()),
+            name: grant.name.clone(),
+            scopes: grant.scopes.iter().map(Scope::to_string).collect(),
+            payers: grant.payers.as_ref().map(|payers| payers.iter().map(ToString::to_string).collect()),
+            connections: grant.connections,
+            rate: grant.rate,
+            revoked,
+        }
+    }
+}
+
+impl From<Spread> for TokenChange {
+    fn from(Spread { token, unconfirmed }: Spread) -> TokenChange {
+        let unconfirmed = unconfirmed.iter().map(ToString::to_string).collect();
+        TokenChange { about: token.as_ref().into(), token: None, unconfirmed }
+    }
+}
+
+pub async fn make(client: &Client, new: NewToken) -> Result<TokenChange, Problem> {
+    let payers = new.payers.map(|payers| payers.iter().map(|id| parse::text("payers", id)).collect()).transpose()?;
+    let (connections, rate) = (new.connections.unwrap_or(DEFAULT_CONNECTIONS), new.rate.or(Some(DEFAULT_RATE)));
+    let grant = Grant { name: new.name, scopes: new.scopes.into_iter().collect(), payers, connections, rate };
+    let (secret, spread) = client.make_token(grant).await?;
+    Ok(TokenChange { token: Some(secret.reveal().into()), ..spread.into() })
+}
+
+pub async fn list(client: &Client) -> Result<Tokens, Problem> {
+    Ok(Tokens { tokens: client.tokens().await?.iter().map(|token| token.as_ref().into()).collect() })
+}
+
+/// The id is never repeated in an error, since somebody will give the secret by mistake.
+pub async fn revoke(client: &Client, id: &str) -> Result<TokenChange, Problem> {
+    let id = u64::from_str_radix(id, 16).map_err(|_| Problem::no_such_token())?;
+    Ok(client.revoke_token(id).await?.ok_or_else(Problem::no_such_token)?.into())
+}
+
+/// Make a token
+#[utoipa::path(
+    post, path = "/v1/tokens",
+    request_body = NewToken,
+    responses(
+        (status = 201, description = "Made, and as durable as a payment", body = TokenChange),
+        (status = "default", description = "An error", body = Problem, content_type = MEDIA_TYPE),
+    )
+)]
+pub(crate) async fn post_token(
+    State(client): State<Client>,
+    body: Body,
+) -> Result<(StatusCode, Json<TokenChange>), Problem> {
+    let new = parse::object(&body?, r#"{"name": "gate-17", "scopes": ["pay"]}"#)?;
+    Ok((StatusCode::CREATED, Json(make(&client, new).await?)))
+}
+
+/// List the tokens
+#[utoipa::path(
+    get, path = "/v1/tokens",
+    responses(
+        (status = 200, description = "Every token, without its secret", body = Tokens),
+        (status = "default", description = "An error", body = Problem, content_type = MEDIA_TYPE),
+    )
+)]
+pub(crate) async fn get_tokens(State(client): State<Client>) -> Result<Json<Tokens>, Problem> {
+    Ok(Json(list(&client).await?))
+}
+
+/// Revoke a token
+#[utoipa::path(
+    delete, path = "/v1/tokens/{id}",
+    params(("id" = String, Path, description = "The token's id, not its secret")),
+    responses(
+        (status = 200, description = "Revoked for good, open connections included", body = TokenChange),
+        (status = 404, description = "There is no such token", body = Problem, content_type = MEDIA_TYPE),
+        (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
+    )
+)]
+pub(crate) async fn delete_token(State(client): State<Client>, id: Segment) -> Result<Json<TokenChange>, Problem> {
+    Ok(Json(revoke(&client, &id?).await?))
+}

@@ -1,0 +1,119 @@
+//! The cluster's tokens. Every node keeps them all, in its log.
+//!
+//! **Invariant:** a token only moves forward, from unknown to valid to revoked. So what two nodes know can be merged
+//! in any order, and neither an old disk nor a late packet can bring a revoked token back.
+//!
+//! Every packet carries its sender's version, and a node that hears a greater one than its own asks for the sender's
+//! tokens. So a change travels with any traffic at all, and needs no leader and no majority.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use wire::{Addr, Answer, Fingerprint, PeerMessage, Response, Token, TokensVersion, Unavailable};
+
+use crate::{Effect, context::Context, log::Record, outbox::Caller};
+
+/// Revoked ones count: they must be remembered for ever.
+const MAX_TOKENS: usize = 10_000;
+const ASK_EVERY: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct Tokens {
+    known: BTreeMap<Fingerprint, Arc<Token>>,
+    version: TokensVersion,
+    /// Whether it has, since it started, known as much as a node that it heard from.
+    has_caught_up: bool,
+    next_ask: Duration,
+}
+
+impl Tokens {
+    pub fn all(&self) -> impl Iterator<Item = &Arc<Token>> {
+        self.known.values()
+    }
+
+    pub fn version(&self) -> TokensVersion {
+        self.version
+    }
+
+    /// Returns whether it was news.
+    pub(crate) fn merge(&mut self, token: &Arc<Token>) -> bool {
+        let stage = |token: &Arc<Token>| 1 + u32::from(token.revoked);
+        let (old, new) = (self.known.get(&token.fingerprint).map_or(0, stage), stage(token));
+        if new > old {
+            let digest = |stage: u32| if stage == 0 { 0 } else { token.fingerprint.id().rotate_left(stage) };
+            self.version.changes += new - old;
+            self.version.digest ^= digest(old) ^ digest(new);
+            self.known.insert(token.fingerprint, token.clone());
+        }
+        new > old
+    }
+}
+
+impl Context {
+    /// False while a token that it does not know may well be valid, or one that it does know revoked.
+    pub fn tokens_are_current(&self) -> bool {
+        self.tokens.has_caught_up || self.charter.is_some() && self.hints.nodes().len() == 1
+    }
+
+    pub fn learn_token(&mut self, token: Arc<Token>) {
+        if self.tokens.merge(&token) {
+            self.log.append(&Record::Token(token));
+        }
+    }
+
+    pub fn compare_tokens(&mut self, with: &Addr, theirs: TokensVersion) {
+        if theirs <= self.tokens.version {
+            self.tokens.has_caught_up = true;
+        } else if self.now >= self.tokens.next_ask {
+            self.tokens.next_ask = self.now + ASK_EVERY;
+            self.outbox.send(with, PeerMessage::WhichTokens);
+        }
+    }
+
+    pub fn hear_tokens(&mut self, tokens: Vec<Arc<Token>>) {
+        tokens.into_iter().for_each(|token| self.learn_token(token));
+        self.tokens.has_caught_up = true;
+    }
+
+    /// Answers once the token is on the disk. A node that may have missed a revocation makes no new token, or the
+    /// revoked holder could come back under another.
+    pub fn put_token(&mut self, caller: Caller, token: Arc<Token>) {
+        let is_new = !self.tokens.known.contains_key(&token.fingerprint) && !token.revoked;
+        let refusal = match (token.grant.validate(), &caller) {
+            (Err(problem), _) => Answer::Invalid(problem.into()),
+            (_, Caller::Node(..)) => Answer::Invalid("a token cannot be relayed".into()),
+            _ if is_new && !self.tokens_are_current() => Answer::Retry(Unavailable::NoOwner),
+            _ if is_new && self.tokens.known.len() >= MAX_TOKENS => {
+                Answer::Conflict(format!("a cluster can make {MAX_TOKENS} tokens in its life, and this one has"))
+            }
+            (_, &Caller::Client(client, id)) => {
+                self.learn_token(token);
+                return self.log.after_sync(Effect::Respond(client, Response { id, answer: Answer::Done }));
+            }
+        };
+        self.outbox.answer(caller, refusal);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::Grant;
+
+    use super::*;
+
+    fn version_after(changes: &[(u8, bool)]) -> TokensVersion {
+        let mut tokens = Tokens::default();
+        for &(byte, revoked) in changes {
+            let token = Token { fingerprint: Fingerprint([byte; 32]), grant: Grant::unlimited("a"), revoked };
+            tokens.merge(&token.into());
+        }
+        tokens.version()
+    }
+
+    #[test]
+    fn a_version_depends_on_what_is_known_and_not_on_the_order_of_learning_it() {
+        let both = version_after(&[(1, false), (2, false), (1, true)]);
+        assert_eq!(both, version_after(&[(1, true), (2, false), (1, false)]));
+        assert_ne!(both, version_after(&[(1, false), (2, true)]));
+        assert!(both > version_after(&[(1, false), (2, false)]) && both > version_after(&[(1, true)]));
+    }
+}

@@ -1,0 +1,28 @@
+//! `pennyrail credentials`
+
+use std::path::PathBuf;
+
+use access::Authority;
+use anyhow::Result;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where to put them. In a folder that has them, only the nodes' certificate is made anew
+    dir: PathBuf,
+    /// Every name or address by which HTTPS clients will reach a node, such as *.ledger.example.com,10.0.0.1
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
+    hosts: Vec<String>,
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        let authority = Authority(self.dir);
+        authority.make_secrets()?;
+        authority.certify(&self.hosts)?;
+        let (node, token, ca) = (authority.node(), authority.admin_token(), authority.ca());
+        println!("Copy {} to each node and to nobody else, and give it to `node --credentials`.", node.display());
+        println!("Every client needs ca.pem. To be the first admin:\n");
+        println!("    export PENNYRAIL_CA={} PENNYRAIL_TOKEN=$(cat {})", ca.display(), token.display());
+        Ok(())
+    }
+}

@@ -1,0 +1,101 @@
+//! `pennyrail token`
+
+use clap::{Args, Subcommand};
+use client::Client;
+use http::{
+    Problem,
+    tokens::{self, DEFAULT_CONNECTIONS, DEFAULT_RATE, NewToken, Token, TokenChange},
+};
+use ledger::AccountId;
+use wire::Scope;
+
+use super::{Action, Remote, Report, money::account};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Make a token, and print its secret. That cannot be shown again
+    Create(Remote<Create>),
+    /// List the tokens, without their secrets
+    List(Remote<List>),
+    /// Revoke a token for good, on open connections too
+    Revoke(Remote<Revoke>),
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<()> {
+        match self {
+            Command::Create(remote) => remote.run(),
+            Command::List(remote) => remote.run(),
+            Command::Revoke(remote) => remote.run(),
+        }
+    }
+}
+
+#[derive(Args)]
+pub struct Create {
+    /// Who it is for
+    name: String,
+    /// Any of read, pay, reserve and admin
+    #[arg(long, value_name = "SCOPE,...", value_delimiter = ',', required = true)]
+    scopes: Vec<Scope>,
+    /// The only accounts that it may pay from [default: any]
+    #[arg(long, value_name = "ACCOUNT,...", value_delimiter = ',', value_parser = account)]
+    payers: Option<Vec<AccountId>>,
+    /// Open at once, at each node
+    #[arg(long, value_name = "N", default_value_t = DEFAULT_CONNECTIONS)]
+    connections: u32,
+    /// Requests a second, at each node
+    #[arg(long, value_name = "N", default_value_t = DEFAULT_RATE)]
+    rate: u32,
+}
+
+impl Action for Create {
+    async fn act(self, client: &Client) -> Result<Report, Problem> {
+        let Create { name, scopes, payers, connections, rate } = self;
+        let payers = payers.map(|payers| payers.iter().map(AccountId::to_string).collect());
+        let new = NewToken { name, scopes, payers, connections: Some(connections), rate: Some(rate) };
+        let made = tokens::make(client, new).await?;
+        // The secret is alone on standard output, for a script to take.
+        eprintln!("{}", describe_change(&made));
+        Ok(Report::new(made.token.clone().unwrap_or_default(), made))
+    }
+}
+
+#[derive(Args)]
+pub struct List {}
+
+impl Action for List {
+    async fn act(self, client: &Client) -> Result<Report, Problem> {
+        let list = tokens::list(client).await?;
+        Ok(Report::new(list.tokens.iter().map(describe).collect::<Vec<_>>().join("\n"), list))
+    }
+}
+
+#[derive(Args)]
+pub struct Revoke {
+    /// As `token list` shows it. Never the secret
+    id: String,
+}
+
+impl Action for Revoke {
+    async fn act(self, client: &Client) -> Result<Report, Problem> {
+        let revoked = tokens::revoke(client, &self.id).await?;
+        Ok(Report::new(describe_change(&revoked), revoked))
+    }
+}
+
+fn describe(Token { id, name, scopes, payers, revoked, .. }: &Token) -> String {
+    let payers = payers.as_ref().map_or(String::new(), |payers| format!(" from {}", payers.join(",")));
+    format!("{id}  {name}  {}{payers}{}", scopes.join(","), if *revoked { "  revoked" } else { "" })
+}
+
+fn describe_change(TokenChange { about, unconfirmed, .. }: &TokenChange) -> String {
+    match &unconfirmed[..] {
+        [] => describe(about),
+        nodes => format!(
+            "{}\nNot confirmed by {}: each learns it on hearing from another node.",
+            describe(about),
+            nodes.join(", ")
+        ),
+    }
+}

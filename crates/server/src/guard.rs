@@ -1,0 +1,34 @@
+//! What both ports need in order to decide who comes in.
+
+use std::sync::Arc;
+
+use access::{Keyring, Membership, ServerConfigs};
+use node::Node;
+use wire::TokensVersion;
+
+use crate::seats::Seats;
+
+#[derive(Clone)]
+pub struct Guard {
+    pub seats: Seats,
+    pub keyring: Arc<Keyring>,
+    pub tls: Option<ServerConfigs>,
+    /// What the keyring was last told, and whether that was current.
+    told: Option<(TokensVersion, bool)>,
+}
+
+impl Guard {
+    pub fn new(membership: &Membership) -> Guard {
+        let keyring = Arc::new(Keyring::new(membership));
+        Guard { seats: Seats::new(), keyring, tls: membership.servers.clone(), told: None }
+    }
+
+    /// Brings the keyring up to date. It must run before a turn's responses leave, so that whoever hears that a token
+    /// is revoked can rely on it.
+    pub fn follow(&mut self, node: &Node) {
+        let (tokens, are_current) = node.tokens();
+        if self.told.replace((tokens.version(), are_current)) != self.told {
+            self.keyring.learn(tokens.all().map(Arc::as_ref), are_current);
+        }
+    }
+}

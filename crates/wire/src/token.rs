@@ -1,0 +1,157 @@
+//! Tokens: who may ask what. Nodes keep only a token's fingerprint, so no disk, packet or list gives one away.
+
+use std::{collections::BTreeSet, fmt, sync::Arc};
+
+use ledger::{AccountId, Question};
+use serde::{Deserialize, Serialize};
+
+use crate::Op;
+
+/// What a caller shows to get in. It cannot be printed by accident.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Secret(Arc<str>);
+
+impl Secret {
+    pub fn reveal(&self) -> &str {
+        &self.0
+    }
+}
+
+impl From<&str> for Secret {
+    fn from(text: &str) -> Secret {
+        Secret(text.trim().into())
+    }
+}
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad("(secret)")
+    }
+}
+
+/// The SHA-256 of a secret.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Fingerprint(pub [u8; 32]);
+
+impl Fingerprint {
+    /// Its first 64 bits, by which people name the token.
+    pub fn id(&self) -> u64 {
+        u64::from_be_bytes(*self.0.first_chunk().expect("it has 32 bytes"))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Token {
+    pub fingerprint: Fingerprint,
+    pub grant: Grant,
+    /// The only thing about a token that ever changes, and it never changes back.
+    pub revoked: bool,
+}
+
+/// What a token's holder may do, and how much of it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    /// For people.
+    pub name: String,
+    pub scopes: BTreeSet<Scope>,
+    /// The only accounts that it may pay from. With none, any.
+    pub payers: Option<BTreeSet<AccountId>>,
+    /// Open at once, at each node.
+    pub connections: u32,
+    /// Requests a second, at each node. With none, any number.
+    pub rate: Option<u32>,
+}
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::Display, strum::EnumString,
+)]
+#[serde(rename_all = "lowercase")]
+#[strum(serialize_all = "lowercase")]
+pub enum Scope {
+    /// Any balance or statement, the audit, and how the cluster stands.
+    Read,
+    /// Opening wallets, and paying from them.
+    Pay,
+    /// Paying from a reserve.
+    Reserve,
+    /// All of those, and running the cluster. Whoever can make tokens could have the rest anyway.
+    Admin,
+}
+
+/// Why a request was not looked at.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Denial {
+    #[error("no token was given (it goes in PENNYRAIL_TOKEN, or for HTTP in `Authorization: Bearer`)")]
+    NoToken,
+    #[error("the token is not one of this cluster's")]
+    UnknownToken,
+    #[error("the token has been revoked")]
+    Revoked,
+    #[error("the token's scopes or paying accounts do not allow that")]
+    Forbidden,
+    #[error("the token has as many connections to this node as it may")]
+    TooManyConnections,
+    #[error("the token has made as many requests this second as it may")]
+    TooFast,
+    #[error("the caller is not a node of this cluster")]
+    NotAMember,
+}
+
+impl Grant {
+    const MAX_NAME_BYTES: usize = 64;
+    const MAX_PAYERS: usize = 100;
+
+    /// Everything, without limit.
+    pub fn unlimited(name: &str) -> Grant {
+        Grant { name: name.into(), scopes: [Scope::Admin].into(), payers: None, connections: u32::MAX, rate: None }
+    }
+
+    pub fn validate(&self) -> Result<(), &'static str> {
+        let payers = self.payers.as_ref().map(BTreeSet::len);
+        if !(1..=Grant::MAX_NAME_BYTES).contains(&self.name.len()) || self.name.contains(char::is_control) {
+            Err("a token's name is 1 to 64 bytes of printable text")
+        } else if self.scopes.is_empty() {
+            Err("a token needs at least one scope: read, pay, reserve or admin")
+        } else if payers.is_some() && self.scopes.contains(&Scope::Admin) {
+            Err("an admin token cannot be limited to paying accounts, since it could make itself another")
+        } else if payers.is_some_and(|count| !(1..=Grant::MAX_PAYERS).contains(&count)) {
+            Err("a token can be limited to between 1 and 100 paying accounts")
+        } else if self.connections == 0 || self.rate == Some(0) {
+            Err("a token's connections and rate must be at least 1")
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn has(&self, scope: Scope) -> bool {
+        self.scopes.contains(&Scope::Admin) || self.scopes.contains(&scope)
+    }
+
+    pub fn may_pay_from(&self, account: AccountId) -> bool {
+        self.has(if account.is_reserve() { Scope::Reserve } else { Scope::Pay })
+            && self.payers.as_ref().is_none_or(|payers| payers.contains(&account))
+    }
+
+    /// It has no catch-all, so nobody can add an operation without saying who may ask it.
+    pub fn allows(&self, op: &Op) -> bool {
+        match op {
+            Op::Routes => true,
+            Op::Pay(transfer) => self.may_pay_from(transfer.from),
+            Op::Open { account, .. } => self.may_pay_from(*account),
+            Op::AwaitCredit { .. } => self.has(Scope::Pay) || self.has(Scope::Reserve),
+            Op::Search(Question::Outcome { payer, .. }) => self.has(Scope::Read) || self.may_pay_from(*payer),
+            Op::Read(_) | Op::Search(Question::Statement { .. }) | Op::Status | Op::Audit => self.has(Scope::Read),
+            Op::Issue { .. } | Op::Split(_) | Op::Merge(_) | Op::SetPolicy(_) | Op::Trust(_) => self.has(Scope::Admin),
+            Op::Tokens | Op::PutToken(_) => self.has(Scope::Admin),
+            Op::Peer(_) => false,
+        }
+    }
+}
+
+/// Stands for all the tokens that a node knows. Learning anything makes it greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TokensVersion {
+    /// Tokens made, plus tokens revoked.
+    pub changes: u32,
+    pub digest: u64,
+}
