@@ -33,7 +33,7 @@ pub struct Args {
     #[arg(long, value_name = "P")]
     base_port: Option<u16>,
     /// Where a new cluster keeps its history: a folder, s3://BUCKET/PREFIX or http(s)://HOST/BUCKET/PREFIX [default: DIR/archive]
-    #[arg(long, value_name = "PLACE")]
+    #[arg(long, value_name = "PLACE", env = "PENNYRAIL_ARCHIVE")]
     archive: Option<archive::Location>,
     /// Split and merge only when told to
     #[arg(long)]

@@ -21,6 +21,11 @@ fn in_folder(folder: &Path, cluster: u64) -> Archive {
     Archive::new(Location::Folder(folder.into()), cluster).unwrap()
 }
 
+fn on_s3(server: &s3::Server, prefix: &str, cluster: u64) -> Archive {
+    let credentials = s3::CREDENTIALS.map(|(name, value)| (name.into(), value.into()));
+    Archive::with_variables(server.url(prefix).parse().unwrap(), cluster, credentials).unwrap()
+}
+
 /// Both rows of each fare in a busy few seconds, a bad case for size: every id is a random UUID, no rider pays
 /// twice, and merchants are as skewed as at the rush.
 fn fares(count: u64, seed: u64) -> Contents {
@@ -122,10 +127,10 @@ async fn in_a_folder() {
 async fn on_s3_and_through_an_outage() {
     let root = tempfile::tempdir().unwrap();
     let server = s3::Server::start(root.path(), None);
-    let (archive, port) = (server.archive("eu/1", CLUSTER), server.port);
+    let (archive, port) = (on_s3(&server, "eu/1", CLUSTER), server.port);
     gives_back_exactly_what_was_written(&archive).await;
-    assert!(matches!(server.archive("eu/2", CLUSTER).verify().await, Err(Error::NotShared(_))));
-    assert!(matches!(server.archive("eu/1", CLUSTER + 1).claim().await, Err(Error::Foreign(_))));
+    assert!(matches!(on_s3(&server, "eu/2", CLUSTER).verify().await, Err(Error::NotShared(_))));
+    assert!(matches!(on_s3(&server, "eu/1", CLUSTER + 1).claim().await, Err(Error::Foreign(_))));
 
     drop(server);
     assert!(matches!(archive.write(file(5), oddities()).await, Err(Error::Unreachable(_))));

@@ -7,9 +7,9 @@ use std::{
     time::Duration,
 };
 
-use archive::Archive;
-
 const VERSION: &str = "0.14.1";
+
+pub const CREDENTIALS: [(&str, &str); 2] = [("AWS_ACCESS_KEY_ID", "test"), ("AWS_SECRET_ACCESS_KEY", "test")];
 
 pub struct Server {
     process: Child,
@@ -42,10 +42,8 @@ impl Server {
         server
     }
 
-    pub fn archive(&self, prefix: &str, cluster: u64) -> Archive {
-        let location = format!("http://127.0.0.1:{}/ledger/{prefix}", self.port).parse().unwrap();
-        let credentials = ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"].map(|name| (name.into(), "test".into()));
-        Archive::with_variables(location, cluster, credentials).unwrap()
+    pub fn url(&self, prefix: &str) -> String {
+        format!("http://127.0.0.1:{}/ledger/{prefix}", self.port)
     }
 }
 

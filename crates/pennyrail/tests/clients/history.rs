@@ -7,14 +7,17 @@ use ledger::{Timestamp, TransferId};
 use serde_json::{Value, json};
 use wire::{Answer, Op};
 
-use crate::up::{NODES, Up, eventually, new_key};
+use crate::{
+    s3,
+    up::{NODES, Up, eventually, new_key},
+};
 
 const BUDGET: u64 = 200;
 
 /// Accounts 1 to 9 have 100 each. Shards remember for half a second.
-fn forgetful() -> Up {
+fn forgetful(store: Vec<(&'static str, String)>) -> Up {
     let settings = [("PENNYRAIL_RETRY_WINDOW", "500ms".into()), ("PENNYRAIL_ARCHIVE_BUDGET", BUDGET.to_string())];
-    let up = Up::start_with(1, settings.into());
+    let up = Up::start_with(1, [settings.into(), store].concat());
     up.says("currency PNY 1000000");
     up.says("load 9 PNY --balance 100");
     up
@@ -45,7 +48,7 @@ fn statement(up: &Up, account: u64, limit: usize) -> Vec<Value> {
 
 #[test]
 fn history_outlives_the_shards_that_made_it() {
-    let mut up = forgetful();
+    let mut up = forgetful(Vec::new());
     let (unused, rejected, strangers) = (new_key(), new_key(), new_key());
     up.pay(&rejected, 1, 2, 101).assert_problem(422, "insufficient_funds");
     up.pay(&strangers, 77, 2, 1).assert_problem(422, "unknown_account");
@@ -93,13 +96,33 @@ fn history_outlives_the_shards_that_made_it() {
 }
 
 #[test]
-fn without_its_archive_the_ledger_serves_to_its_budget_and_then_catches_up() {
-    let up = forgetful();
+fn without_its_folder_the_ledger_serves_to_its_budget_and_then_catches_up() {
+    let up = forgetful(Vec::new());
+    let (archive, away) = (up.path("archive"), up.path("away"));
+    outlasts_an_outage(&up, || fs::rename(&archive, &away).unwrap(), || fs::rename(&away, &archive).unwrap());
+}
+
+#[test]
+fn without_its_s3_server_the_ledger_serves_to_its_budget_and_then_catches_up() {
+    let root = tempfile::tempdir().unwrap();
+    let server = s3::Server::start(root.path(), None);
+    let credentials = s3::CREDENTIALS.map(|(name, value)| (name, value.to_string()));
+    let mut up = forgetful([credentials.into(), vec![("PENNYRAIL_ARCHIVE", server.url("eu"))]].concat());
+    let port = server.port;
+    let _server = outlasts_an_outage(&up, || drop(server), || s3::Server::start(root.path(), Some(port)));
+
+    let entries = statement(&up, 4, 20);
+    up.restart(1);
+    assert_eq!((entries.len(), &entries), (101, &statement(&up, 4, 1000)));
+    assert!(root.path().join("ledger/eu/history").is_dir() && !up.path("archive").exists());
+}
+
+/// Gives what `mend` gave.
+fn outlasts_an_outage<T>(up: &Up, fail: impl FnOnce(), mend: impl FnOnce() -> T) -> T {
     let old = new_key();
     up.pay(&old, 1, 2, 1);
-    wait_until_forgotten(&up);
-    let (archive, away) = (up.path("archive"), up.path("away"));
-    fs::rename(&archive, &away).unwrap();
+    wait_until_forgotten(up);
+    fail();
 
     let keys: Vec<_> = (0..BUDGET / 2).map(|_| new_key()).collect();
     for (index, key) in keys.iter().enumerate() {
@@ -118,9 +141,10 @@ fn without_its_archive_the_ledger_serves_to_its_budget_and_then_catches_up() {
         (health["trouble"].is_string() && health["backlog"] == BUDGET && health["budget"] == BUDGET).then_some(())
     });
 
-    fs::rename(&away, &archive).unwrap();
-    wait_until_forgotten(&up);
+    let mended = mend();
+    wait_until_forgotten(up);
     assert_eq!(up.pay(&late, 5, 6, 1).status, 201);
     assert!(up.pay(&old, 1, 2, 1).is_replayed());
-    assert_eq!(statement(&up, 3, 20).len(), 101);
+    assert_eq!(statement(up, 3, 20).len(), 101);
+    mended
 }

@@ -9,4 +9,6 @@ mod history;
 mod library;
 mod openapi;
 mod python;
+#[path = "../../../archive/tests/stores/s3.rs"]
+mod s3;
 mod up;

@@ -2,9 +2,9 @@
 
 use std::{fs, thread, time::Duration};
 
-use wire::Role;
+use wire::{NodeStatus, Role};
 
-use crate::harness::{Bench, eventually};
+use crate::harness::{Bench, eventually, wallet};
 
 #[test]
 fn nodes_that_do_not_share_the_archive_say_so_and_nothing_is_forgotten() {
@@ -32,4 +32,16 @@ fn nodes_that_do_not_share_the_archive_say_so_and_nothing_is_forgotten() {
     let founder = &bench.cluster.statuses()[0];
     assert_eq!((&founder.archive_trouble, founder.replicas[0].role), (&None, Role::Leader));
     assert!(founder.replicas[0].unarchived >= 40);
+
+    // Given the founder's folder, they archive all that they have kept, and any of them can read it.
+    for node in &mut bench.cluster.nodes[1..] {
+        node.kill();
+        node.command.iter_mut().for_each(|word| *word = word.trim_end_matches("-own").into());
+        node.start().unwrap();
+    }
+    let is_forgotten = |status: &NodeStatus| status.replicas.iter().all(|replica| replica.records == 0);
+    eventually(|| Some(bench.cluster.statuses()).filter(|all| all.len() == 3 && all.iter().all(is_forgotten)));
+    bench.cluster.nodes[0].kill();
+    let page = bench.runtime.block_on(bench.client.statement(wallet(), 100, None)).unwrap().unwrap();
+    assert!(page.entries.iter().map(|record| record.entry().unwrap().balance).eq((1..=20).rev()));
 }

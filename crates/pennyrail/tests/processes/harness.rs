@@ -124,7 +124,7 @@ pub fn currency() -> Currency {
     "PNY".parse().unwrap()
 }
 
-fn wallet() -> AccountId {
+pub fn wallet() -> AccountId {
     1001.into()
 }
 
