@@ -61,7 +61,7 @@ fn run(shard: &mut Shard, what: &str, count: u64, mut command: impl FnMut(u64) -
     let (mut watch, before) = (Watch::default(), resident_bytes());
     for first in (0..count).step_by(100) {
         let commands: Vec<_> = (first..count.min(first + 100)).map(&mut command).collect();
-        watch.time(|| commands.into_iter().for_each(|command| _ = shard.apply(NOW, command).unwrap()));
+        watch.time(|| shard.apply_all(NOW, commands, |result| _ = result.unwrap()));
     }
     watch.report(&format!("{what}, {} B", resident_bytes().saturating_sub(before) / count), count);
 }

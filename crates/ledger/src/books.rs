@@ -11,7 +11,7 @@ use crate::{
     AccountId, Amount, Applied, Currency, Delivery, Entry, Fact, Key, Outcome, Payee, Prefix, Receipt, ReceiptId,
     Record, Refusal, Rejection, Stream, Timestamp, Transfer, TransferId,
     cursors::Cursors,
-    store::{Change, Store, StoredAccount, StoredRecord, U56},
+    store::{Change, PREFETCHED, Store, StoredAccount, StoredRecord, U56},
 };
 
 /// A serving shard's records, open for one command.
@@ -78,10 +78,13 @@ impl Books<'_> {
 
     pub fn deliver(&mut self, delivery: &Delivery) -> Result<Applied, Refusal> {
         let part = delivery.prefix.intersection(self.served).ok_or(Refusal::NotOwner)?;
-        for &Receipt { number, transfer: id, from, to, amount, currency } in &delivery.receipts {
-            let is_new = |key| number > self.cursors.get(delivery.stream, key) && number <= delivery.through;
-            if part.contains(to.key()) && is_new(to.key()) {
-                self.credit(Transfer { id, from, to, amount }, currency);
+        for receipts in delivery.receipts.chunks(PREFETCHED) {
+            self.store.prefetch(receipts.iter().map(|receipt| receipt.to));
+            for &Receipt { number, transfer: id, from, to, amount, currency } in receipts {
+                let is_new = |key| number > self.cursors.get(delivery.stream, key) && number <= delivery.through;
+                if part.contains(to.key()) && is_new(to.key()) {
+                    self.credit(Transfer { id, from, to, amount }, currency);
+                }
             }
         }
         self.cursors.raise(delivery.stream, part, delivery.through);

@@ -3,12 +3,20 @@
 //! **Invariant:** a shard changes and answers for only the keys that its own log says it serves. Ownership is
 //! checked when a command is applied, so it does not matter who proposed the command, or when.
 
+use std::hint::black_box;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Account, AccountId, Applied, Command, Currency, Epoch, Giving, GroupId, Handoff, Key, Marker, Outbox, Prefix,
-    ReceiptId, Refusal, Stream, Taking, Timestamp, TransferId, books::Books, cursors::Cursors, cut::Cuts,
-    digest::digest, handoff::Duty, snapshot::Copies, store::Store,
+    ReceiptId, Refusal, Stream, Taking, Timestamp, TransferId,
+    books::Books,
+    cursors::Cursors,
+    cut::Cuts,
+    digest::digest,
+    handoff::Duty,
+    snapshot::Copies,
+    store::{PREFETCHED, Store},
 };
 
 pub struct Shard {
@@ -84,6 +92,9 @@ impl Shard {
 
     /// Applies a committed command. `at` comes from the log too, and only dates the history.
     pub fn apply(&mut self, at: Timestamp, command: Command) -> Result<Applied, Refusal> {
+        if self.giving().is_some() || self.copies.is_running() {
+            self.store.watch();
+        }
         let result = match command {
             Command::Issue { currency, supply } => self.books(at)?.issue(currency, supply),
             Command::Open { account, currency } => self.books(at)?.open(account, currency),
@@ -101,6 +112,24 @@ impl Shard {
         let handoff = self.life.giving_mut().and_then(|giving| giving.copier.as_mut());
         self.store.publish(handoff.into_iter().chain(self.copies.copiers()));
         result
+    }
+
+    /// Applies each in turn, as [`apply`](Shard::apply) would but sooner, and shows `each` its result.
+    pub fn apply_all(&mut self, at: Timestamp, commands: Vec<Command>, mut each: impl FnMut(Result<Applied, Refusal>)) {
+        let mut commands = commands.into_iter();
+        while commands.len() > 0 {
+            self.prefetch(&commands.as_slice()[..commands.len().min(PREFETCHED)]);
+            commands.by_ref().take(PREFETCHED).for_each(|command| each(self.apply(at, command)));
+        }
+    }
+
+    fn prefetch(&self, commands: &[Command]) {
+        let transfers = commands.iter().filter_map(|command| match command {
+            Command::Pay { transfer, .. } => Some(transfer),
+            _ => None,
+        });
+        self.store.prefetch(transfers.clone().flat_map(|transfer| [transfer.from, transfer.to]));
+        transfers.for_each(|transfer| _ = black_box(self.store.outcome(transfer.from, transfer.id)));
     }
 
     fn books(&mut self, at: Timestamp) -> Result<Books<'_>, Refusal> {

@@ -47,6 +47,10 @@ pub(crate) struct Copies {
 }
 
 impl Copies {
+    pub fn is_running(&self) -> bool {
+        !self.running.is_empty()
+    }
+
     pub fn copiers(&mut self) -> impl Iterator<Item = &mut Copier> {
         self.running.values_mut()
     }
@@ -103,7 +107,6 @@ impl Restore {
     pub fn absorb(&mut self, contents: &[u8]) -> Result<Option<Shard>, Invalid> {
         let contents: Contents = postcard::from_bytes(contents).map_err(|_| Invalid("a snapshot's slice decodes"))?;
         self.store.absorb(Prefix::ROOT, &contents.batch)?;
-        self.store.publish([]);
         self.store.sweep();
         let Some(Ending { life, cursors, cut, digest }) = contents.ending else { return Ok(None) };
         let store = std::mem::replace(&mut self.store, Store::new(0));

@@ -99,7 +99,7 @@ impl Replica {
                 *replayed = commit;
                 scope.spawn(move || {
                     for Batch { at, commands } in committed.filter_map(|entry| Batch::of(&entry)) {
-                        commands.into_iter().for_each(|command| _ = shard.apply(at, command));
+                        shard.apply_all(at, commands, drop);
                     }
                 });
             }
@@ -226,11 +226,10 @@ impl Replica {
             if entry.index <= self.replayed {
                 return;
             }
-            let results = batch.commands.into_iter().map(|command| group.shard.apply(batch.at, command));
-            match &mut self.leader {
-                Some(leader) => leader.applied(results.collect(), group, cx),
-                None => results.for_each(drop),
-            }
+            let Some(leader) = &mut self.leader else { return group.shard.apply_all(batch.at, batch.commands, drop) };
+            let mut results = Vec::with_capacity(batch.commands.len());
+            group.shard.apply_all(batch.at, batch.commands, |result| results.push(result));
+            leader.applied(results, group, cx);
         }
     }
 

@@ -51,6 +51,11 @@ impl Accounts {
         self.slot(key, id).map(|slot| self.slots[slot as usize])
     }
 
+    /// Loads the index's part for this key, and the sums.
+    pub fn touch_index(&self, key: Key) -> (Option<u32>, Option<u128>) {
+        (self.index.iter_hash(spread(key)).next().copied(), self.balances.values().next().copied())
+    }
+
     /// Gives the account's slot, and what was there.
     pub fn put(&mut self, key: Key, account: StoredAccount) -> (u32, Option<StoredAccount>) {
         *self.balances.entry(account.currency).or_default() += u128::from(account.balance.get());

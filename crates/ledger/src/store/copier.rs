@@ -67,6 +67,7 @@ impl Copier {
             return Batch { changes, check: None };
         }
         let numbers = store.numbers(self.prefix);
+        self.backlog.reserve(if self.next.is_some() { records.min(1 << 16) as usize * 24 } else { 0 });
         'walk: while let Some(Place { bucket, part }) = self.next {
             if let Some(contents) = &store.buckets[bucket] {
                 for (part, change) in contents.walk(store.key(bucket), part) {
@@ -118,12 +119,21 @@ impl Copier {
 }
 
 impl Store {
+    /// Starts to note changes. It must be called before any change that a copier might have to hear of.
+    pub fn watch(&mut self) {
+        self.changed.get_or_insert_default();
+    }
+
     /// Tells the copiers what has changed. It must be called after any change, before any of them steps.
     pub fn publish<'a>(&mut self, copiers: impl IntoIterator<Item = &'a mut Copier>) {
+        let Some(mut changed) = self.changed.take() else { return };
+        let mut is_watched = false;
         for copier in copiers {
-            self.changed.iter().for_each(|(place, change)| copier.observe(self, *place, change));
+            changed.iter().for_each(|(place, change)| copier.observe(self, *place, change));
+            is_watched = true;
         }
-        self.changed.clear();
+        changed.clear();
+        self.changed = is_watched.then_some(changed);
     }
 
     /// Applies a batch of a copy of `prefix`, and says whether the copy is now known to be whole.

@@ -141,6 +141,11 @@ impl History {
         self.near(found).map(StoredRecord::record)
     }
 
+    /// Loads the newest record, beside which the next will go.
+    pub(super) fn touch_end(&self) -> Option<U56> {
+        self.records.get(self.records.len().wrapping_sub(1)).map(|stored| stored.receipt)
+    }
+
     pub(super) fn push(&mut self, stored: StoredRecord) {
         if stored.is_outcome() {
             self.outcomes.insert(hash(stored.transfer.from, stored.transfer.id), self.positions().end as u32);

@@ -14,7 +14,7 @@ mod index;
 mod narrow;
 mod queue;
 
-use std::{collections::BTreeSet, num::Wrapping, ops::Range};
+use std::{collections::BTreeSet, hint::black_box, num::Wrapping, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +30,9 @@ use crate::{
     AccountId, Amount, Currency, Invalid, Key, Link, Outbox, Prefix, Receipt, Record, Stream, Timestamp, TransferId,
     digest::digest,
 };
+
+/// Accounts to [prefetch](Store::prefetch) at once: enough to keep memory busy, and few enough to stay in the cache.
+pub(crate) const PREFETCHED: usize = 32;
 
 /// Allocations that one sweep frees.
 const SWEEP: usize = 1024;
@@ -80,8 +83,8 @@ pub(crate) struct Store {
     digests: Vec<Wrapping<u64>>,
     streams: BTreeSet<Stream>,
     counts: Counts,
-    /// What has changed since the copiers were last told.
-    changed: Vec<(Place, Change)>,
+    /// What has changed since the copiers were last told. None while there are no copiers.
+    changed: Option<Vec<(Place, Change)>>,
     #[expect(clippy::vec_box, reason = "unboxing thousands of buckets at once would take milliseconds")]
     garbage: Vec<Box<Bucket>>,
 }
@@ -103,7 +106,7 @@ impl Store {
             digests: vec![Wrapping(0); 1 << depth],
             streams: BTreeSet::new(),
             counts: Counts::default(),
-            changed: Vec::new(),
+            changed: None,
             garbage: Vec::new(),
         }
     }
@@ -157,6 +160,18 @@ impl Store {
         self.bucket(payer.key())?.history.outcome(payer, id)
     }
 
+    /// Reads what a change to each of these accounts will need, so that the processor fetches it all at once. An account
+    /// is half a dozen dependent loads from memory, and waiting for them in turn was half the cost of a payment.
+    pub fn prefetch(&self, accounts: impl Iterator<Item = AccountId> + Clone) {
+        let filed = accounts.filter_map(|id| Some((id, id.key(), self.bucket(id.key())?)));
+        for (_, key, bucket) in filed.clone() {
+            black_box((bucket.accounts.touch_index(key), bucket.history.touch_end(), self.digests[self.number(key)]));
+        }
+        for (id, key, bucket) in filed {
+            black_box(bucket.accounts.get(key, id));
+        }
+    }
+
     /// No id of the payer at this key that is dated later has been forgotten.
     pub fn floor(&self, key: Key, payer: Option<StoredAccount>) -> Timestamp {
         Timestamp(payer.map_or_else(|| self.header(key).floor, |payer| payer.floor).get())
@@ -183,7 +198,9 @@ impl Store {
             Change::Clear(prefix) => self.clear(prefix).map(|()| Part::Header),
             _ => self.edit(number, key, &change),
         }?;
-        self.changed.push((Place { bucket: number, part }, change));
+        if let Some(changed) = &mut self.changed {
+            changed.push((Place { bucket: number, part }, change));
+        }
         Ok(())
     }
 
