@@ -91,6 +91,8 @@ pub struct RaftMessage {
     pub echo: Option<u64>,
     /// From a leader: every member has the log up to here.
     pub replicated: u64,
+    /// Entries that the sender knows to be committed, and has yet to apply.
+    pub unapplied: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -39,6 +39,7 @@ pub(super) fn encode(message: &Message) -> RaftMessage {
         run: None,
         echo: None,
         replicated: 0,
+        unapplied: 0,
     }
 }
 

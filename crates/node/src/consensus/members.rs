@@ -10,11 +10,20 @@ use wire::{Addr, ReplicaId, Roster};
 use super::{Consensus, codec};
 use crate::context::Context;
 
+/// A member's latest message.
+pub(super) struct Heard {
+    pub from: Addr,
+    pub at: Duration,
+    pub unapplied: u64,
+}
+
 /// What a leader knows of one member's log.
 pub(crate) struct Progress {
     /// Whether it has acknowledged anything to this leader.
     pub has_started: bool,
+    /// Committed entries that it does not have, and those that it has and is yet to apply.
     pub entries_behind: u64,
+    pub entries_unapplied: u64,
     /// The entry that it is thought to need next.
     pub next: u64,
     /// That entry is no longer in memory.
@@ -33,12 +42,12 @@ impl Consensus {
 
     pub fn addr_of(&self, replica: ReplicaId) -> Option<&Addr> {
         let listed = self.roster.member(replica).map(|member| &member.addr);
-        listed.or_else(|| self.heard.get(&replica).map(|(addr, _)| addr))
+        listed.or_else(|| self.heard.get(&replica).map(|heard| &heard.from))
     }
 
     /// How long a member has said nothing, counted from no earlier than `since`.
     pub fn silence(&self, replica: ReplicaId, cx: &Context) -> Duration {
-        let heard = self.heard.get(&replica).map_or(self.since, |&(_, at)| at.max(self.since));
+        let heard = self.heard.get(&replica).map_or(self.since, |heard| heard.at.max(self.since));
         if replica == self.id() { Duration::ZERO } else { cx.now - heard }
     }
 
@@ -48,6 +57,7 @@ impl Consensus {
         Progress {
             has_started: progress.matched > 0,
             entries_behind: raft.raft_log.committed.saturating_sub(progress.matched),
+            entries_unapplied: self.heard.get(&replica).map_or(0, |heard| heard.unapplied),
             next: progress.next_idx,
             needs_snapshot: progress.next_idx < raft.raft_log.first_index(),
         }
@@ -74,7 +84,9 @@ impl Consensus {
         let new = &self.roster;
         let added = new.learners.iter().filter(|learner| !old.learners.contains(learner));
         self.heard.retain(|&replica, _| new.member(replica).is_some());
-        self.heard.extend(added.map(|member| (member.replica, (member.addr.clone(), cx.now))));
+        self.heard.extend(
+            added.map(|member| (member.replica, Heard { from: member.addr.clone(), at: cx.now, unapplied: 0 })),
+        );
         self.raw.apply_conf_change(&codec::conf_change(&old, new)).expect("a leader proposes only what Raft allows");
 
         // Its predecessor proposed this. A demoted leader would go on leading, and panic at the next commit.

@@ -27,6 +27,7 @@ use wire::{Addr, PeerMessage, RaftEntry, RaftMessage, ReplicaId, Role, Roster};
 
 pub(crate) use self::tail::Position;
 use self::{
+    members::Heard,
     output::Unsynced,
     tail::Tail,
     timing::Timing,
@@ -39,7 +40,7 @@ use crate::{
 
 type Raft = raft::Raft<Tail>;
 
-/// The most that is sent in one append, or applied in one turn, unless a single entry is larger.
+/// The most that is sent in one append, unless a single entry is larger.
 const BURST_BYTES: u64 = 1 << 20;
 
 const MAX_UNSYNCED: usize = 1024;
@@ -65,7 +66,7 @@ pub(crate) struct Consensus {
     roster_write: u64,
     unsynced: VecDeque<Unsynced>,
     /// Who has written, from where and when. A lagging roster may not name them yet.
-    heard: FxHashMap<ReplicaId, (Addr, Duration)>,
+    heard: FxHashMap<ReplicaId, Heard>,
     /// When this replica last started, or won an election.
     since: Duration,
     /// When it last refused to follow a leader.
@@ -97,7 +98,6 @@ impl Consensus {
             // Followers learn of a commit from the next append or heartbeat, which halves the messages.
             skip_bcast_commit: true,
             max_size_per_msg: BURST_BYTES,
-            max_committed_size_per_ready: BURST_BYTES,
             max_inflight_msgs: 64,
             ..raft::Config::default()
         };
@@ -192,7 +192,7 @@ impl Consensus {
             && message.commit > raft.raft_log.last_index();
         // An unvouched replica campaigns while it waits to be replaced. That is no sign of health.
         if envelope.vouched || !self.leads() || message.msg_type != MessageType::MsgRequestPreVote {
-            self.heard.insert(envelope.from, (from.clone(), cx.now));
+            self.heard.insert(envelope.from, Heard { from: from.clone(), at: cx.now, unapplied: envelope.unapplied });
         }
         self.replicated = self.replicated.max(envelope.replicated);
         if message.msg_type == MessageType::MsgHeartbeatResponse {

@@ -13,6 +13,13 @@ use crate::{context::Context, log::Record};
 /// Messages behind one write. Only a hung disk gathers so many, and Raft repeats what is lost.
 const MAX_WAITING: usize = 256;
 
+/// What one replica applies in a turn, unless a single entry is larger: well under a millisecond's work. So a replica
+/// that is fed a copy faster than it can apply it falls behind, and holds up no other replica's payments.
+const TURN_BYTES: u64 = 32 << 10;
+/// A backlog must still shrink when turns are long. Each so many entries of it earn as much again.
+const BACKLOG_STEP: u64 = 16;
+const MAX_BACKLOG_STEPS: u64 = 32;
+
 pub(super) struct Unsynced {
     write: u64,
     ready: u64,
@@ -26,6 +33,10 @@ impl Consensus {
         if !self.raw.has_ready() {
             return Vec::new();
         }
+        let log = &self.raw.raft.raft_log;
+        let unapplied = log.committed.min(log.persisted).saturating_sub(log.applied);
+        let steps = (1 + unapplied / BACKLOG_STEP).min(MAX_BACKLOG_STEPS);
+        self.raw.raft.set_max_committed_size_per_ready(TURN_BYTES * steps);
         let mut ready = self.raw.ready();
         if ready.must_sync() {
             let entries = ready.take_entries();
@@ -44,7 +55,7 @@ impl Consensus {
         let leader_may_send = self.leads() && cx.log.is_synced(self.vote_write);
         let mut waiting = Vec::new();
         for message in ready.take_messages().into_iter().chain(ready.take_persisted_messages()) {
-            let mut envelope = RaftMessage { replicated: self.replicated, ..codec::encode(&message) };
+            let mut envelope = RaftMessage { replicated: self.replicated, unapplied, ..codec::encode(&message) };
             self.vouching.stamp(&message, &mut envelope);
             // A heartbeat's answer promises nothing, so a slow disk need not look like a dead one.
             let from_leader = matches!(

@@ -13,16 +13,13 @@ use ledger::{Giving, Handoff, Receiver, Step};
 use routing::Target;
 use wire::{Addr, Answer, Birth, Create, Note, PeerMessage, PeerOp, Roster, Stage};
 
-use super::Errand;
+use super::{
+    Errand,
+    pace::{Pace, Pressure, keeps_up},
+    proposals::Proposals,
+};
 use crate::{context::Context, replica::Group};
 
-/// Parcels that may be packed before the oldest is imported.
-const WINDOW: u64 = 8;
-/// The pause between parcels, which leaves most of each replica's thread to payments.
-const PACK_INTERVAL: Duration = Duration::from_millis(1);
-const MAX_PACED_SLICES: f32 = 8.0;
-const RECORDS_PER_COMMAND: u64 = 12;
-const MAX_PARCEL_SLICES: u64 = 64;
 /// The pause after a call that came to nothing, and between parcels while a drill holds the handoff.
 const IDLE_INTERVAL: Duration = Duration::from_millis(20);
 /// Once everything is packed, each round carries only what changed during the last. If that is still a lot after
@@ -49,10 +46,9 @@ pub(super) struct Giver {
     sent: u64,
     calls: usize,
     rounds: u32,
-    commands_at_pack: u64,
+    pace: Pace,
     heard_at: Duration,
     next_call: Duration,
-    next_pack: Duration,
 }
 
 /// What the receiver last said.
@@ -94,10 +90,9 @@ impl Giver {
             sent: 0,
             calls: 0,
             rounds: 0,
-            commands_at_pack: group.commands,
+            pace: Pace::new(handoff, group, cx),
             heard_at: now,
             next_call: now,
-            next_pack: now,
         }
     }
 
@@ -171,7 +166,7 @@ impl Giver {
     }
 
     /// The next entry for the giver's own log. The last one has been applied.
-    pub fn next_step(&mut self, group: &Group, cx: &mut Context) -> Option<Step> {
+    pub fn next_step(&mut self, proposals: &Proposals, group: &Group, cx: &mut Context) -> Option<Step> {
         let (giving, handoff) = (group.shard.giving()?, self.handoff);
         if self.stage == Stage::Activated {
             // A giver that was merged away is dropped whole, with no entry.
@@ -193,34 +188,47 @@ impl Giver {
             ReceiverState::Unasked | ReceiverState::Refused(_) => return None,
         };
 
-        let records = cx.config.limits.slice_records;
-        let oldest = giving.parcels().front().map_or(giving.next_parcel(), |parcel| parcel.number).max(self.imported);
-        let unimported = giving.next_parcel().saturating_sub(oldest);
-        let mut pause = PACK_INTERVAL;
-        if giving.is_packed() {
-            if giving.is_sealed() || unimported > 0 {
-                return None;
-            }
-            let is_small = giving.unpacked_changes() <= records as usize;
-            let is_fresh = self.imported > 0 && cx.now - self.heard_at < IDLE_INTERVAL;
-            if cx.is_held(handoff, Stage::Copying) {
-                pause = IDLE_INTERVAL;
-            } else if is_fresh && (ready && is_small || self.rounds >= MAX_ROUNDS) {
-                return Some(Step::Seal(handoff));
-            }
+        if !giving.is_packed() {
+            return self.pack(proposals, group, cx);
         }
-        if unimported >= WINDOW || !cx.is_due(self.next_pack) {
+        if giving.is_sealed() || self.oldest_parcel(giving) < giving.next_parcel() {
             return None;
         }
-        // Where a commit takes longer than the pause, parcels grow so that the copy keeps its pace.
-        let missed = (cx.now - self.next_pack).div_duration_f32(PACK_INTERVAL);
-        let paced = (records as f32 * (1.0 + missed).min(MAX_PACED_SLICES)) as u64;
-        // Each payment adds to what is left to copy. This is what throttles a shard that has no time to spare.
-        let commands = group.commands - std::mem::replace(&mut self.commands_at_pack, group.commands);
-        let records = (paced + commands * RECORDS_PER_COMMAND).min(u64::from(records) * MAX_PARCEL_SLICES) as u32;
-        self.next_pack = cx.now + pause;
-        self.rounds += u32::from(giving.is_packed() && pause == PACK_INTERVAL);
-        Some(Step::Pack { handoff, imported: oldest, records })
+        let is_held = cx.is_held(handoff, Stage::Copying);
+        let is_small = giving.unpacked_changes() <= cx.config.limits.slice_records as usize;
+        let is_fresh = self.imported > 0 && cx.now - self.heard_at < IDLE_INTERVAL;
+        if !is_held && is_fresh && (ready && is_small || self.rounds >= MAX_ROUNDS) {
+            return Some(Step::Seal(handoff));
+        }
+        let round = self.pack(proposals, group, cx)?;
+        if is_held {
+            self.pace.rest(cx.now + IDLE_INTERVAL);
+        } else {
+            self.rounds += 1;
+        }
+        Some(round)
+    }
+
+    /// The walk need not wait for the steps before it: a `Pack` too many only makes a small parcel.
+    pub fn walk_on(&mut self, proposals: &Proposals, group: &Group, cx: &mut Context) -> Option<Step> {
+        let giving = group.shard.giving().filter(|giving| !giving.is_packed())?;
+        self.reason_to_abort(giving, cx).is_none().then(|| self.pack(proposals, group, cx))?
+    }
+
+    fn pack(&mut self, proposals: &Proposals, group: &Group, cx: &mut Context) -> Option<Step> {
+        let (giving, ReceiverState::Staging { ready }) = (group.shard.giving()?, &self.receiver) else { return None };
+        let imported = self.oldest_parcel(giving);
+        let pressure = Pressure {
+            parcels: giving.next_parcel().saturating_sub(imported) + proposals.own_steps(),
+            keep_up: *ready && keeps_up(group, cx),
+            open_requests: proposals.len(),
+        };
+        Some(Step::Pack { handoff: self.handoff, imported, records: self.pace.next(pressure, group, cx)? })
+    }
+
+    /// The first that is not known to be imported.
+    fn oldest_parcel(&self, giving: &Giving) -> u64 {
+        giving.parcels().front().map_or(giving.next_parcel(), |parcel| parcel.number).max(self.imported)
     }
 
     /// No timeout undoes a seal.

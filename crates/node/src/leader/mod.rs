@@ -10,6 +10,7 @@ mod balance;
 mod courier;
 mod giver;
 mod meter;
+mod pace;
 mod placement;
 mod planner;
 mod proposals;
@@ -255,12 +256,16 @@ impl Leader {
         Giver::follow(&mut self.giver, group, cx);
         let has_receiver = self.giver.as_ref().is_some_and(Giver::has_receiver);
         let refusal = self.giver.as_ref().and_then(Giver::refusal);
-        let begin = self.planner.advance(has_receiver, refusal, self.proposals.has_step(), group, cx);
+        let has_step = self.proposals.own_steps() > 0;
+        let begin = self.planner.advance(has_receiver, refusal, has_step, group, cx);
         self.giver.iter_mut().for_each(|giver| giver.send(group, cx));
-        if !self.proposals.has_step() {
-            let step = begin.or_else(|| self.giver.as_mut()?.next_step(group, cx)).or_else(|| drop_staging(group, cx));
-            step.into_iter().for_each(|step| self.proposals.push(Command::Handoff(step), Waiter::Step));
-        }
+        let step = match &mut self.giver {
+            Some(giver) if has_step => giver.walk_on(&self.proposals, group, cx),
+            None if has_step => None,
+            Some(giver) => begin.or_else(|| giver.next_step(&self.proposals, group, cx)),
+            None => begin.or_else(|| drop_staging(group, cx)),
+        };
+        step.into_iter().for_each(|step| self.proposals.push(Command::Handoff(step), Waiter::Step));
         self.courier.advance(&mut self.proposals, group, cx);
         self.archivist.advance(&mut self.proposals, group, cx);
         self.proposals.propose(group, cx);
@@ -276,7 +281,7 @@ fn answer(ask: Ask, result: Result<Applied, Refusal>, group: &Group, cx: &mut Co
         }
         (Ok(Applied::Opened { account, created }), _) => Answer::Opened { account, created },
         (Ok(Applied::Delivered(prefix)), _) => Answer::Delivered(prefix),
-        (Ok(Applied::Staged { next }), _) => Answer::Staged { next, ready: is_ready_to_serve(group, cx) },
+        (Ok(Applied::Staged { next }), _) => Answer::Staged { next, ready: pace::keeps_up(group, cx) },
         (Ok(Applied::Done), &Op::Peer(PeerOp::Import { handoff, .. })) => {
             cx.outbox.note(Note::Handoff { handoff, stage: Stage::Activated });
             Answer::Routes(group.route().into_iter().collect())
@@ -296,16 +301,6 @@ fn answer(ask: Ask, result: Result<Applied, Refusal>, group: &Group, cx: &mut Co
         (Err(refusal), _) => Answer::Conflict(refusal.to_string()),
     };
     cx.outbox.answer(ask.caller, answer);
-}
-
-/// Whether every voter that is keeping up has the copy, so that losing one just after the seal costs no wait.
-fn is_ready_to_serve(group: &Group, cx: &Context) -> bool {
-    const CATCHING_UP: std::ops::Range<u64> = 8..512;
-    let consensus = &group.consensus;
-    !consensus.roster().voters.iter().any(|voter| {
-        repair::is_responsive(voter, group, cx)
-            && CATCHING_UP.contains(&consensus.progress(voter.replica).entries_behind)
-    })
 }
 
 /// A sibling whose merge was aborted frees itself. A new group whose split was aborted is simply dropped.

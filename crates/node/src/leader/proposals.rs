@@ -6,7 +6,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use ledger::{AccountId, Command, Gathered, Step};
+use ledger::{AccountId, Command, Gathered};
 
 use crate::{
     context::Context,
@@ -22,7 +22,7 @@ const MAX_IN_FLIGHT: usize = 32;
 
 pub(super) enum Waiter {
     Caller(Ask),
-    /// This leader's own step of a handoff. It takes one at a time, and looks at the shard to see what came of it.
+    /// This leader's own step of a handoff. It looks at the shard to see what came of it.
     Step,
     /// The archivist counts these.
     Archived,
@@ -47,13 +47,13 @@ pub(super) struct Proposals {
     last_proposed: Duration,
     /// The last of the audit's cuts that was proposed.
     cut: u64,
-    has_step: bool,
+    own_steps: u64,
     len: usize,
 }
 
 impl Proposals {
     pub fn push(&mut self, command: Command, waiter: Waiter) {
-        self.has_step |= matches!(waiter, Waiter::Step);
+        self.own_steps += u64::from(matches!(waiter, Waiter::Step));
         let queue = if matches!(command, Command::Handoff(_)) { &mut self.steps } else { &mut self.commands };
         queue.push_back((command, waiter));
         self.len += 1;
@@ -64,8 +64,9 @@ impl Proposals {
         self.len += 1;
     }
 
-    pub fn has_step(&self) -> bool {
-        self.has_step
+    /// This leader's own steps that are not applied yet.
+    pub fn own_steps(&self) -> u64 {
+        self.own_steps
     }
 
     /// Commands and reads that are not applied yet.
@@ -78,14 +79,14 @@ impl Proposals {
         if is_empty || self.in_flight.len() >= MAX_IN_FLIGHT || !group.consensus.can_propose() {
             return;
         }
-        let limits = &cx.config.limits;
-        let (most, slice) = (limits.batch_commands, limits.slice_records as usize);
+        let most = cx.config.limits.batch_commands;
         let may_linger = self.steps.is_empty() && self.commands.len() < most;
         if may_linger && !cx.is_due(self.last_proposed + LINGER) {
             return;
         }
 
-        while let Some(step) = self.steps.pop_back() {
+        // One at a time, as a replica applies no less than an entry in a turn.
+        if let Some(step) = self.steps.pop_front() {
             self.commands.push_front(step);
         }
         // Anything queued may have been caused after another shard took this cut.
@@ -100,7 +101,6 @@ impl Proposals {
                 Command::Archived(_, Gathered { spans, .. }) | Command::Forget(spans) => {
                     spans.iter().map(|span| (span.end - span.start) as usize).sum()
                 }
-                Command::Handoff(Step::Import { .. }) => slice / 2,
                 _ => 1,
             };
             commands.push(command);
@@ -109,7 +109,7 @@ impl Proposals {
         let index = group.consensus.propose(encode(&Batch { at: cx.neighbours.time(cx.now), commands }));
         self.in_flight.push_back(Proposal { index, waiters, reads: std::mem::take(&mut self.reads) });
         self.last_proposed = cx.now;
-        if !self.commands.is_empty() {
+        if !self.commands.is_empty() || !self.steps.is_empty() {
             cx.wake_by(cx.now);
         }
     }
@@ -118,7 +118,7 @@ impl Proposals {
     pub fn applied(&mut self, index: u64) -> Proposal {
         let proposal = self.in_flight.pop_front().filter(|proposal| proposal.index == index);
         let proposal = proposal.expect("a leader's entries are applied in the order proposed");
-        self.has_step &= !proposal.waiters.iter().any(|waiter| matches!(waiter, Waiter::Step));
+        self.own_steps -= proposal.waiters.iter().filter(|waiter| matches!(waiter, Waiter::Step)).count() as u64;
         self.len -= proposal.waiters.len() + proposal.reads.len();
         proposal
     }
