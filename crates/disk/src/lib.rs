@@ -8,6 +8,7 @@
 //! | `snapshot-N` | one replica's state, in slices |
 //! | `rejected-N/` | files that could not be trusted. They are never erased |
 
+mod directory;
 mod error;
 mod folder;
 mod format;
@@ -21,8 +22,9 @@ mod snapshots;
 mod start;
 mod witness;
 
+pub use directory::{Directory, LocalFile};
 pub use error::{Error, Fault};
-pub use folder::{Directory, File, Folder};
+pub use folder::{File, Folder};
 pub use log::{Chore, Log};
 pub use memory::{Memory, MemoryFile};
 pub use open::{Disk, Opened, Reader, Standing};

@@ -13,7 +13,7 @@ use wire::DiskId;
 
 use crate::{
     File, Folder, Sizes,
-    format::{Kind, LABEL_BYTES, Record},
+    format::{Kind, Record},
     segments::{Place, Segment, Segments},
     witness::{Run, Testimony},
 };
@@ -26,9 +26,11 @@ pub struct Log<F: Folder> {
     /// What the witness has been told, or would have been.
     testimony: Testimony,
     current: Segment<F>,
-    /// Where in `current` the buffer goes.
+    /// Where in `current` the buffer goes: the start of a block.
     offset: u64,
+    /// What that block holds already, and then what is to be written.
     buffer: Vec<u8>,
+    is_flushed: bool,
     last_record: u64,
     /// The node's own number for its last write, until that is synced.
     unsynced_write: Option<u64>,
@@ -47,15 +49,17 @@ impl<F: Folder> Log<F> {
         last_record: u64,
         first: Option<&[u8]>,
     ) -> io::Result<Log<F>> {
+        let current = segments.prepare(sizes.first_segment_bytes)?;
         let mut log = Log {
-            current: segments.prepare(sizes.first_segment_bytes)?,
+            buffer: current.label(disk),
+            current,
             segments: Arc::new(Mutex::new(segments)),
             sizes,
             witness,
             run,
             testimony: Testimony { disk, nonce: run.nonce, synced: last_record },
-            offset: LABEL_BYTES as u64,
-            buffer: Vec::new(),
+            offset: 0,
+            is_flushed: true,
             last_record,
             unsynced_write: None,
             checkpoint: None,
@@ -87,10 +91,13 @@ impl<F: Folder> Log<F> {
 
     /// Hands what was appended to the file system, which may keep any part of it in a crash.
     pub fn flush(&mut self) -> io::Result<()> {
-        if !self.buffer.is_empty() {
+        if !std::mem::replace(&mut self.is_flushed, true) {
+            // The last block is padded, and is written again, with the same start, until it is full.
+            let (length, block) = (self.buffer.len(), F::File::BLOCK_BYTES);
+            self.buffer.resize(length.next_multiple_of(block), 0);
             self.current.file.write(self.offset, &self.buffer)?;
-            self.offset += self.buffer.len() as u64;
-            self.buffer.clear();
+            self.buffer.truncate(length);
+            self.offset += self.buffer.drain(..length - length % block).len() as u64;
         }
         Ok(())
     }
@@ -124,6 +131,7 @@ impl<F: Folder> Log<F> {
         self.last_record += 1;
         let record = Record { kind, number: self.last_record, synced: self.testimony.synced, body };
         record.encode(self.current.salt, &mut self.buffer);
+        self.is_flushed = false;
     }
 
     fn testify(&mut self) -> io::Result<()> {
@@ -136,8 +144,8 @@ impl<F: Folder> Log<F> {
         if self.offset >= self.current.size - self.current.size / 16
             && let Some(spare) = self.segments.try_lock().ok().and_then(|mut segments| segments.spare.take())
         {
+            (self.offset, self.buffer) = (0, spare.label(self.testimony.disk));
             self.current = spare;
-            self.offset = LABEL_BYTES as u64;
             self.wants_spare = true;
         }
     }

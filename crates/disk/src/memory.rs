@@ -190,6 +190,8 @@ pub struct MemoryFile {
 }
 
 impl File for MemoryFile {
+    const BLOCK_BYTES: usize = 64;
+
     fn size(&self) -> io::Result<u64> {
         Ok(lock(&self.inode).layers().map(|(offset, bytes)| offset + bytes.len()).fold(0, usize::max) as u64)
     }

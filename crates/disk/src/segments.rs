@@ -81,6 +81,10 @@ pub struct Segment<F: Folder> {
 }
 
 impl<F: Folder> Segment<F> {
+    pub fn label(&self, disk: DiskId) -> Vec<u8> {
+        format::label([disk.0, self.number, self.salt, 0])
+    }
+
     pub fn open(folder: &F, disk: DiskId, number: u64) -> Result<Segment<F>, Fault> {
         let name = Name::Segment(number);
         let (file, [owner, labelled, salt, _]) = name.open(folder)?;
@@ -123,12 +127,12 @@ impl<F: Folder> Segments<F> {
             file.write(offset, &zeros[..(size - offset).min(BACKGROUND_SYNC_BYTES) as usize])?;
             file.sync()?;
         }
-        let salt = self.rng.random();
-        file.write(0, &format::label([self.head.disk.0, number, salt, 0]))?;
-        file.sync()?;
+        let segment = Segment::<F> { number, file, salt: self.rng.random(), size: size.max(filled) };
+        segment.file.write(0, &segment.label(self.head.disk))?;
+        segment.file.sync()?;
         self.folder.sync()?;
         self.head.last_segment = number;
-        Ok(Segment { number, file, salt, size: size.max(filled) })
+        Ok(segment)
     }
 
     pub fn publish(&self) -> io::Result<()> {

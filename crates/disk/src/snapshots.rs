@@ -25,8 +25,8 @@ pub struct Snapshots<F: Folder> {
 struct Unfinished<F> {
     file: F,
     records: u64,
-    size: u64,
-    synced_size: u64,
+    written: u64,
+    buffer: Vec<u8>,
 }
 
 impl<F: Folder> Snapshots<F> {
@@ -58,25 +58,29 @@ impl<F: Folder> Snapshots<F> {
     }
 
     fn append(&mut self, id: SnapshotId, kind: Kind, body: &[u8]) -> io::Result<()> {
-        let mut bytes = Vec::with_capacity(LABEL_BYTES + Record::OVERHEAD + body.len());
         let snapshot = match self.unfinished.entry(id) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
-                bytes.extend(format::label([self.disk.0, id.0, 0, 0]));
                 let file = self.folder.create(&Name::Snapshot(id).text())?;
-                entry.insert(Unfinished { file, records: 0, size: 0, synced_size: 0 })
+                entry.insert(Unfinished {
+                    file,
+                    records: 0,
+                    written: 0,
+                    buffer: format::label([self.disk.0, id.0, 0, 0]),
+                })
             }
         };
-        Record { kind, number: snapshot.records, synced: 0, body }.encode(id.0, &mut bytes);
-        snapshot.file.write(snapshot.size, &bytes)?;
-        snapshot.records += 1;
-        snapshot.size += bytes.len() as u64;
-        if kind == Kind::Mark || snapshot.size - snapshot.synced_size >= BACKGROUND_SYNC_BYTES {
-            snapshot.file.sync()?;
-            snapshot.file.evict();
-            snapshot.synced_size = snapshot.size;
-        }
-        Ok(())
+        let Unfinished { file, records, written, buffer } = snapshot;
+        Record { kind, number: *records, synced: 0, body }.encode(id.0, buffer);
+        *records += 1;
+        let length = match kind {
+            Kind::Contents if (buffer.len() as u64) < BACKGROUND_SYNC_BYTES => return Ok(()),
+            Kind::Contents => buffer.len() - buffer.len() % F::File::BLOCK_BYTES,
+            Kind::Mark => buffer.len(),
+        };
+        file.write(*written, &buffer[..length])?;
+        *written += buffer.drain(..length).len() as u64;
+        file.sync()
     }
 }
 

@@ -29,7 +29,7 @@ pub enum Event {
     Packet(Addr, Packet),
     /// Every [`LogWrite`] up to this number is synced, and the witness says so.
     Logged(u64),
-    /// One [`SnapshotWrite::Append`] has been written, though perhaps not synced.
+    /// One [`SnapshotWrite::Append`] has been taken, though perhaps not written yet.
     SnapshotAppended(SnapshotId),
     /// [`SnapshotWrite::Finish`] is done: the file and its name are synced.
     SnapshotFinished(SnapshotId),

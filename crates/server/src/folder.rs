@@ -38,7 +38,7 @@ impl DataFolder {
                 self.witness.display()
             );
         });
-        Disk { folder: Directory(self.path.clone()), witness: witness.ok(), sizes: Sizes::default() }
+        Disk { folder: Directory(self.path.clone()), witness: witness.ok().map(Into::into), sizes: Sizes::default() }
     }
 
     /// Leaves the folder as a power cut could have: unsynced writes are lost, and so is the witness.
