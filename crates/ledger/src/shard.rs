@@ -221,6 +221,11 @@ impl Shard {
         self.store.counts().unarchived
     }
 
+    /// A count of the records that it has been given. Only its growth means anything.
+    pub fn appended(&self) -> u64 {
+        self.store.counts().appended
+    }
+
     /// The streams that this shard has to deliver: its own, and those that merges brought.
     pub fn outboxes(&self) -> impl Iterator<Item = (Stream, &Outbox)> {
         self.served().into_iter().flat_map(|prefix| self.store.outboxes(prefix))

@@ -1,47 +1,65 @@
-//! The allocator, and a thread that touches memory before the others need it.
+//! The allocator, and a thread that takes memory from the system and gives it back, so that no other waits for that.
 //!
 //! A virtual machine may be given its memory only as it first touches it. We measured 50 ms for one huge page while
-//! a dozen processes grew at once, and a shard grows with every payment. That wait must not fall on a payer.
+//! a dozen processes grew at once, and a shard grows with every payment. Giving back a gigabyte took as long.
 #![expect(unsafe_code, reason = "neither the allocator's options nor madvise have a safe binding")]
 
 use std::{hint::black_box, thread, time::Duration};
 
+use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
 use rustix::mm::{Advice, madvise};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
-/// How long freed memory is kept before the system gets it back.
-const KEPT_MS: i64 = 60_000;
+const PURGE_DELAY_MS: mi_option_t = 15;
+const MINIMAL_PURGE_KIB: mi_option_t = 44;
 
-/// The reserve is a quarter of what the process holds, within these bounds.
-const RESERVE_BYTES: [usize; 2] = [8 << 20, 256 << 20];
-const STEP_BYTES: usize = 2 << 20;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// The reserve is a quarter of what the process holds, up to this.
+const MAX_RESERVE_BYTES: usize = 192 << 20;
 const INTERVAL: Duration = Duration::from_millis(50);
+/// A process this small is idle, and there may be hundreds on the machine.
+const IDLE_BYTES: usize = 64 << 20;
+const IDLE_INTERVAL: Duration = Duration::from_millis(500);
+const ROUNDS_BETWEEN_PURGES: usize = 200;
 
 /// For the processes that somebody waits for: nodes, and the clients of a drill.
 pub fn keep_warm() {
-    // SAFETY: the option may be set at any time, and no other thread runs yet.
-    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, KEPT_MS) };
+    // SAFETY: the options may be set at any time, and no other thread runs yet.
+    unsafe {
+        // Otherwise whichever thread next allocates gives back all that has been free for a second.
+        mi_option_set(PURGE_DELAY_MS, 3_600_000);
+        mi_option_set(MINIMAL_PURGE_KIB, (HUGE_PAGE_BYTES >> 10) as _);
+    }
     // Without the thread the process is only slower.
     let _ = thread::Builder::new().name("heap".into()).spawn(|| {
-        loop {
-            warm((resident_bytes() / 4).clamp(RESERVE_BYTES[0], RESERVE_BYTES[1]));
-            thread::sleep(INTERVAL);
+        for round in (0..ROUNDS_BETWEEN_PURGES).cycle() {
+            let resident = resident_bytes();
+            if resident < IDLE_BYTES {
+                thread::sleep(IDLE_INTERVAL);
+            } else {
+                tend((resident / 4).min(MAX_RESERVE_BYTES), round == 0);
+                thread::sleep(INTERVAL);
+            }
         }
     });
 }
 
-fn warm(bytes: usize) {
+fn tend(reserve_bytes: usize, purges: bool) {
     // The allocator hands out its lowest free addresses first, so a large block shows where the heap will grow.
     // It is freed at once: while it is held, other threads would be sent beyond it.
-    let probe = black_box(Vec::<u8>::with_capacity(bytes));
-    let start = probe.as_ptr().addr().next_multiple_of(4096);
-    drop(probe);
-    for address in (start..start + bytes - STEP_BYTES).step_by(STEP_BYTES) {
+    let reserve = black_box(Vec::<u8>::with_capacity(reserve_bytes));
+    let start = reserve.as_ptr().addr().next_multiple_of(4096);
+    if purges {
+        // SAFETY: any thread may ask for this at any time.
+        unsafe { mi_collect(true) };
+    }
+    drop(reserve);
+    for address in (start..start + reserve_bytes - HUGE_PAGE_BYTES).step_by(HUGE_PAGE_BYTES) {
+        let address = std::ptr::without_provenance_mut(address);
         // SAFETY: this advice changes no byte, whoever owns the pages by now, and fails if they are not mapped.
-        let _ = unsafe { madvise(std::ptr::without_provenance_mut(address), STEP_BYTES, Advice::LinuxPopulateWrite) };
+        let _ = unsafe { madvise(address, HUGE_PAGE_BYTES, Advice::LinuxPopulateWrite) };
     }
 }
 

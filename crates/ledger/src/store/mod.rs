@@ -95,6 +95,8 @@ pub(crate) struct Counts {
     pub receipts: u64,
     pub records: u64,
     pub unarchived: u64,
+    /// Records added since this store was made, whether or not they are still in it.
+    pub appended: u64,
 }
 
 impl Store {
@@ -241,6 +243,7 @@ impl Store {
                     return Err(Invalid("a history has no gaps"));
                 }
                 bucket.history.push(*record);
+                counts.appended += 1;
                 replace(sum, None, Some((position, record)));
                 Part::Record(position)
             }

@@ -27,6 +27,9 @@ pub(super) struct Archivist {
     /// `Archived` and `Forget` commands not yet applied.
     marks: usize,
     forgets: usize,
+    /// The shard's count of records at the last step, and how far it had risen since the one before.
+    appended: u64,
+    inflow: u64,
     next_step: Duration,
     next_file: Duration,
     next_pass: Duration,
@@ -48,6 +51,8 @@ impl Archivist {
             forgetting: None,
             marks: 0,
             forgets: 0,
+            appended: 0,
+            inflow: 0,
             next_step: now,
             next_file: now,
             next_pass: now,
@@ -60,6 +65,7 @@ impl Archivist {
         if group.shard.served().is_none() || is_about_to_seal || !cx.is_due(self.next_step) {
             return;
         }
+        self.inflow = group.shard.appended() - std::mem::replace(&mut self.appended, group.shard.appended());
         let has_worked = [self.archive(proposals, group, cx), self.forget(proposals, group, cx)].contains(&true);
         if has_worked {
             self.next_step = cx.now + PAUSE;
@@ -90,10 +96,13 @@ impl Archivist {
                 if !is_due || shard.unarchived() == 0 || self.marks > 0 || !is_archive_shared(group, cx) {
                     return false;
                 }
+                // Growing by doubling would copy megabytes in one step.
+                let rows = shard.unarchived().min(limits.file_rows) + limits.file_rows / 8;
+                self.gathering.contents.rows.reserve(rows as usize);
                 (self.stage, self.next_file) = (Stage::Gathering, cx.now + limits.retry_window / FILES_A_WINDOW);
             }
             Stage::Gathering => {
-                let has_more = self.gathering.step(shard, step_size(shard.unarchived(), cx));
+                let has_more = self.gathering.step(shard, step_size(shard.unarchived(), self.inflow, cx));
                 if !has_more || self.gathering.contents.rows.len() as u64 >= limits.file_rows {
                     self.write(group, cx);
                 }
@@ -131,7 +140,7 @@ impl Archivist {
             self.next_pass = cx.now + limits.retry_window / PASSES_A_WINDOW;
         }
         let Some(forgetting) = self.forgetting.as_mut().filter(|_| self.forgets < WINDOW) else { return false };
-        match forgetting.step(shard, cx.neighbours.time(cx.now), step_size(excess, cx)) {
+        match forgetting.step(shard, cx.neighbours.time(cx.now), step_size(excess, self.inflow, cx)) {
             Some(spans) if spans.is_empty() => {}
             Some(spans) => {
                 proposals.push(Command::Forget(spans), Waiter::Forget);
@@ -143,10 +152,12 @@ impl Archivist {
     }
 }
 
-/// Steps are short while the work keeps up, and grow with the backlog until they outrun any load.
-fn step_size(backlog: u64, cx: &Context) -> u32 {
+/// Steps are short while the work keeps up, and grow with the backlog until they outrun the load. A backlog that
+/// nothing adds to is no reason to make payments wait.
+fn step_size(backlog: u64, inflow: u64, cx: &Context) -> u32 {
     let limits = &cx.config.limits;
-    limits.slice_records.div_ceil(8) * (1 + backlog / limits.file_rows).min(32) as u32
+    let short = u64::from(limits.slice_records.div_ceil(8));
+    (short * (1 + backlog / limits.file_rows).min(32)).min(2 * short + 16 * inflow) as u32
 }
 
 /// A folder that only this machine sees would hold the only copy, where no other leader could read it.
