@@ -12,7 +12,7 @@ use std::{
 
 use rustix::fs::OFlags;
 
-use crate::{File, Folder};
+use crate::{File, Folder, shredder::shred};
 
 /// A folder of the operating system.
 #[derive(Clone, Debug)]
@@ -49,7 +49,11 @@ impl Folder for Directory {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.0.join(name))
+        let path = self.0.join(name);
+        let open = fs::File::options().write(true).open(&path);
+        fs::remove_file(path)?;
+        open.into_iter().for_each(shred);
+        Ok(())
     }
 
     fn sync(&self) -> io::Result<()> {

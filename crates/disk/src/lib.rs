@@ -18,6 +18,7 @@ mod open;
 mod power;
 mod replay;
 mod segments;
+mod shredder;
 mod snapshots;
 mod start;
 mod witness;

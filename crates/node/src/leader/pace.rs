@@ -19,9 +19,9 @@ const WINDOW: u64 = 8;
 /// A payment adds about six to what is left to copy, so the copy gains on any load.
 const RECORDS_PER_COMMAND: u64 = 12;
 /// With this share of its open requests in one shard, a node is overloaded. Its waits are lost until the shard has
-/// split, so the copy then gets most of its time.
-const OVERLOADED_SHARE: usize = 8;
-const RECORDS_PER_COMMAND_OVERLOADED: u64 = 256;
+/// split, so the copy then gets half of its time. A smaller share would turn any short stall into an overload.
+const OVERLOADED_SHARE: usize = 2;
+const RECORDS_PER_COMMAND_OVERLOADED: u64 = 96;
 const MAX_PARCEL_SLICES: u64 = 32;
 
 /// A voter that is this many entries behind is catching up. One that is further behind is not waited for.
