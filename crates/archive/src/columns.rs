@@ -1,10 +1,10 @@
 //! Rows as Parquet columns. Analysts read these names, so they can be added to but never changed.
 
-use std::{num::NonZeroU64, ops::Range};
+use std::{collections::BTreeMap, num::NonZeroU64, ops::Range};
 
 use bytes::Bytes;
 use ledger::{
-    AccountId, Entry, Fact, FileId, Key, ReceiptId, Record, Rejection, Row, Rows, Stream, Timestamp, Transfer,
+    AccountId, Currency, Entry, Fact, FileId, Key, ReceiptId, Record, Rejection, Row, Rows, Stream, Timestamp, Transfer,
 };
 use parquet::{
     basic::{Compression, Encoding, ZstdLevel},
@@ -79,7 +79,7 @@ pub fn state(record: &Record) -> Option<(u64, u64)> {
 }
 
 /// Writes every column, in the schema's order.
-pub fn write(group: &mut SerializedRowGroupWriter<Vec<u8>>, rows: &[Row]) -> Result<()> {
+pub fn write(group: &mut SerializedRowGroupWriter<Vec<u8>>, rows: &[&Row]) -> Result<()> {
     let records = || rows.iter().map(|row| &row.record);
     let is_payers = |record: &Record| record.outcome().is_some();
     let receipt = |record: &Record| if let Fact::Debited(_, receipt) = record.fact { receipt } else { None };
@@ -91,10 +91,10 @@ pub fn write(group: &mut SerializedRowGroupWriter<Vec<u8>>, rows: &[Row]) -> Res
     let amounts = records().map(|it| Some(it.transfer.amount.get() as i64 * if is_payers(it) { -1 } else { 1 }));
     write_column::<Int64Type>(group, amounts)?;
     write_numbers(group, records().map(|it| Some(state(it)?.1)))?;
-    write_column::<ByteArrayType>(
-        group,
-        records().map(|it| Some(it.entry()?.currency.to_string().into_bytes().into())),
-    )?;
+    let mut codes = BTreeMap::new();
+    let mut code =
+        |currency: Currency| codes.entry(currency).or_insert_with(|| Bytes::from(currency.to_string())).clone();
+    write_column::<ByteArrayType>(group, records().map(|it| Some(code(it.entry()?.currency).into())))?;
     write_ids(group, records().map(|it| it.transfer.id.into()))?;
     write_ids(group, records().map(|it| if is_payers(it) { it.transfer.to } else { it.transfer.from }.into()))?;
     write_numbers(group, records().map(|it| Some(it.at.0)))?;
@@ -104,7 +104,7 @@ pub fn write(group: &mut SerializedRowGroupWriter<Vec<u8>>, rows: &[Row]) -> Res
 }
 
 fn write_ids(group: &mut SerializedRowGroupWriter<Vec<u8>>, ids: impl Iterator<Item = u128>) -> Result<()> {
-    let all = Bytes::from_iter(ids.flat_map(u128::to_be_bytes));
+    let all = Bytes::from(Vec::from_iter(ids.map(u128::to_be_bytes)).into_flattened());
     let ids = all.chunks(16).map(|id| Some(FixedLenByteArray::from(ByteArray::from(all.slice_ref(id)))));
     write_column::<FixedLenByteArrayType>(group, ids)
 }
@@ -117,8 +117,12 @@ fn write_column<T: DataType>(
     group: &mut SerializedRowGroupWriter<Vec<u8>>,
     cells: impl Iterator<Item = Option<T::T>>,
 ) -> Result<()> {
-    let mut present = Vec::new();
-    let values: Vec<_> = cells.inspect(|cell| present.push(cell.is_some().into())).flatten().collect();
+    let rows = cells.size_hint().0;
+    let (mut present, mut values) = (Vec::with_capacity(rows), Vec::with_capacity(rows));
+    for cell in cells {
+        present.push(cell.is_some().into());
+        values.extend(cell);
+    }
     let mut column = group.next_column()?.expect("the schema has a column for everything that is written");
     column.typed::<T>().write_batch(&values, Some(&present), None)?;
     column.close()

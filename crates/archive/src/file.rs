@@ -38,28 +38,39 @@ const BLOCKS: &str = "pennyrail.forks.2";
 const TRAILER: usize = 8;
 const CHECKSUM: usize = 4;
 
-pub fn encode(Contents { mut rows, forks }: Contents) -> Bytes {
-    rows.sort_by_cached_key(|Row { record, .. }| {
-        let sequence = columns::state(record).map(|(sequence, _)| sequence);
-        (record.account().key(), record.account(), sequence, record.entry().is_none(), record.transfer.id)
-    });
-    let mut file = write(&rows, &Vec::from_iter(forks)).expect("rows fit the schema, and memory takes any write");
+pub fn encode(Contents { rows, forks }: Contents) -> Bytes {
+    let mut file =
+        write(&in_order(&rows), &Vec::from_iter(forks)).expect("rows fit the schema, and memory takes any write");
     let footer = file.len() + CHECKSUM - Footer::size(&file).expect("a file has a footer") as usize;
     file.splice(footer..footer, crc32fast::hash(&file[footer..]).to_le_bytes());
     file.into()
 }
 
-fn write(rows: &[Row], forks: &[(Key, Vec<Link>)]) -> Result<Vec<u8>> {
+/// Rows are large and seldom share a key, so this sorts pointers by key alone, and then looks closer at the ties.
+fn in_order(rows: &[Row]) -> Vec<&Row> {
+    let mut keyed = Vec::from_iter(rows.iter().map(|row| (row.record.account().key(), row)));
+    keyed.sort_by_key(|&(key, _)| key);
+    for ties in keyed.chunk_by_mut(|one, next| one.0 == next.0) {
+        ties.sort_by_key(|(_, Row { record, .. })| {
+            let sequence = columns::state(record).map(|(sequence, _)| sequence);
+            (record.account(), sequence, record.entry().is_none(), record.transfer.id)
+        });
+    }
+    keyed.into_iter().map(|(_, row)| row).collect()
+}
+
+fn write(rows: &[&Row], forks: &[(Key, Vec<Link>)]) -> Result<Vec<u8>> {
     let schema = parse_message_type(columns::SCHEMA)?;
     let mut writer = SerializedFileWriter::new(Vec::new(), schema.into(), columns::properties().into())?;
     let (mut groups, mut blocks) = (Vec::new(), Vec::new());
-    let describe = |writer: &mut SerializedFileWriter<Vec<u8>>, [first, last]: [Key; 2], start: usize, rows: &[Row]| {
-        writer.flush()?;
-        let (end, checksum) = (writer.bytes_written(), crc32fast::hash(&writer.inner()[start..]));
-        let sequences = extremes(rows, |record| Some(record.entry()?.sequence));
-        let dates = extremes(rows, |record| record.outcome().map(|_| record.transfer.id.date().0));
-        Ok::<_, ParquetError>(format!("{first}-{last}-{start:x}-{end:x}-{checksum:x}-{sequences}-{dates}"))
-    };
+    let describe =
+        |writer: &mut SerializedFileWriter<Vec<u8>>, [first, last]: [Key; 2], start: usize, rows: &[&Row]| {
+            writer.flush()?;
+            let (end, checksum) = (writer.bytes_written(), crc32fast::hash(&writer.inner()[start..]));
+            let sequences = extremes(rows, |record| Some(record.entry()?.sequence));
+            let dates = extremes(rows, |record| record.outcome().map(|_| record.transfer.id.date().0));
+            Ok::<_, ParquetError>(format!("{first}-{last}-{start:x}-{end:x}-{checksum:x}-{sequences}-{dates}"))
+        };
     for rows in rows.chunks(GROUP_ROWS) {
         let start = writer.bytes_written();
         let mut group = writer.next_row_group()?;
@@ -78,7 +89,7 @@ fn write(rows: &[Row], forks: &[(Key, Vec<Link>)]) -> Result<Vec<u8>> {
 }
 
 /// The least and the greatest. With none, the greatest is below the least.
-fn extremes(rows: &[Row], number: fn(&Record) -> Option<u64>) -> String {
+fn extremes(rows: &[&Row], number: fn(&Record) -> Option<u64>) -> String {
     let numbers = || rows.iter().filter_map(|row| number(&row.record));
     format!("{:x}-{:x}", numbers().min().unwrap_or(1), numbers().max().unwrap_or(0))
 }
