@@ -17,6 +17,7 @@ use crate::{
     neighbours::Neighbours,
     observer::Observer,
     outbox::{Caller, Outbox},
+    payees::Check,
     stall::Stall,
     tokens::Tokens,
 };
@@ -56,7 +57,8 @@ pub(crate) enum Purpose {
     Relay(Caller),
     Audit,
     /// This request waits to hear whether an account exists.
-    Check(Box<Ask>),
+    Check(Box<Check>),
+    Checks(Vec<Check>),
     Leader {
         replica: ReplicaId,
         term: u64,

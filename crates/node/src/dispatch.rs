@@ -25,7 +25,7 @@ const PATIENCE: Duration = Duration::from_millis(100);
 pub(crate) struct Ask {
     pub caller: Caller,
     pub op: Op,
-    relay: bool,
+    pub relay: bool,
     pub patience_ends: Duration,
     /// The result of asking after its payee or currency. `Unchecked`: nobody answered.
     pub checked: Option<Payee>,
@@ -77,6 +77,7 @@ impl Node {
             (_, &Op::Peer(PeerOp::CurrencyOf(account))) if let Some(currency) = self.currency_held_here(account) => {
                 Answer::Holds(currency)
             }
+            (_, Op::Peer(PeerOp::CurrenciesOf(accounts))) => Answer::Currencies(self.currencies_held_here(accounts)),
             _ if self.waiting.open >= limit => Answer::Retry(Unavailable::Overloaded),
             _ => {
                 self.waiting.open += 1;
@@ -86,7 +87,7 @@ impl Node {
         self.cx.outbox.answer(caller, answer);
     }
 
-    fn dispatch(&mut self, ask: Ask) {
+    pub(crate) fn dispatch(&mut self, ask: Ask) {
         match ask.op {
             Op::Peer(PeerOp::Expect(handoff) | PeerOp::Import { handoff, .. }) => {
                 self.dispatch_to_receiver(handoff, ask)
@@ -95,18 +96,18 @@ impl Node {
         }
     }
 
-    fn dispatch_to_owner(&mut self, key: Key, mut ask: Ask) {
+    fn dispatch_to_owner(&mut self, key: Key, ask: Ask) {
         let Some(route) = self.cx.hints.routes().get(key) else { return self.waiting.asks.push(ask) };
         let group = route.marker.group;
         let local = self.replica_of(group);
         // An operator gets a refusal from a sealed shard. Everybody else waits for the new owner.
         let is_for_operator = matches!(ask.op, Op::Split(_) | Op::Merge(_));
         let can_answer = |shard: &Shard| shard.serves(key) || is_for_operator && shard.marker().is_some();
-        if local.is_some_and(|replica| replica.leader.is_some() && can_answer(&replica.group.shard)) {
-            if let Some(account) = self.must_check(group, &mut ask) {
-                return self.cx.call(PeerOp::CurrencyOf(account), Target::Owner, Purpose::Check(Box::new(ask)));
-            }
-            return self.hand_to_leader(group, ask);
+        if let Some(replica) = local.filter(|replica| replica.leader.is_some() && can_answer(&replica.group.shard)) {
+            return match must_check(&ask, &replica.group.shard) {
+                Some(account) => self.payees.unchecked.push((account, ask)),
+                None => self.hand_to_leader(group, ask),
+            };
         }
 
         let is_electing = local.is_some_and(|replica| {
@@ -165,22 +166,6 @@ impl Node {
         );
     }
 
-    /// A credit can never fail, so its payee must be known to exist before the debit; and an account's currency
-    /// before it is opened. Returns the account to ask another node about, if this one cannot tell.
-    fn must_check(&self, group: GroupId, ask: &mut Ask) -> Option<AccountId> {
-        let account = subject(&ask.op).filter(|_| ask.checked.is_none())?;
-        let is_served_here = self.replica_of(group).is_some_and(|replica| replica.group.shard.serves(account.key()));
-        if is_served_here && matches!(ask.op, Op::Pay(_)) {
-            return None;
-        }
-        ask.checked = self.payees.get(account).or_else(|| self.currency_held_here(account)).map(Payee::Holds);
-        ask.checked.is_none().then_some(account)
-    }
-
-    fn currency_held_here(&self, account: AccountId) -> Option<ledger::Currency> {
-        self.replicas.values().find_map(|replica| replica.group.shard.currency_of(account))
-    }
-
     pub(crate) fn answered(&mut self, from: &Addr, response: Response) {
         let cx = &mut self.cx;
         match &response.answer {
@@ -203,18 +188,8 @@ impl Node {
         match purpose {
             Purpose::Relay(caller) => self.cx.outbox.answer(caller, answer),
             Purpose::Audit => self.auditor.answered(answer, &mut self.cx),
-            Purpose::Check(mut ask) => {
-                let payee = match answer {
-                    Answer::Holds(currency) | Answer::Account(Some(ledger::Account { currency, .. })) => {
-                        subject(&ask.op).into_iter().for_each(|account| self.payees.insert(account, currency));
-                        Payee::Holds(currency)
-                    }
-                    Answer::Account(None) => Payee::Missing,
-                    _ => Payee::Unchecked,
-                };
-                ask.checked = Some(payee);
-                self.dispatch(*ask);
-            }
+            Purpose::Check(check) => self.heard_of_payee(*check, answer),
+            Purpose::Checks(checks) => self.heard_of_payees(checks, answer),
             Purpose::Leader { replica, term, errand } => {
                 let Some(Replica { leader: Some(leader), group, .. }) = self.replicas.get_mut(&replica) else { return };
                 if leader.term() == term {
@@ -236,7 +211,8 @@ impl Node {
         }
         let leaders = self.replicas.values().filter_map(|replica| replica.leader.as_ref());
         let with_leaders: usize = leaders.map(|leader| leader.open_requests()).sum();
-        self.waiting.open = with_leaders + self.waiting.asks.len() + self.cx.calls.len();
+        let with_payees = self.payees.unchecked.len() + self.payees.asked;
+        self.waiting.open = with_leaders + with_payees + self.waiting.asks.len() + self.cx.calls.len();
     }
 
     pub(crate) fn expire_waiting(&mut self) {
@@ -273,11 +249,12 @@ impl Node {
     }
 }
 
-/// The account that must exist for the request to succeed, other than the one that it is routed by.
-fn subject(op: &Op) -> Option<AccountId> {
-    match op {
-        Op::Pay(transfer) => Some(transfer.to),
-        Op::Open { currency, .. } => Some(AccountId::reserve(*currency)),
+/// The account that must be known to exist before the request is proposed, if the shard cannot see to that itself.
+fn must_check(ask: &Ask, shard: &Shard) -> Option<AccountId> {
+    match ask.op {
+        _ if ask.checked.is_some() => None,
+        Op::Pay(transfer) if !shard.serves(transfer.to.key()) => Some(transfer.to),
+        Op::Open { currency, .. } => Some(AccountId::reserve(currency)),
         _ => None,
     }
 }

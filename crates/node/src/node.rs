@@ -125,6 +125,7 @@ impl Node {
             self.drop_ended_replicas();
             self.retry_waiting();
         }
+        self.check_payees();
         self.replicas.values_mut().for_each(|replica| replica.advance(&mut self.cx));
         self.advance_checkpoint();
         self.dispatch_returned();

@@ -49,6 +49,8 @@ pub enum Path {
     Relayed,
     Overloaded,
     PayeeUnreachable,
+    PayeesCheckedTogether,
+    PayeeLeftToItsOwner,
     NotYetCredited,
     AuditedAtRest,
     AuditedInFlight,

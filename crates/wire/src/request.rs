@@ -69,6 +69,8 @@ pub enum Op {
 pub enum PeerOp {
     /// `Holds` from any replica that has the account. Otherwise it is a `Read`.
     CurrencyOf(AccountId),
+    /// `Currencies`, at once, from whichever node is asked. It goes to the owner of the first.
+    CurrenciesOf(Vec<AccountId>),
     /// `Delivered`.
     Deliver(Arc<Delivery>),
     /// `Staged`, or `Conflict` if the receiver will not take it.
@@ -92,6 +94,7 @@ impl Op {
             | Op::Read(account)
             | Op::Open { account, .. }
             | Op::Peer(PeerOp::CurrencyOf(account)) => Some(account.key()),
+            Op::Peer(PeerOp::CurrenciesOf(accounts)) => accounts.first().map(|account| account.key()),
             Op::Search(question) => Some(question.account().key()),
             Op::Issue { currency, .. } => Some(AccountId::reserve(*currency).key()),
             Op::Split(prefix) => Some(prefix.first()),
@@ -142,6 +145,8 @@ pub enum Answer {
     Done,
 
     Holds(Currency),
+    /// Of each account, if the node has it.
+    Currencies(Vec<Option<Currency>>),
     /// The part of the delivery that is credited.
     Delivered(Prefix),
     /// The parcel needed next, and whether every replica that is keeping up has the ones before it.

@@ -170,7 +170,7 @@ impl Leader {
             | Op::Status
             | Op::SetPolicy(_)
             | Op::Trust(_)
-            | Op::Peer(PeerOp::Room) => {
+            | Op::Peer(PeerOp::Room | PeerOp::CurrenciesOf(_)) => {
                 unreachable!("the node answers these itself")
             }
         };

@@ -264,6 +264,8 @@ impl World {
             Answer::Retry(Unavailable::ArchiveBehind) => Some(Path::ArchiveBehind),
             Answer::Retry(Unavailable::ArchiveUnreadable) => Some(Path::ArchiveUnreadable),
             Answer::Retry(Unavailable::Searching) => Some(Path::SlowSearch),
+            Answer::Currencies(held) if held.contains(&None) => Some(Path::PayeeLeftToItsOwner),
+            Answer::Currencies(_) => Some(Path::PayeesCheckedTogether),
             Answer::Spoiled { .. } => Some(Path::SpoiledParcel),
             _ => None,
         };
