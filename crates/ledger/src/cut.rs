@@ -100,7 +100,7 @@ impl Shard {
     /// Reads each bucket's running sums, and no account.
     fn count(&self) -> Option<Cut> {
         let (prefix, marker) = self.served().zip(self.marker())?;
-        if self.outboxes().map(|(_, outbox)| outbox.receipts.len()).sum::<usize>() > MOST_RECEIPTS {
+        if self.outboxes().map(|(_, outbox)| outbox.len()).sum::<usize>() > MOST_RECEIPTS {
             return None;
         }
         let (mut supplies, mut balances) = (Vec::new(), BTreeMap::new());

@@ -15,6 +15,7 @@ mod handoff;
 mod history;
 mod key;
 mod marker;
+mod outbox;
 mod receipt;
 mod shard;
 mod snapshot;
@@ -32,7 +33,8 @@ pub use history::{
 };
 pub use key::{Key, Prefix};
 pub use marker::{Epoch, GroupId, Handoff, Marker, Receiver};
-pub use receipt::{Delivery, Outbox, Receipt, ReceiptId, Stream};
+pub use outbox::Outbox;
+pub use receipt::{Delivery, Receipt, ReceiptId, Stream};
 pub use shard::Shard;
 pub use snapshot::{CopyId, Restore, Slice};
 pub use transfer::{Amount, Outcome, Rejection, Timestamp, Transfer, TransferId};

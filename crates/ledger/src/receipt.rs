@@ -1,7 +1,5 @@
 //! Receipts carry credits between shards.
 
-use std::{collections::BTreeMap, ops::Bound};
-
 use serde::{Deserialize, Serialize};
 
 use crate::{AccountId, Amount, Currency, Key, Prefix, TransferId};
@@ -36,27 +34,4 @@ pub struct Delivery {
     pub prefix: Prefix,
     pub through: u64,
     pub receipts: Vec<Receipt>,
-}
-
-/// One stream's receipts that have not been acknowledged.
-#[derive(Debug, Default)]
-pub struct Outbox {
-    pub(crate) last: u64,
-    pub(crate) receipts: BTreeMap<u64, Receipt>,
-}
-
-impl Outbox {
-    /// The number of the newest receipt ever written.
-    pub fn last(&self) -> u64 {
-        self.last
-    }
-
-    pub fn get(&self, number: u64) -> Option<&Receipt> {
-        self.receipts.get(&number)
-    }
-
-    /// In ascending order.
-    pub fn after(&self, number: u64) -> impl Iterator<Item = &Receipt> {
-        self.receipts.range((Bound::Excluded(number), Bound::Unbounded)).map(|(_, receipt)| receipt)
-    }
 }

@@ -97,8 +97,6 @@ impl Bucket {
 
     /// Frees one allocation or so. False once what is left is quick to drop.
     pub(super) fn shed(&mut self) -> bool {
-        self.accounts.shed()
-            || self.history.shed()
-            || self.outboxes.values_mut().any(|outbox| outbox.receipts.pop_first().is_some())
+        self.accounts.shed() || self.history.shed() || self.outboxes.values_mut().any(Outbox::shed)
     }
 }

@@ -257,13 +257,13 @@ impl Store {
             Change::Receipt(_, Receipt { number: 0, .. }) => return Err(Invalid("receipts are numbered from 1")),
             Change::Receipt(stream, receipt) => {
                 let outbox = bucket.outboxes.get_mut(&stream).ok_or(NO_STREAM)?;
-                let old = outbox.receipts.insert(receipt.number, receipt);
+                let old = outbox.insert(receipt);
                 counts.receipts += u64::from(old.is_none());
                 replace(sum, old, Some(receipt));
                 Part::Outbox(stream, receipt.number)
             }
             Change::Acknowledged(stream, number) => {
-                let old = bucket.outboxes.get_mut(&stream).ok_or(NO_STREAM)?.receipts.remove(&number);
+                let old = bucket.outboxes.get_mut(&stream).ok_or(NO_STREAM)?.remove(number);
                 counts.receipts -= u64::from(old.is_some());
                 replace(sum, old, None);
                 Part::Outbox(stream, number)
@@ -285,7 +285,7 @@ impl Store {
         self.streams.retain(|stream| !prefix.contains(stream.0));
         for bucket in self.buckets[numbers].iter_mut().filter_map(Option::take) {
             self.counts.accounts -= bucket.accounts.len() as u64;
-            self.counts.receipts -= bucket.outboxes.values().map(|outbox| outbox.receipts.len() as u64).sum::<u64>();
+            self.counts.receipts -= bucket.outboxes.values().map(|outbox| outbox.len() as u64).sum::<u64>();
             self.counts.records -= bucket.records();
             self.counts.unarchived -= bucket.unarchived();
             self.garbage.push(bucket);

@@ -1,0 +1,126 @@
+//! One stream's receipts that have not been acknowledged.
+//!
+//! They are written in order and nearly all leave within milliseconds, so they are kept in pages of neighbours, where
+//! either costs a bit and no search. Those for a shard that is down stay behind, and must not keep their pages' room.
+
+use std::collections::BTreeMap;
+
+use crate::Receipt;
+
+/// Numbers on a page.
+const PAGE: u64 = u64::BITS as u64;
+
+#[derive(Debug, Default)]
+pub struct Outbox {
+    pub(crate) last: u64,
+    /// None is empty.
+    pages: BTreeMap<u64, Page>,
+    len: usize,
+}
+
+/// Each mask has a bit for each number.
+#[derive(Debug, Default)]
+struct Page {
+    /// In ascending order.
+    receipts: Vec<Receipt>,
+    /// What is in `receipts`, and which of those are not acknowledged.
+    stored: u64,
+    open: u64,
+}
+
+impl Outbox {
+    /// The number of the newest receipt ever written.
+    pub fn last(&self) -> u64 {
+        self.last
+    }
+
+    pub fn get(&self, number: u64) -> Option<&Receipt> {
+        self.pages.get(&(number / PAGE))?.get(number)
+    }
+
+    /// In ascending order.
+    pub fn after(&self, number: u64) -> impl Iterator<Item = &Receipt> {
+        let open = self
+            .pages
+            .range(number / PAGE..)
+            .flat_map(|(_, page)| page.receipts.iter().filter(|receipt| page.open & bit(receipt.number) != 0));
+        open.skip_while(move |receipt| receipt.number <= number)
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.len
+    }
+
+    /// Gives the one that had its number.
+    pub(crate) fn insert(&mut self, receipt: Receipt) -> Option<Receipt> {
+        let page = self.pages.entry(receipt.number / PAGE).or_default();
+        let (old, place, bit) = (page.get(receipt.number).copied(), page.place(receipt.number), bit(receipt.number));
+        if page.stored & bit == 0 {
+            page.receipts.insert(place, receipt);
+        } else {
+            page.receipts[place] = receipt;
+        }
+        (page.stored, page.open) = (page.stored | bit, page.open | bit);
+        self.len += usize::from(old.is_none());
+        old
+    }
+
+    pub(crate) fn remove(&mut self, number: u64) -> Option<Receipt> {
+        let page = self.pages.get_mut(&(number / PAGE))?;
+        let old = *page.get(number)?;
+        page.open &= !bit(number);
+        if page.open == 0 {
+            self.pages.remove(&(number / PAGE));
+        } else if page.open.count_ones() <= page.stored.count_ones() / 4 {
+            page.receipts.retain(|receipt| page.open & bit(receipt.number) != 0);
+            page.receipts.shrink_to_fit();
+            page.stored = page.open;
+        }
+        self.len -= 1;
+        Some(old)
+    }
+
+    /// Frees a page, if there is one. The outbox is of no more use.
+    pub(crate) fn shed(&mut self) -> bool {
+        self.pages.pop_first().is_some()
+    }
+}
+
+impl Page {
+    fn get(&self, number: u64) -> Option<&Receipt> {
+        (self.open & bit(number) != 0).then(|| &self.receipts[self.place(number)])
+    }
+
+    fn place(&self, number: u64) -> usize {
+        (self.stored & (bit(number) - 1)).count_ones() as usize
+    }
+}
+
+fn bit(number: u64) -> u64 {
+    1 << (number % PAGE)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Amount, account::mix};
+
+    #[test]
+    fn it_is_a_sorted_map_whose_room_follows_what_is_open() {
+        let (mut outbox, mut model) = (Outbox::default(), BTreeMap::new());
+        let (currency, amount) = ("PNY".parse().unwrap(), Amount::MAX);
+        for step in 0..40_000u64 {
+            let (number, is_filling) = (mix(step) % 300, step / 2_000 % 2 == 0);
+            if is_filling == (step % 16 > 0) {
+                let transfer = u128::from(step).into();
+                let receipt = Receipt { number, transfer, from: 1.into(), to: 2.into(), amount, currency };
+                assert_eq!(outbox.insert(receipt), model.insert(number, receipt));
+            } else {
+                assert_eq!(outbox.remove(number), model.remove(&number));
+            }
+            assert_eq!((outbox.len(), outbox.get(number + 1)), (model.len(), model.get(&(number + 1))));
+            assert!(outbox.after(number).eq(model.range(number + 1..).map(|(_, receipt)| receipt)));
+            assert!(outbox.pages.values().map(|page| page.receipts.len()).sum::<usize>() <= 4 * model.len());
+        }
+    }
+}
