@@ -72,7 +72,7 @@ impl Client {
     }
 
     pub async fn set_policy(&self, policy: Policy) -> Result<(), Error> {
-        ask!(self, Ask::SetPolicy(policy), Reply::PolicySet)
+        ask!(self, Ask::SetPolicy(policy), Reply::Done)
     }
 
     /// Lets leaderless replicas of the shards under `prefix` vote although nothing vouches for their disks, and says how

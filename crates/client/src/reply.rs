@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ledger::{Account, Finding, Handoff, Outcome, Page, Prefix, ReceiptId, Record, Rejection, Total};
-use wire::{Answer, Denial, NodeStatus, Route, Token, Unavailable};
+use wire::{Answer, Card, Denial, NodeStatus, Route, Token, Unavailable};
 
 /// What a [`Session`](crate::Session) reports. Each [`Ask`](crate::Ask) names its own.
 #[derive(Clone, Debug, PartialEq)]
@@ -18,7 +18,8 @@ pub enum Reply {
     Begun(Result<Handoff, Error>),
     Routes(Result<Vec<Arc<Route>>, Error>),
     Status(Result<Box<NodeStatus>, Error>),
-    PolicySet(Result<(), Error>),
+    Cards(Result<Vec<Card>, Error>),
+    Done(Result<(), Error>),
     /// How many replicas may now vote.
     Trusted(Result<u32, Error>),
     Audited(Result<Vec<Total>, Error>),
@@ -110,7 +111,8 @@ pub(crate) enum Kind {
     Begun,
     Routes,
     Status,
-    PolicySet,
+    Cards,
+    Done,
     Trusted,
     Audited,
     Tokens,
@@ -135,7 +137,8 @@ impl Kind {
             (Kind::Begun, Answer::Begun(handoff)) => Reply::Begun(Ok(*handoff)),
             (Kind::Routes, Answer::Routes(routes)) => Reply::Routes(Ok(routes)),
             (Kind::Status, Answer::Status(status)) => Reply::Status(Ok(status)),
-            (Kind::PolicySet, Answer::Done) => Reply::PolicySet(Ok(())),
+            (Kind::Cards, Answer::Cards(cards)) => Reply::Cards(Ok(cards)),
+            (Kind::Done, Answer::Done) => Reply::Done(Ok(())),
             (Kind::Trusted, Answer::Trusted(replicas)) => Reply::Trusted(Ok(replicas)),
             (Kind::Audited, Answer::Audited(totals)) => Reply::Audited(Ok(totals)),
             (Kind::Audited, Answer::Unaudited(shards)) => self.failed(Error::Unaudited(shards)),
@@ -167,7 +170,8 @@ impl Kind {
             Kind::Begun => Reply::Begun(Err(error)),
             Kind::Routes => Reply::Routes(Err(error)),
             Kind::Status => Reply::Status(Err(error)),
-            Kind::PolicySet => Reply::PolicySet(Err(error)),
+            Kind::Cards => Reply::Cards(Err(error)),
+            Kind::Done => Reply::Done(Err(error)),
             Kind::Trusted => Reply::Trusted(Err(error)),
             Kind::Audited => Reply::Audited(Err(error)),
             Kind::Tokens => Reply::Tokens(Err(error)),

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use ledger::{AccountId, Amount, Currency, Prefix, Question, ReceiptId, Transfer};
 use routing::{Calls, Routes, Target};
-use wire::{Addr, Op, Policy, Request, Response, Route, Token};
+use wire::{Addr, Duty, Op, Policy, Request, Response, Route, Token};
 
 use crate::{Commit, Error, Reply, Unknown, reply::Kind};
 
@@ -43,8 +43,12 @@ pub enum Ask {
     Routes(Option<Addr>),
     /// `Status`, of that node or of any.
     Status(Option<Addr>),
-    /// `PolicySet`.
+    /// `Done`.
     SetPolicy(Policy),
+    /// `Cards`.
+    Cards,
+    /// `Done`.
+    Assign(Addr, Duty),
     /// `Trusted`.
     Trust(Addr, Prefix),
     /// `Audited`.
@@ -67,7 +71,8 @@ impl Ask {
             Ask::Split(_) | Ask::Merge(_) => Kind::Begun,
             Ask::Routes(_) => Kind::Routes,
             Ask::Status(_) => Kind::Status,
-            Ask::SetPolicy(_) => Kind::PolicySet,
+            Ask::SetPolicy(_) | Ask::Assign(..) => Kind::Done,
+            Ask::Cards => Kind::Cards,
             Ask::Trust(..) => Kind::Trusted,
             Ask::Audit => Kind::Audited,
             Ask::Tokens => Kind::Tokens,
@@ -89,6 +94,8 @@ impl Ask {
             Ask::Routes(node) => (Op::Routes, node),
             Ask::Status(node) => (Op::Status, node),
             Ask::SetPolicy(policy) => (Op::SetPolicy(policy), None),
+            Ask::Cards => (Op::Cards, None),
+            Ask::Assign(node, duty) => (Op::Assign(node, duty), None),
             Ask::Trust(node, prefix) => (Op::Trust(prefix), Some(node)),
             Ask::Audit => (Op::Audit, None),
             Ask::Tokens => (Op::Tokens, None),

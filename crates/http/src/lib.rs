@@ -5,7 +5,9 @@ mod batch;
 mod guard;
 mod history;
 mod money;
+pub mod nodes;
 pub mod parse;
+pub mod policy;
 mod problem;
 pub mod schema;
 mod shards;
@@ -51,6 +53,12 @@ type Segment = Result<Path<String>, PathRejection>;
         shards::list,
         shards::split,
         shards::merge,
+        nodes::list,
+        nodes::drain,
+        nodes::undrain,
+        nodes::remove,
+        policy::get_policy,
+        policy::patch_policy,
         audit::audit,
         tokens::post_token,
         tokens::get_tokens,
@@ -75,6 +83,10 @@ pub fn router(client: Client) -> Router {
         .route("/v1/shards", get(shards::list))
         .route("/v1/shards/split", post(shards::split))
         .route("/v1/shards/merge", post(shards::merge))
+        .route("/v1/nodes", get(nodes::list))
+        .route("/v1/nodes/{name}", delete(nodes::remove))
+        .route("/v1/nodes/{name}/drain", post(nodes::drain).delete(nodes::undrain))
+        .route("/v1/policy", get(policy::get_policy).patch(policy::patch_policy))
         .route("/v1/audit", get(audit::audit))
         .route("/v1/status", get(status::status).layer(Extension(Monitor::default())))
         .route("/metrics", get(status::metrics))

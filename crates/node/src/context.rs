@@ -13,6 +13,7 @@ use crate::{
     dispatch::Ask,
     gossip::Hints,
     leader::Errand,
+    load::Load,
     log::Log,
     neighbours::Neighbours,
     observer::Observer,
@@ -64,20 +65,6 @@ pub(crate) enum Purpose {
         term: u64,
         errand: Errand,
     },
-}
-
-/// What this node carries.
-#[derive(Default)]
-pub(crate) struct Load {
-    /// The share of its time that it works.
-    pub busy: f32,
-    /// Transfers and reads a second on all the shards that it leads, and on the hottest.
-    pub ops: u32,
-    pub hottest_ops: u32,
-    /// The weight of the shards that it leads.
-    pub led: u32,
-    /// It hands over one leadership at a time, and sees the effect before the next.
-    pub next_handover: Duration,
 }
 
 impl Context {

@@ -8,12 +8,11 @@ use std::{sync::Arc, time::Duration};
 
 use ledger::{AccountId, GroupId, Handoff, Key, Payee, Prefix, Shard};
 use routing::Target;
-use wire::{Addr, Answer, Op, PeerOp, Request, Response, Room, Unavailable};
+use wire::{Addr, Answer, Duty, Op, PeerOp, Request, Response, Unavailable};
 
 use crate::{
-    Node,
+    Effect, Node,
     context::{CALL_DEADLINE, Purpose},
-    leader::accounts_that_fit,
     outbox::Caller,
     replica::Replica,
 };
@@ -45,6 +44,12 @@ pub(crate) struct Waiting {
     open: usize,
 }
 
+impl Waiting {
+    pub fn has_open_requests(&self) -> bool {
+        self.open > 0
+    }
+}
+
 impl Node {
     pub(crate) fn admit(&mut self, caller: Caller, Request { relay, op, .. }: Request) {
         // Handoffs and deliveries are how an overloaded node gets out of it, so they are refused last.
@@ -57,6 +62,7 @@ impl Node {
         let invalid = match &op {
             Op::Pay(transfer) => transfer.validate().err().map(|invalid| invalid.0),
             Op::Open { account, .. } if account.is_reserve() => Some("that id is kept for a reserve; choose another"),
+            Op::SetPolicy(policy) => policy.problem(),
             Op::Peer(_) if matches!(caller, Caller::Client(..)) => Some("only a node may ask that"),
             _ => None,
         };
@@ -69,7 +75,14 @@ impl Node {
             _ if self.cx.charter.is_none() => Answer::Retry(Unavailable::NoOwner),
             (_, Op::SetPolicy(policy)) => {
                 self.cx.set_policy(*policy);
-                Answer::Done
+                return self.answer_once_synced(caller, Answer::Done);
+            }
+            (_, Op::Assign(node, duty)) => {
+                let answer = self.cx.assign(node, *duty);
+                return self.answer_once_synced(caller, answer);
+            }
+            (_, Op::Cards) => {
+                Answer::Cards(self.cx.hints.cards().values().filter(|it| it.duty != Duty::Removed).cloned().collect())
             }
             (_, Op::Tokens) => Answer::Tokens(self.cx.tokens.all().cloned().collect()),
             (_, Op::PutToken(token)) => return self.cx.put_token(caller, token.clone()),
@@ -85,6 +98,14 @@ impl Node {
             }
         };
         self.cx.outbox.answer(caller, answer);
+    }
+
+    /// An operator who has heard "done" may cut the power.
+    fn answer_once_synced(&mut self, caller: Caller, answer: Answer) {
+        match caller {
+            Caller::Client(client, id) => self.cx.log.after_sync(Effect::Respond(client, Response { id, answer })),
+            Caller::Node(..) => self.cx.outbox.answer(caller, answer),
+        }
     }
 
     pub(crate) fn dispatch(&mut self, ask: Ask) {
@@ -230,22 +251,6 @@ impl Node {
         let count = stranded.len() as u32;
         stranded.into_iter().for_each(|replica| replica.vouch(&mut self.cx));
         count
-    }
-
-    fn room(&self) -> Room {
-        let cx = &self.cx;
-        let accounts: u64 = self.replicas.values().map(|replica| replica.group.shard.accounts()).sum();
-        Room {
-            name: cx.config.name.clone(),
-            addr: cx.config.addr.clone(),
-            machine: cx.config.machine.clone(),
-            disk: cx.identity.disk,
-            boot: cx.identity.boot,
-            busy: cx.load.busy,
-            replicas: self.replicas.len() as u32,
-            led: cx.load.led,
-            spare_accounts: accounts_that_fit(&cx.config).saturating_sub(accounts),
-        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! Hints: which nodes exist, where each shard is, and the policy.
 //!
-//! **Invariant:** every hint was once true, and hints only move forward: nodes are added, and a route or policy
-//! gives way only to a later one. So they can be merged in any order, and may be arbitrarily stale. No answer
+//! **Invariant:** every hint was once true, and hints only move forward: nodes are added, and a card, route or
+//! policy gives way only to a later one. So they can be merged in any order, and may be arbitrarily stale. No answer
 //! about money depends on one.
 //!
 //! News is pushed to the nodes 1, 2, 4, ... places on in address order, which reaches everybody in log n hops over
@@ -9,7 +9,7 @@
 //! knows, and gets back the parts that differ.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     hash::{BuildHasher, Hash},
     sync::Arc,
 };
@@ -18,14 +18,16 @@ use ledger::{Handoff, Prefix};
 use rand::{Rng, seq::IndexedRandom};
 use routing::Routes;
 use rustc_hash::FxBuildHasher;
-use wire::{Addr, Gossip, PeerMessage, Policy, Route};
+use wire::{Addr, Card, Duty, Gossip, PeerMessage, Policy, Route};
 
 use crate::{context::Context, log::Record};
 
 const SLOTS: usize = 64;
 
 pub(crate) struct Hints {
+    /// All but those that have been removed.
     nodes: BTreeSet<Addr>,
+    cards: BTreeMap<Addr, Card>,
     routes: Routes,
     policy: (u64, Policy),
     /// Rises whenever the prefixes or owners in `routes` may have changed.
@@ -37,11 +39,33 @@ pub(crate) struct Hints {
 impl Hints {
     pub fn new(nodes: impl IntoIterator<Item = Addr>, policy: Option<(u64, Policy)>) -> Hints {
         let (nodes, policy) = (nodes.into_iter().collect(), policy.unwrap_or_default());
-        Hints { nodes, routes: Routes::default(), policy, layout: 0, news: Gossip::default() }
+        Hints { nodes, cards: BTreeMap::new(), routes: Routes::default(), policy, layout: 0, news: Gossip::default() }
     }
 
     pub fn nodes(&self) -> &BTreeSet<Addr> {
         &self.nodes
+    }
+
+    pub fn cards(&self) -> &BTreeMap<Addr, Card> {
+        &self.cards
+    }
+
+    /// The card must be the latest for its address.
+    pub fn file(&mut self, card: Card, own: &Addr) {
+        if card.duty == Duty::Removed && card.addr != *own {
+            self.nodes.remove(&card.addr);
+        } else {
+            self.nodes.insert(card.addr.clone());
+        }
+        self.cards.insert(card.addr.clone(), card);
+    }
+
+    /// How many replicas each node has, if it has any.
+    pub fn replicas_by_node(&self) -> BTreeMap<&Addr, u32> {
+        let mut counts = BTreeMap::new();
+        let members = self.routes.spans().flat_map(|(_, route)| route.roster.members());
+        members.for_each(|member| *counts.entry(&member.addr).or_default() += 1);
+        counts
     }
 
     pub fn routes(&self) -> &Routes {
@@ -67,8 +91,11 @@ impl Hints {
     }
 
     /// Routes are not logged: every replica publishes its own when it starts.
-    pub fn restate(&self) -> [Record; 2] {
+    pub fn restate(&self) -> impl Iterator<Item = Record> + use<> {
+        let cards: Vec<_> = self.cards.values().cloned().map(Record::Card).collect();
         [Record::Met(self.nodes.iter().cloned().collect()), Record::Policy(self.policy.0, self.policy.1)]
+            .into_iter()
+            .chain(cards)
     }
 
     fn fingers(&self, own: &Addr) -> Vec<Addr> {
@@ -80,6 +107,7 @@ impl Hints {
         let mut summary = vec![0; SLOTS];
         summary[0] = hash(self.policy.0);
         self.nodes.iter().for_each(|node| summary[slot(node)] ^= hash(node));
+        self.cards.values().for_each(|card| summary[slot(&card.addr)] ^= hash(card));
         for (prefix, route) in self.routes.spans() {
             summary[slot(prefix)] ^= hash((prefix, route.marker, route.term, route.roster.version));
         }
@@ -93,6 +121,7 @@ impl Hints {
         let routes = self.routes.spans().filter(|(prefix, _)| differs(slot(prefix)));
         Gossip {
             nodes: self.nodes.iter().filter(|node| differs(slot(node))).cloned().collect(),
+            cards: self.cards.values().filter(|card| differs(slot(&card.addr))).cloned().collect(),
             routes: routes.map(|(_, route)| route.clone()).collect(),
             // Two policies may be set at once, with one version.
             policy: Some(self.policy),
@@ -124,10 +153,18 @@ impl Context {
     }
 
     pub fn meet(&mut self, node: &Addr) {
-        if !self.hints.nodes.contains(node) {
+        if !self.hints.nodes.contains(node) && self.duty(node) != Duty::Removed {
             self.hints.nodes.insert(node.clone());
             self.hints.news.nodes.push(node.clone());
             self.log.append(&Record::Met(vec![node.clone()]));
+        }
+    }
+
+    pub fn adopt_card(&mut self, card: Card) {
+        if self.hints.cards.get(&card.addr).is_none_or(|known| *known < card) {
+            self.log.append(&Record::Card(card.clone()));
+            self.hints.news.cards.push(card.clone());
+            self.hints.file(card, &self.config.addr);
         }
     }
 
@@ -145,6 +182,7 @@ impl Context {
     }
 
     pub fn hear_gossip(&mut self, from: &Addr, gossip: Gossip) {
+        gossip.cards.into_iter().for_each(|card| self.adopt_card(card));
         gossip.nodes.iter().chain([from]).for_each(|node| self.meet(node));
         gossip.routes.into_iter().for_each(|route| self.learn(route));
         gossip.policy.into_iter().for_each(|policy| self.adopt(policy));

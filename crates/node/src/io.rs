@@ -36,6 +36,8 @@ pub enum Event {
     Archive(ArchiveResult),
     /// The share of recent time that the driver's thread was at work. About twice a second.
     Busy(f32),
+    /// Hand over every lead. The driver goes on until [`Node::may_stop`](crate::Node::may_stop).
+    Stop,
     /// Replaces the holds. Only a drill or a test sends it.
     Holds(Vec<Hold>),
 }

@@ -49,6 +49,7 @@ impl Joining {
         }
         if cx.charter == Some(charter) {
             *self = Joining::Done;
+            cx.introduce();
             cx.meet(from);
             cx.pull(from);
         } else if matches!(self, Joining::Asking) {

@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use wire::{Addr, Boot, Charter, Create, Policy, RaftEntry, ReplicaId, SnapshotEnd, Token};
+use wire::{Addr, Boot, Card, Charter, Create, Policy, RaftEntry, ReplicaId, SnapshotEnd, Token};
 
 use crate::{Effect, LogWrite, SnapshotId};
 
@@ -34,6 +34,7 @@ pub(crate) enum Record {
     /// A tombstone: this replica is never made again.
     Dropped(ReplicaId),
     Token(Arc<Token>),
+    Card(Card),
 }
 
 /// Raft's hard state.

@@ -1,4 +1,4 @@
-//! What the nodes that wrote lately said of themselves: the time, how much they lead, and whether they reach the archive.
+//! What the nodes that wrote lately said of themselves: the time, their load, and whether they reach the archive.
 //!
 //! The ledger refuses ids dated in the future. Were that judged by the leader's own clock, one slow clock would
 //! stop a shard, so a node goes by the median of its neighbours' clocks and its own. Most clocks can also be set back
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ledger::Timestamp;
 use rustc_hash::FxHashMap;
-use wire::{Addr, Packet};
+use wire::{Addr, Condition, Packet};
 
 use crate::Now;
 
@@ -27,6 +27,7 @@ struct Neighbour {
     heard: Duration,
     origin: Timestamp,
     led: u32,
+    condition: Condition,
     reaches_archive: bool,
 }
 
@@ -37,8 +38,9 @@ impl Neighbours {
     }
 
     pub fn hear(&mut self, from: &Addr, packet: &Packet, now: Duration) {
-        let &Packet { clock, led, reaches_archive, .. } = packet;
-        self.nodes.insert(from.clone(), Neighbour { heard: now, origin: clock.minus(now), led, reaches_archive });
+        let &Packet { clock, led, condition, reaches_archive, .. } = packet;
+        self.nodes
+            .insert(from.clone(), Neighbour { heard: now, origin: clock.minus(now), led, condition, reaches_archive });
     }
 
     pub fn review(&mut self, now: Now) {
@@ -63,6 +65,11 @@ impl Neighbours {
     /// The latest that it might be.
     pub fn latest_time(&self, now: Duration) -> Timestamp {
         self.latest.0.plus(now)
+    }
+
+    /// None if it has not been heard lately.
+    pub fn condition(&self, node: &Addr) -> Option<Condition> {
+        self.nodes.get(node).map(|node| node.condition)
     }
 
     pub fn led(&self, node: &Addr) -> Option<u32> {

@@ -15,10 +15,11 @@ use crate::{
     archive::Archive,
     audit::Auditor,
     checkpoint::Checkpoint,
-    context::{Context, Load},
+    context::Context,
     dispatch::Waiting,
     gossip::Hints,
     join::Joining,
+    load::Load,
     log::{Log, Record},
     neighbours::Neighbours,
     observer::Observer,
@@ -77,6 +78,7 @@ impl Node {
             next_turn: now.elapsed,
             config,
         };
+        recovery.cards.into_iter().for_each(|card| cx.hints.file(card, &cx.config.addr));
         Ok(Node {
             replicas: Replica::restart_all(recovery.replicas, &mut cx)?,
             tombstones: recovery.tombstones,
@@ -107,7 +109,8 @@ impl Node {
                 self.replicas.values_mut().for_each(|replica| replica.snapshot_finished(file, &mut self.cx))
             }
             Event::Archive(result) => self.hear_archive(result),
-            Event::Busy(share) => self.cx.load.busy = share,
+            Event::Busy(share) => self.cx.load.report(share),
+            Event::Stop => _ = self.cx.load.stopping.get_or_insert(now.elapsed),
             Event::Holds(holds) => (self.cx.holds, self.cx.owners_changed) = (holds, true),
         }
     }
@@ -139,8 +142,17 @@ impl Node {
         }
         cx.log.flush(false, &mut cx.outbox.effects);
         let (cluster, led, cut) = (cx.charter.map(|charter| charter.cluster), cx.load.led, cx.cut);
-        let (reaches_archive, tokens) = (cx.archive.is_reached(), cx.tokens.version());
-        cx.outbox.flush(|messages| Packet { cluster, clock: now.wall, led, reaches_archive, cut, tokens, messages });
+        let (reaches_archive, condition, tokens) = (cx.archive.is_reached(), cx.condition(), cx.tokens.version());
+        cx.outbox.flush(|messages| Packet {
+            cluster,
+            clock: now.wall,
+            led,
+            condition,
+            reaches_archive,
+            cut,
+            tokens,
+            messages,
+        });
         cx.observer.observe(&cx.outbox.effects, cx.now);
         cx.outbox.effects.drain(..)
     }
@@ -159,6 +171,7 @@ impl Node {
             disk: cx.identity.disk,
             charter: cx.charter,
             policy: cx.hints.policy(),
+            condition: cx.condition(),
             busy: cx.load.busy,
             archive_trouble: cx.archive.trouble(),
             archive_budget: cx.config.limits.unarchived_records,
@@ -198,16 +211,14 @@ impl Node {
             cx.neighbours.review(now);
             self.joining.poll(cx);
             if cx.charter.is_some() {
+                cx.introduce();
                 cx.pull_from_somebody();
             }
         }
         self.ticks += 1;
         cx.stall.tick(&cx.log, self.replicas.values().any(|replica| replica.group.consensus.is_outrun()));
 
-        let leaders = || self.replicas.values().filter_map(|replica| replica.leader.as_ref());
-        cx.load.ops = leaders().map(|leader| leader.ops()).sum();
-        cx.load.hottest_ops = leaders().map(|leader| leader.ops()).max().unwrap_or(0);
-        cx.load.led = leaders().map(|leader| leader.weight()).sum();
+        cx.load.recount(self.replicas.values());
         self.replicas.values_mut().for_each(|replica| replica.tick(cx));
         cx.tick_archive();
         self.expire_waiting();

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use ledger::{GroupId, MAX_DEPTH, Restore, Shard};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use wire::{Addr, Birth, Boot, Charter, Create, Member, Policy, RaftEntry, ReplicaId, Roster};
+use wire::{Addr, Birth, Boot, Card, Charter, Create, Member, Policy, RaftEntry, ReplicaId, Roster};
 
 use crate::{
     Config, Identity, SnapshotId, Tokens,
@@ -40,6 +40,8 @@ pub fn found(config: &Config, identity: Identity, charter: Charter, policy: Poli
 pub struct Recovery {
     pub(crate) charter: Option<Charter>,
     pub(crate) nodes: Vec<Addr>,
+    /// Oldest first.
+    pub(crate) cards: Vec<Card>,
     pub(crate) policy: Option<(u64, Policy)>,
     pub(crate) tokens: Tokens,
     pub(crate) replicas: BTreeMap<ReplicaId, Recovered>,
@@ -95,6 +97,7 @@ impl Recovery {
         match record {
             Record::Joined(charter) => self.charter = Some(charter),
             Record::Met(nodes) => self.nodes.extend(nodes),
+            Record::Card(card) => self.cards.push(card),
             Record::Policy(version, policy) => self.policy = Some((version, policy)),
             Record::Token(token) => _ = self.tokens.merge(&token),
             Record::Created(origin) => {

@@ -46,10 +46,11 @@ pub struct Core {
 }
 
 impl Core {
-    /// Serves until `stop` is set. Nothing needs to be saved then: all that anyone was told is on the disk.
+    /// Serves until `stop` is set and every lead is handed over. Nothing needs to be saved then:
+    /// all that anyone was told is on the disk.
     pub fn run(mut self, stop: &AtomicBool) -> Result<()> {
         let (start, cores) = (Instant::now(), std::thread::available_parallelism().map_or(1, usize::from));
-        while !stop.load(Ordering::Relaxed) {
+        while !self.node.may_stop() {
             let busy = self.pacer.wait(self.wait(start, Instant::now())).context("cannot poll sockets")?;
             let instant = Instant::now();
             let now = clock::now(instant - start, self.gate.skew_ms());
@@ -57,6 +58,9 @@ impl Core {
                 // Either thread can be the limit, and on one core they both are.
                 let share = if cores == 1 { own + self.porter.busy() } else { own.max(self.porter.busy()) };
                 self.node.handle(now, Event::Busy(share.min(1.0)));
+            }
+            if stop.swap(false, Ordering::Relaxed) {
+                self.node.handle(now, Event::Stop);
             }
             self.wake_sockets(instant);
             self.read_inbox(instant, now)?;

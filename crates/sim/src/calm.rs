@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use check::{Outage, Run, Time};
 use client::{Ask, Reply};
 use ledger::{Account, AccountId, Key, Prefix, Timestamp};
-use wire::{Member, ReplicaStatus, Role};
+use wire::{Duty, Member, ReplicaStatus, Role};
 
 use crate::{Failure, Party, World};
 
@@ -36,6 +36,9 @@ impl World {
                 operator_due += OPERATOR_WAITS;
                 for (node, anchor) in self.replicas_to_trust() {
                     self.ask(0, Ask::Trust(Party::Node(node).addr(), Prefix::of(anchor, 64)))?;
+                }
+                for node in self.drains_to_undo() {
+                    self.ask(0, Ask::Assign(Party::Node(node).addr(), Duty::Serve))?;
                 }
             }
             self.run_for(POLL)?;
@@ -107,6 +110,9 @@ impl World {
     fn litter(&self, node: usize) -> Option<String> {
         let snapshots = self.files(node).iter().filter(|name| name.starts_with("snapshot")).count();
         let replicas = self.replicas(node).len();
+        if replicas > 0 && self.is_leaving(node) {
+            return Some(format!("n{node} is drained, and keeps {replicas} replicas"));
+        }
         (snapshots > replicas).then(|| format!("n{node} keeps {snapshots} snapshots for {replicas} replicas"))
     }
 
@@ -155,6 +161,13 @@ impl World {
         let harmed: Vec<_> = waiting().filter(|(_, it)| is_harmed(it)).map(|(node, it)| (*node, it.anchor)).collect();
         let needy = waiting().filter(|(_, it)| is_stuck(it)).map(|(node, it)| (*node, it.anchor));
         needy.filter(|place| !harmed.contains(place)).collect()
+    }
+
+    /// An operator takes drains back only if too few machines are left, as when one has been destroyed since.
+    fn drains_to_undo(&self) -> Vec<usize> {
+        let (drained, others): (Vec<_>, Vec<_>) = self.nodes().partition(|node| self.is_leaving(*node));
+        let machines: BTreeSet<_> = others.iter().map(|node| node % self.shape().machines).collect();
+        if machines.len() < self.shape().replicas.into() { drained } else { Vec::new() }
     }
 
     fn census(&self) -> Census {

@@ -32,6 +32,9 @@ pub enum Path {
     Destroyed,
 
     MemberReplaced,
+    Drained,
+    LeaderMovedItself,
+    Stopped,
     SnapshotRestored,
     SnapshotMidHandoff,
     Checkpoint,

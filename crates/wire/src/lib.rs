@@ -1,5 +1,6 @@
 //! What clients and nodes say to each other, and how it is framed. Nothing here decides anything.
 
+mod card;
 mod frame;
 mod member;
 mod note;
@@ -10,6 +11,7 @@ mod status;
 mod tally;
 mod token;
 
+pub use card::{Card, Condition, Duty};
 pub use frame::{FrameError, Hello, MAX_FRAME_BYTES, VERSION, decode, encode};
 pub use member::{Addr, Boot, ClusterId, DiskId, Member, ReplicaId, Roster, Route};
 pub use note::{Hold, Note, Stage};

@@ -7,8 +7,8 @@ use ledger::{Epoch, GroupId, Handoff, Key, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Addr, Charter, ClusterId, Member, Op, PeerOp, Policy, ReplicaId, Request, Response, Roster, Route, Token,
-    TokensVersion,
+    Addr, Card, Charter, ClusterId, Condition, Member, Op, PeerOp, Policy, ReplicaId, Request, Response, Roster, Route,
+    Token, TokensVersion,
 };
 
 /// What one node has for another in one turn.
@@ -20,6 +20,7 @@ pub struct Packet {
     pub clock: Timestamp,
     /// The weight of the shards that the sender leads.
     pub led: u32,
+    pub condition: Condition,
     /// Whether the sender has found the cluster's archive.
     pub reaches_archive: bool,
     /// The highest number of an audit's cut that the sender knows of.
@@ -148,6 +149,7 @@ pub struct SnapshotEnd {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Gossip {
     pub nodes: Vec<Addr>,
+    pub cards: Vec<Card>,
     pub routes: Vec<Arc<Route>>,
     /// The policy, and how many times it has been set.
     pub policy: Option<(u64, Policy)>,

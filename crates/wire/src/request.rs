@@ -8,7 +8,7 @@ use ledger::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Addr, Boot, Denial, DiskId, NodeStatus, Policy, Route, Token};
+use crate::{Addr, Boot, Card, Condition, Denial, DiskId, Duty, NodeStatus, Policy, Route, Token};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Request {
@@ -49,8 +49,12 @@ pub enum Op {
     Routes,
     /// `Status` of this node.
     Status,
-    /// `Done`. Gossip spreads it.
+    /// `Done`, once it is on this node's disk. Gossip spreads it.
     SetPolicy(Policy),
+    /// `Cards` of every node that has not been removed.
+    Cards,
+    /// `Done` like `SetPolicy`, or `Conflict`.
+    Assign(Addr, Duty),
     /// `Trusted`: this node's leaderless replicas may vote again, though nothing vouches for its disk.
     /// Only those of shards whose lowest key is under the prefix.
     Trust(Prefix),
@@ -104,6 +108,7 @@ impl Op {
             Op::Peer(PeerOp::Load(key) | PeerOp::Cut { key, .. }) => Some(*key),
             Op::Routes | Op::Status | Op::SetPolicy(_) | Op::Trust(_) | Op::Audit => None,
             Op::Tokens | Op::PutToken(_) => None,
+            Op::Cards | Op::Assign(..) => None,
             Op::Peer(PeerOp::Expect(_) | PeerOp::Import { .. } | PeerOp::Room) => None,
         }
     }
@@ -136,6 +141,7 @@ pub enum Answer {
     Begun(Box<Handoff>),
     Routes(Vec<Arc<Route>>),
     Status(Box<NodeStatus>),
+    Cards(Vec<Card>),
     /// How many replicas.
     Trusted(u32),
     Audited(Vec<Total>),
@@ -223,11 +229,16 @@ pub struct Room {
     pub machine: Arc<str>,
     pub disk: DiskId,
     pub boot: Boot,
-    /// The share of its time that it works.
+    pub condition: Condition,
+    /// The share of its time that it works: just now, and over the last few seconds if no copy disturbed them.
     pub busy: f32,
+    pub steady_busy: Option<f32>,
     pub replicas: u32,
+    /// The handoffs and snapshots that it takes part in.
+    pub copies: u32,
     /// The weight of the shards that it leads.
     pub led: u32,
-    /// How many more accounts fit in its memory.
-    pub spare_accounts: u64,
+    /// In all of its replicas, and the most that its memory should hold.
+    pub accounts: u64,
+    pub accounts_that_fit: u64,
 }

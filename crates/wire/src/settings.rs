@@ -16,7 +16,7 @@ pub struct Charter {
     pub max_depth: u8,
 }
 
-/// When shards split and merge by themselves. It can be changed while the cluster runs.
+/// When shards split, merge and move by themselves. It can be changed while the cluster runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Policy {
     pub autoscale: bool,
@@ -24,12 +24,34 @@ pub struct Policy {
     pub split_above: Option<u32>,
     /// The same, on two siblings together. With none, they are cold when one node would hardly notice both.
     pub merge_below: Option<u32>,
-    /// How long two siblings must stay cold.
+    /// How long two siblings must stay cold, and how long the load must stay low before replicas gather.
     pub merge_after: Duration,
+    /// Replicas do not gather on fewer nodes than this.
+    pub min_nodes: u32,
+}
+
+impl Policy {
+    /// Each leader keeps its measurements for this long.
+    pub const LONGEST_MERGE_AFTER: Duration = Duration::from_secs(3600);
+
+    /// What is wrong with it, if anything is.
+    pub fn problem(&self) -> Option<&'static str> {
+        if self.split_above == Some(0) {
+            Some("no shard could stay below a `split_above` of 0; give a higher rate, or leave it to the ledger")
+        } else {
+            (self.merge_after > Policy::LONGEST_MERGE_AFTER).then_some("`merge_after` can be an hour at most")
+        }
+    }
 }
 
 impl Default for Policy {
     fn default() -> Self {
-        Policy { autoscale: true, split_above: None, merge_below: None, merge_after: Duration::from_secs(120) }
+        Policy {
+            autoscale: true,
+            split_above: None,
+            merge_below: None,
+            merge_after: Duration::from_secs(120),
+            min_nodes: 0,
+        }
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ledger::{GroupId, Handoff, Key, Marker};
 use serde::{Deserialize, Serialize};
 
-use crate::{Addr, Charter, DiskId, Policy, ReplicaId, Roster, Stage, Tally};
+use crate::{Addr, Charter, Condition, DiskId, Policy, ReplicaId, Roster, Stage, Tally};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -16,6 +16,7 @@ pub struct NodeStatus {
     /// None until it has joined.
     pub charter: Option<Charter>,
     pub policy: Policy,
+    pub condition: Condition,
     /// The share of its time that it works.
     pub busy: f32,
     /// Why it cannot use the archive, if it cannot.

@@ -142,7 +142,8 @@ impl Grant {
             Op::Search(Question::Outcome { payer, .. }) => self.has(Scope::Read) || self.may_pay_from(*payer),
             Op::Read(_) | Op::Search(Question::Statement { .. }) | Op::Status | Op::Audit => self.has(Scope::Read),
             Op::Issue { .. } | Op::Split(_) | Op::Merge(_) | Op::SetPolicy(_) | Op::Trust(_) => self.has(Scope::Admin),
-            Op::Tokens | Op::PutToken(_) => self.has(Scope::Admin),
+            Op::Cards => self.has(Scope::Read),
+            Op::Assign(..) | Op::Tokens | Op::PutToken(_) => self.has(Scope::Admin),
             Op::Peer(_) => false,
         }
     }

@@ -103,7 +103,13 @@ impl Source {
 impl Scenario {
     pub fn policy(&self) -> Policy {
         let Cluster { autoscale, split_above, merge_below, merge_after, .. } = self.cluster;
-        Policy { autoscale, split_above, merge_below, merge_after: merge_after.map_or(self.end() / 10, |span| span.0) }
+        Policy {
+            autoscale,
+            split_above,
+            merge_below,
+            merge_after: merge_after.map_or(self.end() / 10, |span| span.0),
+            ..Policy::default()
+        }
     }
 
     /// When the load stops.

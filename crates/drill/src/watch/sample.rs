@@ -30,6 +30,7 @@ pub fn status(node: u64, disk: u64) -> Fact {
         disk: DiskId(disk),
         charter: None,
         policy: Policy::default(),
+        condition: wire::Condition::Fit,
         busy: 0.0,
         archive_trouble: None,
         archive_budget: 0,

@@ -213,6 +213,7 @@ impl Group {
             reaches_archive: false,
             cut: 0,
             tokens: <_>::default(),
+            condition: wire::Condition::Fit,
             messages,
         });
         for effect in cx.outbox.effects.drain(..) {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rand::Rng;
+use wire::{Condition, Member};
 
 use super::repair::is_responsive;
 use crate::{context::Context, replica::Group};
@@ -22,9 +23,9 @@ pub(super) fn review(weight: u32, led_besides: u32, group: &mut Group, cx: &mut 
     if cx.now < cx.load.next_handover || !consensus.can_change_roster() || cx.rng.random_bool(0.5) {
         return;
     }
-    let followers = consensus.roster().voters.iter().filter(|voter| voter.replica != consensus.id());
-    let fit = followers
-        .filter(|voter| is_responsive(voter, group, cx) && consensus.progress(voter.replica).entries_behind < 4);
+    // A snapshot on its way to a learner would start again.
+    let fit =
+        successors(group, cx).filter(|voter| consensus.roster().learners.is_empty() && is_ready(voter, group, cx));
     let Some((led, successor)) =
         fit.filter_map(|voter| Some((cx.neighbours.led(&voter.addr)?, voter))).min_by_key(|(led, _)| *led)
     else {
@@ -45,14 +46,41 @@ pub(super) fn review(weight: u32, led_besides: u32, group: &mut Group, cx: &mut 
     }
 }
 
+/// A node that is drained or stopping gives up its leads as soon as that can be done without a wait.
+pub(super) fn leave(group: &mut Group, cx: &mut Context) {
+    if cx.condition() != Condition::Leaving {
+        return;
+    }
+    let ready = successors(group, cx).filter(|voter| is_ready(voter, group, cx));
+    if let Some(successor) = ready.min_by_key(|voter| cx.neighbours.led(&voter.addr)) {
+        cx.decided(group.id, format!("hand the lead to {}: this node is leaving", successor.name));
+        let successor = successor.replica;
+        group.consensus.hand_over(successor);
+    }
+}
+
 /// Hands the lead to the follower that is furthest on.
 pub(crate) fn abdicate(reason: &str, group: &mut Group, cx: &mut Context) {
     let consensus = &group.consensus;
-    let followers = consensus.roster().voters.iter().filter(|voter| voter.replica != consensus.id());
-    let fit = followers.filter(|voter| consensus.can_propose() && is_responsive(voter, group, cx));
-    if let Some(successor) = fit.min_by_key(|voter| consensus.progress(voter.replica).entries_behind) {
+    let cost = |voter: &&Member| (is_leaving(voter, cx), consensus.progress(voter.replica).entries_behind);
+    if let Some(successor) = successors(group, cx).min_by_key(cost) {
         cx.decided(group.id, format!("hand the lead to {}: {reason}", successor.name));
         let successor = successor.replica;
         group.consensus.hand_over(successor);
     }
+}
+
+/// The voters that could take the lead. There are none while it is being handed over.
+fn successors<'a>(group: &'a Group, cx: &Context) -> impl Iterator<Item = &'a Member> {
+    let (consensus, roster) = (&group.consensus, group.consensus.roster());
+    let stays = move |voter: &&Member| voter.replica != consensus.id() && Some(voter.replica) != roster.leaving;
+    roster.voters.iter().filter(stays).filter(|voter| consensus.can_propose() && is_responsive(voter, group, cx))
+}
+
+fn is_ready(voter: &Member, group: &Group, cx: &Context) -> bool {
+    !is_leaving(voter, cx) && group.consensus.progress(voter.replica).entries_behind < 4
+}
+
+fn is_leaving(voter: &Member, cx: &Context) -> bool {
+    cx.neighbours.condition(&voter.addr) == Some(Condition::Leaving)
 }

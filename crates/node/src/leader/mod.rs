@@ -10,12 +10,14 @@ mod balance;
 mod courier;
 mod giver;
 mod meter;
+mod mover;
 mod pace;
 mod placement;
 mod planner;
 mod proposals;
 mod repair;
 mod scaler;
+mod survey;
 
 use std::time::Duration;
 
@@ -28,6 +30,7 @@ use self::{
     courier::{Courier, Trip},
     giver::Giver,
     meter::Meter,
+    mover::Mover,
     planner::Planner,
     proposals::{Proposals, Waiter},
     repair::Repair,
@@ -37,7 +40,6 @@ pub(crate) use self::{
     balance::abdicate,
     giver::stage,
     repair::{invite, is_responsive},
-    scaler::accounts_that_fit,
 };
 use crate::{
     context::{Context, Purpose},
@@ -60,6 +62,7 @@ pub(crate) struct Leader {
     planner: Planner,
     giver: Option<Giver>,
     repair: Repair,
+    mover: Mover,
 }
 
 /// What a leader's call was for.
@@ -67,8 +70,8 @@ pub(crate) enum Errand {
     Deliver(Trip),
     Give(Handoff),
     SiblingLoad,
-    /// A question about room, for the placement of this name.
-    Place(u64),
+    /// A question about room, for the survey of this name.
+    Survey(u64),
 }
 
 impl Group {
@@ -92,6 +95,7 @@ impl Leader {
             planner: Planner::default(),
             giver: None,
             repair: Repair::default(),
+            mover: Mover::default(),
         }
     }
 
@@ -111,6 +115,10 @@ impl Leader {
 
     pub fn weight(&self) -> u32 {
         balance::weight(self.ops())
+    }
+
+    pub fn is_moving(&self) -> bool {
+        self.repair.is_moving()
     }
 
     pub fn open_requests(&self) -> usize {
@@ -169,6 +177,8 @@ impl Leader {
             | Op::PutToken(_)
             | Op::Status
             | Op::SetPolicy(_)
+            | Op::Cards
+            | Op::Assign(..)
             | Op::Trust(_)
             | Op::Peer(PeerOp::Room | PeerOp::CurrenciesOf(_)) => {
                 unreachable!("the node answers these itself")
@@ -217,9 +227,9 @@ impl Leader {
                 .filter(|giver| giver.handoff() == handoff)
                 .for_each(|giver| giver.answered(&answer, cx)),
             Errand::SiblingLoad => self.scaler.sibling_answered(answer, &self.meter, &mut self.planner, group, cx),
-            Errand::Place(name) => {
-                let placements = self.planner.placement().into_iter().chain(self.repair.placement());
-                placements.for_each(|placement| placement.answered(name, &answer));
+            Errand::Survey(name) => {
+                let surveys = [self.planner.survey(), self.repair.survey(), self.mover.survey()];
+                surveys.into_iter().flatten().for_each(|survey| survey.answered(name, &answer));
             }
         }
     }
@@ -237,6 +247,8 @@ impl Leader {
             cx.outbox.answer(ask.caller, Answer::Retry(Unavailable::NotCredited));
         }
         self.repair.tick(group, cx);
+        self.review_moves(group, cx);
+        balance::leave(group, cx);
         let led_besides = cx.load.led.saturating_sub(self.weight());
         if !self.meter.tick(group, cx) {
             return;
@@ -249,6 +261,14 @@ impl Leader {
         }
         if self.planner.is_idle(group) {
             balance::review(self.weight(), led_besides, group, cx);
+        }
+    }
+
+    fn review_moves(&mut self, group: &mut Group, cx: &mut Context) {
+        if !self.planner.is_idle(group) || !self.repair.is_idle(group, cx) {
+            self.mover.interrupt();
+        } else if let Some(wanted) = self.mover.tick(group, cx) {
+            self.repair.begin_move(wanted, group, cx);
         }
     }
 

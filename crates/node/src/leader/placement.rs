@@ -1,17 +1,13 @@
-//! Finds nodes for new replicas, by asking a few at random. No node knows the whole cluster's load, and none need.
+//! Chooses the nodes for new replicas, from those that answered a survey.
+//!
+//! **Invariant:** no two that it chooses share a machine with each other, or with one that it is told to avoid.
 
-use std::{sync::Arc, time::Duration};
+use std::{cmp::Reverse, sync::Arc};
 
-use rand::{Rng, seq::SliceRandom};
-use routing::Target;
-use wire::{Addr, Answer, Member, PeerOp, ReplicaId, Room};
+use rand::Rng;
+use wire::{Condition, Member, ReplicaId, Room};
 
-use super::Errand;
-use crate::{context::Context, replica::Group};
-
-const NODES_ASKED: usize = 12;
-/// Once enough nodes have answered, the rest are waited for this long. A slow node is a poor choice anyway.
-const PATIENCE: Duration = Duration::from_millis(30);
+use crate::context::Context;
 
 pub(super) struct Need {
     pub replicas: usize,
@@ -20,74 +16,33 @@ pub(super) struct Need {
     pub avoid: Vec<Arc<str>>,
 }
 
-pub(super) struct Chosen {
-    /// The first is the one to lead.
-    pub members: Vec<Member>,
-    pub leader_busy: f32,
-}
-
-pub(super) struct Placement {
-    name: u64,
-    need: Need,
-    started: Duration,
-    unanswered: usize,
-    rooms: Vec<Room>,
-}
-
-impl Placement {
-    pub fn start(need: Need, group: &Group, cx: &mut Context) -> Placement {
-        let name = cx.rng.random();
-        let mut nodes: Vec<Addr> = cx.hints.nodes().iter().cloned().collect();
-        nodes.shuffle(&mut cx.rng);
-        nodes.truncate(NODES_ASKED);
-        let unanswered = nodes.len();
-        nodes.into_iter().for_each(|node| group.call(PeerOp::Room, Target::Node(node), Errand::Place(name), cx));
-        Placement { name, need, started: cx.now, unanswered, rooms: Vec::new() }
+impl Need {
+    pub fn allows(&self, room: &Room) -> bool {
+        room.condition != Condition::Leaving && !self.avoid.contains(&room.machine)
     }
 
-    pub fn answered(&mut self, name: u64, answer: &Answer) {
-        if name == self.name {
-            self.unanswered -= 1;
-            if let Answer::Room(room) = answer {
-                self.rooms.push((**room).clone());
-            }
-        }
-    }
-
-    /// None while it is worth waiting for more answers.
-    pub fn choose(&self, cx: &mut Context) -> Option<Result<Chosen, String>> {
-        if self.unanswered > 0 && !cx.is_due(self.started + PATIENCE) {
-            return None;
-        }
-        let mut chosen: Vec<&Room> = Vec::new();
-        while chosen.len() < self.need.replicas {
-            let is_free = |room: &&Room| {
-                !self.need.avoid.contains(&room.machine) && chosen.iter().all(|taken| taken.machine != room.machine)
-            };
+    /// The nodes with the least to do. For a new group, the first is the one to lead.
+    pub fn emptiest(&self, rooms: &[Room]) -> Result<Vec<Room>, String> {
+        let mut chosen: Vec<Room> = Vec::new();
+        while chosen.len() < self.replicas {
+            let is_free = |room: &&Room| self.allows(room) && chosen.iter().all(|taken| taken.machine != room.machine);
             // Leading costs several times what following does, so a new group's leader is chosen by that alone.
-            let will_lead = chosen.is_empty() && self.need.avoid.is_empty();
+            let will_lead = chosen.is_empty() && self.avoid.is_empty();
             let cost = |room: &&Room| {
                 let work = if will_lead { room.led } else { room.replicas + (room.busy * 5.0) as u32 };
-                (room.spare_accounts < self.need.accounts, work, room.replicas, std::cmp::Reverse(room.spare_accounts))
+                let spare = room.accounts_that_fit.saturating_sub(room.accounts);
+                (spare < self.accounts, room.copies, work, room.replicas, Reverse(spare))
             };
-            match self.rooms.iter().filter(is_free).min_by_key(cost) {
-                Some(room) => chosen.push(room),
-                None if self.unanswered > 0 => return None,
-                None => {
-                    return Some(Err(format!(
-                        "it needs nodes on {} machines, and {} answered",
-                        self.need.replicas,
-                        chosen.len()
-                    )));
-                }
-            }
+            let Some(room) = rooms.iter().filter(is_free).min_by_key(cost) else {
+                return Err(format!("it needs nodes on {} machines, and {} answered", self.replicas, chosen.len()));
+            };
+            chosen.push(room.clone());
         }
-        let leader_busy = chosen[0].busy;
-        Some(Ok(Chosen { members: chosen.into_iter().map(|room| member(room, cx)).collect(), leader_busy }))
+        Ok(chosen)
     }
 }
 
-fn member(room: &Room, cx: &mut Context) -> Member {
-    let Room { name, addr, machine, disk, boot, .. } = room.clone();
+pub(super) fn member(room: Room, cx: &mut Context) -> Member {
+    let Room { name, addr, machine, disk, boot, .. } = room;
     Member { replica: ReplicaId(cx.rng.random_range(1..=u64::MAX)), name, addr, machine, disk, boot }
 }

@@ -6,7 +6,10 @@ use ledger::{GroupId, Handoff, Marker, Receiver, Refusal, Step};
 use rand::Rng;
 use wire::{Answer, Op, Roster};
 
-use super::placement::{Need, Placement};
+use super::{
+    placement::{Need, member},
+    survey::Survey,
+};
 use crate::{context::Context, dispatch::Ask, log::encode, replica::Group};
 
 pub(super) enum Wish {
@@ -30,7 +33,7 @@ struct Plan {
 }
 
 enum State {
-    Placing { placement: Placement, max_busy: f32 },
+    Placing { survey: Survey, max_busy: f32 },
     Decided { receiver: Receiver, address: Bytes },
     Proposed(Handoff),
 }
@@ -51,8 +54,8 @@ impl Planner {
         self.plan.is_none() && group.shard.giving().is_none() && group.shard.taking().is_none()
     }
 
-    pub fn placement(&mut self) -> Option<&mut Placement> {
-        if let State::Placing { placement, .. } = &mut self.plan.as_mut()?.state { Some(placement) } else { None }
+    pub fn survey(&mut self) -> Option<&mut Survey> {
+        if let State::Placing { survey, .. } = &mut self.plan.as_mut()?.state { Some(survey) } else { None }
     }
 
     pub fn into_asks(self) -> Vec<Ask> {
@@ -106,14 +109,7 @@ impl Planner {
         let Some(giver) = group.shard.marker() else { return };
         let state = match wish {
             Wish::Merge(sibling) => State::Decided { receiver: Receiver::Sibling(sibling), address: Bytes::new() },
-            Wish::Split { max_busy } => {
-                let need = Need {
-                    replicas: cx.charter().replicas.into(),
-                    accounts: group.shard.accounts() / 2,
-                    avoid: Vec::new(),
-                };
-                State::Placing { placement: Placement::start(need, group, cx), max_busy }
-            }
+            Wish::Split { max_busy } => State::Placing { survey: Survey::of_cluster(group, cx), max_busy },
         };
         self.plan = Some(Plan { giver, reason, state });
     }
@@ -128,11 +124,13 @@ impl Planner {
         cx: &mut Context,
     ) -> Option<Step> {
         let plan = self.plan.as_mut()?;
+        let need =
+            Need { replicas: cx.charter().replicas.into(), accounts: group.shard.accounts() / 2, avoid: Vec::new() };
         let outcome = match &mut plan.state {
-            State::Placing { placement, max_busy } => match placement.choose(cx)? {
-                Ok(chosen) if chosen.leader_busy > *max_busy => Err("no node has room to lead another shard".into()),
+            State::Placing { survey, max_busy } => match survey.conclude(cx, |rooms| need.emptiest(rooms))? {
+                Ok(chosen) if chosen[0].busy > *max_busy => Err("no node has room to lead another shard".into()),
                 Ok(chosen) => {
-                    let address = encode(&Roster::of(chosen.members)).into();
+                    let address = encode(&Roster::of(chosen.into_iter().map(|room| member(room, cx)).collect())).into();
                     plan.state = State::Decided { receiver: Receiver::New(GroupId(cx.rng.random())), address };
                     cx.wake_by(cx.now);
                     return None;

@@ -1,9 +1,12 @@
-//! Keeps a group at full strength: replaces the members that are lost.
+//! Keeps a group at full strength: replaces the members that are lost, and those that `mover` wants moved.
 //!
 //! **Invariant:** a repair never makes a group depend on more than it did. A replacement joins as a learner under a
 //! new id. Once it has caught up it takes the lost voter's place through Raft's joint consensus, so the sound
 //! voters remain a quorum by themselves throughout. Each step is chosen from the roster as it stands, so a new
 //! leader simply carries on.
+//!
+//! A move takes the same steps, but only while every voter answers. It gives way to a repair, and a new leader, who
+//! knows nothing of it, removes its learner.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -11,7 +14,8 @@ use wire::{Birth, Create, Member, PeerMessage, ReplicaId, Roster};
 
 use super::{
     balance,
-    placement::{Need, Placement},
+    placement::{Need, member},
+    survey::Survey,
 };
 use crate::{context::Context, replica::Group};
 
@@ -25,17 +29,49 @@ pub(crate) fn is_responsive(member: &Member, group: &Group, cx: &Context) -> boo
     group.consensus.silence(member.replica, cx) < cx.config.limits.tick * RESPONSIVE_TICKS
 }
 
+/// A sound voter, and the replica that is to take its place.
+pub(super) struct Move {
+    pub from: ReplicaId,
+    pub to: Member,
+    pub reason: String,
+}
+
 #[derive(Default)]
 pub(super) struct Repair {
     /// When each member last said that it will not follow.
     refusals: BTreeMap<ReplicaId, Duration>,
-    placement: Option<Placement>,
+    survey: Option<Survey>,
+    moving: Option<Move>,
     next_attempt: Duration,
 }
 
 impl Repair {
-    pub fn placement(&mut self) -> Option<&mut Placement> {
-        self.placement.as_mut()
+    pub fn survey(&mut self) -> Option<&mut Survey> {
+        self.survey.as_mut()
+    }
+
+    pub fn is_moving(&self) -> bool {
+        self.moving.is_some()
+    }
+
+    /// Whether the group has just the voters that it should, and all of them answer.
+    pub fn is_idle(&self, group: &Group, cx: &Context) -> bool {
+        let roster = group.consensus.roster();
+        roster.members().count() == cx.charter().replicas.into()
+            && roster.learners.is_empty()
+            && group.consensus.can_change_roster()
+            && group.shard.marker().is_some()
+            && all_answer(group, cx)
+    }
+
+    /// It must be idle.
+    pub fn begin_move(&mut self, wanted: Move, group: &mut Group, cx: &mut Context) {
+        let roster = group.consensus.roster();
+        let roster = Roster { version: roster.version + 1, learners: vec![wanted.to.clone()], ..roster.clone() };
+        cx.decided(group.id, format!("add a learner on {}: {}", wanted.to.name, wanted.reason));
+        group.consensus.propose_roster(&roster);
+        cx.load.copies += 1;
+        self.moving = Some(wanted);
     }
 
     pub fn refused_by(&mut self, member: ReplicaId, cx: &Context) {
@@ -53,7 +89,9 @@ impl Repair {
         if !group.consensus.can_change_roster() || group.shard.marker().is_none() {
             return;
         }
-        // It was taken for lost, and then won an election. Its successor will remove it.
+        let has_ended = |it: &mut Move| !group.consensus.roster().learners.contains(&it.to);
+        self.moving.take_if(has_ended);
+        // It is moving, or was taken for lost and then won an election. Its successor will remove it.
         if group.consensus.roster().leaving == Some(group.consensus.id()) {
             return balance::abdicate("it is being replaced", group, cx);
         }
@@ -87,7 +125,9 @@ impl Repair {
             ));
         }
         if let Some(learner) = roster.learners.first() {
-            let is_needless = !is_short || sound().any(|voter| voter.machine == learner.machine);
+            let moved = self.moving.as_ref().map(|it| it.from).filter(|_| !is_short);
+            let mut staying = sound().filter(|voter| Some(voter.replica) != moved);
+            let is_needless = !is_short && moved.is_none() || staying.any(|voter| voter.machine == learner.machine);
             if is_needless || self.is_lost(learner, group, cx) {
                 return Some((
                     without(roster, learner),
@@ -99,6 +139,7 @@ impl Repair {
                 || progress.needs_snapshot
                 || progress.entries_behind > CAUGHT_UP_ENTRIES
                 || !is_responsive(learner, group, cx)
+                || moved.is_some() && !all_answer(group, cx)
             {
                 return None;
             }
@@ -107,23 +148,27 @@ impl Repair {
             // Of several lost voters, one on the learner's machine must go first.
             let lost = roster.voters.iter().filter(|voter| self.is_lost(voter, group, cx));
             let replaced = lost.max_by_key(|voter| voter.machine == learner.machine);
-            promoted.leaving = replaced.filter(|_| roster.voters.len() >= wanted).map(|voter| voter.replica);
+            promoted.leaving = replaced.filter(|_| roster.voters.len() >= wanted).map(|voter| voter.replica).or(moved);
             return Some((promoted, format!("promote the learner on {}: it has caught up", learner.name)));
         }
 
         let avoid: Vec<_> = sound().map(|voter| voter.machine.clone()).collect();
         if !is_short {
-            self.placement = None;
-        } else if self.placement.is_none() && may_place {
-            self.placement =
-                Some(Placement::start(Need { replicas: 1, accounts: group.shard.accounts(), avoid }, group, cx));
+            self.survey = None;
+        } else if self.survey.is_none() && may_place {
+            self.survey = Some(Survey::of_cluster(group, cx));
         }
-        let chosen = self.placement.as_ref()?.choose(cx)?;
-        self.placement = None;
-        let learners = chosen.ok()?.members;
+        let need = Need { replicas: 1, accounts: group.shard.accounts(), avoid };
+        let chosen = self.survey.as_ref()?.conclude(cx, |rooms| need.emptiest(rooms))?;
+        self.survey = None;
+        let learners: Vec<_> = chosen.ok()?.into_iter().map(|room| member(room, cx)).collect();
         let reason = format!("add a learner on {}: fewer than {wanted} voters are sound", learners[0].name);
         Some((Roster { learners, ..roster.clone() }, reason))
     }
+}
+
+fn all_answer(group: &Group, cx: &Context) -> bool {
+    group.consensus.roster().voters.iter().all(|voter| is_responsive(voter, group, cx))
 }
 
 fn without(roster: &Roster, member: &Member) -> Roster {

@@ -13,7 +13,7 @@ use super::{
     meter::{Meter, Sample},
     planner::{Planner, Wish},
 };
-use crate::{Config, context::Context, replica::Group};
+use crate::{Config, context::Context, load::accounts_that_fit, replica::Group};
 
 /// A node that works this share of its time is hot: beyond it, queues grow quickly.
 const HOT_BUSY: f32 = 0.65;
@@ -29,11 +29,6 @@ const COLD_OPS: u32 = 3_000;
 const MIN_DIVISIBLE: f32 = 0.3;
 /// The most accounts that can be moved in a few seconds.
 const MAX_ACCOUNTS: u64 = 16_000_000;
-
-/// An account takes 64 bytes. As much again is left for its history, and for a copy on its way in.
-pub(crate) fn accounts_that_fit(config: &Config) -> u64 {
-    config.memory_bytes / 128
-}
 
 /// A node must have room for several replicas.
 fn max_accounts(config: &Config) -> u64 {

@@ -4,6 +4,7 @@ mod audit;
 mod history;
 mod load;
 mod money;
+mod nodes;
 mod policy;
 mod shards;
 mod status;
@@ -43,7 +44,13 @@ pub enum Command {
     Split(Remote<shards::Split>),
     /// Merge a shard with its sibling
     Merge(Remote<shards::Merge>),
-    /// Show or change when shards split and merge by themselves
+    /// Show each node, and whether it is serving, idle, draining or dead
+    Nodes(Remote<nodes::List>),
+    /// Move every replica off a node, and keep it empty
+    Drain(Remote<nodes::Drain>),
+    /// Forget a node that is empty and has stopped for good
+    Remove(Remote<nodes::Remove>),
+    /// Show or change when shards split, merge and move by themselves
     Policy(Remote<policy::Change>),
     /// Make, list and revoke tokens
     #[command(subcommand)]
@@ -70,6 +77,9 @@ impl Command {
             Command::Shards(remote) => remote.run(),
             Command::Split(remote) => remote.run(),
             Command::Merge(remote) => remote.run(),
+            Command::Nodes(remote) => remote.run(),
+            Command::Drain(remote) => remote.run(),
+            Command::Remove(remote) => remote.run(),
             Command::Policy(remote) => remote.run(),
             Command::Token(command) => command.run(),
             Command::Trust(remote) => remote.run(),

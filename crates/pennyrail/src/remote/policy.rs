@@ -4,16 +4,15 @@ use std::time::Duration;
 
 use clap::{Args, builder::BoolishValueParser};
 use client::Client;
-use http::Problem;
+use http::{Problem, policy::PolicyChange};
 use ledger::Prefix;
 use serde_json::json;
-use wire::Policy;
 
 use super::{Action, Report};
 
 #[derive(Args)]
 pub struct Change {
-    /// Whether shards split and merge by themselves
+    /// Whether shards split, merge and move by themselves
     #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
     autoscale: Option<bool>,
     /// Split a shard above this many transfers and reads a second, or `auto`: when it keeps its node busy
@@ -25,6 +24,9 @@ pub struct Change {
     /// How long they must stay below it, such as 2m
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     merge_after: Option<Duration>,
+    /// Shards do not gather on fewer nodes than this
+    #[arg(long, value_name = "COUNT")]
+    min_nodes: Option<u32>,
 }
 
 /// None is `auto`.
@@ -36,32 +38,21 @@ fn rate(text: &str) -> Result<Rate, &'static str> {
 
 impl Action for Change {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
-        let old = client.status(None).await?.policy;
-        let new = Policy {
-            autoscale: self.autoscale.unwrap_or(old.autoscale),
-            split_above: self.split_above.unwrap_or(old.split_above),
-            merge_below: self.merge_below.unwrap_or(old.merge_below),
-            merge_after: self.merge_after.unwrap_or(old.merge_after),
-        };
-        if new != old {
-            client.set_policy(new).await?;
-        }
+        let Change { autoscale, split_above, merge_below, merge_after, min_nodes } = self;
+        let merge_after_s = merge_after.map(|span| span.as_secs_f64());
+        let policy =
+            PolicyChange { autoscale, split_above, merge_below, merge_after_s, min_nodes }.apply(client).await?;
 
         let show = |rate: Rate| rate.map_or("auto".into(), |rate| format!("{rate} a second"));
         let text = format!(
-            "autoscale    {}\nsplit above  {}\nmerge below  {}\nmerge after  {}",
-            if new.autoscale { "on" } else { "off" },
-            show(new.split_above),
-            show(new.merge_below),
-            humantime::format_duration(new.merge_after),
+            "autoscale    {}\nsplit above  {}\nmerge below  {}\nmerge after  {}\nmin nodes    {}",
+            if policy.autoscale { "on" } else { "off" },
+            show(policy.split_above),
+            show(policy.merge_below),
+            humantime::format_duration(Duration::from_secs_f64(policy.merge_after_s)),
+            policy.min_nodes,
         );
-        let json = json!({
-            "autoscale": new.autoscale,
-            "split_above": new.split_above,
-            "merge_below": new.merge_below,
-            "merge_after_s": new.merge_after.as_secs_f64(),
-        });
-        Ok(Report::new(text, json))
+        Ok(Report::new(text, policy))
     }
 }
 

@@ -4,6 +4,7 @@ mod archives;
 mod controls;
 mod disks;
 mod harness;
+mod nodes;
 mod sockets;
 mod status;
 mod up;

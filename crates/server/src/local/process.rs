@@ -74,6 +74,15 @@ impl Process {
         }
     }
 
+    /// SIGTERM. It has gone when this returns, and says whether it went cleanly.
+    pub fn stop(&mut self) -> Result<bool> {
+        self.signal(Signal::TERM)?;
+        let Some(mut child) = self.child.take() else { return Ok(true) };
+        // Waiting would close the pipe first, which ends the node at once.
+        let _pipe = child.stdin.take();
+        Ok(child.wait()?.success())
+    }
+
     pub fn pause(&self) -> Result<()> {
         self.signal(Signal::STOP)
     }

@@ -5,10 +5,11 @@
 
 use std::time::Duration;
 
+use client::Ask;
 use ledger::{GroupId, Prefix};
 use rand::{Rng, rngs::SmallRng, seq::IteratorRandom};
 use strum::{EnumCount, EnumIter, IntoEnumIterator};
-use wire::{Hold, Note, Stage};
+use wire::{Duty, Hold, Note, Stage};
 
 use super::{Adversary, pick, span};
 use crate::{Damage, Failure, Fault, FaultId, Parties, Party, Weather, World};
@@ -32,6 +33,8 @@ enum Kind {
     FailingDisk,
     Clock,
     Kill,
+    Stop,
+    Drain,
     Reboot,
     PowerCut,
     Wipe,
@@ -75,6 +78,7 @@ impl Nemesis {
             kinds.extend([Kind::Rollback, pick(&mut rng, &[Kind::Reboot, Kind::PowerCut, Kind::Isolate, Kind::Lag])]);
         }
         kinds.extend(rng.random_ratio(1, 4).then_some(Kind::Archive));
+        kinds.extend(rng.random_ratio(1, 4).then_some(Kind::Drain));
         let pace = (pick(&mut rng, &[1000, 2000, 4000]), pick(&mut rng, &[500, 2000, 5000]));
         Nemesis {
             rng,
@@ -158,6 +162,13 @@ impl Nemesis {
                 Fault::Clock { node, skew_ms, rate: pick(rng, &[25, 90, 100, 110, 300]) }
             }
             Kind::Kill => crash(false, None),
+            Kind::Stop => Fault::Stop(node),
+            Kind::Drain => {
+                let undone =
+                    world.nodes().filter(|other| world.is_leaving(*other)).choose(rng).filter(|_| rng.random());
+                let (node, duty) = undone.map_or((node, Duty::Drain), |other| (other, Duty::Serve));
+                return world.ask(0, Ask::Assign(Party::Node(node).addr(), duty)).map(drop);
+            }
             Kind::Reboot => crash(true, None),
             Kind::PowerCut => return self.cut_power(world),
             Kind::Wipe => crash(rng.random(), Some(Damage::Wipe)),

@@ -44,6 +44,7 @@ pub fn healthy(rng: &mut SmallRng) -> Shape {
         split_above: Some(pick(rng, &[10, 20])),
         merge_below: Some(pick(rng, &[4, 8])),
         merge_after: Duration::from_millis(pick(rng, &[500, 2000])),
+        min_nodes: 0,
     };
     Shape {
         nodes,

@@ -9,7 +9,7 @@ use ledger::{Account, Entry, Outcome, Question, Record, Rejection, Total};
 use super::{Party, World, network::Message};
 use crate::{Failure, Path};
 
-/// An operator gives up on a split, a merge or an audit. Every other call waits for as long as the run lasts.
+/// An operator gives up on a split, a merge, a drain or an audit. Every other call waits for as long as the run lasts.
 const OPERATOR_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
@@ -52,7 +52,7 @@ impl World {
     pub fn ask(&mut self, client: usize, ask: Ask) -> Result<usize, Failure> {
         let call = self.calls.len();
         self.trace(|| format!("c{client} asks #{call}: {ask:?}"));
-        let is_operator = matches!(ask, Ask::Split(_) | Ask::Merge(_) | Ask::Audit);
+        let is_operator = matches!(ask, Ask::Split(_) | Ask::Merge(_) | Ask::Audit | Ask::Assign(..));
         let deadline = self.now + if is_operator { OPERATOR_PATIENCE } else { Duration::from_hours(1) };
         self.calls.push(Call { client, ask: ask.clone(), start: self.now, reply: None, settled: None });
         self.open_calls += 1;
@@ -114,7 +114,10 @@ impl World {
             Reply::Read(Ok(_)) | Reply::Opened(Ok(_) | Err(Error::Conflict(_))) | Reply::Trusted(Ok(_)) => {
                 return Ok(());
             }
-            Reply::Begun(Ok(_) | Err(Error::Unknown(_))) | Reply::PolicySet(Ok(())) => return Ok(()),
+            Reply::Begun(Ok(_) | Err(Error::Unknown(_)))
+            | Reply::Done(Ok(()) | Err(Error::Conflict(_) | Error::Unknown(_))) => {
+                return Ok(());
+            }
             _ => return Err(Failure::Senseless(format!("{reply:?} to {:?}", self.calls[call].ask))),
         };
         self.coverage.count(path);

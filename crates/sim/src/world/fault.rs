@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use node::Event;
 use wire::Hold;
 
 use super::{Parties, Party, World};
@@ -63,6 +64,8 @@ pub enum Fault {
         loses_power: bool,
         damage: Option<Damage>,
     },
+    /// The process is asked to stop, does so in its own time, and starts again once healed.
+    Stop(usize),
     Hold(Hold),
     /// For these nodes, the archive takes up to `delay` for each task, and fails this share of them.
     Archive {
@@ -115,6 +118,7 @@ impl World {
         self.faults.push((id, fault));
         match fault {
             Fault::Crash { node, loses_power, damage } => self.crash(node, loses_power, damage),
+            Fault::Stop(node) => self.hosts[node].tell(self.now, Event::Stop),
             Fault::FailingDisk { node, after, .. } => self.hosts[node].folder.fail_after(Some(after)),
             _ => {}
         }

@@ -119,7 +119,7 @@ impl World {
             let (mut disk_delay, mut clock) = (Duration::ZERO, (100, 0));
             for fault in self.faults() {
                 match fault {
-                    Fault::Crash { node, .. } if node == me => is_down = true,
+                    Fault::Crash { node, .. } | Fault::Stop(node) if node == me => is_down = true,
                     Fault::Pause { node, suspended } if node == me => (is_paused, is_suspended) = (true, suspended),
                     Fault::SlowDisk { node, delay } if node == me => disk_delay += delay,
                     Fault::Clock { node, skew_ms, rate } if node == me => clock = (rate, skew_ms),
@@ -200,6 +200,12 @@ impl World {
         (self.now, node, thread).hash(&mut self.fingerprint);
         if let Thread::Node = thread {
             self.turn(node)?;
+            if self.hosts[node].process.as_ref().is_some_and(|process| process.node.may_stop()) {
+                self.trace(|| format!("n{node} stops"));
+                self.coverage.count(Path::Stopped);
+                self.crash(node, false, None);
+                return self.obey_faults();
+            }
         } else if let Thread::Archive = thread {
             self.finish_archive_task(node);
         } else {

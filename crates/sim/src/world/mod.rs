@@ -21,7 +21,8 @@ use node::{ClientId, Event, Limits};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHasher;
 use wire::{
-    Addr, Answer, Charter, ClusterId, Note, Op, PeerMessage, PeerOp, Policy, ReplicaStatus, Request, Unavailable,
+    Addr, Answer, Charter, ClusterId, Condition, Note, Op, PeerMessage, PeerOp, Policy, ReplicaStatus, Request,
+    Unavailable,
 };
 
 pub use self::{
@@ -164,6 +165,11 @@ impl World {
         self.hosts[node].process.is_some()
     }
 
+    /// Whether the node runs, and knows that it is drained or must stop.
+    pub fn is_leaving(&self, node: usize) -> bool {
+        self.hosts[node].process.as_ref().is_some_and(|it| it.node.status().condition == Condition::Leaving)
+    }
+
     /// What the node holds, or held when it was last up.
     pub fn replicas(&self, node: usize) -> Vec<ReplicaStatus> {
         let host = &self.hosts[node];
@@ -237,8 +243,8 @@ impl World {
                 self.hosts[to].tell(self.now, Event::Packet(self.addrs[from].clone(), packet));
             }
             (Party::Client(client), Party::Node(node), Message::Request(request)) => {
-                let is_killed = |it| matches!(it, Fault::Crash { node: at, loses_power: false, .. } if at == node);
-                if self.faults().any(is_killed) {
+                let is_killed = |it| matches!(it, Fault::Crash { node: at, loses_power: false, .. } | Fault::Stop(at) if at == node);
+                if !self.is_running(node) && self.faults().any(is_killed) {
                     self.send(to, from, Message::Refused);
                 }
                 self.hosts[node].tell(self.now, Event::Request(ClientId(client as u64), request));
@@ -317,6 +323,10 @@ impl World {
             }
             Note::Roster { roster, .. } => {
                 let is_growing = roster.voters.len() < self.shape.replicas.into();
+                let leaving = roster.leaving.and_then(|leaving| roster.member(leaving));
+                let is_drained = leaving.is_some_and(|it| self.is_leaving(Party::node_at(&it.addr)));
+                self.coverage.count_if(is_drained, Path::Drained);
+                self.coverage.count_if(leaving.is_some_and(|it| it.addr == self.addrs[node]), Path::LeaderMovedItself);
                 self.coverage.count_if(!is_growing && !roster.learners.is_empty(), Path::MemberReplaced);
             }
             Note::Checkpointed => self.coverage.count(Path::Checkpoint),

@@ -69,6 +69,9 @@ pub enum Command {
         length: Duration,
         #[arg(key)]
         wait: Option<Duration>,
+        /// Also says how many took longer than this.
+        #[arg(key)]
+        within: Option<Duration>,
     },
     /// Runs until the handoff has ended, or to the very step at which it reaches `until`.
     Split {
@@ -84,6 +87,8 @@ pub enum Command {
         until: Option<StageName>,
     },
     Trust(String),
+    Drain(String, #[arg(key = "undo", optional)] bool),
+    Remove(String),
 
     Run(Duration),
     /// Runs to the very step at which one node sends the other a pre-vote, a request for a vote, or a vote.
@@ -122,6 +127,8 @@ pub enum Command {
     HangDisk(String),
     FailDisk(String),
     Kill(String),
+    /// SIGTERM. The node starts again at the healing.
+    Stop(String),
     /// The machine loses power, and has it back at the healing.
     Unplug(String),
     /// These restart the node at once, through a power cut if `reboot`.

@@ -19,6 +19,7 @@ type Result<T> = std::result::Result<T, Box<dyn Error>>;
 test_each_path! { in "crates/sim/scripts/hard-cases" as hard_cases => play }
 test_each_path! { in "crates/sim/scripts/traps" as traps => play }
 test_each_path! { in "crates/sim/scripts/disks" as disks => play }
+test_each_path! { in "crates/sim/scripts/nodes" as nodes => play }
 test_each_path! { in "crates/sim/scripts/overload" as overload => play }
 
 fn play(script: &Path) {

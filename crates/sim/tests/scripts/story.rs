@@ -81,9 +81,16 @@ fn state_of(call: &Call) -> Option<String> {
         }
         Some(Reply::Read(Ok(Some(account)))) => format!("balance {}", account.balance),
         Some(Reply::Begun(Err(error))) => format!("refused: {error}"),
+        Some(Reply::Done(Ok(()))) => "done".into(),
+        Some(Reply::Done(Err(_))) => "refused".into(),
         Some(Reply::Trusted(Ok(replicas))) => format!("{replicas} trusted"),
         Some(other) => format!("{other:?}"),
     })
+}
+
+pub fn slow_calls(calls: &[Call], limit: humantime::Duration) -> String {
+    let is_slow = |call: &&Call| call.reply.as_ref().is_none_or(|(at, _)| *at - call.start > *limit);
+    format!("flood: {} took over {limit}\n", calls.iter().filter(is_slow).count())
 }
 
 pub fn shards(world: &World) -> String {

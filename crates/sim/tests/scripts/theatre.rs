@@ -7,7 +7,7 @@ use disk::Sizes;
 use ledger::{AccountId, Currency, Prefix, Transfer, TransferId};
 use node::Limits;
 use sim::{Damage, Fault, FaultId, Parties, Party, Path, Shape, World};
-use wire::{Hold, Policy, Stage};
+use wire::{Duty, Hold, Policy, Stage};
 
 use crate::{
     Result,
@@ -44,7 +44,7 @@ impl Theatre {
             clients: 2,
             replicas: 3,
             max_depth: 4,
-            policy: Policy { autoscale, split_above, merge_below, merge_after: 2 * SECOND },
+            policy: Policy { autoscale, split_above, merge_below, merge_after: 2 * SECOND, min_nodes: 0 },
             limits: Limits {
                 tail_bytes: tail_bytes.unwrap_or(usual.tail_bytes),
                 open_requests: open_requests.unwrap_or(usual.open_requests),
@@ -93,8 +93,10 @@ impl Theatre {
             Command::Read { account, client, wait } => {
                 self.call(account.clone(), *client, Ask::Read(self.accounts(account)?[0]), patience(wait))?;
             }
-            Command::Flood { from, to, rate, length, wait } => {
-                said = self.flood(from, to, *rate, **length, patience(wait))?
+            Command::Flood { from, to, rate, length, wait, within } => {
+                let first = self.world.calls().len();
+                said = self.flood(from, to, *rate, **length, patience(wait))?;
+                said.extend(within.map(|limit| story::slow_calls(&self.world.calls()[first..], limit)));
             }
             Command::Split { prefix, until, wait } => self.hand_off(Ask::Split(prefix.0), *until, patience(wait))?,
             Command::Merge { prefix, until } => self.hand_off(Ask::Merge(prefix.0), *until, SECOND)?,
@@ -103,6 +105,8 @@ impl Theatre {
                     self.call(name.clone(), 0, Ask::Trust(Party::Node(node).addr(), Prefix::ROOT), SECOND)?;
                 }
             }
+            Command::Drain(name, undo) => self.assign(name, if *undo { Duty::Serve } else { Duty::Drain })?,
+            Command::Remove(name) => self.assign(name, Duty::Removed)?,
             Command::Run(span) => self.run_until(**span, |_| false)?,
             Command::AwaitBallot(from, to) => {
                 self.await_ballot([self.cast.nodes(from)?[0], self.cast.nodes(to)?[0]])?
@@ -173,6 +177,7 @@ impl Theatre {
                 ("fail_disk", each(name, &|node| Fault::FailingDisk { node, after: 1, loses_power: false })?)
             }
             Command::Kill(name) => ("kill", crash(name, false, None)?),
+            Command::Stop(name) => ("stop", each(name, &Fault::Stop)?),
             Command::Unplug(name) => ("unplug", crash(name, true, None)?),
             Command::Wipe(name) => ("wipe", crash(name, true, Some(Damage::Wipe))?),
             Command::RollBack(name, reboot) => ("roll_back", crash(name, *reboot, Some(Damage::Rollback))?),
@@ -213,6 +218,11 @@ impl Theatre {
         let call = self.world.ask(client, ask)?;
         self.story.follow(call, name);
         self.run_until(patience, |theatre| !theatre.world.calls()[call].is_open())
+    }
+
+    fn assign(&mut self, name: &str, duty: Duty) -> Result<()> {
+        let (nodes, ask) = (self.cast.nodes(name)?, |node| Ask::Assign(Party::Node(node).addr(), duty));
+        nodes.into_iter().try_for_each(|node| self.call(name.into(), 0, ask(node), SECOND))
     }
 
     fn hand_off(&mut self, ask: Ask, until: Option<StageName>, patience: Duration) -> Result<()> {

@@ -1,0 +1,88 @@
+//! The cluster's nodes: what each is doing, and draining and removing them.
+
+use std::time::Duration;
+
+use routing::Routes;
+use wire::{Card, Duty, NodeStatus};
+
+use crate::{
+    Ask, Client, Error, Reply,
+    client::{ask, ask_all},
+};
+
+/// A node that takes longer than this to speak of itself is taken for dead.
+const DEAD_AFTER: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Node {
+    pub card: Card,
+    /// None if it did not answer.
+    pub status: Option<NodeStatus>,
+    /// Those that it holds, or that the shards still count on it for.
+    pub replicas: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NodeState {
+    Serving,
+    /// It holds nothing, and may be switched off.
+    Idle,
+    /// It has been drained, and is not empty yet.
+    Draining,
+    /// It does not answer.
+    Dead,
+}
+
+impl Node {
+    fn new(card: Card, status: Option<NodeStatus>, routes: &Routes) -> Node {
+        let members = routes.spans().flat_map(|(_, route)| route.roster.members());
+        let counted_on = members.filter(|member| member.addr == card.addr).count();
+        let replicas = status.as_ref().map_or(0, |status| status.replicas.len()).max(counted_on);
+        Node { card, status, replicas }
+    }
+
+    pub fn state(&self) -> NodeState {
+        match (&self.status, self.replicas, self.card.duty) {
+            (None, ..) => NodeState::Dead,
+            (_, 0, _) => NodeState::Idle,
+            (.., Duty::Drain) => NodeState::Draining,
+            _ => NodeState::Serving,
+        }
+    }
+}
+
+impl Client {
+    /// Every node that has not been removed, by name. A dead one makes it take a second.
+    pub async fn nodes(&self) -> Result<Vec<Node>, Error> {
+        let mut cards = ask!(self, Ask::Cards, Reply::Cards)?;
+        cards.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
+        self.visit(cards).await
+    }
+
+    /// The node with this name or address, if there is one.
+    pub async fn node(&self, name: &str) -> Result<Option<Node>, Error> {
+        let mut cards = ask!(self, Ask::Cards, Reply::Cards)?;
+        cards.retain(|card| *card.name == *name || card.addr.as_str() == name);
+        if let [first, second, ..] = &cards[..] {
+            let (first, second) = (&first.addr, &second.addr);
+            return Err(Error::Conflict(format!("{first} and {second} are both called {name}; give the address")));
+        }
+        Ok(self.visit(cards).await?.pop())
+    }
+
+    /// Drains a node, lets it serve again, or forgets it. A drain has only begun when this returns.
+    pub async fn assign(&self, node: Node, duty: Duty) -> Result<Node, Error> {
+        if duty == Duty::Removed && node.status.is_some() {
+            return Err(Error::Conflict(format!("{} is running; drain it and stop it first", node.card.name)));
+        }
+        ask!(self, Ask::Assign(node.card.addr.clone(), duty), Reply::Done)?;
+        Ok(Node { card: Card { duty, ..node.card }, ..node })
+    }
+
+    async fn visit(&self, cards: Vec<Card>) -> Result<Vec<Node>, Error> {
+        let (hasty, asks) = (self.with_timeout(DEAD_AFTER), cards.iter().map(|it| Ask::Status(Some(it.addr.clone()))));
+        let statuses: Vec<_> = ask_all!(hasty, asks, Reply::Status).map(|status| status.ok().map(|it| *it)).collect();
+        let routes = self.shards().await?;
+        Ok(cards.into_iter().zip(statuses).map(|(card, status)| Node::new(card, status, &routes)).collect())
+    }
+}

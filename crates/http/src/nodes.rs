@@ -1,0 +1,122 @@
+//! The cluster's nodes: listing, draining and removing them.
+
+use axum::{Json, extract::State, http::StatusCode};
+use client::{Client, NodeState};
+use serde::Serialize;
+use utoipa::ToSchema;
+use wire::{Duty, Role};
+
+use crate::{Problem, Segment, problem::MEDIA_TYPE};
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Nodes {
+    pub nodes: Vec<Node>,
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Node {
+    pub name: String,
+    pub address: String,
+    pub machine: String,
+    /// `idle`: it holds nothing, and may be switched off. `draining`: it is drained, and not empty yet. `dead`: it does
+    /// not answer, which does no harm if it has no replicas.
+    #[schema(pattern = "^(serving|idle|draining|dead)$")]
+    pub state: &'static str,
+    /// Whether an operator has asked that it hold nothing.
+    pub drained: bool,
+    pub replicas: usize,
+    /// How many of them lead.
+    pub leads: usize,
+    /// The share of its time that it works, or null if it is dead.
+    pub busy: Option<f32>,
+}
+
+impl From<client::Node> for Node {
+    fn from(node: client::Node) -> Node {
+        let replicas = node.status.iter().flat_map(|status| &status.replicas);
+        Node {
+            name: node.card.name.to_string(),
+            address: node.card.addr.to_string(),
+            machine: node.card.machine.to_string(),
+            state: match node.state() {
+                NodeState::Serving => "serving",
+                NodeState::Idle => "idle",
+                NodeState::Draining => "draining",
+                NodeState::Dead => "dead",
+            },
+            drained: node.card.duty == Duty::Drain,
+            replicas: node.replicas,
+            leads: replicas.filter(|replica| replica.role == Role::Leader).count(),
+            busy: node.status.as_ref().map(|status| status.busy),
+        }
+    }
+}
+
+/// The node with this name or address.
+pub async fn find(client: &Client, name: &str) -> Result<client::Node, Problem> {
+    client.node(name).await?.ok_or_else(|| Problem::no_such_node(name))
+}
+
+pub async fn assign(client: &Client, name: &str, duty: Duty) -> Result<Node, Problem> {
+    Ok(client.assign(find(client, name).await?, duty).await?.into())
+}
+
+/// List the nodes
+///
+/// Each is asked how it is, so a dead one makes this take a second.
+#[utoipa::path(
+    get, path = "/v1/nodes", operation_id = "list_nodes",
+    responses(
+        (status = 200, description = "The nodes", body = Nodes),
+        (status = "default", description = "An error", body = Problem, content_type = MEDIA_TYPE),
+    )
+)]
+pub async fn list(State(client): State<Client>) -> Result<Json<Nodes>, Problem> {
+    Ok(Json(Nodes { nodes: client.nodes().await?.into_iter().map(Node::from).collect() }))
+}
+
+/// Drain a node
+///
+/// Its replicas move to other nodes, and it is given no more, even after a restart. It is empty once it is `idle`.
+#[utoipa::path(
+    post, path = "/v1/nodes/{name}/drain",
+    params(("name" = String, Path, description = "The node's name or address", example = "n3")),
+    responses(
+        (status = 202, description = "Begun", body = Node),
+        (status = 404, description = "No such node", body = Problem, content_type = MEDIA_TYPE),
+        (status = 409, description = "Too few machines would be left", body = Problem, content_type = MEDIA_TYPE),
+        (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
+    )
+)]
+pub(crate) async fn drain(State(client): State<Client>, name: Segment) -> Result<(StatusCode, Json<Node>), Problem> {
+    Ok((StatusCode::ACCEPTED, Json(assign(&client, &name?, Duty::Drain).await?)))
+}
+
+/// Let a drained node serve again
+#[utoipa::path(
+    delete, path = "/v1/nodes/{name}/drain",
+    params(("name" = String, Path, description = "The node's name or address", example = "n3")),
+    responses(
+        (status = 200, description = "It may be given replicas", body = Node),
+        (status = 404, description = "No such node", body = Problem, content_type = MEDIA_TYPE),
+        (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
+    )
+)]
+pub(crate) async fn undrain(State(client): State<Client>, name: Segment) -> Result<Json<Node>, Problem> {
+    Ok(Json(assign(&client, &name?, Duty::Serve).await?))
+}
+
+/// Forget a node that is gone for good
+#[utoipa::path(
+    delete, path = "/v1/nodes/{name}",
+    params(("name" = String, Path, description = "The node's name or address", example = "n3")),
+    responses(
+        (status = 204, description = "Forgotten"),
+        (status = 404, description = "No such node", body = Problem, content_type = MEDIA_TYPE),
+        (status = 409, description = "It runs, or still has replicas", body = Problem, content_type = MEDIA_TYPE),
+        (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
+    )
+)]
+pub(crate) async fn remove(State(client): State<Client>, name: Segment) -> Result<StatusCode, Problem> {
+    assign(&client, &name?, Duty::Removed).await.map(|_| StatusCode::NO_CONTENT)
+}

@@ -1,0 +1,104 @@
+//! The scaling policy.
+
+use std::time::Duration;
+
+use axum::{Json, extract::State};
+use client::Client;
+use serde::{Deserialize, Deserializer, Serialize};
+use utoipa::ToSchema;
+
+use crate::{Body, Problem, parse, problem::MEDIA_TYPE};
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Policy {
+    /// Whether shards split, merge and move by themselves.
+    pub autoscale: bool,
+    /// Transfers and reads a second at which a shard splits. With null: when it keeps its node busy.
+    pub split_above: Option<u32>,
+    /// The rate below which two siblings merge. With null: when one node would hardly notice both.
+    pub merge_below: Option<u32>,
+    /// For how many seconds the load must stay low before shards merge or gather.
+    pub merge_after_s: f64,
+    /// Shards do not gather on fewer nodes than this.
+    pub min_nodes: u32,
+}
+
+impl From<wire::Policy> for Policy {
+    fn from(wire::Policy { autoscale, split_above, merge_below, merge_after, min_nodes }: wire::Policy) -> Policy {
+        Policy { autoscale, split_above, merge_below, merge_after_s: merge_after.as_secs_f64(), min_nodes }
+    }
+}
+
+/// Any of the policy's fields. Those left out stay as they are.
+#[derive(Default, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct PolicyChange {
+    #[serde(deserialize_with = "given")]
+    #[schema(value_type = bool)]
+    pub autoscale: Option<bool>,
+    #[serde(deserialize_with = "given")]
+    #[schema(value_type = Option<i64>, minimum = 1, maximum = 4294967295u32)]
+    pub split_above: Option<Option<u32>>,
+    #[serde(deserialize_with = "given")]
+    #[schema(value_type = Option<i64>, minimum = 0, maximum = 4294967295u32)]
+    pub merge_below: Option<Option<u32>>,
+    #[serde(deserialize_with = "given")]
+    #[schema(value_type = f64, minimum = 0, maximum = 3600)]
+    pub merge_after_s: Option<f64>,
+    #[serde(deserialize_with = "given")]
+    #[schema(value_type = i64, minimum = 0, maximum = 4294967295u32)]
+    pub min_nodes: Option<u32>,
+}
+
+/// Tells a null from a field that is left out.
+fn given<'de, T: Deserialize<'de>, D: Deserializer<'de>>(field: D) -> Result<Option<T>, D::Error> {
+    T::deserialize(field).map(Some)
+}
+
+impl PolicyChange {
+    /// Returns the policy as it then is.
+    pub async fn apply(self, client: &Client) -> Result<Policy, Problem> {
+        let merge_after = self.merge_after_s.map(Duration::try_from_secs_f64).transpose();
+        let merge_after = merge_after.map_err(|_| Problem::invalid("merge_after_s: give seconds, from 0 to 3600"))?;
+        let old = client.status(None).await?.policy;
+        let new = wire::Policy {
+            autoscale: self.autoscale.unwrap_or(old.autoscale),
+            split_above: self.split_above.unwrap_or(old.split_above),
+            merge_below: self.merge_below.unwrap_or(old.merge_below),
+            merge_after: merge_after.unwrap_or(old.merge_after),
+            min_nodes: self.min_nodes.unwrap_or(old.min_nodes),
+        };
+        if new != old {
+            client.set_policy(new).await?;
+        }
+        Ok(new.into())
+    }
+}
+
+/// Show the scaling policy
+#[utoipa::path(
+    get, path = "/v1/policy",
+    responses(
+        (status = 200, description = "The policy", body = Policy),
+        (status = "default", description = "An error", body = Problem, content_type = MEDIA_TYPE),
+    )
+)]
+pub async fn get_policy(State(client): State<Client>) -> Result<Json<Policy>, Problem> {
+    Ok(Json(client.status(None).await?.policy.into()))
+}
+
+/// Change the scaling policy
+///
+/// The change is on a disk when this answers, reaches every node within moments, and outlasts restarts.
+#[utoipa::path(
+    patch, path = "/v1/policy",
+    request_body = PolicyChange,
+    responses(
+        (status = 200, description = "The policy as it now is", body = Policy),
+        (status = "default", description = "An error", body = Problem, content_type = MEDIA_TYPE),
+    )
+)]
+pub(crate) async fn patch_policy(State(client): State<Client>, body: Body) -> Result<Json<Policy>, Problem> {
+    let change: PolicyChange = parse::object(&body?, r#"{"split_above": 20000, "merge_below": null}"#)?;
+    change.apply(&client).await.map(Json)
+}

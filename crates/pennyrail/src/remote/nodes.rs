@@ -1,0 +1,85 @@
+//! `pennyrail nodes`, `drain` and `remove`.
+
+use std::time::{Duration, Instant};
+
+use clap::Args;
+use client::Client;
+use http::{
+    Problem,
+    nodes::{self, Node, Nodes},
+};
+use wire::Duty;
+
+use super::{Action, Report};
+
+const POLL: Duration = Duration::from_millis(200);
+/// The largest shard moves well within this.
+const STUCK_AFTER: Duration = Duration::from_secs(120);
+
+#[derive(Args)]
+pub struct List {}
+
+impl Action for List {
+    async fn act(self, client: &Client) -> Result<Report, Problem> {
+        let nodes: Vec<Node> = client.nodes().await?.into_iter().map(Node::from).collect();
+        let width = nodes.iter().map(|node| node.name.len()).max().unwrap_or(0);
+        let line = |Node { name, address, state, drained, replicas, leads, busy, .. }: &Node| {
+            let busy = busy.map_or(String::new(), |busy| format!(", {:.0}% busy", busy * 100.0));
+            let drained = if *drained { ", drained" } else { "" };
+            format!("{name:width$}  {state:8}  {address}  {replicas} replicas, {leads} leading{busy}{drained}")
+        };
+        Ok(Report::new(nodes.iter().map(line).collect::<Vec<_>>().join("\n"), Nodes { nodes }))
+    }
+}
+
+#[derive(Args)]
+pub struct Drain {
+    /// The node's name or address
+    name: String,
+    /// Let it hold replicas again
+    #[arg(long)]
+    undo: bool,
+    /// Return at once, and not when it is empty
+    #[arg(long, conflicts_with = "undo")]
+    no_wait: bool,
+}
+
+impl Action for Drain {
+    async fn act(self, client: &Client) -> Result<Report, Problem> {
+        let name = &self.name;
+        if self.undo {
+            let node = nodes::assign(client, name, Duty::Serve).await?;
+            return Ok(Report::new(format!("{name} may hold replicas again"), node));
+        }
+        let mut node = nodes::assign(client, name, Duty::Drain).await?;
+        if self.no_wait {
+            return Ok(Report::new(format!("{name} is being drained; `pennyrail nodes` will show it idle"), node));
+        }
+        let mut progress = (usize::MAX, Instant::now());
+        while node.replicas > 0 {
+            if node.replicas < progress.0 {
+                progress = (node.replicas, Instant::now());
+                eprintln!("{name} has {} replicas left", node.replicas);
+            } else if progress.1.elapsed() > STUCK_AFTER {
+                let failure = Some("the drain goes on, but is stuck; see that the other nodes are up, or add one");
+                return Ok(Report { failure, ..Report::new(format!("{name} is not empty"), node) });
+            }
+            tokio::time::sleep(POLL).await;
+            node = nodes::find(client, name).await?.into();
+        }
+        Ok(Report::new(format!("{name} is empty, and may be stopped"), node))
+    }
+}
+
+#[derive(Args)]
+pub struct Remove {
+    /// The node's name or address
+    name: String,
+}
+
+impl Action for Remove {
+    async fn act(self, client: &Client) -> Result<Report, Problem> {
+        let node = nodes::assign(client, &self.name, Duty::Removed).await?;
+        Ok(Report::new(format!("{} is forgotten", self.name), node))
+    }
+}

@@ -1,0 +1,122 @@
+//! Draining, removing and restarting nodes while payments go on.
+
+use std::{
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    thread,
+    time::Duration,
+};
+
+use client::Wait;
+use ledger::{AccountId, Transfer};
+use serde_json::{Value, json};
+
+use crate::harness::{Bench, PATIENCE, assert_fails, currency, eventually, wallet};
+
+/// Runs `work` while payments are made, each of which must settle at its first call.
+fn under_load(bench: &mut Bench, work: impl FnOnce(&mut Bench)) {
+    let (before, is_done) = (bench.balance(), AtomicBool::new(false));
+    let (client, runtime) = (bench.client.with_timeout(Duration::from_secs(5)), bench.runtime.handle().clone());
+    let (from, amount) = (AccountId::reserve(currency()), 1.try_into().unwrap());
+    let pay = || {
+        let transfers = [(); 20].map(|()| Transfer { id: client::new_transfer_id(), from, to: wallet(), amount });
+        let outcomes = runtime.block_on(client.transfer_batch(&transfers, Wait::Settled));
+        outcomes.into_iter().filter(|outcome| outcome.as_ref().unwrap().settled).count() as u64
+    };
+    let paid = thread::scope(|scope| {
+        let payer = scope.spawn(|| (0..).take_while(|_| !is_done.load(Relaxed)).map(|_| pay()).sum::<u64>());
+        let worked = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| work(bench)));
+        is_done.store(true, Relaxed);
+        worked.map(|()| payer.join().unwrap()).unwrap()
+    });
+    assert!(paid > 0);
+    assert_eq!(bench.balance(), before + paid);
+}
+
+fn command(bench: &Bench, args: &[&str]) -> std::process::Output {
+    bench.run([args, &["--json", "--node", bench.cluster.nodes[1].addr.as_str()]].concat())
+}
+
+/// Through the second node.
+fn request(bench: &Bench, method: &str, path: &str, body: Value) -> (u16, Value) {
+    let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build().into();
+    let request = ureq::http::Request::builder().method(method).uri(format!("{}{path}", bench.cluster.nodes[1].http));
+    let request = request.header("Authorization", format!("Bearer {}", bench.cluster.admin.secret().reveal()));
+    let body = if body.is_null() { String::new() } else { body.to_string() };
+    let mut response = agent.run(request.body(body).unwrap()).unwrap();
+    (response.status().as_u16(), response.body_mut().read_json().unwrap_or_default())
+}
+
+fn listed(bench: &Bench, name: &str) -> Option<Value> {
+    let (_, list) = request(bench, "GET", "/v1/nodes", Value::Null);
+    list["nodes"].as_array().unwrap().iter().find(|node| node["name"] == name).cloned()
+}
+
+fn await_state(bench: &Bench, name: &str, state: &str) -> Value {
+    eventually(|| listed(bench, name).filter(|node| node["state"] == state))
+}
+
+#[test]
+fn a_node_is_drained_and_removed_without_a_failed_payment() {
+    let mut bench = Bench::start(4);
+    bench.cluster.split_to(4, PATIENCE).unwrap();
+    assert_fails(&command(&bench, &["drain", "n9"]), "no node is called n9");
+    await_state(&bench, "n1", "serving");
+    under_load(&mut bench, |bench| {
+        assert!(command(bench, &["drain", "n1"]).status.success());
+        assert_eq!(bench.cluster.nodes[0].remote().status().unwrap().replicas, []);
+        assert_eq!(request(bench, "POST", "/v1/nodes/n3/drain", Value::Null).0, 409);
+        assert_fails(&command(bench, &["remove", "n1"]), "stop it first");
+
+        assert!(bench.cluster.nodes[0].stop().unwrap());
+        bench.cluster.nodes[0].start().unwrap();
+        bench.cluster.split_to(5, PATIENCE).unwrap();
+        assert_eq!(await_state(bench, "n1", "idle")["drained"], true);
+
+        assert!(bench.cluster.nodes[0].stop().unwrap());
+        await_state(bench, "n1", "dead");
+        assert_eq!(request(bench, "DELETE", "/v1/nodes/n1", Value::Null).0, 204);
+        assert_eq!(listed(bench, "n1"), None);
+        eventually(|| bench.cluster.statuses().iter().all(|status| status.nodes.len() == 3).then_some(()));
+
+        // A node that starts there again is a newcomer, and is used.
+        bench.cluster.nodes[0].start().unwrap();
+        assert_eq!(await_state(bench, "n1", "idle")["drained"], false);
+        assert_eq!(request(bench, "POST", "/v1/nodes/n3/drain", Value::Null).0, 202);
+        await_state(bench, "n1", "serving");
+        assert_eq!(request(bench, "DELETE", "/v1/nodes/n3/drain", Value::Null).1["drained"], false);
+    });
+}
+
+#[test]
+fn every_node_restarts_in_turn_without_a_failed_payment() {
+    let mut bench = Bench::start(4);
+    bench.cluster.split_to(4, PATIENCE).unwrap();
+    under_load(&mut bench, |bench| {
+        for node in 0..4 {
+            assert!(bench.cluster.nodes[node].stop().unwrap());
+            bench.cluster.nodes[node].start().unwrap();
+            bench.cluster.wait_until_serving(PATIENCE).unwrap();
+        }
+    });
+    let logs = bench.cluster.nodes.iter().map(|node| std::fs::read_to_string(&node.log).unwrap());
+    let handovers: usize = logs.map(|log| log.matches("this node is leaving").count()).sum();
+    assert!(handovers >= 4, "each shard's leader was stopped, but there were {handovers} handovers");
+}
+
+#[test]
+fn a_change_of_policy_outlasts_a_power_cut() {
+    let mut bench = Bench::start(3);
+    let (status, policy) = request(&bench, "PATCH", "/v1/policy", json!({ "split_above": 7000, "min_nodes": 5 }));
+    assert_eq!((status, &policy["split_above"], &policy["merge_below"]), (200, &json!(7000), &Value::Null));
+    bench.cluster.nodes.iter_mut().for_each(|node| node.lose_power().unwrap());
+    bench.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+    bench.cluster.wait_until_serving(PATIENCE).unwrap();
+    let shown = || serde_json::from_slice::<Value>(&command(&bench, &["policy"]).stdout).unwrap();
+    eventually(|| (shown() == policy).then_some(()));
+
+    for wrong in [json!({ "split_above": 0 }), json!({ "merge_after_s": 1e9 }), json!({ "autoscale": null })] {
+        assert_eq!(request(&bench, "PATCH", "/v1/policy", wrong).0, 400);
+    }
+    let (_, policy) = request(&bench, "PATCH", "/v1/policy", json!({ "split_above": null }));
+    assert_eq!((&policy["split_above"], &policy["min_nodes"]), (&Value::Null, &json!(5)));
+}
