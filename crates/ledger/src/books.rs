@@ -79,7 +79,7 @@ impl Books<'_> {
     pub fn deliver(&mut self, delivery: &Delivery) -> Result<Applied, Refusal> {
         let part = delivery.prefix.intersection(self.served).ok_or(Refusal::NotOwner)?;
         for receipts in delivery.receipts.chunks(PREFETCHED) {
-            self.store.prefetch(receipts.iter().map(|receipt| receipt.to));
+            self.store.prefetch_changes(receipts.iter().map(|receipt| receipt.to));
             for &Receipt { number, transfer: id, from, to, amount, currency } in receipts {
                 let is_new = |key| number > self.cursors.get(delivery.stream, key) && number <= delivery.through;
                 if part.contains(to.key()) && is_new(to.key()) {

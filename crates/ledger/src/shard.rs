@@ -3,8 +3,6 @@
 //! **Invariant:** a shard changes and answers for only the keys that its own log says it serves. Ownership is
 //! checked when a command is applied, so it does not matter who proposed the command, or when.
 
-use std::hint::black_box;
-
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -128,8 +126,8 @@ impl Shard {
             Command::Pay { transfer, .. } => Some(transfer),
             _ => None,
         });
-        self.store.prefetch(transfers.clone().flat_map(|transfer| [transfer.from, transfer.to]));
-        transfers.for_each(|transfer| _ = black_box(self.store.outcome(transfer.from, transfer.id)));
+        self.store.prefetch_changes(transfers.clone().flat_map(|transfer| [transfer.from, transfer.to]));
+        self.store.prefetch_outcomes(transfers.map(|transfer| (transfer.from, transfer.id)));
     }
 
     fn books(&mut self, at: Timestamp) -> Result<Books<'_>, Refusal> {
@@ -190,6 +188,16 @@ impl Shard {
     pub fn currency_of(&self, id: AccountId) -> Option<Currency> {
         let is_staged = self.taking().is_some_and(|taking| taking.handoff().moving().contains(id.key()));
         self.store.account(id).filter(|_| !is_staged).map(|account| account.currency)
+    }
+
+    /// Fills in those that are None and that this shard can tell, as [`currency_of`](Shard::currency_of) would but sooner.
+    pub fn fill_currencies(&self, accounts: &[AccountId], currencies: &mut [Option<Currency>]) {
+        for (accounts, currencies) in accounts.chunks(PREFETCHED).zip(currencies.chunks_mut(PREFETCHED)) {
+            self.store.prefetch_accounts(accounts.iter().copied());
+            for (&account, currency) in accounts.iter().zip(currencies) {
+                *currency = currency.or_else(|| self.currency_of(account));
+            }
+        }
     }
 
     /// Whether a transfer with this payer and id would add to the history.

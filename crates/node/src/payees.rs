@@ -65,7 +65,9 @@ impl Node {
     }
 
     pub(crate) fn currencies_held_here(&self, accounts: &[AccountId]) -> Vec<Option<Currency>> {
-        accounts.iter().map(|&account| self.currency_held_here(account)).collect()
+        let mut currencies = vec![None; accounts.len()];
+        self.replicas.values().for_each(|replica| replica.group.shard.fill_currencies(accounts, &mut currencies));
+        currencies
     }
 
     /// An account that the other node did not have may still exist, so its owner is asked.

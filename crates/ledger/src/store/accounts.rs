@@ -1,7 +1,5 @@
 //! One bucket's accounts: dense, in the order that they were opened, with a hash index beside them.
 
-use std::collections::BTreeMap;
-
 use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 
@@ -38,8 +36,8 @@ impl From<StoredAccount> for Account {
 pub(super) struct Accounts {
     slots: Queue<StoredAccount>,
     index: HashTable<u32>,
-    /// The sum of the balances in `slots`. It follows what is stored, and knows nothing of why.
-    pub balances: BTreeMap<Currency, u128>,
+    /// The sum of the balances in `slots`, in order of currency. It follows what is stored, and knows nothing of why.
+    pub balances: Vec<(Currency, u128)>,
 }
 
 impl Accounts {
@@ -51,17 +49,28 @@ impl Accounts {
         self.slot(key, id).map(|slot| self.slots[slot as usize])
     }
 
-    /// Loads the index's part for this key, and the sums.
-    pub fn touch_index(&self, key: Key) -> (Option<u32>, Option<u128>) {
-        (self.index.iter_hash(spread(key)).next().copied(), self.balances.values().next().copied())
+    /// Loads its own fields.
+    pub fn touch(&self) -> usize {
+        self.slots.len() ^ self.index.len() ^ self.balances.len()
+    }
+
+    /// By the index alone, which is seldom wrong.
+    pub fn likely_slot(&self, key: Key) -> Option<u32> {
+        self.index.iter_hash(spread(key)).next().copied()
+    }
+
+    /// Loads both ends of an account.
+    pub fn touch_slot(&self, slot: u32) -> (AccountId, U48) {
+        let account = &self.slots[slot as usize];
+        (account.id, account.floor)
     }
 
     /// Gives the account's slot, and what was there.
     pub fn put(&mut self, key: Key, account: StoredAccount) -> (u32, Option<StoredAccount>) {
-        *self.balances.entry(account.currency).or_default() += u128::from(account.balance.get());
+        *self.sum(account.currency) += u128::from(account.balance.get());
         if let Some(slot) = self.slot(key, account.id) {
             let old = std::mem::replace(&mut self.slots[slot as usize], account);
-            *self.balances.entry(old.currency).or_default() -= u128::from(old.balance.get());
+            *self.sum(old.currency) -= u128::from(old.balance.get());
             return (slot, Some(old));
         }
         let slot = u32::try_from(self.slots.len()).expect("a bucket has under 2^32 accounts");
@@ -76,6 +85,15 @@ impl Accounts {
 
     pub fn shed(&mut self) -> bool {
         self.slots.shed()
+    }
+
+    fn sum(&mut self, currency: Currency) -> &mut u128 {
+        let place = self.balances.binary_search_by_key(&currency, |&(currency, _)| currency).unwrap_or_else(|place| {
+            self.balances.reserve_exact(1);
+            self.balances.insert(place, (currency, 0));
+            place
+        });
+        &mut self.balances[place].1
     }
 
     fn slot(&self, key: Key, id: AccountId) -> Option<u32> {

@@ -52,7 +52,7 @@ pub(super) enum Part {
 impl Bucket {
     /// What its accounts hold in each currency. A zero may be all that is left of a record that was overwritten.
     pub fn balances(&self) -> impl Iterator<Item = (Currency, u128)> {
-        self.accounts.balances.iter().map(|(&currency, &sum)| (currency, sum)).filter(|&(_, sum)| sum > 0)
+        self.accounts.balances.iter().copied().filter(|&(_, sum)| sum > 0)
     }
 
     /// The changes that would rebuild the bucket at `key`, from one place on.

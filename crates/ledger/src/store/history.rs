@@ -6,7 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    index::Index,
+    index::{Index, Probe},
     narrow::{U48, U56},
     queue::Queue,
 };
@@ -100,6 +100,11 @@ impl StoredRecord {
         if self.is_outcome() { self.transfer.from } else { self.transfer.to }
     }
 
+    /// Loads every part of it.
+    fn touch(&self) -> u64 {
+        self.transfer.id.date().0 ^ self.transfer.amount.get() ^ self.receipt.get()
+    }
+
     fn is_outcome(&self) -> bool {
         !matches!(self.kind, Kind::Issued | Kind::Credited)
     }
@@ -141,9 +146,13 @@ impl History {
         self.near(found).map(StoredRecord::record)
     }
 
-    /// Loads the newest record, beside which the next will go.
-    pub(super) fn touch_end(&self) -> Option<U56> {
-        self.records.get(self.records.len().wrapping_sub(1)).map(|stored| stored.receipt)
+    /// Loads the room where the next record will go.
+    pub(super) fn touch_end(&self) -> Option<u64> {
+        self.records.next_room().map(StoredRecord::touch)
+    }
+
+    pub(super) fn outcome_place(&self, payer: AccountId, id: TransferId) -> Option<Probe<'_>> {
+        self.outcomes.probe(hash(payer, id))
     }
 
     pub(super) fn push(&mut self, stored: StoredRecord) {

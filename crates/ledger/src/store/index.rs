@@ -28,7 +28,26 @@ impl Slot {
     }
 }
 
+/// Where a hash would be.
+pub(super) struct Probe<'a>(&'a HashTable<Slot>, u64);
+
+impl Probe<'_> {
+    pub fn touch_tags(&self) -> bool {
+        self.0.get_bucket(self.1 as usize & (self.0.num_buckets() - 1)).is_some()
+    }
+
+    /// Only a slot that is in use can be read, so this takes the first one nearby.
+    pub fn touch_slots(&self) -> Option<u32> {
+        let first = self.1 as usize & (self.0.num_buckets() - 1);
+        (first..first + 4).find_map(|place| self.0.get_bucket(place)).map(|slot| slot.value)
+    }
+}
+
 impl Index {
+    pub fn probe(&self, hash: u32) -> Option<Probe<'_>> {
+        Some(Probe(self.tables.get(self.table_of(hash)).filter(|table| !table.is_empty())?, mix(hash.into())))
+    }
+
     pub fn find(&self, hash: u32, matches: impl Fn(u32) -> bool) -> Option<u32> {
         let table = self.tables.get(self.table_of(hash))?;
         table.find(mix(hash.into()), |slot| slot.hash == hash && matches(slot.value)).map(|slot| slot.value)

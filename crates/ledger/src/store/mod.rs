@@ -12,9 +12,10 @@ mod copier;
 mod history;
 mod index;
 mod narrow;
+mod prefetch;
 mod queue;
 
-use std::{collections::BTreeSet, hint::black_box, num::Wrapping, ops::Range};
+use std::{collections::BTreeSet, num::Wrapping, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
@@ -25,14 +26,12 @@ pub(crate) use self::{
     copier::{Batch, Copier},
     history::StoredRecord,
     narrow::{U48, U56},
+    prefetch::PREFETCHED,
 };
 use crate::{
     AccountId, Amount, Currency, Invalid, Key, Link, Outbox, Prefix, Receipt, Record, Stream, Timestamp, TransferId,
     digest::digest,
 };
-
-/// Accounts to [prefetch](Store::prefetch) at once: enough to keep memory busy, and few enough to stay in the cache.
-pub(crate) const PREFETCHED: usize = 32;
 
 /// Allocations that one sweep frees.
 const SWEEP: usize = 1024;
@@ -160,18 +159,6 @@ impl Store {
     /// The remembered debit or rejection.
     pub fn outcome(&self, payer: AccountId, id: TransferId) -> Option<Record> {
         self.bucket(payer.key())?.history.outcome(payer, id)
-    }
-
-    /// Reads what a change to each of these accounts will need, so that the processor fetches it all at once. An account
-    /// is half a dozen dependent loads from memory, and waiting for them in turn was half the cost of a payment.
-    pub fn prefetch(&self, accounts: impl Iterator<Item = AccountId> + Clone) {
-        let filed = accounts.filter_map(|id| Some((id, id.key(), self.bucket(id.key())?)));
-        for (_, key, bucket) in filed.clone() {
-            black_box((bucket.accounts.touch_index(key), bucket.history.touch_end(), self.digests[self.number(key)]));
-        }
-        for (id, key, bucket) in filed {
-            black_box(bucket.accounts.get(key, id));
-        }
     }
 
     /// No id of the payer at this key that is dated later has been forgotten.

@@ -29,6 +29,12 @@ impl<T: Copy> Queue<T> {
         (offset < self.len).then(|| &self[offset])
     }
 
+    /// What the next push will overwrite, unless it needs a new chunk.
+    pub fn next_room(&self) -> Option<&T> {
+        let end = self.head + self.len;
+        Some(&self.chunks.get(end / CHUNK)?[end % CHUNK])
+    }
+
     pub fn push(&mut self, item: T) {
         let end = self.head + self.len;
         match self.chunks.get_mut(end / CHUNK) {

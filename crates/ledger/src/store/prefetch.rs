@@ -1,0 +1,55 @@
+//! Reads what a batch will need before it is applied, so that the processor fetches it all at once.
+//!
+//! An account is half a dozen dependent loads from memory, and waiting for them in turn was half the cost of a payment.
+//! The processor looks only a few hundred instructions ahead, so each loop here is short, and goes one or two loads
+//! further than the one before. Nothing here changes anything.
+
+use std::hint::black_box;
+
+use super::{Bucket, Store};
+use crate::{AccountId, Key, TransferId};
+
+/// Accounts to prefetch at once: enough to keep memory busy, and few enough to stay in the cache.
+pub(crate) const PREFETCHED: usize = 64;
+
+impl Store {
+    /// For reading these accounts.
+    pub fn prefetch_accounts(&self, accounts: impl Iterator<Item = AccountId>) {
+        load_accounts(&self.filed(accounts));
+    }
+
+    /// For changing them, and adding to their history.
+    pub fn prefetch_changes(&self, accounts: impl Iterator<Item = AccountId>) {
+        let filed = self.filed(accounts);
+        each(&filed, |key, bucket| (bucket.unarchived(), self.digests[self.number(key)]));
+        load_accounts(&filed);
+        each(&filed, |_, bucket| bucket.accounts.balances.first().copied());
+        each(&filed, |_, bucket| bucket.history.touch_end());
+    }
+
+    /// For looking up these payers' ids, and remembering them.
+    pub fn prefetch_outcomes(&self, ids: impl Iterator<Item = (AccountId, TransferId)>) {
+        let places = ids.filter_map(|(payer, id)| self.bucket(payer.key())?.history.outcome_place(payer, id));
+        let places = Vec::from_iter(places);
+        places.iter().for_each(|place| _ = black_box(place.touch_tags()));
+        places.iter().for_each(|place| _ = black_box(place.touch_slots()));
+    }
+
+    fn filed(&self, accounts: impl Iterator<Item = AccountId>) -> Vec<(Key, &Bucket)> {
+        let mut filed = Vec::with_capacity(2 * PREFETCHED);
+        filed.extend(accounts.map(AccountId::key).filter_map(|key| Some((key, self.bucket(key)?))));
+        filed
+    }
+}
+
+fn load_accounts(filed: &[(Key, &Bucket)]) {
+    each(filed, |_, bucket| bucket.accounts.touch());
+    let slots = Vec::from_iter(filed.iter().map(|&(key, bucket)| bucket.accounts.likely_slot(key)));
+    for ((_, bucket), slot) in filed.iter().zip(slots) {
+        black_box(slot.map(|slot| bucket.accounts.touch_slot(slot)));
+    }
+}
+
+fn each<T>(filed: &[(Key, &Bucket)], load: impl Fn(Key, &Bucket) -> T) {
+    filed.iter().for_each(|&(key, bucket)| _ = black_box(load(key, bucket)));
+}
