@@ -6,9 +6,11 @@
 mod tally;
 
 use std::{
+    collections::BTreeMap,
     fmt,
     path::Path,
     sync::Arc,
+    thread,
     time::{Duration, Instant},
 };
 
@@ -17,7 +19,9 @@ use client::{Client, Commit, Wait, new_transfer_id};
 use hdrhistogram::Histogram;
 use ledger::{Amount, Prefix, Transfer, TransferId};
 use rand::Rng;
+use server::drill::Remote;
 use tokio::task::JoinSet;
+use wire::Addr;
 
 use self::tally::Payment;
 use crate::{
@@ -53,7 +57,7 @@ pub struct Figures {
     elapsed: Duration,
     /// Of each request, in microseconds.
     waits: Histogram<u64>,
-    /// Until the last credit arrived.
+    /// Until the last credit had arrived and the last entry was archived.
     usage: Usage,
 }
 
@@ -130,6 +134,7 @@ impl Bench {
         let elapsed = started.elapsed();
         let records: Vec<Record> = records.into_iter().collect::<Result<_>>()?;
         operator::shards_at_rest(&nodes)?;
+        until_archived(&nodes)?;
         usage.sample(site);
 
         let mut waits = Histogram::new(3)?;
@@ -148,6 +153,17 @@ impl Bench {
         let payees = if self.merchants == 0 { picker(Pool::Riders, 0.0) } else { picker(Pool::Merchants, 1.001) }?;
         Ok(Traffic { book, payers, payees, batch: self.batch as usize })
     }
+}
+
+fn until_archived(nodes: &BTreeMap<Addr, Remote>) -> Result<()> {
+    let began = Instant::now();
+    for node in nodes.values() {
+        while node.status()?.replicas.iter().any(|replica| replica.unarchived > 0) {
+            ensure!(began.elapsed() < 2 * crate::CALM, "the archive does not catch up");
+            thread::sleep(Duration::from_millis(100));
+        }
+    }
+    Ok(())
 }
 
 async fn connect(like: &Operator, count: u32) -> Result<Vec<Client>> {
