@@ -14,6 +14,7 @@ won. Wrong guesses stay in.
 - [store.md](store.md): how a shard keeps its records, so that no step grows with it.
 - [log.md](log.md): the shared log, torn tails, and the threads around it.
 - [clients.md](clients.md): finding the leader, and loading forty million accounts.
+- [integrating.md](integrating.md): batches over HTTP, derived keys, and what Schemathesis found.
 - [audit.md](audit.md): adding up the money without stopping it.
 - [history.md](history.md): how history leaves a shard and can still be paged.
 - [archive-files.md](archive-files.md): Parquet at under 100 bytes a transfer.
