@@ -4,8 +4,9 @@ use std::{collections::BTreeSet, time::Duration};
 
 use check::{Outage, Run, Time};
 use client::{Ask, Reply};
-use ledger::{Account, AccountId, Key, Prefix, Timestamp};
-use wire::{Duty, Member, ReplicaStatus, Role};
+use ledger::{Account, AccountId, GroupId, Handoff, Key, Marker, Prefix, Timestamp};
+use rustc_hash::FxHashMap;
+use wire::{Duty, Member, ReplicaId, ReplicaStatus, Role};
 
 use crate::{Failure, Party, World};
 
@@ -18,19 +19,34 @@ const POLL: Duration = Duration::from_millis(100);
 /// Every replica, with its node.
 type Census = Vec<(usize, ReplicaStatus)>;
 
+/// Something that a cluster at rest would not have.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Work {
+    Strength(GroupId),
+    Orphan(ReplicaId),
+    Handoff(Handoff),
+    Receipts,
+    Call(usize),
+    Litter(usize),
+}
+
 impl World {
     /// Heals every fault and runs until nothing is left to do.
+    ///
+    /// Shards that have gone cold merge by themselves meanwhile, one level after another. Work that appears after such
+    /// a merge began is timed from there. No merge gives more time to work that was left before it.
     pub fn settle(&mut self) -> Result<(), Failure> {
         self.heal_all()?;
         let (start, mut operator_due) = (self.now(), self.now() + OPERATOR_WAITS);
-        while let Some(unfinished) = self.unfinished() {
-            // Shards that have gone cold merge, one level after another. Each such merge is new work, with its own bound.
+        let mut deadlines = FxHashMap::default();
+        while let unfinished @ [_, ..] = &self.unfinished()[..] {
             let merges = self.moves().iter().filter(|it| !it.handoff.is_split() && !it.aborted);
-            let last_work = merges.map(|it| it.begun.since(Time(0))).fold(start, Duration::max).min(start + 3 * BOUND);
-            let is_overdue = self.now() > start + BOUND && self.has_work_from_before(start);
-            if is_overdue || self.now() > last_work + BOUND {
+            let last_merge = merges.map(|it| it.begun.since(Time(0))).fold(start, Duration::max).min(start + 3 * BOUND);
+            let deadline = |work| deadlines.get(work).copied().unwrap_or(last_merge + BOUND);
+            deadlines = unfinished.iter().map(|(work, _)| (*work, deadline(work))).collect();
+            if let Some((_, overdue)) = unfinished.iter().find(|(work, _)| self.now() > deadlines[work]) {
                 self.census().iter().for_each(|(node, replica)| self.trace(|| format!("n{node} holds {replica:?}")));
-                return Err(Failure::Stuck(unfinished));
+                return Err(Failure::Stuck(overdue.clone()));
             }
             if self.now() >= operator_due {
                 operator_due += OPERATOR_WAITS;
@@ -92,19 +108,19 @@ impl World {
         Ok(())
     }
 
-    fn has_work_from_before(&self, start: Duration) -> bool {
-        self.calls().iter().any(|call| call.is_open() && call.start <= start)
-            || self.moves().iter().any(|it| it.begun.since(Time(0)) <= start && it.ended == Time::NEVER)
-    }
-
-    /// Something that a cluster at rest would not have, if there is any.
-    fn unfinished(&self) -> Option<String> {
-        let busy = || self.census().into_iter().find(|(_, replica)| replica.handoff.is_some() || replica.receipts > 0);
-        let unanswered = || self.calls().iter().find(|call| call.is_open());
-        self.weakness()
-            .or_else(|| busy().map(|(node, it)| format!("n{node} has a handoff or receipts left in {it:?}")))
-            .or_else(|| unanswered().map(|call| format!("no answer to {call:?}")))
-            .or_else(|| self.nodes().find_map(|node| self.litter(node)))
+    /// Each with what to say if it is overdue.
+    fn unfinished(&self) -> Vec<(Work, String)> {
+        let mut unfinished = self.weaknesses();
+        for (node, replica) in self.census() {
+            let handoff = replica.handoff.map(|(handoff, _)| Work::Handoff(handoff));
+            for work in handoff.into_iter().chain((replica.receipts > 0).then_some(Work::Receipts)) {
+                unfinished.push((work, format!("n{node} has a handoff or receipts left in {replica:?}")));
+            }
+        }
+        let open = self.calls().iter().enumerate().filter(|(_, call)| call.is_open());
+        unfinished.extend(open.map(|(number, call)| (Work::Call(number), format!("no answer to {call:?}"))));
+        unfinished.extend(self.nodes().filter_map(|node| Some((Work::Litter(node), self.litter(node)?))));
+        unfinished
     }
 
     fn litter(&self, node: usize) -> Option<String> {
@@ -116,29 +132,39 @@ impl World {
         (snapshots > replicas).then(|| format!("n{node} keeps {snapshots} snapshots for {replicas} replicas"))
     }
 
-    /// Why not every shard has a leader and its full number of vouched voters, or why some replica is no such voter.
-    pub fn weakness(&self) -> Option<String> {
+    /// Whether every shard has a leader and its full number of vouched voters, and every replica is such a voter.
+    pub fn is_whole(&self) -> bool {
+        self.weaknesses().is_empty()
+    }
+
+    fn weaknesses(&self) -> Vec<(Work, String)> {
         let census = self.census();
-        let mut voters = BTreeSet::new();
+        let (mut weaknesses, mut voters) = (Vec::new(), BTreeSet::new());
         for marker in self.groups().values().filter_map(|group| group.serving) {
-            let leads = |(_, it): &&(usize, ReplicaStatus)| it.group == marker.group && it.role == Role::Leader;
-            let Some((_, leader)) = census.iter().filter(leads).max_by_key(|(_, it)| it.term) else {
-                return Some(format!("{marker:?} has no leader"));
-            };
-            let roster = &leader.roster;
-            let machines: BTreeSet<_> = roster.voters.iter().map(|voter| &voter.machine).collect();
-            let replicas = usize::from(self.shape().replicas);
-            if [machines.len(), roster.members().count()] != [replicas; 2] {
-                return Some(format!("{marker:?} is not at its strength: {roster:?}"));
+            let replicas = census.iter().map(|(_, it)| it).filter(|it| it.group == marker.group);
+            let leader = replicas.clone().filter(|it| it.role == Role::Leader).max_by_key(|it| it.term);
+            match leader {
+                Some(leader) => voters.extend(leader.roster.voters.iter().map(|voter| voter.replica)),
+                None => voters.extend(replicas.map(|it| it.replica)),
             }
-            let keeps_up = |it: &ReplicaStatus| it.vouched && it.roster == *roster && it.marker == leader.marker;
-            if let Some(voter) = roster.voters.iter().find(|voter| !find(&census, voter).is_some_and(keeps_up)) {
-                return Some(format!("{marker:?} lacks {:?} on {}", voter.replica, voter.addr));
-            }
-            voters.extend(roster.voters.iter().map(|voter| voter.replica));
+            weaknesses.extend(self.weakness(marker, leader, &census).map(|why| (Work::Strength(marker.group), why)));
         }
-        let orphan = census.iter().find(|(_, replica)| !voters.contains(&replica.replica));
-        orphan.map(|(node, replica)| format!("n{node} keeps an orphan: {replica:?}"))
+        let orphans = census.iter().filter(|(_, replica)| !voters.contains(&replica.replica));
+        weaknesses
+            .extend(orphans.map(|(node, it)| (Work::Orphan(it.replica), format!("n{node} keeps an orphan: {it:?}"))));
+        weaknesses
+    }
+
+    fn weakness(&self, marker: Marker, leader: Option<&ReplicaStatus>, census: &Census) -> Option<String> {
+        let Some(leader) = leader else { return Some(format!("{marker:?} has no leader")) };
+        let roster = &leader.roster;
+        let machines: BTreeSet<_> = roster.voters.iter().map(|voter| &voter.machine).collect();
+        if [machines.len(), roster.members().count()] != [usize::from(self.shape().replicas); 2] {
+            return Some(format!("{marker:?} is not at its strength: {roster:?}"));
+        }
+        let keeps_up = |it: &ReplicaStatus| it.vouched && it.roster == *roster && it.marker == leader.marker;
+        let missing = roster.voters.iter().find(|voter| !find(census, voter).is_some_and(keeps_up))?;
+        Some(format!("{marker:?} lacks {:?} on {}", missing.replica, missing.addr))
     }
 
     /// The unharmed replicas that an operator has to trust, by node and anchor. One steps in only where the design

@@ -152,7 +152,7 @@ impl Adversary for Timely {
                 // The last fault's victims are owed their answers before the next one comes.
                 let is_behind = |call: &Call| call.is_open() && call.start + Duration::from_millis(100) < now;
                 self.due = now + Duration::from_millis(100);
-                if world.weakness().is_none() && !world.calls().iter().any(is_behind) {
+                if world.is_whole() && !world.calls().iter().any(is_behind) {
                     self.recoveries.push(now.into());
                     let stages = [Stage::Begun, Stage::Copying, Stage::Sealed, Stage::Activated];
                     self.phase = Phase::Aiming(pick(&mut self.rng, &stages));

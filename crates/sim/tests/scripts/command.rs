@@ -109,8 +109,8 @@ pub enum Command {
         merges: u64,
     },
     BackUp(String),
-    /// Heals the faults that this command made, or all.
-    Heal(Option<String>),
+    /// Heals the faults that this command made, or all; or only the `oldest` of them.
+    Heal(Option<String>, #[arg(key = "oldest", optional)] bool),
 
     Hold(StageName),
     /// One way. Either end may also be `others` (nodes), `clients`, or `c0` or `c1`.

@@ -136,10 +136,10 @@ impl Theatre {
                 }
             }
             Command::BackUp(name) => self.cast.nodes(name)?.into_iter().for_each(|node| self.world.back_up(node)),
-            Command::Heal(kind) => {
+            Command::Heal(kind, oldest) => {
                 let healed =
                     self.faults.extract_if(.., |(made_by, _)| kind.as_ref().is_none_or(|kind| kind == made_by));
-                let healed: Vec<_> = healed.collect();
+                let healed: Vec<_> = healed.take(if *oldest { 1 } else { usize::MAX }).collect();
                 healed.first().ok_or("there is no such fault to heal")?;
                 healed.into_iter().try_for_each(|(_, fault)| self.world.heal(fault))?;
             }
