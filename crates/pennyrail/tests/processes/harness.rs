@@ -58,9 +58,7 @@ impl Bench {
 
     /// Pays the wallet 1, `count` times at once.
     pub fn pay_within(&self, count: usize, timeout: Duration) -> Vec<Result<Commit, PayError>> {
-        let (from, amount) = (AccountId::reserve(currency()), 1.try_into().unwrap());
-        let transfer = |_| Transfer { id: client::new_transfer_id(), from, to: wallet(), amount };
-        let transfers: Vec<_> = (0..count).map(transfer).collect();
+        let transfers: Vec<_> = (0..count).map(|_| top_up()).collect();
         self.runtime.block_on(self.client.with_timeout(timeout).transfer_batch(&transfers, Wait::Settled))
     }
 
@@ -118,6 +116,12 @@ impl Drop for Running {
         let _ = self.0.kill();
         let _ = self.0.wait();
     }
+}
+
+/// A new transfer of 1 to the wallet.
+pub fn top_up() -> Transfer {
+    let (from, amount) = (AccountId::reserve(currency()), 1.try_into().unwrap());
+    Transfer { id: client::new_transfer_id(), from, to: wallet(), amount }
 }
 
 pub fn currency() -> Currency {

@@ -3,8 +3,10 @@
 mod archives;
 mod controls;
 mod disks;
+mod faulty_disk;
 mod harness;
 mod nodes;
+mod overload;
 mod sockets;
 mod status;
 mod up;

@@ -1,0 +1,93 @@
+//! Disks that fail, fill up, crawl or hang under the shipped binary, by way of `faulty_disk.c`. It needs no root.
+
+use std::{fs, process::Command, time::Duration};
+
+use server::local::Process;
+use wire::Role;
+
+use crate::harness::{Bench, eventually};
+
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub enum Disk {
+    Sound = b' ',
+    /// Each sync fails.
+    Broken = b'b',
+    /// Each write fails.
+    Full = b'f',
+    /// Each sync takes 150 ms.
+    Slow = b's',
+    /// No sync returns.
+    Hung = b'h',
+}
+
+impl Disk {
+    pub fn put_under(self, node: &Process) {
+        fs::write(node.data.with_extension("orders"), [self as u8]).unwrap();
+    }
+}
+
+impl Bench {
+    pub fn with_faulty_disks(nodes: usize) -> Bench {
+        let mut bench = Bench::start(nodes);
+        let library = bench.dir.path().join("faulty_disk.so");
+        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/faulty_disk.c");
+        assert!(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status().unwrap().success());
+        for node in &mut bench.cluster.nodes {
+            let environment = [
+                "env".into(),
+                format!("LD_PRELOAD={}", library.display()),
+                format!("FAULTY_FOLDER={}/", node.data.canonicalize().unwrap().display()),
+                format!("FAULTY_ORDERS={}", node.data.with_extension("orders").display()),
+            ];
+            node.command.splice(..0, environment);
+            node.kill();
+            node.start().unwrap();
+        }
+        assert_eq!(bench.balance(), 0);
+        bench
+    }
+}
+
+#[test]
+fn a_failed_sync_or_a_full_disk_stops_the_node_with_advice_and_loses_nothing() {
+    let mut bench = Bench::with_faulty_disks(3);
+    for (disk, cause) in [(Disk::Broken, "Input/output error"), (Disk::Full, "No space left on device")] {
+        let (before, leader) = (bench.balance(), bench.leader());
+        disk.put_under(&bench.cluster.nodes[leader]);
+        bench.pay(100);
+        let death = eventually(|| bench.cluster.nodes[leader].died());
+        assert!(["exit status: 1", cause, "replace the disk"].iter().all(|words| death.contains(words)), "{death}");
+
+        // Once mended, it is half of the majority.
+        Disk::Sound.put_under(&bench.cluster.nodes[leader]);
+        bench.cluster.nodes[leader].start().unwrap();
+        bench.cluster.nodes[(leader + 1) % 3].kill();
+        assert_eq!(bench.balance(), before + 100);
+        bench.cluster.nodes[(leader + 1) % 3].start().unwrap();
+    }
+}
+
+#[test]
+fn nothing_is_acknowledged_on_a_sync_that_failed() {
+    let mut bench = Bench::with_faulty_disks(1);
+    Disk::Broken.put_under(&bench.cluster.nodes[0]);
+    assert!(bench.pay_within(10, Duration::from_secs(2)).iter().all(Result::is_err));
+    eventually(|| bench.cluster.nodes[0].died());
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_gives_way_and_is_replaced() {
+    let mut bench = Bench::with_faulty_disks(4);
+    let stuck = bench.leader();
+    Disk::Hung.put_under(&bench.cluster.nodes[stuck]);
+    bench.pay(100);
+    eventually(|| {
+        let replicas = bench.cluster.nodes.iter().flat_map(|node| node.remote().status()).flat_map(|it| it.replicas);
+        let mut rosters = replicas.filter(|replica| replica.role == Role::Leader).map(|replica| replica.roster);
+        rosters.find(|roster| roster.members().all(|member| member.addr != bench.cluster.nodes[stuck].addr))
+    });
+    let leader = bench.leader();
+    bench.cluster.nodes[leader].kill();
+    assert_eq!(bench.balance(), 100);
+}
