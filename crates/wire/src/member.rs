@@ -96,6 +96,16 @@ impl Roster {
         self.voters.iter().chain(&self.learners)
     }
 
+    /// Whether the voters that `agree` could elect a leader, or commit an entry.
+    pub fn is_quorum(&self, agree: impl Fn(ReplicaId) -> bool) -> bool {
+        let is_majority_without = |absent: Option<ReplicaId>| {
+            let voters = self.voters.iter().map(|voter| voter.replica).filter(|&voter| Some(voter) != absent);
+            2 * voters.clone().filter(|&voter| agree(voter)).count() > voters.count()
+        };
+        let joining = self.leaving.and(self.voters.last()).map(|voter| voter.replica);
+        is_majority_without(self.leaving) && is_majority_without(joining)
+    }
+
     pub fn member(&self, replica: ReplicaId) -> Option<&Member> {
         self.members().find(|member| member.replica == replica)
     }

@@ -53,8 +53,9 @@ impl Picture {
         voters.is_empty()
             || able().any(|leader| {
                 let around = || able().filter(|voter| self.are_linked(&leader.addr, &voter.addr));
-                let vouched = around().filter(|voter| self.is_vouched(voter)).count();
-                around().count() == voters.len() || self.is_vouched(leader) && vouched > voters.len() / 2
+                let vouched: Vec<_> = around().filter(|voter| self.is_vouched(voter)).map(|it| it.replica).collect();
+                let is_quorum = self.groups[&group].roster.is_quorum(|voter| vouched.contains(&voter));
+                around().count() == voters.len() || self.is_vouched(leader) && is_quorum
             })
     }
 
@@ -156,6 +157,14 @@ mod tests {
         let vouched = Fact::Note(Note::Vouched { group: GroupId(1), replica: ReplicaId(1) });
         let facts = restart(1, Loss::Witness, 1).into_iter().chain([pause(2), (1, vouched)]);
         assert_eq!(play(facts), [("".into(), 4, Some(5))]);
+    }
+
+    #[test]
+    fn in_a_swap_two_voters_of_four_are_enough_if_both_are_staying() {
+        let roster = wire::Roster { version: 2, leaving: Some(ReplicaId(3)), ..roster(1..=4) };
+        let swap = || (1, Fact::Note(Note::Roster { group: GroupId(1), roster: roster.clone() }));
+        assert_eq!(play([swap(), pause(3), pause(4)]), []);
+        assert_eq!(play([swap(), pause(2), pause(3)]), [("".into(), 3, None)]);
     }
 
     #[test]
