@@ -1,4 +1,4 @@
-//! Tests the rules for vouching on random interleavings of three replicas, with no clock and no shard.
+//! Tests the rules for vouching on random interleavings of three or four replicas, with no clock and no shard.
 //!
 //! Breaking one of the finer rules takes half a dozen faults, each at the right message. The simulator spends its
 //! steps on heartbeats and payments, and does not get there. Here every step is a message, a timeout or a crash, and
@@ -13,6 +13,8 @@ use super::*;
 use crate::{Config, Effect, Identity, Limits, Node, Now, Recovery};
 
 const VOTERS: usize = 3;
+/// With a learner, which keeps changing places with a voter.
+const REPLICAS: usize = VOTERS + 1;
 const STEPS: usize = 300;
 const GENESIS: Position = Position { index: 1, term: 1 };
 
@@ -40,6 +42,8 @@ enum Upset {
     /// Followers have heard nothing for long enough to listen to a candidate.
     Lapse,
     Propose,
+    /// A leader takes the next step in replacing a voter with the learner.
+    Swap,
     /// One link stalls, or recovers.
     Stall,
     /// So do all that lead to one voter.
@@ -61,7 +65,7 @@ struct Group {
     delayed: Vec<RaftMessage>,
     sent: Vec<RaftMessage>,
     /// By sender and receiver.
-    stalled: [[bool; VOTERS]; VOTERS],
+    stalled: [[bool; REPLICAS]; REPLICAS],
     committed: BTreeMap<u64, RaftEntry>,
     /// How many entries were committed under a leader that had needed unvouched votes.
     recoveries: u64,
@@ -77,26 +81,39 @@ fn place(replica: ReplicaId) -> usize {
     replica.0 as usize - 1
 }
 
-fn start(voter: usize, disk: Disk, entropy: u64) -> (Consensus, Context) {
+fn start(voter: usize, replicas: usize, disk: Disk, entropy: u64) -> (Consensus, Context) {
     let Member { replica, name, addr, machine, boot, .. } = member(voter);
     let config = Config { name, addr, machine, seeds: Vec::new(), memory_bytes: 0, entropy, limits: Limits::default() };
     let charter = Some(Charter { cluster: ClusterId(0), replicas: VOTERS as u8, max_depth: 0 });
     let (identity, recovery) = (Identity { disk: DiskId(0), boot }, Recovery { charter, ..Recovery::default() });
     let mut cx = Node::start(config, identity, recovery, Now::default()).unwrap().cx;
-    let roster = Roster::of((0..VOTERS).map(member).collect());
+    let roster =
+        Roster { learners: (VOTERS..replicas).map(member).collect(), ..Roster::of((0..VOTERS).map(member).collect()) };
     let Disk { promise, entries, vouched } = disk;
     (Consensus::new(replica, Start { applied: GENESIS, roster, promise, entries, vouched }, &mut cx), cx)
 }
 
+/// Ends the swap that is under way, or begins one in which this voter leaves. A leader does neither to itself.
+fn next_roster(consensus: &Consensus, voter: ReplicaId) -> Option<Roster> {
+    let Roster { version, mut voters, mut learners, leaving } = consensus.roster().clone();
+    let voter = leaving.unwrap_or(voter);
+    let at = voters.iter().position(|it| it.replica == voter && voter != consensus.id())?;
+    match leaving {
+        Some(_) => learners.push(voters.remove(at)),
+        None => voters.append(&mut learners),
+    }
+    Some(Roster { version: version + 1, voters, learners, leaving: leaving.xor(Some(voter)) })
+}
+
 impl Group {
-    fn new(seed: u64) -> Group {
+    fn new(seed: u64, replicas: usize) -> Group {
         let mut rng = SmallRng::seed_from_u64(seed);
         let voter = |voter| {
             let disk = Disk { promise: Promise::default(), entries: Vec::new(), vouched: true };
-            let (consensus, cx) = start(voter, disk.clone(), rng.random());
+            let (consensus, cx) = start(voter, replicas, disk.clone(), rng.random());
             Voter { consensus, cx, disks: vec![disk], is_harmed: false }
         };
-        let voters = (0..VOTERS).map(voter).collect();
+        let voters = (0..replicas).map(voter).collect();
         let (pending, delayed, sent, stalled, committed) = Default::default();
         Group { rng, voters, pending, delayed, sent, stalled, committed, recoveries: 0 }
     }
@@ -109,6 +126,7 @@ impl Group {
         let mut mix =
             usual.map(|(upset, weight)| (upset, weight * [0, 1, 1, 3].choose(&mut self.rng).unwrap())).to_vec();
         mix.push((Timeout, 10));
+        mix.extend((self.voters.len() > VOTERS).then_some((Swap, 12)));
         let [delaying, upsetting] = [[0.0, 0.1, 0.3], [0.05, 0.1, 0.3]].map(|it| *it.choose(&mut self.rng).unwrap());
         for _ in 0..STEPS {
             let is_open = |it: &RaftMessage| !self.stalled[place(it.from)][place(it.to)];
@@ -137,21 +155,26 @@ impl Group {
 
     /// Returns the voter that it concerned.
     fn upset(&mut self, upset: Upset) -> usize {
-        let [me, other] = [0; 2].map(|_| self.rng.random_range(0..VOTERS));
-        let may_roll_back = (0..VOTERS).all(|voter| voter == me || !self.voters[voter].is_harmed);
+        let [me, other] = [0; 2].map(|_| self.rng.random_range(0..self.voters.len()));
+        let may_roll_back = (0..self.voters.len()).all(|voter| voter == me || !self.voters[voter].is_harmed);
         let Voter { consensus, cx, disks, is_harmed } = &mut self.voters[me];
         match upset {
             Upset::Timeout if consensus.leads() => (0..timing::HEARTBEAT_TICKS).for_each(|_| _ = consensus.tick(cx)),
-            Upset::Timeout => while !consensus.tick(cx) {},
+            Upset::Timeout => _ = (0..timing::MAX_ELECTION_TICKS).any(|_| consensus.tick(cx)),
             Upset::Lapse => {
                 let followers = self.voters.iter_mut().filter(|it| !it.consensus.leads());
                 followers.for_each(|it| it.consensus.raw.raft.election_elapsed = timing::LOYALTY_TICKS);
             }
             Upset::Propose if consensus.can_propose() => _ = consensus.propose(self.rng.random::<[u8; 8]>().to_vec()),
+            Upset::Swap if consensus.can_change_roster() => {
+                next_roster(consensus, member(other).replica)
+                    .into_iter()
+                    .for_each(|roster| consensus.propose_roster(&roster));
+            }
             Upset::Stall => self.stalled[me][other] ^= true,
             Upset::Deafen => {
                 let is_stalled = self.rng.random();
-                (0..VOTERS).for_each(|other| self.stalled[other][me] = is_stalled);
+                (0..REPLICAS).for_each(|other| self.stalled[other][me] = is_stalled);
             }
             Upset::Release => {
                 let released = self.delayed.extract_if(.., |it| place(it.to) == me && self.rng.random_ratio(2, 3));
@@ -174,14 +197,14 @@ impl Group {
                 *is_harmed = true;
                 self.restart(me, Disk { vouched: false, ..old });
             }
-            Upset::Propose | Upset::RollBack => {}
+            Upset::Propose | Upset::Swap | Upset::RollBack => {}
         }
         me
     }
 
     fn restart(&mut self, me: usize, disk: Disk) {
-        let voter = &mut self.voters[me];
-        (voter.consensus, voter.cx) = start(me, disk.clone(), self.rng.random());
+        let (replicas, voter) = (self.voters.len(), &mut self.voters[me]);
+        (voter.consensus, voter.cx) = start(me, replicas, disk.clone(), self.rng.random());
         voter.disks.push(disk);
     }
 
@@ -195,6 +218,9 @@ impl Group {
     fn advance(&mut self, me: usize) -> Result<(), String> {
         let Voter { consensus, cx, .. } = &mut self.voters[me];
         for entry in consensus.advance(cx) {
+            if entry.changes_roster {
+                consensus.apply_roster(postcard::from_bytes(&entry.data).unwrap(), cx).unwrap();
+            }
             consensus.raw.advance_apply_to(entry.index);
             self.recoveries += u64::from(consensus.won_unanimously() && !self.committed.contains_key(&entry.index));
             let first = self.committed.entry(entry.index).or_insert_with(|| entry.clone());
@@ -240,14 +266,25 @@ impl Group {
 }
 
 /// `INTERLEAVINGS=10000000 cargo test --release -p node interleaving` runs more.
-#[test]
-fn no_interleaving_commits_two_entries_at_one_index() {
+fn search(replicas: usize) {
     let runs = std::env::var("INTERLEAVINGS").map_or(20_000, |runs| runs.parse().unwrap());
-    let mut recoveries = 0;
+    let (mut recoveries, mut swaps) = (0, 0);
     for seed in 0..runs {
-        let mut group = Group::new(seed);
+        let mut group = Group::new(seed, replicas);
         group.run().unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
         recoveries += group.recoveries;
+        swaps += group.committed.values().filter(|entry| entry.changes_roster).count() as u64 / 2;
     }
     assert!(recoveries > runs / 10, "only {recoveries} entries were committed after a unanimous election");
+    assert!(replicas == VOTERS || swaps > runs / 10, "only {swaps} voters were swapped");
+}
+
+#[test]
+fn no_interleaving_commits_two_entries_at_one_index() {
+    search(VOTERS);
+}
+
+#[test]
+fn no_interleaving_does_so_while_voters_are_swapped() {
+    search(REPLICAS);
 }
