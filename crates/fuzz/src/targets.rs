@@ -2,10 +2,10 @@
 
 use std::fmt::Debug;
 
-use disk::{Disk, Fault, File, Folder, Memory, Reader, Standing};
+use disk::{Disk, File, Folder, Memory, Standing};
 use http::parse;
 use ledger::{AccountId, Currency, Restore};
-use node::{Identity, Now, Recovery, SnapshotId};
+use node::Now;
 use serde::{Serialize, de::DeserializeOwned};
 use wire::{Hello, MAX_FRAME_BYTES, Packet, Request, Response};
 
@@ -46,39 +46,17 @@ pub fn requests(input: &[u8]) -> bool {
 
 /// A data folder, from its files up to a started node.
 pub fn files(input: &[u8]) -> bool {
-    let opened = disk(input, |_| {}).open(&rig::config(0), None, Now::default());
-    opened.is_ok_and(|opened| opened.standing == Standing::Unvouched)
+    starts(disk(input, |_| {}))
 }
 
-/// The same with every checksum made right, so that the mutations reach the node's and the ledger's decoders.
-///
-/// The entries are read but not applied. A history that is well formed and false, such as a credit to an account that
-/// never existed, is meant to stop the node that applies it.
+/// The same with every checksum made right, so that the mutations reach the node's and the ledger's decoders, and
+/// then the rules that apply the entries.
 pub fn resealed_files(input: &[u8]) -> bool {
-    let opened = disk(input, reseal).open_with(0, || Unapplied(Recovery::default()));
-    opened.is_ok_and(|opened| opened.standing == Standing::Unvouched)
+    starts(disk(input, reseal))
 }
 
-struct Unapplied(Recovery);
-
-impl Reader for Unapplied {
-    type Output = ();
-
-    fn replay(&mut self, write: &[u8]) -> Result<(), Fault> {
-        Ok(self.0.replay(write)?)
-    }
-
-    fn snapshots(&self) -> Vec<SnapshotId> {
-        self.0.snapshots()
-    }
-
-    fn load(&mut self, id: SnapshotId, slice: &[u8]) -> Result<(), Fault> {
-        Ok(self.0.load(id, slice)?)
-    }
-
-    fn finish(self, _: Identity) -> Result<(), Fault> {
-        Ok(())
-    }
+fn starts(disk: Disk<Memory>) -> bool {
+    disk.open(&rig::config(0), None, Now::default()).is_ok_and(|opened| opened.standing == Standing::Unvouched)
 }
 
 fn disk(input: &[u8], change: fn(&mut [u8])) -> Disk<Memory> {

@@ -66,7 +66,7 @@ impl Books<'_> {
             None => Err(Rejection::UnknownPayer),
         };
         let outcome = match verdict {
-            Ok(payer) => self.debit(payer, transfer),
+            Ok(payer) => self.debit(payer, transfer)?,
             Err(rejection) => {
                 // Remembered, so that a late duplicate cannot succeed after the caller was told no.
                 self.append(Record { at: self.at, transfer, fact: Fact::Rejected(rejection) }, 0);
@@ -83,7 +83,7 @@ impl Books<'_> {
             for &Receipt { number, transfer: id, from, to, amount, currency } in receipts {
                 let is_new = |key| number > self.cursors.get(delivery.stream, key) && number <= delivery.through;
                 if part.contains(to.key()) && is_new(to.key()) {
-                    self.credit(Transfer { id, from, to, amount }, currency);
+                    self.credit(Transfer { id, from, to, amount }, currency)?;
                 }
             }
         }
@@ -115,23 +115,26 @@ impl Books<'_> {
         }
     }
 
-    fn debit(&mut self, payer: StoredAccount, transfer: Transfer) -> Outcome {
+    fn debit(&mut self, payer: StoredAccount, transfer: Transfer) -> Result<Outcome, Refusal> {
         let is_local = self.served.contains(transfer.to.key());
         let receipt = (!is_local).then(|| self.write_receipt(transfer, payer.currency));
         let balance = payer.balance.get() - transfer.amount.get();
         let payer = self.post(payer, balance, transfer, |entry| Fact::Debited(entry, receipt));
         if is_local {
-            self.credit(transfer, payer.currency);
+            self.credit(transfer, payer.currency)?;
         }
-        Outcome::Committed { sequence: payer.sequence.get(), balance, receipt }
+        Ok(Outcome::Committed { sequence: payer.sequence.get(), balance, receipt })
     }
 
-    fn credit(&mut self, transfer: Transfer, currency: Currency) {
-        let payee = self.store.account(transfer.to).expect("a payee existed before its debit, and is never deleted");
+    /// Fails only in a log that the invariant was never true of.
+    fn credit(&mut self, transfer: Transfer, currency: Currency) -> Result<(), Refusal> {
+        let payee = self.store.account(transfer.to).ok_or(Refusal::Impossible)?;
         let balance = payee.balance.get() + transfer.amount.get();
-        assert!({ payee.currency } == currency, "an account never changes currency");
-        assert!(balance <= Amount::MAX.get(), "no balance exceeds the supply");
+        if { payee.currency } != currency || balance > Amount::MAX.get() {
+            return Err(Refusal::Impossible);
+        }
         self.post(payee, balance, transfer, Fact::Credited);
+        Ok(())
     }
 
     fn write_receipt(&mut self, Transfer { id, from, to, amount }: Transfer, currency: Currency) -> ReceiptId {

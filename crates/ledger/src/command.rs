@@ -128,4 +128,7 @@ pub enum Refusal {
     TooDeep,
     #[error("the staged records did not match the giver's digest at parcel {parcel}")]
     Spoiled { parcel: u64 },
+    /// The exception: it may have been applied in part. See [`Shard::is_broken`](crate::Shard::is_broken).
+    #[error("the command contradicts what the shard holds")]
+    Impossible,
 }

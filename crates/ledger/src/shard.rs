@@ -24,6 +24,7 @@ pub struct Shard {
     pub(crate) cuts: Cuts,
     /// Snapshots under way. They are this replica's own business.
     pub(crate) copies: Copies,
+    pub(crate) is_broken: bool,
 }
 
 #[derive(Clone, Debug, Hash, Serialize, Deserialize)]
@@ -85,6 +86,7 @@ impl Shard {
             store: Store::new(max_depth),
             cuts: Cuts::default(),
             copies: Copies::default(),
+            is_broken: false,
         }
     }
 
@@ -107,6 +109,7 @@ impl Shard {
                 Ok(Applied::Done)
             }
         };
+        self.is_broken |= matches!(result, Err(Refusal::Impossible));
         let handoff = self.life.giving_mut().and_then(|giving| giving.copier.as_mut());
         self.store.publish(handoff.into_iter().chain(self.copies.copiers()));
         result
@@ -128,6 +131,11 @@ impl Shard {
         });
         self.store.prefetch_changes(transfers.clone().flat_map(|transfer| [transfer.from, transfer.to]));
         self.store.prefetch_outcomes(transfers.map(|transfer| (transfer.from, transfer.id)));
+    }
+
+    /// Whether it has been given a command that no sound log holds. Nothing that it says can be believed then.
+    pub fn is_broken(&self) -> bool {
+        self.is_broken
     }
 
     fn books(&mut self, at: Timestamp) -> Result<Books<'_>, Refusal> {

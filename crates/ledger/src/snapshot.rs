@@ -110,7 +110,7 @@ impl Restore {
         self.store.sweep();
         let Some(Ending { life, cursors, cut, digest }) = contents.ending else { return Ok(None) };
         let store = std::mem::replace(&mut self.store, Store::new(0));
-        let shard = Shard { life, cursors, store, cuts: Cuts::after(cut), copies: Copies::default() };
+        let shard = Shard { life, cursors, store, cuts: Cuts::after(cut), copies: Copies::default(), is_broken: false };
         if shard.digest() != digest {
             return Err(Invalid("a restored shard has the same digest as its source"));
         }

@@ -56,7 +56,7 @@ pub enum Effect {
     Note(Note),
     /// A shard that is no longer needed. Freeing a large one takes too long for the thread that serves.
     Free(Box<dyn Any + Send>),
-    /// The node cannot go on. The text tells the operator what to do.
+    /// The node cannot go on, and no later effect may be carried out. The text tells the operator what to do.
     Stop(String),
 }
 

@@ -169,12 +169,46 @@ fn check(record: &Record) -> Result<(), Damaged> {
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
-    use wire::ClusterId;
+    use ledger::{Command, Delivery, Key, Prefix, Receipt, Stream, Timestamp};
+    use wire::{ClusterId, DiskId};
 
     use super::*;
+    use crate::{Effect, Limits, Node, Now};
 
     fn is_damage(record: Record) -> bool {
         Recovery::default().replay(&encode(&record)).is_err()
+    }
+
+    /// Starts a founder whose log ends in this committed entry, and gives the first thing that it does.
+    fn first_effect(data: Vec<u8>, changes_roster: bool) -> Option<Effect> {
+        let config = Config {
+            name: "n".into(),
+            addr: "n".into(),
+            machine: "n".into(),
+            seeds: Vec::new(),
+            memory_bytes: 0,
+            entropy: 0,
+            limits: Limits::default(),
+        };
+        let identity = Identity { disk: DiskId(1), boot: Boot(1) };
+        let charter = Charter { cluster: ClusterId(1), replicas: 1, max_depth: 0 };
+        let mut recovery = Recovery::default();
+        recovery.replay(&found(&config, identity, charter, Policy::default())).unwrap();
+        let (replica, promise) = (*recovery.replicas.keys().next()?, Promise { term: 1, vote: 0, commit: 2 });
+        let entries = vec![RaftEntry { term: 1, index: 2, data: data.into(), changes_roster }];
+        recovery.replay(&encode(&Record::Appended { replica, promise, entries })).unwrap();
+        Node::start(config, identity, recovery, Now::default()).unwrap().turn(Now::default()).next()
+    }
+
+    #[test]
+    fn a_log_that_is_well_formed_and_false_stops_the_node_before_it_says_anything() {
+        let (currency, amount) = ("PNY".parse().unwrap(), 1.try_into().unwrap());
+        let receipts = vec![Receipt { number: 1, transfer: 1.into(), from: 1.into(), to: 2.into(), amount, currency }];
+        let delivery = Delivery { stream: Stream(Key(0)), prefix: Prefix::ROOT, through: 1, receipts };
+        let credit_to_nobody = Batch { at: Timestamp(0), commands: vec![Command::Deliver(delivery)] };
+        assert!(matches!(first_effect(encode(&credit_to_nobody), false), Some(Effect::Stop(_))));
+        assert!(matches!(first_effect(encode(&Roster::default()), true), Some(Effect::Stop(_))));
+        assert!(!matches!(first_effect(Vec::new(), false), Some(Effect::Stop(_))));
     }
 
     #[test]

@@ -71,6 +71,15 @@ impl Group {
         Some(Arc::new(Route { marker, roster: self.consensus.roster().clone(), term: self.consensus.term(), leader }))
     }
 
+    /// For a log that is well formed and false. Every replica may hold the same one, so no disk is set aside.
+    fn stop(&self, problem: &str, cx: &mut Context) {
+        cx.outbox.effects.push(Effect::Stop(format!(
+            "stopping, because the log of group {:?} makes no sense: {problem}. Its files are untouched. If the other \
+             replicas serve, move this node's data folder away and start it again; if not, keep every folder as it is",
+            self.id
+        )));
+    }
+
     pub fn snapshot_end(&self) -> SnapshotEnd {
         let Position { index, term } = self.applied;
         SnapshotEnd { index, term, commands: self.commands, roster: self.consensus.roster().clone() }
@@ -205,6 +214,9 @@ impl Replica {
             self.group.consensus.applied(self.group.applied.index, cx);
             self.review_leadership(cx);
         }
+        if self.group.shard.is_broken() {
+            self.group.stop("an entry contradicts the accounts", cx);
+        }
         cx.cut = cx.cut.max(self.group.shard.cut_number());
         self.publish(cx);
     }
@@ -214,9 +226,10 @@ impl Replica {
         assert_eq!(entry.index, group.applied.index + 1);
         group.applied = Position { index: entry.index, term: entry.term };
         if entry.changes_roster {
-            group
-                .consensus
-                .apply_roster(postcard::from_bytes(&entry.data).expect("a committed roster is readable"), cx);
+            let roster = postcard::from_bytes(&entry.data).expect("a committed roster is readable");
+            if let Err(invalid) = group.consensus.apply_roster(roster, cx) {
+                return group.stop(invalid.0, cx);
+            }
             if group.consensus.leads() {
                 cx.outbox.note(Note::Roster { group: group.id, roster: group.consensus.roster().clone() });
             }

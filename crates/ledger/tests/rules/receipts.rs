@@ -68,3 +68,15 @@ fn a_stream_is_still_delivered_after_a_merge_and_counts_on_after_a_split() {
     assert_eq!(receipt_of(high.pay(transfer(2, b, a, 10))), ReceiptId { number: 2, ..first });
     assert_eq!(low.outboxes().count(), 0);
 }
+
+#[test]
+fn a_receipt_that_cannot_be_credited_breaks_the_shard_and_is_not_passed_over() {
+    let a = under("0", 0);
+    let mut low = funded(&[a]);
+    let mut high = split(&mut low, 2);
+    let lie = Command::Pay { transfer: transfer(1, a, under("1", 0), 10), payee: Payee::Holds(pny()) };
+    low.run(lie).unwrap();
+    assert!(!high.is_broken());
+    assert_eq!(high.run(Command::Deliver(low.delivery("1"))), Err(Refusal::Impossible));
+    assert!(high.is_broken());
+}

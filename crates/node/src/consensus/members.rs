@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use ledger::Invalid;
 use raft::eraftpb::{ConfChange, ConfChangeV2};
 use wire::{Addr, ReplicaId, Roster};
 
@@ -78,8 +79,12 @@ impl Consensus {
         proposed.expect("the caller checked can_change_roster");
     }
 
-    pub fn apply_roster(&mut self, roster: Roster, cx: &mut Context) {
-        assert_eq!(roster.version, self.roster.version + 1, "each change starts from the one before");
+    /// Fails on a roster that no leader would propose after the present one.
+    pub fn apply_roster(&mut self, roster: Roster, cx: &mut Context) -> Result<(), Invalid> {
+        let follows = self.roster.version.checked_add(1) == Some(roster.version);
+        if !follows || self.raw.apply_conf_change(&codec::conf_change(&self.roster, &roster)).is_err() {
+            return Err(Invalid("a roster does not follow from the one before"));
+        }
         let old = std::mem::replace(&mut self.roster, roster);
         let new = &self.roster;
         let added = new.learners.iter().filter(|learner| !old.learners.contains(learner));
@@ -87,7 +92,6 @@ impl Consensus {
         self.heard.extend(
             added.map(|member| (member.replica, Heard { from: member.addr.clone(), at: cx.now, unapplied: 0 })),
         );
-        self.raw.apply_conf_change(&codec::conf_change(&old, new)).expect("a leader proposes only what Raft allows");
 
         // Its predecessor proposed this. A demoted leader would go on leading, and panic at the next commit.
         if self.leads() && !self.raw.raft.promotable() {
@@ -97,5 +101,6 @@ impl Consensus {
         // Otherwise a power cut could bring back a voter that is gone, and every election would wait for it.
         self.write(Vec::new(), cx);
         self.roster_write = self.last_write;
+        Ok(())
     }
 }
