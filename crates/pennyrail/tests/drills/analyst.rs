@@ -41,17 +41,7 @@ fn an_analyst_sees_each_entry_once_and_gets_every_balance() {
 
     let dir = dir.path().join("nodes");
     let archive = dir.join("archive");
-    let plan = Plan {
-        program: PROGRAM.into(),
-        dir,
-        nodes: 5,
-        replicas: 3,
-        base_port: None,
-        archive: None,
-        retry_window: None,
-        drill: false,
-        tls: false,
-    };
+    let plan = Plan::new(PROGRAM, dir, 5);
     let mut cluster = Cluster::start(&plan).unwrap();
     cluster.wait_until_serving(PATIENCE).unwrap();
     let started = Instant::now();

@@ -67,17 +67,7 @@ fn two_parts_drive_a_secured_cluster_and_are_judged_together() {
     let temporary = tempfile::tempdir().unwrap();
     let dir = temporary.path();
     fs::write(dir.join("short.toml"), SHORT.replace("duration = 12", "duration = 7")).unwrap();
-    let plan = Plan {
-        program: PROGRAM.into(),
-        dir: dir.join("nodes"),
-        nodes: 4,
-        replicas: 3,
-        base_port: None,
-        archive: None,
-        retry_window: None,
-        drill: true,
-        tls: true,
-    };
+    let plan = Plan { drill: true, tls: true, ..Plan::new(PROGRAM, dir.join("nodes"), 4) };
     let mut cluster = Cluster::start(&plan).unwrap();
     cluster.wait_until_serving(Duration::from_secs(30)).unwrap();
     let urls: Vec<_> = cluster.nodes.iter().map(|node| node.http.as_str()).collect();

@@ -32,17 +32,7 @@ impl Bench {
 
     pub fn start_with(nodes: usize, tls: bool) -> Bench {
         let dir = tempfile::tempdir().unwrap();
-        let plan = Plan {
-            program: PROGRAM.into(),
-            dir: dir.path().into(),
-            nodes,
-            replicas: 3,
-            base_port: None,
-            archive: None,
-            retry_window: None,
-            drill: true,
-            tls,
-        };
+        let plan = Plan { drill: true, tls, ..Plan::new(PROGRAM, dir.path().into(), nodes) };
         let mut cluster = Cluster::start(&plan).unwrap();
         cluster.wait_until_serving(PATIENCE).unwrap();
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();

@@ -10,11 +10,12 @@ use std::{
 };
 
 use server::local::Process;
-use wire::{Answer, Hello, MAX_FRAME_BYTES, Op, Request, Response, Unavailable};
+use wire::{Answer, MAX_FRAME_BYTES, Op, Request, Response, Unavailable};
 
 use crate::{
     faulty_disk::Disk,
     harness::{Bench, top_up},
+    sockets::hello,
 };
 
 /// Each node is sent the same transfers again and again. Those pass through every queue, and add nothing to the history.
@@ -34,10 +35,10 @@ fn overload_is_refused_in_flat_memory_with_no_storm_of_elections_and_then_ends()
         nodes.iter().map(peak_memory).sum::<u64>()
     };
     let requests: Vec<_> = (1..=TRANSFERS).map(|id| Request { id, relay: true, op: Op::Pay(top_up()) }).collect();
-    let (first_term, stop) = (term(), AtomicBool::new(false));
+    let (hello, first_term, stop) = (hello(&bench), term(), AtomicBool::new(false));
 
     let (early, late, answers) = thread::scope(|scope| {
-        let floods: Vec<_> = nodes.iter().map(|node| scope.spawn(|| flood(node, &requests, &stop))).collect();
+        let floods: Vec<_> = nodes.iter().map(|node| scope.spawn(|| flood(node, &hello, &requests, &stop))).collect();
         let round = || run(Disk::Slow, 3).max(run(Disk::Hung, 2));
         let (early, late) = (round(), (0..3).map(|_| round()).max().unwrap());
         run(Disk::Slow, 0);
@@ -70,14 +71,13 @@ struct Answers {
     refused: u64,
 }
 
-fn flood(node: &Process, requests: &[Request], stop: &AtomicBool) -> Answers {
+fn flood(node: &Process, hello: &[u8], requests: &[Request], stop: &AtomicBool) -> Answers {
     let socket = TcpStream::connect(node.addr.as_str()).unwrap();
-    let [mut hello, mut frame] = [Vec::new(), Vec::new()];
-    wire::encode(&Hello::Client, &mut hello);
+    let mut frame = Vec::new();
     wire::encode(requests, &mut frame);
     thread::scope(|scope| {
         let answers = scope.spawn(|| count_answers(&socket));
-        (&socket).write_all(&hello).unwrap();
+        (&socket).write_all(hello).unwrap();
         while !stop.load(Ordering::Relaxed) {
             (&socket).write_all(&frame).unwrap();
             thread::sleep(RESEND_EVERY);

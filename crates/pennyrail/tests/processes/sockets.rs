@@ -16,7 +16,7 @@ fn connect(bench: &Bench) -> TcpStream {
     socket
 }
 
-fn hello(bench: &Bench) -> Vec<u8> {
+pub fn hello(bench: &Bench) -> Vec<u8> {
     let mut bytes = Vec::new();
     wire::encode(&Hello::Client(bench.cluster.admin.secret().clone()), &mut bytes);
     bytes

@@ -51,6 +51,14 @@ pub struct Plan {
     pub tls: bool,
 }
 
+impl Plan {
+    /// Three replicas of each shard, on any free ports, with nothing else asked for.
+    pub fn new(program: impl Into<PathBuf>, dir: PathBuf, nodes: usize) -> Plan {
+        let (base_port, archive, retry_window, drill, tls) = Default::default();
+        Plan { program: program.into(), dir, nodes, replicas: 3, base_port, archive, retry_window, drill, tls }
+    }
+}
+
 /// Dropping it kills the nodes, and so does the end of this process, however that comes.
 pub struct Cluster {
     pub nodes: Vec<Process>,
