@@ -122,7 +122,7 @@ impl Leader {
     }
 
     pub fn open_requests(&self) -> usize {
-        self.proposals.len() + self.awaiting_credit.len()
+        self.proposals.len() + self.awaiting_credit.len() + self.planner.open_requests()
     }
 
     /// Takes a request that this shard seems to own.

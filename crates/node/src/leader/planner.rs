@@ -58,6 +58,10 @@ impl Planner {
         if let State::Placing { survey, .. } = &mut self.plan.as_mut()?.state { Some(survey) } else { None }
     }
 
+    pub fn open_requests(&self) -> usize {
+        self.operators.len()
+    }
+
     pub fn into_asks(self) -> Vec<Ask> {
         self.operators
     }

@@ -95,6 +95,8 @@ pub enum Command {
     AwaitBallot(String, String),
     /// Runs to the very step at which a leader applies a change of members.
     AwaitRoster,
+    /// Runs to the very step at which a leader decides on one, or on anything else.
+    AwaitDecision,
     /// Heals every fault, and runs until nothing is left to do.
     Settle,
     /// Prints the shards, or what one node believes.

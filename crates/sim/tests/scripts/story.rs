@@ -15,6 +15,7 @@ pub struct Story {
     /// Calls that are still to be told of, each with its name and what was last said of it.
     calls: BTreeMap<usize, (String, String)>,
     pub elections: u64,
+    pub decisions: u64,
     pub rosters: Vec<Roster>,
 }
 
@@ -26,6 +27,7 @@ impl Story {
     pub fn hear(&mut self, world: &mut World) {
         for (_, note) in world.take_notes() {
             self.elections += u64::from(matches!(note, Note::Leads { .. }));
+            self.decisions += u64::from(matches!(note, Note::Decided { .. }));
             if let Note::Roster { roster, .. } = &note {
                 self.rosters.push(roster.clone());
             }

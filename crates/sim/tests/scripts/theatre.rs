@@ -116,6 +116,10 @@ impl Theatre {
                 self.run_until(20 * SECOND, |theatre| theatre.story.rosters.len() > seen)?;
                 said = story::roster(self.story.rosters.get(seen).ok_or("no roster changed")?);
             }
+            Command::AwaitDecision => {
+                let seen = self.story.decisions;
+                self.run_until(20 * SECOND, |theatre| theatre.story.decisions > seen)?;
+            }
             Command::Backlog(name) => {
                 let backlog = self.world.backlog(self.cast.nodes(name)?[0]);
                 let has_grown = std::mem::replace(&mut self.backlog, backlog) < backlog;
