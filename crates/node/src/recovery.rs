@@ -159,11 +159,20 @@ fn check(record: &Record) -> Result<(), Damaged> {
     };
     match record {
         Record::Joined(charter) if charter.max_depth > MAX_DEPTH => Err(Damaged("the charter makes no sense".into())),
+        Record::Created(origin) if !is_possible(origin) => Err(Damaged("the birth of a replica makes no sense".into())),
+        Record::Saved { snapshot, .. } if !snapshot.end.roster.is_well_formed() => {
+            Err(Damaged("the roster of a snapshot makes no sense".into()))
+        }
         Record::Appended { replica, entries, .. } if !entries.iter().all(is_readable) => {
             Err(Damaged(format!("an entry of replica {replica:?} is unreadable")))
         }
         _ => Ok(()),
     }
+}
+
+fn is_possible(Create { member, roster, birth, .. }: &Create) -> bool {
+    let is_born_in_a_merge = matches!(birth, Birth::Split(handoff) if !handoff.is_split());
+    roster.is_well_formed() && roster.member(member.replica).is_some() && !is_born_in_a_merge
 }
 
 #[cfg(test)]

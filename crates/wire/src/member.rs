@@ -1,6 +1,6 @@
 //! Names for nodes and replicas, and the route to a shard.
 
-use std::{fmt, sync::Arc};
+use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use ledger::Marker;
 use serde::{Deserialize, Serialize};
@@ -94,6 +94,15 @@ impl Roster {
 
     pub fn members(&self) -> impl Iterator<Item = &Member> {
         self.voters.iter().chain(&self.learners)
+    }
+
+    /// Whether it has a voter, names nobody twice, and has somebody to take the place of any who is leaving.
+    pub fn is_well_formed(&self) -> bool {
+        let ids: BTreeSet<_> = self.members().map(|member| member.replica).collect();
+        let Some((_, earlier)) = self.voters.split_last() else { return false };
+        ids.len() == self.members().count()
+            && !ids.contains(&ReplicaId(0))
+            && self.leaving.is_none_or(|leaving| earlier.iter().any(|voter| voter.replica == leaving))
     }
 
     /// Whether the voters that `agree` could elect a leader, or commit an entry.

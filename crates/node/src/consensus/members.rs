@@ -81,7 +81,7 @@ impl Consensus {
 
     /// Fails on a roster that no leader would propose after the present one.
     pub fn apply_roster(&mut self, roster: Roster, cx: &mut Context) -> Result<(), Invalid> {
-        let follows = self.roster.version.checked_add(1) == Some(roster.version);
+        let follows = self.roster.version.checked_add(1) == Some(roster.version) && roster.is_well_formed();
         if !follows || self.raw.apply_conf_change(&codec::conf_change(&self.roster, &roster)).is_err() {
             return Err(Invalid("a roster does not follow from the one before"));
         }
