@@ -180,7 +180,10 @@ impl World {
             census.iter().map(|(_, it)| it).filter(move |it| it.group == group && it.roster.version >= version)
         };
         let is_short = |of: &ReplicaStatus| peers(of).all(|it| it.roster.voters.len() < self.shape().replicas.into());
-        let lacks_voter = |of: &ReplicaStatus| peers(of).any(|it| it.roster.voters.iter().any(is_gone));
+        let lacks_voter = |of: &ReplicaStatus| {
+            let newest = peers(of).max_by_key(|it| it.roster.version);
+            newest.is_some_and(|it| it.roster.voters.iter().any(is_gone))
+        };
         let is_stuck = |it: &ReplicaStatus| !is_led(it.group) && (is_short(it) || lacks_voter(it));
         let waiting = || census.iter().filter(|(_, it)| !it.vouched);
         // A replica and its replacement may share a node, and are then trusted together or not at all.
