@@ -39,7 +39,7 @@ pub enum PeerMessage {
     },
     Create(Box<Create>),
     Snapshot(Box<SnapshotSlice>),
-    /// The slices before `next` are written.
+    /// The slices before `next` are written. It falls back to 0 if they have been lost.
     SnapshotAck {
         to: ReplicaId,
         copy: u64,

@@ -114,6 +114,9 @@ impl Repair {
         let wanted = usize::from(cx.charter().replicas);
         let sound = || roster.voters.iter().filter(|voter| !self.is_lost(voter, group, cx));
         let is_short = sound().count() < wanted;
+        // While the first group grows, a newcomer takes nobody's place, and so not a lost voter's machine either.
+        let kept =
+            || roster.voters.iter().filter(|voter| roster.voters.len() < wanted || !self.is_lost(voter, group, cx));
 
         if let Some(leaving) = roster.leaving.and_then(|leaving| roster.member(leaving)) {
             // A removed replica leaves a tombstone, which no unanimous election can get past. So it is a learner
@@ -126,7 +129,7 @@ impl Repair {
         }
         if let Some(learner) = roster.learners.first() {
             let moved = self.moving.as_ref().map(|it| it.from).filter(|_| !is_short);
-            let mut staying = sound().filter(|voter| Some(voter.replica) != moved);
+            let mut staying = kept().filter(|voter| Some(voter.replica) != moved);
             let is_needless = !is_short && moved.is_none() || staying.any(|voter| voter.machine == learner.machine);
             if is_needless || self.is_lost(learner, group, cx) {
                 return Some((
@@ -152,7 +155,7 @@ impl Repair {
             return Some((promoted, format!("promote the learner on {}: it has caught up", learner.name)));
         }
 
-        let avoid: Vec<_> = sound().map(|voter| voter.machine.clone()).collect();
+        let avoid: Vec<_> = kept().map(|voter| voter.machine.clone()).collect();
         if !is_short {
             self.survey = None;
         } else if self.survey.is_none() && may_place {

@@ -36,9 +36,11 @@ impl Receiving {
         }
     }
 
+    /// The last slice is never acknowledged. It keeps coming, so the leader will hear if the copy is lost after all.
     fn acknowledge(&self, cx: &mut Context) {
-        let (to, addr) = &self.sender;
-        cx.outbox.send(addr, PeerMessage::SnapshotAck { to: *to, copy: self.name, next: self.file.written });
+        let ((to, addr), is_whole) = (&self.sender, matches!(self.state, State::Syncing(..)));
+        let next = self.file.written.min(self.file.appended - u64::from(is_whole));
+        cx.outbox.send(addr, PeerMessage::SnapshotAck { to: *to, copy: self.name, next });
     }
 
     pub(super) fn abandon(self, cx: &mut Context) {
@@ -60,7 +62,9 @@ impl Replica {
                 Receiving { sender, term: slice.term, name: slice.copy, heard_at: cx.now, file: File::new(cx), state };
             self.receiving.replace(fresh).into_iter().for_each(|old| old.abandon(cx));
         }
-        let Some(receiving) = self.receiving.as_mut().filter(|receiving| receiving.name == slice.copy) else { return };
+        let Some(receiving) = self.receiving.as_mut().filter(|receiving| receiving.name == slice.copy) else {
+            return cx.outbox.send(from, PeerMessage::SnapshotAck { to: slice.from, copy: slice.copy, next: 0 });
+        };
         receiving.heard_at = cx.now;
         let restore = match &mut receiving.state {
             State::Copying(restore) if slice.number == receiving.file.appended => restore,
@@ -72,7 +76,7 @@ impl Replica {
                 receiving.file.append(slice.contents, true, cx);
                 receiving.state = State::Syncing(Box::new(shard), end);
             }
-            // The leader will give up on this copy, and start another.
+            // The leader will hear that this copy is lost, and start another.
             _ => self.receiving.take().into_iter().for_each(|receiving| receiving.abandon(cx)),
         }
     }
@@ -92,7 +96,7 @@ impl Replica {
         let (leader, term) = (receiving.sender.0, receiving.term);
         let consensus = &self.group.consensus;
         // Under another leader, this log may have been extended with entries that must not be thrown away.
-        if consensus.leader() != Some(leader) || consensus.term() != term {
+        if consensus.term() != term {
             return receiving.abandon(cx);
         }
         match receiving {

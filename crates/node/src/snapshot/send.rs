@@ -32,6 +32,8 @@ pub(crate) struct Sending {
     next_slice: Duration,
     resend_at: Duration,
     progress_at: Duration,
+    /// The member has lost the slices that it acknowledged.
+    is_lost: bool,
 }
 
 impl Replica {
@@ -68,6 +70,7 @@ impl Sending {
             next_slice: cx.now,
             resend_at: resend_time(cx),
             progress_at: cx.now,
+            is_lost: false,
         }
     }
 
@@ -101,6 +104,7 @@ impl Sending {
     }
 
     pub fn acknowledged(&mut self, name: u64, next: u64, cx: &Context) {
+        self.is_lost |= name == self.name && next == 0 && self.unacknowledged.len() < self.taken as usize;
         while self.unacknowledged.pop_front_if(|slice| name == self.name && slice.number < next).is_some() {
             (self.progress_at, self.resend_at) = (cx.now, resend_time(cx));
         }
@@ -108,7 +112,7 @@ impl Sending {
 
     /// The changes that a stalled copy has yet to send pile up, so it is given up and started afresh.
     fn has_stalled(&self, cx: &Context) -> bool {
-        cx.now - self.progress_at > cx.config.limits.abort_after
+        self.is_lost || cx.now - self.progress_at > cx.config.limits.abort_after
     }
 
     pub(super) fn end(self, group: &mut Group) {
