@@ -219,7 +219,7 @@ impl Giver {
         let (giving, ReceiverState::Staging { ready }) = (group.shard.giving()?, &self.receiver) else { return None };
         let imported = self.oldest_parcel(giving);
         let pressure = Pressure {
-            parcels: giving.next_parcel().saturating_sub(imported) + proposals.own_steps(),
+            parcels: imported..giving.next_parcel() + proposals.own_steps(),
             keep_up: *ready && keeps_up(group, cx),
             open_requests: proposals.len(),
         };

@@ -1,10 +1,11 @@
 //! How fast a handoff copies. No answer depends on it, and every wait does.
 //!
 //! A parcel holds the thread of each replica that packs or imports it, and the payments of all of that node's shards
-//! wait behind it. So parcels stay small, and only a few are under way: when nodes are busy the copy slows, and their
-//! turns stay short. The exception is a shard that is overloaded, whose payments the copy itself must throttle.
+//! wait behind it. A parcel's round trip goes through both logs, and so meets the same queues as those payments do.
+//! The copy takes only what time the nodes can spare, by shrinking its parcels whenever that trip grows. But it always
+//! does so much for each of the giver's payments that it ends, under any load.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use ledger::Handoff;
 
@@ -16,8 +17,12 @@ const SPLIT_INTERVAL: Duration = Duration::from_millis(1);
 const MERGE_INTERVAL: Duration = Duration::from_millis(3);
 /// Parcels that may be asked for before the oldest is imported.
 const WINDOW: u64 = 8;
+const SHARES: u64 = 32;
+const MIN_SHARES: u64 = 8;
+/// How much longer a trip may take than half again the shortest.
+const QUEUEING: Duration = Duration::from_millis(5);
 /// A payment adds about six to what is left to copy, so the copy gains on any load.
-const RECORDS_PER_COMMAND: u64 = 12;
+const RECORDS_PER_COMMAND: u64 = 24;
 /// With this share of its open requests in one shard, a node is overloaded. Its waits are lost until the shard has
 /// split, so the copy then gets half of its time. A smaller share would turn any short stall into an overload.
 const OVERLOADED_SHARE: usize = 2;
@@ -25,18 +30,23 @@ const RECORDS_PER_COMMAND_OVERLOADED: u64 = 96;
 const MAX_PARCEL_SLICES: u64 = 32;
 
 /// A voter that is this many entries behind is catching up. One that is further behind is not waited for.
-const CATCHING_UP: std::ops::Range<u64> = 8..512;
+const CATCHING_UP: Range<u64> = 8..512;
 
 pub(super) struct Pace {
     interval: Duration,
     next_parcel: Duration,
     commands_at_parcel: u64,
+    /// The size of a parcel, in [`SHARES`] of a slice.
+    shares: u64,
+    /// The parcel that is being timed, and when it was asked for.
+    timed: Option<(u64, Duration)>,
+    shortest_trip: Duration,
 }
 
 /// What holds a copy back.
 pub(super) struct Pressure {
-    /// Parcels asked for, and not known to be imported.
-    pub parcels: u64,
+    /// The numbers of the parcels that were asked for, and are not known to be imported.
+    pub parcels: Range<u64>,
     /// Whether both groups [keep up](keeps_up).
     pub keep_up: bool,
     /// The giver's commands and reads that are not applied yet.
@@ -45,24 +55,42 @@ pub(super) struct Pressure {
 
 impl Pace {
     pub fn new(handoff: Handoff, group: &Group, cx: &Context) -> Pace {
-        let interval = if handoff.is_split() { SPLIT_INTERVAL } else { MERGE_INTERVAL };
-        Pace { interval, next_parcel: cx.now, commands_at_parcel: group.commands }
+        Pace {
+            interval: if handoff.is_split() { SPLIT_INTERVAL } else { MERGE_INTERVAL },
+            next_parcel: cx.now,
+            commands_at_parcel: group.commands,
+            shares: MIN_SHARES,
+            timed: None,
+            shortest_trip: Duration::MAX,
+        }
     }
 
     /// The number of records for the next parcel, if it is time for one.
     pub fn next(&mut self, pressure: Pressure, group: &Group, cx: &mut Context) -> Option<u32> {
+        if let Some((_, asked)) = self.timed.take_if(|(number, _)| *number < pressure.parcels.start) {
+            self.adjust(cx.now - asked);
+        }
         let window = if pressure.keep_up { WINDOW } else { 1 };
-        if pressure.parcels >= window || !cx.is_due(self.next_parcel) {
+        if pressure.parcels.end >= pressure.parcels.start + window || !cx.is_due(self.next_parcel) {
             return None;
         }
+        self.timed.get_or_insert((pressure.parcels.end, cx.now));
         self.next_parcel = cx.now + self.interval;
         cx.wake_by(self.next_parcel);
+
         let limits = &cx.config.limits;
         let is_overloaded = pressure.open_requests > limits.open_requests / OVERLOADED_SHARE;
         let per_command = if is_overloaded { RECORDS_PER_COMMAND_OVERLOADED } else { RECORDS_PER_COMMAND };
         let commands = group.commands - std::mem::replace(&mut self.commands_at_parcel, group.commands);
         let slice = u64::from(limits.slice_records);
-        Some((slice + commands * per_command).min(slice * MAX_PARCEL_SLICES) as u32)
+        let records = (slice * self.shares).div_ceil(SHARES).max(commands * per_command);
+        Some(records.min(slice * MAX_PARCEL_SLICES) as u32)
+    }
+
+    fn adjust(&mut self, trip: Duration) {
+        self.shortest_trip = self.shortest_trip.min(trip);
+        let is_queueing = trip > self.shortest_trip * 3 / 2 + QUEUEING;
+        self.shares = if is_queueing { self.shares * 3 / 4 } else { self.shares + 1 }.clamp(MIN_SHARES, SHARES);
     }
 
     pub fn rest(&mut self, until: Duration) {
