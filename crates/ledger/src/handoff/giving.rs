@@ -87,9 +87,6 @@ impl Giving {
     }
 
     pub(super) fn seal(&mut self, store: &Store, cursors: &Cursors) -> Result<(), Refusal> {
-        if !self.is_packed() {
-            return Err(Refusal::Stale);
-        }
         self.sealed = true;
         self.pack(store, cursors, 0, 0);
         Ok(())

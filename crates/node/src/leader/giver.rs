@@ -22,9 +22,6 @@ use crate::{context::Context, replica::Group};
 
 /// The pause after a call that came to nothing, and between parcels while a drill holds the handoff.
 const IDLE_INTERVAL: Duration = Duration::from_millis(20);
-/// Once everything is packed, each round carries only what changed during the last. If that is still a lot after
-/// so many rounds it will not shrink, and the seal itself is the shortest way to throttle the range.
-const MAX_ROUNDS: u32 = 100;
 
 pub(crate) fn stage(giving: &Giving) -> Stage {
     match giving {
@@ -45,7 +42,6 @@ pub(super) struct Giver {
     imported: u64,
     sent: u64,
     calls: usize,
-    rounds: u32,
     pace: Pace,
     heard_at: Duration,
     next_call: Duration,
@@ -89,7 +85,6 @@ impl Giver {
             imported: 0,
             sent: 0,
             calls: 0,
-            rounds: 0,
             pace: Pace::new(handoff, group, cx),
             heard_at: now,
             next_call: now,
@@ -188,30 +183,15 @@ impl Giver {
             ReceiverState::Unasked | ReceiverState::Refused(_) => return None,
         };
 
-        if !giving.is_packed() {
-            return self.pack(proposals, group, cx);
+        if !giving.is_sealed() {
+            return (ready && !cx.is_held(handoff, Stage::Copying)).then_some(Step::Seal(handoff));
         }
-        if giving.is_sealed() || self.oldest_parcel(giving) < giving.next_parcel() {
-            return None;
-        }
-        let is_held = cx.is_held(handoff, Stage::Copying);
-        let is_small = giving.unpacked_changes() <= cx.config.limits.slice_records as usize;
-        let is_fresh = self.imported > 0 && cx.now - self.heard_at < IDLE_INTERVAL;
-        if !is_held && is_fresh && (ready && is_small || self.rounds >= MAX_ROUNDS) {
-            return Some(Step::Seal(handoff));
-        }
-        let round = self.pack(proposals, group, cx)?;
-        if is_held {
-            self.pace.rest(cx.now + IDLE_INTERVAL);
-        } else {
-            self.rounds += 1;
-        }
-        Some(round)
+        if giving.is_packed() { None } else { self.pack(proposals, group, cx) }
     }
 
     /// The walk need not wait for the steps before it: a `Pack` too many only makes a small parcel.
     pub fn walk_on(&mut self, proposals: &Proposals, group: &Group, cx: &mut Context) -> Option<Step> {
-        let giving = group.shard.giving().filter(|giving| !giving.is_packed())?;
+        let giving = group.shard.giving().filter(|giving| giving.is_sealed() && !giving.is_packed())?;
         self.reason_to_abort(giving, cx).is_none().then(|| self.pack(proposals, group, cx))?
     }
 

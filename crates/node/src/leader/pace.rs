@@ -13,7 +13,7 @@ use crate::{context::Context, replica::Group};
 
 /// The pause between parcels. A split races the load; a merge only saves machines.
 const SPLIT_INTERVAL: Duration = Duration::from_millis(1);
-const MERGE_INTERVAL: Duration = Duration::from_millis(3);
+const MERGE_INTERVAL: Duration = Duration::from_millis(1);
 /// Parcels that may be asked for before the oldest is imported.
 const WINDOW: u64 = 8;
 /// A payment adds about six to what is left to copy, so the copy gains on any load.
@@ -62,11 +62,7 @@ impl Pace {
         let per_command = if is_overloaded { RECORDS_PER_COMMAND_OVERLOADED } else { RECORDS_PER_COMMAND };
         let commands = group.commands - std::mem::replace(&mut self.commands_at_parcel, group.commands);
         let slice = u64::from(limits.slice_records);
-        Some((slice + commands * per_command).min(slice * MAX_PARCEL_SLICES) as u32)
-    }
-
-    pub fn rest(&mut self, until: Duration) {
-        self.next_parcel = until;
+        Some((4 * slice + commands * per_command).min(slice * MAX_PARCEL_SLICES) as u32)
     }
 }
 
