@@ -3,6 +3,7 @@
 pub mod audit;
 mod batch;
 mod guard;
+mod dashboard;
 mod history;
 mod money;
 pub mod nodes;
@@ -93,6 +94,8 @@ pub fn router(client: Client) -> Router {
         .route("/v1/tokens", post(tokens::post_token).get(tokens::get_tokens))
         .route("/v1/tokens/{id}", delete(tokens::delete_token))
         .route("/healthz", get(shards::health))
+        .route("/", get(dashboard::page))
+        .route("/dashboard/{file}", get(dashboard::file))
         .route("/openapi.json", get(async || Json(Api::openapi())))
         .fallback(async || Problem::no_such_path())
         .method_not_allowed_fallback(async || Problem::wrong_method())

@@ -72,7 +72,8 @@ impl Handoff {
             Stage::Begun => Step::Begun,
         };
         let (handoff, moving) = (furthest.handoff, furthest.handoff.moving());
-        let gap = reports.iter().filter_map(|report| report.gap).max();
+        // Only the giver's leader reports the release. A follower hears of the seal late, and would flatter the gap.
+        let gap = reports.iter().filter(|report| report.stage == Stage::Released).filter_map(|report| report.gap).max();
         Some(Handoff {
             kind: if handoff.is_split() { "split" } else { "merge" },
             prefix: moving.parent()?.to_string(),

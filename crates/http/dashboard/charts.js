@@ -1,0 +1,51 @@
+// Rate, wait and receipts over time, with a mark where each handoff began.
+
+import { card, h } from "./dom.js";
+import { ceiling, compact, time, whole } from "./format.js";
+
+const LEAST_SPAN_S = 30;
+
+export function charts({ trend, handoffs, receipts }) {
+  const last = trend.at(-1);
+  const span = Math.max(LEAST_SPAN_S, last ? last.at_s - trend[0].at_s : 0);
+  const x = (secondsAgo) => (100 * (1 - secondsAgo / span)).toFixed(2);
+  const marks = handoffs.map((handoff) => x(handoff.age_ms / 1000)).filter((at) => at >= 0);
+
+  function chart(name, title, now, fields, least, label) {
+    const top = ceiling(Math.max(least, ...trend.map((point) => point[fields[0]] ?? 0)));
+    const lines = fields.flatMap((field, rank) => {
+      const spot = (point) => point[field] != null && [x(last.at_s - point.at_s), (100 * (1 - point[field] / top)).toFixed(1)];
+      const runs = unbroken(trend.map(spot));
+      const area = (run) => `M${run[0][0]},100L${run.join("L")}V100Z`;
+      return [
+        rank === 0 && h("path.area", { d: runs.map(area).join("") }),
+        h(rank === 0 ? "path.line" : "path.line.second", { d: runs.map((run) => `M${run.join("L")}`).join("") }),
+      ];
+    });
+    const plot = h(
+      "svg",
+      { viewBox: "0 0 100 100", preserveAspectRatio: "none", role: "img", "aria-label": `${title} over time` },
+      [0, 50, 100].map((y) => h("line.grid", { x1: 0, x2: 100, y1: y, y2: y })),
+      h("path.marks", { d: marks.map((at) => `M${at},0V100`).join("") }),
+      lines,
+    );
+    const scale = h("div.scale", [top, top / 2].map((value) => h("span", label(value))), h("span", "0"));
+    const ages = h("div.ages", h("span", `${time(span * 1000)} ago`), name === "rate" && marks.length > 0 && h("span.key", "a handoff began"), h("span", "now"));
+    return card(`chart.${name}`, title, h("div.aside", now), h("div.plot", scale, plot, ages));
+  }
+
+  const waits = [h("span", "p50 ", h("b.second", time(last?.p50_ms))), h("span", "p99 ", h("b", time(last?.p99_ms)))];
+  return h(
+    "div.charts",
+    chart("rate", "Transfers a second", h("b", last ? whole(last.rate) : "–"), ["rate"], 10, compact),
+    chart("wait", "Wait at the leader", waits, ["p99_ms", "p50_ms"], 2, time),
+    chart("receipts", "Receipts in flight", h("b", whole(receipts)), ["receipts"], 10, compact),
+  );
+}
+
+/** A second with no transfers has no wait, which is a break in the line rather than a zero. */
+function unbroken(spots) {
+  const runs = [[]];
+  spots.forEach((spot) => (spot ? runs.at(-1).push(spot) : runs.push([])));
+  return runs.filter((run) => run.length > 0);
+}

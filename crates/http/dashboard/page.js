@@ -1,0 +1,56 @@
+// The whole page, as a function of the state in main.js.
+
+import { charts } from "./charts.js";
+import { h } from "./dom.js";
+import { compact, whole } from "./format.js";
+import { keySpace } from "./keyspace.js";
+import { audit, handoffs, nodes } from "./tables.js";
+
+const HEALTH = { ok: "All is well", warning: "Needs attention", critical: "Payments are failing" };
+
+export function page(state) {
+  const { status, asksForToken, trouble, notice } = state;
+  return h(
+    "body",
+    masthead(state),
+    asksForToken ? signIn(state) : status && h(trouble ? "main.stale" : "main", { "data-key": "cluster" }, cluster(state)),
+    h("output", { "data-key": "notice" }, notice),
+  );
+}
+
+function masthead({ status, asksForToken, token, trouble }) {
+  const figure = (value, name) => h("span", h("b", value), ` ${name}`);
+  const count = (things, name) => figure(whole(things.length), things.length === 1 ? name : `${name}s`);
+  const isLive = status && !asksForToken;
+  return h(
+    "header.masthead",
+    h("h1", h("img", { src: "dashboard/penny.svg", alt: "" }), "Pennyrail"),
+    trouble ? h("span.health.critical", trouble) : isLive && h(`span.health.${status.health}`, HEALTH[status.health]),
+    h(
+      "div.figures",
+      isLive && [figure(compact(status.accounts), "accounts"), count(status.shards, "shard"), count(status.nodes, "node")],
+      isLive && token != null && h("button.plain", { "data-do": "forget" }, "Sign out"),
+    ),
+  );
+}
+
+function cluster(state) {
+  const finding = ({ severity, code, summary, advice }) =>
+    h(`li.${severity}`, { "data-key": code }, h("b", summary), " ", advice.split("`").map((part, place) => (place % 2 ? h("code", part) : part)));
+  return [
+    h("ul.findings", state.status.findings.map(finding)),
+    keySpace(state),
+    charts(state.status),
+    h("div.columns", handoffs(state), h("div.stack", nodes(state), audit(state))),
+  ];
+}
+
+function signIn({ token }) {
+  return h(
+    "form.card",
+    h("h2", "A token, please"),
+    h("p.quiet", "One that may read shows the cluster. An admin’s can also split, merge and drain. It is kept only in this tab."),
+    h("div", h("input", { name: "token", type: "password", "aria-label": "Token", autocomplete: "off", required: true, autofocus: true }), h("button", "Open")),
+    token != null && h("p.trouble", "The cluster does not let that token read."),
+  );
+}

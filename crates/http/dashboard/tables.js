@@ -1,0 +1,85 @@
+// Handoffs, nodes and the audit.
+
+import { card, h, table } from "./dom.js";
+import { star, time, whole } from "./format.js";
+
+const STEPS = ["begun", "copying", "sealed", "activated", "released"];
+/** A cluster of more nodes than this gets a square for each, and rows for the few that matter most. */
+const NODE_ROWS = 8;
+const URGENCY = ["down", "draining", "serving", "idle", "off"];
+
+export function handoffs({ status }) {
+  const row = ({ kind, prefix, step, gap_ms, age_ms, reason }) => {
+    const dots = STEPS.map((_, place) => h(place <= STEPS.indexOf(step) ? "i.done" : "i"));
+    return h(
+      "tr",
+      h("td", `${kind} `, h("code", star(prefix))),
+      h("td", h(`span.steps.${step}`, dots), step === "released" ? "done" : step),
+      h("td.number", time(gap_ms)),
+      h("td.why", { title: reason }, reason ?? "–"),
+      h("td.number.quiet", `${time(1000 * Math.ceil(age_ms / 1000))} ago`),
+    );
+  };
+  return card(
+    "handoffs",
+    "Handoffs",
+    h("div.aside", "The gap is how long nobody served the moving keys"),
+    status.handoffs.length > 0
+      ? table(["What", "Step", ">Gap", "Why", ">Began"], status.handoffs.map(row))
+      : h("p.quiet", "No shard has split or merged lately."),
+  );
+}
+
+export function nodes({ status, isAdmin, pinned }) {
+  const isMany = status.nodes.length > NODE_ROWS;
+  const rank = (node) => (node.addr === pinned ? -1 : URGENCY.indexOf(node.state));
+  const notable = () => status.nodes.toSorted((one, other) => rank(one) - rank(other) || other.busy - one.busy);
+  const counts = URGENCY.map((state) => [state, status.nodes.filter((node) => node.state === state).length]);
+  const summary = counts.filter(([, count]) => count > 0).map(([state, count]) => `${whole(count)} ${state}`);
+
+  const square = ({ name, addr, state, busy }) =>
+    h(`button.${state}`, { "data-do": "pin", "data-on": addr, title: `${name}: ${state}`, style: `--heat: ${busy.toFixed(2)}` });
+  const row = (node) => {
+    const isUp = node.state !== "down" && node.state !== "off";
+    return h(
+      "tr",
+      { "data-key": node.addr },
+      h("td", { title: node.addr }, h("b", node.name)),
+      h("td", h(`span.state.${node.state}`, node.state), node.archive_trouble != null && h("span.trouble", { title: node.archive_trouble }, "no archive")),
+      h("td", isUp && [h("span.meter", { style: `--share: ${node.busy.toFixed(2)}` }), `${Math.round(100 * node.busy)}%`]),
+      h("td.number", whole(node.replicas)),
+      h("td.number", whole(node.leads)),
+      isAdmin && h("td.number", isUp && drain(node)),
+    );
+  };
+  return card(
+    "nodes",
+    "Nodes",
+    h("div.aside", summary.join(" · ")),
+    isMany && h("div.squares", status.nodes.map(square)),
+    table(["Name", "State", "Busy", ">Replicas", ">Leads", ...(isAdmin ? [""] : [])], (isMany ? notable() : status.nodes).slice(0, NODE_ROWS).map(row)),
+  );
+}
+
+function drain({ name, drained }) {
+  return h("button.small", { "data-do": drained ? "undrain" : "drain", "data-on": name }, drained ? "Put back" : "Drain");
+}
+
+export function audit({ audit }) {
+  const row = ({ code, supply, balances, in_flight, balanced }) =>
+    h(
+      "tr",
+      h("td", h("b", code)),
+      [balances, in_flight, supply].map((amount) => h("td.number", whole(amount))),
+      h("td.number", h(balanced ? "span.state.serving" : "span.state.down", balanced ? "adds up" : "does not add up")),
+    );
+  const headings = ["Currency", ">In accounts", ">In flight", ">Supply", ""];
+  return card(
+    "audit",
+    "Audit",
+    h("div.aside", audit && `One consistent cut of every shard, at ${audit.at.toLocaleTimeString()}`),
+    audit?.currencies?.length > 0
+      ? table(headings, audit.currencies.map(row))
+      : h("p.quiet", audit ? (audit.problem ?? "There is no currency yet.") : "Counting…"),
+  );
+}

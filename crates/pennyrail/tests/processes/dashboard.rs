@@ -1,0 +1,123 @@
+//! The dashboard, in a real browser, on a real cluster under load. Screenshots are left in `target/tmp`.
+
+use std::time::Duration;
+
+use client::{Wait, new_transfer_id};
+use ledger::{AccountId, Transfer};
+use rand::random_range;
+use wire::{Hold, Policy, Stage};
+
+use crate::{
+    browser::Browser,
+    harness::{Bench, PATIENCE, currency, eventually},
+};
+
+const ACCOUNTS: u128 = 20_000;
+
+/// Opens the accounts, and pays among them unevenly until the bench is dropped.
+fn start_paying(bench: &mut Bench) {
+    bench.cluster.set_policy(Policy { autoscale: false, ..Policy::default() }, PATIENCE).unwrap();
+    let load = format!("load {ACCOUNTS} {} --first 10000 --balance 1000", currency());
+    assert!(bench.run(&load).status.success());
+    let mut accounts: Vec<_> = (10_000..10_000 + ACCOUNTS).map(AccountId::from).collect();
+    accounts.sort_by_key(|account| account.key());
+
+    let client = bench.client.clone();
+    bench.runtime.spawn(async move {
+        // The sum of three draws is likeliest in the middle.
+        let payer = || accounts[(0..3).map(|_| random_range(0..accounts.len() / 3)).sum::<usize>()];
+        let mut beat = tokio::time::interval(Duration::from_millis(5));
+        loop {
+            beat.tick().await;
+            let pairs = (0..random_range(5..35)).map(|_| (payer(), accounts[random_range(0..accounts.len())]));
+            let pay = |(from, to)| Transfer { id: new_transfer_id(), from, to, amount: 1.try_into().unwrap() };
+            let (client, transfers) = (client.clone(), Vec::from_iter(pairs.map(pay)));
+            tokio::spawn(async move { client.transfer_batch(&transfers, Wait::Committed).await });
+        }
+    });
+}
+
+fn open(bench: &Bench) -> Browser {
+    Browser::open(&bench.cluster.nodes[0].http)
+}
+
+#[track_caller]
+fn wait_for_bar(browser: &Browser, prefixes: &[&str]) {
+    eventually(|| (browser.each(".shard.serving", "it.dataset.on") == prefixes).then_some(()));
+}
+
+fn ask(browser: &Browser, action: &str, prefix: &str) {
+    let shard = format!(".shard[data-on='{prefix}']");
+    if browser.each(&shard, "it.ariaPressed") != ["true"] {
+        browser.click(&shard);
+    }
+    browser.click(&format!("[data-do={action}][data-on='{prefix}']"));
+}
+
+#[test]
+#[ignore = "needs Chromium and ChromeDriver"]
+fn an_admin_splits_and_merges_under_load_and_sees_a_node_die() {
+    let mut bench = Bench::start(5);
+    bench.cluster.split_to(4, PATIENCE).unwrap();
+    start_paying(&mut bench);
+    let browser = open(&bench);
+    wait_for_bar(&browser, &["00", "01", "10", "11"]);
+    browser.wait_for(".audit tr", &["PNY", "1,000,000,000", "adds up"]);
+
+    ask(&browser, "split", "01");
+    wait_for_bar(&browser, &["00", "010", "011", "10", "11"]);
+    ask(&browser, "split", "10");
+    wait_for_bar(&browser, &["00", "010", "011", "100", "101", "11"]);
+    ask(&browser, "split", "011");
+    wait_for_bar(&browser, &["00", "010", "0110", "0111", "100", "101", "11"]);
+    ask(&browser, "merge", "0111");
+    wait_for_bar(&browser, &["00", "010", "011", "100", "101", "11"]);
+    browser.wait_for(".handoffs tr", &["merge 011*", "done", "s\tan operator asked"]);
+
+    let hold = |holds: &[Hold]| bench.cluster.nodes.iter().for_each(|node| node.remote().set_holds(holds).unwrap());
+    hold(&[Hold { prefix: "100".parse().unwrap(), stage: Stage::Copying }]);
+    ask(&browser, "split", "100");
+    browser.wait_for(".handoffs tr", &["split 100*", "copying"]);
+    assert_eq!(browser.each(".moving", "[it.style.left, it.style.width].join()"), ["56.25%,6.25%"]);
+    // The load is heaviest in the middle of the key space, and the line of the rate has grown.
+    eventually(|| {
+        let heat = browser.each(".shard", "it.style.getPropertyValue('--heat')");
+        let points = &browser.each(".rate .line", "it.getAttribute('d').split('L').length")[0];
+        (heat[2].as_str() > heat[0].as_str() && points.as_u64() > Some(32)).then_some(())
+    });
+    browser.screenshot("splitting");
+    hold(&[]);
+    browser.wait_for(".handoffs tr", &["split 100*", "done"]);
+
+    bench.cluster.nodes[1].kill();
+    browser.wait_for(".nodes tr", &["n2", "down"]);
+    browser.wait_for(".findings li", &["No answer from n2"]);
+    browser.prefer_dark();
+    browser.screenshot("ill");
+    assert!(browser.errors().is_empty());
+    let origins = browser.each("body", "performance.getEntriesByType('resource').map(it => new URL(it.name).origin)");
+    assert!(origins[0].as_array().unwrap().iter().all(|origin| *origin == bench.cluster.nodes[0].http));
+
+    bench.cluster.nodes[0].kill();
+    browser.wait_for(".health", &["does not answer"]);
+}
+
+#[test]
+#[ignore = "needs Chromium and ChromeDriver"]
+fn each_of_a_thousand_shards_is_large_enough_to_click() {
+    let mut bench = Bench::start(1);
+    start_paying(&mut bench);
+    bench.cluster.split_to(1_000, PATIENCE).unwrap();
+    let browser = open(&bench);
+    browser.wait_for(".figures", &["1,000 shards"]);
+    let sides = browser.each(".shard", "Math.min(it.offsetWidth, it.offsetHeight)");
+    assert!(sides.len() == 1_000 && sides.iter().all(|side| side.as_u64() >= Some(16)), "{sides:?}");
+
+    ask(&browser, "split", "0111111111");
+    browser.wait_for(".figures", &["1,001 shards"]);
+    browser.screenshot("thousand");
+    browser.click(".axis [data-on='0111']");
+    eventually(|| (browser.each(".shard", "0").len() == 65).then_some(()));
+    browser.screenshot("zoomed");
+    assert!(browser.errors().is_empty());
+}
