@@ -17,7 +17,15 @@ macro_rules! files {
 
 const PAGE: &str = include_str!("../dashboard/index.html");
 const FILES: &[(&str, &str)] = files![
-    "charts.js", "dom.js", "format.js", "keyspace.js", "main.js", "page.js", "penny.svg", "style.css", "tables.js"
+    "charts.js",
+    "dom.js",
+    "format.js",
+    "keyspace.js",
+    "main.js",
+    "page.js",
+    "penny.svg",
+    "style.css",
+    "tables.js"
 ];
 
 pub async fn page() -> Response {

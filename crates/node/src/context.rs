@@ -93,6 +93,7 @@ impl Context {
     }
 
     pub fn decided(&mut self, group: GroupId, reason: String) {
-        self.outbox.note(Note::Decided { group, reason });
+        let shard = self.hints.routes().spans().find(|(_, route)| route.marker.group == group).map(|(span, _)| span);
+        self.outbox.note(Note::Decided { group, shard, reason });
     }
 }

@@ -6,14 +6,12 @@ mod drills;
 mod heap;
 mod init;
 mod key;
+mod logs;
 mod remote;
 mod serve;
 mod up;
 
-use std::{
-    io::{IsTerminal, Write},
-    process::ExitCode,
-};
+use std::{io::Write, process::ExitCode};
 
 use clap::{Parser, Subcommand};
 
@@ -61,10 +59,8 @@ impl Command {
 
 fn main() -> ExitCode {
     let cli = Cli::parse();
-    let colour = std::io::stderr().is_terminal();
-    // Stderr may be on the very disk that is full, and a complaint about that would panic.
-    let logs = tracing_subscriber::fmt().with_writer(std::io::stderr).log_internal_errors(false);
-    logs.with_ansi(colour).with_target(false).init();
+    let logs = if let Command::Node(args) = &cli.command { args.logs } else { logs::Logs::PLAIN };
+    logs.start();
     // Every client has a socket of its own, and the usual soft limit is 1,024.
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
         tracing::warn!("cannot raise the limit on open files: {error}");

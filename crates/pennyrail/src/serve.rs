@@ -44,6 +44,8 @@ pub struct Args {
     /// For a parent that starts nodes: they then end with it, however it ends
     #[arg(long, hide = true)]
     stop_with_stdin: bool,
+    #[command(flatten)]
+    pub logs: crate::logs::Logs,
 }
 
 /// What `init` and `node` must both be told, and told alike.

@@ -44,7 +44,8 @@ struct Link {
     place: ArchivePlace,
     archive: OnceLock<Archive>,
     postbox: Postbox,
-    quiet_until: Mutex<Instant>,
+    /// When it last logged a failure, unless it has written a file since.
+    complained: Mutex<Option<Instant>>,
 }
 
 /// Where a node keeps its cluster's history.
@@ -101,7 +102,7 @@ fn give_way() {
 impl Crew {
     fn spawn(mut threads: Builder, place: ArchivePlace, postbox: Postbox) -> io::Result<Crew> {
         let runtime = threads.max_blocking_threads(BLOCKING_THREADS).enable_all().build()?;
-        let link = Arc::new(Link { place, archive: OnceLock::new(), postbox, quiet_until: Instant::now().into() });
+        let link = Arc::new(Link { place, archive: OnceLock::new(), postbox, complained: Mutex::default() });
         Ok(Crew { runtime: Box::leak(Box::new(runtime)), link })
     }
 
@@ -119,13 +120,11 @@ impl Link {
         match task {
             ArchiveTask::Check => {
                 let check = async { self.archive(cluster)?.verify().await };
-                ArchiveResult::Checked(
-                    self.within(READ_TIMEOUT, check).await.inspect(|()| tracing::info!("the archive is there")),
-                )
+                ArchiveResult::Checked(self.within(READ_TIMEOUT, check).await)
             }
             ArchiveTask::Write { file, contents } => {
                 let write = async { self.archive(cluster)?.write(file, contents).await.map(drop) };
-                ArchiveResult::Written(file, self.within(WRITE_TIMEOUT, write).await)
+                ArchiveResult::Written(file, self.within(WRITE_TIMEOUT, write).await.inspect(|()| self.note_working()))
             }
             ArchiveTask::Read { question, file, wanted } => {
                 let read = async { self.archive(cluster)?.read(file, wanted).await };
@@ -152,13 +151,20 @@ impl Link {
             Err(_) => Err(format!("the archive did not answer within {limit:?}")),
         };
         // An outage fails every retry alike, and must not flood the log.
-        let mut quiet_until = self.quiet_until.lock().expect("no holder panics");
+        let mut complained = self.complained.lock().expect("no holder panics");
         if let Err(reason) = &result
-            && Instant::now() >= *quiet_until
+            && complained.is_none_or(|at| at.elapsed() >= QUIET)
         {
-            tracing::warn!("{reason}");
-            *quiet_until = Instant::now() + QUIET;
+            tracing::warn!(event = "archive_failed", "{reason}");
+            *complained = Some(Instant::now());
         }
         result
+    }
+
+    /// Only a write shows it: a store that is full or read-only passes every check.
+    fn note_working(&self) {
+        if self.complained.lock().expect("no holder panics").take().is_some() {
+            tracing::info!(event = "archive_works", "the archive takes files again");
+        }
     }
 }

@@ -19,6 +19,6 @@ pub fn now(elapsed: Duration, skew_ms: i64) -> Now {
 pub fn report_if_slow(work: &str, since: Instant) {
     let took = since.elapsed();
     if took > SLOW {
-        tracing::warn!("{work} took {} ms", took.as_millis());
+        tracing::warn!(event = "slow", "{work} took {} ms", took.as_millis());
     }
 }

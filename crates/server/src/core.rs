@@ -12,7 +12,6 @@ use std::{
 use anyhow::{Context, Result, bail};
 use node::{Effect, Event, Node, Now};
 use tokio::sync::broadcast;
-use wire::Note;
 
 use crate::{
     archiver::Archiver,
@@ -133,7 +132,7 @@ impl Core {
                 Some(Effect::Free(shard)) => self.writers.free(shard),
                 Some(Effect::Archive(cluster, task)) => self.archiver.start(cluster, task),
                 Some(Effect::Note(note)) => {
-                    log(&note);
+                    crate::notes::log(&note);
                     let _ = self.notes.send(Noted { micros: clock::since_1970().as_micros() as u64, note });
                 }
                 Some(Effect::Stop(reason)) => bail!(reason),
@@ -144,16 +143,5 @@ impl Core {
         self.porter.flush()?;
         self.outbound.flush(instant, self.pacer.registry());
         Ok(())
-    }
-}
-
-fn log(note: &Note) {
-    match note {
-        Note::Decided { group, reason } => tracing::info!(?group, "{reason}"),
-        Note::Roster { group, roster } => {
-            let names = |members: &[wire::Member]| members.iter().map(|member| member.name.clone()).collect::<Vec<_>>();
-            tracing::info!(?group, voters = ?names(&roster.voters), learners = ?names(&roster.learners), "new roster");
-        }
-        note => tracing::info!("{note:?}"),
     }
 }

@@ -25,6 +25,7 @@ mod inbox;
 mod lobby;
 pub mod local;
 mod machine;
+mod notes;
 mod outbound;
 mod pacer;
 mod peers;

@@ -12,9 +12,10 @@ pub enum Note {
         handoff: Handoff,
         stage: Stage,
     },
-    /// Why a leader began or aborted a handoff, or changed its group.
+    /// Why a leader began or aborted a handoff, or changed its group. The reason reads "what it does: why".
     Decided {
         group: GroupId,
+        shard: Option<Prefix>,
         reason: String,
     },
     /// A replica here leads, and has committed in its term. `unanimous`: it needed unvouched votes.

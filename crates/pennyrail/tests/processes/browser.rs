@@ -70,7 +70,8 @@ impl Browser {
 
     /// Script errors, and whatever the page's security policy refused. A request that got an error status is neither.
     pub fn errors(&self) -> Vec<Value> {
-        let entries: Vec<Value> = serde_json::from_value(self.post("/se/log", json!({ "type": "browser" })).unwrap()).unwrap();
+        let entries: Vec<Value> =
+            serde_json::from_value(self.post("/se/log", json!({ "type": "browser" })).unwrap()).unwrap();
         entries.into_iter().filter(|entry| entry["source"] != "network").collect()
     }
 

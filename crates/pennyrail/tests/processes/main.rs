@@ -9,6 +9,7 @@ mod faulty_disk;
 mod harness;
 mod nodes;
 mod overload;
+mod logs;
 mod sockets;
 mod status;
 mod up;

@@ -1,0 +1,36 @@
+//! Where the log goes, and in what form.
+
+use std::io::{IsTerminal, stderr};
+
+use tracing::Level;
+
+#[derive(Clone, Copy, clap::Args)]
+#[command(next_help_heading = "Logging")]
+pub struct Logs {
+    /// How to write the log, which goes to stderr
+    #[arg(long, value_name = "FORMAT", env = "PENNYRAIL_LOG_FORMAT", default_value = "text")]
+    log_format: Format,
+    /// One of error, warn, info and debug, which adds each step of a handoff and each checkpoint
+    #[arg(long, value_name = "LEVEL", env = "PENNYRAIL_LOG_LEVEL", default_value = "info")]
+    log_level: Level,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Format {
+    Text,
+    Json,
+}
+
+impl Logs {
+    pub const PLAIN: Logs = Logs { log_format: Format::Text, log_level: Level::INFO };
+
+    pub fn start(self) {
+        // Stderr may be on the very disk that is full, and a complaint about that would panic.
+        let logs = tracing_subscriber::fmt().with_writer(stderr).log_internal_errors(false);
+        let logs = logs.with_max_level(self.log_level).with_target(false);
+        match self.log_format {
+            Format::Text => logs.with_ansi(stderr().is_terminal()).init(),
+            Format::Json => logs.json().flatten_event(true).init(),
+        }
+    }
+}

@@ -1,0 +1,45 @@
+//! The log says why.
+
+use std::fs;
+
+use ledger::Prefix;
+use serde_json::Value;
+use wire::Policy;
+
+use crate::harness::{Bench, PATIENCE, eventually};
+
+/// Waits for a line, in any node's log, whose message starts so.
+fn find(bench: &Bench, message: &str) -> Value {
+    eventually(|| {
+        let logs: String = bench.cluster.nodes.iter().map(|node| fs::read_to_string(&node.log).unwrap()).collect();
+        let whole_lines = logs.split_inclusive('\n').filter(|line| line.ends_with('\n'));
+        let mut lines = whole_lines.map(|line| serde_json::from_str::<Value>(line).expect(line));
+        lines.find(|line| line["message"].as_str().unwrap().starts_with(message))
+    })
+}
+
+#[test]
+fn json_logs_say_why_a_shard_split_and_merged_and_why_a_voter_was_replaced() {
+    let mut bench = Bench::start(4);
+    bench.cluster.nodes.iter_mut().for_each(|node| node.kill());
+    for node in &mut bench.cluster.nodes {
+        fs::remove_file(&node.log).unwrap();
+        node.command.extend(["--log-format".into(), "json".into()]);
+        node.start().unwrap();
+    }
+
+    eventually(|| bench.runtime.block_on(bench.client.split(Prefix::ROOT)).ok());
+    let split = find(&bench, "split *");
+    assert_eq!([&split["event"], &split["shard"], &split["why"]], ["decided", "*", "an operator asked"]);
+    assert_eq!(find(&bench, "the split is done")["moving"], "1*");
+
+    let eager = Policy { merge_after: std::time::Duration::from_secs(1), ..Policy::default() };
+    bench.cluster.set_policy(eager, PATIENCE).unwrap();
+    assert!(find(&bench, "merge 1*")["why"].as_str().unwrap().contains("peaked at 0 a second"));
+    find(&bench, "the merge is done");
+
+    let leader = bench.leader();
+    bench.cluster.nodes[leader].kill();
+    let lost = format!("n{} has been silent", leader + 1);
+    eventually(|| find(&bench, "add a learner")["why"].as_str().unwrap().starts_with(&lost).then_some(()));
+}

@@ -1,0 +1,46 @@
+//! Writes a node's notes to the log. Each line has an `event` to search by, and each decision a `why`.
+//!
+//! What an operator would ask about afterwards is at `info`. The steps in between are at `debug`.
+
+use ledger::Handoff;
+use tracing::{debug, field, info};
+use wire::{Member, Note, Stage};
+
+pub fn log(note: &Note) {
+    match note {
+        Note::Decided { group, shard, reason } => {
+            let (what, why) = reason.split_once(": ").unzip();
+            info!(event = "decided", shard = shard.map(field::debug), ?group, why, "{}", what.unwrap_or(reason));
+        }
+        &Note::Handoff { handoff, stage } => log_handoff(handoff, stage),
+        Note::Leads { group, marker, term, unanimous } => {
+            let (shard, unanimous) = (marker.map(|marker| field::debug(marker.prefix)), unanimous.then_some(true));
+            info!(event = "leads", shard, ?group, term, unanimous, "this node leads");
+        }
+        Note::Roster { group, roster } => {
+            let (voters, learners) = (names(&roster.voters), Some(names(&roster.learners)).filter(|it| !it.is_empty()));
+            info!(event = "roster", ?group, voters, learners, "the group has changed");
+        }
+        Note::Created { group, replica } => info!(event = "created", ?group, ?replica, "a replica begins here"),
+        Note::Dropped { group, replica } => info!(event = "dropped", ?group, ?replica, "a replica here has ended"),
+        Note::Vouched { group, replica } => info!(event = "vouched", ?group, ?replica, "a replica here may vote"),
+        Note::Restored { group, replica } => {
+            info!(event = "restored", ?group, ?replica, "a replica here has taken its leader's snapshot")
+        }
+        Note::Checkpointed => debug!(event = "checkpointed", "the older log is deleted"),
+    }
+}
+
+fn log_handoff(handoff: Handoff, stage: Stage) {
+    let (shard, group, moving) = (handoff.giver.prefix, handoff.giver.group, handoff.moving());
+    let kind = if handoff.is_split() { "split" } else { "merge" };
+    match stage {
+        Stage::Released => info!(event = kind, ?shard, ?group, ?moving, "the {kind} is done"),
+        Stage::Aborted => info!(event = "aborted", ?shard, ?group, ?moving, "the {kind} is aborted"),
+        _ => debug!(event = "handoff", ?shard, ?group, ?moving, ?stage, "the {kind} goes on"),
+    }
+}
+
+fn names(members: &[Member]) -> String {
+    Vec::from_iter(members.iter().map(|member| &*member.name)).join(",")
+}
