@@ -38,7 +38,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot use the archive. Its log says why."
 
-      - alert: NodeDown
+      - alert: NodeDead
         # A node that held nothing when it was last seen may have been switched off on purpose.
         expr: up{job="pennyrail"} == 0 and on (instance) last_over_time(pennyrail_replicas[1h]) > 0
         for: 1m

@@ -18,6 +18,7 @@ won. Wrong guesses stay in.
 - [audit.md](audit.md): adding up the money without stopping it.
 - [history.md](history.md): how history leaves a shard and can still be paged.
 - [archive-files.md](archive-files.md): Parquet at under 100 bytes a transfer.
+- [monitoring.md](monitoring.md): seeing a whole cluster from any node, at a bounded cost.
 - [dependencies.md](dependencies.md): what we build on, and the traps in `raft`.
 
 ## The evidence

@@ -52,16 +52,21 @@ impl Node {
 }
 
 impl Client {
+    /// What one node knows of every node that has not been removed. No other is asked.
+    pub async fn cards(&self) -> Result<Vec<Card>, Error> {
+        ask!(self, Ask::Cards, Reply::Cards)
+    }
+
     /// Every node that has not been removed, by name. A dead one makes it take a second.
     pub async fn nodes(&self) -> Result<Vec<Node>, Error> {
-        let mut cards = ask!(self, Ask::Cards, Reply::Cards)?;
+        let mut cards = self.cards().await?;
         cards.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
         self.visit(cards).await
     }
 
     /// The node with this name or address, if there is one.
     pub async fn node(&self, name: &str) -> Result<Option<Node>, Error> {
-        let mut cards = ask!(self, Ask::Cards, Reply::Cards)?;
+        let mut cards = self.cards().await?;
         cards.retain(|card| *card.name == *name || card.addr.as_str() == name);
         if let [first, second, ..] = &cards[..] {
             let (first, second) = (&first.addr, &second.addr);

@@ -14,7 +14,8 @@ export function charts({ trend, handoffs, receipts }) {
   function chart(name, title, now, fields, least, label) {
     const top = ceiling(Math.max(least, ...trend.map((point) => point[fields[0]] ?? 0)));
     const lines = fields.flatMap((field, rank) => {
-      const spot = (point) => point[field] != null && [x(last.at_s - point.at_s), (100 * (1 - point[field] / top)).toFixed(1)];
+      const spot = (point) =>
+        point[field] != null && [x(last.at_s - point.at_s), (100 * (1 - point[field] / top)).toFixed(1)];
       const runs = unbroken(trend.map(spot));
       const area = (run) => `M${run[0][0]},100L${run.join("L")}V100Z`;
       return [
@@ -29,8 +30,17 @@ export function charts({ trend, handoffs, receipts }) {
       h("path.marks", { d: marks.map((at) => `M${at},0V100`).join("") }),
       lines,
     );
-    const scale = h("div.scale", [top, top / 2].map((value) => h("span", label(value))), h("span", "0"));
-    const ages = h("div.ages", h("span", `${time(span * 1000)} ago`), name === "rate" && marks.length > 0 && h("span.key", "a handoff began"), h("span", "now"));
+    const scale = h(
+      "div.scale",
+      [top, top / 2].map((value) => h("span", label(value))),
+      h("span", "0"),
+    );
+    const ages = h(
+      "div.ages",
+      h("span", `${time(span * 1000)} ago`),
+      name === "rate" && marks.length > 0 && h("span.key", "a handoff began"),
+      h("span", "now"),
+    );
     return card(`chart.${name}`, title, h("div.aside", now), h("div.plot", scale, plot, ages));
   }
 

@@ -6,7 +6,9 @@ const SVG = new Set(["svg", "path", "line"]);
 /** `h("td.number", {title}, ...children)`. Attributes are optional, and a child that is false or null is left out. */
 export function h(selector, ...children) {
   const [tag, ...classes] = selector.split(".");
-  const element = SVG.has(tag) ? document.createElementNS("http://www.w3.org/2000/svg", tag) : document.createElement(tag);
+  const element = SVG.has(tag)
+    ? document.createElementNS("http://www.w3.org/2000/svg", tag)
+    : document.createElement(tag);
   const attributes = children[0]?.constructor === Object ? children.shift() : {};
   element.classList.add(...classes.filter(Boolean));
   for (const [name, value] of Object.entries(attributes)) {
@@ -22,7 +24,10 @@ export function patch(shown, wanted) {
     if (shown.data !== wanted.data) shown.data = wanted.data;
     return;
   }
-  shown.getAttributeNames().filter((name) => !wanted.hasAttribute(name)).forEach((name) => shown.removeAttribute(name));
+  shown
+    .getAttributeNames()
+    .filter((name) => !wanted.hasAttribute(name))
+    .forEach((name) => shown.removeAttribute(name));
   for (const { name, value } of wanted.attributes) {
     if (shown.getAttribute(name) !== value) set(shown, name, value);
   }

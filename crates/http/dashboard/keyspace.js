@@ -4,12 +4,12 @@
 import { card, h } from "./dom.js";
 import { compact, star, whole, words } from "./format.js";
 
-const SHARDS_A_ROW = 64;
+const SHARDS_A_ROW = 90;
 const MOST_ROW_BITS = 5;
 const AXIS_BITS = 3;
 const BUSIEST = 5;
 /** On all shards together. It keeps a cluster that is nearly idle from looking hot. */
-const LEAST_LOAD = 1000;
+const LEAST_LOAD = 8000;
 
 const overlap = (one, other) => one.startsWith(other) || other.startsWith(one);
 const under = (prefix, bits) =>
@@ -33,7 +33,10 @@ export function keySpace({ status, zoom, chosen, isAdmin }) {
       .filter((handoff) => overlap(handoff.moving, zoom))
       .map((handoff) => h("div.moving", { "data-key": handoff.moving, style: place(handoff.moving) })),
   );
-  const axis = h("nav.axis", under(zoom, rowBits || AXIS_BITS).map((prefix) => zoomTo(prefix, star(prefix))));
+  const axis = h(
+    "nav.axis",
+    under(zoom, rowBits || AXIS_BITS).map((prefix) => zoomTo(prefix, star(prefix))),
+  );
   const aside = h(
     "div.aside",
     zoom !== "" && h("span.crumbs", `under ${star(zoom)}`, zoomTo(zoom.slice(0, -AXIS_BITS), "zoom out")),
@@ -105,6 +108,10 @@ function details(shard, status, moving, isAdmin) {
       fact("Unarchived", whole(shard.unarchived)),
     ),
     isAdmin &&
-      h("div.actions", action("split", "Split", true), action("merge", canMerge ? `Merge with ${star(sibling)}` : "Merge", canMerge)),
+      h(
+        "div.actions",
+        action("split", "Split", true),
+        action("merge", canMerge ? `Merge with ${star(sibling)}` : "Merge", canMerge),
+      ),
   );
 }

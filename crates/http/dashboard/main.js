@@ -35,8 +35,16 @@ function exactly(_, value, context) {
 }
 
 async function call(method, path, { body, reviver } = {}) {
-  const headers = { "Content-Type": "application/json", ...(state.token && { Authorization: `Bearer ${state.token}` }) };
-  const response = await fetch(path, { method, headers, body: JSON.stringify(body), signal: AbortSignal.timeout(PATIENCE_MS) });
+  const headers = {
+    "Content-Type": "application/json",
+    ...(state.token && { Authorization: `Bearer ${state.token}` }),
+  };
+  const response = await fetch(path, {
+    method,
+    headers,
+    body: JSON.stringify(body),
+    signal: AbortSignal.timeout(PATIENCE_MS),
+  });
   const answer = JSON.parse(await response.text(), reviver);
   if (!response.ok) throw Object.assign(new Error(answer.detail), { status: response.status });
   return answer;
@@ -46,7 +54,7 @@ const isRefusal = (error) => error.status === 401 || error.status === 403;
 const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
 async function watch() {
-  for (let polls = 0; ; ) {
+  for (let polls = 0; ;) {
     const began = performance.now();
     if (!document.hidden && !state.asksForToken) {
       try {
@@ -64,7 +72,10 @@ async function watch() {
 
 /** Only an admin may list the tokens. This decides which buttons are shown, and the cluster what they may do. */
 function isAdmin() {
-  return call("GET", "v1/tokens").then(() => true, (error) => !isRefusal(error));
+  return call("GET", "v1/tokens").then(
+    () => true,
+    (error) => !isRefusal(error),
+  );
 }
 
 async function audit() {
@@ -73,7 +84,10 @@ async function audit() {
 }
 
 async function act(success, ...request) {
-  const notice = await call(...request).then(() => success, (error) => `Not done: ${error.message}`);
+  const notice = await call(...request).then(
+    () => success,
+    (error) => `Not done: ${error.message}`,
+  );
   update({ notice });
   await pause(NOTICE_MS);
   if (state.notice === notice) update({ notice: null });

@@ -13,7 +13,9 @@ export function page(state) {
   return h(
     "body",
     masthead(state),
-    asksForToken ? signIn(state) : status && h(trouble ? "main.stale" : "main", { "data-key": "cluster" }, cluster(state)),
+    asksForToken
+      ? signIn(state)
+      : status && h(trouble ? "main.stale" : "main", { "data-key": "cluster" }, cluster(state)),
     h("output", { "data-key": "notice" }, notice),
   );
 }
@@ -28,7 +30,11 @@ function masthead({ status, asksForToken, token, trouble }) {
     trouble ? h("span.health.critical", trouble) : isLive && h(`span.health.${status.health}`, HEALTH[status.health]),
     h(
       "div.figures",
-      isLive && [figure(compact(status.accounts), "accounts"), count(status.shards, "shard"), count(status.nodes, "node")],
+      isLive && [
+        figure(compact(status.accounts), "accounts"),
+        count(status.shards, "shard"),
+        count(status.nodes, "node"),
+      ],
       isLive && token != null && h("button.plain", { "data-do": "forget" }, "Sign out"),
     ),
   );
@@ -36,7 +42,13 @@ function masthead({ status, asksForToken, token, trouble }) {
 
 function cluster(state) {
   const finding = ({ severity, code, summary, advice }) =>
-    h(`li.${severity}`, { "data-key": code }, h("b", summary), " ", advice.split("`").map((part, place) => (place % 2 ? h("code", part) : part)));
+    h(
+      `li.${severity}`,
+      { "data-key": code },
+      h("b", summary),
+      " ",
+      advice.split("`").map((part, place) => (place % 2 ? h("code", part) : part)),
+    );
   return [
     h("ul.findings", state.status.findings.map(finding)),
     keySpace(state),
@@ -49,8 +61,22 @@ function signIn({ token }) {
   return h(
     "form.card",
     h("h2", "A token, please"),
-    h("p.quiet", "One that may read shows the cluster. An admin’s can also split, merge and drain. It is kept only in this tab."),
-    h("div", h("input", { name: "token", type: "password", "aria-label": "Token", autocomplete: "off", required: true, autofocus: true }), h("button", "Open")),
+    h(
+      "p.quiet",
+      "One that may read shows the cluster. An admin’s can also split, merge and drain. It is kept only in this tab.",
+    ),
+    h(
+      "div",
+      h("input", {
+        name: "token",
+        type: "password",
+        "aria-label": "Token",
+        autocomplete: "off",
+        required: true,
+        autofocus: true,
+      }),
+      h("button", "Open"),
+    ),
     token != null && h("p.trouble", "The cluster does not let that token read."),
   );
 }

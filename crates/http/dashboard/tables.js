@@ -6,7 +6,7 @@ import { star, time, whole } from "./format.js";
 const STEPS = ["begun", "copying", "sealed", "activated", "released"];
 /** A cluster of more nodes than this gets a square for each, and rows for the few that matter most. */
 const NODE_ROWS = 8;
-const URGENCY = ["down", "draining", "serving", "idle", "off"];
+const URGENCY = ["dead", "draining", "serving", "idle", "off"];
 
 export function handoffs({ status }) {
   const row = ({ kind, prefix, step, gap_ms, age_ms, reason }) => {
@@ -16,7 +16,7 @@ export function handoffs({ status }) {
       h("td", `${kind} `, h("code", star(prefix))),
       h("td", h(`span.steps.${step}`, dots), step === "released" ? "done" : step),
       h("td.number", time(gap_ms)),
-      h("td.why", { title: reason }, reason ?? "–"),
+      h("td.why", reason ?? "–"),
       h("td.number.quiet", `${time(1000 * Math.ceil(age_ms / 1000))} ago`),
     );
   };
@@ -32,21 +32,33 @@ export function handoffs({ status }) {
 
 export function nodes({ status, isAdmin, pinned }) {
   const isMany = status.nodes.length > NODE_ROWS;
-  const rank = (node) => (node.addr === pinned ? -1 : URGENCY.indexOf(node.state));
+  const rank = (node) => (node.address === pinned ? -1 : URGENCY.indexOf(node.state));
   const notable = () => status.nodes.toSorted((one, other) => rank(one) - rank(other) || other.busy - one.busy);
   const counts = URGENCY.map((state) => [state, status.nodes.filter((node) => node.state === state).length]);
   const summary = counts.filter(([, count]) => count > 0).map(([state, count]) => `${whole(count)} ${state}`);
 
-  const square = ({ name, addr, state, busy }) =>
-    h(`button.${state}`, { "data-do": "pin", "data-on": addr, title: `${name}: ${state}`, style: `--heat: ${busy.toFixed(2)}` });
+  const square = ({ name, address, state, busy }) =>
+    h(`button.${state}`, {
+      "data-do": "pin",
+      "data-on": address,
+      title: `${name}: ${state}`,
+      style: `--heat: ${busy.toFixed(2)}`,
+    });
   const row = (node) => {
-    const isUp = node.state !== "down" && node.state !== "off";
+    const isUp = node.state !== "dead" && node.state !== "off";
     return h(
       "tr",
-      { "data-key": node.addr },
-      h("td", { title: node.addr }, h("b", node.name)),
-      h("td", h(`span.state.${node.state}`, node.state), node.archive_trouble != null && h("span.trouble", { title: node.archive_trouble }, "no archive")),
-      h("td", isUp && [h("span.meter", { style: `--share: ${node.busy.toFixed(2)}` }), `${Math.round(100 * node.busy)}%`]),
+      { "data-key": node.address },
+      h("td", { title: node.address }, h("b", node.name)),
+      h(
+        "td",
+        h(`span.state.${node.state}`, node.state, node.drained && node.state === "idle" && ", drained"),
+        node.archive_trouble != null && h("span.trouble", { title: node.archive_trouble }, "no archive"),
+      ),
+      h(
+        "td",
+        isUp && [h("span.meter", { style: `--share: ${node.busy.toFixed(2)}` }), `${Math.round(100 * node.busy)}%`],
+      ),
       h("td.number", whole(node.replicas)),
       h("td.number", whole(node.leads)),
       isAdmin && h("td.number", isUp && drain(node)),
@@ -57,12 +69,19 @@ export function nodes({ status, isAdmin, pinned }) {
     "Nodes",
     h("div.aside", summary.join(" · ")),
     isMany && h("div.squares", status.nodes.map(square)),
-    table(["Name", "State", "Busy", ">Replicas", ">Leads", ...(isAdmin ? [""] : [])], (isMany ? notable() : status.nodes).slice(0, NODE_ROWS).map(row)),
+    table(
+      ["Name", "State", "Busy", ">Replicas", ">Leads", ...(isAdmin ? [""] : [])],
+      (isMany ? notable() : status.nodes).slice(0, NODE_ROWS).map(row),
+    ),
   );
 }
 
 function drain({ name, drained }) {
-  return h("button.small", { "data-do": drained ? "undrain" : "drain", "data-on": name }, drained ? "Put back" : "Drain");
+  return h(
+    "button.small",
+    { "data-do": drained ? "undrain" : "drain", "data-on": name },
+    drained ? "Put back" : "Drain",
+  );
 }
 
 export function audit({ audit }) {
@@ -71,7 +90,7 @@ export function audit({ audit }) {
       "tr",
       h("td", h("b", code)),
       [balances, in_flight, supply].map((amount) => h("td.number", whole(amount))),
-      h("td.number", h(balanced ? "span.state.serving" : "span.state.down", balanced ? "adds up" : "does not add up")),
+      h("td.number", h(balanced ? "span.state.serving" : "span.state.dead", balanced ? "adds up" : "does not add up")),
     );
   const headings = ["Currency", ">In accounts", ">In flight", ">Supply", ""];
   return card(

@@ -2,8 +2,8 @@
 
 pub mod audit;
 mod batch;
-mod guard;
 mod dashboard;
+mod guard;
 mod history;
 mod money;
 pub mod nodes;

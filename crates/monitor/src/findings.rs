@@ -18,13 +18,12 @@ const STUCK_SEALED_MS: f64 = 2_000.0;
 const STUCK_MS: f64 = 60_000.0;
 /// A receipt is acknowledged in milliseconds, so a shard never has more than a few, plus a second's worth.
 const USUAL_RECEIPTS: u64 = 1_000;
-const SATURATED: f32 = 0.9;
 
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct Finding {
     pub severity: Severity,
     /// Stable: programs should go by this.
-    #[schema(example = "node_down")]
+    #[schema(example = "node_dead")]
     pub code: &'static str,
     pub summary: String,
     pub advice: String,
@@ -51,12 +50,13 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         no_majority(status),
         stranded(status),
         leaderless(status),
-        nodes_down(status),
+        dead(status),
         short(status, survey),
         stuck_handoffs(status),
         archive(status),
         receipts(status),
-        saturated(status),
+        strained(status),
+        draining(status),
         idle(status),
         off(status),
     ];
@@ -75,7 +75,7 @@ fn forming(status: &Status, charter: Charter) -> Option<Finding> {
 fn no_majority(status: &Status) -> Option<Finding> {
     let is_lost = |shard: &Shard| matches!(shard.state, ShardState::NoMajority | ShardState::Unknown);
     let lost = shards(status, is_lost)?;
-    let needed = missing(status, is_lost).unwrap_or("the nodes that are down".into());
+    let needed = missing(status, is_lost).unwrap_or("the nodes that do not answer".into());
     let advice = format!(
         "Bring back {needed}, with the same data folder. Nothing is lost while those disks exist; never restore \
          one from a backup."
@@ -100,10 +100,10 @@ fn leaderless(status: &Status) -> Option<Finding> {
     finding(Severity::Warning, "no_leader", format!("No leader just now for {leaderless}."), advice)
 }
 
-fn nodes_down(status: &Status) -> Option<Finding> {
-    let down = nodes(status, |node| node.state == NodeState::Down)?;
+fn dead(status: &Status) -> Option<Finding> {
+    let dead = nodes(status, |node| node.state == NodeState::Dead)?;
     let advice = "Check the machine and the end of its log, and start it again. Any way of stopping a node is safe.";
-    finding(Severity::Warning, "node_down", format!("No answer from {down}."), advice)
+    finding(Severity::Warning, "node_dead", format!("No answer from {dead}."), advice)
 }
 
 fn short(status: &Status, survey: &Survey) -> Option<Finding> {
@@ -149,7 +149,7 @@ fn archive(status: &Status) -> Option<Finding> {
             summary = format!("The archive fails on {troubled}: {}. {summary}", trouble.trim_end_matches('.'));
             ("archive_down", "Mend the archive: its store, its credentials, or each node's --archive.")
         }
-        None if held >= budget / 2 => ("archive_behind", "The archive is slower than the payments: check its store."),
+        None if held > budget / 2 => ("archive_behind", "The archive is slower than the payments: check its store."),
         None => return None,
     };
     let advice = format!("{cure} At the budget a shard refuses new transfers; --archive-budget buys time with memory.");
@@ -163,16 +163,26 @@ fn receipts(status: &Status) -> Option<Finding> {
     finding(Severity::Warning, "receipts_piling_up", summary, advice)
 }
 
-fn saturated(status: &Status) -> Option<Finding> {
-    let saturated = nodes(status, |node| node.busy > SATURATED)?;
+fn strained(status: &Status) -> Option<Finding> {
+    let strained = nodes(status, |node| node.strained)?;
     let advice =
-        "Hot shards split by themselves if a node has room, and `pennyrail policy` allows. If not, add machines.";
-    finding(Severity::Ok, "node_saturated", format!("No time to spare on {saturated}."), advice)
+        "Shards split and move by themselves if a node has room and `pennyrail policy` allows. If not, add machines.";
+    finding(Severity::Ok, "node_strained", format!("No time or memory to spare on {strained}."), advice)
+}
+
+fn draining(status: &Status) -> Option<Finding> {
+    let is_draining = |node: &Node| node.state == NodeState::Draining;
+    let left: usize = status.nodes.iter().filter(|node| is_draining(node)).map(|node| node.replicas).sum();
+    let summary = format!("Draining {}; replicas left to move: {left}.", nodes(status, is_draining)?);
+    let advice = "Leave it on until it is idle. If that number does not fall, no other machine has room.";
+    finding(Severity::Ok, "node_draining", summary, advice)
 }
 
 fn idle(status: &Status) -> Option<Finding> {
-    let idle = nodes(status, |node| node.state == NodeState::Idle)?;
-    let advice = "An idle node can be switched off. While it is on, splits and repairs can use it.";
+    // While a shard lacks a copy, an idle node is where the next one goes.
+    let is_spare = status.shards.iter().all(|shard| shard.missing.is_empty());
+    let idle = nodes(status, |node| is_spare && node.state == NodeState::Idle)?;
+    let advice = "An idle node can be switched off. While it is on and not drained, splits and repairs can use it.";
     finding(Severity::Ok, "node_idle", format!("Nothing is kept on {idle}."), advice)
 }
 

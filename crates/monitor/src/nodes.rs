@@ -4,24 +4,25 @@ use std::collections::HashMap;
 
 use serde::Serialize;
 use utoipa::ToSchema;
-use wire::{Addr, NodeStatus, Role};
+use wire::{Card, Condition, Duty, NodeStatus, Role};
 
 use crate::{Shard, Survey};
 
 #[derive(Clone, Debug, Serialize, ToSchema)]
 #[schema(as = NodeStatus)]
 pub struct Node {
-    /// Its address, if it is down and no shard remembers its name.
     pub name: String,
-    pub addr: String,
+    pub address: String,
     pub state: NodeState,
+    /// Whether an operator has asked that it hold nothing.
+    pub drained: bool,
+    /// Whether it has had too much work for some seconds, or holds more than its memory should.
+    pub strained: bool,
     /// The share of its time that it works.
     pub busy: f32,
-    /// For a node that is down, those that their shards still count on.
+    /// For a dead node, those that their shards still count on.
     pub replicas: usize,
     pub leads: usize,
-    /// Transfers and reads a second, on the shards that it leads.
-    pub ops: u64,
     /// Why it cannot use the archive, or null.
     pub archive_trouble: Option<String>,
 }
@@ -32,52 +33,48 @@ pub enum NodeState {
     Serving,
     /// It holds no replica, and can be switched off.
     Idle,
+    /// It is drained, and not empty yet.
+    Draining,
     /// It does not answer, and shards still count on it.
-    Down,
+    Dead,
     /// It does not answer, and no shard counts on it.
     Off,
 }
 
 /// By name, with n2 before n10.
 pub(crate) fn nodes(survey: &Survey, shards: &[Shard]) -> Vec<Node> {
-    let rosters = survey.routes.iter().map(|route| &route.roster).chain(survey.replicas().map(|own| &own.roster));
-    let names: HashMap<_, _> = rosters.flat_map(|roster| roster.members()).map(|it| (&it.addr, &*it.name)).collect();
-    let mut missed = HashMap::<&str, usize>::new();
-    shards.iter().flat_map(|shard| &shard.missing).for_each(|name| *missed.entry(name).or_default() += 1);
-
-    let node = |(addr, status): (&Addr, &Option<NodeStatus>)| match status {
-        Some(status) => Node::up(status),
-        None => {
-            let name = names.get(addr).copied().unwrap_or(addr.as_str());
-            Node::silent(name, addr, missed.get(name).copied().unwrap_or(0))
-        }
-    };
-    let mut nodes: Vec<_> = survey.nodes.iter().map(node).collect();
+    let mut votes = HashMap::<&str, usize>::new();
+    shards.iter().flat_map(|shard| &shard.replicas).for_each(|name| *votes.entry(name).or_default() += 1);
+    let node = |card: &Card| Node::new(card, survey.statuses.get(&card.addr), *votes.get(&*card.name).unwrap_or(&0));
+    let mut nodes: Vec<_> = survey.cards.iter().map(node).collect();
     nodes.sort_by(|one, other| (one.name.len(), &one.name).cmp(&(other.name.len(), &other.name)));
     nodes
 }
 
 impl Node {
-    fn up(status: &NodeStatus) -> Node {
+    fn new(card: &Card, status: Option<&NodeStatus>, votes: usize) -> Node {
+        let held = status.map_or(&[][..], |status| &status.replicas);
+        let (replicas, drained) = (held.len().max(votes), card.duty == Duty::Drain);
         Node {
-            name: status.name.to_string(),
-            addr: status.addr.to_string(),
-            state: if status.replicas.is_empty() { NodeState::Idle } else { NodeState::Serving },
-            busy: status.busy,
-            replicas: status.replicas.len(),
-            leads: status.replicas.iter().filter(|replica| replica.role == Role::Leader).count(),
-            ops: status.replicas.iter().map(|replica| u64::from(replica.ops)).sum(),
-            archive_trouble: status.archive_trouble.clone(),
+            name: card.name.to_string(),
+            address: card.addr.to_string(),
+            state: match (status, replicas) {
+                (None, 0) => NodeState::Off,
+                (None, _) => NodeState::Dead,
+                (_, 0) => NodeState::Idle,
+                _ if drained => NodeState::Draining,
+                _ => NodeState::Serving,
+            },
+            drained,
+            strained: status.is_some_and(|status| status.condition == Condition::Strained),
+            busy: status.map_or(0.0, |status| status.busy),
+            replicas,
+            leads: held.iter().filter(|replica| replica.role == Role::Leader).count(),
+            archive_trouble: status.and_then(|status| status.archive_trouble.clone()),
         }
     }
 
-    fn silent(name: &str, addr: &Addr, replicas: usize) -> Node {
-        let (name, addr) = (name.into(), addr.to_string());
-        let state = if replicas > 0 { NodeState::Down } else { NodeState::Off };
-        Node { name, addr, state, busy: 0.0, replicas, leads: 0, ops: 0, archive_trouble: None }
-    }
-
     pub fn is_up(&self) -> bool {
-        !matches!(self.state, NodeState::Down | NodeState::Off)
+        !matches!(self.state, NodeState::Dead | NodeState::Off)
     }
 }

@@ -20,7 +20,7 @@ pub struct Shard {
     pub leader: Option<String>,
     /// The names of the nodes that vote.
     pub replicas: Vec<String>,
-    /// Those of them that are down, have lost their disk, or are silent to the leader.
+    /// Those of them that are dead, have lost their disk, or are silent to the leader.
     pub missing: Vec<String>,
     pub accounts: u64,
     /// Transfers and reads a second.

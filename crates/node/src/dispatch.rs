@@ -70,6 +70,9 @@ impl Node {
             (Some(problem), _) => Answer::Invalid(problem.into()),
             (_, Op::Status) => Answer::Status(Box::new(self.status())),
             (_, Op::Routes) => Answer::Routes(self.cx.hints.routes().spans().map(|(_, route)| route.clone()).collect()),
+            (_, Op::Cards) => {
+                Answer::Cards(self.cx.hints.cards().values().filter(|it| it.duty != Duty::Removed).cloned().collect())
+            }
             (_, &Op::Trust(prefix)) => Answer::Trusted(self.trust(prefix)),
             (_, Op::Peer(PeerOp::Room)) => Answer::Room(Box::new(self.room())),
             _ if self.cx.charter.is_none() => Answer::Retry(Unavailable::NoOwner),
@@ -80,9 +83,6 @@ impl Node {
             (_, Op::Assign(node, duty)) => {
                 let answer = self.cx.assign(node, *duty);
                 return self.answer_once_synced(caller, answer);
-            }
-            (_, Op::Cards) => {
-                Answer::Cards(self.cx.hints.cards().values().filter(|it| it.duty != Duty::Removed).cloned().collect())
             }
             (_, Op::Tokens) => Answer::Tokens(self.cx.tokens.all().cloned().collect()),
             (_, Op::PutToken(token)) => return self.cx.put_token(caller, token.clone()),

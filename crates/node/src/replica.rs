@@ -62,6 +62,8 @@ pub(crate) struct Replica {
     published: Option<(u64, ReplicaId, ledger::Epoch, u64)>,
     /// The shard had the batches up to this index before the replica began to follow its log.
     replayed: u64,
+    /// As last counted with no copy staged among them, so that a merge does not seem to add any.
+    own_accounts: u64,
 }
 
 impl Group {
@@ -151,6 +153,7 @@ impl Replica {
         let group = Group { id: origin.group, consensus: Consensus::new(id, start, cx), shard, applied, commands };
         Ok(Replica {
             origin,
+            own_accounts: group.shard.accounts(),
             group,
             leader: None,
             snapshot,
@@ -181,6 +184,9 @@ impl Replica {
         }
         if cx.stall.bars_leading() {
             crate::leader::abdicate("its own disk is stalling what the others have committed", &mut self.group, cx);
+        }
+        if self.group.shard.taking().is_none() {
+            self.own_accounts = self.group.shard.accounts();
         }
         self.abandon_silent_snapshot(cx);
         self.review_laggards(cx);
@@ -357,7 +363,7 @@ impl Replica {
             term: consensus.term(),
             applied: applied.index,
             commands: *commands,
-            accounts: shard.accounts(),
+            accounts: if shard.taking().is_some() { self.own_accounts } else { shard.accounts() },
             receipts: shard.receipts(),
             records: shard.records(),
             unarchived: shard.unarchived(),

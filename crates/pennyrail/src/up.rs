@@ -1,6 +1,7 @@
 //! `pennyrail up`
 
 use std::{
+    io::{IsTerminal, stdout},
     path::PathBuf,
     sync::atomic::{AtomicBool, Ordering},
     thread,
@@ -67,6 +68,9 @@ impl Args {
             }
             println!("The cluster is serving; see {}. Ctrl-C stops it.", directory.display());
             println!("To use it: export PENNYRAIL_TOKEN=$(cat {})", cluster.authority.admin_token().display());
+            // Anything but a terminal may be a log.
+            let token = stdout().is_terminal().then(|| format!("#token={}", cluster.admin.secret().reveal()));
+            println!("To watch it: {}/{}", cluster.nodes[0].http, token.unwrap_or_default());
         }
         while !stop.load(Ordering::Relaxed) {
             cluster.nodes.iter_mut().filter_map(|node| node.died()).for_each(|death| tracing::warn!("{death}"));

@@ -36,7 +36,7 @@ pub(super) fn review(weight: u32, led_besides: u32, group: &mut Group, cx: &mut 
         cx.decided(
             group.id,
             format!(
-                "hand the lead to {}, whose node leads a weight of {led} against {} here",
+                "hand the lead to {}: its node leads a weight of {led} against {} here",
                 successor.name, cx.load.led
             ),
         );

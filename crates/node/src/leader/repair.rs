@@ -165,8 +165,22 @@ impl Repair {
         let chosen = self.survey.as_ref()?.conclude(cx, |rooms| need.emptiest(rooms))?;
         self.survey = None;
         let learners: Vec<_> = chosen.ok()?.into_iter().map(|room| member(room, cx)).collect();
-        let reason = format!("add a learner on {}: fewer than {wanted} voters are sound", learners[0].name);
+        let reason = format!("add a learner on {}: {}", learners[0].name, self.shortfall(group, cx));
         Some((Roster { learners, ..roster.clone() }, reason))
+    }
+
+    /// Why the group is short of sound voters.
+    fn shortfall(&self, group: &Group, cx: &Context) -> String {
+        let voters = &group.consensus.roster().voters;
+        let Some(lost) = voters.iter().find(|voter| self.is_lost(voter, group, cx)) else {
+            return format!("it has {} of {} voters", voters.len(), cx.charter().replicas);
+        };
+        match group.consensus.silence(lost.replica, cx) {
+            silence if silence > cx.config.limits.replace_after => {
+                format!("{} has been silent for {silence:.1?}", lost.name)
+            }
+            _ => format!("{} has lost its replica, or nothing vouches for its disk", lost.name),
+        }
     }
 }
 

@@ -8,17 +8,12 @@ use monitor::{Finding, Severity, Status, Survey};
 use super::{Action, Report};
 
 #[derive(Args)]
-pub struct Diagnose {
-    /// List every node too
-    #[arg(long)]
-    nodes: bool,
-}
+pub struct Diagnose {}
 
 impl Action for Diagnose {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
         let status = Status::of(&Survey::take(client).await?);
         let mut paragraphs = vec![overview(&status)];
-        paragraphs.extend(self.nodes.then(|| nodes(&status)));
         paragraphs.extend(status.findings.iter().map(advice));
         let failure = (status.health > Severity::Ok).then_some("the cluster needs attention");
         paragraphs.extend(failure.is_none().then(|| "All is well.".into()));
@@ -36,15 +31,6 @@ fn overview(status: &Status) -> String {
         nodes.len(),
         shards.len(),
     )
-}
-
-fn nodes(status: &Status) -> String {
-    let name = status.nodes.iter().map(|node| node.name.len()).fold(4, usize::max);
-    let rows = status.nodes.iter().map(|node| {
-        let (state, busy) = (format!("{:?}", node.state).to_lowercase(), node.busy * 100.0);
-        format!("\n{:name$}  {state:8}  {busy:3.0}%  {:8}  {:5}  {}", node.name, node.replicas, node.leads, node.addr)
-    });
-    format!("{:name$}  state     busy  replicas  leads  address{}", "node", rows.collect::<String>())
 }
 
 fn advice(finding: &Finding) -> String {

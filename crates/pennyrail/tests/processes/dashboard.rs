@@ -5,6 +5,7 @@ use std::time::Duration;
 use client::{Wait, new_transfer_id};
 use ledger::{AccountId, Transfer};
 use rand::random_range;
+use serde_json::Value;
 use wire::{Hold, Policy, Stage};
 
 use crate::{
@@ -18,7 +19,7 @@ const ACCOUNTS: u128 = 20_000;
 fn start_paying(bench: &mut Bench) {
     bench.cluster.set_policy(Policy { autoscale: false, ..Policy::default() }, PATIENCE).unwrap();
     let load = format!("load {ACCOUNTS} {} --first 10000 --balance 1000", currency());
-    assert!(bench.run(&load).status.success());
+    assert!(bench.run(load.split(' ')).status.success());
     let mut accounts: Vec<_> = (10_000..10_000 + ACCOUNTS).map(AccountId::from).collect();
     accounts.sort_by_key(|account| account.key());
 
@@ -37,8 +38,9 @@ fn start_paying(bench: &mut Bench) {
     });
 }
 
+/// By the link that `up` prints.
 fn open(bench: &Bench) -> Browser {
-    Browser::open(&bench.cluster.nodes[0].http)
+    Browser::open(&format!("{}/#token={}", bench.cluster.nodes[0].http, bench.cluster.admin.secret().reveal()))
 }
 
 #[track_caller]
@@ -56,13 +58,14 @@ fn ask(browser: &Browser, action: &str, prefix: &str) {
 
 #[test]
 #[ignore = "needs Chromium and ChromeDriver"]
-fn an_admin_splits_and_merges_under_load_and_sees_a_node_die() {
+fn an_admin_splits_merges_and_drains_under_load_and_sees_a_node_die() {
     let mut bench = Bench::start(5);
     bench.cluster.split_to(4, PATIENCE).unwrap();
     start_paying(&mut bench);
     let browser = open(&bench);
     wait_for_bar(&browser, &["00", "01", "10", "11"]);
     browser.wait_for(".audit tr", &["PNY", "1,000,000,000", "adds up"]);
+    assert_eq!(browser.each("body", "location.hash"), [""]);
 
     ask(&browser, "split", "01");
     wait_for_bar(&browser, &["00", "010", "011", "10", "11"]);
@@ -74,23 +77,30 @@ fn an_admin_splits_and_merges_under_load_and_sees_a_node_die() {
     wait_for_bar(&browser, &["00", "010", "011", "100", "101", "11"]);
     browser.wait_for(".handoffs tr", &["merge 011*", "done", "s\tan operator asked"]);
 
+    // The load is heaviest in the middle of the key space, and the line of the rate has grown.
+    eventually(|| {
+        let heat = browser.each(".shard", "it.style.getPropertyValue('--heat')");
+        let points = &browser.each(".rate .line", "it.getAttribute('d').split('L').length")[0];
+        (heat[2].as_str() > heat[0].as_str() && points.as_u64() > Some(10)).then_some(())
+    });
+
     let hold = |holds: &[Hold]| bench.cluster.nodes.iter().for_each(|node| node.remote().set_holds(holds).unwrap());
     hold(&[Hold { prefix: "100".parse().unwrap(), stage: Stage::Copying }]);
     ask(&browser, "split", "100");
     browser.wait_for(".handoffs tr", &["split 100*", "copying"]);
     assert_eq!(browser.each(".moving", "[it.style.left, it.style.width].join()"), ["56.25%,6.25%"]);
-    // The load is heaviest in the middle of the key space, and the line of the rate has grown.
-    eventually(|| {
-        let heat = browser.each(".shard", "it.style.getPropertyValue('--heat')");
-        let points = &browser.each(".rate .line", "it.getAttribute('d').split('L').length")[0];
-        (heat[2].as_str() > heat[0].as_str() && points.as_u64() > Some(32)).then_some(())
-    });
     browser.screenshot("splitting");
     hold(&[]);
     browser.wait_for(".handoffs tr", &["split 100*", "done"]);
 
+    browser.click("[data-do=drain][data-on=n5]");
+    browser.confirm();
+    browser.wait_for(".nodes tr", &["n5", "idle, drained"]);
+    browser.click("[data-do=undrain][data-on=n5]");
+    browser.wait_for("[data-do=drain][data-on=n5]", &["Drain"]);
+
     bench.cluster.nodes[1].kill();
-    browser.wait_for(".nodes tr", &["n2", "down"]);
+    browser.wait_for(".nodes tr", &["n2", "dead"]);
     browser.wait_for(".findings li", &["No answer from n2"]);
     browser.prefer_dark();
     browser.screenshot("ill");
@@ -120,4 +130,26 @@ fn each_of_a_thousand_shards_is_large_enough_to_click() {
     eventually(|| (browser.each(".shard", "0").len() == 65).then_some(()));
     browser.screenshot("zoomed");
     assert!(browser.errors().is_empty());
+}
+
+#[test]
+#[ignore = "needs Chromium and ChromeDriver"]
+fn it_shows_nothing_without_a_token_and_no_actions_to_a_reader() {
+    let bench = Bench::start(1);
+    let made = bench.run("token create viewer --scopes read --json".split(' '));
+    let reader: Value = serde_json::from_slice(&made.stdout).unwrap();
+    let browser = Browser::open(&bench.cluster.nodes[0].http);
+    browser.type_into("input", "guess\n");
+    browser.wait_for("form", &["does not let that token read"]);
+    browser.screenshot("token");
+    assert!(browser.each("main", "0").is_empty());
+
+    browser.type_into("input", &format!("{}\n", reader["token"].as_str().unwrap()));
+    browser.click(".shard");
+    browser.wait_for(".keyspace footer", &["Accounts\n2"]);
+    assert!(browser.each("[data-do=split], [data-do=merge], [data-do=drain]", "0").is_empty());
+
+    assert!(bench.run(["token", "revoke", reader["id"].as_str().unwrap()]).status.success());
+    browser.wait_for("form", &["does not let that token read"]);
+    assert!(browser.each("main", "0").is_empty() && browser.errors().is_empty());
 }

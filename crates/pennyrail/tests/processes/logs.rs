@@ -8,13 +8,14 @@ use wire::Policy;
 
 use crate::harness::{Bench, PATIENCE, eventually};
 
-/// Waits for a line, in any node's log, whose message starts so.
-fn find(bench: &Bench, message: &str) -> Value {
+/// Waits for a line, in any node's log, whose message starts so and whose `why`, if any is wanted, has these words.
+fn find(bench: &Bench, message: &str, why: &str) -> Value {
     eventually(|| {
         let logs: String = bench.cluster.nodes.iter().map(|node| fs::read_to_string(&node.log).unwrap()).collect();
         let whole_lines = logs.split_inclusive('\n').filter(|line| line.ends_with('\n'));
         let mut lines = whole_lines.map(|line| serde_json::from_str::<Value>(line).expect(line));
-        lines.find(|line| line["message"].as_str().unwrap().starts_with(message))
+        let text = |line: &Value, field| line[field].as_str().unwrap_or_default().to_owned();
+        lines.find(|line| text(line, "message").starts_with(message) && text(line, "why").contains(why))
     })
 }
 
@@ -29,17 +30,16 @@ fn json_logs_say_why_a_shard_split_and_merged_and_why_a_voter_was_replaced() {
     }
 
     eventually(|| bench.runtime.block_on(bench.client.split(Prefix::ROOT)).ok());
-    let split = find(&bench, "split *");
-    assert_eq!([&split["event"], &split["shard"], &split["why"]], ["decided", "*", "an operator asked"]);
-    assert_eq!(find(&bench, "the split is done")["moving"], "1*");
+    let split = find(&bench, "split *", "an operator asked");
+    assert_eq!([&split["event"], &split["shard"]], ["decided", "*"]);
+    assert_eq!(find(&bench, "the split is done", "")["moving"], "1*");
 
     let eager = Policy { merge_after: std::time::Duration::from_secs(1), ..Policy::default() };
     bench.cluster.set_policy(eager, PATIENCE).unwrap();
-    assert!(find(&bench, "merge 1*")["why"].as_str().unwrap().contains("peaked at 0 a second"));
-    find(&bench, "the merge is done");
+    find(&bench, "merge 1*", "peaked at 0 a second");
+    find(&bench, "the merge is done", "");
 
     let leader = bench.leader();
     bench.cluster.nodes[leader].kill();
-    let lost = format!("n{} has been silent", leader + 1);
-    eventually(|| find(&bench, "add a learner")["why"].as_str().unwrap().starts_with(&lost).then_some(()));
+    find(&bench, "add a learner", &format!("n{} has been silent", leader + 1));
 }

@@ -1,6 +1,10 @@
 //! `pennyrail status` and the metrics, on clusters that really are ill.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::BTreeSet,
+    process::{Command, Stdio},
+    time::Duration,
+};
 
 use client::{Wait, new_transfer_id};
 use ledger::{AccountId, Prefix, Transfer};
@@ -8,7 +12,7 @@ use serde_json::{Value, json};
 use server::drill::{Faults, Nodes};
 use wire::{Hold, Stage};
 
-use crate::harness::{Bench, PATIENCE, currency, eventually};
+use crate::harness::{Bench, PATIENCE, PROGRAM, Running, currency, eventually, run};
 
 const ALERTS: &str = include_str!("../../../../docs/alerts.yml");
 
@@ -56,14 +60,17 @@ fn it_names_dead_nodes_and_tells_a_lost_copy_from_a_lost_majority() {
     let mut bench = Bench::start(3);
     assert_eq!(expect(&bench, &[])["accounts"], 2);
     bench.cluster.nodes[0].kill();
-    let ill = expect(&bench, &["node_down", "short_of_replicas"]);
+    let ill = expect(&bench, &["node_dead", "short_of_replicas"]);
     assert_eq!((&ill["health"], &ill["shards"][0]["missing"]), (&json!("warning"), &json!(["n1"])));
     assert!(ill["findings"][1]["advice"].as_str().unwrap().contains("Bring back n1, or add a machine"));
 
     bench.cluster.nodes[1].kill();
-    expect(&bench, &["no_majority", "node_down"]);
-    let (_, text) = status(&bench, &["--nodes"]);
-    assert!(text.contains("1 of 3 up") && text.contains("n2    down") && text.contains("back n1 and n2"), "{text}");
+    expect(&bench, &["no_majority", "node_dead"]);
+    let (_, text) = status(&bench, &[]);
+    assert!(
+        text.contains("1 of 3 up") && text.contains("No answer from n1 and n2") && text.contains("back n1 and n2"),
+        "{text}"
+    );
     let by_http: Value = serde_json::from_str(&get(&bench, 2, "/v1/status")).unwrap();
     assert_eq!(by_http["health"], "critical");
 
@@ -85,13 +92,13 @@ fn it_asks_for_trust_after_a_power_cut_and_trust_helps() {
     bench.cluster.nodes.iter_mut().for_each(|node| node.kill());
     bench.cluster.nodes.iter_mut().for_each(|node| node.lose_power().unwrap());
     bench.cluster.nodes[1..].iter_mut().for_each(|node| node.start().unwrap());
-    let stranded = expect(&bench, &["needs_trust", "node_down"]);
+    let stranded = expect(&bench, &["needs_trust", "node_dead"]);
     assert!(stranded["findings"][0]["advice"].as_str().unwrap().contains("`pennyrail trust`"));
     eventually(|| {
         bench.run(["trust", "--timeout", "1s", "--node", bench.cluster.nodes[2].addr.as_str()]);
         bench.is_readable().then_some(())
     });
-    expect(&bench, &["node_down", "short_of_replicas"]);
+    expect(&bench, &["node_dead", "short_of_replicas"]);
 }
 
 #[test]
@@ -103,6 +110,26 @@ fn a_node_that_holds_nothing_may_be_switched_off() {
     bench.cluster.nodes.swap(0, idle);
     bench.cluster.nodes[0].kill();
     assert!(expect(&bench, &[])["findings"].to_string().contains("node_off"));
+}
+
+#[test]
+fn a_first_node_says_what_it_waits_for() {
+    let mut bench = Bench::start(1);
+    let node = &mut bench.cluster.nodes[0];
+    node.kill();
+    node.wipe().unwrap();
+    let (addr, data) = (node.addr.to_string(), node.data.to_str().unwrap().to_owned());
+    let http = node.http.trim_start_matches("http://").to_owned();
+    let command = ["node", "--data", &data, "--listen", &addr, "--http", &http, "--join", "127.0.0.1:1"];
+    let start = || Running::spawn(Command::new(PROGRAM).args(command).stderr(Stdio::null()));
+
+    let unjoined = start();
+    expect(&bench, &["not_joined"]);
+    drop(unjoined);
+    bench.cluster.nodes[0].wipe().unwrap();
+    assert!(run(["init", "--data", &data, "--listen", &addr]).status.success());
+    let _founder = start();
+    expect(&bench, &["too_few_nodes"]);
 }
 
 #[test]
@@ -124,6 +151,7 @@ fn it_sees_a_stuck_seal_and_the_receipts_behind_it_and_then_the_gap() {
     eventually(|| bench.runtime.block_on(bench.client.merge(upper)).ok());
     let stuck = expect(&bench, &["handoff_stuck"]);
     assert_eq!((&stuck["health"], &stuck["shards"][1]["state"]), (&json!("critical"), &json!("sealed")));
+    assert_eq!(stuck["accounts"], 4, "the staged copy is not counted");
     eventually(|| (total(&bench, "served_keys_ratio") == 0.5).then_some(()));
     assert!(total(&bench, "shard_handoff_age_seconds") > 2.0);
 

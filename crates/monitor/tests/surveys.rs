@@ -1,0 +1,120 @@
+//! What viewers cost a large cluster. Its nodes are scripted, on real sockets, and count what they are asked.
+
+use std::{
+    collections::HashSet,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use client::{Client, Credentials};
+use monitor::{Monitor, NodeState};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    task::JoinSet,
+    time::{Instant, sleep, timeout},
+};
+use wire::{Answer, Card, Charter, ClusterId, DiskId, Duty, NodeStatus, Op, Request, Response, Tally};
+
+const NODES: usize = 200;
+
+/// The ids of the requests for a status. A call that is sent again keeps its id.
+type Asked = Arc<Mutex<HashSet<u64>>>;
+
+async fn cluster() -> (Client, Asked) {
+    let (mut listeners, mut cards, asked) = (Vec::new(), Vec::new(), Asked::default());
+    for node in 0..NODES {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (addr, name) = (listener.local_addr().unwrap().to_string(), Arc::<str>::from(format!("n{node}")));
+        cards.push(Card {
+            addr: addr.as_str().into(),
+            version: 1,
+            duty: Duty::Serve,
+            name: name.clone(),
+            machine: name,
+        });
+        listeners.push(listener);
+    }
+    let cards = Arc::new(cards);
+    for (node, listener) in listeners.into_iter().enumerate() {
+        let (cards, asked) = (cards.clone(), asked.clone());
+        tokio::spawn(async move {
+            while let Ok((stream, _)) = listener.accept().await {
+                tokio::spawn(serve(stream, node, cards.clone(), asked.clone()));
+            }
+        });
+    }
+    (Client::new(vec![cards[0].addr.clone()], Credentials::default()), asked)
+}
+
+async fn serve(mut stream: TcpStream, node: usize, cards: Arc<Vec<Card>>, asked: Asked) -> Option<()> {
+    let _hello = frame(&mut stream).await?;
+    loop {
+        let requests: Vec<Request> = wire::decode(&mut &frame(&mut stream).await?[..], 1 << 20).unwrap().unwrap();
+        let respond = |Request { id, op, .. }| {
+            let answer = match op {
+                Op::Cards => Answer::Cards(cards.to_vec()),
+                Op::Routes => Answer::Routes(Vec::new()),
+                _ => {
+                    asked.lock().unwrap().insert(id);
+                    Answer::Status(Box::new(status(&cards[node])))
+                }
+            };
+            Response { id, answer }
+        };
+        let mut bytes = Vec::new();
+        wire::encode(&Vec::from_iter(requests.into_iter().map(respond)), &mut bytes);
+        stream.write_all(&bytes).await.ok()?;
+    }
+}
+
+async fn frame(stream: &mut TcpStream) -> Option<Vec<u8>> {
+    let length = stream.read_u32_le().await.ok()?;
+    let mut frame = length.to_le_bytes().to_vec();
+    frame.resize(4 + length as usize, 0);
+    stream.read_exact(&mut frame[4..]).await.ok().map(|_| frame)
+}
+
+fn status(card: &Card) -> NodeStatus {
+    NodeStatus {
+        name: card.name.clone(),
+        addr: card.addr.clone(),
+        machine: card.machine.clone(),
+        disk: DiskId(1),
+        charter: Some(Charter { cluster: ClusterId(1), replicas: 3, max_depth: 14 }),
+        policy: Default::default(),
+        condition: Default::default(),
+        busy: 0.0,
+        archive_trouble: None,
+        archive_budget: 1,
+        nodes: Vec::new(),
+        replicas: Vec::new(),
+        tally: Tally::default(),
+    }
+}
+
+#[tokio::test]
+async fn a_crowd_of_impatient_viewers_costs_a_hundred_calls_a_second_and_an_empty_room_none() {
+    let ((client, asked), monitor, began) = (cluster().await, Monitor::default(), Instant::now());
+    let mut viewers = JoinSet::new();
+    for _ in 0..50 {
+        let (client, monitor) = (client.clone(), monitor.clone());
+        viewers.spawn(async move {
+            while began.elapsed() < Duration::from_secs(3) {
+                _ = timeout(Duration::from_millis(1), monitor.status(&client)).await;
+                sleep(Duration::from_millis(20)).await;
+            }
+        });
+    }
+    viewers.join_all().await;
+    let status = monitor.status(&client).await.unwrap();
+    let calls = asked.lock().unwrap().len();
+    assert!(calls > NODES && calls <= NODES + 100 * began.elapsed().as_secs() as usize, "{calls}");
+    sleep(Duration::from_millis(2_500)).await;
+    assert_eq!(asked.lock().unwrap().len(), calls);
+
+    assert!(status.nodes.len() == NODES && status.nodes.iter().all(|node| node.state == NodeState::Idle));
+    let said: Vec<_> = status.findings.iter().map(|finding| &finding.summary[..]).collect();
+    let idle = "Nothing is kept on n0, n1, n2, n3, n4 and 195 more.";
+    assert_eq!(said, ["No majority, and so no payments, for shard *.", idle]);
+}
