@@ -191,7 +191,7 @@
 ## A leader with a hung disk could not hand over
 
 - **Symptom:** none seen. It would have kept its shard stalled until the disk came back.
-- **Found:** by review. No test hangs a disk.
+- **Found:** by review. No test hung a disk then.
 - **Cause:** the message that tells the successor to campaign waited for the leader's own sync.
 - **Fix:** it goes at once, like an append.
 
@@ -211,3 +211,45 @@
 - **Cause:** a cursor names an archive file, and a node cannot tell a file that never was from one that is lost.
 - **Fix:** cursors carry check digits, so a wrong one gets a 400 at once. They are no secret: a caller who may read, and
   forges them, can still raise that false alarm.
+
+## A write whose sync had failed was taken for synced
+
+- **Symptom:** a node that had stopped on a failed sync, and was started again, acknowledged entries that its disk did not
+  hold. After the next power cut its log had a hole. Had that happened to a majority, as on a shared volume that fills up,
+  **committed transfers would have been lost**.
+- **Found:** by review. With the fake disk made to behave as Linux does, the recovery test and about one seed in seventy failed.
+- **Cause:** Linux marks the pages of a failed sync clean. The next run read them from the cache, and its own sync wrote nothing.
+- **Fix:** a restart writes again every record that no later one says was synced.
+
+## A hung disk was noticed only by a leader that was serving
+
+- **Symptom:** a node whose disk hung just after it won an election led for ever, and served nothing. A follower or a learner
+  with a hung disk was never replaced, and a learner blocked its group's repair.
+- **Found:** by review, and shown by `scripts/disks/hung-*`.
+- **Cause:** heartbeats wait for no disk, and the one check was in the part of a leader that exists only after its first commit.
+- **Fix:** `node::stall` watches the node's disk. Its leaders hand over after 300 ms, and then its replicas fall silent.
+
+## A lost snapshot was waited for, for five seconds
+
+- **Symptom:** a shard with two good replicas of three stalled for 3 to 4 s.
+- **Found:** by seeds 29309 and 31322, once disks could hang.
+- **Cause:** a receiver that restarted, or lost sight of its leader, dropped the copy and said nothing.
+- **Fix:** it says so, and the leader starts another. Losing sight of the leader no longer drops a copy of the same term.
+
+## Two voters on one machine
+
+- **Symptom:** a group of five stayed on four machines for ever.
+- **Found:** by the calm, in seed 25160.
+- **Cause:** while the first group grew, a voter was taken for lost and its machine was given to a newcomer, who replaced nobody.
+- **Fix:** a group that is short of voters keeps clear of the machines of its lost ones too.
+
+## Requests for a split were not counted against the bound
+
+- **Symptom:** none seen. While a split waited for its receiver, any number of requests for it could pile up.
+- **Found:** by going through every queue.
+- **Fix:** they count as open requests.
+
+## A roster that Raft cannot hold panicked at start-up
+
+- **Found:** by fuzzing, once `resealed-files` started nodes again.
+- **Fix:** a roster with no voter, a repeated id or an id of 0 is damage.

@@ -31,7 +31,13 @@ It drained its backlog and answered everything. The rest was cost, not control: 
 
 `overload.toml` offers one shard 300,000 transfers a second for 8 s. It served about 180,000 a second, no leader was deposed,
 and 6 s after the load fell the callers' backlog had gone and the p99 was under 20 ms. The three nodes peaked at 4.4 GiB,
-which includes the history of what they served; whether memory is flat under a long overload is not measured.
+which includes the history of what they served; so that figure cannot say whether the queues are flat.
+
+`pennyrail/tests/processes/overload.rs` can. Three real nodes are each sent up to 100,000 requests a second for 20 s by callers
+that never back off, on disks that take 150 ms for a sync and hang for 2 s in every 5. The transfers are repeats, so the history
+does not grow. In three runs on a crowded machine the nodes' peak memory went from 470 to 470, 504 to 519 and 452 to 465 MiB,
+with 0, 1 and 0 elections, and service was normal 0.3 s after the load fell. With the bound on requests a hundred times
+larger, memory went from 1,020 to 3,436 MiB and the test failed.
 
 `surge.toml` takes one shard from 4,000 to 150,000 a second in 10 s, under the default policy. **Its first run failed**: the
 split took 50 s, and nothing merged afterwards. Three things were wrong.

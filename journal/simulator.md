@@ -24,7 +24,7 @@ A fifth of that once went on asking each process which of its threads was due, w
 - The sixth has one fault at a time on a good network, and owes the time promises for **every call**: 1 s for a failover,
   2 s in a moving range, 5 s after a power cut.
 - A group is the most advanced state that any replica has applied. After every turn: one owner a key, rising epochs,
-  equal digests at equal indexes, one leader a term, no replica back from its tombstone, no sound disk set aside, and no
+  equal digests at equal indexes, one leader a term, which wins it once, no replica back from its tombstone, no sound disk set aside, and no
   copy that fails its digest unless a fault garbled it. That last check exists because a repack hides a wrong copy.
 
 ## What it holds back from
@@ -36,8 +36,9 @@ A fifth of that once went on asking each process which of its threads was due, w
   replica that shared its node with a harmed one: 6 of 95,000 seeds stuck so (2676 was the first). Making `trust` skip a
   replica whose replacement is on the same node stuck 22 of 5,000, because the older replica is usually the one that is
   needed. So `trust` now takes a prefix, and no seed is excused.
-- **The calm** allows 30 s, and starts that afresh for each merge that cold shards begin by themselves, up to 120 s in
-  all; a call or a handoff that was open when it began still has 30. With parcels of two records, three merges in a row outlasted a flat 30 s while making steady progress (seed 4230).
+- **The calm** allows each piece of work 30 s. Work that appears after cold shards have begun a merge by themselves is timed
+  from that merge, up to 120 s in all. With parcels of two records, three merges in a row outlasted a flat 30 s while making
+  steady progress (seed 4230).
 
 The last two were added after seeds had failed: see [test-changes.md](test-changes.md).
 
@@ -56,7 +57,7 @@ on the old leader.
 
 ## Where seeds are too shallow
 
-All 49 planted bugs are caught, 43 by seeds (37 within the first hundred, the last at seed 2,865) and one by the
+All of the first 49 planted bugs were caught, 43 by seeds (37 within the first hundred, the last at seed 2,865) and one by the
 ledger's own randomized test. The other five break the finer rules for unvouched votes. Four were tried on 6,000 seeds,
 a seventh of them aimed at elections, and survived: each takes half a dozen faults at just the right messages, and a run
 spends its steps on heartbeats and payments.
@@ -74,8 +75,9 @@ is a message, a timeout or a crash. A run costs a quarter of a millisecond.
 | give an unvouched candidate no term twice | not in 3,000,000 |
 | none | not in 3,000,000 |
 
-The last two rules rest on argument, and on unit tests that play their one interleaving by hand. There may be other
-faults that deep, and the search has a fixed roster: vouching together with changes of members is tested by seeds alone.
+The last two rules now have a script each, which stops the world at the very ballot: `election-that-straddles-a-rollback` and
+`term-won-twice`. The search also runs with a fourth replica that keeps changing places with a voter; 200,000 such runs found
+nothing. But it also missed, in a million runs, a [planted bug](vouching.md) that a script catches. There may be other faults that deep.
 
 The scripts were tried on 15 planted bugs as well (`plant --tests "-p sim --test scripts"`). They caught all 15, but three
 scripts passed with the very bug that they describe, and were sharpened until they did not.

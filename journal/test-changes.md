@@ -27,6 +27,17 @@ wrong, since it waited for ever on a stream from a machine that had lost power, 
 more notes and no rule, limit, load or seed changed. The next run stated a wider clock error, 11 ms, but the last passed at the
 first one's 4.
 
+**The two that remained looser have been tightened**, and these changes have not yet had a check of their own:
+
+- `58385ef`: `resealed-files` is as it first was. The ledger was changed instead, to stop with a message on a false history.
+- `61e478e`: each piece of work in the calm has its own 30 s. They run from the calm's start, or from the last merge that
+  began *before that work appeared*. So nothing that a fault left behind gets longer than it did at first.
+- `6d485d5`: the operator heeds only a group's newest roster. `287d32d`: a drill counts a swap's majorities as Raft does, so two
+  voters of four can be enough. `61e478e` and `ca36ae8` also add that no term is won twice. All three only excuse less.
+- `ca36ae8` added hung and slow disks to the seeds that owe the time promises. Its first draft failed seeds 429 and 691,
+  because the next fault came while a slow sync of the last was still running, which is two faults at once. Those seeds now wait
+  for that sync to end. The limits are unchanged. New kinds of fault also give every seed another course.
+
 What follows is the first check as it was written.
 
 ## A seed that is beyond trust

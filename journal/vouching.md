@@ -36,5 +36,20 @@ names the boot that it was meant for, and the same comparison covers a late one.
   a leader could call an election instead, which would be unanimous. Not built: it would cost the shard a pause, where
   the copy costs only bandwidth.
 - After a power cut, a group with a voter that never returns waits for `pennyrail trust`.
-- So does the first group, if a voter reboots before the group has grown to full strength. Nothing has been served by
-  then, but the founder cannot tell its disk from a copy that was made then and restored a year later.
+- So does the first group, if a voter reboots before the group has grown to full strength. Nothing has been served by then.
+
+## Two waits that we tried to remove, and kept
+
+**A power cut in the middle of a swap.** If every node returns, the group elects by itself at each step
+(`scripts/disks/power-cut-in-a-swap`). It waits only if a voter never does, and for about 10 ms that includes the one who
+is leaving. It is tempting to ask only the three who stay. **That loses money** (`leaving-voter-is-needed`): the `raft`
+crate changes its quorum when it *applies* the swap, so the old leader and the leaver can commit a payment that lies after
+the swap in the log. Roll the leader back, and only the leaver has it. A million random interleavings did not find this;
+it was found on paper, and the script then showed it. Holding payments back during each swap might close it, but a dead
+voter has been waited for throughout the 10 seconds before, so nothing would be gained.
+
+The simulated operator now trusts a group only if its *newest* roster has lost a voter for good, so any other wait fails a seed.
+
+**A reboot while the first group grows.** The founder sees a roster of one, and two empty nodes that ask to join. It sees
+just the same if its disk is a copy from that day, restored a year later beside two new machines, with the real cluster
+out of reach. Going on would found a second ledger under the same name. No rule can tell these apart, so the operator must.
