@@ -1,4 +1,7 @@
 //! What a node carries, and what it has room for.
+//!
+//! Its **heat** is the share of time that it works, counted up to twice over if it keeps payments waiting. The waits
+//! stand for what its threads cannot see: on a small machine, the kernel's part in the network takes most of the CPU.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -8,8 +11,18 @@ use crate::{Config, Node, context::Context, replica::Replica};
 
 /// Reports of how busy the node is, about two a second, that make a steady figure: at least, and at most.
 const STEADY_REPORTS: [usize; 2] = [3, 8];
-/// A node that steadily works this share of its time has not been helped by splits and handovers.
-const STRAINED_BUSY: f32 = 0.8;
+/// A node that stays this hot has not been helped by splits and handovers.
+const STRAINED_HEAT: f32 = 0.8;
+/// A payment is slow if the node alone takes half of the 25 ms that a caller should wait at most.
+const SLOW: Duration = Duration::from_millis(12);
+/// With this share of payments slow, the work counts twice.
+const SLOW_SHARE: f32 = 0.2;
+
+/// The heat of one node with the work of two. Much of a light load's cost is shared, so it is less than the sum; and
+/// the sum is at most 1.42 times this, which every limit allows for.
+pub(crate) fn together(heat: f32, other: f32) -> f32 {
+    (heat * heat + other * other).sqrt()
+}
 
 /// An account takes 64 bytes. As much again is left for its history, and for a copy on its way in.
 pub(crate) fn accounts_that_fit(config: &Config) -> u64 {
@@ -20,9 +33,13 @@ pub(crate) fn accounts_that_fit(config: &Config) -> u64 {
 pub(crate) struct Load {
     /// The share of its time that it works.
     pub busy: f32,
-    /// The same in each report since its last copy. A copy takes what time there is, and so hides the load.
+    pub heat: f32,
+    /// Its heat in each report since its last copy. A copy takes what time there is, and so hides the load.
     calm: VecDeque<f32>,
-    has_copied: bool,
+    is_disturbed: bool,
+    /// Payments since the last report, and those of them that were slow.
+    payments: u32,
+    slow_payments: u32,
     /// Transfers and reads a second on all the shards that it leads, and on the hottest.
     pub ops: u32,
     pub hottest_ops: u32,
@@ -30,6 +47,7 @@ pub(crate) struct Load {
     pub led: u32,
     /// The handoffs and snapshots that it takes part in.
     pub copies: u32,
+    replicas: usize,
     accounts: u64,
     /// It hands over one leadership at a time, and sees the effect before the next.
     pub next_handover: Duration,
@@ -38,32 +56,44 @@ pub(crate) struct Load {
 }
 
 impl Load {
+    pub fn paid(&mut self, wait: Duration) {
+        self.payments = self.payments.saturating_add(1);
+        self.slow_payments = self.slow_payments.saturating_add(u32::from(wait > SLOW));
+    }
+
     pub fn report(&mut self, busy: f32) {
-        self.busy = busy;
-        if std::mem::take(&mut self.has_copied) {
+        let slow = std::mem::take(&mut self.slow_payments) as f32 / std::mem::take(&mut self.payments).max(1) as f32;
+        (self.busy, self.heat) = (busy, (busy * (1.0 + (slow / SLOW_SHARE).min(1.0))).min(1.0));
+        if std::mem::take(&mut self.is_disturbed) {
             return self.calm.clear();
         }
-        self.calm.push_front(busy);
+        self.calm.push_front(self.heat);
         self.calm.truncate(STEADY_REPORTS[1]);
     }
 
-    pub fn recount<'a>(&mut self, replicas: impl Iterator<Item = &'a Replica> + Clone) {
+    pub fn recount<'a>(&mut self, replicas: impl ExactSizeIterator<Item = &'a Replica> + Clone) {
         let leaders = replicas.clone().filter_map(|replica| replica.leader.as_ref());
         self.ops = leaders.clone().map(|leader| leader.ops()).sum();
         self.hottest_ops = leaders.clone().map(|leader| leader.ops()).max().unwrap_or(0);
         self.led = leaders.map(|leader| leader.weight()).sum();
         self.accounts = replicas.clone().map(|replica| replica.group.shard.accounts()).sum();
-        self.copies = replicas.filter(|replica| is_copying(replica)).count() as u32;
-        self.has_copied |= self.copies > 0;
+        self.copies = replicas.clone().filter(|replica| is_copying(replica)).count() as u32;
+        self.is_disturbed |= self.copies > 0 || self.replicas != replicas.len();
+        self.replicas = replicas.len();
+    }
+
+    /// Whether `heat` is that of the load alone.
+    pub fn is_calm(&self) -> bool {
+        !self.calm.is_empty()
     }
 
     /// None for a moment after a copy.
-    pub fn steady_busy(&self) -> Option<f32> {
+    pub fn steady_heat(&self) -> Option<f32> {
         (self.calm.len() >= STEADY_REPORTS[0]).then(|| self.calm.iter().sum::<f32>() / self.calm.len() as f32)
     }
 
     fn is_overworked(&self) -> bool {
-        self.calm.len() == STEADY_REPORTS[1] && self.steady_busy().is_some_and(|busy| busy > STRAINED_BUSY)
+        self.calm.len() == STEADY_REPORTS[1] && self.steady_heat().is_some_and(|heat| heat > STRAINED_HEAT)
     }
 }
 
@@ -95,8 +125,8 @@ impl Node {
             disk: identity.disk,
             boot: identity.boot,
             condition: self.cx.condition(),
-            busy: load.busy,
-            steady_busy: load.steady_busy(),
+            heat: load.heat,
+            steady_heat: load.steady_heat(),
             replicas: self.replicas.len() as u32,
             copies: load.copies,
             led: load.led,

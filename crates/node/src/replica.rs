@@ -202,7 +202,8 @@ impl Replica {
             leader.advance(&mut self.group, cx);
             self.follow_log(cx);
         }
-        self.sending.iter_mut().for_each(|sending| sending.advance(&mut self.group, cx));
+        let is_move = self.leader.as_ref().is_some_and(Leader::is_moving);
+        self.sending.iter_mut().for_each(|sending| sending.advance(is_move, &mut self.group, cx));
         if self.group.shard.sweep() || self.group.consensus.has_work() {
             cx.wake_by(cx.now);
         }

@@ -33,6 +33,8 @@ pub enum Path {
 
     MemberReplaced,
     Drained,
+    Gathered,
+    Relieved,
     LeaderMovedItself,
     Stopped,
     SnapshotRestored,

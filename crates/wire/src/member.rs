@@ -115,6 +115,10 @@ impl Roster {
         is_majority_without(self.leaving) && is_majority_without(joining)
     }
 
+    pub fn is_changing(&self) -> bool {
+        self.leaving.is_some() || !self.learners.is_empty()
+    }
+
     pub fn member(&self, replica: ReplicaId) -> Option<&Member> {
         self.members().find(|member| member.replica == replica)
     }

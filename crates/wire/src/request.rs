@@ -167,7 +167,7 @@ pub enum Answer {
     Load {
         marker: Marker,
         peak_ops: u32,
-        peak_busy: f32,
+        heat: f32,
         accounts: u64,
         cold: bool,
     },
@@ -230,9 +230,9 @@ pub struct Room {
     pub disk: DiskId,
     pub boot: Boot,
     pub condition: Condition,
-    /// The share of its time that it works: just now, and over the last few seconds if no copy disturbed them.
-    pub busy: f32,
-    pub steady_busy: Option<f32>,
+    /// How near it is to its limit of 1: just now, and over the last few seconds if no copy disturbed them.
+    pub heat: f32,
+    pub steady_heat: Option<f32>,
     pub replicas: u32,
     /// The handoffs and snapshots that it takes part in.
     pub copies: u32,

@@ -1,5 +1,6 @@
 //! The report of a run. `docs/drills.md` defines each field. Times are seconds from the start of the load.
 
+mod occupancy;
 mod summary;
 mod waits;
 
@@ -61,6 +62,9 @@ pub struct Report {
     pub merges: usize,
     pub shards_peak: usize,
     pub shards_end: usize,
+    pub node_seconds: usize,
+    pub nodes_peak: usize,
+    pub nodes_end: usize,
     pub server_cpu_s: Option<f64>,
     pub server_peak_rss_mb: Option<f64>,
     pub generator_lag_ms: Percentiles,
@@ -125,6 +129,7 @@ pub struct Point {
     pub p50_ms: f64,
     pub p99_ms: f64,
     pub shards: usize,
+    pub nodes: usize,
 }
 
 impl Report {
@@ -155,10 +160,19 @@ impl Report {
             Moved::new(progress, moving.gap().as_secs_f64() * 1e3, moving.commit.in_ms())
         };
         let handoffs = picture.handoffs.iter().zip(&mut tally.moves).map(moved).collect();
+        let nodes = occupancy::nodes_in_use(&watched.log, tally.seconds.len());
         let point = |(second, waits::Second { offered, committed, commit }): (usize, &waits::Second)| {
             let (Percentiles { p50, p99, .. }, shards) =
                 (commit.in_ms(), shards(Time((second as u64 + 1) * 1_000_000)));
-            Point { second, offered: *offered, committed: *committed, p50_ms: p50, p99_ms: p99, shards }
+            Point {
+                second,
+                offered: *offered,
+                committed: *committed,
+                p50_ms: p50,
+                p99_ms: p99,
+                shards,
+                nodes: nodes[second],
+            }
         };
         Report {
             name: scenario.name.clone(),
@@ -194,6 +208,9 @@ impl Report {
                 .map(shards)
                 .fold(watched.markers.len(), Ord::max),
             shards_end: picture.shards.len(),
+            node_seconds: nodes.iter().sum(),
+            nodes_peak: nodes.iter().copied().max().unwrap_or(0),
+            nodes_end: nodes.last().copied().unwrap_or(0),
             server_cpu_s: watched.usage.as_ref().map(|usage| usage.cpu_ms as f64 / 1e3),
             server_peak_rss_mb: watched.usage.as_ref().map(|usage| (usage.peak_rss_bytes >> 20) as f64),
             generator_lag_ms: tally.lag.in_ms(),

@@ -59,6 +59,8 @@ impl Report {
         writeln!(f, "{:.0} missed taps a million", self.missed_taps_per_million)?;
         write!(f, "Shards     {} splits, {} merges; ", self.splits, self.merges)?;
         writeln!(f, "{} at the peak, {} at the end", self.shards_peak, self.shards_end)?;
+        write!(f, "In use     {} node-seconds; ", self.node_seconds)?;
+        writeln!(f, "{} nodes at the peak, {} at the end", self.nodes_peak, self.nodes_end)?;
         writeln!(f, "Audits     {} answered, {} not", self.audits, self.audits_unanswered)?;
         if let Some((cpu, rss)) = self.server_cpu_s.zip(self.server_peak_rss_mb) {
             writeln!(f, "Nodes      {cpu:.1} s of CPU, {rss} MiB at the peak")?;

@@ -4,9 +4,15 @@ use std::{collections::VecDeque, time::Duration};
 
 use ledger::{Epoch, Key, Prefix};
 
+use super::balance::weight;
 use crate::{context::Context, replica::Group};
 
 const PERIOD: Duration = Duration::from_millis(500);
+/// A trend is taken over this many samples, and followed for about as long as a large shard takes to split.
+const TREND_SAMPLES: usize = 6;
+const FORESIGHT: Duration = Duration::from_secs(10);
+/// Less growth than this over those samples may be chance.
+const LEAST_GROWTH: f32 = 1.1;
 const KEYS_KEPT: usize = 256;
 
 #[derive(Clone, Copy)]
@@ -14,10 +20,11 @@ pub(super) struct Sample {
     end: Duration,
     /// Transfers and reads a second.
     pub ops: u32,
-    /// The share of the node's time that this shard accounts for.
-    pub busy: f32,
-    /// The share of its time that the whole node worked.
-    pub node_busy: f32,
+    /// The part of the node's heat that this shard accounts for.
+    heat: f32,
+    pub node_heat: f32,
+    /// Whether the node was in no copy.
+    pub is_calm: bool,
 }
 
 pub(super) struct Meter {
@@ -68,10 +75,11 @@ impl Meter {
         self.samples.push_back(Sample {
             end: cx.now,
             ops: self.ops,
-            busy: cx.load.busy * share,
-            node_busy: cx.load.busy,
+            heat: cx.load.heat * share,
+            node_heat: cx.load.heat,
+            is_calm: cx.load.is_calm(),
         });
-        let kept = cx.hints.policy().merge_after.max(4 * PERIOD);
+        let kept = cx.hints.policy().merge_after.max(PERIOD * (TREND_SAMPLES as u32 + 3));
         while self.samples.pop_front_if(|sample| cx.now - sample.end > kept).is_some() {}
         true
     }
@@ -90,10 +98,33 @@ impl Meter {
         !self.samples.is_empty() && now - self.since >= span
     }
 
-    /// The most ops, and the most time, of any sample in the last `span`.
-    pub fn peak(&self, span: Duration, now: Duration) -> (u32, f32) {
-        let samples = self.samples.iter().filter(|sample| now - sample.end <= span.max(PERIOD));
-        samples.fold((0, 0.0), |(ops, busy), sample| (ops.max(sample.ops), sample.busy.max(busy)))
+    pub fn peak_ops(&self, span: Duration, now: Duration) -> u32 {
+        self.samples_in(span, now).map(|sample| sample.ops).max().unwrap_or(0)
+    }
+
+    /// The heat that it gave its node in the last `span`, had all of that been like its peak. The mean is what is
+    /// scaled, as a single sample may be of a checkpoint or a pause.
+    pub fn peak_heat(&self, span: Duration, now: Duration) -> f32 {
+        let samples = self.samples_in(span, now);
+        let (heat, load) = samples.fold((0.0, 0.0), |(heat, load), it| (heat + it.heat, load + weight(it.ops) as f32));
+        heat * weight(self.peak_ops(span, now)) as f32 / load.max(1.0)
+    }
+
+    /// The rate that it is heading for, if it is growing. Of each pair of samples, the one that shows less growth counts.
+    pub fn forecast(&self) -> u32 {
+        let pair =
+            |age: usize| Some([self.samples.iter().nth_back(age)?.ops, self.samples.iter().nth_back(age + 1)?.ops]);
+        let (Some([a, b]), Some([c, d])) = (pair(0), pair(TREND_SAMPLES)) else { return self.ops };
+        let (present, past) = (a.min(b) as f32, c.max(d) as f32);
+        if present <= past * LEAST_GROWTH {
+            return self.ops;
+        }
+        let spans_ahead = FORESIGHT.div_duration_f32(PERIOD) / (TREND_SAMPLES - 1) as f32;
+        self.ops.saturating_add(((present - past) * spans_ahead) as u32)
+    }
+
+    fn samples_in(&self, span: Duration, now: Duration) -> impl Iterator<Item = &Sample> {
+        self.samples.iter().filter(move |sample| now - sample.end <= span.max(PERIOD))
     }
 
     /// The share of the load that falls outside the hottest prefix of this depth.

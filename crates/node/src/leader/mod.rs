@@ -8,6 +8,7 @@
 mod archivist;
 mod balance;
 mod courier;
+mod gathering;
 mod giver;
 mod meter;
 mod mover;
@@ -265,9 +266,16 @@ impl Leader {
     }
 
     fn review_moves(&mut self, group: &mut Group, cx: &mut Context) {
+        let is_giving = group.shard.giving().is_some();
+        if is_giving {
+            self.scaler.rest();
+        }
+        if self.repair.is_moving() && self.mover.regrets(is_giving, &self.meter, cx) {
+            self.repair.abandon_move();
+        }
         if !self.planner.is_idle(group) || !self.repair.is_idle(group, cx) {
             self.mover.interrupt();
-        } else if let Some(wanted) = self.mover.tick(group, cx) {
+        } else if let Some(wanted) = self.mover.tick(&self.meter, group, cx) {
             self.repair.begin_move(wanted, group, cx);
         }
     }
@@ -296,6 +304,7 @@ impl Leader {
 fn answer(ask: Ask, result: Result<Applied, Refusal>, group: &Group, cx: &mut Context) {
     let answer = match (result, &ask.op) {
         (Ok(Applied::Paid { outcome, replayed }), _) => {
+            cx.load.paid(cx.now - ask.arrival());
             cx.observer.paid(outcome, replayed, cx.now - ask.arrival());
             Answer::Paid { outcome, replayed }
         }

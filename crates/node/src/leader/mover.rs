@@ -1,29 +1,46 @@
-//! Decides when one of a group's sound replicas moves to another node. `repair` carries the move out.
+//! Decides when one of a group's sound replicas moves to another node, and which. `repair` carries the move out.
 //!
-//! A move copies a whole shard, so it waits until the two nodes that do the work are in no other copy.
+//! A replica leaves a node that is drained, or strained, or that the night can do without (`gathering`). A move copies
+//! a whole shard, so it waits until the two nodes that do the work are in no other copy, and all but a drain's give
+//! way to a handoff.
 
 use std::time::Duration;
 
 use rand::Rng;
-use wire::{Duty, Member};
+use wire::{Addr, Condition, Duty, Member, Room, Roster};
 
 use super::{
+    balance::weight,
+    gathering::{self, Gathering},
+    meter::Meter,
     placement::{Need, member},
     repair::Move,
     survey::Survey,
 };
 use crate::{context::Context, replica::Group};
 
-/// The pause after a search, in milliseconds. Leaders hear of a drain at one moment, and must not all act at one.
-const PAUSE_MS: std::ops::Range<u64> = 100..600;
+/// The pause between looks, in milliseconds. Leaders hear of a drain at one moment, and must not all act at one.
+const PAUSE_MS: std::ops::Range<u64> = 100..900;
+/// Only a node this cool relieves one that has too much work.
+const RELIEF_HEAT: f32 = 0.3;
 
 #[derive(Default)]
 pub(super) struct Mover {
     search: Option<Search>,
-    next_search: Duration,
+    next_look: Duration,
+    /// Why the last move began.
+    begun: Option<Cause>,
+}
+
+#[derive(Clone, Copy)]
+enum Cause {
+    Drain,
+    Strain,
+    Night(Gathering),
 }
 
 struct Search {
+    cause: Cause,
     from: Member,
     survey: Survey,
 }
@@ -34,23 +51,36 @@ impl Mover {
     }
 
     /// The group must be at rest.
-    pub fn tick(&mut self, group: &Group, cx: &mut Context) -> Option<Move> {
-        let voters = &group.consensus.roster().voters;
-        let Some(Search { from, survey }) = &self.search else {
-            if cx.now >= self.next_search {
-                self.next_search = cx.now + Duration::from_millis(cx.rng.random_range(PAUSE_MS));
-                let from = voters.iter().find(|voter| cx.duty(&voter.addr) == Duty::Drain && cx.load.copies == 0)?;
-                self.search = Some(Search { from: from.clone(), survey: Survey::of_cluster(group, cx) });
+    pub fn tick(&mut self, meter: &Meter, group: &Group, cx: &mut Context) -> Option<Move> {
+        let Some(Search { cause, from, survey }) = &self.search else {
+            if cx.now >= self.next_look {
+                self.next_look = cx.now + Duration::from_millis(cx.rng.random_range(PAUSE_MS));
+                self.search = look(meter, group, cx);
             }
             return None;
         };
-        let avoid = voters.iter().filter(|voter| *voter != from).map(|voter| voter.machine.clone()).collect();
+        let staying = group.consensus.roster().voters.iter().filter(|voter| *voter != from);
+        let avoid = staying.map(|voter| voter.machine.clone()).collect();
         let need = Need { replicas: 1, accounts: group.shard.accounts(), avoid };
-        let chosen = survey.conclude(cx, |rooms| need.emptiest(rooms))?;
-        let from = self.search.take()?.from;
+        let chosen = survey.conclude(cx, |rooms| {
+            let (source, others): (Vec<Room>, Vec<Room>) = rooms.iter().cloned().partition(|it| it.addr == from.addr);
+            match cause {
+                Cause::Drain => need.emptiest(&others).ok().and_then(|mut chosen| chosen.pop()),
+                Cause::Strain => source.first().and_then(|source| relief(source, &need, others)),
+                Cause::Night(night) => source.first().and_then(|source| night.target(source, &need, &others)),
+            }
+            .ok_or(())
+        })?;
+
+        let Search { cause, from, .. } = self.search.take()?;
         let room =
-            chosen.ok()?.pop().filter(|room| room.copies == 0 && cx.load.copies == 0 && room.addr != from.addr)?;
-        let reason = format!("{} is being drained", from.name);
+            chosen.ok().filter(|room| room.copies == 0 && cx.load.copies == 0 && !awaits_learner(&room.addr, cx))?;
+        let reason = match cause {
+            Cause::Drain => format!("{} is being drained", from.name),
+            Cause::Strain => format!("{} has too much to carry", from.name),
+            Cause::Night(_) => format!("the load is low, and {} can be done without", from.name),
+        };
+        self.begun = Some(cause);
         Some(Move { from: from.replica, to: member(room, cx), reason })
     }
 
@@ -58,4 +88,61 @@ impl Mover {
     pub fn interrupt(&mut self) {
         self.search = None;
     }
+
+    /// Whether the move that it began should be given up.
+    pub fn regrets(&self, is_giving: bool, meter: &Meter, cx: &Context) -> bool {
+        match self.begun {
+            None | Some(Cause::Drain) => false,
+            Some(_) if is_giving || !cx.hints.policy().autoscale => true,
+            Some(Cause::Strain) => false,
+            Some(Cause::Night(night)) => meter.has_lately(|sample| night.is_outgrown_by(weight(sample.ops))),
+        }
+    }
+}
+
+fn look(meter: &Meter, group: &Group, cx: &mut Context) -> Option<Search> {
+    let voters = &group.consensus.roster().voters;
+    let drained = voters.iter().find(|voter| cx.duty(&voter.addr) == Duty::Drain);
+    let (cause, from, survey) = match drained {
+        _ if cx.load.copies > 0 => return None,
+        Some(drained) => (Cause::Drain, drained, Survey::of_cluster(group, cx)),
+        None if !cx.hints.policy().autoscale => return None,
+        None => match voters.iter().find(|voter| needs_relief(voter, cx)) {
+            Some(strained) => (Cause::Strain, strained, Survey::of_cluster(group, cx)),
+            None => {
+                let (night, from, candidates) = gathering::look(meter, group, cx)?;
+                (Cause::Night(night), from, Survey::of(candidates, group, cx))
+            }
+        },
+    };
+    Some(Search { cause, from: from.clone(), survey })
+}
+
+/// One replica leaves a strained node at a time, since that may be enough.
+fn needs_relief(voter: &Member, cx: &Context) -> bool {
+    let condition =
+        if voter.addr == cx.config.addr { Some(cx.condition()) } else { cx.neighbours.condition(&voter.addr) };
+    let mut changing = changing_rosters(cx).flat_map(Roster::members);
+    condition == Some(Condition::Strained) && !changing.any(|member| member.addr == voter.addr)
+}
+
+/// Another leader may have chosen the node since it answered the survey.
+fn awaits_learner(node: &Addr, cx: &Context) -> bool {
+    changing_rosters(cx).flat_map(|roster| &roster.learners).any(|learner| learner.addr == *node)
+}
+
+fn changing_rosters(cx: &Context) -> impl Iterator<Item = &Roster> {
+    cx.hints.routes().spans().map(|(_, route)| &route.roster).filter(|roster| roster.is_changing())
+}
+
+/// A node's only replica stays: it would strain the next node as much.
+fn relief(source: &Room, need: &Need, mut others: Vec<Room>) -> Option<Room> {
+    let is_full = source.accounts > source.accounts_that_fit;
+    others.retain(|room| {
+        room.condition == Condition::Fit
+            && room.accounts + need.accounts <= room.accounts_that_fit
+            && (is_full
+                || room.steady_heat.is_some_and(|heat| heat < RELIEF_HEAT) && room.replicas + 1 < source.replicas)
+    });
+    need.emptiest(&others).ok()?.pop().filter(|_| source.condition == Condition::Strained)
 }

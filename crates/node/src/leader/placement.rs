@@ -29,7 +29,7 @@ impl Need {
             // Leading costs several times what following does, so a new group's leader is chosen by that alone.
             let will_lead = chosen.is_empty() && self.avoid.is_empty();
             let cost = |room: &&Room| {
-                let work = if will_lead { room.led } else { room.replicas + (room.busy * 5.0) as u32 };
+                let work = if will_lead { room.led } else { room.replicas + (room.heat * 5.0) as u32 };
                 let spare = room.accounts_that_fit.saturating_sub(room.accounts);
                 (spare < self.accounts, room.copies, work, room.replicas, Reverse(spare))
             };

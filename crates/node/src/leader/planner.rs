@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use ledger::{GroupId, Handoff, Marker, Receiver, Refusal, Step};
 use rand::Rng;
-use wire::{Answer, Op, Roster};
+use wire::{Answer, Op, Room, Roster};
 
 use super::{
     placement::{Need, member},
@@ -12,11 +12,41 @@ use super::{
 };
 use crate::{context::Context, dispatch::Ask, log::encode, replica::Group};
 
+#[derive(Clone, Copy)]
 pub(super) enum Wish {
-    /// The new group's leader must go to a node that is no busier than this.
-    Split { max_busy: f32 },
+    Split,
     /// Into the sibling with this marker.
     Merge(Marker),
+}
+
+/// A wish is dropped if the nodes turn out to have more than this.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Tolerance {
+    /// On the node that is to lead a new group.
+    pub heat: f32,
+    /// On any node of either group.
+    pub copies: u32,
+}
+
+impl Tolerance {
+    pub const ANY: Tolerance = Tolerance { heat: f32::INFINITY, copies: u32::MAX };
+
+    fn check<'a>(
+        self,
+        wish: Wish,
+        mut givers: impl Iterator<Item = &'a Room>,
+        receivers: Vec<Room>,
+        accounts: u64,
+    ) -> Result<Vec<Room>, String> {
+        let is_busy = |room: &Room| room.copies > self.copies;
+        let is_full = |room: &Room| room.accounts + accounts > room.accounts_that_fit;
+        match wish {
+            _ if givers.any(is_busy) || receivers.iter().any(is_busy) => Err("its nodes are in other copies".into()),
+            Wish::Split if receivers[0].heat > self.heat => Err("no node has room to lead another shard".into()),
+            Wish::Merge(_) if receivers.iter().any(is_full) => Err("the sibling's nodes are short of memory".into()),
+            _ => Ok(receivers),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -33,7 +63,7 @@ struct Plan {
 }
 
 enum State {
-    Placing { survey: Survey, max_busy: f32 },
+    Placing { wish: Wish, tolerance: Tolerance, survey: Survey },
     Decided { receiver: Receiver, address: Bytes },
     Proposed(Handoff),
 }
@@ -41,7 +71,7 @@ enum State {
 impl Plan {
     fn is_split(&self) -> bool {
         match self.state {
-            State::Placing { .. } => true,
+            State::Placing { wish, .. } => matches!(wish, Wish::Split),
             State::Decided { receiver, .. } | State::Proposed(Handoff { receiver, .. }) => {
                 matches!(receiver, Receiver::New(_))
             }
@@ -94,14 +124,14 @@ impl Planner {
             }
             _ if !self.is_idle(group) => Err(Refusal::Busy.to_string()),
             Op::Split(_) if prefix.depth() >= cx.charter().max_depth => Err(Refusal::TooDeep.to_string()),
-            Op::Split(_) => Ok(Wish::Split { max_busy: f32::INFINITY }),
+            Op::Split(_) => Ok(Wish::Split),
             _ => sibling
                 .map(|route| Wish::Merge(route.marker))
                 .ok_or(format!("the sibling of \"{prefix}\" is split; merge its parts first")),
         };
         match wish {
             Ok(wish) => {
-                self.plan(wish, "an operator asked".into(), group, cx);
+                self.plan(wish, Tolerance::ANY, "an operator asked".into(), group, cx);
                 self.operators.push(ask);
             }
             Err(reason) => cx.outbox.answer(ask.caller, Answer::Conflict(reason)),
@@ -109,11 +139,18 @@ impl Planner {
     }
 
     /// The planner must be idle.
-    pub fn plan(&mut self, wish: Wish, reason: String, group: &Group, cx: &mut Context) {
+    pub fn plan(&mut self, wish: Wish, tolerance: Tolerance, reason: String, group: &Group, cx: &mut Context) {
         let Some(giver) = group.shard.marker() else { return };
         let state = match wish {
-            Wish::Merge(sibling) => State::Decided { receiver: Receiver::Sibling(sibling), address: Bytes::new() },
-            Wish::Split { max_busy } => State::Placing { survey: Survey::of_cluster(group, cx), max_busy },
+            Wish::Split => State::Placing { wish, tolerance, survey: Survey::of_cluster(group, cx) },
+            Wish::Merge(sibling) if tolerance == Tolerance::ANY => {
+                State::Decided { receiver: Receiver::Sibling(sibling), address: Bytes::new() }
+            }
+            Wish::Merge(sibling) => {
+                let route = cx.hints.routes().get(sibling.prefix.first());
+                let nodes = route.iter().flat_map(|route| &route.roster.voters).map(|voter| voter.addr.clone());
+                State::Placing { wish, tolerance, survey: Survey::of(nodes.collect(), group, cx) }
+            }
         };
         self.plan = Some(Plan { giver, reason, state });
     }
@@ -131,16 +168,21 @@ impl Planner {
         let need =
             Need { replicas: cx.charter().replicas.into(), accounts: group.shard.accounts() / 2, avoid: Vec::new() };
         let outcome = match &mut plan.state {
-            State::Placing { survey, max_busy } => match survey.conclude(cx, |rooms| need.emptiest(rooms))? {
-                Ok(chosen) if chosen[0].busy > *max_busy => Err("no node has room to lead another shard".into()),
-                Ok(chosen) => {
-                    let address = encode(&Roster::of(chosen.into_iter().map(|room| member(room, cx)).collect())).into();
-                    plan.state = State::Decided { receiver: Receiver::New(GroupId(cx.rng.random())), address };
-                    cx.wake_by(cx.now);
-                    return None;
+            &mut State::Placing { wish, tolerance, ref survey } => {
+                let receivers = survey.conclude(cx, |rooms| match wish {
+                    Wish::Split => need.emptiest(rooms),
+                    Wish::Merge(_) => Ok(rooms.iter().filter(|room| !is_member(room, group)).cloned().collect()),
+                })?;
+                let givers = survey.rooms().iter().filter(|room| is_member(room, group));
+                match receivers.and_then(|receivers| tolerance.check(wish, givers, receivers, group.shard.accounts())) {
+                    Ok(receivers) => {
+                        plan.state = decide(wish, receivers, cx);
+                        cx.wake_by(cx.now);
+                        return None;
+                    }
+                    Err(reason) => Err(reason),
                 }
-                Err(reason) => Err(reason),
-            },
+            }
             _ if has_step && !has_receiver && refusal.is_none() => return None,
             State::Decided { receiver, address } => {
                 let (handoff, address) = (Handoff { giver: plan.giver, receiver: *receiver }, address.clone());
@@ -161,5 +203,19 @@ impl Planner {
         let answer = outcome.map_or_else(Answer::Conflict, |handoff| Answer::Begun(Box::new(handoff)));
         self.operators.drain(..).for_each(|ask| cx.outbox.answer(ask.caller, answer.clone()));
         None
+    }
+}
+
+fn is_member(room: &Room, group: &Group) -> bool {
+    group.consensus.roster().voters.iter().any(|voter| voter.addr == room.addr)
+}
+
+fn decide(wish: Wish, chosen: Vec<Room>, cx: &mut Context) -> State {
+    match wish {
+        Wish::Merge(sibling) => State::Decided { receiver: Receiver::Sibling(sibling), address: Bytes::new() },
+        Wish::Split => {
+            let roster = Roster::of(chosen.into_iter().map(|room| member(room, cx)).collect());
+            State::Decided { receiver: Receiver::New(GroupId(cx.rng.random())), address: encode(&roster).into() }
+        }
     }
 }

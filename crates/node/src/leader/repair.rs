@@ -43,6 +43,7 @@ pub(super) struct Repair {
     survey: Option<Survey>,
     moving: Option<Move>,
     next_attempt: Duration,
+    roster_version: u64,
 }
 
 impl Repair {
@@ -64,6 +65,11 @@ impl Repair {
             && all_answer(group, cx)
     }
 
+    /// Its learner is then removed, unless it has been promoted.
+    pub fn abandon_move(&mut self) {
+        self.moving = None;
+    }
+
     /// It must be idle.
     pub fn begin_move(&mut self, wanted: Move, group: &mut Group, cx: &mut Context) {
         let roster = group.consensus.roster();
@@ -80,7 +86,9 @@ impl Repair {
 
     pub fn tick(&mut self, group: &mut Group, cx: &mut Context) {
         self.refusals.retain(|&member, _| group.consensus.roster().member(member).is_some());
-        let may_retry = cx.now >= self.next_attempt;
+        // A learner is invited at once: until it exists, its node tells others that it has room.
+        let version = group.consensus.roster().version;
+        let may_retry = std::mem::replace(&mut self.roster_version, version) != version || cx.now >= self.next_attempt;
         if may_retry {
             self.next_attempt = cx.now + RETRY_INTERVAL;
             invite(group, cx);

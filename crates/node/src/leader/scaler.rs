@@ -1,8 +1,13 @@
 //! Decides when a shard splits or merges by itself.
 //!
 //! It splits after a second of heat, and merges only after both siblings have been cold for `merge_after`. The
-//! merged shard is at most three quarters as hot and as large as one that would split, so it does not
-//! flap. With no thresholds set, heat is the share of time that the node works, which suits any size of machine.
+//! merged shard is cooler and smaller than one that would split, so it does not flap. With no thresholds set, it goes
+//! by the node's heat (`load`), which suits any size of machine, and by where the load is heading.
+//!
+//! Keys are hashed, so shards of one depth all grow hot or cold together. Each waits for its nodes to finish the copies
+//! that they are in, but puts up with one more for every few seconds that it has waited.
+
+use std::time::Duration;
 
 use ledger::{Handoff, Marker};
 use routing::Target;
@@ -11,16 +16,24 @@ use wire::{Answer, PeerOp};
 use super::{
     Errand,
     meter::{Meter, Sample},
-    planner::{Planner, Wish},
+    planner::{Planner, Tolerance, Wish},
 };
-use crate::{Config, context::Context, load::accounts_that_fit, replica::Group};
+use crate::{
+    Config,
+    context::Context,
+    load::{accounts_that_fit, together},
+    replica::Group,
+};
 
-/// A node that works this share of its time is hot: beyond it, queues grow quickly.
-const HOT_BUSY: f32 = 0.65;
+/// Beyond this heat, queues grow quickly.
+const HOT: f32 = 0.65;
 /// A split for heat helps only if the new leader's node is clearly cooler.
-const SPARE_BUSY: f32 = 0.45;
-/// Two shards are cold if one node could carry both in this share of its time.
-const COLD_BUSY: f32 = 0.25;
+const SPARE_HEAT: f32 = 0.45;
+/// Two shards are cold if one node would be this cool with both.
+const COLD: f32 = 0.4;
+/// How long it waits for each copy that it will not put up with: if its node is hot, and otherwise.
+const HOT_PATIENCE: Duration = Duration::from_secs(2);
+const PATIENCE: Duration = Duration::from_secs(5);
 /// Below this, whatever keeps the node busy is not this shard's payments.
 const MIN_HOT_OPS: u32 = 4_000;
 /// Any node carries this. At such rates its time goes on entries, however little they hold, and a merge saves that.
@@ -42,27 +55,41 @@ pub(super) struct Scaler {
     merging: Option<Marker>,
     /// The two shards' rate together at that time.
     ops_at_merge: u32,
+    /// Since when it has wanted to split, and to merge.
+    hot_since: Option<Duration>,
+    cold_since: Option<Duration>,
 }
 
 impl Scaler {
+    /// A handoff has begun, so the next one starts its wait afresh.
+    pub fn rest(&mut self) {
+        (self.hot_since, self.cold_since) = (None, None);
+    }
+
     /// The planner must be idle.
     pub fn review(&mut self, meter: &Meter, planner: &mut Planner, group: &Group, cx: &mut Context) {
         let policy = cx.hints.policy();
-        let Some(marker) = group.shard.marker().filter(|_| policy.autoscale) else { return };
-        if let Some((wish, reason)) =
-            reason_to_split(meter, group, cx).filter(|_| marker.prefix.depth() < cx.charter().max_depth)
-        {
-            return planner.plan(wish, reason, group, cx);
+        let Some(marker) = group.shard.marker().filter(|_| policy.autoscale) else { return self.rest() };
+        let is_divisible = marker.prefix.depth() < cx.charter().max_depth;
+        if let Some((heat, reason)) = reason_to_split(meter, group, cx).filter(|_| is_divisible) {
+            let is_calm = meter.has_lately(|sample| sample.is_calm);
+            let patience = if heat.is_finite() || is_calm && cx.load.heat > HOT { HOT_PATIENCE } else { PATIENCE };
+            let copies = tolerated_copies(&mut self.hot_since, patience, cx);
+            // The heat of a copy that has just ended is no reason to begin another.
+            if is_calm || copies > 0 || heat.is_infinite() {
+                planner.plan(Wish::Split, Tolerance { heat, copies }, reason, group, cx);
+            }
+            return;
         }
+        self.hot_since = None;
+
         let Some(sibling) = marker.prefix.sibling().filter(|_| marker.prefix.is_upper()) else { return };
-        let (ops, busy) = meter.peak(policy.merge_after, cx.now);
+        let (ops, heat) = (meter.peak_ops(policy.merge_after, cx.now), meter.peak_heat(policy.merge_after, cx.now));
         let is_one_shard = cx.hints.routes().get(sibling.first()).is_some_and(|route| route.marker.prefix == sibling);
-        if is_one_shard
-            && !self.asking_sibling
-            && meter.has_measured(policy.merge_after, cx.now)
-            && is_cold(ops, busy, cx)
-        {
-            self.asking_sibling = true;
+        let is_at_rest = meter.has_measured(policy.merge_after, cx.now) && !group.consensus.roster().is_changing();
+        if !is_one_shard || !is_at_rest || !is_cold(ops, heat, cx) {
+            self.cold_since = None;
+        } else if !std::mem::replace(&mut self.asking_sibling, true) {
             group.call(PeerOp::Load(sibling.first()), Target::Owner, Errand::SiblingLoad, cx);
         }
     }
@@ -76,16 +103,18 @@ impl Scaler {
         cx: &mut Context,
     ) {
         self.asking_sibling = false;
-        let Answer::Load { marker, peak_ops, peak_busy, accounts, cold: true } = answer else { return };
+        let Answer::Load { marker, peak_ops, heat: their_heat, accounts, cold: true } = answer else {
+            return self.cold_since = None;
+        };
         let policy = cx.hints.policy();
-        let (ops, busy) = meter.peak(policy.merge_after, cx.now);
-        let (ops, busy, accounts) =
-            (ops.saturating_add(peak_ops), busy + peak_busy, accounts.saturating_add(group.shard.accounts()));
+        let ops = meter.peak_ops(policy.merge_after, cx.now).saturating_add(peak_ops);
+        let heat = together(meter.peak_heat(policy.merge_after, cx.now), their_heat);
+        let accounts = accounts.saturating_add(group.shard.accounts());
         let is_sibling = group.shard.served().is_some_and(|own| own.is_upper() && own.sibling() == Some(marker.prefix));
         let fits = accounts <= max_accounts(&cx.config) / 4 * 3;
         if is_sibling
             && fits
-            && is_cold(ops, busy, cx)
+            && is_cold(ops, heat, cx)
             && meter.has_measured(policy.merge_after, cx.now)
             && planner.is_idle(group)
         {
@@ -94,7 +123,10 @@ impl Scaler {
                 policy.merge_after
             );
             (self.merging, self.ops_at_merge) = (group.shard.marker(), ops);
-            planner.plan(Wish::Merge(marker), reason, group, cx);
+            let copies = tolerated_copies(&mut self.cold_since, PATIENCE, cx);
+            planner.plan(Wish::Merge(marker), Tolerance { copies, ..Tolerance::ANY }, reason, group, cx);
+        } else {
+            self.cold_since = None;
         }
     }
 
@@ -108,39 +140,42 @@ impl Scaler {
     }
 }
 
-fn reason_to_split(meter: &Meter, group: &Group, cx: &Context) -> Option<(Wish, String)> {
-    let (ops, accounts, anywhere) = (meter.ops(), group.shard.accounts(), Wish::Split { max_busy: f32::INFINITY });
+fn tolerated_copies(wanted_since: &mut Option<Duration>, patience: Duration, cx: &Context) -> u32 {
+    (cx.now - *wanted_since.get_or_insert(cx.now)).div_duration_f32(patience) as u32
+}
+
+/// With the most heat that the new leader's node may have.
+fn reason_to_split(meter: &Meter, group: &Group, cx: &Context) -> Option<(f32, String)> {
+    let (ops, accounts) = (meter.ops(), group.shard.accounts());
     if accounts > max_accounts(&cx.config) {
-        return Some((anywhere, format!("it holds {accounts} accounts")));
+        return Some((f32::INFINITY, format!("it holds {accounts} accounts")));
     }
+    let forecast = meter.forecast();
+    let growth = forecast as f32 / ops.max(1) as f32;
     let hot = match cx.hints.policy().split_above {
         Some(limit) if meter.has_lately(|sample| sample.ops > limit) => {
-            (anywhere, format!("it takes {ops} a second, over {limit}"))
+            (f32::INFINITY, format!("it takes {ops} a second, over {limit}"))
         }
-        None if ops >= MIN_HOT_OPS.max(cx.load.hottest_ops)
-            && meter.has_lately(|sample| sample.node_busy > HOT_BUSY) =>
-        {
-            (
-                Wish::Split { max_busy: SPARE_BUSY },
-                format!("it takes {ops} a second, and its node is {:.0}% busy", cx.load.busy * 100.0),
-            )
+        None if ops >= MIN_HOT_OPS.max(cx.load.hottest_ops) && meter.has_lately(|it| it.node_heat * growth > HOT) => {
+            let trend = if forecast > ops { format!(" and is heading for {forecast}") } else { String::new() };
+            (SPARE_HEAT, format!("it takes {ops} a second{trend}, and its node's heat is {:.2}", cx.load.heat))
         }
         _ => return None,
     };
     (meter.divisible_share(cx.charter().max_depth) >= MIN_DIVISIBLE).then_some(hot)
 }
 
-fn is_cold(ops: u32, busy: f32, cx: &Context) -> bool {
+fn is_cold(ops: u32, heat: f32, cx: &Context) -> bool {
     let policy = cx.hints.policy();
     let would_stay_merged = policy.split_above.is_none_or(|limit| ops <= limit / 4 * 3);
-    would_stay_merged && policy.merge_below.map_or(busy < COLD_BUSY || ops < COLD_OPS, |limit| ops < limit)
+    would_stay_merged && policy.merge_below.map_or(heat < COLD || ops < COLD_OPS, |limit| ops < limit)
 }
 
 /// The answer to a sibling that thinks of merging.
 pub(super) fn report_load(meter: &Meter, group: &Group, cx: &Context) -> Answer {
     let (shard, span) = (&group.shard, cx.hints.policy().merge_after);
-    let (peak_ops, peak_busy) = meter.peak(span, cx.now);
+    let (peak_ops, heat) = (meter.peak_ops(span, cx.now), meter.peak_heat(span, cx.now));
     let cold = meter.has_measured(span, cx.now) && shard.giving().is_none() && shard.taking().is_none();
     let marker = shard.marker().expect("a request reaches a shard by its marker");
-    Answer::Load { marker, peak_ops, peak_busy, accounts: shard.accounts(), cold }
+    Answer::Load { marker, peak_ops, heat, accounts: shard.accounts(), cold }
 }

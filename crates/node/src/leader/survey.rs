@@ -51,6 +51,10 @@ impl Survey {
         }
     }
 
+    pub fn rooms(&self) -> &[Room] {
+        &self.rooms
+    }
+
     /// What `decide` makes of the answers. None while it is worth waiting for more.
     pub fn conclude<T, E>(&self, cx: &mut Context, decide: impl Fn(&[Room]) -> Result<T, E>) -> Option<Result<T, E>> {
         if self.unanswered > 0 && !cx.is_due(self.started + PATIENCE) {

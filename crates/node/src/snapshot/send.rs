@@ -74,13 +74,14 @@ impl Sending {
         }
     }
 
-    pub fn advance(&mut self, group: &mut Group, cx: &mut Context) {
+    pub fn advance(&mut self, is_move: bool, group: &mut Group, cx: &mut Context) {
         if cx.now >= self.resend_at {
             self.resend_at = resend_time(cx);
             self.unacknowledged.iter().for_each(|slice| self.send(slice, cx));
         }
         if self.index.is_none() && (self.unacknowledged.len() as u64) < WINDOW && cx.is_due(self.next_slice) {
-            self.next_slice = cx.now + SLICE_INTERVAL;
+            // No shard is short of a copy during a move, so it goes at half the pace of a repair.
+            self.next_slice = cx.now + SLICE_INTERVAL * if is_move { 2 } else { 1 };
             cx.wake_by(self.next_slice);
             let slice = group.shard.next_slice(self.copy, cx.config.limits.slice_records);
             self.index = slice.last.then_some(group.applied.index);

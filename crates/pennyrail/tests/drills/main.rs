@@ -47,6 +47,8 @@ fn a_drill_lands_its_faults_and_cleans_up() {
     assert!(report["longest_gap_ms"].as_f64() > Some(1_000.0), "the range was sealed through the power cut");
     assert!(report["majorities_lost"][0]["until"].as_f64() > Some(6.0), "{report}");
     assert_eq!((&report["shards_peak"], &report["shards_end"]), (&json!(3), &json!(2)));
+    let in_use = report["series"].as_array().unwrap().iter().map(|second| second["nodes"].as_u64().unwrap());
+    assert!(in_use.clone().all(|nodes| nodes >= 3) && report["node_seconds"] == in_use.sum::<u64>(), "{report}");
     assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 2, "only the scenario and the report are left");
 }
 

@@ -6,9 +6,10 @@ use std::{
     time::Duration,
 };
 
-use client::Wait;
+use client::{NodeState, Wait};
 use ledger::{AccountId, Transfer};
 use serde_json::{Value, json};
+use wire::Policy;
 
 use crate::harness::{Bench, PATIENCE, assert_fails, currency, eventually, wallet};
 
@@ -119,4 +120,23 @@ fn a_change_of_policy_outlasts_a_power_cut() {
     }
     let (_, policy) = request(&bench, "PATCH", "/v1/policy", json!({ "split_above": null }));
     assert_eq!((&policy["split_above"], &policy["min_nodes"]), (&Value::Null, &json!(5)));
+}
+
+#[test]
+fn shards_gather_and_idle_nodes_are_switched_off_and_on() {
+    let mut bench = Bench::start(5);
+    bench.cluster.split_to(4, PATIENCE).unwrap();
+    assert!(command(&bench, &["policy", "--autoscale=on", "--merge-below=0", "--merge-after=500ms"]).status.success());
+    let idle = eventually(|| {
+        let nodes = bench.runtime.block_on(bench.client.nodes()).unwrap();
+        let idle: Vec<usize> = (0..nodes.len()).filter(|&node| nodes[node].state() == NodeState::Idle).collect();
+        (idle.len() == 2).then_some(idle)
+    });
+    bench.runtime.block_on(bench.client.set_policy(Policy { autoscale: false, ..Policy::default() })).unwrap();
+    idle.iter().for_each(|&node| bench.cluster.nodes[node].lose_power().unwrap());
+    bench.pay(100);
+
+    idle.iter().for_each(|&node| bench.cluster.nodes[node].start().unwrap());
+    bench.cluster.split_to(6, PATIENCE).unwrap();
+    assert!(bench.cluster.statuses().iter().all(|status| !status.replicas.is_empty()));
 }

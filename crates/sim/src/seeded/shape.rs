@@ -15,6 +15,8 @@ use crate::Shape;
 pub fn any(rng: &mut SmallRng) -> Shape {
     let healthy = healthy(rng);
     Shape {
+        // The least holds 16 accounts.
+        memory_bytes: pick(rng, &[2 << 10, 1 << 30, 1 << 30]),
         limits: Limits {
             open_requests: pick(rng, &[8, 32, 100_000, 100_000]),
             batch_commands: pick(rng, &[1, 3, 4096]),
@@ -53,6 +55,7 @@ pub fn healthy(rng: &mut SmallRng) -> Shape {
         replicas,
         max_depth: pick(rng, &[1, 2, 2, 3]),
         policy,
+        memory_bytes: 1 << 30,
         limits: Limits {
             slice_records: pick(rng, &[16, 4096]),
             tail_bytes: pick(rng, &[256, 4096, 1 << 20]),

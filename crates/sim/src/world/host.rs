@@ -104,7 +104,7 @@ impl World {
             machine: format!("m{}", node % self.shape.machines).into(),
             seeds: self.addrs.iter().filter(|seed| **seed != addr).cloned().collect(),
             addr,
-            memory_bytes: 1 << 30,
+            memory_bytes: self.shape.memory_bytes,
             entropy: self.rng.random(),
             limits: self.shape.limits.clone(),
         }

@@ -49,6 +49,7 @@ pub struct Shape {
     pub replicas: u8,
     pub max_depth: u8,
     pub policy: Policy,
+    pub memory_bytes: u64,
     pub limits: Limits,
     pub sizes: Sizes,
     /// The least time that a message takes, and a write.
@@ -328,6 +329,10 @@ impl World {
                 self.coverage.count_if(is_drained, Path::Drained);
                 self.coverage.count_if(leaving.is_some_and(|it| it.addr == self.addrs[node]), Path::LeaderMovedItself);
                 self.coverage.count_if(!is_growing && !roster.learners.is_empty(), Path::MemberReplaced);
+            }
+            Note::Decided { reason, .. } => {
+                self.coverage.count_if(reason.contains("can be done without"), Path::Gathered);
+                self.coverage.count_if(reason.contains("too much to carry"), Path::Relieved);
             }
             Note::Checkpointed => self.coverage.count(Path::Checkpoint),
             _ => {}

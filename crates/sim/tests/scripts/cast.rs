@@ -33,6 +33,7 @@ impl Cast {
             "follower" => followers.filter(is_unnamed).take(1).collect(),
             "followers" => followers.collect(),
             "outsider" => world.nodes().filter(|node| !holds(*node, giver)).filter(is_unnamed).take(1).collect(),
+            "idle" => world.nodes().filter(|node| world.replicas(*node).is_empty()).collect(),
             "replicas" => members(giver).collect(),
             "receiver" => vec![leader(receiver()?)?],
             "newcomer" => members(receiver()?).filter(is_unnamed).take(1).collect(),

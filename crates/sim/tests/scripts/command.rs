@@ -19,9 +19,22 @@ pub enum Command {
         /// Turns autoscaling on.
         #[arg(key)]
         split_above: Option<u32>,
+        /// What each node's memory holds.
+        #[arg(key)]
+        accounts: Option<u64>,
+        /// The time that a node spends on each message.
+        #[arg(key)]
+        cost: Option<Duration>,
+    },
+    /// Turns autoscaling on with no threshold for a split. Replicas move, and shards merge only if `merges`.
+    Policy {
+        #[arg(key, optional)]
+        merges: bool,
+        #[arg(key, optional)]
+        min_nodes: u32,
     },
     /// Names the `leader`, a `follower`, the `followers` or the `replicas` of the shard that has this prefix's first
-    /// key, or an `outsider` to it; or the `receiver` (its leader) or a `newcomer` (a follower) in a handoff of that key.
+    /// key, or an `outsider` to it; the `idle` nodes; or the `receiver` (its leader) or a `newcomer` (a follower) in a handoff of that key.
     Name(String, String, Bits),
     /// Opens and funds an account, or `count` of them, whose keys start so.
     Open {
@@ -103,6 +116,8 @@ pub enum Command {
     Show(Option<String>),
     /// Prints whether more writes wait for the node's disk than when this was last asked.
     Backlog(String),
+    /// Prints how many replicas the nodes have, and whether any has been made since it last did.
+    Nodes,
     /// Fails unless this many splits and merges have finished in all.
     Expect {
         #[arg(key, optional)]

@@ -16,6 +16,9 @@ pub struct Story {
     calls: BTreeMap<usize, (String, String)>,
     pub elections: u64,
     pub decisions: u64,
+    /// Whether the script has turned autoscaling on.
+    pub scales: bool,
+    has_created: bool,
     pub rosters: Vec<Roster>,
 }
 
@@ -31,12 +34,20 @@ impl Story {
             if let Note::Roster { roster, .. } = &note {
                 self.rosters.push(roster.clone());
             }
+            self.has_created |= matches!(note, Note::Created { .. });
             let Note::Handoff { handoff, stage } = note else { continue };
             match self.handoffs.iter_mut().find(|(known, ..)| *known == handoff) {
                 Some((_, stages, _)) => stages.extend(Some(stage).filter(|stage| Some(stage) > stages.last())),
                 None => self.handoffs.push((handoff, vec![stage], 0)),
             }
         }
+    }
+
+    pub fn nodes(&mut self, world: &World) -> String {
+        let mut counts: Vec<usize> = world.nodes().map(|node| world.replicas(node).len()).collect();
+        counts.sort_by(|a, b| b.cmp(a));
+        let still = if std::mem::take(&mut self.has_created) { "" } else { ", and none has moved" };
+        format!("replicas: {counts:?}{still}\n")
     }
 
     pub fn handoffs(&self) -> usize {
@@ -53,7 +64,7 @@ impl Story {
         for (handoff, stages, told) in &mut self.handoffs {
             let news: Vec<String> = stages[*told..].iter().map(|stage| format!("{stage:?}").to_lowercase()).collect();
             *told = stages.len();
-            if !news.is_empty() && !world.shape().policy.autoscale {
+            if !news.is_empty() && !world.shape().policy.autoscale && !self.scales {
                 let kind = if handoff.is_split() { "split" } else { "merge" };
                 writeln!(text, "{kind} of {}: {}", bits(handoff.giver.prefix), news.join(", ")).unwrap();
             }

@@ -33,7 +33,7 @@ pub struct Theatre {
 
 impl Theatre {
     pub fn open(command: &Command) -> Result<Theatre> {
-        let &Command::Cluster { nodes, tail_bytes, open_requests, split_above } = command else {
+        let &Command::Cluster { nodes, tail_bytes, open_requests, split_above, accounts, cost } = command else {
             return Err("a script starts with `cluster`".into());
         };
         let usual = Limits::default();
@@ -45,6 +45,7 @@ impl Theatre {
             replicas: 3,
             max_depth: 4,
             policy: Policy { autoscale, split_above, merge_below, merge_after: 2 * SECOND, min_nodes: 0 },
+            memory_bytes: accounts.map_or(1 << 30, |accounts| accounts * 128),
             limits: Limits {
                 tail_bytes: tail_bytes.unwrap_or(usual.tail_bytes),
                 open_requests: open_requests.unwrap_or(usual.open_requests),
@@ -53,7 +54,7 @@ impl Theatre {
             sizes: Sizes::default(),
             network_latency: Duration::from_micros(200),
             disk_latency: Duration::from_micros(200),
-            event_cost: Duration::from_micros(2),
+            event_cost: cost.map_or(Duration::from_micros(2), Duration::from),
         };
         let mut world = World::new(shape, 0, std::env::var_os("TRACE").is_some().into())?;
         world.back_up(0);
@@ -107,6 +108,13 @@ impl Theatre {
             }
             Command::Drain(name, undo) => self.assign(name, if *undo { Duty::Serve } else { Duty::Drain })?,
             Command::Remove(name) => self.assign(name, Duty::Removed)?,
+            &Command::Policy { merges, min_nodes } => {
+                let merge_below = (!merges).then_some(0);
+                let policy = Policy { autoscale: true, merge_below, min_nodes, ..self.world.shape().policy };
+                self.call("policy".into(), 0, Ask::SetPolicy(policy), SECOND)?;
+                self.story.scales = true;
+            }
+            Command::Nodes => said = self.story.nodes(&self.world),
             Command::Run(span) => self.run_until(**span, |_| false)?,
             Command::AwaitBallot(from, to) => {
                 self.await_ballot([self.cast.nodes(from)?[0], self.cast.nodes(to)?[0]])?
