@@ -16,6 +16,7 @@ use tokio::sync::broadcast;
 use crate::{
     archiver::Archiver,
     clock,
+    door::Latch,
     drill::{Control, Gate, Noted},
     guard::Guard,
     inbox::Message,
@@ -39,6 +40,7 @@ pub struct Core {
     pub outbound: Outbound,
     pub writers: Writers,
     pub archiver: Archiver,
+    pub door: Latch,
     pub guard: Guard,
     pub gate: Gate,
     pub notes: broadcast::Sender<Noted>,
@@ -49,7 +51,7 @@ impl Core {
     /// all that anyone was told is on the disk.
     pub fn run(mut self, stop: &AtomicBool) -> Result<()> {
         let (start, cores) = (Instant::now(), std::thread::available_parallelism().map_or(1, usize::from));
-        while !self.node.may_stop() {
+        while !(self.node.may_stop() && self.door.is_closed()) {
             let busy = self.pacer.wait(self.wait(start, Instant::now())).context("cannot poll sockets")?;
             let instant = Instant::now();
             let now = clock::now(instant - start, self.gate.skew_ms());
@@ -59,6 +61,7 @@ impl Core {
                 self.node.handle(now, Event::Busy(share.min(1.0)));
             }
             if stop.swap(false, Ordering::Relaxed) {
+                self.door.close();
                 self.node.handle(now, Event::Stop);
             }
             self.wake_sockets(instant);

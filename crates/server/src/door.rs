@@ -5,6 +5,7 @@ use std::{
     cell::RefCell,
     collections::HashMap,
     io,
+    pin::pin,
     rc::Rc,
     sync::Arc,
     thread,
@@ -23,6 +24,7 @@ use hyper_util::{
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
+    sync::watch,
     task::{AbortHandle, LocalSet, spawn_local},
 };
 use tokio_rustls::TlsAcceptor;
@@ -35,13 +37,32 @@ const IDLE: Duration = Duration::from_secs(120);
 const HEAD_BYTES: usize = 32 << 10;
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 
+/// For the requests that are under way when the node stops. A transfer waits a second at most to settle.
+const LAST_CALL: Duration = Duration::from_secs(2);
+
+/// The door and each of its connections watch this for as long as they are open.
+pub struct Latch(watch::Sender<()>);
+
+impl Latch {
+    /// No more requests are taken.
+    pub fn close(&self) {
+        self.0.send_replace(());
+    }
+
+    /// Whether the last one has been answered.
+    pub fn is_closed(&self) -> bool {
+        self.0.is_closed()
+    }
+}
+
 /// `controls` is served beside the API.
 pub fn open(
     listener: std::net::TcpListener,
     guard: Guard,
     (node, credentials): (Addr, Credentials),
     controls: Router,
-) -> io::Result<()> {
+) -> io::Result<Latch> {
+    let (latch, closing) = watch::channel(());
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let _inside = runtime.enter();
     let listener = TcpListener::from_std(listener)?;
@@ -49,9 +70,9 @@ pub fn open(
     let run = move || {
         let lobby = RefCell::new(Lobby::new(guard.seats.for_strangers()));
         let door = Rc::new(Door { guard, routes, lobby, open: RefCell::default() });
-        LocalSet::new().block_on(&runtime, door.run(listener));
+        LocalSet::new().block_on(&runtime, door.run(listener, closing));
     };
-    thread::Builder::new().name("http".into()).spawn(run).map(drop)
+    thread::Builder::new().name("http".into()).spawn(run).map(|_| Latch(latch))
 }
 
 struct Door {
@@ -62,7 +83,7 @@ struct Door {
 }
 
 impl Door {
-    async fn run(self: Rc<Door>, mut listener: TcpListener) {
+    async fn run(self: Rc<Door>, mut listener: TcpListener, mut closing: watch::Receiver<()>) {
         let mut reviews = tokio::time::interval(REVIEW_EVERY);
         for id in 0.. {
             tokio::select! {
@@ -70,7 +91,7 @@ impl Door {
                     let seats = &self.guard.seats;
                     let Some(seat) = seats.take().filter(|_| !seats.are_scarce()) else { continue };
                     let visitor = Arc::new(Visitor::new(self.guard.keyring.clone()));
-                    let task = spawn_local(self.clone().host(id, socket, seat, visitor.clone()));
+                    let task = spawn_local(self.clone().host(id, socket, seat, visitor.clone(), closing.clone()));
                     self.open.borrow_mut().insert(id, (task.abort_handle(), visitor));
                     let displaced = self.lobby.borrow_mut().enter(id, from.ip(), Instant::now());
                     displaced.into_iter().for_each(|id| self.turn_away(id));
@@ -78,8 +99,11 @@ impl Door {
                     tokio::task::yield_now().await;
                 }
                 _ = reviews.tick() => self.review(),
+                _ = closing.changed() => break,
             }
         }
+        drop((listener, closing));
+        tokio::time::sleep(LAST_CALL).await;
     }
 
     fn review(&self) {
@@ -99,13 +123,20 @@ impl Door {
         }
     }
 
-    async fn host(self: Rc<Door>, id: u64, socket: TcpStream, _seat: Seat, visitor: Arc<Visitor>) {
+    async fn host(
+        self: Rc<Door>,
+        id: u64,
+        socket: TcpStream,
+        _seat: Seat,
+        visitor: Arc<Visitor>,
+        closing: watch::Receiver<()>,
+    ) {
         let _ = socket.set_nodelay(true);
         match &self.guard.tls {
-            None => self.converse(socket, visitor).await,
+            None => self.converse(socket, visitor, closing).await,
             Some(tls) => {
                 if let Ok(stream) = TlsAcceptor::from(tls.http.clone()).accept(socket).await {
-                    self.converse(stream, visitor).await;
+                    self.converse(stream, visitor, closing).await;
                 }
             }
         }
@@ -113,7 +144,12 @@ impl Door {
         self.open.borrow_mut().remove(&id);
     }
 
-    async fn converse(&self, stream: impl AsyncRead + AsyncWrite + Unpin, visitor: Arc<Visitor>) {
+    async fn converse(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
+        visitor: Arc<Visitor>,
+        mut closing: watch::Receiver<()>,
+    ) {
         let routes = TowerToHyperService::new(self.routes.clone());
         let service = hyper::service::service_fn(|mut request: Request<_>| {
             request.extensions_mut().insert(visitor.clone());
@@ -121,7 +157,13 @@ impl Door {
         });
         let mut http = http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(IDLE).max_buf_size(HEAD_BYTES);
+        let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
         // However it ends, there is nobody left to tell.
-        let _ = http.serve_connection(TokioIo::new(stream), service).await;
+        tokio::select! {
+            biased;
+            _ = connection.as_mut() => return,
+            _ = closing.changed() => connection.as_mut().graceful_shutdown(),
+        }
+        let _ = connection.await;
     }
 }

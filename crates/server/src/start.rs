@@ -90,12 +90,12 @@ pub fn serve(folder: &DataFolder, config: &Config, options: &Options) -> Result<
     let notes = tokio::sync::broadcast::Sender::new(if options.drill { NOTES } else { 1 });
     let controls = options.drill.then(|| drill::router(postbox, notes.subscribe()));
     let own = (config.addr.clone(), membership.credentials.clone());
-    door::open(listen(http, "--http")?, guard.clone(), own, controls.unwrap_or_default())?;
+    let door = door::open(listen(http, "--http")?, guard.clone(), own, controls.unwrap_or_default())?;
 
     let stop = stop_signal()?;
     tracing::info!("{} serves on {}, and HTTP on {}", config.name, config.addr, options.http);
     let (pacer, peers, gate) = (Pacer::new(poll), Peers::new(), Gate::default());
-    Core { node, pacer, inbox, porter, peers, outbound, writers, archiver, guard, gate, notes }.run(&stop)
+    Core { node, pacer, inbox, porter, peers, outbound, writers, archiver, door, guard, gate, notes }.run(&stop)
 }
 
 /// Set by SIGINT or SIGTERM.

@@ -1,6 +1,8 @@
 //! Draining, removing and restarting nodes while payments go on.
 
 use std::{
+    io::{Read, Write},
+    net::TcpStream,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     thread,
     time::Duration,
@@ -102,6 +104,27 @@ fn every_node_restarts_in_turn_without_a_failed_payment() {
     let logs = bench.cluster.nodes.iter().map(|node| std::fs::read_to_string(&node.log).unwrap());
     let handovers: usize = logs.map(|log| log.matches("this node is leaving").count()).sum();
     assert!(handovers >= 4, "each shard's leader was stopped, but there were {handovers} handovers");
+}
+
+#[test]
+fn a_stopping_node_answers_the_request_that_it_has_begun() {
+    let mut bench = Bench::start(3);
+    let door = bench.cluster.nodes[0].http.trim_start_matches("http://").to_owned();
+    let (body, token) = (r#"{"currency": "PNY"}"#, bench.cluster.admin.secret().reveal().to_owned());
+    let mut socket = TcpStream::connect(&door).unwrap();
+    let headers = format!("Authorization: Bearer {token}\r\nExpect: 100-continue\r\nContent-Length: {}", body.len());
+    write!(socket, "PUT /v1/accounts/7 HTTP/1.1\r\nHost: n1\r\n{headers}\r\n\r\n").unwrap();
+    socket.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()]).unwrap();
+
+    thread::scope(|scope| {
+        scope.spawn(|| assert!(bench.cluster.nodes[0].stop().unwrap()));
+        eventually(|| TcpStream::connect(&door).err());
+        // Longer than a node with nothing to answer would stay.
+        thread::sleep(Duration::from_millis(400));
+        socket.write_all(body.as_bytes()).unwrap();
+        let answer = std::io::read_to_string(socket).unwrap();
+        assert!(answer.starts_with("HTTP/1.1 201"), "{answer}");
+    });
 }
 
 #[test]
