@@ -46,8 +46,12 @@ impl Keyring {
     pub fn learn<'a>(&self, tokens: impl Iterator<Item = &'a Token>, is_current: bool) {
         let mut passes = self.passes.write().expect("no holder panics");
         for token in tokens {
-            let pass = passes.entry(token.fingerprint).or_insert_with(|| Pass::new(token.grant.clone()));
-            pass.revoked.fetch_or(token.revoked, SeqCst);
+            if passes.get(&token.fingerprint).map(|pass| pass.is_revoked()) != Some(token.revoked) {
+                let (id, Grant { name, scopes, .. }) = (format!("{:016x}", token.fingerprint.id()), &token.grant);
+                tracing::info!(id, name, ?scopes, "a token is {}", if token.revoked { "revoked" } else { "valid" });
+                let pass = passes.entry(token.fingerprint).or_insert_with(|| Pass::new(token.grant.clone()));
+                pass.revoked.fetch_or(token.revoked, SeqCst);
+            }
         }
         self.is_current.store(is_current, SeqCst);
     }

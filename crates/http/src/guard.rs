@@ -15,9 +15,13 @@ use axum::{
     middleware::{self, Next},
     response::Response,
 };
-use wire::{Denial, Fingerprint, Scope, Secret};
+use utoipa::openapi::{
+    Content, OpenApi, Ref, ResponseBuilder,
+    security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme},
+};
+use wire::{Denial, Fingerprint, Op, Scope, Secret};
 
-use crate::Problem;
+use crate::{Problem, problem::MEDIA_TYPE};
 
 /// For a body to arrive and be answered. No handler waits half as long for the cluster.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
@@ -44,6 +48,38 @@ fn need(method: &Method, path: &str) -> Need {
     }
 }
 
+/// Writes each path's [`need`] into the API's description.
+pub(crate) struct Description;
+
+const REFUSALS: [(&str, &str); 3] = [
+    ("401", "The token is missing, unknown or revoked"),
+    ("403", "The token does not allow this"),
+    ("429", "The token is over its rate, or has too many connections"),
+];
+
+impl utoipa::Modify for Description {
+    fn modify(&self, api: &mut OpenApi) {
+        let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+        api.components.get_or_insert_default().add_security_scheme("token", bearer);
+        for (path, item) in &mut api.paths.paths {
+            let methods = [Method::GET, Method::PUT, Method::POST, Method::PATCH, Method::DELETE];
+            let operations = [&mut item.get, &mut item.put, &mut item.post, &mut item.patch, &mut item.delete];
+            for (method, operation) in methods.iter().zip(operations) {
+                let (operation, scope) = match (operation, need(method, path)) {
+                    (None, _) | (_, Need::Nothing) => continue,
+                    (Some(operation), Need::Token) => (operation, None),
+                    (Some(operation), Need::Scope(scope)) => (operation, Some(scope.to_string())),
+                };
+                operation.security = Some(vec![SecurityRequirement::new("token", scope)]);
+                operation.responses.responses.extend(REFUSALS.map(|(status, meaning)| {
+                    let problem = Content::new(Some(Ref::from_schema_name("Problem")));
+                    (status.into(), ResponseBuilder::new().description(meaning).content(MEDIA_TYPE, problem).into())
+                }));
+            }
+        }
+    }
+}
+
 /// Every request must come with its connection's [`Visitor`], in an `Arc`, as an extension.
 pub fn guarded(routes: Router) -> Router {
     routes.layer(middleware::from_fn(guard))
@@ -52,11 +88,13 @@ pub fn guarded(routes: Router) -> Router {
 async fn guard(mut request: Request, next: Next) -> Result<Response, Problem> {
     let extensions = request.extensions();
     // With no route, there is only a 404 to be had.
-    let need = extensions.get().map_or(Need::Nothing, |path: &MatchedPath| need(request.method(), path.as_str()));
+    let path = extensions.get().map(MatchedPath::as_str);
+    let need = path.map_or(Need::Nothing, |path| need(request.method(), path));
     if !matches!(need, Need::Nothing) {
         let visitor: &Arc<Visitor> = extensions.get().ok_or(Denial::NoToken)?;
         let pass = visitor.show(bearer(request.headers()))?;
-        pass.spend(1)?;
+        let is_heavy = matches!(need, Need::Scope(Scope::Read)) && path != Some("/v1/accounts/{id}");
+        pass.spend(if is_heavy { Op::HEAVY } else { 1 })?;
         if matches!(need, Need::Scope(scope) if !pass.grant.has(scope)) {
             return Err(Denial::Forbidden.into());
         }

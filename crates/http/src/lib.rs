@@ -29,6 +29,7 @@ use client::Client;
 use monitor::Monitor;
 use utoipa::OpenApi;
 
+use crate::guard::Description;
 pub use crate::{
     guard::{Visitor, guarded},
     problem::Problem,
@@ -68,6 +69,7 @@ type Segment = Result<Path<String>, PathRejection>;
         status::status,
         status::metrics,
     ),
+    modifiers(&Description),
     components(schemas(schema::AccountId, schema::IdempotencyKey, schema::CurrencyCode))
 )]
 struct Api;

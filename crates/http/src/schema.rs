@@ -25,6 +25,17 @@ pub struct CurrencyCode(pub String);
 #[schema(pattern = "^[01]{0,64}$", example = "01")]
 pub struct Prefix(pub String);
 
+/// `read` is any balance, statement, audit or status. `pay` is opening wallets and paying from them, and `reserve` is
+/// paying from a reserve. `admin` is everything.
+#[derive(ToSchema)]
+#[schema(rename_all = "lowercase")]
+pub enum Scope {
+    Read,
+    Pay,
+    Reserve,
+    Admin,
+}
+
 /// `committed` answers once the payer is debited. `settled`, the default, waits up to 1 s more for the credit.
 #[derive(ToSchema)]
 #[schema(rename_all = "lowercase")]

@@ -4,9 +4,9 @@ use axum::{Json, extract::State, http::StatusCode};
 use client::{Client, Spread};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-use wire::{Grant, Scope};
+use wire::{Grant, Op, Scope};
 
-use crate::{Body, Problem, Segment, parse, problem::MEDIA_TYPE};
+use crate::{Body, Problem, Segment, guard::Caller, parse, problem::MEDIA_TYPE, schema};
 
 pub const DEFAULT_CONNECTIONS: u32 = 1_000;
 pub const DEFAULT_RATE: u32 = 10_000;
@@ -14,13 +14,12 @@ pub const DEFAULT_RATE: u32 = 10_000;
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewToken {
-    #[schema(min_length = 1, max_length = 64, example = "gate-17")]
+    #[schema(pattern = "^[A-Za-z0-9._-]{1,64}$", example = "gate-17")]
     pub name: String,
-    /// Any of `read`, `pay`, `reserve` and `admin`.
-    #[schema(value_type = Vec<String>, min_items = 1, example = json!(["pay"]))]
+    #[schema(value_type = Vec<schema::Scope>, min_items = 1, example = json!(["pay"]))]
     pub scopes: Vec<Scope>,
-    /// The only accounts that it may pay from. Without this, any.
-    #[schema(min_items = 1, max_items = 100)]
+    /// The only accounts that it may pay from. Without this, any. Not for an admin.
+    #[schema(value_type = Option<Vec<schema::AccountId>>, min_items = 1, max_items = 100)]
     pub payers: Option<Vec<String>>,
     /// Open at once, at each node.
     #[schema(minimum = 1, maximum = 4294967295u32, default = 1000)]
@@ -108,9 +107,12 @@ pub async fn revoke(client: &Client, id: &str) -> Result<TokenChange, Problem> {
 )]
 pub(crate) async fn post_token(
     State(client): State<Client>,
+    caller: Caller,
     body: Body,
 ) -> Result<(StatusCode, Json<TokenChange>), Problem> {
     let new = parse::object(&body?, r#"{"name": "gate-17", "scopes": ["pay"]}"#)?;
+    // The body may have been held back until after a revocation.
+    caller.permit(&Op::Tokens)?;
     Ok((StatusCode::CREATED, Json(make(&client, new).await?)))
 }
 

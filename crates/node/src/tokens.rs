@@ -96,15 +96,19 @@ impl Context {
 
 #[cfg(test)]
 mod tests {
-    use wire::Grant;
+    use wire::{Boot, DiskId, Grant};
 
     use super::*;
+    use crate::{Config, Identity, Limits, LogWrite, Node, Now, Recovery};
+
+    fn token(byte: u8, revoked: bool) -> Token {
+        Token { fingerprint: Fingerprint([byte; 32]), grant: Grant::unlimited("a"), revoked }
+    }
 
     fn version_after(changes: &[(u8, bool)]) -> TokensVersion {
         let mut tokens = Tokens::default();
         for &(byte, revoked) in changes {
-            let token = Token { fingerprint: Fingerprint([byte; 32]), grant: Grant::unlimited("a"), revoked };
-            tokens.merge(&token.into());
+            tokens.merge(&token(byte, revoked).into());
         }
         tokens.version()
     }
@@ -115,5 +119,29 @@ mod tests {
         assert_eq!(both, version_after(&[(1, true), (2, false), (1, false)]));
         assert_ne!(both, version_after(&[(1, false), (2, true)]));
         assert!(both > version_after(&[(1, false), (2, false)]) && both > version_after(&[(1, true)]));
+    }
+
+    #[test]
+    fn a_checkpoint_alone_has_every_token_and_revocation() {
+        let config = Config {
+            name: "n1".into(),
+            machine: "n1".into(),
+            addr: "n1:1".into(),
+            seeds: vec!["n2:1".into()],
+            memory_bytes: 1 << 30,
+            entropy: 1,
+            limits: Limits { log_bytes: 0, ..Limits::default() },
+        };
+        let identity = Identity { disk: DiskId(1), boot: Boot(1) };
+        let mut node = Node::start(config, identity, Recovery::default(), Now::default()).unwrap();
+        [token(1, false), token(2, false), token(1, true)].into_iter().for_each(|token| node.learn_token(token));
+
+        let mut recovery = Recovery::default();
+        for effect in [(); 2].iter().flat_map(|()| Vec::from_iter(node.turn(Now::default()))) {
+            if let Effect::Log(LogWrite { restates: true, bytes, .. }) = effect {
+                recovery.replay(&bytes).unwrap();
+            }
+        }
+        assert_eq!(recovery.tokens.version(), version_after(&[(1, true), (2, false)]));
     }
 }

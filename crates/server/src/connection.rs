@@ -127,7 +127,7 @@ impl Connection {
         let answered = self.responses.len();
         for request in self.backlog.drain(..self.backlog.len().min(CLIENT_REQUESTS)) {
             let id = request.id;
-            match visit.pass().permit(&request.op).and_then(|()| visit.pass().spend(1)) {
+            match visit.pass().permit(&request.op).and_then(|()| visit.pass().spend(request.op.weight())) {
                 Ok(()) => deliver(Event::Request(self.id, request)),
                 Err(Denial::TooFast) => {
                     self.responses.push(Response { id, answer: Answer::Retry(Unavailable::TooFast) })

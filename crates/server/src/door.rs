@@ -4,6 +4,7 @@
 use std::{
     cell::RefCell,
     collections::HashMap,
+    convert::Infallible,
     io,
     pin::pin,
     rc::Rc,
@@ -16,7 +17,11 @@ use access::Credentials;
 use axum::{Router, extract::Request, serve::Listener};
 use client::Client;
 use http::Visitor;
-use hyper::{server::conn::http1, service::Service};
+use hyper::{
+    header::{CONNECTION, HeaderValue},
+    server::conn::http1,
+    service::Service,
+};
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
@@ -153,7 +158,15 @@ impl Door {
         let routes = TowerToHyperService::new(self.routes.clone());
         let service = hyper::service::service_fn(|mut request: Request<_>| {
             request.extensions_mut().insert(visitor.clone());
-            routes.call(request)
+            let answer = routes.call(request);
+            async {
+                let mut response = answer.await?;
+                // A stranger must queue anew for each request, and the queue moves only one place a round.
+                if !visitor.is_known() {
+                    response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+                }
+                Ok::<_, Infallible>(response)
+            }
         });
         let mut http = http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(IDLE).max_buf_size(HEAD_BYTES);

@@ -108,8 +108,9 @@ impl Grant {
 
     pub fn validate(&self) -> Result<(), &'static str> {
         let payers = self.payers.as_ref().map(BTreeSet::len);
-        if !(1..=Grant::MAX_NAME_BYTES).contains(&self.name.len()) || self.name.contains(char::is_control) {
-            Err("a token's name is 1 to 64 bytes of printable text")
+        let is_plain = |character: char| character.is_ascii_alphanumeric() || "._-".contains(character);
+        if !(1..=Grant::MAX_NAME_BYTES).contains(&self.name.len()) || !self.name.chars().all(is_plain) {
+            Err("a token's name is 1 to 64 letters, digits, dots, dashes and underscores")
         } else if self.scopes.is_empty() {
             Err("a token needs at least one scope: read, pay, reserve or admin")
         } else if payers.is_some() && self.scopes.contains(&Scope::Admin) {
@@ -146,6 +147,17 @@ impl Grant {
             Op::Assign(..) | Op::Tokens | Op::PutToken(_) => self.has(Scope::Admin),
             Op::Peer(_) => false,
         }
+    }
+}
+
+impl Op {
+    /// How much of a token's rate goes on a request whose answer can be long.
+    pub const HEAVY: u32 = 20;
+
+    /// How many requests it counts as.
+    pub fn weight(&self) -> u32 {
+        let is_heavy = matches!(self, Op::Routes | Op::Status | Op::Audit | Op::Search(Question::Statement { .. }));
+        if is_heavy { Op::HEAVY } else { 1 }
     }
 }
 

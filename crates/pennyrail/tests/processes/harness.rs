@@ -7,11 +7,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use client::{Client, Commit, PayError, Wait};
+use client::{Client, Commit, Credentials, PayError, Wait};
 use ledger::{AccountId, Currency, Transfer};
 use server::local::{Cluster, Plan};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
+use wire::Grant;
+
+use crate::web::Web;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_pennyrail");
 
@@ -70,6 +73,26 @@ impl Bench {
         node.kill();
         let script = format!("ulimit {limit}; exec \"$@\"");
         Running::spawn(Command::new("sh").args(["-c", &script, "sh"]).args(&node.command).stderr(Stdio::piped()))
+    }
+
+    /// Makes a token, and also gives its id.
+    pub fn token(&self, grant: Grant) -> (Credentials, u64) {
+        let (secret, spread) = self.runtime.block_on(self.client.make_token(grant)).unwrap();
+        let id = spread.token.fingerprint.id();
+        (self.cluster.admin.with_token(secret.reveal()), id)
+    }
+
+    pub fn client_with(&self, credentials: &Credentials) -> Client {
+        let _inside = self.runtime.enter();
+        Client::new(self.client.seeds().to_vec(), credentials.clone()).with_timeout(PATIENCE)
+    }
+
+    pub fn web(&self, node: usize, credentials: &Credentials) -> Web {
+        Web::connect(&self.cluster.nodes[node].http, credentials)
+    }
+
+    pub fn http(&self, node: usize, credentials: &Credentials, request: &str, body: &str) -> (u16, serde_json::Value) {
+        self.web(node, credentials).send(request, body).expect("the node answers")
     }
 
     /// Runs a command as the admin.

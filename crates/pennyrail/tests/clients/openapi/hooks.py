@@ -22,6 +22,7 @@ def breaks_a_rule(case):
         any(isinstance(value, float) for value in values)
         or any(re.fullmatch("[0-9]{39}", str(value)) and int(value) >> 128 for value in values)
         or "cursor" in (case.query or {})  # only one that the ledger gave is good
+        or ("admin" in body.get("scopes", []) and body.get("payers") is not None)
         or ("from" in body and number(body["from"]) == number(body["to"]))
         or (case.operation.label == "PUT /v1/accounts/{id}" and number(case.path_parameters["id"]) >> 64 == RESERVES)
     )

@@ -1,0 +1,104 @@
+//! Callers that are slow, silent or greedy are put out or held back, and the others are served meanwhile.
+
+use std::{
+    io::{ErrorKind, Read, Write},
+    net::TcpStream,
+    thread,
+    time::{Duration, Instant},
+};
+
+use client::Error;
+use server::local::ask;
+use wire::{Answer, Denial, Grant, Hello, Op, Unavailable};
+
+use crate::{
+    harness::{Bench, PATIENCE, eventually},
+    tokens::grant,
+};
+
+/// Sends `opening`, and then a byte now and then. Returns whether the node hangs up or answers within `PATIENCE`.
+fn dawdle(addr: &str, opening: &[u8]) -> bool {
+    let (mut socket, began) = (TcpStream::connect(addr).unwrap(), Instant::now());
+    socket.set_read_timeout(Some(Duration::from_millis(500))).unwrap();
+    socket.write_all(opening).unwrap();
+    while socket.read(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock) {
+        if began.elapsed() > PATIENCE {
+            return false;
+        }
+        _ = socket.write_all(b"x");
+    }
+    began.elapsed() > Duration::from_secs(5)
+}
+
+#[test]
+fn whoever_dawdles_over_a_handshake_a_frame_a_head_or_a_body_is_put_out() {
+    let (plain, secured) = (Bench::start(1), Bench::start_with(1, true));
+    let ports = |bench: &Bench| {
+        let node = &bench.cluster.nodes[0];
+        [node.addr.as_str(), node.http.rsplit('/').next().unwrap()].map(String::from)
+    };
+    let ([frames, http], [secured_frames, https], token) =
+        (ports(&plain), ports(&secured), plain.cluster.admin.secret());
+    let (mut hello, long_frame, long_record) = (Vec::new(), [0, 2, 0, 0], [22, 3, 1, 2, 0]);
+    wire::encode(&Hello::Client(token.clone()), &mut hello);
+    let head =
+        format!("POST /v1/transfers HTTP/1.1\r\nAuthorization: Bearer {}\r\nContent-Length: 999", token.reveal());
+    let cases = [
+        (&frames, long_frame.to_vec()),
+        (&frames, [&hello[..], &long_frame].concat()),
+        (&http, b"GET /healthz HTTP/1.1\r\nSlow: ".to_vec()),
+        (&http, format!("{head}\r\n\r\n").into()),
+        (&secured_frames, long_record.to_vec()),
+        (&https, long_record.to_vec()),
+    ];
+    thread::scope(|scope| {
+        let dawdlers = cases.each_ref().map(|(addr, opening)| scope.spawn(|| dawdle(addr, opening)));
+        [&plain, &secured].iter().for_each(|bench| bench.pay(10));
+        assert_eq!(dawdlers.map(|dawdler| dawdler.join().unwrap()), [true; 6]);
+    });
+}
+
+#[test]
+fn a_silent_crowd_larger_than_the_node_can_hold_keeps_nobody_out() {
+    let mut bench = Bench::start_with(1, true);
+    let _limited = bench.limit("-n 256");
+    bench.pay(1);
+    let (node, admin) = (&bench.cluster.nodes[0], &bench.cluster.admin);
+    let crowd = |addr| (0..300).map(move |_| TcpStream::connect(addr).unwrap());
+    let _crowds: Vec<_> = crowd(node.http.trim_start_matches("https://")).chain(crowd(node.addr.as_str())).collect();
+    // Each is a new connection, and is not retried.
+    assert!(matches!(ask(&node.addr, admin, Op::Read(1001.into())), Ok(Answer::Account(Some(_)))));
+    assert_eq!(bench.http(0, admin, "GET /v1/accounts/1001", "").0, 200);
+}
+
+#[test]
+fn a_token_has_only_so_many_connections_over_both_ports() {
+    let bench = Bench::start(1);
+    let (credentials, _) = bench.token(Grant { connections: 2, ..grant(&["read"], None) });
+    let (client, mut web) = (bench.client_with(&credentials), bench.web(0, &credentials));
+    assert!(bench.runtime.block_on(client.routes(None)).is_ok() && web.send("GET /metrics", "").unwrap().0 == 200);
+
+    let third = bench.runtime.block_on(bench.client_with(&credentials).routes(None));
+    assert_eq!(third, Err(Error::Denied(Denial::TooManyConnections)));
+    assert_eq!(bench.http(0, &credentials, "GET /metrics", "").0, 429);
+    bench.pay(1);
+    drop(web);
+    eventually(|| bench.runtime.block_on(bench.client_with(&credentials).routes(None)).ok());
+}
+
+#[test]
+fn a_greedy_token_gets_its_rate_and_no_more_while_others_are_served() {
+    const RATE: u32 = 50;
+    let bench = Bench::start(1);
+    let (credentials, _) = bench.token(Grant { rate: Some(RATE), ..grant(&["read"], None) });
+    let (greedy, began) = (bench.client_with(&credentials).with_timeout(Duration::from_secs(2)), Instant::now());
+    let flood = bench.runtime.spawn(async move { greedy.account_batch(&[1001.into(); 5_000]).await });
+    bench.pay(1_000);
+    let mut web = bench.web(0, &credentials);
+    let by_http = (0..).take_while(|_| web.send("GET /v1/accounts/1001", "").unwrap().0 != 429).take(1_000).count();
+
+    let answers = bench.runtime.block_on(flood).unwrap();
+    let served = (answers.iter().flatten().count() + by_http) as f64;
+    assert!((1.0..=2.0 + began.elapsed().as_secs_f64()).contains(&(served / f64::from(RATE))), "{served}");
+    assert!(answers.contains(&Err(client::Unknown::Unavailable(Unavailable::TooFast).into())));
+}

@@ -1,0 +1,40 @@
+//! One HTTP connection, by hand, so that a test knows when it is the same one.
+
+use std::{
+    io::{BufRead, BufReader, Read, Write},
+    net::TcpStream,
+};
+
+use access::{Credentials, Stream};
+use serde_json::Value;
+
+use crate::harness::PATIENCE;
+
+pub struct Web {
+    stream: BufReader<Box<dyn Stream>>,
+    token: String,
+}
+
+impl Web {
+    pub fn connect(url: &str, credentials: &Credentials) -> Web {
+        let socket = TcpStream::connect(url.rsplit('/').next().unwrap()).unwrap();
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        Web { stream: BufReader::new(credentials.wrap(socket).unwrap()), token: credentials.secret().reveal().into() }
+    }
+
+    /// `request` is a method and a path. Gives the status and any JSON, or None if the connection has closed.
+    pub fn send(&mut self, request: &str, body: &str) -> Option<(u16, Value)> {
+        let bearer =
+            if self.token.is_empty() { String::new() } else { format!("Authorization: Bearer {}\r\n", self.token) };
+        let (key, length) = (client::new_transfer_id(), body.len());
+        let text =
+            format!("{request} HTTP/1.1\r\n{bearer}Idempotency-Key: {key}\r\nContent-Length: {length}\r\n\r\n{body}");
+        self.stream.get_mut().write_all(text.as_bytes()).ok()?;
+
+        let lines = self.stream.by_ref().lines().map_while(Result::ok);
+        let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
+        let mut body = vec![0; head.iter().find_map(|line| line.strip_prefix("content-length: "))?.parse().unwrap()];
+        self.stream.read_exact(&mut body).ok()?;
+        Some((head[0].split(' ').nth(1)?.parse().unwrap(), serde_json::from_slice(&body).unwrap_or_default()))
+    }
+}
