@@ -27,7 +27,7 @@ use crate::{
 
 /// For one turn. At a few microseconds for each system call, each of these is a millisecond or two.
 const ACCEPTS: usize = 64;
-const HANDSHAKES: usize = 16;
+const HANDSHAKES: usize = 8;
 const CLIENT_READS: usize = 512;
 const CLIENT_REQUESTS: usize = 8192;
 

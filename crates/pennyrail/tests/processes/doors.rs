@@ -85,6 +85,7 @@ fn pose_as_node(bench: &Bench, shown: &Membership, secret: &Secret, mark: u32) -
         led: 0,
         reaches_archive: true,
         cut: 0,
+        condition: <_>::default(),
         tokens: <_>::default(),
         messages: vec![PeerMessage::Request(Request { id: 1, relay: false, op })],
     };
