@@ -19,6 +19,7 @@ won. Wrong guesses stay in.
 - [history.md](history.md): how history leaves a shard and can still be paged.
 - [archive-files.md](archive-files.md): Parquet at under 100 bytes a transfer.
 - [monitoring.md](monitoring.md): seeing a whole cluster from any node, at a bounded cost.
+- [security.md](security.md): tokens that need no leader, and TLS for 120,000 connections.
 - [dependencies.md](dependencies.md): what we build on, and the traps in `raft`.
 
 ## The evidence

@@ -156,7 +156,8 @@ impl Op {
 
     /// How many requests it counts as.
     pub fn weight(&self) -> u32 {
-        let is_heavy = matches!(self, Op::Routes | Op::Status | Op::Audit | Op::Search(Question::Statement { .. }));
+        let is_heavy =
+            matches!(self, Op::Routes | Op::Cards | Op::Status | Op::Audit | Op::Search(Question::Statement { .. }));
         if is_heavy { Op::HEAVY } else { 1 }
     }
 }

@@ -53,6 +53,15 @@ fn a_drill_lands_its_faults_and_cleans_up() {
 }
 
 #[test]
+fn a_drill_holds_over_tls_through_a_power_cut() {
+    let dir = tempfile::tempdir().unwrap();
+    let power_cut = "[[event]]\nat = 4\ndo = 'reboot'\non = 'all'\nfor = 1";
+    fs::write(dir.path().join("short.toml"), format!("{SHORT}{power_cut}")).unwrap();
+    assert!(report(dir.path(), "short.toml --tls --keep nodes", true)["committed"].as_u64() > Some(1_000));
+    assert!(dir.path().join("nodes/credentials/node/node.pem").exists());
+}
+
+#[test]
 fn a_missed_event_or_an_unmet_expectation_fails_the_drill() {
     let dir = tempfile::tempdir().unwrap();
     let idle = SHORT.replace("duration = 12", "duration = 2").replace("shard:0\"", "shard:1\"");
