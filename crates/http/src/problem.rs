@@ -101,7 +101,10 @@ impl From<PayError> for Problem {
             PayError::Unknown(Unknown::Unavailable(Unavailable::FutureId)) => {
                 return Problem::new(StatusCode::CONFLICT, "id_in_future", error);
             }
-            PayError::Unknown(Unknown::Denied(denial)) => return denial.into(),
+            PayError::Unknown(Unknown::Denied(denial)) => {
+                let detail = format!("{denial}; once that is put right, send the transfer again with the same key");
+                return Problem { detail, ..denial.into() };
+            }
             PayError::Unknown(_) => return Problem::new(StatusCode::SERVICE_UNAVAILABLE, "outcome_unknown", error),
             PayError::Rejected { reason, .. } => code_of(reason),
         };

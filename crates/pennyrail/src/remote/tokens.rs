@@ -36,7 +36,7 @@ pub struct Create {
     /// Who it is for
     name: String,
     /// Any of read, pay, reserve and admin
-    #[arg(long, value_name = "SCOPE,...", value_delimiter = ',', required = true)]
+    #[arg(long, value_name = "SCOPE,...", value_delimiter = ',', required = true, value_parser = scope)]
     scopes: Vec<Scope>,
     /// The only accounts that it may pay from [default: any]
     #[arg(long, value_name = "ACCOUNT,...", value_delimiter = ',', value_parser = account)]
@@ -47,6 +47,10 @@ pub struct Create {
     /// Requests a second, at each node
     #[arg(long, value_name = "N", default_value_t = DEFAULT_RATE)]
     rate: u32,
+}
+
+fn scope(text: &str) -> Result<Scope, &'static str> {
+    text.parse().or(Err("the scopes are read, pay, reserve and admin"))
 }
 
 impl Action for Create {
