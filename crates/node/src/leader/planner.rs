@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use ledger::{GroupId, Handoff, Marker, Receiver, Refusal, Step};
 use rand::Rng;
-use wire::{Answer, Op, Room, Roster};
+use wire::{Answer, Op, Room, Roster, Unavailable};
 
 use super::{
     placement::{Need, member},
@@ -104,9 +104,8 @@ impl Planner {
         let is_split = matches!(ask.op, Op::Split(_));
         let is_under_way =
             self.plan.as_ref().map(Plan::is_split).or(giving.map(|handoff| handoff.is_split())) == Some(is_split);
-        let sibling = prefix
-            .sibling()
-            .and_then(|sibling| cx.hints.routes().get(sibling.first()).filter(|route| route.marker.prefix == sibling));
+        let beside = prefix.sibling().and_then(|sibling| cx.hints.routes().get(sibling.first()));
+        let sibling = beside.filter(|route| Some(route.marker.prefix) == prefix.sibling());
         let wish = match ask.op {
             Op::Split(named) if named != prefix => {
                 Err(format!("no shard has the prefix \"{named}\"; its first key is in \"{prefix}\""))
@@ -125,6 +124,10 @@ impl Planner {
             _ if !self.is_idle(group) => Err(Refusal::Busy.to_string()),
             Op::Split(_) if prefix.depth() >= cx.charter().max_depth => Err(Refusal::TooDeep.to_string()),
             Op::Split(_) => Ok(Wish::Split),
+            // After a restart it may not have heard of its sibling yet, which is no sign that that is split.
+            _ if beside.is_none_or(|route| route.marker.prefix.depth() < prefix.depth()) => {
+                return cx.outbox.answer(ask.caller, Answer::Retry(Unavailable::NoOwner));
+            }
             _ => sibling
                 .map(|route| Wish::Merge(route.marker))
                 .ok_or(format!("the sibling of \"{prefix}\" is split; merge its parts first")),
