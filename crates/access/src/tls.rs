@@ -49,6 +49,8 @@ pub struct Tls(Box<(End, Buffers)>);
 enum End {
     Client(UnbufferedClientConnection),
     Server(UnbufferedServerConnection),
+    /// After an error rustls may still point into bytes that have gone, and would panic if it were asked to go on.
+    Failed,
 }
 
 /// All are empty between requests, and then hold no memory. Those of rustls would keep 4 KiB for each connection.
@@ -84,12 +86,12 @@ impl Tls {
     }
 
     pub fn is_handshaking(&self) -> bool {
-        self.state().is_handshaking()
+        self.0.0.state().is_none_or(CommonState::is_handshaking)
     }
 
     /// Whether the other end has proved that it holds a certificate of the cluster's authority.
     pub fn is_from_a_node(&self) -> bool {
-        !self.is_handshaking() && self.state().peer_certificates().is_some()
+        !self.is_handshaking() && self.0.0.state().is_some_and(|state| state.peer_certificates().is_some())
     }
 
     /// Whether [`Tls::seal`] has something of its own to send: a step of the handshake, or why it failed.
@@ -100,45 +102,73 @@ impl Tls {
     /// Takes bytes from the socket, and appends what they say to `plain`.
     pub fn open(&mut self, sealed: &[u8], plain: &mut Vec<u8>) -> io::Result<()> {
         self.0.1.incoming.extend_from_slice(sealed);
-        // The second call fetches the alert that tells the other end what went wrong.
-        self.advance(&[], plain).inspect_err(|_| _ = self.advance(&[], &mut Vec::new()))
+        self.advance(&[], plain)
     }
 
     /// Replaces `bytes[from..]` with what the socket must send for them. During the handshake they are held back, and
     /// come out of a later call.
     pub fn seal(&mut self, bytes: &mut Vec<u8>, from: usize) -> io::Result<()> {
-        self.advance(&bytes[from..], &mut Vec::new())?;
+        if self.0.0.state().is_some() || !self.has_output() {
+            self.advance(&bytes[from..], &mut Vec::new())?;
+        }
         bytes.truncate(from);
         bytes.append(&mut std::mem::take(&mut self.0.1.outgoing));
         Ok(())
     }
 
-    fn state(&self) -> &CommonState {
-        match &self.0.0 {
-            End::Client(end) => end,
-            End::Server(end) => end,
-        }
-    }
-
     fn advance(&mut self, said: &[u8], heard: &mut Vec<u8>) -> io::Result<()> {
         let (end, buffers) = &mut *self.0;
         let (mut incoming, mut start) = (std::mem::take(&mut buffers.incoming), 0);
-        loop {
-            let (used, is_done) = match end {
-                End::Client(end) => buffers.step(end.process_tls_records(&mut incoming[start..]), said, heard),
-                End::Server(end) => buffers.step(end.process_tls_records(&mut incoming[start..]), said, heard),
-            }?;
-            start += used;
-            if is_done {
-                buffers.incoming = incoming[start..].to_vec();
-                return if buffers.incoming.len() > INCOMING_BYTES { Err(invalid("too long")) } else { Ok(()) };
+        let error = loop {
+            match end.step(&mut incoming[start..], buffers, said, heard) {
+                Ok((used, false)) => start += used,
+                Ok((used, true)) if incoming.len() - start - used > INCOMING_BYTES => break invalid("too long"),
+                Ok((used, true)) => {
+                    buffers.incoming = incoming[start + used..].to_vec();
+                    return Ok(());
+                }
+                Err(error) => break error,
             }
+        };
+        // What is queued comes out before any input is looked at. It is the alert that says what went wrong.
+        while end.state().is_some_and(CommonState::wants_write) && end.step(&mut [], buffers, &[], heard).is_ok() {}
+        *end = End::Failed;
+        Err(error)
+    }
+}
+
+impl End {
+    fn state(&self) -> Option<&CommonState> {
+        match self {
+            End::Client(end) => Some(end),
+            End::Server(end) => Some(end),
+            End::Failed => None,
+        }
+    }
+
+    /// Returns how much of `incoming` it has finished with, and whether it can do no more.
+    fn step(
+        &mut self,
+        incoming: &mut [u8],
+        buffers: &mut Buffers,
+        said: &[u8],
+        heard: &mut Vec<u8>,
+    ) -> io::Result<(usize, bool)> {
+        match self {
+            End::Client(end) => buffers.follow(end.process_tls_records(incoming), said, heard),
+            End::Server(end) => buffers.follow(end.process_tls_records(incoming), said, heard),
+            End::Failed => Err(ErrorKind::BrokenPipe.into()),
         }
     }
 }
 
 impl Buffers {
-    fn step<D>(&mut self, status: UnbufferedStatus<D>, said: &[u8], heard: &mut Vec<u8>) -> io::Result<(usize, bool)> {
+    fn follow<D>(
+        &mut self,
+        status: UnbufferedStatus<D>,
+        said: &[u8],
+        heard: &mut Vec<u8>,
+    ) -> io::Result<(usize, bool)> {
         let mut used = status.discard;
         match status.state.map_err(invalid)? {
             ConnectionState::ReadTraffic(mut traffic) => {
@@ -180,51 +210,4 @@ impl Buffers {
 
 fn invalid(error: impl ToString) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, error.to_string())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{Authority, Membership};
-
-    /// A node's link, and the other node's end of it.
-    fn pair() -> (Tls, Tls) {
-        let dir = tempfile::tempdir().unwrap();
-        let authority = Authority(dir.path().into());
-        authority.make_secrets().and_then(|()| authority.certify(&[])).unwrap();
-        let node = Membership::read(&authority.node()).unwrap();
-        (Tls::client(&node.links.unwrap()).unwrap(), Tls::server(&node.servers.unwrap().frames).unwrap())
-    }
-
-    fn carry(from: &mut Tls, to: &mut Tls, said: &[u8], piece: usize) -> Vec<u8> {
-        let (mut bytes, mut heard) = (said.to_vec(), Vec::new());
-        from.seal(&mut bytes, 0).unwrap();
-        bytes.chunks(piece).for_each(|piece| to.open(piece, &mut heard).unwrap());
-        heard
-    }
-
-    #[test]
-    fn all_that_is_said_arrives_in_any_pieces_even_if_said_before_the_handshake() {
-        let long = Vec::from_iter((0..200_000u32).map(|number| (number % 251) as u8));
-        for piece in [7, 1460, 1 << 20] {
-            let (mut client, mut server) = pair();
-            assert_eq!(carry(&mut client, &mut server, b"hello", piece), b"");
-            assert!(!server.is_from_a_node() && carry(&mut server, &mut client, b"", piece).is_empty());
-            assert_eq!(carry(&mut client, &mut server, &long, piece), [b"hello", &long[..]].concat());
-            assert!(server.is_from_a_node() && carry(&mut server, &mut client, &long, piece) == long);
-        }
-    }
-
-    #[test]
-    fn a_changed_byte_is_refused_and_the_sender_is_told() {
-        let (mut client, mut server) = pair();
-        for _ in 0..2 {
-            carry(&mut client, &mut server, b"", 99);
-            carry(&mut server, &mut client, b"", 99);
-        }
-        let (mut bytes, mut heard) = (b"pay 1".to_vec(), Vec::new());
-        client.seal(&mut bytes, 0).unwrap();
-        bytes[9] ^= 8;
-        assert!(server.open(&bytes, &mut heard).is_err() && heard.is_empty() && server.has_output());
-    }
 }

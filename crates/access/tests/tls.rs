@@ -1,0 +1,93 @@
+//! Two ends of TLS, with no socket between them.
+
+use access::{Authority, Membership, Tls};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+/// With `ca`, it trusts that authority, though its own certificate is from another.
+fn node(ca: Option<&Authority>) -> (Membership, Authority, tempfile::TempDir) {
+    let dir = tempfile::tempdir().unwrap();
+    let authority = Authority(dir.path().into());
+    authority.make_secrets().and_then(|()| authority.certify(&[])).unwrap();
+    ca.iter().for_each(|theirs| _ = std::fs::copy(theirs.ca(), authority.node().join("ca.pem")).unwrap());
+    (Membership::read(&authority.node()).unwrap(), authority, dir)
+}
+
+/// A link from one node, and the other's end of it.
+fn ends(from: &Membership, to: &Membership) -> [Tls; 2] {
+    [Tls::client(from.links.as_ref().unwrap()).unwrap(), Tls::server(&to.servers.as_ref().unwrap().frames).unwrap()]
+}
+
+/// The ends speak in turn, the client first. Gives all that each heard, and its first error.
+fn converse(
+    mut ends: [Tls; 2],
+    said: &[u8],
+    piece: usize,
+    mut meddle: impl FnMut(usize, &mut Vec<u8>),
+) -> [(Vec<u8>, Option<String>); 2] {
+    let mut results = [(Vec::new(), None), (Vec::new(), None)];
+    for turn in 0..4 {
+        let (from, to) = (turn % 2, 1 - turn % 2);
+        let mut bytes = if turn < 2 { said.to_vec() } else { Vec::new() };
+        if ends[from].seal(&mut bytes, 0).is_ok() {
+            meddle(turn, &mut bytes);
+            let (heard, failure) = &mut results[to];
+            for error in bytes.chunks(piece).filter_map(|piece| ends[to].open(piece, heard).err()) {
+                failure.get_or_insert(error.to_string());
+            }
+        }
+    }
+    results
+}
+
+/// A hello may lawfully come in many records.
+fn fragment(bytes: &[u8], size: usize) -> Vec<u8> {
+    let (hello, rest) = bytes[5..].split_at(u16::from_be_bytes([bytes[3], bytes[4]]).into());
+    let records = hello.chunks(size).flat_map(|part| [&bytes[..3], &[0, part.len() as u8], part].concat());
+    records.chain(rest.iter().copied()).collect()
+}
+
+#[test]
+fn all_that_is_said_arrives_in_any_pieces_even_if_said_before_the_handshake() {
+    let (node, long) = (node(None).0, Vec::from_iter((0..200_000u32).map(|number| (number % 251) as u8)));
+    for piece in [7, 1460, 1 << 20] {
+        assert!(converse(ends(&node, &node), &long, piece, |_, _| {}) == [(long.clone(), None), (long.clone(), None)]);
+    }
+}
+
+#[test]
+fn whoever_has_another_clusters_certificate_is_refused_and_is_told_so() {
+    let (ours, authority, _dir) = node(None);
+    let theirs = node(Some(&authority)).0;
+    for (ends, impostor) in [(ends(&theirs, &ours), 0), (ends(&ours, &theirs), 1)] {
+        let results = converse(ends, b"pay", 1460, |_, _| {});
+        assert!(results.iter().all(|(heard, error)| heard.is_empty() && error.is_some()), "{results:?}");
+        assert!(results[impostor].1.as_ref().unwrap().contains("alert"), "{results:?}");
+    }
+}
+
+#[test]
+fn no_meddling_causes_a_panic_or_changes_what_is_heard() {
+    let (node, seed) = (node(None).0, rand::random());
+    println!("seed {seed}");
+    let mut rng = SmallRng::seed_from_u64(seed);
+    for _ in 0..3_000 {
+        let (when, piece) = (rng.random_range(0..4), [3, 100, 1 << 16][rng.random_range(0..3)]);
+        let meddle = |turn, bytes: &mut Vec<u8>| {
+            if turn < 2 && bytes.first() == Some(&22) && rng.random() {
+                *bytes = fragment(bytes, rng.random_range(1..50));
+            }
+            if turn == when && !bytes.is_empty() {
+                // Lengths and kinds are near the start.
+                let place = rng.random_range(0..bytes.len()) >> rng.random_range(0..6);
+                match rng.random_range(0..4) {
+                    0 => bytes.truncate(place),
+                    1 => bytes.extend_from_within(..place),
+                    2 => bytes.insert(place, rng.random()),
+                    _ => bytes[place] = rng.random(),
+                }
+            }
+        };
+        let results = converse(ends(&node, &node), b"pay", piece, meddle);
+        assert!(results.iter().all(|(heard, _)| heard.is_empty() || heard == b"pay"));
+    }
+}
