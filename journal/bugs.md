@@ -253,3 +253,18 @@
 
 - **Found:** by fuzzing, once `resealed-files` started nodes again.
 - **Fix:** a roster with no voter, a repeated id or an id of 0 is damage.
+
+## A bad certificate stopped the node
+
+- **Symptom:** a node died when a caller showed another cluster's certificate. It needed no credential of ours.
+- **Found:** by the test that poses as a node, on its first run after the change to unbuffered TLS.
+- **Cause:** to fetch the alert, rustls was called again after its error, and still pointed into bytes that had been dropped.
+- **Fix:** after an error only what is queued is taken, and the connection's state is then thrown away. A new test meddles
+  with 3,000 handshakes a run, and fails on the old code.
+
+## A merge just after a restart was refused for a false reason
+
+- **Symptom:** "the sibling is split; merge its parts first", of a sibling that was not split.
+- **Found:** by a drill whose power cut ended in the second of its merge.
+- **Cause:** routes are not logged, and a leader that had no route to its sibling took that for a deeper one.
+- **Fix:** it says "try again" until it has heard.

@@ -38,6 +38,7 @@ the peak memory of a drill with 30,000 connections, which gave 284 MB more with 
 after the change. The second figure is too good to be true, since the connections alone are 110 MB: a peak hides too much.
 The unbuffered interface leaves room for a change of keys to its caller, which happens only after 2^24 records, so one
 connection was once run through 17.5 million each way, and another through 35 million in one direction.
+That interface also cost a [bug](bugs.md#a-bad-certificate-stopped-the-node) that let a stranger stop a node.
 
 ## Smaller choices
 
