@@ -4,31 +4,52 @@
 import argparse
 import asyncio
 import json
+import os
 import random
 import shutil
 import signal
 import sys
+import time
 from contextlib import closing
 from pathlib import Path
 
 import judge
 import record
-from faults import episodes, network
+from faults import episodes, network, upkeep
 from faults.cluster import local_cluster
 from recorder.run import run
+
+SETS = {"round": episodes.ROUND, "upkeep": upkeep.UPKEEP}
+FAULTS = sorted({*SETS, *episodes.ROUND, *upkeep.UPKEEP, "sabotage"})
 
 
 async def run_locally(args):
     # The nodes run as other users, who may not be able to reach the build folder.
     binary = shutil.copy(args.binary, args.folder / "pennyrail")
     with closing(record.Writer(args.folder, "faults", buffering=1)) as writer:
-        async with local_cluster(binary, args.folder / "cluster", writer) as (cluster, nodes):
+        faults = [name for word in args.faults for name in SETS.get(word, [word])]
+        faulty_syncs = not set(faults).isdisjoint(upkeep.SYNC_FAULTS)
+        async with local_cluster(binary, args.folder / "cluster", writer, args.tls, faulty_syncs) as (cluster, nodes):
 
             def break_things(steward):
                 rng = random.Random(f"{args.seed} faults")
-                return episodes.play(episodes.Episodes(nodes, steward, writer, rng), args.faults)
+                return episodes.play(upkeep.Upkeep(nodes, steward, writer, rng), faults)
 
-            await run(cluster, args.folder, args.seed, args.rate, break_things)
+            await run(cluster, args.folder, args.seed, args.rate, args.guests, break_things)
+
+
+async def record_remotely(args):
+    if args.hosts:
+        nodes = [{"name": host, "addr": f"{host}:7100", "http": f"https://{host}:7101"} for host in args.hosts]
+        cluster = {"nodes": nodes, "token": os.environ["PENNYRAIL_TOKEN"], "ca": os.environ["PENNYRAIL_CA"]}
+    else:
+        cluster = json.loads(args.cluster.read_text())
+
+    def stand_by(_):
+        print(f"the load begins at {time.time():.1f}", flush=True)
+        return asyncio.sleep(args.seconds)
+
+    await run(cluster, args.folder, args.seed, args.rate, args.guests, stand_by)
 
 
 def arguments():
@@ -42,9 +63,13 @@ def arguments():
     for command in (local, remote):
         command.add_argument("--seed", type=int, default=1)
         command.add_argument("--rate", type=int, default=1600, help="client actions a second, each one or more requests")
+        command.add_argument("--guests", action="store_true", help="add clients of batches, tokens and locked doors")
     local.add_argument("--binary", default=Path(__file__).resolve().parents[1] / "target/release/pennyrail")
-    local.add_argument("--faults", nargs="*", choices=sorted({*episodes.ROUND, "sabotage"}), default=episodes.ROUND)
-    remote.add_argument("--cluster", type=Path, required=True, help="a file in the form of cluster.json")
+    local.add_argument("--faults", nargs="*", choices=FAULTS, default=["round"])
+    local.add_argument("--tls", action="store_true", help="between the nodes, and for HTTP")
+    which = remote.add_mutually_exclusive_group(required=True)
+    which.add_argument("--cluster", type=Path, help="a file in the form of cluster.json, with a `ca` for TLS")
+    which.add_argument("--hosts", nargs="+", help="nodes so named, at ports 7100 and 7101; see PENNYRAIL_TOKEN and _CA")
     remote.add_argument("--seconds", type=float, default=120)
     return parser.parse_args()
 
@@ -54,8 +79,7 @@ def main():
     signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))  # so that the nodes are stopped too
     if args.command == "record":
         args.folder.mkdir(parents=True)
-        cluster = json.loads(args.cluster.read_text())
-        asyncio.run(run(cluster, args.folder, args.seed, args.rate, lambda _: asyncio.sleep(args.seconds)))
+        asyncio.run(record_remotely(args))
         return 0
     if args.command == "run":
         network.enter_namespace()

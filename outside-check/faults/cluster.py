@@ -2,6 +2,8 @@
 
 import asyncio
 import json
+import os
+import re
 import shutil
 import subprocess
 import tempfile
@@ -12,20 +14,27 @@ from pathlib import Path
 from faults.node import Node
 
 NODES = 5
+SYNC = Path(__file__).with_name("sync.c")
 BALLAST = 200_000  # idle accounts, so that a handoff lasts long enough to be hit
 
 
 @asynccontextmanager
-async def local_cluster(binary, folder, writer):
+async def local_cluster(binary, folder, writer, tls, faulty_syncs):
     """Yields cluster.json and the nodes. It leaves their logs and data, and nothing running."""
     with tempfile.TemporaryDirectory(dir="/dev/shm", prefix="outside-check-") as witnesses:
-        Path(witnesses).chmod(0o755)
+        Path(witnesses).chmod(0o777)
         cluster, nodes = found(binary, folder, Path(witnesses), writer)
+        if faulty_syncs:
+            subprocess.run(["cc", "-shared", "-fPIC", "-o", folder / "sync.so", SYNC], check=True)
+            for node in nodes:
+                node.preload(folder / "sync.so")
+        secure(binary, folder, cluster, nodes, tls)
         try:
             await asyncio.gather(*(node.start() for node in nodes))
             yield cluster, nodes
         finally:
             await asyncio.gather(*(node.gone() for node in nodes))
+        search_for_tokens(nodes, writer)
 
 
 def found(binary, folder, witnesses, writer):
@@ -37,6 +46,7 @@ def found(binary, folder, witnesses, writer):
                 raise RuntimeError("`pennyrail up` failed")
             time.sleep(0.1)
         cluster = json.loads((folder / "cluster.json").read_text())
+        os.environ["PENNYRAIL_TOKEN"] = cluster["token"]
         held = [witness_of(entry["pid"]) for entry in cluster["nodes"]]
         for command in (["currency", "IDLE", str(10**12)], ["load", str(BALLAST), "IDLE", "--balance", "7"]):
             address = ["--node", cluster["nodes"][0]["addr"], "--timeout", "30s"]
@@ -50,6 +60,32 @@ def found(binary, folder, witnesses, writer):
     for node, witness in zip(nodes, held):
         shutil.move(witness, node.witnesses)
     return cluster, nodes
+
+
+def secure(binary, folder, cluster, nodes, tls):
+    """With `tls`, changes the nodes' credentials as docs/security.md says. It also makes another cluster's."""
+    for name in ("keys", "foreign"):
+        command = [binary, "credentials", folder / name, "--hosts", "127.0.0.1"]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+    cluster["foreign_tokens"] = [(folder / "foreign/admin.token").read_text().strip()]
+    keys = folder / ("keys" if tls else "credentials")
+    for path in (keys, keys / "node", *(keys / "node").iterdir()):
+        path.chmod(0o755)  # the nodes' users share it
+    if tls:
+        cluster.update(token=(keys / "admin.token").read_text().strip(), ca=str(keys / "ca.pem"))
+        os.environ.update(PENNYRAIL_TOKEN=cluster["token"], PENNYRAIL_CA=cluster["ca"])
+        for entry, node in zip(cluster["nodes"], nodes):
+            entry["http"] = entry["http"].replace("http:", "https:")
+            node.command[node.command.index("--credentials") + 1] = str(keys / "node")
+
+
+def search_for_tokens(nodes, writer):
+    """No log or data folder may hold a token, as it is written."""
+    token = re.compile(rb"pny_[0-9a-f]{64}")
+    for node in nodes:
+        files = [Path(node.log), *(path for path in node.data.rglob("*") if path.is_file())]
+        leaks = [str(path) for path in files if token.search(path.read_bytes())]
+        writer.write("claim", promise="secrets", text="no log or folder has a token", holds=not leaks, seen=leaks)
 
 
 def witness_of(pid):

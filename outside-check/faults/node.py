@@ -23,6 +23,7 @@ class Node:
         self.witnesses = witnesses / self.name
         self.witnesses.mkdir()
         self.command = [*entry["command"], "--witness-dir", str(self.witnesses), "--retry-window", RETRY_WINDOW]
+        self.environment = dict(os.environ)
         self.process = None
 
     async def start(self):
@@ -31,7 +32,8 @@ class Node:
         for path in (self.data, self.witnesses, *self.data.rglob("*"), *self.witnesses.iterdir()):
             os.chown(path, self.uid, -1)
         with open(self.log, "a") as log:
-            self.process = subprocess.Popen(self.command, stdout=log, stderr=log, user=self.uid, umask=0)
+            as_its_user = {"user": self.uid, "umask": 0, "env": self.environment}
+            self.process = subprocess.Popen(self.command, stdout=log, stderr=log, **as_its_user)
         while self.process.poll() is None:
             try:
                 _, writer = await asyncio.open_connection(self.http.hostname, self.http.port)
@@ -53,6 +55,27 @@ class Node:
         if self.process:
             await asyncio.to_thread(self.process.wait)
             self.process = None
+
+    async def terminate(self):
+        """Its exit code after a SIGTERM; or that of the SIGKILL that follows in 10 s."""
+        process = self.process
+        process.terminate()
+        backstop = asyncio.get_running_loop().call_later(10, process.kill)
+        await self.reap()
+        backstop.cancel()
+        return process.returncode
+
+    def preload(self, library):
+        """Puts sync.c between the node and its disk, from its next start."""
+        self.environment.update(LD_PRELOAD=str(library), SYNC_FAULT=str(self.flag("hit").with_suffix("")))
+
+    def flag(self, fault):
+        return self.witnesses.with_suffix(f".{fault}")
+
+    def take_hit(self):
+        hit = self.flag("hit").exists()
+        self.flag("hit").unlink(missing_ok=True)
+        return hit
 
     def pause(self):
         self.process.send_signal(signal.SIGSTOP)

@@ -17,11 +17,21 @@ def judge(history, verdicts):
     for line in lines["nonsense"]:
         if line["status"]:
             verdicts.expect("input", line["status"] == 400, "bad input did not get a 400", line)
+    for line in lines["bad_batch"]:
+        if line["status"]:
+            refused = (line["status"], line["reply"].get("code")) == (400, "invalid_batch")
+            verdicts.expect("batches", refused, "a malformed batch was not refused", line)
+    for line in lines["batch"]:
+        if line["status"] == 200:
+            in_order = [outcome["id"] for outcome in line["reply"]["outcomes"]] == line["keys"]
+            verdicts.expect("batches", in_order, "the outcomes are not those of the batch", line)
+        elif line["status"]:
+            verdicts.expect("batches", line["status"] == 503, "a good batch was refused", line)
     for line in lines["died"]:
         verdicts.expect("input", False, "a node stopped by itself", line)
     for kind in EXCHANGES:
         for line in lines[kind]:
-            if line["status"] >= 300:
+            if line["status"] >= 300 and not ("bearer" in line and line["status"] == 401):  # doors.py judges those
                 known = line["reply"].get("code") in CODES.get(line["status"], ()) and line["reply"].get("detail")
                 verdicts.expect("form", known, "an error is not as documented", line)
     for line in lines["transfer"]:

@@ -15,17 +15,22 @@ def outcome(line):
     return (reply["sequence"], reply["balance"]) if line["status"] == 201 else reply.get("code")
 
 
+def date(key):
+    """A floor is a date: the millisecond that a UUIDv7 begins with."""
+    return key[:13]
+
+
 class Floors:
-    """An account refuses only keys no newer than one that it used, or that a payer used before it was open."""
+    """An account refuses only keys dated no later than one that it used, or that a payer used before it was open."""
 
     def __init__(self, history):
         self.accounts = history.accounts
         used = defaultdict(list)
         for transfer in history.transfers:
             if transfer.answers and outcome(transfer.answers[0]) != TOO_OLD:
-                used[transfer.payer].append((transfer.sent, transfer.key))
+                used[transfer.payer].append((transfer.sent, date(transfer.key)))
                 if transfer.sent < self.opened(transfer.payer):
-                    used[None].append((transfer.sent, transfer.key))
+                    used[None].append((transfer.sent, date(transfer.key)))
         self.newest = defaultdict(lambda: Highest([], ""), {payer: Highest(keys, "") for payer, keys in used.items()})
 
     def opened(self, payer):
@@ -33,7 +38,7 @@ class Floors:
 
     def may_cover(self, transfer, when):
         inherited = self.newest[None].before(min(when, self.opened(transfer.payer)))
-        return transfer.key <= max(inherited, self.newest[transfer.payer].before(when))
+        return date(transfer.key) <= max(inherited, self.newest[transfer.payer].before(when))
 
 
 def judge(history, verdicts):

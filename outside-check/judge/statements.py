@@ -6,6 +6,8 @@ That a first page is fresh is judged with the balances, as a read.
 from collections import Counter, defaultdict
 from itertools import pairwise
 
+ALWAYS_FULL = 63  # docs/history.md lets a longer page be short, but none be empty
+
 
 def judge(history, verdicts):
     pages = [line for line in history.lines["page"] if line["status"] == 200]
@@ -26,9 +28,10 @@ def judge_page(page, known, resumes_at, verdicts):
     in_order = len(listed) <= page["limit"] and all(a == b + 1 for a, b in pairwise(numbers))
     verdicts.expect("statements", in_order, "a page skips or repeats", page)
     expected = resumes_at[page["account"], page["cursor"]] if page["cursor"] else set()
-    if cursor and not numbers:  # docs/history.md allows an empty page before the last
-        resumes_at[page["account"], cursor] |= expected
-    elif page["cursor"]:
+    if cursor:
+        fewest = page["limit"] if page["limit"] <= ALWAYS_FULL else 1
+        verdicts.expect("statements", len(listed) >= fewest, "a page before the last is short", page)
+    if page["cursor"]:
         follows = numbers and numbers[0] in expected
         verdicts.expect("statements", follows, "a page does not follow the one before", page)
     if numbers:

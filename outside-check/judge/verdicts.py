@@ -22,8 +22,19 @@ PROMISES = {
     "archive": "16. Shards serve without the archive",
     "reasons": "API: a rejection's reason is true",
     "form": "API: answers have their documented form",
+    "batches": "API: a batch has an outcome for each transfer, and a malformed one is refused",
+    "strangers": "Security: nobody gets in without a token, TLS, or this cluster's credentials",
+    "scopes": "Security: a token allows what its scopes and payers say, and survives faults",
+    "revoked": "Security: a revocation is in force before its answer, and for good",
+    "limits": "Security: a token keeps to its rate",
+    "secrets": "Security: no log or folder holds a token",
+    "gentle": "Upkeep: a drain or a SIGTERM fails no payment",
+    "drain": "Upkeep: a drain empties its node, and lasts until it is undone",
+    "policy": "Upkeep: a change of policy is durable",
+    "disk": "Upkeep: a failed sync stops its node",
 }
 EXCHANGES = ("transfer", "read", "open", "page", "look_up", "audit", "shards", "handoff", "nonsense")
+EXTRAS = ("batch", "bad_batch", "mint", "revoke", "door", "without_tls")
 
 
 class Verdicts:
@@ -43,11 +54,11 @@ class Verdicts:
         return set(self.breaches)
 
     def report(self):
-        faults = Counter(fault["do"] for fault in self.lines["fault"])
+        faults = Counter(f["do"] if f.get("landed", True) else f"{f['do']} (missed)" for f in self.lines["fault"])
         faults.update(f"{blow} (in a storm)" for fault in self.lines["fault"] for blow in fault.get("blows", ()))
         loads = [line["load"] for line in self.lines["machine"]] or [0]
         out = [
-            "requests: " + listed({kind: len(self.lines[kind]) for kind in EXCHANGES}),
+            "requests: " + listed({kind: len(self.lines[kind]) for kind in EXCHANGES + EXTRAS}),
             "answers to transfers: " + listed(Counter(map(answer, self.lines["transfer"]))),
             "handoffs begun: " + listed(Counter(h["verb"] for h in self.lines["handoff"] if h["status"] == 202)),
             "faults: " + listed(faults),

@@ -1,4 +1,4 @@
-"""The ledger's requests. Each goes to a random node, and into the record."""
+"""The ledger's requests. Each goes to a random node unless one is named, and into the record."""
 
 import asyncio
 import time
@@ -9,18 +9,23 @@ from recorder.web import Endpoint
 
 class Api:
     def __init__(self, cluster, writer, rng):
-        self.nodes = {node["name"]: Endpoint(node["http"], cluster["token"]) for node in cluster["nodes"]}
+        token, ca = cluster["token"], cluster.get("ca")
+        self.nodes = {node["name"]: Endpoint(node["http"], token, ca) for node in cluster["nodes"]}
         self.writer = writer
         self.rng = rng
 
-    async def call(self, kind, method, path, body=None, headers=None, patience=3.0, **about):
-        node = self.rng.choice(list(self.nodes))
+    async def call(self, kind, method, path, body=None, headers=None, patience=3.0, node=None, **about):
+        node = node or self.rng.choice(list(self.nodes))
         start = time.time()
         status, reply, heard = await self.nodes[node].call(method, path, body, headers or {}, patience)
         if heard.get("idempotent-replayed") == "true":
             about["replayed"] = True
         self.writer.write(kind, node=node, start=start, end=time.time(), status=status, reply=reply, **about)
         return status, reply
+
+    def close(self):
+        for endpoint in self.nodes.values():
+            endpoint.close()
 
     def transfer(self, key, payer, payee, amount, wait="settled", **about):
         body = {"from": payer, "to": payee, "amount": amount, "wait": wait}

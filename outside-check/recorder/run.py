@@ -7,9 +7,11 @@ import resource
 from contextlib import closing
 
 import record
+from recorder import batches
 from recorder.api import Api, open_loop
 from recorder.clients import Clients
 from recorder.closing import close_books
+from recorder.guests import Guests
 from recorder.opening import open_world
 from recorder.probes import probe
 from recorder.steward import Steward
@@ -18,7 +20,7 @@ PROCESSES = 4
 CLOSING = 1800  # seconds. A broken ledger may never answer, and the judge then holds that against it
 
 
-async def run(cluster, folder, seed, rate, meanwhile):
+async def run(cluster, folder, seed, rate, guests, meanwhile):
     """Keeps `rate` actions a second going for as long as `meanwhile(steward)` takes."""
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
@@ -27,7 +29,7 @@ async def run(cluster, folder, seed, rate, meanwhile):
     with closing(record.Writer(folder, "steward")) as writer:
         api = Api(cluster, writer, random.Random(f"{seed} steward"))
         world = await open_world(api)
-        names = ["probes"] + [f"clients-{n}" for n in range(PROCESSES)]
+        names = ["probes"] + [f"clients-{n}" for n in range(PROCESSES)] + ["guests", "batches"] * guests
         shared = (cluster, folder, seed, rate / PROCESSES, world, stop)
         processes = [context.Process(target=play, args=(name, *shared), daemon=True) for name in names]
         for process in processes:
@@ -54,4 +56,12 @@ async def run(cluster, folder, seed, rate, meanwhile):
 def play(name, cluster, folder, seed, rate, world, stop):
     with closing(record.Writer(folder, name)) as writer:
         api = Api(cluster, writer, random.Random(f"{seed} {name}"))
-        asyncio.run(probe(api, world, stop) if name == "probes" else open_loop(Clients(api, world).act, rate, stop))
+        match name:
+            case "probes":
+                asyncio.run(probe(api, world, stop))
+            case "guests":
+                asyncio.run(Guests(api, cluster, world).run(stop))
+            case "batches":
+                asyncio.run(open_loop(batches.Batches(api, world).act, batches.RATE, stop))
+            case _:
+                asyncio.run(open_loop(Clients(api, world).act, rate, stop))

@@ -2,12 +2,20 @@
 
 import asyncio
 import json
+import ssl
+from functools import cache
 from urllib.parse import urlsplit
 
 
+@cache
+def trusting(ca):
+    return ssl.create_default_context(cafile=ca)
+
+
 class Endpoint:
-    def __init__(self, url, token):
+    def __init__(self, url, token, ca):
         self.url = urlsplit(url)
+        self.tls = trusting(ca) if self.url.scheme == "https" else None
         self.headers = {"Host": self.url.netloc, "Content-Type": "application/json"}
         if token:
             self.headers["Authorization"] = f"Bearer {token}"
@@ -28,7 +36,10 @@ class Endpoint:
             if writer:
                 writer.transport.abort()
             return 0, None, {}
-        self.idle.append((reader, writer))
+        if answer[2].get("connection") == "close":
+            writer.transport.abort()
+        else:
+            self.idle.append((reader, writer))
         return answer
 
     async def connection(self):
@@ -37,7 +48,11 @@ class Endpoint:
             if not (reader.at_eof() or writer.is_closing()):
                 return reader, writer
             writer.transport.abort()
-        return await asyncio.open_connection(self.url.hostname, self.url.port, ssl=self.url.scheme == "https" or None)
+        return await asyncio.open_connection(self.url.hostname, self.url.port, ssl=self.tls)
+
+    def close(self):
+        while self.idle:
+            self.idle.pop()[1].transport.abort()
 
 
 async def read_answer(reader):
@@ -47,5 +62,5 @@ async def read_answer(reader):
     try:
         reply = json.loads(body)
     except ValueError:
-        reply = {"not_json": body.decode(errors="replace")}
+        reply = {"not_json": body[:200].decode(errors="replace")}
     return int(status.split()[1]), reply, headers

@@ -116,6 +116,16 @@ class Money(Case):
         self.ledger.note("transfer", *refusal("id_too_old"), key="a", payer=ANN, payee=BOB, amount=1)
         self.holds()
 
+    def test_a_floor_covers_its_own_millisecond(self):
+        self.ledger.pay("01a2de3f-0005-7000", ANN, BOB, 1)
+        self.ledger.note("transfer", *refusal("id_too_old"), key="01a2de3f-0005-7fff", payer=ANN, payee=BOB, amount=1)
+        self.holds()
+
+    def test_a_floor_does_not_cover_the_next_millisecond(self):
+        self.ledger.pay("01a2de3f-0005-7fff", ANN, BOB, 1)
+        self.ledger.note("transfer", *refusal("id_too_old"), key="01a2de3f-0006-7000", payer=ANN, payee=BOB, amount=1)
+        self.breaks("reasons")
+
     def test_a_paid_key_that_is_later_too_old(self):
         self.ledger.pay("a", ANN, BOB, 1)
         self.ledger.note("transfer", *refusal("id_too_old"), key="a", payer=ANN, payee=BOB, amount=1)
@@ -164,6 +174,15 @@ class Statements(Case):
 
     def test_an_entry_of_another_transfer(self):
         self.pages[BOB]["entries"][0]["transfer"] = "z"
+        self.breaks("statements")
+
+    def test_an_empty_page_with_more_to_come(self):
+        self.ledger.note("page", 200, {"entries": [], "next": "c"}, account=ANN, limit=100, cursor=None)
+        self.breaks("statements")
+
+    def test_a_small_page_that_is_short(self):
+        reply = {"entries": self.pages[ANN]["entries"][:1], "next": "c"}
+        self.ledger.note("page", 200, reply, account=ANN, limit=2, cursor=None)
         self.breaks("statements")
 
     def test_a_wrong_look_up(self):

@@ -1,0 +1,76 @@
+"""Tokens allow what their scopes say and no more, from when they are made until they are revoked.
+
+The documents let a node that missed a change be behind "until it hears from a node that knows". That is taken to end
+`CATCH_UP` seconds after the change, or after the faults that kept the node from hearing.
+"""
+
+from math import inf
+
+import rights
+
+CATCH_UP = 2.0
+HANG_UP = 2.0
+LOSES_NEWS = ("wipe", "corrupt", "roll_back", "remove", "power_cut_")  # a disk that had confirmed a change may be gone
+
+
+def judge(history, verdicts):
+    lines = history.lines
+    made = {line["reply"]["id"]: line for line in lines["mint"] if line["status"] == 201}
+    doubted, revoked = {}, {}
+    for line in sorted(lines["revoke"], key=lambda line: line["start"]):
+        doubted.setdefault(line["id"], line["start"])
+        if line["status"] == 200:
+            revoked.setdefault(line["id"], line)
+    for line in lines["door"] + [line for line in lines["transfer"] if "bearer" in line]:
+        token, status = line["bearer"]["id"], status_of(line)
+        if not status:
+            continue
+        if token is None:
+            verdicts.expect("strangers", status == 401, "a stranger was not turned away", line)
+        elif token in revoked and knows(line, revoked[token], lines["fault"]):
+            verdicts.expect("revoked", status == 401, "a revoked token was not turned away", revoked[token], line)
+        elif status == 401:
+            if line["end"] < doubted.get(token, inf):
+                sure = knows(line, made[token], lines["fault"])
+                verdicts.expect("scopes", not sure, "a good token was turned away", made[token], line)
+        elif rights.allows(line["bearer"], line["action"]):
+            verdicts.expect("scopes", status != 403, "a token was denied what it allows", line)
+        else:
+            verdicts.expect("scopes", status == 403, "a token did more than it allows", line)
+    for line in lines["hang_up"]:
+        undisturbed = not any(overlaps(line, fault) for fault in lines["fault"])
+        if line["id"] in revoked and undisturbed and knows(line, revoked[line["id"]], lines["fault"]):
+            verdicts.expect("revoked", line["end"] - line["start"] <= HANG_UP, "a connection stayed open", line)
+    judge_limits(lines, verdicts)
+
+
+def judge_limits(lines, verdicts):
+    for line in lines["crowd"]:
+        # The documents name no burst. A second's worth is allowed, and as much again for a node that restarts.
+        starts = 1 + sum(len(fault.get("blows", [0])) for fault in lines["fault"] if overlaps(line, fault))
+        most = line["rate"] * (line["end"] - line["start"] + starts) + 1
+        verdicts.expect("limits", line["statuses"].count(200) <= most, "a token outran its rate", line)
+    for line in lines["without_tls"]:
+        verdicts.expect("strangers", line["status"] in (0, 400), "a node served without TLS 1.3", line)
+
+
+def status_of(line):
+    """A batch may be refused as a whole, or by the outcome of its one transfer."""
+    outcomes = (line["reply"] or {}).get("outcomes")
+    return outcomes[0]["status"] if outcomes else line["status"]
+
+
+def overlaps(line, fault):
+    return line["node"] in fault["nodes"] and fault["at"] < line["end"] and line["start"] < fault["until"] + CATCH_UP
+
+
+def knows(line, change, faults):
+    """Whether the node that `line` went to had to know of the change by then."""
+    if line["start"] < change["end"]:
+        return False
+    near = [fault for fault in faults if overlaps(line, fault)]
+    if any(fault["do"].startswith(LOSES_NEWS) for fault in near):
+        return False
+    if line["node"] not in change["reply"]["unconfirmed"]:
+        return True
+    return not near and line["start"] > change["end"] + CATCH_UP

@@ -1,0 +1,118 @@
+"""As test_judge.py, for tokens, batches and upkeep."""
+
+from tests.test_judge import Case
+
+READER = {"id": "t", "scopes": ["read"]}
+
+
+class Doors(Case):
+    def setUp(self):
+        super().setUp()
+        self.ledger.note("mint", 201, {"id": "t", "unconfirmed": []})
+
+    def knock(self, status, action="read", bearer=READER, reply=None):
+        self.ledger.note("door", status, reply, bearer=bearer, action=action)
+
+    def revoke(self, *unconfirmed):
+        self.ledger.note("revoke", 200, {"unconfirmed": unconfirmed}, id="t")
+
+    def test_an_honest_life_passes(self):
+        self.knock(200)
+        self.knock(403, "pay")
+        self.revoke()
+        self.knock(401)
+        self.holds()
+
+    def test_a_stranger_who_gets_in(self):
+        self.knock(200, bearer={"id": None, "scopes": []})
+        self.breaks("strangers")
+
+    def test_service_without_tls(self):
+        self.ledger.note("without_tls", 200, None)
+        self.breaks("strangers")
+
+    def test_a_reader_who_pays(self):
+        self.knock(422, "pay")
+        self.breaks("scopes")
+
+    def test_a_batch_that_gets_round_the_payers(self):
+        bearer = {"id": "t", "scopes": ["pay"], "payers": ["1"]}
+        self.knock(200, "batch_from_another", bearer, {"outcomes": [{"status": 201}]})
+        self.breaks("scopes")
+
+    def test_a_token_that_is_lost(self):
+        self.knock(401)
+        self.breaks("scopes")
+
+    def test_a_revoked_token_at_a_node_that_confirmed(self):
+        self.revoke("n2")
+        self.knock(200)
+        self.breaks("revoked")
+
+    def test_an_unconfirmed_node_may_be_behind_for_a_moment(self):
+        self.revoke("n1")
+        self.knock(200)
+        self.holds()
+
+    def test_an_unconfirmed_node_that_never_learns(self):
+        self.revoke("n1")
+        self.ledger.now += 3
+        self.knock(200)
+        self.breaks("revoked")
+
+    def test_a_revocation_that_a_restart_undoes(self):
+        self.revoke()
+        self.ledger.fault("one", ["n1"], 0)
+        self.knock(200)
+        self.breaks("revoked")
+
+    def test_a_connection_that_stays_open(self):
+        self.revoke()
+        self.ledger.note("hang_up", 0, None, id="t")["end"] += 2
+        self.breaks("revoked")
+
+    def test_a_token_that_outruns_its_rate(self):
+        self.ledger.note("crowd", 0, None, rate=20, statuses=[200] * 30)
+        self.breaks("limits")
+
+
+class Batches(Case):
+    def test_outcomes_out_of_order(self):
+        self.ledger.note("batch", 200, {"outcomes": [{"id": "b"}, {"id": "a"}]}, keys=["a", "b"])
+        self.breaks("batches")
+
+    def test_a_malformed_batch_that_is_taken(self):
+        self.ledger.note("bad_batch", 200, {})
+        self.breaks("batches")
+
+
+class Upkeep(Case):
+    def fail_a_probe(self):
+        attempt = {**self.ledger.probe(), "status": 0, "reply": None}
+        self.ledger.lines["transfer"].append(attempt)
+
+    def test_a_payment_that_fails_as_another_node_stops(self):
+        self.ledger.fault("one", ["n2"], 1, gentle=True)
+        self.fail_a_probe()
+        self.breaks("gentle")
+
+    def test_a_caller_of_the_stopping_node_may_lose_its_connection(self):
+        self.ledger.fault("one", ["n1"], 1, gentle=True)
+        self.fail_a_probe()
+        self.holds()
+
+    def test_a_drain_that_leaves_a_shard_short(self):
+        self.ledger.fault("one", [], 1, gentle=True)
+        self.ledger.lines["fault"][-1]["do"] = "drain"
+        self.ledger.shards("")["reply"]["shards"][0]["replicas"].pop()
+        self.breaks("drain")
+
+    def test_a_hung_disk_that_is_never_replaced(self):
+        self.ledger.fault("one", ["n2"], 30, replaced_in=20)
+        self.ledger.now += 21
+        self.ledger.shards("")
+        self.breaks("mends")
+
+    def test_an_untrue_claim(self):
+        self.ledger.lines["claim"].append({"promise": "disk", "text": "it stops", "holds": False})
+        self.breaks("disk")
