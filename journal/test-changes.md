@@ -91,6 +91,20 @@ none was made, since no release had written a snapshot. That reason ends with th
   stands.** Seed 5 had fewer faults and a quieter machine, so it does not clear them. The limit about CPU and disk was
   written afterwards, on a cause that is likely and [not proven](independent-check.md).
 
+### Changes to its judge since, not yet checked by anybody else
+
+Both came after the judge had objected to an answer. The limits, timing, workload and faults of seeds 3, 4 and 6 are as they were.
+
+- **A floor is a date.** Seed 4 on `c952119` flagged one `id_too_old`, for a key in the same millisecond as one that its payer
+  had used. [history.md](../docs/history.md#old-keys) said then, as now, that only a key dated *after* the floor is new, so the
+  ledger was right. `judge/outcomes.py` compared whole keys, and now compares their milliseconds. That admits this case
+  alone: two unit tests pin the same millisecond and the next.
+- **A node that has just started may answer 503 before it looks at a token.** The first trial of the new `judge/doors.py`
+  demanded 401 of every stranger, and got one "this node has not heard from the others yet" as the node came back from a
+  power cut. No document promises which refusal it is. A 503 is now passed over, but only from a node in a fault or 2 s out of
+  one. Any success is a breach as before, and so is any money that a stranger's payment moves.
+- Stricter: an empty page with a `next` is a breach again, and so is a short page of 63 or fewer, as history.md now promises.
+
 ## The rest of the history
 
 - The six first scenarios are unchanged since the first commit. The other three are additions, and were not edited either.

@@ -27,6 +27,15 @@ class Doors(Case):
         self.knock(200, bearer={"id": None, "scopes": []})
         self.breaks("strangers")
 
+    def test_a_node_that_has_just_started_may_put_a_stranger_off(self):
+        self.ledger.fault("one", ["n1"], 0)
+        self.knock(503, bearer={"id": None, "scopes": []})
+        self.holds()
+
+    def test_a_healthy_node_may_not(self):
+        self.knock(503, bearer={"id": None, "scopes": []})
+        self.breaks("strangers")
+
     def test_service_without_tls(self):
         self.ledger.note("without_tls", 200, None)
         self.breaks("strangers")
