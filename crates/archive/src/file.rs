@@ -38,17 +38,17 @@ const BLOCKS: &str = "pennyrail.forks.2";
 const TRAILER: usize = 8;
 const CHECKSUM: usize = 4;
 
-pub fn encode(Contents { rows, forks }: Contents) -> Bytes {
+pub fn encode(Contents { pieces, forks }: Contents) -> Bytes {
     let mut file =
-        write(&in_order(&rows), &Vec::from_iter(forks)).expect("rows fit the schema, and memory takes any write");
+        write(&in_order(&pieces), &Vec::from_iter(forks)).expect("rows fit the schema, and memory takes any write");
     let footer = file.len() + CHECKSUM - Footer::size(&file).expect("a file has a footer") as usize;
     file.splice(footer..footer, crc32fast::hash(&file[footer..]).to_le_bytes());
     file.into()
 }
 
 /// Rows are large and seldom share a key, so this sorts pointers by key alone, and then looks closer at the ties.
-fn in_order(rows: &[Row]) -> Vec<&Row> {
-    let mut keyed = Vec::from_iter(rows.iter().map(|row| (row.record.account().key(), row)));
+fn in_order(pieces: &[Vec<Row>]) -> Vec<&Row> {
+    let mut keyed = Vec::from_iter(pieces.iter().flatten().map(|row| (row.record.account().key(), row)));
     keyed.sort_by_key(|&(key, _)| key);
     for ties in keyed.chunk_by_mut(|one, next| one.0 == next.0) {
         ties.sort_by_key(|(_, Row { record, .. })| {

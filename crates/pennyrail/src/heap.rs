@@ -13,7 +13,6 @@ use rustix::mm::{Advice, madvise};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const PURGE_DELAY_MS: mi_option_t = 15;
-const MINIMAL_PURGE_KIB: mi_option_t = 44;
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// The reserve is a quarter of what the process holds, up to this.
@@ -26,12 +25,9 @@ const ROUNDS_BETWEEN_PURGES: usize = 200;
 
 /// For the processes that somebody waits for: nodes, and the clients of a drill.
 pub fn keep_warm() {
-    // SAFETY: the options may be set at any time, and no other thread runs yet.
-    unsafe {
-        // Otherwise whichever thread next allocates gives back all that has been free for a second.
-        mi_option_set(PURGE_DELAY_MS, 3_600_000);
-        mi_option_set(MINIMAL_PURGE_KIB, (HUGE_PAGE_BYTES >> 10) as _);
-    }
+    // Otherwise whichever thread next allocates gives back all that has been free for a second.
+    // SAFETY: the option may be set at any time, and no other thread runs yet.
+    unsafe { mi_option_set(PURGE_DELAY_MS, 3_600_000) };
     // Without the thread the process is only slower.
     let _ = thread::Builder::new().name("heap".into()).spawn(|| {
         for round in (0..ROUNDS_BETWEEN_PURGES).cycle() {

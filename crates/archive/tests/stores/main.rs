@@ -55,7 +55,7 @@ fn fares(count: u64, seed: u64) -> Contents {
         Link { file: file(!age), level: 0, start: 1_000_000 + 100 * age + rng.random_range(0..100), dates }
     };
     let forks = (0..256).map(|bucket| (Key(bucket << 53), (0..8).map(&mut link).collect())).collect();
-    Contents { rows, forks }
+    Contents { pieces: vec![rows], forks }
 }
 
 /// One row of every kind, with the largest numbers that each field can hold.
@@ -79,7 +79,10 @@ fn oddities() -> Contents {
         Row { record: Record { at: Timestamp(0), transfer, fact }, previous }
     };
     let link = Link { file: file(u64::MAX), level: u8::MAX, start: u64::MAX, dates: None };
-    Contents { rows: facts.into_iter().zip(0..).map(row).collect(), forks: [(Key(u64::MAX), vec![link])].into() }
+    Contents {
+        pieces: vec![facts.into_iter().zip(0..).map(row).collect()],
+        forks: [(Key(u64::MAX), vec![link])].into(),
+    }
 }
 
 /// The ways to ask for a row, and for what is near it.
@@ -104,7 +107,7 @@ async fn gives_back_exactly_what_was_written(archive: &Archive) {
     for (contents, number) in files.iter().zip(1..) {
         archive.write(file(number), contents.clone()).await.unwrap();
     }
-    let rows = files[0].rows.iter().step_by(20_001).chain(&files[1].rows).flat_map(around);
+    let rows = files[0].rows().step_by(20_001).chain(files[1].rows()).flat_map(around);
     let forks = [0, 1, 127 << 53, 128 << 53, 256 << 53].map(|key| Wanted::Fork(Key(key)));
     for wanted in rows.chain(forks).chain([ODD_FORK]) {
         for (contents, number) in files.iter().zip(1..) {
@@ -173,7 +176,7 @@ async fn damage_anywhere_is_an_error_and_never_other_rows() {
             std::fs::write(&path, damaged).unwrap();
             let archive = in_folder(folder.path(), CLUSTER);
             let mut has_failed = false;
-            for wanted in [around(&oddities().rows[1])[0], ODD_FORK] {
+            for wanted in [around(&oddities().pieces[0][1])[0], ODD_FORK] {
                 match archive.read(file(1), wanted).await {
                     Ok(excerpt) => assert_eq!(excerpt, oddities().excerpt(wanted), "byte {at}"),
                     Err(_) => has_failed = true,
@@ -191,7 +194,7 @@ async fn a_transfer_takes_at_most_100_bytes() {
     let archive = in_folder(folder.path(), CLUSTER);
     archive.claim().await.unwrap();
     let contents = fares(FARES, 2);
-    let first = contents.rows[0];
+    let first = contents.pieces[0][0];
 
     let started = Instant::now();
     let size = archive.write(file(1), contents).await.unwrap();

@@ -19,8 +19,8 @@ impl fmt::Display for FileId {
 
 #[derive(Clone, Debug, Default)]
 pub struct Contents {
-    /// In any order.
-    pub rows: Vec<Row>,
+    /// In any order, and in small pieces: one block of them all would be fresh memory, which the serving thread waits for.
+    pub pieces: Vec<Vec<Row>>,
     /// Parts of buckets' catalogues, by each bucket's lowest key.
     pub forks: BTreeMap<Key, Vec<Link>>,
 }
@@ -68,13 +68,17 @@ impl Rows {
 }
 
 impl Contents {
+    pub fn rows(&self) -> impl Iterator<Item = &Row> {
+        self.pieces.iter().flatten()
+    }
+
     /// What a read of the written file must give.
     pub fn excerpt(&self, wanted: Wanted) -> Excerpt {
         match wanted {
             Wanted::Fork(bucket) => Excerpt::Fork(self.forks.get(&bucket).cloned().unwrap_or_default()),
             Wanted::Rows(account, which) => {
                 let is_wanted = |row: &&Row| row.record.account() == account && which.include(&row.record);
-                let mut rows = Vec::from_iter(self.rows.iter().filter(is_wanted).copied());
+                let mut rows = Vec::from_iter(self.rows().filter(is_wanted).copied());
                 rows.sort_by_key(|row| row.record.sequence());
                 Excerpt::Rows(rows)
             }

@@ -10,6 +10,7 @@ use crate::{Key, Shard, Timestamp, store::Bucket};
 #[derive(Default)]
 pub struct Gathering {
     pub contents: Contents,
+    pub rows: u64,
     /// Each makes one `Archived` command.
     pub steps: Vec<Gathered>,
     walk: Walk,
@@ -21,6 +22,7 @@ impl Gathering {
     /// Collects up to `records` more. False once it has passed the shard's last bucket.
     pub fn step(&mut self, shard: &Shard, records: u32) -> bool {
         let (mut left, mut step) = (u64::from(records), Gathered::default());
+        let mut rows = Vec::with_capacity(shard.unarchived().min(left) as usize);
         while left > 0
             && let Some((key, bucket)) = self.walk.current(shard)
         {
@@ -33,7 +35,7 @@ impl Gathering {
             for (_, stored) in bucket.history.from(start).take((end - start) as usize) {
                 let record = stored.record();
                 let previous = record.entry().and_then(|_| shard.store.account(record.account())?.file);
-                self.contents.rows.push(Row { record, previous });
+                rows.push(Row { record, previous });
             }
             if taken.is_empty()
                 && start < end
@@ -50,6 +52,8 @@ impl Gathering {
                 self.walk.advance(shard);
             }
         }
+        self.rows += rows.len() as u64;
+        self.contents.pieces.extend((!rows.is_empty()).then_some(rows));
         self.steps.extend((!step.spans.is_empty()).then_some(step));
         self.walk.current(shard).is_some()
     }

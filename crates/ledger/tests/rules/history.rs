@@ -134,7 +134,7 @@ fn a_file_without_what_its_link_promised_is_an_error_and_not_an_answer() {
     let statement = Question::Statement { account: a, limit: 20, from: None };
     assert!(!fails(outcome, &last) && !fails(statement, &last));
     assert!(fails(outcome, &Contents::default()) && fails(statement, &Contents::default()));
-    last.rows.retain(|row| row.record.transfer.id != transfer(19, a, b, 1).id);
+    last.pieces.iter_mut().for_each(|rows| rows.retain(|row| row.record.transfer.id != transfer(19, a, b, 1).id));
     assert!(fails(statement, &last));
 }
 

@@ -96,14 +96,11 @@ impl Archivist {
                 if !is_due || shard.unarchived() == 0 || self.marks > 0 || !is_archive_shared(group, cx) {
                     return false;
                 }
-                // Growing by doubling would copy megabytes in one step.
-                let rows = shard.unarchived().min(limits.file_rows) + limits.file_rows / 8;
-                self.gathering.contents.rows.reserve(rows as usize);
                 (self.stage, self.next_file) = (Stage::Gathering, cx.now + limits.retry_window / FILES_A_WINDOW);
             }
             Stage::Gathering => {
                 let has_more = self.gathering.step(shard, step_size(shard.unarchived(), self.inflow, cx));
-                if !has_more || self.gathering.contents.rows.len() as u64 >= limits.file_rows {
+                if !has_more || self.gathering.rows >= limits.file_rows {
                     self.write(group, cx);
                 }
             }
@@ -157,7 +154,7 @@ impl Archivist {
 fn step_size(backlog: u64, inflow: u64, cx: &Context) -> u32 {
     let limits = &cx.config.limits;
     let short = u64::from(limits.slice_records.div_ceil(8));
-    (short * (1 + backlog / limits.file_rows).min(32)).min(2 * short + 16 * inflow) as u32
+    (short * (1 + backlog / limits.file_rows).min(32)).min(3 * short + 16 * inflow) as u32
 }
 
 /// A folder that only this machine sees would hold the only copy, where no other leader could read it.

@@ -14,7 +14,7 @@ pub type Files = BTreeMap<FileId, Contents>;
 impl World {
     /// Every row of every file, whether or not a shard ever named it.
     pub fn archived_rows(&self) -> impl Iterator<Item = &Row> {
-        self.archive.values().flat_map(|contents| &contents.rows)
+        self.archive.values().flat_map(Contents::rows)
     }
 
     pub(super) fn start_archive_task(&mut self, node: usize, task: ArchiveTask) {
