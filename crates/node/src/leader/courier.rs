@@ -21,9 +21,11 @@ use super::{
 };
 use crate::{context::Context, replica::Group};
 
-/// Rounds are spaced by this much for each destination, so a shard makes about 2,000 deliveries a second at most,
-/// however many shards there are.
-const INTERVAL_PER_PREFIX: Duration = Duration::from_micros(500);
+/// Rounds are spaced so that a shard makes about this many deliveries for each entry of its log: 2,000 a second at
+/// most, however many shards there are.
+const DELIVERIES_PER_ENTRY: u32 = 2;
+/// More destinations than this take turns, or else payments would queue behind a burst of one packet for each.
+const PREFIXES_PER_ROUND: usize = 16;
 /// Receipts sorted in one turn, so that a long backlog cannot hold the thread.
 const SORTED_PER_TURN: usize = 16_384;
 
@@ -36,6 +38,7 @@ pub(super) struct Courier {
     /// Credited, and still to be dropped from the outbox.
     credited: BTreeMap<Stream, Vec<u64>>,
     next_round: Duration,
+    rounds: usize,
 }
 
 #[derive(Default)]
@@ -71,11 +74,14 @@ impl Courier {
             proposals.push(Command::Acknowledge { stream, numbers }, Waiter::Nobody);
         }
 
+        self.rounds += 1;
+        let share = share_of(&self.prefixes, self.rounds);
         let mut has_backlog = false;
         for (stream, outbox) in group.shard.outboxes() {
             let lanes = self.streams.entry(stream).or_default();
             has_backlog |= lanes.sort(outbox, &self.prefixes);
-            for (&prefix, lane) in lanes.by_prefix.iter_mut().filter(|(_, lane)| !lane.in_flight) {
+            for &prefix in share {
+                let Some(lane) = lanes.by_prefix.get_mut(&prefix).filter(|lane| !lane.in_flight) else { continue };
                 let Some(delivery) = lane.load(stream, prefix, outbox, cx.config.limits.delivery_receipts) else {
                     continue;
                 };
@@ -84,8 +90,8 @@ impl Courier {
                 group.call(PeerOp::Deliver(trip.delivery.clone()), Target::Owner, Errand::Deliver(trip), cx);
             }
         }
-        self.next_round =
-            cx.now + INTERVAL_PER_PREFIX * if has_backlog { 1 } else { self.prefixes.len().max(2) as u32 };
+        let deliveries = if has_backlog { 1 } else { share.len().max(2) as u32 };
+        self.next_round = cx.now + proposals.linger() * deliveries / DELIVERIES_PER_ENTRY;
         cx.wake_by(self.next_round);
     }
 
@@ -120,6 +126,12 @@ impl Lanes {
         }
         receipts.next().is_some()
     }
+}
+
+/// The destinations whose turn it is in this round.
+fn share_of(prefixes: &[Prefix], round: usize) -> &[Prefix] {
+    let mut shares = prefixes.chunks(PREFIXES_PER_ROUND);
+    round.checked_rem(shares.len()).and_then(|turn| shares.nth(turn)).unwrap_or_default()
 }
 
 fn prefix_of(key: Key, prefixes: &[Prefix]) -> Option<Prefix> {
