@@ -9,9 +9,11 @@
 //! knows, and gets back the parts that differ.
 
 use std::{
+    cell::OnceCell,
     collections::{BTreeMap, BTreeSet},
     hash::{BuildHasher, Hash},
     sync::Arc,
+    time::Duration,
 };
 
 use ledger::{Handoff, Prefix};
@@ -24,6 +26,10 @@ use crate::{context::Context, log::Record};
 
 const SLOTS: usize = 64;
 
+/// News waits this long for each packet of the last push. So however much changes, it costs a node 1,000 packets a
+/// second at most.
+const REST_PER_PACKET: Duration = Duration::from_millis(1);
+
 pub(crate) struct Hints {
     /// All but those that have been removed.
     nodes: BTreeSet<Addr>,
@@ -32,14 +38,28 @@ pub(crate) struct Hints {
     policy: (u64, Policy),
     /// Rises whenever the prefixes or owners in `routes` may have changed.
     layout: u64,
-    /// Learned this turn, and not yet passed on.
+    /// Learned, and not yet passed on.
     news: Gossip,
+    next_push: Duration,
+    /// Kept until the next news, so that an idle node does no work in proportion to the cluster.
+    summary: OnceCell<Vec<u32>>,
+    fingers: OnceCell<Vec<Addr>>,
 }
 
 impl Hints {
     pub fn new(nodes: impl IntoIterator<Item = Addr>, policy: Option<(u64, Policy)>) -> Hints {
         let (nodes, policy) = (nodes.into_iter().collect(), policy.unwrap_or_default());
-        Hints { nodes, cards: BTreeMap::new(), routes: Routes::default(), policy, layout: 0, news: Gossip::default() }
+        Hints {
+            nodes,
+            cards: BTreeMap::new(),
+            routes: Routes::default(),
+            policy,
+            layout: 0,
+            news: Gossip::default(),
+            next_push: Duration::ZERO,
+            summary: OnceCell::new(),
+            fingers: OnceCell::new(),
+        }
     }
 
     pub fn nodes(&self) -> &BTreeSet<Addr> {
@@ -98,12 +118,18 @@ impl Hints {
             .chain(cards)
     }
 
-    fn fingers(&self, own: &Addr) -> Vec<Addr> {
-        let ring: Vec<&Addr> = self.nodes.range(own..).chain(self.nodes.range(..own)).collect();
-        (0..).map_while(|hop| ring.get(1 << hop)).map(|&addr| addr.clone()).collect()
+    fn fingers(&self, own: &Addr) -> &[Addr] {
+        self.fingers.get_or_init(|| {
+            let ring: Vec<&Addr> = self.nodes.range(own..).chain(self.nodes.range(..own)).collect();
+            (0..).map_while(|hop| ring.get(1 << hop)).map(|&addr| addr.clone()).collect()
+        })
     }
 
-    fn summary(&self) -> Vec<u32> {
+    fn summary(&self) -> &[u32] {
+        self.summary.get_or_init(|| self.summarize())
+    }
+
+    fn summarize(&self) -> Vec<u32> {
         let mut summary = vec![0; SLOTS];
         summary[0] = hash(self.policy.0);
         self.nodes.iter().for_each(|node| summary[slot(node)] ^= hash(node));
@@ -192,28 +218,35 @@ impl Context {
     }
 
     pub fn push_news(&mut self) {
-        let news = std::mem::take(&mut self.hints.news);
-        if news != Gossip::default() {
-            for finger in self.hints.fingers(&self.config.addr) {
-                self.outbox.send(&finger, PeerMessage::Gossip(Box::new(news.clone())));
-            }
+        if self.hints.news == Gossip::default() || !self.is_due(self.hints.next_push) {
+            return;
         }
+        let news = std::mem::take(&mut self.hints.news);
+        self.hints.summary.take();
+        if !news.nodes.is_empty() || !news.cards.is_empty() {
+            self.hints.fingers.take();
+        }
+        let fingers = self.hints.fingers(&self.config.addr);
+        fingers.iter().for_each(|finger| self.outbox.send(finger, PeerMessage::Gossip(Box::new(news.clone()))));
+        self.hints.next_push = self.now + REST_PER_PACKET * fingers.len() as u32;
     }
 
     /// Mostly from a finger, to which a connection is open. Sometimes from anybody, in case the fingers are dead.
     pub fn pull_from_somebody(&mut self) {
-        let partners = if self.rng.random_ratio(1, 4) {
-            self.hints.nodes.iter().chain(&self.config.seeds).cloned().collect()
+        let partner = if self.rng.random_ratio(1, 4) {
+            let (nodes, seeds) = (&self.hints.nodes, &self.config.seeds);
+            nodes.iter().chain(seeds).nth(self.rng.random_range(0..nodes.len() + seeds.len()))
         } else {
-            self.hints.fingers(&self.config.addr)
+            self.hints.fingers(&self.config.addr).choose(&mut self.rng)
         };
-        if let Some(partner) = partners.choose(&mut self.rng) {
-            self.pull(partner);
+        if let Some(partner) = partner.cloned() {
+            self.pull(&partner);
         }
     }
 
     pub fn pull(&mut self, from: &Addr) {
-        let request = Gossip { summary: self.hints.summary(), policy: Some(self.hints.policy), ..Gossip::default() };
+        let request =
+            Gossip { summary: self.hints.summary().to_vec(), policy: Some(self.hints.policy), ..Gossip::default() };
         self.outbox.send(from, PeerMessage::Gossip(Box::new(request)));
     }
 }
