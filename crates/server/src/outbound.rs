@@ -21,8 +21,6 @@ use crate::{
     tokens::Source,
 };
 
-/// Beyond this, the link that has been idle longest is closed.
-pub const MAX_LINKS: usize = 512;
 const IDLE: Duration = Duration::from_secs(30);
 
 /// A link that has this much waiting takes no more.
@@ -43,6 +41,8 @@ pub struct Outbound {
     membership: Membership,
     postbox: Postbox,
     links: Slab<Link>,
+    /// Beyond this, the link that has been idle longest is closed.
+    most_links: usize,
     slots: FxHashMap<Addr, usize>,
     /// Links that were given packets in this turn.
     fed: Vec<usize>,
@@ -70,7 +70,7 @@ impl Outbound {
     pub fn new(own_addr: Addr, membership: Membership, postbox: Postbox) -> Outbound {
         let (links, slots, fed) = Default::default();
         let hello = Hello::Node(own_addr, membership.credentials.secret().clone());
-        Outbound { hello, membership, postbox, links, slots, fed, lookups: 0, next_sweep: Instant::now() }
+        Outbound { hello, membership, postbox, links, most_links: crate::seats::most_links(), slots, fed, lookups: 0, next_sweep: Instant::now() }
     }
 
     /// Holds a packet until [`Outbound::flush`].
@@ -130,7 +130,7 @@ impl Outbound {
     }
 
     fn open(&mut self, now: Instant, addr: &Addr) -> usize {
-        if self.links.len() == MAX_LINKS {
+        if self.links.len() == self.most_links {
             let (idlest, _) = self.links.iter().min_by_key(|(_, link)| link.last_used).expect("there are links");
             self.slots.remove(&self.links.remove(idlest).addr);
         }

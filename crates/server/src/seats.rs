@@ -6,7 +6,8 @@ use std::sync::Arc;
 use rustix::process::{Resource, getrlimit};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::outbound::MAX_LINKS;
+/// Each leader delivers receipts to every other in turn. With more leaders than links, each delivery connects anew.
+const MAX_LINKS: usize = 4096;
 
 pub const MAX_SEATS: usize = 1 << 22;
 
@@ -25,10 +26,9 @@ pub struct Seats {
 
 impl Seats {
     pub fn new() -> Seats {
-        let open_files = getrlimit(Resource::Nofile).current.map_or(MAX_SEATS, |limit| limit as usize).min(MAX_SEATS);
-        let own_use = (2 * MAX_LINKS).min(open_files / 4);
-        let count = open_files - own_use;
-        Seats { free: Arc::new(Semaphore::new(count)), count, kept_for_nodes: own_use / 2 }
+        // As many again as the links take are left for the node's files.
+        let count = open_files() - 2 * most_links();
+        Seats { free: Arc::new(Semaphore::new(count)), count, kept_for_nodes: most_links() }
     }
 
     pub fn take(&self) -> Option<Seat> {
@@ -44,4 +44,12 @@ impl Seats {
     pub fn are_scarce(&self) -> bool {
         self.free.available_permits() < self.kept_for_nodes
     }
+}
+
+pub fn most_links() -> usize {
+    (open_files() / 8).clamp(1, MAX_LINKS)
+}
+
+fn open_files() -> usize {
+    getrlimit(Resource::Nofile).current.map_or(MAX_SEATS, |limit| limit as usize).min(MAX_SEATS)
 }
