@@ -39,6 +39,8 @@ pub struct Limits {
     pub batch_commands: usize,
     /// Receipts in one delivery.
     pub delivery_receipts: usize,
+    /// Shards that one round of deliveries goes to. More take turns, so that no payment queues behind a long burst.
+    pub round_prefixes: usize,
     /// Unacknowledged receipts on one shard, beyond which it refuses transfers to other shards.
     pub outbox_receipts: u64,
     /// Records in one parcel or one slice of a snapshot. This is how long a copy can hold the thread.
@@ -70,6 +72,7 @@ impl Default for Limits {
             open_requests: 16_384,
             batch_commands: 4096,
             delivery_receipts: 4096,
+            round_prefixes: 16,
             outbox_receipts: 2_000_000,
             slice_records: 2560,
             tail_bytes: 64 << 20,

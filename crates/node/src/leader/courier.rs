@@ -24,8 +24,6 @@ use crate::{context::Context, replica::Group};
 /// Rounds are spaced so that a shard makes about this many deliveries for each entry of its log: 2,000 a second at
 /// most, however many shards there are.
 const DELIVERIES_PER_ENTRY: u32 = 2;
-/// More destinations than this take turns, or else payments would queue behind a burst of one packet for each.
-const PREFIXES_PER_ROUND: usize = 16;
 /// Receipts sorted in one turn, so that a long backlog cannot hold the thread.
 const SORTED_PER_TURN: usize = 16_384;
 
@@ -75,7 +73,7 @@ impl Courier {
         }
 
         self.rounds += 1;
-        let share = share_of(&self.prefixes, self.rounds);
+        let share = share_of(&self.prefixes, cx.config.limits.round_prefixes, self.rounds);
         let mut has_backlog = false;
         for (stream, outbox) in group.shard.outboxes() {
             let lanes = self.streams.entry(stream).or_default();
@@ -129,8 +127,8 @@ impl Lanes {
 }
 
 /// The destinations whose turn it is in this round.
-fn share_of(prefixes: &[Prefix], round: usize) -> &[Prefix] {
-    let mut shares = prefixes.chunks(PREFIXES_PER_ROUND);
+fn share_of(prefixes: &[Prefix], most: usize, round: usize) -> &[Prefix] {
+    let mut shares = prefixes.chunks(most);
     round.checked_rem(shares.len()).and_then(|turn| shares.nth(turn)).unwrap_or_default()
 }
 

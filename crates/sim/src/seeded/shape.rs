@@ -21,6 +21,7 @@ pub fn any(rng: &mut SmallRng) -> Shape {
             open_requests: pick(rng, &[8, 32, 100_000, 100_000]),
             batch_commands: pick(rng, &[1, 3, 4096]),
             delivery_receipts: pick(rng, &[1, 3, 4096]),
+            round_prefixes: 2,
             outbox_receipts: pick(rng, &[4, 1_000_000, 1_000_000]),
             slice_records: pick(rng, &[2, 8, 32, 4096]),
             remembered_records: pick(rng, &[4, 64, 1 << 20]),
