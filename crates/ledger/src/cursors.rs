@@ -4,7 +4,11 @@
 //! credited if its number is at most n, and not otherwise. A cursor belongs to a key, not to a shard: after a
 //! merge the two halves keep their own, since the higher would lose money and the lower would double it.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::BTreeMap,
+    iter,
+    ops::Bound::{Excluded, Included},
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +37,16 @@ impl Cursors {
         let mask = Steps::only(prefix, u64::MAX);
         let clipped = self.0.iter().map(|(&stream, steps)| (stream, steps.combine(&mask, u64::min)));
         Cursors(clipped.filter(|(_, steps)| !steps.0.is_empty()).collect())
+    }
+
+    /// The same, flat and in order: each stream's steps, as a key and the number from there on.
+    pub fn steps(&self, prefix: Prefix) -> Vec<(Stream, Key, u64)> {
+        let streams = self.0.iter().flat_map(|(&stream, steps)| {
+            let later = steps.0.range((Excluded(prefix.first()), Included(prefix.last())));
+            let first = (stream, prefix.first(), steps.get(prefix.first()));
+            iter::once(first).chain(later.map(move |(&key, &number)| (stream, key, number)))
+        });
+        streams.collect()
     }
 
     /// Takes over the cursors of keys that had none here.

@@ -16,7 +16,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, Currency, Key, Marker, Shard, Stream, cursors::Cursors};
+use crate::{Amount, Currency, Key, Marker, Shard, Stream};
 
 /// Enough for a few audits at once. One that finds its cut gone starts again.
 const KEPT: usize = 4;
@@ -32,7 +32,15 @@ pub struct Cut {
     supplies: Vec<(Currency, Amount)>,
     balances: BTreeMap<Currency, u128>,
     receipts: Vec<Unacknowledged>,
-    cursors: Cursors,
+    /// Flat, because an audit holds a cursor for every pair of shards.
+    cursors: Vec<(Stream, Key, u64)>,
+}
+
+impl Cut {
+    fn cursor(&self, stream: Stream, key: Key) -> u64 {
+        let steps = &self.cursors[..self.cursors.partition_point(|step| (step.0, step.1) <= (stream, key))];
+        steps.last().filter(|step| step.0 == stream).map_or(0, |step| step.2)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,7 +125,7 @@ impl Shard {
                 amount: it.amount,
             })
         });
-        Some(Cut { marker, supplies, balances, receipts: receipts.collect(), cursors: self.cursors.clipped(prefix) })
+        Some(Cut { marker, supplies, balances, receipts: receipts.collect(), cursors: self.cursors.steps(prefix) })
     }
 }
 
@@ -127,7 +135,7 @@ pub fn audit<'a>(cuts: impl IntoIterator<Item = &'a Cut>) -> Vec<Total> {
     cuts.sort_by_key(|cut| cut.marker.prefix.first());
     let is_credited = |receipt: &Unacknowledged| {
         let owner = cuts[..cuts.partition_point(|cut| cut.marker.prefix.first() <= receipt.payee)].last();
-        owner.is_some_and(|owner| owner.cursors.get(receipt.stream, receipt.payee) >= receipt.number)
+        owner.is_some_and(|owner| owner.cursor(receipt.stream, receipt.payee) >= receipt.number)
     };
 
     let mut totals = BTreeMap::new();
