@@ -51,7 +51,7 @@ impl Client {
 
     /// The status of every node. A dead one makes it take the whole timeout.
     pub async fn statuses(&self) -> Result<Vec<(Addr, Result<NodeStatus, Error>)>, Error> {
-        let nodes = self.status(None).await?.nodes;
+        let nodes = self.addresses().await?;
         let statuses = ask_all!(self, nodes.iter().map(|node| Ask::Status(Some(node.clone()))), Reply::Status);
         Ok(nodes.into_iter().zip(statuses.map(|status| status.map(|status| *status))).collect())
     }
@@ -78,7 +78,7 @@ impl Client {
     /// Lets leaderless replicas of the shards under `prefix` vote although nothing vouches for their disks, and says how
     /// many each node had. **A disk that was restored from an old copy may then undo committed transfers.**
     pub async fn trust(&self, prefix: Prefix) -> Result<Vec<(Addr, Result<u32, Error>)>, Error> {
-        let mut nodes = self.status(None).await?.nodes;
+        let mut nodes = self.addresses().await?;
         nodes.extend_from_slice(self.seeds());
         nodes.sort();
         nodes.dedup();

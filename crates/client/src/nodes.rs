@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use routing::Routes;
-use wire::{Card, Duty, NodeStatus};
+use wire::{Addr, Card, Duty, NodeStatus};
 
 use crate::{
     Ask, Client, Error, Reply,
@@ -55,6 +55,10 @@ impl Client {
     /// What one node knows of every node that has not been removed. No other is asked.
     pub async fn cards(&self) -> Result<Vec<Card>, Error> {
         ask!(self, Ask::Cards, Reply::Cards)
+    }
+
+    pub(crate) async fn addresses(&self) -> Result<Vec<Addr>, Error> {
+        Ok(self.cards().await?.into_iter().map(|card| card.addr).collect())
     }
 
     /// Every node that has not been removed, by name. A dead one makes it take a second.

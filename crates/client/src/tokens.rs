@@ -47,7 +47,7 @@ impl Client {
     async fn spread(&self, token: Token) -> Result<Spread, Error> {
         let (token, routes) = (Arc::new(token), self.routes(None).await?);
         let members = routes.iter().flat_map(|route| route.roster.members()).map(|member| member.addr.clone());
-        let nodes: BTreeSet<Addr> = self.status(None).await?.nodes.into_iter().chain(members).collect();
+        let nodes: BTreeSet<Addr> = self.addresses().await?.into_iter().chain(members).collect();
         let asks = nodes.iter().map(|node| Ask::PutToken(node.clone(), token.clone()));
         let answers = ask_all!(self.with_timeout(CONFIRM_WITHIN), asks, Reply::TokenPut);
         let failures = nodes.into_iter().zip(answers).filter_map(|(node, answer)| Some((node, answer.err()?)));

@@ -108,7 +108,8 @@ impl Play<'_> {
                 anyhow::Ok(())
             });
             let (mut seen, mut calm_pulses) = (0, 0);
-            // A status may be a pulse old, so one calm picture is not enough.
+            // A status may be an interval old, so one calm picture is not enough.
+            let enough = 3 + watch.state().status_interval().div_duration_f32(PULSE) as u32;
             for time in (0..).map(|pulse| PULSE * pulse).take_while(|time| *time <= end + CALM) {
                 thread::sleep(clock.until(time));
                 if let Some(site) = site {
@@ -122,7 +123,7 @@ impl Play<'_> {
                 view.show(scenario, &glimpse);
                 let is_over = fleet.is_done() && events.is_finished() && policy.is_finished();
                 calm_pulses = if is_over && picture.leftovers().is_empty() { calm_pulses + 1 } else { 0 };
-                if calm_pulses == 3 {
+                if calm_pulses == enough {
                     break;
                 }
             }

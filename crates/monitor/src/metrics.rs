@@ -60,7 +60,7 @@ impl Metrics {
         let served = served.fold(0.0, |share, marker| share + 0.5f64.powi(marker.prefix.depth().into()));
         [
             ("busy_ratio", "The share of its time that the node works.", node.busy.into()),
-            ("known_nodes", "Nodes that it has heard of.", node.nodes.len() as f64),
+            ("known_nodes", "Nodes that it has heard of.", node.known_nodes.into()),
             ("replicas", "Replicas that it holds.", count(|_| true)),
             ("unvouched_replicas", "Replicas whose disk nothing vouches for yet.", count(|replica| !replica.vouched)),
             ("served_keys_ratio", "The share of all keys that it serves. A cluster's sum should be 1.", served),

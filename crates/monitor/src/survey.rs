@@ -8,7 +8,7 @@ use wire::{Addr, Card, Charter, Member, NodeStatus, ReplicaStatus, Route};
 
 /// A node that takes longer than this to speak of itself is taken to be dead.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// Nodes asked at once. Each answer lists every node, so a thousand at once would be a million addresses.
+/// Nodes asked at once. Each may need a new connection.
 const AT_ONCE: usize = 128;
 
 pub struct Survey {
@@ -30,9 +30,7 @@ impl Survey {
                 asking.spawn(async move { client.status(Some(addr)).await });
             }
             match asking.join_next().await {
-                Some(Ok(Ok(status))) => {
-                    _ = statuses.insert(status.addr.clone(), NodeStatus { nodes: Vec::new(), ..status })
-                }
+                Some(Ok(Ok(status))) => _ = statuses.insert(status.addr.clone(), status),
                 Some(_dead) => {}
                 None => return Ok(Survey { cards, statuses, routes }),
             }

@@ -87,7 +87,7 @@ fn status(card: &Card) -> NodeStatus {
         busy: 0.0,
         archive_trouble: None,
         archive_budget: 1,
-        nodes: Vec::new(),
+        known_nodes: 0,
         replicas: Vec::new(),
         tally: Tally::default(),
     }

@@ -14,6 +14,10 @@ impl Context {
         self.hints.cards().get(node).map_or(Duty::Serve, |card| card.duty)
     }
 
+    pub fn current_cards(&self) -> impl Iterator<Item = &Card> {
+        self.hints.cards().values().filter(|card| card.duty != Duty::Removed)
+    }
+
     /// Keeps this node's own card true. A node that runs has not been removed.
     pub fn introduce(&mut self) {
         let (config, known) = (&self.config, self.hints.cards().get(&self.config.addr));

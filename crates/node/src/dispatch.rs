@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use ledger::{AccountId, GroupId, Handoff, Key, Payee, Prefix, Shard};
 use routing::Target;
-use wire::{Addr, Answer, Duty, Op, PeerOp, Request, Response, Unavailable};
+use wire::{Addr, Answer, Op, PeerOp, Request, Response, Unavailable};
 
 use crate::{
     Effect, Node,
@@ -70,9 +70,7 @@ impl Node {
             (Some(problem), _) => Answer::Invalid(problem.into()),
             (_, Op::Status) => Answer::Status(Box::new(self.status())),
             (_, Op::Routes) => Answer::Routes(self.cx.hints.routes().spans().map(|(_, route)| route.clone()).collect()),
-            (_, Op::Cards) => {
-                Answer::Cards(self.cx.hints.cards().values().filter(|it| it.duty != Duty::Removed).cloned().collect())
-            }
+            (_, Op::Cards) => Answer::Cards(self.cx.current_cards().cloned().collect()),
             (_, &Op::Trust(prefix)) => Answer::Trusted(self.trust(prefix)),
             (_, Op::Peer(PeerOp::Room)) => Answer::Room(Box::new(self.room())),
             _ if self.cx.charter.is_none() => Answer::Retry(Unavailable::NoOwner),

@@ -175,7 +175,7 @@ impl Node {
             busy: cx.load.busy,
             archive_trouble: cx.archive.trouble(),
             archive_budget: cx.config.limits.unarchived_records,
-            nodes: cx.hints.nodes().iter().cloned().collect(),
+            known_nodes: cx.current_cards().count() as u32,
             replicas: self.replicas.values().map(|replica| replica.status(cx)).collect(),
             tally: cx.observer.tally(cx.now),
         }

@@ -70,7 +70,17 @@ impl Outbound {
     pub fn new(own_addr: Addr, membership: Membership, postbox: Postbox) -> Outbound {
         let (links, slots, fed) = Default::default();
         let hello = Hello::Node(own_addr, membership.credentials.secret().clone());
-        Outbound { hello, membership, postbox, links, most_links: crate::seats::most_links(), slots, fed, lookups: 0, next_sweep: Instant::now() }
+        Outbound {
+            hello,
+            membership,
+            postbox,
+            links,
+            most_links: crate::seats::most_links(),
+            slots,
+            fed,
+            lookups: 0,
+            next_sweep: Instant::now(),
+        }
     }
 
     /// Holds a packet until [`Outbound::flush`].

@@ -23,8 +23,8 @@ pub struct NodeStatus {
     pub archive_trouble: Option<String>,
     /// The unarchived records at which a shard that it leads refuses new transfers.
     pub archive_budget: u64,
-    /// Every node that it has heard of, itself included.
-    pub nodes: Vec<Addr>,
+    /// How many nodes it has a card of, itself included. Were they listed, asking every node would cost their square.
+    pub known_nodes: u32,
     pub replicas: Vec<ReplicaStatus>,
     pub tally: Tally,
 }

@@ -34,7 +34,7 @@ pub fn status(node: u64, disk: u64) -> Fact {
         busy: 0.0,
         archive_trouble: None,
         archive_budget: 0,
-        nodes: Vec::new(),
+        known_nodes: 6,
         replicas: Vec::new(),
         tally: Default::default(),
     }))

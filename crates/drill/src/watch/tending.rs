@@ -14,6 +14,9 @@ use super::{Ailment, Entry, Fact, State, Watch};
 
 const STATUS_EVERY: Duration = Duration::from_millis(100);
 
+/// A large cluster's nodes are asked less often, as each status takes a connection. Notes come at once all the same.
+const STATUSES_A_SECOND: u32 = 500;
+
 /// How soon a node that does not answer is tried again.
 const RETRY_EVERY: Duration = Duration::from_millis(10);
 
@@ -27,6 +30,10 @@ pub struct Controls {
 }
 
 impl State {
+    pub fn status_interval(&self) -> Duration {
+        STATUS_EVERY.max(Duration::from_secs(self.picture.nodes.len() as u64) / STATUSES_A_SECOND)
+    }
+
     /// What the node should have in force.
     pub(super) fn controls(&self, node: &Addr) -> Controls {
         let (mut faults, mut mute, mut deaf) = (Faults::default(), Vec::new(), Vec::new());
@@ -85,7 +92,7 @@ impl Tender {
     fn tend(&self, nudged: Receiver<()>) {
         let (mut pause, mut logged) = (Duration::ZERO, None);
         while nudged.recv_timeout(pause) != Err(RecvTimeoutError::Disconnected) {
-            pause = STATUS_EVERY;
+            pause = self.watch.state().status_interval();
             let (is_out, is_absent) = {
                 let node = &self.watch.state().picture.nodes[&self.node];
                 (node.is_down() || node.ailments.contains(&Ailment::Paused), node.is_absent)

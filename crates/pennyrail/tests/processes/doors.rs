@@ -141,7 +141,7 @@ fn a_node_with_another_clusters_credentials_is_told_so_and_never_joins() {
         stranger.command.extend(["--join".into(), ours.cluster.nodes[0].addr.to_string()]);
         stranger.start().unwrap();
         eventually(|| fs::read_to_string(&stranger.log).unwrap().contains("the same --credentials").then_some(()));
-        assert_eq!((stranger.remote().status().unwrap().charter, ours.cluster.statuses()[0].nodes.len()), (None, 1));
+        assert_eq!((stranger.remote().status().unwrap().charter, ours.cluster.statuses()[0].known_nodes), (None, 1));
     }
 }
 

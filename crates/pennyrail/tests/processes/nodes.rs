@@ -79,7 +79,7 @@ fn a_node_is_drained_and_removed_without_a_failed_payment() {
         await_state(bench, "n1", "dead");
         assert_eq!(request(bench, "DELETE", "/v1/nodes/n1", Value::Null).0, 204);
         assert_eq!(listed(bench, "n1"), None);
-        eventually(|| bench.cluster.statuses().iter().all(|status| status.nodes.len() == 3).then_some(()));
+        eventually(|| bench.cluster.statuses().iter().all(|status| status.known_nodes == 3).then_some(()));
 
         // A node that starts there again is a newcomer, and is used.
         bench.cluster.nodes[0].start().unwrap();
