@@ -15,6 +15,7 @@ won. Wrong guesses stay in.
 - [log.md](log.md): the shared log, torn tails, and the threads around it.
 - [clients.md](clients.md): finding the leader, and loading forty million accounts.
 - [integrating.md](integrating.md): batches over HTTP, derived keys, and what Schemathesis found.
+- [gateways.md](gateways.md): clients that ask every leader, against one node that forwards.
 - [audit.md](audit.md): adding up the money without stopping it.
 - [history.md](history.md): how history leaves a shard and can still be paged.
 - [archive-files.md](archive-files.md): Parquet at under 100 bytes a transfer.
