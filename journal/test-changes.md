@@ -80,6 +80,13 @@ bugs there, only the first snapshot, the missing member and the slow failover ar
 `the_digest_never_changes` failed as it should, when the cut's number joined the state. It asks for a new file version, and
 none was made, since no release had written a snapshot. That reason ends with the first release.
 
+## A script that recorded a matter of chance
+
+`nodes/strain` expected `[2, 2, 2, 2, 2, 2]` replicas, and got `[3, 3, 2, 2, 1, 1]` once gossip drew its partners in another
+way. Its expected output was written afresh; its load and its timing are as they were. The old code with one, two or three
+spare random draws gave `[3, 2, 2, 2, 2, 1]` or `[3, 3, 3, 1, 1, 1]`: replicas leave a node only until it is no longer strained,
+and that depends on who leads. It still shows that all six nodes are used, that nothing flaps, and that they gather again.
+
 ## The outside check
 
 - Its nodes could not write to the archive, so nothing was ever forgotten. Mending that, with a 2-second retry window and
