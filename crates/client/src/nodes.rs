@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use routing::Routes;
-use wire::{Addr, Card, Duty, NodeStatus};
+use wire::{Addr, Card, Intent, NodeStatus};
 
 use crate::{
     Ask, Client, Error, Reply,
@@ -42,10 +42,10 @@ impl Node {
     }
 
     pub fn state(&self) -> NodeState {
-        match (&self.status, self.replicas, self.card.duty) {
+        match (&self.status, self.replicas, self.card.intent) {
             (None, ..) => NodeState::Dead,
             (_, 0, _) => NodeState::Idle,
-            (.., Duty::Drain) => NodeState::Draining,
+            (.., Intent::Drain) => NodeState::Draining,
             _ => NodeState::Serving,
         }
     }
@@ -80,12 +80,12 @@ impl Client {
     }
 
     /// Drains a node, lets it serve again, or forgets it. A drain has only begun when this returns.
-    pub async fn assign(&self, node: Node, duty: Duty) -> Result<Node, Error> {
-        if duty == Duty::Removed && node.status.is_some() {
+    pub async fn assign(&self, node: Node, intent: Intent) -> Result<Node, Error> {
+        if intent == Intent::Removed && node.status.is_some() {
             return Err(Error::Conflict(format!("{} is running; drain it and stop it first", node.card.name)));
         }
-        ask!(self, Ask::Assign(node.card.addr.clone(), duty), Reply::Done)?;
-        Ok(Node { card: Card { duty, ..node.card }, ..node })
+        ask!(self, Ask::Assign(node.card.addr.clone(), intent), Reply::Done)?;
+        Ok(Node { card: Card { intent, ..node.card }, ..node })
     }
 
     async fn visit(&self, cards: Vec<Card>) -> Result<Vec<Node>, Error> {

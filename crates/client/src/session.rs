@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use ledger::{AccountId, Amount, Currency, Prefix, Question, ReceiptId, Transfer};
 use routing::{Calls, Routes, Target};
-use wire::{Addr, Duty, Op, Policy, Request, Response, Route, Token};
+use wire::{Addr, Intent, Op, Policy, Request, Response, Route, Token};
 
 use crate::{Commit, Error, Reply, Unknown, reply::Kind};
 
@@ -48,7 +48,7 @@ pub enum Ask {
     /// `Cards`.
     Cards,
     /// `Done`.
-    Assign(Addr, Duty),
+    Assign(Addr, Intent),
     /// `Trusted`.
     Trust(Addr, Prefix),
     /// `Audited`.
@@ -95,7 +95,7 @@ impl Ask {
             Ask::Status(node) => (Op::Status, node),
             Ask::SetPolicy(policy) => (Op::SetPolicy(policy), None),
             Ask::Cards => (Op::Cards, None),
-            Ask::Assign(node, duty) => (Op::Assign(node, duty), None),
+            Ask::Assign(node, intent) => (Op::Assign(node, intent), None),
             Ask::Trust(node, prefix) => (Op::Trust(prefix), Some(node)),
             Ask::Audit => (Op::Audit, None),
             Ask::Tokens => (Op::Tokens, None),

@@ -4,7 +4,7 @@ use axum::{Json, extract::State, http::StatusCode};
 use client::{Client, NodeState};
 use serde::Serialize;
 use utoipa::ToSchema;
-use wire::{Duty, Role};
+use wire::{Intent, Role};
 
 use crate::{Problem, Segment, problem::MEDIA_TYPE};
 
@@ -44,7 +44,7 @@ impl From<client::Node> for Node {
                 NodeState::Draining => "draining",
                 NodeState::Dead => "dead",
             },
-            drained: node.card.duty == Duty::Drain,
+            drained: node.card.intent == Intent::Drain,
             replicas: node.replicas,
             leads: replicas.filter(|replica| replica.role == Role::Leader).count(),
             busy: node.status.as_ref().map(|status| status.busy),
@@ -57,8 +57,8 @@ pub async fn find(client: &Client, name: &str) -> Result<client::Node, Problem> 
     client.node(name).await?.ok_or_else(|| Problem::no_such_node(name))
 }
 
-pub async fn assign(client: &Client, name: &str, duty: Duty) -> Result<Node, Problem> {
-    Ok(client.assign(find(client, name).await?, duty).await?.into())
+pub async fn assign(client: &Client, name: &str, intent: Intent) -> Result<Node, Problem> {
+    Ok(client.assign(find(client, name).await?, intent).await?.into())
 }
 
 /// List the nodes
@@ -89,7 +89,7 @@ pub async fn list(State(client): State<Client>) -> Result<Json<Nodes>, Problem> 
     )
 )]
 pub(crate) async fn drain(State(client): State<Client>, name: Segment) -> Result<(StatusCode, Json<Node>), Problem> {
-    Ok((StatusCode::ACCEPTED, Json(assign(&client, &name?, Duty::Drain).await?)))
+    Ok((StatusCode::ACCEPTED, Json(assign(&client, &name?, Intent::Drain).await?)))
 }
 
 /// Let a drained node serve again
@@ -103,7 +103,7 @@ pub(crate) async fn drain(State(client): State<Client>, name: Segment) -> Result
     )
 )]
 pub(crate) async fn undrain(State(client): State<Client>, name: Segment) -> Result<Json<Node>, Problem> {
-    Ok(Json(assign(&client, &name?, Duty::Serve).await?))
+    Ok(Json(assign(&client, &name?, Intent::Serve).await?))
 }
 
 /// Forget a node that is gone for good
@@ -118,5 +118,5 @@ pub(crate) async fn undrain(State(client): State<Client>, name: Segment) -> Resu
     )
 )]
 pub(crate) async fn remove(State(client): State<Client>, name: Segment) -> Result<StatusCode, Problem> {
-    assign(&client, &name?, Duty::Removed).await.map(|_| StatusCode::NO_CONTENT)
+    assign(&client, &name?, Intent::Removed).await.map(|_| StatusCode::NO_CONTENT)
 }

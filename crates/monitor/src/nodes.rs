@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use serde::Serialize;
 use utoipa::ToSchema;
-use wire::{Card, Condition, Duty, NodeStatus, Role};
+use wire::{Card, Condition, Intent, NodeStatus, Role};
 
 use crate::{Shard, Survey};
 
@@ -54,7 +54,7 @@ pub(crate) fn nodes(survey: &Survey, shards: &[Shard]) -> Vec<Node> {
 impl Node {
     fn new(card: &Card, status: Option<&NodeStatus>, votes: usize) -> Node {
         let held = status.map_or(&[][..], |status| &status.replicas);
-        let (replicas, drained) = (held.len().max(votes), card.duty == Duty::Drain);
+        let (replicas, drained) = (held.len().max(votes), card.intent == Intent::Drain);
         Node {
             name: card.name.to_string(),
             address: card.addr.to_string(),

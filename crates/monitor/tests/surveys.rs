@@ -14,7 +14,7 @@ use tokio::{
     task::JoinSet,
     time::{Instant, sleep, timeout},
 };
-use wire::{Answer, Card, Charter, ClusterId, DiskId, Duty, NodeStatus, Op, Request, Response, Tally};
+use wire::{Answer, Card, Charter, ClusterId, DiskId, Intent, NodeStatus, Op, Request, Response, Tally};
 
 const NODES: usize = 200;
 
@@ -29,7 +29,7 @@ async fn cluster() -> (Client, Asked) {
         cards.push(Card {
             addr: addr.as_str().into(),
             version: 1,
-            duty: Duty::Serve,
+            intent: Intent::Serve,
             name: name.clone(),
             machine: name,
         });

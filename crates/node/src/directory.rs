@@ -5,17 +5,17 @@
 
 use std::collections::BTreeSet;
 
-use wire::{Addr, Answer, Card, Duty, Unavailable};
+use wire::{Addr, Answer, Card, Intent, Unavailable};
 
 use crate::context::Context;
 
 impl Context {
-    pub fn duty(&self, node: &Addr) -> Duty {
-        self.hints.cards().get(node).map_or(Duty::Serve, |card| card.duty)
+    pub fn intent(&self, node: &Addr) -> Intent {
+        self.hints.cards().get(node).map_or(Intent::Serve, |card| card.intent)
     }
 
     pub fn current_cards(&self) -> impl Iterator<Item = &Card> {
-        self.hints.cards().values().filter(|card| card.duty != Duty::Removed)
+        self.hints.cards().values().filter(|card| card.intent != Intent::Removed)
     }
 
     /// Keeps this node's own card true. A node that runs has not been removed.
@@ -24,7 +24,7 @@ impl Context {
         let card = Card {
             addr: config.addr.clone(),
             version: known.map_or(0, |card| card.version),
-            duty: known.map(|card| card.duty).filter(|&duty| duty != Duty::Removed).unwrap_or(Duty::Serve),
+            intent: known.map(|card| card.intent).filter(|&intent| intent != Intent::Removed).unwrap_or(Intent::Serve),
             name: config.name.clone(),
             machine: config.machine.clone(),
         };
@@ -34,21 +34,21 @@ impl Context {
     }
 
     /// Carries out an operator's order. Asking again changes nothing.
-    pub fn assign(&mut self, node: &Addr, duty: Duty) -> Answer {
+    pub fn assign(&mut self, node: &Addr, intent: Intent) -> Answer {
         // The caller saw the card on some node, so it is on its way here.
         let Some(card) = self.hints.cards().get(node).cloned() else { return Answer::Retry(Unavailable::NoOwner) };
-        let objection = match duty {
-            _ if card.duty == duty => return Answer::Done,
-            _ if card.duty == Duty::Removed => {
+        let objection = match intent {
+            _ if card.intent == intent => return Answer::Done,
+            _ if card.intent == Intent::Removed => {
                 Some(format!("{} has been removed; start it to bring it back", card.name))
             }
-            Duty::Serve => None,
-            Duty::Drain => self.objection_to_drain(&card),
-            Duty::Removed => self.objection_to_removal(&card),
+            Intent::Serve => None,
+            Intent::Drain => self.objection_to_drain(&card),
+            Intent::Removed => self.objection_to_removal(&card),
         };
         objection.map_or_else(
             || {
-                self.adopt_card(Card { version: card.version.saturating_add(1), duty, ..card });
+                self.adopt_card(Card { version: card.version.saturating_add(1), intent, ..card });
                 Answer::Done
             },
             Answer::Conflict,
@@ -56,7 +56,8 @@ impl Context {
     }
 
     fn objection_to_drain(&self, card: &Card) -> Option<String> {
-        let others = self.hints.cards().values().filter(|other| other.duty == Duty::Serve && other.addr != card.addr);
+        let others =
+            self.hints.cards().values().filter(|other| other.intent == Intent::Serve && other.addr != card.addr);
         let machines = others.map(|other| &other.machine).collect::<BTreeSet<_>>().len();
         let (name, replicas) = (&card.name, self.charter().replicas);
         (machines < replicas.into()).then(|| {

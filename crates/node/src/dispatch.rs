@@ -78,8 +78,8 @@ impl Node {
                 self.cx.set_policy(*policy);
                 return self.answer_once_synced(caller, Answer::Done);
             }
-            (_, Op::Assign(node, duty)) => {
-                let answer = self.cx.assign(node, *duty);
+            (_, Op::Assign(node, intent)) => {
+                let answer = self.cx.assign(node, *intent);
                 return self.answer_once_synced(caller, answer);
             }
             (_, Op::Tokens) => Answer::Tokens(self.cx.tokens.all().cloned().collect()),

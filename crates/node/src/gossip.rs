@@ -20,7 +20,7 @@ use ledger::{Handoff, Prefix};
 use rand::{Rng, seq::IndexedRandom};
 use routing::Routes;
 use rustc_hash::FxBuildHasher;
-use wire::{Addr, Card, Duty, Gossip, PeerMessage, Policy, Route};
+use wire::{Addr, Card, Gossip, Intent, PeerMessage, Policy, Route};
 
 use crate::{context::Context, log::Record};
 
@@ -72,7 +72,7 @@ impl Hints {
 
     /// The card must be the latest for its address.
     pub fn file(&mut self, card: Card, own: &Addr) {
-        if card.duty == Duty::Removed && card.addr != *own {
+        if card.intent == Intent::Removed && card.addr != *own {
             self.nodes.remove(&card.addr);
         } else {
             self.nodes.insert(card.addr.clone());
@@ -179,7 +179,7 @@ impl Context {
     }
 
     pub fn meet(&mut self, node: &Addr) {
-        if !self.hints.nodes.contains(node) && self.duty(node) != Duty::Removed {
+        if !self.hints.nodes.contains(node) && self.intent(node) != Intent::Removed {
             self.hints.nodes.insert(node.clone());
             self.hints.news.nodes.push(node.clone());
             self.log.append(&Record::Met(vec![node.clone()]));

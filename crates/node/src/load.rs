@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use wire::{Condition, Duty, Room};
+use wire::{Condition, Intent, Room};
 
 use crate::{Config, Node, context::Context, replica::Replica};
 
@@ -105,7 +105,7 @@ fn is_copying(Replica { group, leader, .. }: &Replica) -> bool {
 
 impl Context {
     pub fn condition(&self) -> Condition {
-        if self.load.stopping.is_some() || self.duty(&self.config.addr) == Duty::Drain {
+        if self.load.stopping.is_some() || self.intent(&self.config.addr) == Intent::Drain {
             Condition::Leaving
         } else if self.load.is_overworked() || self.load.accounts > accounts_that_fit(&self.config) {
             Condition::Strained

@@ -6,7 +6,7 @@ use check::{Outage, Run, Time};
 use client::{Ask, Reply};
 use ledger::{Account, AccountId, GroupId, Handoff, Key, Marker, Prefix, Timestamp};
 use rustc_hash::FxHashMap;
-use wire::{Duty, Member, ReplicaId, ReplicaStatus, Role};
+use wire::{Intent, Member, ReplicaId, ReplicaStatus, Role};
 
 use crate::{Failure, Party, World};
 
@@ -54,7 +54,7 @@ impl World {
                     self.ask(0, Ask::Trust(Party::Node(node).addr(), Prefix::of(anchor, 64)))?;
                 }
                 for node in self.drains_to_undo() {
-                    self.ask(0, Ask::Assign(Party::Node(node).addr(), Duty::Serve))?;
+                    self.ask(0, Ask::Assign(Party::Node(node).addr(), Intent::Serve))?;
                 }
             }
             self.run_for(POLL)?;

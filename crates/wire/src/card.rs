@@ -12,14 +12,14 @@ pub struct Card {
     pub addr: Addr,
     /// Rises with every change.
     pub version: u64,
-    pub duty: Duty,
+    pub intent: Intent,
     pub name: Arc<str>,
     pub machine: Arc<str>,
 }
 
 /// What the operator wants of a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Duty {
+pub enum Intent {
     Serve,
     /// Its replicas move away, and it is given no more.
     Drain,

@@ -11,7 +11,7 @@ mod status;
 mod tally;
 mod token;
 
-pub use card::{Card, Condition, Duty};
+pub use card::{Card, Condition, Intent};
 pub use frame::{FrameError, Hello, MAX_FRAME_BYTES, VERSION, decode, encode};
 pub use member::{Addr, Boot, ClusterId, DiskId, Member, ReplicaId, Roster, Route};
 pub use note::{Hold, Note, Stage};

@@ -8,7 +8,7 @@ use ledger::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Addr, Boot, Card, Condition, Denial, DiskId, Duty, NodeStatus, Policy, Route, Token};
+use crate::{Addr, Boot, Card, Condition, Denial, DiskId, Intent, NodeStatus, Policy, Route, Token};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Request {
@@ -54,7 +54,7 @@ pub enum Op {
     /// `Cards` of every node that has not been removed.
     Cards,
     /// `Done` like `SetPolicy`, or `Conflict`.
-    Assign(Addr, Duty),
+    Assign(Addr, Intent),
     /// `Trusted`: this node's leaderless replicas may vote again, though nothing vouches for its disk.
     /// Only those of shards whose lowest key is under the prefix.
     Trust(Prefix),

@@ -5,7 +5,7 @@
 //! a node is filled only so far that it would not be strained even if it took on all the work of the node being emptied.
 
 use rand::seq::IteratorRandom;
-use wire::{Addr, Condition, Duty, Member, Room};
+use wire::{Addr, Condition, Intent, Member, Room};
 
 use super::{balance::weight, meter::Meter, placement::Need, survey::NODES_ASKED};
 use crate::{context::Context, load::together, replica::Group};
@@ -51,7 +51,7 @@ pub(super) fn look<'a>(
     let rank = |addr: &Addr| (in_use.get(addr).copied(), addr.clone());
     let from = voters.iter().min_by_key(|voter| rank(&voter.addr))?;
     let is_candidate = |node: &&Addr| {
-        rank(node) > rank(&from.addr) && cx.duty(node) == Duty::Serve && voters.iter().all(|it| it.addr != **node)
+        rank(node) > rank(&from.addr) && cx.intent(node) == Intent::Serve && voters.iter().all(|it| it.addr != **node)
     };
     let candidates = Vec::from_iter(in_use.keys().copied().filter(is_candidate).cloned());
     let candidates = candidates.into_iter().choose_multiple(&mut cx.rng, NODES_ASKED);

@@ -3,6 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use ledger::{Epoch, Key, Prefix};
+use rand::Rng;
 
 use super::balance::weight;
 use crate::{context::Context, replica::Group};
@@ -32,6 +33,7 @@ pub(super) struct Meter {
     epoch: Epoch,
     since: Duration,
     period_start: Duration,
+    period_end: Duration,
     count: usize,
     recent_keys: Vec<Key>,
     ops: u32,
@@ -39,11 +41,14 @@ pub(super) struct Meter {
 }
 
 impl Meter {
-    pub fn new(now: Duration) -> Meter {
+    pub fn new(cx: &mut Context) -> Meter {
+        // Siblings start at one moment. In step, both would find a node free and begin to copy.
+        let (now, first_period) = (cx.now, cx.rng.random_range(PERIOD / 2..PERIOD * 3 / 2));
         Meter {
             epoch: Epoch::default(),
             since: now,
             period_start: now,
+            period_end: now + first_period,
             count: 0,
             recent_keys: Vec::new(),
             ops: 0,
@@ -60,17 +65,17 @@ impl Meter {
     }
 
     /// Returns whether there is a new sample.
-    pub fn tick(&mut self, group: &Group, cx: &Context) -> bool {
+    pub fn tick(&mut self, group: &Group, cx: &mut Context) -> bool {
         let (_, epoch) = group.shard.anchor();
         if epoch != self.epoch {
-            *self = Meter { epoch, ops: self.ops, ..Meter::new(cx.now) };
+            *self = Meter { epoch, ops: self.ops, ..Meter::new(cx) };
         }
-        let period = cx.now - self.period_start;
-        if period < PERIOD {
+        if cx.now < self.period_end {
             return false;
         }
+        let period = cx.now - self.period_start;
         self.ops = (self.count as f64 / period.as_secs_f64()) as u32;
-        (self.period_start, self.count) = (cx.now, 0);
+        (self.period_start, self.period_end, self.count) = (cx.now, cx.now + PERIOD, 0);
         let share = self.ops as f32 / cx.load.ops.max(self.ops).max(1) as f32;
         self.samples.push_back(Sample {
             end: cx.now,

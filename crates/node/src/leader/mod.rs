@@ -91,7 +91,7 @@ impl Leader {
             awaiting_credit: Vec::new(),
             courier: Courier::default(),
             archivist: Archivist::new(cx.now),
-            meter: Meter::new(cx.now),
+            meter: Meter::new(cx),
             scaler: Scaler::default(),
             planner: Planner::default(),
             giver: None,

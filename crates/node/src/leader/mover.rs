@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use rand::Rng;
-use wire::{Addr, Condition, Duty, Member, Room, Roster};
+use wire::{Addr, Condition, Intent, Member, Room, Roster};
 
 use super::{
     balance::weight,
@@ -102,7 +102,7 @@ impl Mover {
 
 fn look(meter: &Meter, group: &Group, cx: &mut Context) -> Option<Search> {
     let voters = &group.consensus.roster().voters;
-    let drained = voters.iter().find(|voter| cx.duty(&voter.addr) == Duty::Drain);
+    let drained = voters.iter().find(|voter| cx.intent(&voter.addr) == Intent::Drain);
     let (cause, from, survey) = match drained {
         _ if cx.load.copies > 0 => return None,
         Some(drained) => (Cause::Drain, drained, Survey::of_cluster(group, cx)),

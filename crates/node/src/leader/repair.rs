@@ -142,7 +142,7 @@ impl Repair {
             if is_needless || self.is_lost(learner, group, cx) {
                 return Some((
                     without(roster, learner),
-                    format!("remove the learner on {}: it is lost or not needed", learner.name),
+                    format!("remove the learner on {}: it is lost, replaced or not needed", learner.name),
                 ));
             }
             let progress = consensus.progress(learner.replica);

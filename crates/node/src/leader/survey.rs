@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use rand::{Rng, seq::IteratorRandom};
 use routing::Target;
-use wire::{Addr, Answer, Duty, PeerOp, Room};
+use wire::{Addr, Answer, Intent, PeerOp, Room};
 
 use super::Errand;
 use crate::{context::Context, replica::Group};
@@ -29,7 +29,7 @@ impl Survey {
         let heard = nodes.clone().filter(|node| cx.neighbours.condition(node).is_some());
         let mut sample = heard.cloned().choose_multiple(&mut cx.rng, NODES_ASKED / 2);
         sample.extend(nodes.cloned().choose_multiple(&mut cx.rng, NODES_ASKED));
-        sample.retain(|node| cx.duty(node) == Duty::Serve);
+        sample.retain(|node| cx.intent(node) == Intent::Serve);
         Survey::of(sample, group, cx)
     }
 

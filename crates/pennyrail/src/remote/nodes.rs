@@ -8,7 +8,7 @@ use http::{
     Problem,
     nodes::{self, Node, Nodes},
 };
-use wire::Duty;
+use wire::Intent;
 
 use super::{Action, Report};
 
@@ -48,10 +48,10 @@ impl Action for Drain {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
         let name = &self.name;
         if self.undo {
-            let node = nodes::assign(client, name, Duty::Serve).await?;
+            let node = nodes::assign(client, name, Intent::Serve).await?;
             return Ok(Report::new(format!("{name} may hold replicas again"), node));
         }
-        let mut node = nodes::assign(client, name, Duty::Drain).await?;
+        let mut node = nodes::assign(client, name, Intent::Drain).await?;
         if self.no_wait {
             return Ok(Report::new(format!("{name} is being drained; `pennyrail nodes` will show it idle"), node));
         }
@@ -79,7 +79,7 @@ pub struct Remove {
 
 impl Action for Remove {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
-        let node = nodes::assign(client, &self.name, Duty::Removed).await?;
+        let node = nodes::assign(client, &self.name, Intent::Removed).await?;
         Ok(Report::new(format!("{} is forgotten", self.name), node))
     }
 }

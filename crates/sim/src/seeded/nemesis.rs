@@ -9,7 +9,7 @@ use client::Ask;
 use ledger::{GroupId, Prefix};
 use rand::{Rng, rngs::SmallRng, seq::IteratorRandom};
 use strum::{EnumCount, EnumIter, IntoEnumIterator};
-use wire::{Duty, Hold, Note, Stage};
+use wire::{Hold, Intent, Note, Stage};
 
 use super::{Adversary, pick, span};
 use crate::{Damage, Failure, Fault, FaultId, Parties, Party, Weather, World};
@@ -166,8 +166,8 @@ impl Nemesis {
             Kind::Drain => {
                 let undone =
                     world.nodes().filter(|other| world.is_leaving(*other)).choose(rng).filter(|_| rng.random());
-                let (node, duty) = undone.map_or((node, Duty::Drain), |other| (other, Duty::Serve));
-                return world.ask(0, Ask::Assign(Party::Node(node).addr(), duty)).map(drop);
+                let (node, intent) = undone.map_or((node, Intent::Drain), |other| (other, Intent::Serve));
+                return world.ask(0, Ask::Assign(Party::Node(node).addr(), intent)).map(drop);
             }
             Kind::Reboot => crash(true, None),
             Kind::PowerCut => return self.cut_power(world),

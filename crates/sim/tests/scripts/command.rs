@@ -116,8 +116,10 @@ pub enum Command {
     Show(Option<String>),
     /// Prints whether more writes wait for the node's disk than when this was last asked.
     Backlog(String),
-    /// Prints how many replicas the nodes have, and whether any has been made since it last did.
-    Nodes,
+    /// Prints how many nodes are in use, or what the `fullest` has, and whether nothing has moved since it last did.
+    Nodes(#[arg(key = "fullest", optional)] bool),
+    /// Prints how many handoffs are under way.
+    Copies,
     /// Fails unless this many splits and merges have finished in all.
     Expect {
         #[arg(key, optional)]

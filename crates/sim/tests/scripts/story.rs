@@ -43,11 +43,14 @@ impl Story {
         }
     }
 
-    pub fn nodes(&mut self, world: &World) -> String {
-        let mut counts: Vec<usize> = world.nodes().map(|node| world.replicas(node).len()).collect();
-        counts.sort_by(|a, b| b.cmp(a));
-        let still = if std::mem::take(&mut self.has_created) { "" } else { ", and none has moved" };
-        format!("replicas: {counts:?}{still}\n")
+    pub fn nodes(&mut self, fullest: bool, world: &World) -> String {
+        let counts = world.nodes().map(|node| world.replicas(node).len()).filter(|&count| count > 0);
+        let still = if std::mem::take(&mut self.has_created) { "" } else { ", and nothing has moved" };
+        if fullest {
+            format!("the fullest node has {} replicas{still}\n", counts.max().unwrap_or(0))
+        } else {
+            format!("{} nodes are in use{still}\n", counts.count())
+        }
     }
 
     pub fn handoffs(&self) -> usize {

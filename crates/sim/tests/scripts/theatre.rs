@@ -7,7 +7,7 @@ use disk::Sizes;
 use ledger::{AccountId, Currency, Prefix, Transfer, TransferId};
 use node::Limits;
 use sim::{Damage, Fault, FaultId, Parties, Party, Path, Shape, World};
-use wire::{Duty, Hold, Policy, Stage};
+use wire::{Hold, Intent, Policy, Stage};
 
 use crate::{
     Result,
@@ -106,15 +106,19 @@ impl Theatre {
                     self.call(name.clone(), 0, Ask::Trust(Party::Node(node).addr(), Prefix::ROOT), SECOND)?;
                 }
             }
-            Command::Drain(name, undo) => self.assign(name, if *undo { Duty::Serve } else { Duty::Drain })?,
-            Command::Remove(name) => self.assign(name, Duty::Removed)?,
+            Command::Drain(name, undo) => self.assign(name, if *undo { Intent::Serve } else { Intent::Drain })?,
+            Command::Remove(name) => self.assign(name, Intent::Removed)?,
             &Command::Policy { merges, min_nodes } => {
                 let merge_below = (!merges).then_some(0);
                 let policy = Policy { autoscale: true, merge_below, min_nodes, ..self.world.shape().policy };
                 self.call("policy".into(), 0, Ask::SetPolicy(policy), SECOND)?;
                 self.story.scales = true;
             }
-            Command::Nodes => said = self.story.nodes(&self.world),
+            Command::Copies => {
+                let open = self.world.moves().iter().filter(|it| it.ended == check::Time::NEVER);
+                said = format!("copies: {}\n", open.count());
+            }
+            Command::Nodes(fullest) => said = self.story.nodes(*fullest, &self.world),
             Command::Run(span) => self.run_until(**span, |_| false)?,
             Command::AwaitBallot(from, to) => {
                 self.await_ballot([self.cast.nodes(from)?[0], self.cast.nodes(to)?[0]])?
@@ -232,8 +236,8 @@ impl Theatre {
         self.run_until(patience, |theatre| !theatre.world.calls()[call].is_open())
     }
 
-    fn assign(&mut self, name: &str, duty: Duty) -> Result<()> {
-        let (nodes, ask) = (self.cast.nodes(name)?, |node| Ask::Assign(Party::Node(node).addr(), duty));
+    fn assign(&mut self, name: &str, intent: Intent) -> Result<()> {
+        let (nodes, ask) = (self.cast.nodes(name)?, |node| Ask::Assign(Party::Node(node).addr(), intent));
         nodes.into_iter().try_for_each(|node| self.call(name.into(), 0, ask(node), SECOND))
     }
 
