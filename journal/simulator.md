@@ -6,7 +6,7 @@ three faults, each within a millisecond or two of a seal, a vote or a sync.
 ```sh
 cargo run --release -p sim -- seeds 0..100000   # totals, rare paths, longest waits
 cargo run --release -p sim -- trace 57          # one seed; --messages for every packet
-cargo run --release -p sim --bin plant          # every planted bug, about 4 minutes on 10 cores
+cargo run --release -p sim --bin plant          # every planted bug, about 15 minutes on 8 busy cores
 cargo test -p sim                               # 800 seeds, those that ever failed, and the scripts
 ```
 
@@ -47,6 +47,9 @@ The last two were added after seeds had failed: see [test-changes.md](test-chang
 **Seeds 0..100,000 on `66739ce`: none failed and none was excused**, over 1,916,301 finished handoffs, 44.7 million calls and 3.4
 million faults, in 407 s on 24 threads. The longest waits were 845 ms for a failover, 905 ms in a moving range and 3,170 ms
 after a power cut. The run before it, on `c952119`, had stopped at seed 61613 ([bugs.md](bugs.md)).
+
+Since then disks can hang and a failed sync drops its writes, which [led to more fixes](bugs.md). Seeds 100,000..130,000 on `07f3e18`
+then passed, over 572,444 finished handoffs, with longest waits of 767, 752 and 2,089 ms. All 58 planted bugs were caught.
 
 Earlier, seeds 0..95,000, in three runs while the code was still changing: none failed (but for the 6 that could not finish), over 1,802,420 finished handoffs, 42.8
 million calls and 3.2 million faults. Before those, the simulator had found six bugs of progress, a panic, and an audit
