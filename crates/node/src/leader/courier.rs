@@ -36,7 +36,6 @@ pub(super) struct Courier {
     /// Credited, and still to be dropped from the outbox.
     credited: BTreeMap<Stream, Vec<u64>>,
     next_round: Duration,
-    rounds: usize,
 }
 
 #[derive(Default)]
@@ -72,14 +71,12 @@ impl Courier {
             proposals.push(Command::Acknowledge { stream, numbers }, Waiter::Nobody);
         }
 
-        self.rounds += 1;
-        let share = share_of(&self.prefixes, cx.config.limits.round_prefixes, self.rounds);
+        let most = cx.config.limits.round_prefixes;
         let mut has_backlog = false;
         for (stream, outbox) in group.shard.outboxes() {
             let lanes = self.streams.entry(stream).or_default();
             has_backlog |= lanes.sort(outbox, &self.prefixes);
-            for &prefix in share {
-                let Some(lane) = lanes.by_prefix.get_mut(&prefix).filter(|lane| !lane.in_flight) else { continue };
+            for (&prefix, lane) in lanes.longest_waiting(most) {
                 let Some(delivery) = lane.load(stream, prefix, outbox, cx.config.limits.delivery_receipts) else {
                     continue;
                 };
@@ -88,7 +85,7 @@ impl Courier {
                 group.call(PeerOp::Deliver(trip.delivery.clone()), Target::Owner, Errand::Deliver(trip), cx);
             }
         }
-        let deliveries = if has_backlog { 1 } else { share.len().max(2) as u32 };
+        let deliveries = if has_backlog { 1 } else { self.prefixes.len().min(most).max(2) as u32 };
         self.next_round = cx.now + proposals.linger() * deliveries / DELIVERIES_PER_ENTRY;
         cx.wake_by(self.next_round);
     }
@@ -124,12 +121,14 @@ impl Lanes {
         }
         receipts.next().is_some()
     }
-}
 
-/// The destinations whose turn it is in this round.
-fn share_of(prefixes: &[Prefix], most: usize, round: usize) -> &[Prefix] {
-    let mut shares = prefixes.chunks(most);
-    round.checked_rem(shares.len()).and_then(|turn| shares.nth(turn)).unwrap_or_default()
+    fn longest_waiting(&mut self, most: usize) -> Vec<(&Prefix, &mut Lane)> {
+        let mut ready: Vec<_> =
+            self.by_prefix.iter_mut().filter(|(_, lane)| !lane.in_flight && !lane.numbers.is_empty()).collect();
+        ready.sort_unstable_by_key(|(_, lane)| lane.numbers[0]);
+        ready.truncate(most);
+        ready
+    }
 }
 
 fn prefix_of(key: Key, prefixes: &[Prefix]) -> Option<Prefix> {
