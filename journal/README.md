@@ -18,6 +18,7 @@ won. Wrong guesses stay in.
 - [gateways.md](gateways.md): clients that ask every leader, against one node that forwards.
 - [audit.md](audit.md): adding up the money without stopping it.
 - [history.md](history.md): how history leaves a shard and can still be paged.
+- [old-keys.md](old-keys.md): finding any key or page in a few reads, however old the ledger.
 - [archive-files.md](archive-files.md): Parquet at under 100 bytes a transfer.
 - [monitoring.md](monitoring.md): seeing a whole cluster from any node, at a bounded cost.
 - [security.md](security.md): tokens that need no leader, and TLS for 120,000 connections.

@@ -18,12 +18,15 @@ rider pays twice. About 70 of the bytes are ids, which nothing can compress.
 A look-up reads and decodes one group, so we took the smallest that meets the aim. Byte-stream-split on the transfer id
 saved 2.3 bytes, but DuckDB 2.0.1 cannot read it on 16-byte values.
 
+Since then a column has gone, and groups are of 4,096 rows at 97 bytes, forks included ([old-keys.md](old-keys.md)).
+
 **No column of keys.** Rows are sorted by the hash of their account, and the footer lists each group's first and last.
-A read is the object's size, its tail, the rest of the footer if that is long, and one span: four requests at most.
+A read is the object's size, its tail, the rest of the footer if that is long, and one span: four requests at most, and only the last
+if the footer is cached.
 We first asked for "the last 64 KiB" and spared the size, but `s3s-fs` fails that on a shorter object.
 
 **Checksums.** Each group has one in the footer, and the footer has its own just before it. A test flips a bit in every
-byte of a file, and cuts it short at every byte, and each is an error.
+byte of a file, and cuts it short at every byte, and each is an error in the part that it hits.
 
 **A folder that is not shared** is found by a mark. Only founding writes it, and a node looks for it before every
 write. So a node with a folder of its own writes nothing, and its shards keep their records.

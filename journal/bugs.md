@@ -268,3 +268,10 @@
 - **Found:** by a drill whose power cut ended in the second of its merge.
 - **Cause:** routes are not logged, and a leader that had no route to its sibling took that for a deeper one.
 - **Fix:** it says "try again" until it has heard.
+
+## Old keys were answered at 100 a second, and a first page could be empty
+
+- **Symptom:** with a 2 s retry window, retries of forgotten keys took 4 to 9 cores, and an idle account's statement began with no entry.
+- **Found:** by the [outside check](independent-check.md), which could not finish its final reading.
+- **Cause:** both walked an account's files one by one, those with only rejections too, and decoded 8,192 rows in each.
+- **Fix:** [a catalogue of files for each bucket](old-keys.md), reads that decode only their rows, and threads that give way.

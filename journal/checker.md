@@ -15,6 +15,12 @@ many windows got which. On 50,000 small random cases the three together agree wi
 payments and 8.1 million reads on 40 million accounts in 14.7 s, with 9.5 GB at the peak, the history and its generator
 included. 96.6% of 17 million windows were matched exactly.
 
+**In slices.** Half an hour at the full rate is 280 million operations, or 90 GB held that way. So the drill keeps batches compressed,
+and the judge passes over them once for each *slice*: a share of the accounts for the money, and a stretch of time for progress, whose
+state is carried from one to the next. The rules are the same code. The tests judge every history, valid or doctored, whole and in
+2 and 7 slices, and the same promises must break. The one exception is an id committed in two ways, where even the whole takes either
+for the true one. An account is never divided, so the busiest must fit in memory.
+
 **Progress.** "A range" is every shard, and during a handoff each half and the whole as well, so a busy half cannot
 hide a stalled one. A write waits until it is committed or rejected, not until it is settled. A stall is excused only
 if the majority went within its first 2 seconds, and must end within 5 seconds of the return. A write whose payee's shard
