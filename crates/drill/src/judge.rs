@@ -54,12 +54,13 @@ pub fn judge(
     let operations = batches.iter().map(|batch| u64::from(batch.operations)).sum();
     let (count, operator, mut unread) = (slices(operations), Operator::new(nodes, credentials)?, Vec::new());
     eprintln!("Checking {operations} operations{}", if count > 1 { format!(" in {count} slices") } else { "".into() });
+    let expected = operations.min(3 * operations / u64::from(count)) as usize;
     let (verdict, tally) = thread::scope(|scope| {
         // A batch that cannot be unpacked fails the check.
         let tally =
             scope.spawn(|| Tally::of(batches.iter().flat_map(Packed::unpack), &picture.handoffs, scenario.end(), end));
         let verdict = check::check_in_slices(&run, count, &watched.audits.answered, |slice| {
-            let mut history = history(&batches, slice, &run).context("a history is damaged")?;
+            let mut history = history(&batches, slice, &run, expected).context("a history is damaged")?;
             let (finals, unanswered) = operator.read_all(slice.touched(&history));
             history.finals = finals;
             unread.extend(unanswered);
@@ -106,8 +107,9 @@ fn slices(operations: u64) -> u32 {
     }
 }
 
-fn history(batches: &[Packed], slice: Slice, run: &Run) -> Result<History> {
-    let history = Mutex::new(History::default());
+/// Room for the `expected` payments is made at once, as growing would hold two copies.
+fn history(batches: &[Packed], slice: Slice, run: &Run, expected: usize) -> Result<History> {
+    let history = Mutex::new(History { payments: Vec::with_capacity(expected), ..History::default() });
     batches.par_iter().try_for_each(|batch| {
         let batch = batch.unpack()?;
         let payments = batch.payments.into_iter().chain(batch.resends).filter(|it| slice.needs(it, run)).collect();
