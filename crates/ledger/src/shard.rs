@@ -213,6 +213,12 @@ impl Shard {
         self.store.outcome(payer, id).is_none() && id.date() > self.store.floor(payer.key(), self.store.account(payer))
     }
 
+    /// Whether this served payer's id can never be applied, and only the archive knows if it was. Floors never fall,
+    /// so that stays true however stale this replica.
+    pub fn has_forgotten(&self, payer: AccountId, id: TransferId) -> bool {
+        id.date() <= self.store.floor(payer.key(), self.store.account(payer)) && self.store.outcome(payer, id).is_none()
+    }
+
     pub fn is_credited(&self, payee: AccountId, receipt: ReceiptId) -> bool {
         self.serves(payee.key()) && self.cursors.get(receipt.stream, payee.key()) >= receipt.number
     }

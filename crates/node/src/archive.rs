@@ -99,7 +99,8 @@ impl Context {
         (health.last, health.next_check) = (Some(Err(reason)), self.now + RECHECK);
     }
 
-    /// Answers a question, or a transfer whose id may have been forgotten. `shard` must be up to date.
+    /// Answers a question, or a transfer whose id may have been forgotten. `shard` must be up to date, unless it has
+    /// forgotten that id.
     pub fn search(&mut self, question: Question, ask: Ask, shard: &Shard) {
         let search = match shard.search(question) {
             Err(_not_owner) => return self.returned.push(ask),

@@ -2,13 +2,14 @@
 //!
 //! **Invariant:** nothing decided here is final. Dispatch goes by hints, and can only pass a request on, redirect
 //! it, or say "try again". The owner checks for itself when it applies the entry. (The exceptions are facts that
-//! stay true once they are: that a request is malformed, that an account exists, that a credit has arrived.)
+//! stay true once they are: that a request is malformed, that an account exists, that a credit has arrived,
+//! that an id is forgotten.)
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use ledger::{AccountId, GroupId, Handoff, Key, Payee, Prefix, Shard};
+use ledger::{AccountId, GroupId, Handoff, Key, Payee, Prefix, Question, Shard, Transfer};
 use routing::Target;
-use wire::{Addr, Answer, Op, PeerOp, Request, Response, Unavailable};
+use wire::{Addr, Answer, Op, PeerOp, ReplicaId, Request, Response, Unavailable};
 
 use crate::{
     Effect, Node,
@@ -118,11 +119,18 @@ impl Node {
     fn dispatch_to_owner(&mut self, key: Key, ask: Ask) {
         let Some(route) = self.cx.hints.routes().get(key) else { return self.waiting.asks.push(ask) };
         let group = route.marker.group;
-        let local = self.replica_of(group);
+        let local = replica_of(&self.replicas, group);
         // An operator gets a refusal from a sealed shard. Everybody else waits for the new owner.
         let is_for_operator = matches!(ask.op, Op::Split(_) | Op::Merge(_));
         let can_answer = |shard: &Shard| shard.serves(key) || is_for_operator && shard.marker().is_some();
         if let Some(replica) = local.filter(|replica| replica.leader.is_some() && can_answer(&replica.group.shard)) {
+            // Such a retry needs neither its payee nor the log, so a flood of them costs payments little.
+            if let Op::Pay(Transfer { from: payer, id, .. }) = ask.op
+                && id.date() < self.cx.neighbours.time(self.cx.now).minus(self.cx.config.limits.retry_window)
+                && replica.group.shard.has_forgotten(payer, id)
+            {
+                return self.cx.search(Question::Outcome { payer, id }, ask, &replica.group.shard);
+            }
             return match must_check(&ask, &replica.group.shard) {
                 Some(account) => self.payees.unchecked.push((account, ask)),
                 None => self.hand_to_leader(group, ask),
@@ -147,7 +155,9 @@ impl Node {
         if let Some(route) = self.cx.hints.ending(handoff) {
             return self.cx.outbox.answer(ask.caller, Answer::Routes(vec![route.clone()]));
         }
-        let Some(replica) = self.replica_of(handoff.receiving_group()) else { return self.waiting.asks.push(ask) };
+        let Some(replica) = replica_of(&self.replicas, handoff.receiving_group()) else {
+            return self.waiting.asks.push(ask);
+        };
         let consensus = &replica.group.consensus;
         // A relay to a dead leader would outlast the election, and the range may be sealed all that time.
         let leader = consensus.leader().filter(|&leader| consensus.silence(leader, &self.cx) < PATIENCE);
@@ -157,12 +167,6 @@ impl Node {
             Some(addr) => self.relay(ask, Target::Node(addr.clone())),
             None => self.waiting.asks.push(ask),
         }
-    }
-
-    /// A node has two replicas of one group only while one replaces the other. The one that knows a leader counts.
-    fn replica_of(&self, group: GroupId) -> Option<&Replica> {
-        let replicas = self.replicas.values().filter(|replica| replica.group.id == group);
-        replicas.max_by_key(|replica| (replica.leader.is_some(), replica.group.consensus.leader().is_some()))
     }
 
     fn hand_to_leader(&mut self, group: GroupId, ask: Ask) {
@@ -250,6 +254,12 @@ impl Node {
         stranded.into_iter().for_each(|replica| replica.vouch(&mut self.cx));
         count
     }
+}
+
+/// A node has two replicas of one group only while one replaces the other. The one that knows a leader counts.
+fn replica_of(replicas: &BTreeMap<ReplicaId, Replica>, group: GroupId) -> Option<&Replica> {
+    let replicas = replicas.values().filter(|replica| replica.group.id == group);
+    replicas.max_by_key(|replica| (replica.leader.is_some(), replica.group.consensus.leader().is_some()))
 }
 
 /// The account that must be known to exist before the request is proposed, if the shard cannot see to that itself.

@@ -2,7 +2,7 @@
 //! few open at a time.
 //!
 //! Anybody who may pay can cause searches. So they have threads of their own, which give way to all others, and
-//! can hold up neither payments nor archiving.
+//! only a few reads at a time, so that they leave the store room for writes.
 
 use std::{
     io,
@@ -14,6 +14,7 @@ use archive::{Archive, Location};
 use node::{ArchiveResult, ArchiveTask, Event};
 use tokio::{
     runtime::{Builder, Runtime},
+    sync::Semaphore,
     time::timeout,
 };
 use wire::ClusterId;
@@ -22,6 +23,8 @@ use crate::inbox::{Message, Postbox};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Other reads wait their turn. With no such limit a slow store was sent thousands, and could then take no write.
+const READS_AT_ONCE: usize = 16;
 const QUIET: Duration = Duration::from_secs(10);
 /// For compression and local files.
 const BLOCKING_THREADS: usize = 8;
@@ -46,6 +49,7 @@ struct Link {
     postbox: Postbox,
     /// When it last logged a failure, unless it has written a file since.
     complained: Mutex<Option<Instant>>,
+    reads: Semaphore,
 }
 
 /// Where a node keeps its cluster's history.
@@ -102,7 +106,13 @@ fn give_way() {
 impl Crew {
     fn spawn(mut threads: Builder, place: ArchivePlace, postbox: Postbox) -> io::Result<Crew> {
         let runtime = threads.max_blocking_threads(BLOCKING_THREADS).enable_all().build()?;
-        let link = Arc::new(Link { place, archive: OnceLock::new(), postbox, complained: Mutex::default() });
+        let link = Arc::new(Link {
+            place,
+            archive: OnceLock::new(),
+            postbox,
+            complained: Mutex::default(),
+            reads: Semaphore::new(READS_AT_ONCE),
+        });
         Ok(Crew { runtime: Box::leak(Box::new(runtime)), link })
     }
 
@@ -127,6 +137,8 @@ impl Link {
                 ArchiveResult::Written(file, self.within(WRITE_TIMEOUT, write).await.inspect(|()| self.note_working()))
             }
             ArchiveTask::Read { question, file, wanted } => {
+                // Its time starts with its turn, or under a long queue every read would be given up half done.
+                let _turn = self.reads.acquire().await;
                 let read = async { self.archive(cluster)?.read(file, wanted).await };
                 ArchiveResult::Read(question, self.within(READ_TIMEOUT, read).await.ok())
             }
