@@ -118,7 +118,7 @@ impl Context {
                 let finding = finding.clone();
                 self.conclude_search(ask, finding);
             }
-            None if is_full => self.outbox.answer(ask.caller, Answer::Retry(Unavailable::Crowded)),
+            None if is_full => self.outbox.answer(ask.caller, Answer::Retry(Unavailable::SearchesFull)),
             None => self.read_for(search, vec![ask], self.now),
         }
     }

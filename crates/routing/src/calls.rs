@@ -15,7 +15,12 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
 use wire::{Addr, Answer, Op, Request, Response, Unavailable};
 
-use crate::{Routes, Target, contacts::Contacts, search::Search, throttle::Throttle};
+use crate::{
+    Routes, Target,
+    contacts::Contacts,
+    search::Search,
+    throttle::{Lane, Throttle},
+};
 
 /// A node that owes an answer and says nothing at all for this long is silent. Nodes hold a request for less.
 const SILENCE: Duration = Duration::from_millis(150);
@@ -44,7 +49,7 @@ pub struct Calls<T> {
     open: FxHashMap<u64, Box<Call<T>>>,
     timers: BTreeSet<(Duration, u64)>,
     contacts: Contacts,
-    throttles: BTreeMap<Addr, Throttle>,
+    throttles: BTreeMap<(Addr, Lane), Throttle>,
     seeds: Vec<Addr>,
     outgoing: Vec<(Addr, Request)>,
     last_id: u64,
@@ -77,6 +82,10 @@ struct Attempt {
 impl<T> Call<T> {
     fn is_asking(&self, node: &Addr) -> bool {
         self.attempt.as_ref().is_some_and(|attempt| attempt.node == *node)
+    }
+
+    fn lane(&self) -> Lane {
+        if self.reason == Some(Unavailable::SearchesFull) { Lane::Searches } else { Lane::All }
     }
 
     /// Stays short for as long as two elections take.
@@ -136,7 +145,8 @@ impl<T> Calls<T> {
             routes.learn(route.clone());
         }
         let call = self.take(response.id)?;
-        let has_room = response.answer != Answer::Retry(Unavailable::Overloaded);
+        let has_room = !matches!(response.answer, Answer::Retry(Unavailable::Overloaded | Unavailable::SearchesFull));
+        let lane = call.lane();
         let mut ended = None;
         match response.answer {
             Answer::Redirect(_) => self.redirected(now, routes, from, call),
@@ -158,8 +168,8 @@ impl<T> Calls<T> {
             }
         }
         // Only now: this call may be queued itself, and would lose its place if its turn came while it was out.
-        if has_room {
-            self.ease(now, routes, from, Throttle::answered);
+        if has_room && !self.throttles.is_empty() {
+            self.ease(now, routes, &(from.clone(), lane), Throttle::answered);
         }
         ended
     }
@@ -196,10 +206,10 @@ impl<T> Calls<T> {
                 self.wake(now, routes, call);
             }
         }
-        while let Some((node, throttle)) = self.throttles.iter_mut().find(|(_, throttle)| throttle.next_probe <= now) {
+        while let Some((queue, throttle)) = self.throttles.iter_mut().find(|(_, throttle)| throttle.next_probe <= now) {
             throttle.next_probe = now + backoff(OVERLOAD_BACKOFF, throttle.pauses, &mut self.rng);
-            let node = node.clone();
-            self.ease(now, routes, &node, Throttle::probe);
+            let queue = queue.clone();
+            self.ease(now, routes, &queue, Throttle::probe);
         }
         expired
     }
@@ -261,8 +271,8 @@ impl<T> Calls<T> {
             self.park(call.timer, call);
         } else if call.search.follow(routes) {
             self.send(now, routes, call);
-        } else if reason == Unavailable::Overloaded {
-            let throttle = self.throttles.entry(from.clone()).or_default();
+        } else if matches!(reason, Unavailable::Overloaded | Unavailable::SearchesFull) {
+            let throttle = self.throttles.entry((from.clone(), call.lane())).or_default();
             if throttle.refused() {
                 throttle.next_probe = now + backoff(OVERLOAD_BACKOFF, throttle.pauses, &mut self.rng);
                 throttle.pauses = throttle.pauses.saturating_add(1);
@@ -277,15 +287,15 @@ impl<T> Calls<T> {
         }
     }
 
-    /// Lets more calls through to `node`, if it is throttled. Those that now belong elsewhere all leave.
-    fn ease(&mut self, now: Duration, routes: &Routes, node: &Addr, by: fn(&mut Throttle)) {
-        let Some(throttle) = self.throttles.get_mut(node) else { return };
+    /// Lets more calls through a node's lane, if it is throttled. Those that now belong elsewhere all leave.
+    fn ease(&mut self, now: Duration, routes: &Routes, queue: &(Addr, Lane), by: fn(&mut Throttle)) {
+        let Some(throttle) = self.throttles.get_mut(queue) else { return };
         if throttle.is_empty() {
-            self.throttles.remove(node);
+            self.throttles.remove(queue);
             return;
         }
         by(throttle);
-        while let Some(id) = self.throttles.get_mut(node).and_then(Throttle::next) {
+        while let Some(id) = self.throttles.get_mut(queue).and_then(Throttle::next) {
             // A late answer may have ended it, or sent it on.
             if self.open.get(&id).is_some_and(|call| call.attempt.is_none()) {
                 let call = self.take(id).expect("it was just seen");
@@ -344,10 +354,12 @@ impl<T> Calls<T> {
     }
 
     fn send_to(&mut self, now: Duration, node: Addr, relay: bool, mut call: Box<Call<T>>) {
-        if self.throttles.get_mut(&node).is_some_and(|throttle| !throttle.admit(call.id)) {
+        let queue = (node, call.lane());
+        if self.throttles.get_mut(&queue).is_some_and(|throttle| !throttle.admit(call.id)) {
             call.attempt = None;
             return self.park(call.deadline, call);
         }
+        let (node, _) = queue;
         self.outgoing.push((node.clone(), Request { id: call.id, relay, op: call.op.clone() }));
         let queueing = (QUEUEING_PER_CALL * self.open.len() as u32).min(QUEUEING_LIMIT);
         call.attempt = Some(Attempt { node, sent: now, relay, queueing });

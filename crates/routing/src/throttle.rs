@@ -9,6 +9,14 @@ use std::{collections::VecDeque, time::Duration};
 /// Calls let through after each pause.
 const PROBE: usize = 4;
 
+/// Which of a node's calls a throttle holds.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Lane {
+    All,
+    /// Only those that found no room for a search. They queue apart, so that no payment waits behind them.
+    Searches,
+}
+
 #[derive(Default)]
 pub(crate) struct Throttle {
     waiting: VecDeque<u64>,

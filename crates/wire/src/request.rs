@@ -219,6 +219,8 @@ pub enum Unavailable {
     Crowded,
     #[error("{}", Denial::TooFast)]
     TooFast,
+    #[error("the node has as many searches of the archive under way as it can take")]
+    SearchesFull,
 }
 
 /// A node's answer to "could you hold another replica?"
