@@ -116,6 +116,10 @@ impl Context {
             }
             Some(Job::Ended { finding, .. }) => {
                 let finding = finding.clone();
+                // A finding that has been fetched makes room for another search.
+                if finding.is_ok() {
+                    self.archive.searches.remove(&search.question());
+                }
                 self.conclude_search(ask, finding);
             }
             None if is_full => self.outbox.answer(ask.caller, Answer::Retry(Unavailable::SearchesFull)),

@@ -70,6 +70,8 @@ struct Call<T> {
     pauses: u8,
     timeouts: u8,
     reason: Option<Unavailable>,
+    /// The node that gave that reason, if it was `SearchesFull`.
+    searches_full: Option<Addr>,
 }
 
 struct Attempt {
@@ -84,8 +86,8 @@ impl<T> Call<T> {
         self.attempt.as_ref().is_some_and(|attempt| attempt.node == *node)
     }
 
-    fn lane(&self) -> Lane {
-        if self.reason == Some(Unavailable::SearchesFull) { Lane::Searches } else { Lane::All }
+    fn lane(&self, node: &Addr) -> Lane {
+        if self.searches_full.as_ref() == Some(node) { Lane::Searches } else { Lane::All }
     }
 
     /// Stays short for as long as two elections take.
@@ -146,7 +148,7 @@ impl<T> Calls<T> {
         }
         let call = self.take(response.id)?;
         let has_room = !matches!(response.answer, Answer::Retry(Unavailable::Overloaded | Unavailable::SearchesFull));
-        let lane = call.lane();
+        let lane = call.lane(from);
         let mut ended = None;
         match response.answer {
             Answer::Redirect(_) => self.redirected(now, routes, from, call),
@@ -246,6 +248,7 @@ impl<T> Calls<T> {
             pauses: 0,
             timeouts: 0,
             reason: None,
+            searches_full: None,
         })
     }
 
@@ -267,12 +270,13 @@ impl<T> Calls<T> {
 
     fn refused(&mut self, now: Duration, routes: &Routes, from: &Addr, reason: Unavailable, mut call: Box<Call<T>>) {
         call.reason = Some(reason);
+        call.searches_full = (reason == Unavailable::SearchesFull).then(|| from.clone());
         if !call.is_asking(from) {
             self.park(call.timer, call);
         } else if call.search.follow(routes) {
             self.send(now, routes, call);
         } else if matches!(reason, Unavailable::Overloaded | Unavailable::SearchesFull) {
-            let throttle = self.throttles.entry((from.clone(), call.lane())).or_default();
+            let throttle = self.throttles.entry((from.clone(), call.lane(from))).or_default();
             if throttle.refused() {
                 throttle.next_probe = now + backoff(OVERLOAD_BACKOFF, throttle.pauses, &mut self.rng);
                 throttle.pauses = throttle.pauses.saturating_add(1);
@@ -354,7 +358,8 @@ impl<T> Calls<T> {
     }
 
     fn send_to(&mut self, now: Duration, node: Addr, relay: bool, mut call: Box<Call<T>>) {
-        let queue = (node, call.lane());
+        let lane = call.lane(&node);
+        let queue = (node, lane);
         if self.throttles.get_mut(&queue).is_some_and(|throttle| !throttle.admit(call.id)) {
             call.attempt = None;
             return self.park(call.deadline, call);
