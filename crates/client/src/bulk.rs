@@ -9,7 +9,7 @@ use std::{collections::HashMap, ops::Range, sync::Arc, thread, time::Duration};
 use ledger::{AccountId, Amount, Currency, Prefix, ReceiptId, Rejection, Stream, Transfer};
 use tokio::task::JoinSet;
 
-use crate::{Ask, Client, Error, PayError, Reply, Wait, client::ask_all, new_transfer_id};
+use crate::{Ask, Client, Error, PayError, Reply, Wait, brake::Brake, client::ask_all, new_transfer_id};
 
 /// Accounts in one chunk, and chunks under way for each client: enough calls to fill every node's batches.
 const CHUNK: u64 = 1024;
@@ -105,7 +105,8 @@ impl Client {
         let charter = clients[0].status(None).await.ok().and_then(|status| status.charter);
         let bucket_depth = charter.map_or(64, |charter| charter.max_depth.min(64));
         let mut last_credits: HashMap<(Stream, Prefix), Credit> = HashMap::new();
-        let fund = |client, chunk| fund_chunk(client, chunk, cashiers.clone(), balance.clone());
+        let brake = Brake::new(self);
+        let fund = |client, chunk| fund_chunk(client, chunk, cashiers.clone(), brake.clone(), balance.clone());
         in_window(&clients, unfunded.into_iter(), fund, |(funded, credits)| {
             for credit @ (payee, receipt) in credits {
                 let bucket = Prefix::of(payee.key(), bucket_depth);
@@ -219,8 +220,10 @@ async fn fund_chunk(
     client: Client,
     chunk: Chunk,
     cashiers: Arc<Cashiers>,
+    brake: Brake,
     balance: impl Fn(u64) -> Option<Amount>,
 ) -> Result<(u64, Vec<Credit>), BulkError> {
+    brake.released().await;
     let payment = |(to, amount)| Payment { from: cashiers.ids[Cashiers::place(to)], to, amount };
     let payments = chunk.dues(balance).map(payment).collect();
     Ok((chunk.accounts, pay_all(&client, payments).await?))

@@ -23,6 +23,7 @@
 //! ```
 
 mod admin;
+mod brake;
 mod bulk;
 mod client;
 mod driver;

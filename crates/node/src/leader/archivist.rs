@@ -15,6 +15,8 @@ use crate::{ArchiveTask, context::Context, replica::Group};
 const PAUSE: Duration = Duration::from_millis(2);
 /// Commands of each kind that may be in the log and not yet applied.
 const WINDOW: usize = 4;
+/// A burst of load counts for about this many steps after it, since its records are still to be done.
+const INFLOW_FADES: u64 = 128;
 /// In each retry window there are at least this many files, and this many passes to forget.
 const FILES_A_WINDOW: u32 = 6;
 const PASSES_A_WINDOW: u32 = 30;
@@ -27,7 +29,7 @@ pub(super) struct Archivist {
     /// `Archived` and `Forget` commands not yet applied.
     marks: usize,
     forgets: usize,
-    /// The shard's count of records at the last step, and how far it had risen since the one before.
+    /// The shard's count of records at the last step, and the most that it has lately risen between two.
     appended: u64,
     inflow: u64,
     next_step: Duration,
@@ -65,7 +67,8 @@ impl Archivist {
         if group.shard.served().is_none() || is_about_to_seal || !cx.is_due(self.next_step) {
             return;
         }
-        self.inflow = group.shard.appended() - std::mem::replace(&mut self.appended, group.shard.appended());
+        let appended = group.shard.appended() - std::mem::replace(&mut self.appended, group.shard.appended());
+        self.inflow = appended.max(self.inflow - self.inflow.div_ceil(INFLOW_FADES));
         let has_worked = [self.archive(proposals, group, cx), self.forget(proposals, group, cx)].contains(&true);
         if has_worked {
             self.next_step = cx.now + PAUSE;
@@ -154,7 +157,8 @@ impl Archivist {
 fn step_size(backlog: u64, inflow: u64, cx: &Context) -> u32 {
     let limits = &cx.config.limits;
     let short = u64::from(limits.slice_records.div_ceil(8));
-    (short * (1 + backlog / limits.file_rows).min(32)).min(3 * short + 16 * inflow) as u32
+    let files = backlog / limits.file_rows;
+    (short * (1 + files.min(8).pow(2)).min(32)).min(3 * short + 16 * inflow) as u32
 }
 
 /// A folder that only this machine sees would hold the only copy, where no other leader could read it.

@@ -1,0 +1,47 @@
+//! Keeps bulk work from outrunning the archive.
+//!
+//! A shard takes payments faster than it archives them, and refuses everybody once its backlog reaches the budget. That
+//! budget is for the archive's outages, so a bulk load leaves most of it alone.
+
+use std::time::Duration;
+
+use tokio::{sync::watch, time::sleep};
+use wire::{NodeStatus, Role};
+
+use crate::Client;
+
+/// Bulk work waits while a shard has used this share of its budget.
+const SHARE: u64 = 8;
+const PAUSE: Duration = Duration::from_millis(200);
+const PAUSE_PER_NODE: Duration = Duration::from_millis(2);
+/// How long a node has to answer, and the longest wait for a backlog to shrink.
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
+
+/// It watches the cluster until its last clone is dropped.
+#[derive(Clone)]
+pub(crate) struct Brake(watch::Receiver<bool>);
+
+impl Brake {
+    pub fn new(client: &Client) -> Brake {
+        let (client, (is_on, brake)) = (client.clone().with_timeout(SURVEY_TIMEOUT), watch::channel(false));
+        tokio::spawn(async move {
+            loop {
+                let nodes = client.statuses().await.unwrap_or_default();
+                let Ok(()) = is_on.send(nodes.iter().any(|(_, status)| status.as_ref().is_ok_and(is_behind))) else {
+                    return;
+                };
+                sleep(PAUSE + PAUSE_PER_NODE * nodes.len() as u32).await;
+            }
+        });
+        Brake(brake)
+    }
+
+    pub async fn released(mut self) {
+        let _ = tokio::time::timeout(LONGEST_WAIT, self.0.wait_for(|is_on| !is_on)).await;
+    }
+}
+
+fn is_behind(node: &NodeStatus) -> bool {
+    node.replicas.iter().any(|replica| replica.role == Role::Leader && replica.unarchived > node.archive_budget / SHARE)
+}
