@@ -57,8 +57,15 @@ pub fn judge(
     let expected = operations.min(3 * operations / u64::from(count)) as usize;
     let (verdict, tally) = thread::scope(|scope| {
         // A batch that cannot be unpacked fails the check.
-        let tally =
-            scope.spawn(|| Tally::of(batches.iter().flat_map(Packed::unpack), &picture.handoffs, scenario.end(), end));
+        let tally = scope.spawn(|| {
+            Tally::of(
+                batches.iter().flat_map(Packed::unpack),
+                &picture.handoffs,
+                &watched.occurrences,
+                scenario.end(),
+                end,
+            )
+        });
         let verdict = check::check_in_slices(&run, count, &watched.audits.answered, |slice| {
             let mut history = history(&batches, slice, &run, expected).context("a history is damaged")?;
             let (finals, unanswered) = operator.read_all(slice.touched(&history));

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use ledger::{GroupId, Handoff};
+use ledger::{GroupId, Handoff, Prefix};
 use rand::Rng;
 use wire::{Addr, ReplicaStatus};
 
@@ -29,6 +29,12 @@ pub struct Blow {
 }
 
 impl Blow {
+    /// The shards whose leaders it will hit.
+    pub fn led(&self, picture: &Picture) -> Vec<Prefix> {
+        let is_hit = |group| self.ailments.iter().any(|(node, _)| picture.leader(group) == Some(node));
+        picture.shards.iter().filter(|(_, group)| is_hit(**group)).map(|(prefix, _)| *prefix).collect()
+    }
+
     pub fn aim(
         picture: &Picture,
         fault: Fault,

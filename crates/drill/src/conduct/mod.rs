@@ -45,6 +45,8 @@ pub struct Occurrence {
     pub fired: Option<Time>,
     /// The moment that it was fired in.
     pub caught: Option<(Handoff, Stage)>,
+    /// The shards whose leaders it hit.
+    pub led: Vec<Prefix>,
     /// The nodes that it hit, the ledger's answer, or why it did not fire.
     pub detail: String,
 }
@@ -117,7 +119,14 @@ impl<'a> Conductor<'a> {
         let cue = |(number, (due, event)): (usize, (Duration, &'a Event))| {
             let detail = if event.when.is_some() { "no handoff came to that stage" } else { "the load ended first" };
             let (title, detail) = (event.title.clone(), detail.into());
-            self.occurrences().push(Occurrence { title, due: due.into(), fired: None, caught: None, detail });
+            self.occurrences().push(Occurrence {
+                title,
+                due: due.into(),
+                fired: None,
+                caught: None,
+                led: Vec::new(),
+                detail,
+            });
             let backups = match event.action {
                 Action::Fault { fault: Fault::Kill(Comeback::RolledBack { age }), .. } => {
                     Some(self.back_up(scope, age, due, event.when.is_some()))
@@ -161,7 +170,8 @@ impl<'a> Conductor<'a> {
                 Action::Split(prefix) => shard(prefix).map(Deed::Split),
                 Action::Merge(prefix) => shard(prefix).map(Deed::Merge),
                 Action::Fault { fault, on, lasts } => {
-                    Blow::aim(&state.picture, fault, on, lasts, caught, random).map(Deed::Blow)
+                    let blow = Blow::aim(&state.picture, fault, on, lasts, caught, random);
+                    blow.inspect(|blow| occurrence.led = blow.led(&state.picture)).map(Deed::Blow)
                 }
             };
             match deed {

@@ -1,5 +1,6 @@
 //! The report of a run. `docs/drills.md` defines each field. Times are seconds from the start of the load.
 
+mod failovers;
 mod occupancy;
 mod summary;
 mod waits;
@@ -8,6 +9,7 @@ use check::{Outage, Promise, Time, Verdict};
 use serde::Serialize;
 use wire::Stage;
 
+use failovers::{FailedOver, Failover};
 pub use waits::{Percentiles, Tally, Waits};
 
 use crate::{
@@ -69,6 +71,7 @@ pub struct Report {
     pub server_peak_rss_mb: Option<f64>,
     pub generator_lag_ms: Percentiles,
     pub events: Vec<Fired>,
+    pub failovers: Vec<FailedOver>,
     pub handoffs: Vec<Moved>,
     pub series: Vec<Point>,
 }
@@ -215,6 +218,7 @@ impl Report {
             server_peak_rss_mb: watched.usage.as_ref().map(|usage| (usage.peak_rss_bytes >> 20) as f64),
             generator_lag_ms: tally.lag.in_ms(),
             events,
+            failovers: tally.failovers.iter().map(Failover::report).collect(),
             handoffs,
             series: tally.seconds.iter().enumerate().map(point).collect(),
         }
@@ -243,7 +247,7 @@ fn judgements(verdict: &Verdict, own: [((&str, &str), Vec<String>); 2]) -> (Vec<
 
 impl Fired {
     /// The nodes' own notes decide whether the handoff was still at its stage when the event had landed.
-    fn new(Occurrence { title, due, fired, caught, mut detail }: Occurrence, picture: &Picture) -> Fired {
+    fn new(Occurrence { title, due, fired, caught, mut detail, .. }: Occurrence, picture: &Picture) -> Fired {
         let moved_on = caught.zip(fired).and_then(|((handoff, stage), fired)| {
             let progress = picture.handoffs.iter().find(|progress| progress.handoff == handoff)?;
             progress.stages.iter().find(|(later, at)| **later > stage && **at < fired)

@@ -4,7 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use indicatif::HumanCount;
 
-use super::{Percentiles, Report};
+use super::{FailedOver, Percentiles, Report};
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -21,6 +21,11 @@ impl Report {
         for event in &self.events {
             let missed = if event.missed { "MISSED " } else { "" };
             writeln!(f, "  {:7.2} s  {missed}{}: {}", event.fired.unwrap_or(event.due), event.event, event.detail)?;
+        }
+        heading(f, "Leaders hit", &self.failovers)?;
+        for FailedOver { at, prefixes, own_ms, others_ms, others_before_ms } in &self.failovers {
+            write!(f, "  {at:7.2} s  of {} shards, whose payers waited up to {:.0} ms; ", prefixes.len(), own_ms.max)?;
+            writeln!(f, "the others' p99 went from {:.1} to {:.1} ms", others_before_ms.p99, others_ms.p99)?;
         }
         heading(f, "Handoffs", &self.handoffs)?;
         for moved in &self.handoffs {

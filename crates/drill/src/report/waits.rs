@@ -8,7 +8,8 @@ use ledger::{Outcome, Prefix};
 use serde::Serialize;
 use wire::Stage;
 
-use crate::{fleet::Batch, watch::Progress};
+use super::failovers::Failover;
+use crate::{conduct::Occurrence, fleet::Batch, watch::Progress};
 
 /// A gate that has waited this long has missed the tap.
 const TAP: Duration = Duration::from_millis(300);
@@ -62,6 +63,7 @@ impl Waits {
 pub struct Tally {
     pub seconds: Vec<Second>,
     pub moves: Vec<Moving>,
+    pub failovers: Vec<Failover>,
     pub settle: Waits,
     pub read: Waits,
     pub lag: Waits,
@@ -96,10 +98,17 @@ pub struct Moving {
 
 impl Tally {
     /// The load lasted `duration`, and the clients stopped waiting at `end`.
-    pub fn of(batches: impl IntoIterator<Item = Batch>, handoffs: &[Progress], duration: Duration, end: Time) -> Tally {
+    pub fn of(
+        batches: impl IntoIterator<Item = Batch>,
+        handoffs: &[Progress],
+        events: &[Occurrence],
+        duration: Duration,
+        end: Time,
+    ) -> Tally {
         let seconds = vec![Second::default(); duration.as_secs_f64().ceil() as usize];
         let moves = handoffs.iter().map(Moving::new).collect();
-        let mut tally = Tally { seconds, moves, end, ..Tally::default() };
+        let failovers = events.iter().filter_map(Failover::of).collect();
+        let mut tally = Tally { seconds, moves, failovers, end, ..Tally::default() };
         for batch in batches {
             // A batch is short, so few handoffs concern it.
             let payments = || batch.payments.iter().chain(&batch.resends);
@@ -170,6 +179,7 @@ impl Tally {
             Settlement::Awaited => self.settle.record(self.end.since(start)),
         }
         self.missed_taps += u64::from(is_commit && wait > TAP);
+        self.failovers.iter_mut().for_each(|failover| failover.time(payment, wait));
 
         let (mut in_whole, mut in_seal) = (false, false);
         for index in near {
@@ -253,7 +263,7 @@ mod tests {
             Payment { transfer, start: ms(start), answer, settlement: Settlement::NotAsked }
         };
         let batch = Batch { payments: writes.into_iter().map(payment).collect(), ..Batch::default() };
-        Tally::of([batch], &[Progress { handoff, stages, accounts: 0 }], Duration::from_secs(40), ms(70_000))
+        Tally::of([batch], &[Progress { handoff, stages, accounts: 0 }], &[], Duration::from_secs(40), ms(70_000))
     }
 
     #[test]
