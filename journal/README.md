@@ -42,4 +42,5 @@ won. Wrong guesses stay in.
 - [scenarios.md](scenarios.md): every scenario at full size.
 - [long-run.md](long-run.md): half an hour, and what did not stay flat.
 - [overload.md](overload.md): what happens under more load than a cluster can take.
+- [pacing.md](pacing.md): why a handoff was felt, and sealing first against copying first.
 - [speed.md](speed.md): what made it faster, and what did not.
