@@ -275,3 +275,10 @@
 - **Found:** by the [outside check](independent-check.md), which could not finish its final reading.
 - **Cause:** both walked an account's files one by one, those with only rejections too, and decoded 8,192 rows in each.
 - **Fix:** [a catalogue of files for each bucket](old-keys.md), reads that decode only their rows, and threads that give way.
+
+## A flood of old keys starved the archive's writes, and its callers' payments
+
+- **Symptom:** 8,000 connections at the store, writes timing out and the backlog rising; and reads that waited seconds beside old retries.
+- **Found:** by [the long run](long-run.md#the-breakdown), and by raising the load of `old-keys.toml`.
+- **Cause:** a node could have 1,024 reads at the store, and each refused search was sent again by itself, every second.
+- **Fix:** [16 reads at a time, and a queue in the client](old-keys.md#a-flood-of-them).

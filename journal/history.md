@@ -7,7 +7,7 @@ of a statement must cost a bounded number of reads, whichever shards have owned 
 every file for an account that rarely pays. *Compacting files by account* bounds that, but is a second system that rewrites
 what should never change. An *index in a database* is another store to run and keep consistent.
 
-**We chose links.** An account holds the id of the last file with its records (8 bytes), and each row names the file
+**We chose links.** An account holds the id of the last file with its entries (8 bytes), and each row names the file
 before. Every file that a page reads has something of that account's in it. The link is filed under the account's key, so
 handoffs need know nothing of the archive, and nobody ever lists the store. Recent entries are chained in memory the same way.
 
@@ -16,16 +16,19 @@ starts where its bucket's archived records end. So any mix of files and steps fr
 handoffs, leaves every chain whole. The cost is that a row can be in two files, which readers drop by sequence number.
 
 **Measured** with `cargo run --release -p archive --example statements`: a million accounts with small ids, a local folder,
-and one core of a shared machine whose other load tripled between the two columns.
+and one core of a virtual machine. Reads are as [old-keys.md](old-keys.md) left them; before, a rider's page took 23 and 76 ms
+on a busier machine.
 
 | | 10M entries | 100M entries |
 | --- | --- | --- |
-| a rider's page of 20: most files read, median wait | 14, 23 ms | 20, 76 ms |
-| a busy till's page of 20 | 2, 5 ms | 1, 6 ms |
+| a rider's page of 20: most reads, median wait | 14, 4 ms | 21, 17 ms |
+| a busy till's page of 20 | 2, 0.5 ms | 1, 0.4 ms |
+| a key of any age: most reads, mean wait | 2, 0.7 ms | 3, 1 ms |
+| a key that was never used | 2, 0.5 ms | 3, 1 ms |
 | archived bytes a transfer | 45 | 49 |
-| the shard's thread, for each transfer: paying | 3.3 µs | 4.9 µs |
-| gathering, on the leader only | 0.8 µs | 1.1 µs |
-| `Archived` and `Forget`, on every replica | 1.1 + 1.1 µs | 1.6 + 1.7 µs |
+| the shard's thread, for each transfer: paying | 2.1 µs | 2.3 µs |
+| gathering, on the leader only | 0.4 µs | 0.5 µs |
+| `Archived` and `Forget`, on every replica | 0.7 + 0.7 µs | 0.8 + 0.8 µs |
 
 Riders had only about 10 entries each in the first column. Each of a rider's entries is in a different file, so a page is
 20 reads in a row: quick on a disk, but likely a second or more on a distant store.

@@ -29,9 +29,7 @@ a second debit. Rejections are remembered like debits, or a late duplicate could
 
 **The price.** A late first attempt fails if its payer has paid since, and that payment has been forgotten. A forgotten id
 waits while the archive is down: in `scenarios/forgetful.toml`, such retries waited out the whole 8-second outage while
-other payments went on. And a look-up walks back one file at a time, so it costs the number of files in which the account was
-active since the id's date: hours of reads for a year-old id of a busy till. Skip links would make that logarithmic, at
-8 bytes an account for each level. We have not built them.
+other payments went on. And a look-up costs [a few reads](old-keys.md).
 
 **Evidence.** The simulator's windows go down to 30 ms and 4 records. In 1,000 seeds it read 562,587 files and gave
 7,577 `id_too_old`, each checked against the whole archive. It catches a missing floor, a floor that a new account does not

@@ -1,69 +1,88 @@
 # Half an hour under load
 
-**The question.** Does anything grow with age? The aim: over 30 minutes, memory, disk use, restart time and handoff time stay
-within 20% of what they were after the first 5.
+**The question.** Does anything grow with age? The aim: over 30 minutes at 150,000 transfers a second on 40 million accounts,
+memory, disk use, restart time and handoff time stay within 20% of what they were after the first 5.
 
-**The answer.** Memory, disk use and handoff time did. **Restart time did not:** it never returned to its early height,
-but it varies by far more than 20%, and rose through the last 20 minutes.
+**The answer is incomplete.** Memory (+7%) and disk use (+3%) did. **Restart time ended at the limit (+19%, median +21%), and
+handoff time missed it (+30%).** And the run was not clean: one machine of clients broke down in the 11th minute, so
+**its answers were never judged**. A second run of 6 minutes at the same size was judged, and passed. A clean half hour is still owed.
 
 ## The run
 
-[`long-run.toml`](../scenarios/long-run.toml) at `2ece1a2`: **40,000 transfers a second on 10 million accounts**, not the 150,000 on
-40 million that we aim at. The checker holds the whole history on one machine. This one took 21 GB of the 32 that we had, and
-the full rate would take about 75. Six nodes ran on separate virtual machines of 4 cores, their core threads about half busy, with
-the clients and `s3s-fs` on two more. The commands are those of [real-machines.md](real-machines.md), with one part.
+[`long-run.toml`](../scenarios/long-run.toml) at `2240b52`, on virtual machines: 32 nodes of 5 cores, their core threads a third
+busy, six machines of clients, and `s3s-fs`. The commands are those of [real-machines.md](real-machines.md). The network ran
+through tunnels, and these machines' speeds differ by up to a factor of two.
 
-Every 40 seconds the same 625,000 accounts were split off and merged back. Between those, one node in turn was killed, started
-at once, and timed until `/healthz` answered. Each node's resident memory and folder were sampled every 2 seconds.
+Every 40 seconds the same 628,000 accounts were split off and merged back: 45 times each. Every 20 seconds one of five nodes was
+killed, started at once, and timed until it answered: 90 times. The other 27 ran throughout, so that a leak would show.
 
-Every promise held, over 72,010,257 transfers, 3,599,723 reads, 45 splits, 45 merges, 45 kills and 901 audits.
-
-| minutes | 0-5 | **5-10** | 10-15 | 15-20 | 20-25 | 25-30 | last against 5-10, 10-15 |
+| minutes | 0-5 | **5-10** | 10-15 † | 15-20 † | 20-25 | 25-30 | last against 5-10 |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| memory of all nodes, GB: mean | 6.31 | 5.05 | 4.97 | 4.98 | 5.07 | 5.17 | +3%, +4% |
-| each node's peak, summed | 12.5 | 10.3 | 5.61 | 5.89 | 6.20 | 6.43 | -37%, +15% |
-| folders of all nodes, GB: mean | 7.82 | 5.72 | 4.46 | 4.56 | 4.75 | 4.88 | -15%, +9% |
-| each node's peak, summed | 10.7 | 9.23 | 5.54 | 5.50 | 5.59 | 5.60 | -39%, +1% |
-| restart of a node with replicas, s: mean | 7.0 | 8.2 | 3.1 | 4.3 | 4.5 | 5.5 | -33%, **+77%** |
-| longest | 16.6 | 23.1 | 3.9 | 6.8 | 7.2 | 6.6 | -72%, **+68%** |
-| split, begun to activated, s: median | 0.77 | 0.84 | 0.77 | 0.72 | 0.71 | 0.85 | +1%, +10% |
-| merge | 0.68 | 0.84 | 0.74 | 0.82 | 0.80 | 0.75 | -11%, +1% |
-| records of history on all replicas, millions | 22.6 | 14.3 | 14.3 | 14.3 | 14.2 | 14.2 | -1%, -1% |
+| memory of all nodes, GB: mean | 31.9 | 32.8 | 33.7 | 35.1 | 35.1 | 35.0 | +7% |
+| each node's peak, summed | 41.1 | 34.5 | 37.8 | 39.2 | 37.0 | 36.6 | +6% |
+| of the 27 that never stopped: mean | 27.3 | 28.3 | 29.3 | 30.6 | 30.5 | 30.6 | +8% |
+| folders of all nodes, GB: mean | 15.6 | 18.1 | 18.3 | 18.8 | 18.6 | 18.6 | +3% |
+| each node's peak, summed | 19.4 | 20.8 | 21.2 | 22.4 | 21.1 | 21.6 | +4% |
+| restart, s: mean of 15 | 3.26 | 2.93 | 3.36 | 3.14 | 3.86 | 3.49 | +19% |
+| median | 3.07 | 2.89 | 3.10 | 2.98 | 3.07 | 3.50 | **+21%** |
+| longest | 6.6 | 6.7 | 7.3 | 7.2 | 6.5 | 6.7 | +1% |
+| split, begun to activated, s: median | 0.98 | 0.91 | 0.98 | 1.00 | 1.18 | 1.19 | **+31%** |
+| merge | 1.60 | 1.56 | 1.55 | 1.97 | 1.89 | 2.02 | **+29%** |
+| records of history on all replicas, millions | 48.2 | 53.4 | 51.6 | 53.9 | 53.1 | 53.1 | -1% |
 
-Minutes 5 to 10 flatter the result, since they still hold the after-effects of opening the accounts. So the last column also
-compares with the next five. The archive grew by **51 bytes a transfer**. A replica's accounts and its minute of history together
-took 165 resident bytes an account; [store.md](store.md) measures the accounts alone.
+† The breakdown, from 10:00 to 17:45. Before and after it the leaders counted the same 159,000 operations a second.
 
-## Restarts
+- **Memory** rose with the breakdown's backlog, did not all come back, and was level for the last 12 minutes. The node that
+  led the reserve's shard kept a third more. In all it is 272 to 290 bytes an account a replica, with a minute of history, the logs'
+  tails and the allocator's reserve. The accounts alone take [62 to 65](store.md).
+- **A restart** took 1.0 to 7.3 s, mostly by where in the cycle of checkpoints the kill fell. The mean of minutes 20 to 25 was +32%.
+  We cannot tell a trend from chance with such a spread.
+- **Handoffs** slowed, and we do not know why. What moves did not grow, but for a few links a bucket. The core threads were 12%
+  busier after the breakdown than before, and copies are paced.
+- **The archive** grew by **52 bytes a transfer**, to 15 GB.
 
-A restart loads the snapshots and applies the log since, so it depends on where in the cycle of checkpoints the kill falls.
-Snapshots stayed level, at about 310 MB for four replicas. From minute 10 a restart took 2.5 to 7.2 s. With six or seven in
-each column, we cannot tell a trend from chance.
+## The breakdown
 
-**The first attempt was stopped after 8 minutes.** Restarts took 10 to 38 s, and a node silent for 10 is replaced. The log was
-applied on one thread. Each shard now has its own, which on the same folders gave 9.9 → 4.7, 6.7 → 3.4 and 3.6 → 2.2 s.
+The first machine of clients played a sixth of the load and also watched all 32 nodes. When we looked, its tunnel had a whole core
+and no more to give, while the other machines' had 60% of one. Its answers came late, its clients asked again, and it never
+recovered, though no node was near its limit. After 17 minutes we stopped its clients and played their share from two other
+machines. A run with a part missing cannot be judged.
 
-That was not enough, and two faults remain:
+It did find a fault in the ledger. Those retries came to outlive the retry window, so they searched the archive. The nodes then
+had 8,000 connections open at the store, writes timed out, and the unarchived records rose from 5 to 35 million. They were
+caught up within a minute or two of the clients' end. [old-keys.md](old-keys.md#a-flood-of-them) has the mending, which has not
+been tried against a store in that state. **That a client on a saturated link never recovers is not mended.**
 
-- **After a bulk load the log grows too long.** A checkpoint waits until the log outgrows the last snapshots. Those taken during the load
-  were full of history, and three times their later size. So logs reached 900 MB, and three restarts in minutes 4 to 6 took
-  15 to 23 s. Going by the shards' present size would mend it. A node with twice the accounts would be near 10 s even without a bulk load.
-- **A node that lost its replicas did not get them back.** One held none from minute 6 to the end, but for the groups of
-  splits, while two held six. Its restarts of 0.2 s are left out above.
+## Six minutes, judged
 
-Each node was restarted every 4 minutes, so this run would not show a slow leak within one process.
+The same machines and scenario with another seed, just before `ef0be30` and with its changes, and the load in twelve parts so that the
+watcher had half a share. **Every promise held**, over 53,988,765 transfers, 2,700,124 reads, 9 splits, 9 merges, 18 kills and 181 audits.
+The clients' clocks may have been 55 ms apart, so operations closer than that were allowed either order.
+
+Commits took 10 ms at the median and 37 at p99; 33 at p99 while moving. The histories were 41 bytes an operation. The judge took
+110 s and 6.9 GB on 8 cores, in [6 slices](checker.md). The whole half hour would be 18 slices, which we have not run.
 
 ## What archiving costs the commit path
 
-A second cluster of three such nodes took half the load on half the accounts, with no handoffs. Its archive was cut off three
+Three more nodes, of 4 cores, took 20,000 transfers a second on 5 million accounts, with no handoffs. Their archive was cut off three
 times for 40 s (`do = "cut"`, `from = "archive"`). Each figure is the median over a stretch's seconds, in ms.
 
 | | p50 | p99 |
 | --- | --- | --- |
-| archiving, four stretches | 4.03, 3.90, 3.90, 3.92 | 6.9, 6.2, 7.1, 7.4 |
-| cut off, three | 4.04, 3.86, 3.78 | 6.3, 5.7, 6.0 |
-| the 20 s of catching up after each | 3.95, 3.95, 3.79 | 6.8, 7.2, 6.5 |
+| archiving, four stretches | 5.11, 4.87, 5.70, 5.29 | 10.6, 8.7, 12.0, 10.2 |
+| cut off, three | 4.63, 4.93, 5.01 | 9.3, 9.0, 9.3 |
+| the 20 s of catching up after each | 4.79, 5.28, 5.29 | 10.0, 13.3, 10.7 |
 
-So archiving costs the median nothing that we can measure, and the p99 about 0.9 ms. That is a lower bound: while cut off, shards
-still forget what was archived before. Single seconds were far worse in both states, up to 1.4 s, for reasons that we did not
-find. The network ran through tunnels, and these machines' speeds differ by up to a factor of two.
+So archiving costs about 0.4 ms at the median and 1.2 ms at p99, which is no more than the stretches differ among themselves. It is a
+lower bound: while cut off, shards still forget what was archived before.
+
+## The earlier run
+
+At `2ece1a2` the judge held every operation in memory, so we ran 40,000 transfers a second on 10 million accounts and six nodes of 4
+cores, which were half busy. Every promise held over 72 million transfers. Against minutes 10 to 15, memory ended at +4%, disk use at +9%
+and handoffs at +10%, but **restarts at +77%**, from six or seven in each stretch.
+
+- Its first attempt was stopped after 8 minutes, as restarts took 10 to 38 s. The log was applied on one thread; each shard now has its own.
+- After the bulk load, restarts still took 15 to 23 s: a checkpoint waited for the log to outgrow snapshots that had been full
+  of history. Checkpoints now go by the shards' present size.
+- One node lost its replicas and never got them back.

@@ -36,6 +36,27 @@ look-ups take 0.3 to 0.7 ms. [history.md](history.md) has the figures for 100 mi
 
 Searches run on their own threads, one for every four cores, at a lower priority than all others.
 
+## A flood of them
+
+[`old-keys.toml`](../scenarios/old-keys.toml) has 5,000 old retries a second beside 10,000 payments, with three nodes and the clients
+on one virtual machine of 8 cores. Every promise held, a second's commit p99 went from 3.0 to 5.0 ms with those retries counted
+in, and the reads' from 3.0 to 3.5. Then we asked for more than the machine has: 20,000 payments a second, each sent again. The reads
+beside them show what bystanders felt. The middle rows are from a machine of 7 cores that had other work too.
+
+| | reads, p50 and p99 |
+| --- | --- |
+| as above | 35 ms, 11 s |
+| a forgotten key is answered without the log or its payee's check | 0.6 s, 36 s |
+| refused searches queue in the client, in a lane of their own | 8 ms, 45 ms |
+| a finding that has been fetched frees its place, and a call queues only at the node that refused it | 5 ms, 28 ms |
+
+We had blamed the log, and sparing it made things worse: refusals came sooner, and the clients' process spent itself on sending
+them again. In the last row about 7,000 old retries a second were answered, and every first attempt. The other 333,000 were still
+queued at the end, so that drill fails, as it must.
+
+A node also has at most 16 reads at the store. Without that, searches [once kept it from taking writes](long-run.md#the-breakdown). On a
+store 30 ms away it limits a node to about 500 reads a second.
+
 ## The outside check again
 
 Seed 6 with the same faults as before, at `b399cfc`, the check unchanged, at a load average of 16 to 63. We ran it ourselves, so it
