@@ -34,6 +34,12 @@ impl Tokens {
         self.version
     }
 
+    fn with_id(&self, id: u64) -> impl Iterator<Item = &Arc<Token>> {
+        let mut lowest = Fingerprint([0; 32]);
+        lowest.0[..8].copy_from_slice(&id.to_be_bytes());
+        self.known.range(lowest..).map(|(_, token)| token).take_while(move |token| token.fingerprint.id() == id)
+    }
+
     /// Returns whether it was news.
     pub(crate) fn merge(&mut self, token: &Arc<Token>) -> bool {
         let stage = |token: &Arc<Token>| 1 + u32::from(token.revoked);
@@ -54,7 +60,19 @@ impl Context {
         self.tokens.has_caught_up || self.charter.is_some() && self.hints.nodes().len() == 1
     }
 
+    /// Tokens with one id are revoked together. People revoke by id, and an admin can make up a fingerprint: otherwise
+    /// a stolen token could hide behind a decoy.
     pub fn learn_token(&mut self, token: Arc<Token>) {
+        let id = token.fingerprint.id();
+        let was_revoked = self.tokens.with_id(id).next().is_some_and(|known| known.revoked);
+        let revoke = |token: &Arc<Token>| Arc::new(Token { revoked: true, ..Token::clone(token) });
+        if token.revoked && !was_revoked {
+            Vec::from_iter(self.tokens.with_id(id).map(revoke)).into_iter().for_each(|other| self.keep_token(other));
+        }
+        self.keep_token(if was_revoked { revoke(&token) } else { token });
+    }
+
+    fn keep_token(&mut self, token: Arc<Token>) {
         if self.tokens.merge(&token) {
             self.log.append(&Record::Token(token));
         }

@@ -6,7 +6,7 @@ use client::{Credentials, Error, PayError, Unknown, Wait, new_transfer_id};
 use ledger::{AccountId, Prefix, Question, Transfer};
 use serde_json::json;
 use server::local::ask;
-use wire::{Answer, Denial, Grant, Op};
+use wire::{Answer, Denial, Fingerprint, Grant, Op, Token};
 
 use crate::harness::{Bench, currency, eventually};
 
@@ -114,6 +114,20 @@ fn a_revocation_is_in_force_on_open_connections_by_the_time_that_it_is_answered(
     assert_eq!(pay(), Err(PayError::Unknown(Unknown::Denied(Denial::Revoked))));
     assert!(statuses().all(|status| status == Err(Error::Denied(Denial::Revoked))));
     assert_eq!(bench.balance(), 1);
+}
+
+#[test]
+fn a_stolen_token_cannot_hide_from_its_revocation_behind_a_decoy_with_its_id() {
+    let bench = Bench::start(1);
+    let (stolen, id) = bench.token(grant(&["admin"], None));
+    for filler in [0, 255] {
+        let mut fingerprint = Fingerprint([filler; 32]);
+        fingerprint.0[..8].copy_from_slice(&id.to_be_bytes());
+        let decoy = Token { fingerprint, grant: grant(&["admin"], None), revoked: false };
+        ask(&bench.cluster.nodes[0].addr, &stolen, Op::PutToken(decoy.into())).unwrap();
+    }
+    bench.runtime.block_on(bench.client.revoke_token(id)).unwrap().unwrap();
+    assert_eq!(bench.http(0, &stolen, "GET /v1/tokens", "").0, 401);
 }
 
 /// Waits until every node gives each token the same answer.
