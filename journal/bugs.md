@@ -282,3 +282,18 @@
 - **Found:** by [the long run](long-run.md#the-breakdown), and by raising the load of `old-keys.toml`.
 - **Cause:** a node could have 1,024 reads at the store, and each refused search was sent again by itself, every second.
 - **Fix:** [16 reads at a time, and a queue in the client](old-keys.md#a-flood-of-them).
+
+## A sealed range was copied again at the gentle pace
+
+- **Symptom:** in a script, a merge whose closing parcel was damaged left its range unserved for 2.8 seconds.
+- **Found:** by a review of the pace. The seeds that damage parcels owe no time promise, so none could have shown it.
+- **Cause:** the pace spares the payments that a copy would delay. It did so even when they all waited for that copy.
+- **Fix:** after the seal, parcels are large and go with no pause. `hard-cases/spoiled-after-the-seal` allows half a second.
+
+## A stolen admin token could dodge its revocation
+
+- **Symptom:** `token revoke` succeeded on every node, and the token went on working.
+- **Found:** by a review of the tokens, and then shown by a test.
+- **Cause:** a token is revoked by its id, the start of its fingerprint, and an admin can register any fingerprint over
+  frames. A decoy with the thief's id and a lower fingerprint was found first, and was revoked in its place.
+- **Fix:** a node revokes every token with that id, and any that it hears of later.

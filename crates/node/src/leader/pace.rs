@@ -3,11 +3,12 @@
 //! A parcel holds the thread of each replica that packs or imports it, and the payments of all of that node's shards
 //! wait behind it. A parcel's round trip goes through both logs, and so meets the same queues as those payments do.
 //! The copy takes only what time the nodes can spare, by shrinking its parcels whenever that trip grows. But it always
-//! does so much for each of the giver's payments that it ends, under any load.
+//! does so much for each of the giver's payments that it ends, under any load. And a sealed range that must be copied
+//! again is not paced at all, since nobody serves it meanwhile.
 
 use std::{ops::Range, time::Duration};
 
-use ledger::Handoff;
+use ledger::{Giving, Handoff};
 
 use super::repair::is_responsive;
 use crate::{context::Context, replica::Group};
@@ -28,6 +29,8 @@ const RECORDS_PER_COMMAND: u64 = 24;
 const OVERLOADED_SHARE: usize = 2;
 const RECORDS_PER_COMMAND_OVERLOADED: u64 = 96;
 const MAX_PARCEL_SLICES: u64 = 32;
+/// A window of these keeps both groups busy, and yet leaves their nodes time for heartbeats.
+const SEALED_PARCEL_SLICES: u32 = 8;
 
 /// A voter that is this many entries behind is catching up. One that is further behind is not waited for.
 const CATCHING_UP: Range<u64> = 8..512;
@@ -67,6 +70,10 @@ impl Pace {
 
     /// The number of records for the next parcel, if it is time for one.
     pub fn next(&mut self, pressure: Pressure, group: &Group, cx: &mut Context) -> Option<u32> {
+        if group.shard.giving().is_some_and(Giving::is_sealed) {
+            let has_room = pressure.parcels.end < pressure.parcels.start + WINDOW;
+            return has_room.then_some(cx.config.limits.slice_records * SEALED_PARCEL_SLICES);
+        }
         if let Some((_, asked)) = self.timed.take_if(|(number, _)| *number < pressure.parcels.start) {
             self.adjust(cx.now - asked);
         }

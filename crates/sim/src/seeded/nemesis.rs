@@ -152,7 +152,7 @@ impl Nemesis {
             Kind::StallLink => Fault::Stall { from: me, to: Parties::node(rng.random_range(0..world.shape().nodes)) },
             Kind::Echo => Fault::Echo { from: pick(rng, &[from, from, Parties::CLIENTS]), to: to | others },
             Kind::Lag => Fault::Lag(node),
-            Kind::Garble => Fault::Garble,
+            Kind::Garble => Fault::Garble(0.3),
             Kind::Pause => Fault::Pause { node, suspended: rng.random() },
             Kind::SlowDisk => Fault::SlowDisk { node, delay: span(rng, 5, 1000) },
             Kind::HungDisk => Fault::HungDisk(node),

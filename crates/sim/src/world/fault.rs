@@ -32,8 +32,8 @@ pub enum Fault {
     },
     /// Entries and snapshots on their way to the node are lost.
     Lag(usize),
-    /// Some parcels are changed on their way, so that only their digest can tell.
-    Garble,
+    /// This share of parcels is changed on the way, so that only their digest can tell.
+    Garble(f64),
     /// The process does nothing. In a suspended machine, its clock stands still too.
     Pause {
         node: usize,
@@ -104,7 +104,7 @@ impl Fault {
             Fault::Cut { from, to, both_ways } => goes(from, to) || both_ways && goes(to, from),
             Fault::Stall { from, to } | Fault::Echo { from, to } => goes(from, to),
             Fault::Lag(node) => receiver == Party::Node(node),
-            Fault::Weather(_) | Fault::Garble => true,
+            Fault::Weather(_) | Fault::Garble(_) => true,
             _ => false,
         }
     }

@@ -51,7 +51,9 @@ impl Network {
                 (Fault::Stall { .. }, _) => return self.kept.push((id, envelope)),
                 (Fault::Echo { .. }, _) => self.kept.push((id, envelope.clone())),
                 (Fault::Lag(_), Message::Packet(packet)) => packet.messages.retain(|it| !it.is_replication()),
-                (Fault::Garble, Message::Packet(packet)) => self.has_garbled |= garble(packet, &mut self.rng),
+                (Fault::Garble(share), Message::Packet(packet)) => {
+                    self.has_garbled |= garble(packet, share, &mut self.rng)
+                }
                 (Fault::Weather(weather), _) => {
                     if self.rng.random_bool(weather.loss) {
                         return;
@@ -97,12 +99,12 @@ pub fn up_to(rng: &mut SmallRng, most: Duration) -> Duration {
 }
 
 /// Returns whether it changed anything.
-fn garble(packet: &mut Packet, rng: &mut SmallRng) -> bool {
+fn garble(packet: &mut Packet, share: f64, rng: &mut SmallRng) -> bool {
     let mut has_garbled = false;
     for message in &mut packet.messages {
         if let PeerMessage::Request(Request { op: Op::Peer(PeerOp::Import { parcel, .. }), .. }) = message
             && !parcel.contents.is_empty()
-            && rng.random_bool(0.3)
+            && rng.random_bool(share)
         {
             let mut contents = parcel.contents.to_vec();
             contents[rng.random_range(0..parcel.contents.len())] ^= 1;

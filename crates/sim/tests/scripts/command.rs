@@ -16,6 +16,8 @@ pub enum Command {
         tail_bytes: Option<usize>,
         #[arg(key)]
         open_requests: Option<usize>,
+        #[arg(key)]
+        slice_records: Option<u32>,
         /// Turns autoscaling on.
         #[arg(key)]
         split_above: Option<u32>,
@@ -141,6 +143,8 @@ pub enum Command {
     /// The client reaches only these nodes.
     Confine(String, String),
     Lag(String),
+    /// Changes every parcel on its way.
+    Garble,
     Pause(String),
     SlowDisk(String, Duration),
     HangDisk(String),

@@ -33,7 +33,9 @@ pub struct Theatre {
 
 impl Theatre {
     pub fn open(command: &Command) -> Result<Theatre> {
-        let &Command::Cluster { nodes, tail_bytes, open_requests, split_above, accounts, cost } = command else {
+        let &Command::Cluster { nodes, tail_bytes, open_requests, slice_records, split_above, accounts, cost } =
+            command
+        else {
             return Err("a script starts with `cluster`".into());
         };
         let usual = Limits::default();
@@ -49,6 +51,7 @@ impl Theatre {
             limits: Limits {
                 tail_bytes: tail_bytes.unwrap_or(usual.tail_bytes),
                 open_requests: open_requests.unwrap_or(usual.open_requests),
+                slice_records: slice_records.unwrap_or(usual.slice_records),
                 ..usual
             },
             sizes: Sizes::default(),
@@ -184,6 +187,7 @@ impl Theatre {
                 ("confine", vec![Fault::Cut { from, to, both_ways: true }])
             }
             Command::Lag(name) => ("lag", each(name, &Fault::Lag)?),
+            Command::Garble => ("garble", vec![Fault::Garble(1.0)]),
             Command::Pause(name) => ("pause", each(name, &|node| Fault::Pause { node, suspended: true })?),
             Command::SlowDisk(name, delay) => {
                 ("slow_disk", each(name, &|node| Fault::SlowDisk { node, delay: **delay })?)
