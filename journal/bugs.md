@@ -297,3 +297,10 @@
 - **Cause:** a token is revoked by its id, the start of its fingerprint, and an admin can register any fingerprint over
   frames. A decoy with the thief's id and a lower fingerprint was found first, and was revoked in its place.
 - **Fix:** a node revokes every token with that id, and any that it hears of later.
+
+## A full node was not relieved by nodes that were a third busy
+
+- **Symptom:** in `nodes/strain`, a node stayed 100% busy with four replicas, beside two that were 34% busy with one each.
+- **Found:** by [tightening that script again](test-changes.md#the-third-check). Its uneven results had been put down to chance.
+- **Cause:** only a node under a heat of 0.3 could take a replica, and there one follower alone costs more than that.
+- **Fix:** the limit is 0.4, half of what strains a node. Over ten seeds, 7 runs ended with such a pair before, and none after.

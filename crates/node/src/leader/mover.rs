@@ -21,8 +21,8 @@ use crate::{context::Context, replica::Group};
 
 /// The pause between looks, in milliseconds. Leaders hear of a drain at one moment, and must not all act at one.
 const PAUSE_MS: std::ops::Range<u64> = 100..900;
-/// Only a node this cool relieves one that has too much work.
-const RELIEF_HEAT: f32 = 0.3;
+/// Only a node this cool relieves one that has too much work: twice its heat would not yet strain it.
+const RELIEF_HEAT: f32 = 0.4;
 
 #[derive(Default)]
 pub(super) struct Mover {

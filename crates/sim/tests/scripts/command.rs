@@ -118,8 +118,14 @@ pub enum Command {
     Show(Option<String>),
     /// Prints whether more writes wait for the node's disk than when this was last asked.
     Backlog(String),
-    /// Prints how many nodes are in use, or what the `fullest` has, and whether nothing has moved since it last did.
-    Nodes(#[arg(key = "fullest", optional)] bool),
+    /// Prints how many nodes are in use, and whether nothing has moved since it last did. Where the exact placement is
+    /// chance, it prints these bounds instead, or the true figures if they are higher.
+    Nodes {
+        #[arg(key)]
+        at_most: Option<usize>,
+        #[arg(key)]
+        replicas_each: Option<usize>,
+    },
     /// Prints how many handoffs are under way.
     Copies,
     /// Fails unless this many splits and merges have finished in all.

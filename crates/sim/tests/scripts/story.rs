@@ -43,14 +43,13 @@ impl Story {
         }
     }
 
-    pub fn nodes(&mut self, fullest: bool, world: &World) -> String {
+    pub fn nodes(&mut self, at_most: Option<usize>, replicas_each: Option<usize>, world: &World) -> String {
         let counts = world.nodes().map(|node| world.replicas(node).len()).filter(|&count| count > 0);
         let still = if std::mem::take(&mut self.has_created) { "" } else { ", and nothing has moved" };
-        if fullest {
-            format!("the fullest node has {} replicas{still}\n", counts.max().unwrap_or(0))
-        } else {
-            format!("{} nodes are in use{still}\n", counts.count())
-        }
+        let (in_use, fullest) = counts.fold((0, 0), |(in_use, fullest), count| (in_use + 1, count.max(fullest)));
+        let in_use = at_most.map_or(in_use.to_string(), |bound| format!("at most {}", bound.max(in_use)));
+        let each = replicas_each.map(|bound| format!(", with at most {} replicas each", bound.max(fullest)));
+        format!("{in_use} nodes are in use{}{still}\n", each.unwrap_or_default())
     }
 
     pub fn handoffs(&self) -> usize {

@@ -121,7 +121,7 @@ impl Theatre {
                 let open = self.world.moves().iter().filter(|it| it.ended == check::Time::NEVER);
                 said = format!("copies: {}\n", open.count());
             }
-            Command::Nodes(fullest) => said = self.story.nodes(*fullest, &self.world),
+            &Command::Nodes { at_most, replicas_each } => said = self.story.nodes(at_most, replicas_each, &self.world),
             Command::Run(span) => self.run_until(**span, |_| false)?,
             Command::AwaitBallot(from, to) => {
                 self.await_ballot([self.cast.nodes(from)?[0], self.cast.nodes(to)?[0]])?
