@@ -121,6 +121,20 @@ async fn gives_back_exactly_what_was_written(archive: &Archive) {
 }
 
 #[tokio::test]
+async fn no_row_is_lost_at_the_edge_of_a_group_or_anywhere_else() {
+    let folder = tempfile::tempdir().unwrap();
+    let (archive, contents) = (in_folder(folder.path(), CLUSTER), fares(5_000, 3));
+    archive.claim().await.unwrap();
+    archive.write(file(1), contents.clone()).await.unwrap();
+    for row in contents.rows() {
+        let [by_id, by_sequence, ..] = around(row);
+        for wanted in row.record.outcome().map(|_| by_id).into_iter().chain([by_sequence]) {
+            assert_eq!(archive.read(file(1), wanted).await.unwrap(), Excerpt::Rows(vec![*row]), "{wanted:?}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn in_a_folder() {
     let folder = tempfile::tempdir().unwrap();
     gives_back_exactly_what_was_written(&in_folder(folder.path(), CLUSTER)).await;

@@ -114,8 +114,10 @@ impl World {
             Reply::Read(Ok(_)) | Reply::Opened(Ok(_) | Err(Error::Conflict(_))) | Reply::Trusted(Ok(_)) => {
                 return Ok(());
             }
-            Reply::Begun(Ok(_) | Err(Error::Unknown(_)))
-            | Reply::Done(Ok(()) | Err(Error::Conflict(_) | Error::Unknown(_))) => {
+            Reply::Begun(Ok(_) | Err(Error::Unknown(_))) | Reply::Done(Ok(())) => return Ok(()),
+            Reply::Done(Err(Error::Conflict(_) | Error::Unknown(_)))
+                if matches!(self.calls[call].ask, Ask::Assign(..)) =>
+            {
                 return Ok(());
             }
             _ => return Err(Failure::Senseless(format!("{reply:?} to {:?}", self.calls[call].ask))),
