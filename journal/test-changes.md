@@ -27,7 +27,7 @@ wrong, since it waited for ever on a stream from a machine that had lost power, 
 more notes and no rule, limit, load or seed changed. The next run stated a wider clock error, 11 ms, but the last passed at the
 first one's 4.
 
-**The two that remained looser have been tightened**, and these changes have not yet had a check of their own:
+**The two that remained looser have been tightened**, and [the third check](#the-third-check) has judged these changes:
 
 - `58385ef`: `resealed-files` is as it first was. The ledger was changed instead, to stop with a message on a false history.
 - `61e478e`: each piece of work in the calm has its own 30 s. They run from the calm's start, or from the last merge that
@@ -86,6 +86,7 @@ none was made, since no release had written a snapshot. That reason ends with th
 way. Its expected output was written afresh; its load and its timing are as they were. The old code with one, two or three
 spare random draws gave `[3, 2, 2, 2, 2, 1]` or `[3, 3, 3, 1, 1, 1]`: replicas leave a node only until it is no longer strained,
 and that depends on who leads. It still shows that all six nodes are used, that nothing flaps, and that they gather again.
+(That explanation was wrong: see [the third check](#the-third-check).)
 
 ## The outside check
 
@@ -98,7 +99,7 @@ and that depends on who leads. It still shows that all six nodes are used, that 
   stands.** Seed 5 had fewer faults and a quieter machine, so it does not clear them. The limit about CPU and disk was
   written afterwards, on a cause that is likely and [not proven](independent-check.md).
 
-### Changes to its judge since, not yet checked by anybody else
+### Changes to its judge since
 
 Both came after the judge had objected to an answer. The limits, timing, workload and faults of seeds 3, 4 and 6 are as they were.
 
@@ -122,7 +123,7 @@ Both came after the judge had objected to an answer. The limits, timing, workloa
 - The demo's full load was halved, which changes its rates only on more than 12 cores. No result rests on it.
 - `crates/check` has not changed since it was finished.
 
-## Changed with the catalogue and the sliced judge (not yet checked by another)
+## Changed with the catalogue and the sliced judge
 
 - `c6b68d0` pinned the digest again, as a bucket's header changed; the files' version went to 2 with it. It replaced the test that a
   page stops short after 36 files by one that it is whole after 1. The archive's test of damage now asks for a row and for a fork,
@@ -130,3 +131,33 @@ Both came after the judge had objected to an answer. The limits, timing, workloa
 - `e725dce` rebuilt `crates/check` to work in slices, not because a run had failed. Its new comparison of slices with the whole failed
   on one doctored history, and `d56c29f` exempts that case: with an id committed in two ways, both must say so, but may differ in
   what else they find broken.
+
+## The third check
+
+It covers every change to a test or a checker from `7f44d78` to `4bb1fcc`, and was made by somebody who wrote none of them.
+**None excuses a wrong answer about money. Five were looser, and one of those hid a fault in the ledger.**
+
+| looser | in what way | now |
+| --- | --- | --- |
+| `0c22892`, `431ea34`: `nodes/strain`, `nodes/memory` | They stopped saying where replicas end up. | Both bound the fullest node, and `memory` the nodes in use. `strain` then failed, and [the ledger was mended](bugs.md) (`59221e7`). |
+| the simulator's clients, with drains | A change of policy could be refused or go unanswered, as a drain may. | Only a drain may (`2918464`). |
+| `c6b68d0`: the archive's tests | They compared every row of a file, and then one in 20,001. | A new test reads back each row of a file of three groups (`2918464`). |
+| `d3a88e7`: the outside judge | It passes over *any* 503 near a fault, and so a revoked token that was let in and got `outcome_unknown`. | It should pass over only "has not heard from the others". |
+| `c6b68d0`: a file without its promised rows | A look-up that finds no row in a file is now an answer, where it was an error. | **It stands.** A link names a bucket's file and not an account's, so no row is a true answer. Checksums and a missing file still fail the read, but another sound file put under this one's name would not. |
+
+These are as strict as before, or stricter:
+
+- `ca36ae8`. A slow write that began before the healing is still a fault, and with a second one a group has no working majority.
+  The wait is no longer than that write can take, and every call made during it is still held to its limit. Two new kinds of
+  fault make each old kind a fifth rarer.
+- `58385ef` applies entries again. `6d485d5` heeds a subset of the rosters that it did. In `61e478e` no deadline is later than
+  the old rule's. For `287d32d`, any three voters of four are a quorum of both halves, so it excuses a subset of the stalls.
+- `e725dce`. One slice runs the same rules as before. With more, each id is judged whole in its payer's slice, and progress,
+  floors and totals carry across slices. `d56c29f` loosens only the comparison of two verdicts that must both be failures.
+- `5238da3`, `40c7031`. Tests show a token, and assert what they did. A client's peer request is now refused sooner, and the test
+  says so. Schemathesis uses the nodes' secret, as it would revoke its own token, and is excused one more 400, for an admin with payers.
+- A floor is a date in the outside judge, as it is in the ledger. The 20 s for a hung disk is promise 11's 15, with the same 5 for the copy.
+- A future key gets 409 in place of 503. Neither is final.
+- `22f47e5` asks for statuses less often only beyond 50 nodes, and no scenario of that size existed before.
+- `long-run` has four times the load and accounts, another seed, and 20 s in place of 10 from a split to its merge.
+  `scale-out` has fewer clients at the same rate. No limit of either changed.
