@@ -47,7 +47,7 @@ groups:
           summary: "{{ $labels.instance }} does not answer."
 
       - alert: ShortOfReplicas
-        expr: pennyrail_shard_silent_voters > 0
+        expr: pennyrail_shard_missing_voters > 0
         for: 2m
         labels: { severity: ticket }
         annotations:

@@ -304,3 +304,11 @@
 - **Found:** by [tightening that script again](test-changes.md#the-third-check). Its uneven results had been put down to chance.
 - **Cause:** only a node under a heat of 0.3 could take a replica, and there one follower alone costs more than that.
 - **Fix:** the limit is 0.4, half of what strains a node. Over ten seeds, 7 runs ended with such a pair before, and none after.
+
+## `status` said that all was well while a copy was far behind
+
+- **Symptom:** none in a payment. But a restart of every node in turn waits on `status`, and would have stopped the next node
+  while the last was still catching up, or had been rebooted and could not vote.
+- **Found:** by rehearsing [operations.md](../docs/operations.md): all was well 0.4 s after a node had lost its witness. We then read why.
+- **Cause:** a voter was missing only once its leader had not heard from it for a second.
+- **Fix:** so is one that is unvouched, needs a snapshot, or is 512 entries behind.

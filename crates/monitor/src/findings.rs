@@ -42,8 +42,10 @@ pub enum Severity {
 
 pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
     let Some(charter) = survey.charter() else {
-        let advice = "Start it with --join and a node of the cluster, or found one with `pennyrail init`.";
-        return Vec::from_iter(finding(Severity::Critical, "not_joined", "This node has joined no cluster.", advice));
+        let summary = "The node that answered has not joined a cluster yet.";
+        let advice = "Ask another. If this lasts, check that its --join names a node that is up, and that both have \
+                      the same credentials. Only if there has never been a cluster, found one with `pennyrail init`.";
+        return Vec::from_iter(finding(Severity::Critical, "not_joined", summary, advice));
     };
     let findings = [
         forming(status, charter),

@@ -20,7 +20,7 @@ pub struct Shard {
     pub leader: Option<String>,
     /// The names of the nodes that vote.
     pub replicas: Vec<String>,
-    /// Those of them that are dead, have lost their disk, or are silent to the leader.
+    /// Those of them that are dead, have lost their disk, or do not keep up with the leader.
     pub missing: Vec<String>,
     pub accounts: u64,
     /// Transfers and reads a second.
@@ -86,8 +86,11 @@ impl Shard {
         let voters = &route.roster.voters;
         let leaders = replicas.iter().filter(|replica| replica.role == Role::Leader);
         let leader = leaders.max_by_key(|leader| leader.term);
+        // An unvouched replica does not follow a leader that was elected without it.
+        let is_unvouched = |voter: &Member| replicas.iter().any(|it| it.replica == voter.replica && !it.vouched);
         let is_missing = |voter: &&Member| {
-            !survey.has_found(voter) || leader.is_some_and(|leader| leader.silent.contains(&voter.replica))
+            !survey.has_found(voter)
+                || leader.is_some_and(|leader| leader.missing.contains(&voter.replica) || is_unvouched(voter))
         };
         let missing: Vec<_> = voters.iter().filter(is_missing).map(|voter| voter.name.to_string()).collect();
         let found = voters.len() - missing.len();

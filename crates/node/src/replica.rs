@@ -351,7 +351,6 @@ impl Replica {
         let Group { id, consensus, shard, applied, commands } = &self.group;
         let giving = shard.giving().map(|giving| (giving.handoff(), crate::leader::stage(giving)));
         let voters = consensus.roster().voters.iter().map(|voter| voter.replica);
-        let silent = voters.filter(|&voter| consensus.leads() && consensus.silence(voter, cx).as_secs() >= 1);
         ReplicaStatus {
             replica: consensus.id(),
             group: *id,
@@ -359,7 +358,7 @@ impl Replica {
             marker: shard.marker(),
             roster: consensus.roster().clone(),
             role: consensus.role(),
-            silent: silent.collect(),
+            missing: voters.filter(|&voter| consensus.misses(voter, cx)).collect(),
             vouched: consensus.is_vouched(),
             term: consensus.term(),
             applied: applied.index,

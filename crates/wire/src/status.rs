@@ -39,8 +39,8 @@ pub struct ReplicaStatus {
     pub marker: Option<Marker>,
     pub roster: Roster,
     pub role: Role,
-    /// If it leads: the voters that it has not heard from for a second.
-    pub silent: Vec<ReplicaId>,
+    /// If it leads: the voters that it has not heard from for a second, or that are far behind.
+    pub missing: Vec<ReplicaId>,
     pub vouched: bool,
     pub term: u64,
     /// The index of the last entry applied.

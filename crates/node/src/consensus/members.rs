@@ -11,6 +11,9 @@ use wire::{Addr, ReplicaId, Roster};
 use super::{Consensus, codec};
 use crate::context::Context;
 
+/// Entries: about a second's worth, under load.
+const FAR_BEHIND: u64 = 512;
+
 /// A member's latest message.
 pub(super) struct Heard {
     pub from: Addr,
@@ -61,6 +64,14 @@ impl Consensus {
             entries_unapplied: self.heard.get(&replica).map_or(0, |heard| heard.unapplied),
             next: progress.next_idx,
             needs_snapshot: progress.next_idx < raft.raft_log.first_index(),
+        }
+    }
+
+    /// Whether commits would have to wait for this voter, were another to stop. Only a leader can tell.
+    pub fn misses(&self, voter: ReplicaId, cx: &Context) -> bool {
+        self.leads() && voter != self.id() && {
+            let Progress { has_started, entries_behind, needs_snapshot, .. } = self.progress(voter);
+            self.silence(voter, cx).as_secs() >= 1 || needs_snapshot || has_started && entries_behind > FAR_BEHIND
         }
     }
 

@@ -16,6 +16,10 @@ const POLL: Duration = Duration::from_millis(200);
 /// The largest shard moves well within this.
 const STUCK_AFTER: Duration = Duration::from_secs(120);
 
+pub fn replicas(count: usize) -> String {
+    format!("{count} replica{}", if count == 1 { "" } else { "s" })
+}
+
 #[derive(Args)]
 pub struct List {}
 
@@ -23,10 +27,10 @@ impl Action for List {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
         let nodes: Vec<Node> = client.nodes().await?.into_iter().map(Node::from).collect();
         let width = nodes.iter().map(|node| node.name.len()).max().unwrap_or(0);
-        let line = |Node { name, address, state, drained, replicas, leads, busy, .. }: &Node| {
+        let line = |Node { name, address, state, drained, replicas: held, leads, busy, .. }: &Node| {
             let busy = busy.map_or(String::new(), |busy| format!(", {:.0}% busy", busy * 100.0));
             let drained = if *drained { ", drained" } else { "" };
-            format!("{name:width$}  {state:8}  {address}  {replicas} replicas, {leads} leading{busy}{drained}")
+            format!("{name:width$}  {state:8}  {address}  {}, {leads} leading{busy}{drained}", replicas(*held))
         };
         Ok(Report::new(nodes.iter().map(line).collect::<Vec<_>>().join("\n"), Nodes { nodes }))
     }
@@ -59,7 +63,7 @@ impl Action for Drain {
         while node.replicas > 0 {
             if node.replicas < progress.0 {
                 progress = (node.replicas, Instant::now());
-                eprintln!("{name} has {} replicas left", node.replicas);
+                eprintln!("{name} has {} left", replicas(node.replicas));
             } else if progress.1.elapsed() > STUCK_AFTER {
                 let failure = Some("the drain goes on, but is stuck; see that the other nodes are up, or add one");
                 return Ok(Report { failure, ..Report::new(format!("{name} is not empty"), node) });

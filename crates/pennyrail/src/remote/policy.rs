@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use clap::{Args, builder::BoolishValueParser};
-use client::Client;
+use client::{Client, Error};
 use http::{Problem, policy::PolicyChange};
 use ledger::Prefix;
 use serde_json::json;
 
-use super::{Action, Report};
+use super::{Action, Report, nodes::replicas};
 
 #[derive(Args)]
 pub struct Change {
@@ -68,7 +68,8 @@ impl Action for Trust {
         let (mut lines, mut nodes) = (Vec::new(), Vec::new());
         for (node, trusted) in client.trust(self.prefix).await? {
             lines.push(match &trusted {
-                Ok(replicas) => format!("{node}: {replicas} waiting replicas may now vote"),
+                Ok(count) => format!("{node}: {} may now vote", replicas(*count as usize)),
+                Err(Error::Unknown(_)) => format!("{node}: no answer; if it is up, run this again"),
                 Err(error) => format!("{node}: {error}"),
             });
             nodes.push(json!({ "node": node, "trusted": trusted.ok() }));

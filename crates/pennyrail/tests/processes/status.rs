@@ -83,7 +83,20 @@ fn it_sees_a_copy_that_is_up_but_cut_off() {
     let bench = Bench::start(3);
     bench.cluster.nodes[0].remote().set_faults(&Faults { mute_to: Nodes::All, ..Faults::default() }).unwrap();
     assert_eq!(expect(&bench, &["short_of_replicas"])["shards"][0]["missing"], json!(["n1"]));
-    eventually(|| (total(&bench, "shard_silent_voters") == 1.0).then_some(()));
+    eventually(|| (total(&bench, "shard_missing_voters") == 1.0).then_some(()));
+}
+
+/// Whoever restarts the nodes in turn goes on to the next as soon as all is well.
+#[test]
+fn all_is_not_well_while_a_copy_answers_but_is_far_behind() {
+    let mut bench = Bench::start(3);
+    let follower = (bench.leader() + 1) % 3;
+    let set = |faults| bench.cluster.nodes[follower].remote().set_faults(&faults).unwrap();
+    set(Faults { hold_replication: true, ..Faults::default() });
+    (0..600).for_each(|_| bench.pay(1));
+    assert_eq!(expect(&bench, &["short_of_replicas"])["shards"][0]["missing"], json!([format!("n{}", follower + 1)]));
+    set(Faults::default());
+    expect(&bench, &[]);
 }
 
 #[test]
