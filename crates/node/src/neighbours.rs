@@ -72,6 +72,10 @@ impl Neighbours {
         self.nodes.get(node).map(|node| node.condition)
     }
 
+    pub fn most_led(&self) -> u32 {
+        self.nodes.values().map(|node| node.led).max().unwrap_or(0)
+    }
+
     pub fn led(&self, node: &Addr) -> Option<u32> {
         self.nodes.get(node).map(|node| node.led)
     }

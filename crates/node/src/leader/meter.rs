@@ -12,8 +12,8 @@ const PERIOD: Duration = Duration::from_millis(500);
 /// A trend is taken over this many samples, and followed for about as long as a large shard takes to split.
 const TREND_SAMPLES: usize = 6;
 const FORESIGHT: Duration = Duration::from_secs(10);
-/// Less growth than this over those samples may be chance.
-const LEAST_GROWTH: f32 = 1.1;
+/// Less growth than this in either half of them may be chance.
+const LEAST_GROWTH: f32 = 1.02;
 const KEYS_KEPT: usize = 256;
 
 #[derive(Clone, Copy)]
@@ -115,13 +115,17 @@ impl Meter {
         heat * weight(self.peak_ops(span, now)) as f32 / load.max(1.0)
     }
 
-    /// The rate that it is heading for, if it is growing. Of each pair of samples, the one that shows less growth counts.
+    /// The rate that it is heading for, if it has grown in both halves of the last few seconds. A single step may be
+    /// only the retries after a stall. Of each pair of samples, the one that shows less growth counts.
     pub fn forecast(&self) -> u32 {
-        let pair =
-            |age: usize| Some([self.samples.iter().nth_back(age)?.ops, self.samples.iter().nth_back(age + 1)?.ops]);
-        let (Some([a, b]), Some([c, d])) = (pair(0), pair(TREND_SAMPLES)) else { return self.ops };
-        let (present, past) = (a.min(b) as f32, c.max(d) as f32);
-        if present <= past * LEAST_GROWTH {
+        let ops = |age: usize| self.samples.iter().nth_back(age).map(|sample| sample.ops as f32);
+        let [Some(a), Some(b), Some(middle), Some(c), Some(d)] =
+            [0, 1, TREND_SAMPLES / 2, TREND_SAMPLES, TREND_SAMPLES + 1].map(ops)
+        else {
+            return self.ops;
+        };
+        let (present, past) = (a.min(b), c.max(d));
+        if present <= middle * LEAST_GROWTH || middle <= past * LEAST_GROWTH {
             return self.ops;
         }
         let spans_ahead = FORESIGHT.div_duration_f32(PERIOD) / (TREND_SAMPLES - 1) as f32;

@@ -9,6 +9,12 @@ use wire::{Condition, Member, ReplicaId, Room};
 
 use crate::context::Context;
 
+/// A node's work is counted in replicas: so many for a copy, so many for a heat of 1, and one for so much weight led.
+/// A copy must not outweigh a busy leader, whose payments an import would hold up.
+const COPY_REPLICAS: u32 = 2;
+const HOT_REPLICAS: f32 = 5.0;
+const LED_WEIGHT: u32 = 2_000;
+
 pub(super) struct Need {
     pub replicas: usize,
     pub accounts: u64,
@@ -26,12 +32,13 @@ impl Need {
         let mut chosen: Vec<Room> = Vec::new();
         while chosen.len() < self.replicas {
             let is_free = |room: &&Room| self.allows(room) && chosen.iter().all(|taken| taken.machine != room.machine);
-            // Leading costs several times what following does, so a new group's leader is chosen by that alone.
+            // Leading costs several times what following does, so it counts most where a new group is to be led.
             let will_lead = chosen.is_empty() && self.avoid.is_empty();
             let cost = |room: &&Room| {
-                let work = if will_lead { room.led } else { room.replicas + (room.heat * 5.0) as u32 };
+                let following = room.replicas + room.copies * COPY_REPLICAS + (room.heat * HOT_REPLICAS) as u32;
+                let work = following.saturating_add(room.led / if will_lead { LED_WEIGHT / 4 } else { LED_WEIGHT });
                 let spare = room.accounts_that_fit.saturating_sub(room.accounts);
-                (spare < self.accounts, room.copies, work, room.replicas, Reverse(spare))
+                (spare < self.accounts, work, room.replicas, Reverse(spare))
             };
             let Some(room) = rooms.iter().filter(is_free).min_by_key(cost) else {
                 return Err(format!("it needs nodes on {} machines, and {} answered", self.replicas, chosen.len()));

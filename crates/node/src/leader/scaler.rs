@@ -1,6 +1,6 @@
 //! Decides when a shard splits or merges by itself.
 //!
-//! It splits after a second of heat, and merges only after both siblings have been cold for `merge_after`. The
+//! It splits after a few seconds of heat at most, and merges only after both siblings have been cold for `merge_after`. The
 //! merged shard is cooler and smaller than one that would split, so it does not flap. With no thresholds set, it goes
 //! by the node's heat (`load`), which suits any size of machine, and by where the load is heading.
 //!
@@ -15,6 +15,7 @@ use wire::{Answer, PeerOp};
 
 use super::{
     Errand,
+    balance::weight,
     meter::{Meter, Sample},
     planner::{Planner, Tolerance, Wish},
 };
@@ -31,6 +32,8 @@ const HOT: f32 = 0.65;
 const SPARE_HEAT: f32 = 0.45;
 /// Two shards are cold if one node would be this cool with both.
 const COLD: f32 = 0.4;
+const DOUBT: Duration = Duration::from_secs(2);
+const LONG_DOUBT: Duration = Duration::from_secs(6);
 /// How long it waits for each copy that it will not put up with: if its node is hot, and otherwise.
 const HOT_PATIENCE: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -74,9 +77,9 @@ impl Scaler {
         if let Some((heat, reason)) = reason_to_split(meter, group, cx).filter(|_| is_divisible) {
             let is_calm = meter.has_lately(|sample| sample.is_calm);
             let patience = if heat.is_finite() || is_calm && cx.load.heat > HOT { HOT_PATIENCE } else { PATIENCE };
-            let copies = tolerated_copies(&mut self.hot_since, patience, cx);
-            // The heat of a copy that has just ended is no reason to begin another.
-            if is_calm || copies > 0 || heat.is_infinite() {
+            let waited = cx.now - *self.hot_since.get_or_insert(cx.now);
+            let doubt = if heat.is_finite() { doubt(meter, cx) } else { Duration::ZERO };
+            if let Some(copies) = waited.checked_sub(doubt).map(|waited| waited.div_duration_f32(patience) as u32) {
                 planner.plan(Wish::Split, Tolerance { heat, copies }, reason, group, cx);
             }
             return;
@@ -123,7 +126,7 @@ impl Scaler {
                 policy.merge_after
             );
             (self.merging, self.ops_at_merge) = (group.shard.marker(), ops);
-            let copies = tolerated_copies(&mut self.cold_since, PATIENCE, cx);
+            let copies = (cx.now - *self.cold_since.get_or_insert(cx.now)).div_duration_f32(PATIENCE) as u32;
             planner.plan(Wish::Merge(marker), Tolerance { copies, ..Tolerance::ANY }, reason, group, cx);
         } else {
             self.cold_since = None;
@@ -140,8 +143,16 @@ impl Scaler {
     }
 }
 
-fn tolerated_copies(wanted_since: &mut Option<Duration>, patience: Duration, cx: &Context) -> u32 {
-    (cx.now - *wanted_since.get_or_insert(cx.now)).div_duration_f32(patience) as u32
+/// How long heat must last before it is believed. A copy, a checkpoint or a stall heats a node too, and a needless split
+/// heats six more. A shard with much less load than another node leads is doubted longest, so that the largest go first.
+fn doubt(meter: &Meter, cx: &Context) -> Duration {
+    if weight(meter.ops()) < cx.neighbours.most_led() / 3 * 2 {
+        LONG_DOUBT
+    } else if meter.forecast() > meter.ops() {
+        Duration::ZERO
+    } else {
+        DOUBT
+    }
 }
 
 /// With the most heat that the new leader's node may have.
