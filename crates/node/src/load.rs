@@ -104,10 +104,14 @@ fn is_copying(Replica { group, leader, .. }: &Replica) -> bool {
 }
 
 impl Context {
+    pub fn is_full(&self) -> bool {
+        self.load.accounts > accounts_that_fit(&self.config)
+    }
+
     pub fn condition(&self) -> Condition {
         if self.load.stopping.is_some() || self.intent(&self.config.addr) == Intent::Drain {
             Condition::Leaving
-        } else if self.load.is_overworked() || self.load.accounts > accounts_that_fit(&self.config) {
+        } else if self.load.is_overworked() || self.is_full() {
             Condition::Strained
         } else {
             Condition::Fit

@@ -120,10 +120,14 @@ fn look(meter: &Meter, group: &Group, cx: &mut Context) -> Option<Search> {
 
 /// One replica leaves a strained node at a time, since that may be enough.
 fn needs_relief(voter: &Member, cx: &Context) -> bool {
-    let condition =
-        if voter.addr == cx.config.addr { Some(cx.condition()) } else { cx.neighbours.condition(&voter.addr) };
+    // A leader would take its heat with it, from node to node. So it leaves only for want of memory.
+    let is_strained = if voter.addr == cx.config.addr {
+        cx.is_full()
+    } else {
+        cx.neighbours.condition(&voter.addr) == Some(Condition::Strained)
+    };
     let mut changing = changing_rosters(cx).flat_map(Roster::members);
-    condition == Some(Condition::Strained) && !changing.any(|member| member.addr == voter.addr)
+    is_strained && !changing.any(|member| member.addr == voter.addr)
 }
 
 /// Another leader may have chosen the node since it answered the survey.
