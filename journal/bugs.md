@@ -312,3 +312,12 @@
 - **Found:** by rehearsing [operations.md](../docs/operations.md): all was well 0.4 s after a node had lost its witness. We then read why.
 - **Cause:** a voter was missing only once its leader had not heard from it for a second.
 - **Fix:** so is one that is unvouched, needs a snapshot, or is 512 entries behind.
+
+## A starved search held up the core thread
+
+- **Symptom:** on a machine with three to five runnable tasks a core, a shard took no write for 1.24 s and again for 1.29 s, just after a
+  paused node woke with a backlog of old keys. Single passes of the core thread took 0.6 to 1.2 s.
+- **Found by** the [outside check](independent-check.md), seed 4, crowded on purpose. It broke promise 8.
+- **Cause**, inferred and not traced: search threads ran at a tenth of the others' priority, and share the runtime's queue and the inbox with the
+  core thread. One that lost its core while it held either made the core thread wait until it next ran.
+- **Fix:** they keep their priority, and only their number bounds them.

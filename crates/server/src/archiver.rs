@@ -1,8 +1,9 @@
 //! The threads that wait for the archive. Whatever happens to a task, the node hears how it ended, and it has only a
 //! few open at a time.
 //!
-//! Anybody who may pay can cause searches. So they have threads of their own, which give way to all others, and
-//! only a few reads at a time, so that they leave the store room for writes.
+//! Anybody who may pay can cause searches. So they have a few threads of their own, and only a few reads at a time,
+//! which leaves the store room for writes. Their priority is not lowered: they share queues with the core thread, which
+//! would wait for any that a crowded machine starved.
 
 use std::{
     io,
@@ -83,7 +84,7 @@ impl Archiver {
         let [mut writing, mut searching] = [(); 2].map(|()| Builder::new_multi_thread());
         let searchers = (std::thread::available_parallelism()?.get() / CORES_A_SEARCHER).clamp(1, 4);
         writing.thread_name("archive").worker_threads(1);
-        searching.thread_name("search").worker_threads(searchers).on_thread_start(give_way);
+        searching.thread_name("search").worker_threads(searchers);
         Ok(Archiver {
             writing: Crew::spawn(writing, place.clone(), postbox.clone())?,
             searching: Crew::spawn(searching, place, postbox)?,
@@ -93,13 +94,6 @@ impl Archiver {
     pub fn start(&self, cluster: ClusterId, task: ArchiveTask) {
         let crew = if matches!(task, ArchiveTask::Read { .. }) { &self.searching } else { &self.writing };
         crew.start(cluster, task);
-    }
-}
-
-/// Leaves the calling thread a tenth of a contested core. Only on Linux has each thread a priority of its own.
-fn give_way() {
-    if cfg!(target_os = "linux") {
-        _ = rustix::process::setpriority_process(None, 10);
     }
 }
 
