@@ -27,7 +27,7 @@ family 25) that ran nothing else. All replicas shared its one disk. Every run pa
 
 - The waits are not comparable: Pennyrail has far more transfers open at once.
 - `uniform` is about CPU, so it uses one shard. Neither side's settings were tuned for it.
-- The last row stops counting CPU at the last credit, and the others only when all is archived. It also lacks `--profile fast`,
+- The last row stops counting CPU at the last credit, and the others only when all is archived. It also lacks link-time optimisation,
   and whatever else changed in between.
 - **The machine matters.** On a Xeon, an earlier trial of PostgreSQL took 240 CPU-seconds a million and did 7,000 a second on
   hot merchants. Set against *those* figures, which is not side by side, both of the first two aims would be missed.
@@ -42,7 +42,7 @@ One run each of 5 to 10 s, at `d5bb9bc`, on another virtual machine of that make
 | 16 clients of 4,096 | **12, 4** | 951,005 | 15.7 |
 | 16 of 2,048 | 8, 8 | 650,409 | 19.2 |
 | 32 of 2,048 | 8, 8 | 628,224 | 17.4 |
-| the same, with `--profile fast` | 8, 8 | 703,123 | 15.5 |
+| the same, with link-time optimisation | 8, 8 | 703,123 | 15.5 |
 | 32 of 2,048 | 24, 8 | 771,145 | 19.1 |
 | 32 of 2,048 | 12, 16 | 713,102 | 19.0 |
 | 32 of 2,048, under a profiler | 16, 16 | 602,456 | 21.9 |
