@@ -134,7 +134,7 @@ Both came after the judge had objected to an answer. The limits, timing, workloa
 
 ## The third check
 
-It covers every change to a test or a checker from `7f44d78` to `4bb1fcc`, and was made by somebody who wrote none of them.
+It covers every change to a test or a checker from `7f44d78` to `ecbb424`, and was made by somebody who wrote none of them.
 **None excuses a wrong answer about money. Five were looser, and one of those hid a fault in the ledger.**
 
 | looser | in what way | now |
@@ -157,6 +157,8 @@ These are as strict as before, or stricter:
 - `5238da3`, `40c7031`. Tests show a token, and assert what they did. A client's peer request is now refused sooner, and the test
   says so. Schemathesis uses the nodes' secret, as it would revoke its own token, and is excused one more 400, for an admin with payers.
 - A floor is a date in the outside judge, as it is in the ledger. The 20 s for a hung disk is promise 11's 15, with the same 5 for the copy.
+- The outside judge's look-up of an `unconfirmed` node by its address, which followed a failure of seed 8, was read before it was
+  committed. The judge was wrong, as the API lists addresses. The change grants only the catching up that security.md describes.
 - A future key gets 409 in place of 503. Neither is final.
 - `22f47e5` asks for statuses less often only beyond 50 nodes, and no scenario of that size existed before.
 - `long-run` has four times the load and accounts, another seed, and 20 s in place of 10 from a split to its merge.
