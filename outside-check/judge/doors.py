@@ -27,11 +27,11 @@ def judge(history, verdicts):
             continue  # a node that has just started may not know whom to let in, and then lets in nobody
         if token is None:
             verdicts.expect("strangers", status == 401, "a stranger was not turned away", line)
-        elif token in revoked and knows(line, revoked[token], lines["fault"]):
+        elif token in revoked and knows(line, revoked[token], lines):
             verdicts.expect("revoked", status == 401, "a revoked token was not turned away", revoked[token], line)
         elif status == 401:
             if line["end"] < doubted.get(token, inf):
-                sure = knows(line, made[token], lines["fault"])
+                sure = knows(line, made[token], lines)
                 verdicts.expect("scopes", not sure, "a good token was turned away", made[token], line)
         elif rights.allows(line["bearer"], line["action"]):
             verdicts.expect("scopes", status != 403, "a token was denied what it allows", line)
@@ -39,7 +39,7 @@ def judge(history, verdicts):
             verdicts.expect("scopes", status == 403, "a token did more than it allows", line)
     for line in lines["hang_up"]:
         undisturbed = not any(overlaps(line, fault) for fault in lines["fault"])
-        if line["id"] in revoked and undisturbed and knows(line, revoked[line["id"]], lines["fault"]):
+        if line["id"] in revoked and undisturbed and knows(line, revoked[line["id"]], lines):
             verdicts.expect("revoked", line["end"] - line["start"] <= HANG_UP, "a connection stayed open", line)
     judge_limits(lines, verdicts)
 
@@ -64,13 +64,14 @@ def overlaps(line, fault):
     return line["node"] in fault["nodes"] and fault["at"] < line["end"] and line["start"] < fault["until"] + CATCH_UP
 
 
-def knows(line, change, faults):
+def knows(line, change, lines):
     """Whether the node that `line` went to had to know of the change by then."""
     if line["start"] < change["end"]:
         return False
-    near = [fault for fault in faults if overlaps(line, fault)]
+    near = [fault for fault in lines["fault"] if overlaps(line, fault)]
     if any(fault["do"].startswith(LOSES_NEWS) for fault in near):
         return False
-    if line["node"] not in change["reply"]["unconfirmed"]:
+    address = next(node["addr"] for node in lines["node"] if node["name"] == line["node"])
+    if address not in change["reply"]["unconfirmed"]:
         return True
     return not near and line["start"] > change["end"] + CATCH_UP

@@ -28,6 +28,8 @@ async def run(cluster, folder, seed, rate, guests, meanwhile):
     stop = context.Event()
     with closing(record.Writer(folder, "steward")) as writer:
         api = Api(cluster, writer, random.Random(f"{seed} steward"))
+        for node in cluster["nodes"]:
+            writer.write("node", name=node["name"], addr=node["addr"])
         world = await open_world(api)
         names = ["probes"] + [f"clients-{n}" for n in range(PROCESSES)] + ["guests", "batches"] * guests
         shared = (cluster, folder, seed, rate / PROCESSES, world, stop)

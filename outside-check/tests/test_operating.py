@@ -8,6 +8,7 @@ READER = {"id": "t", "scopes": ["read"]}
 class Doors(Case):
     def setUp(self):
         super().setUp()
+        self.ledger.lines["node"].append({"name": "n1", "addr": "one:7100"})
         self.ledger.note("mint", 201, {"id": "t", "unconfirmed": []})
 
     def knock(self, status, action="read", bearer=READER, reply=None):
@@ -54,17 +55,17 @@ class Doors(Case):
         self.breaks("scopes")
 
     def test_a_revoked_token_at_a_node_that_confirmed(self):
-        self.revoke("n2")
+        self.revoke("two:7100")
         self.knock(200)
         self.breaks("revoked")
 
     def test_an_unconfirmed_node_may_be_behind_for_a_moment(self):
-        self.revoke("n1")
+        self.revoke("one:7100")
         self.knock(200)
         self.holds()
 
     def test_an_unconfirmed_node_that_never_learns(self):
-        self.revoke("n1")
+        self.revoke("one:7100")
         self.ledger.now += 3
         self.knock(200)
         self.breaks("revoked")
