@@ -23,7 +23,8 @@ def judge(history, verdicts):
             revoked.setdefault(line["id"], line)
     for line in lines["door"] + [line for line in lines["transfer"] if "bearer" in line]:
         token, status = line["bearer"]["id"], status_of(line)
-        if not status or status == 503 and any(overlaps(line, fault) for fault in lines["fault"]):
+        put_off = status == 503 and "has not heard from the others" in (line["reply"] or {}).get("detail", "")
+        if not status or put_off and any(overlaps(line, fault) for fault in lines["fault"]):
             continue  # a node that has just started may not know whom to let in, and then lets in nobody
         if token is None:
             verdicts.expect("strangers", status == 401, "a stranger was not turned away", line)

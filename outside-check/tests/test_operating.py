@@ -30,8 +30,15 @@ class Doors(Case):
 
     def test_a_node_that_has_just_started_may_put_a_stranger_off(self):
         self.ledger.fault("one", ["n1"], 0)
-        self.knock(503, bearer={"id": None, "scopes": []})
+        reply = {"code": "unavailable", "detail": "this node has not heard from the others yet"}
+        self.knock(503, bearer={"id": None, "scopes": []}, reply=reply)
         self.holds()
+
+    def test_a_revoked_token_that_is_let_in_by_a_node_that_is_cut_off(self):
+        self.revoke()
+        self.ledger.fault("one", ["n1"], 0)
+        self.knock(503, "pay", reply={"code": "outcome_unknown", "detail": "no answer came in time"})
+        self.breaks("revoked")
 
     def test_a_healthy_node_may_not(self):
         self.knock(503, bearer={"id": None, "scopes": []})
