@@ -1,14 +1,113 @@
 # The check from outside
 
 [`outside-check/`](../outside-check) was written from the documents alone, without reading the ledger's code or its checker.
-**It found no wrong answer and no lost money. Three time promises broke while the machine was heavily overloaded.**
-That is seeds 1 to 5. [The repeat after the last fix](#after-the-last-fix) did not pass, and was cut short.
-[Repeated on `c952119`](#repeated-on-c952119), it again found no lost money, and 7 and 8 broke again, at a lower load.
+Its [README](../outside-check/README.md) has the commands.
 
-## The runs
+**On `4ae62dc` no run found a wrong answer or lost money, and every run reached the end of its final reading. With cores to
+spare, every promise that was tried held. On a machine crowded on purpose, promise 8 broke**: one shard stalled twice, for
+1.2 and 1.3 s. Later commits are unchecked. [Earlier rounds](#earlier-rounds) broke 7, 8 and 9, with stalls of up to 5 s.
 
-Five nodes on one shared 32-core machine, release builds, about 2,000 to 3,000 requests a second, 200,000 idle accounts
-for the handoffs to carry, and a split or merge asked for twice a second. These are all the runs but one short trial.
+## The runs on `4ae62dc`
+
+Five nodes, release builds, a real disk, about 2,500 requests a second, a retry window of 2 s, 200,000 idle accounts for the
+handoffs to carry, and a split or merge asked for twice a second. Each row was run once, mostly two at a time on 14 cores.
+Seeds 3, 4 and 6 have the faults that they had when they failed, with tokens and without TLS. Seeds 7 and 8 add TLS,
+batches and the clients that misuse tokens.
+
+| seed | faults | transfer attempts | reads | handoffs | cores busy: mean, peak | longest stall: 7, 8, 10 | broken |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 | a round: 23, and 15 in a storm | 526,427 | 204,278 | 466 | 67%, 98% | 0.28, 0.28, 0.39 s | nothing |
+| 4 | 28, and 32 in two storms | 390,032 | 154,959 | 335 | 73%, 98% | 0.28, 0.28, 0.06 s | nothing |
+| 6 | 16, most of them to disks | 429,474 | 167,095 | 411 | 50%, 88% | 0.28, 0.31, 0.16 s | nothing |
+| 7 | upkeep: 23 | 377,538 | 136,375 | 353 | 57%, 88% | 0.31, 0.30, 0.40 s | nothing |
+| 8 | a round: 23, and 17 in a storm | 553,369 | 195,133 | 469 | 33%, 75% | 0.29, 0.29, 0.28 s | nothing, once [the judge was mended](#what-failed) |
+| 3, crowded | a round: 23, and 15 in a storm | 667,654 | 224,065 | 448 | 100% | 0.38, 0.41, 1.07 s | nothing |
+| 4, crowded | 28, and 29 in two storms | 422,003 | 155,647 | 312 | 100% | 0.57, **1.29**, 0.45 s | **8** |
+| 6, crowded | 16, most of them to disks | 510,403 | 184,225 | 413 | 100% | 0.36, 0.47, 0.34 s | nothing |
+
+Another drill shared the cores with the first four minutes of seeds 3 and 4. The crowded runs came last, to see whether the
+ledger had been mended or the machine was only quieter. They had 28 busy loops beside them, and compilers at times. Seeds 3 and 4 then had
+49 to 80 runnable threads on the 14 cores, sampled in their last minute together: about the crowding of the first failures.
+Seed 6 ran alone with the loops, which ended just before its final reading.
+
+A round kills, pauses, isolates, half cuts off, reboots, wipes, corrupts and rolls back one node (with and without its
+witness), mostly the leader of a handoff that has just begun. It leaves a node dead, pauses a majority, and takes the archive away. It
+cuts the power three times: plainly, with one old disk, and with one lost disk and `trust`. A storm batters all nodes at once for 12 s.
+
+## What is promised, and what became of it
+
+Numbered as in [docs/promises.md](../docs/promises.md). Each was judged on every operation above. Counts of faults are
+for the five runs that were not crowded.
+
+| | how it was attacked and judged | verdict |
+| --- | --- | --- |
+| 1 never lost | every outcome is learnt; each balance seen must be explained by real credits, and the last by exactly all | held |
+| 2 not negative | 8 contended accounts; 300,000 answers of `insufficient_funds`, each reason checked against the balance | held |
+| 3 one outcome | racing duplicates and rival contents through random nodes and within batches, hang-ups, keys borrowed by other payers | held |
+| 4 linearizable | sequence numbers against real time, and settled credits; reads at paused, cut-off and old nodes | held |
+| 5 constant | two audits a second throughout, and the clients' own sum at the end | held |
+| 6 one owner | no two debits share a sequence number; each list of shards covers each key once | held |
+| 7 handoff, 2 s | 40 writes a second inside each eighth of the keys | held |
+| 8 leader, 1 s | the same writes; also 4 disks whose syncs hung | held, and **broken when crowded** |
+| 9 majority | both followers of a shard paused for 3 s, 4 times | held: bystanders waited 0.76 s at most |
+| 10 power cut, 5 s | 10 power cuts and 4 storms | held |
+| 11 mends | a dead node leaves the rosters in 15 s, and a hung disk in 20; all shards merge into one at the end | held, as far as HTTP shows |
+| 12 overload | | **not tested** |
+| 13 bad input | 19 kinds of bad transfer, 20,000 in all, and garbage at the nodes' own ports; no node may stop | held |
+| 14 history | pages and look-ups under faults, and every account's whole statement at the end; no page empty, and none of 63 or fewer short | held |
+| 15 old keys | retries of every age, and first attempts dated up to an hour back | held |
+| 16 no archive | its folder made unreadable for some seconds, with a kill, 4 times | held; the budget was never reached |
+| 17 only nodes | a node with another cluster's credentials asks to join | held, but **barely tested**: no client sent a node's message |
+| 18 tokens | 15,000 tries of 9 actions with each scope, with named payers, and with no token, a false one and another cluster's; logs and folders searched for tokens | held, at the HTTP port |
+| 19 revocation | 969 requests for a token and 682 to revoke one, under faults; each tried at once on every node's open connections, and for the rest of the run | held |
+
+The other documents, and the brief, promise these as well.
+
+| | how it was attacked and judged | verdict |
+| --- | --- | --- |
+| A batch has one outcome for each transfer, in order; a malformed one pays nothing | 4,458 batches of up to 1,000, judged as single transfers are, and 452 malformed | held |
+| Errors and receipts have their form; a rejection's reason is true; a retry is marked | every answer | held |
+| Only TLS 1.3 is served | 462 requests with the admin's token, in the clear or in TLS 1.2 | held |
+| A revoked token's connections close in 2 s; a token keeps to its rate | an idle connection for each revocation; 42 bursts of 3 s | held |
+| Credentials can be changed by restarting every node with new ones | it is how the check turns TLS on | held |
+| SIGTERM ends a node in 3 s, and restarting all in turn fails no payment | 11 stops. Only new requests to the stopping node are excused | held: the longest wait, drains included, was 0.06 s |
+| A drain fails no payment, leaves no shard short, outlasts the disk, can be undone, and is refused if too few would remain | 5 drains, one with the node wiped and one with another killed, and a refusal | held |
+| A removed node is forgotten, and comes back as a newcomer | once | held |
+| A failed sync stops its node with an error | twice | held |
+| A change of policy is durable | once, with a power cut at its answer | held |
+
+**Promised and not tried:** separate machines; the loss of unsynced writes; wrong clocks, and `id_in_future`; lost or
+reordered packets; a full disk; a replica 50,000 operations behind; orphan groups; scaling, gathering and relief by itself;
+S3 and the Parquet files; `trust` with a prefix; resuming a `load`; a port or folder in use; tokens at the nodes' own port; the
+limits on connections, sizes and slow senders; the findings of `status`, metrics, alerts and the dashboard; the Rust client and the
+command line; and every figure of speed.
+
+## What failed
+
+- **Promise 8, in the crowded seed 4.** Just after a node woke from a pause of 2.5 s, a shard with a replica there took no write for
+  1.24 s, and a moment later for 1.29 s. The judge counts 8 breaches, as the shard had four probed prefixes. The probes' own process was
+  0.04 s late at most, yet single passes of the core thread took 990 ms on the leader, 613 ms on the next leader and 1,213 ms on the node that woke.
+  So those threads seem to have been blocked, and not just short of a core. The waking node brings a backlog of keys older than the retry
+  window, and searches run at `nice` 10: a core thread that waits for something a starved search holds would fit. That is a guess.
+- **Old keys are slow when crowded.** The final reading took 20 to 29 s in each ordinary run, where it never ended before. In the crowded seeds 3 and 4 it
+  took 4 and 6 minutes, and about 2,000 attempts a run timed out or got a 503 between faults.
+- **Seed 8 first failed through the judge.** A node that was cut off refused a new token three times. The answer had listed it as
+  `unconfirmed`, by address, and the judge looked for its name. The same record passes with that [mended](test-changes.md#the-outside-check).
+- **A trial failed through the judge too**, over a 503 to a stranger from a node that had just started. There were four trials, with
+  seeds 101, 102, 103 and 109 at an eighth of the rate, and they flagged nothing else.
+- **The `id_too_old` of an earlier round was the judge's mistake.** A floor is a date, and the judge compared whole keys.
+
+Between faults, every probe of every run above was answered, but for those sent to a node that `power_cut_and_trust` keeps down.
+
+## That it can fail
+
+61 unit tests feed the judge small records, most of them doctored. `--faults sabotage` puts all five disks back at once, which no
+ledger survives. Run to its end on `4ae62dc` with seed 10, it broke 1, 2, 3, 4, 6, 14 and 15, and lost tokens. No bug
+was planted in the ledger's own code, since the check's author does not read it.
+
+## Earlier rounds
+
+They ran on a shared machine of 32 cores, before tokens. Seed 1 had no archive yet; from seed 3 on, the retry window was 2 s.
 
 | seed | commit | faults | transfer attempts | reads | audits | handoffs | load average | broken |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -18,35 +117,8 @@ for the handoffs to carry, and a split or merge asked for twice a second. These 
 | 4 | `4a57012` | none that harm a disk: 28, and 31 in two storms | 349,355 | 118,019 | 534 | 372 | 78-177 | 7, 8, 9 |
 | 5 | `4a57012` | 6 | 100,074 | 36,031 | 97 | 91 | 24-34 | nothing |
 
-A round kills, pauses, isolates, half cuts off, reboots, wipes, corrupts and rolls back one node (with and without its
-witness), mostly the leader of a handoff that has just begun. It leaves a node dead, and pauses a majority. It cuts the power
-three times: plainly, with one old disk, and with one lost disk and `trust`. A storm batters all nodes at once for 12 s.
-Seed 1 had no archive yet. Seeds 3 to 5 had a retry window of 2 s and an outage of the archive.
-
-## The promises
-
-Numbered as in [docs/promises.md](../docs/promises.md). Each was judged on every operation above.
-
-| | how it was attacked and judged | verdict |
-| --- | --- | --- |
-| 1 never lost | every outcome is learnt; each balance seen must be explained by real credits, and the last by exactly all | held |
-| 2 not negative | 8 contended accounts; 235,000 answers of `insufficient_funds`, each reason checked against the balance | held |
-| 3 one outcome | racing duplicates and rival contents through random nodes, hang-ups, keys borrowed by other payers | held |
-| 4 linearizable | sequence numbers against real time, and settled credits; reads at paused, cut-off and old nodes | held |
-| 5 constant | two audits a second throughout, and the clients' own sum at the end | held |
-| 6 one owner | no two debits share a sequence number; each list of shards covers each key once | held |
-| 7 handoff, 2 s | 40 writes a second inside each eighth of the keys | 0.46 s at most at load 24-68. **Broken 8 times** at 159-177, the longest 3.6 s |
-| 8 leader, 1 s | the same writes | 0.35 s at most at load 24-68. **Broken 16 times** at 124-177, the longest 5.0 s |
-| 9 majority | both followers paused for 3 s, 5 times | no minority committed. **Bystanders stalled 1.5 s, once**, at load 165 |
-| 10 power cut, 5 s | 9 power cuts and 5 storms | held: 1.4 s at most |
-| 11 mends | a dead node leaves the rosters in 15 s; the next fault comes 15 s after a lost disk; all shards merge into one at the end | held, as far as HTTP shows |
-| 12 overload | | **not tested** |
-| 13 bad input | 19 kinds of bad transfer, 17,000 in all, and garbage at the nodes' own ports; no node may stop | held |
-| 14 history | pages and look-ups under faults, and every account's whole statement at the end | held (seeds 2 to 5) |
-| 15 old keys | retries of every age, and first attempts dated up to an hour back | held, but see below |
-| 16 no archive | its folder made unreadable for some seconds, with a kill; in seed 2, unwritable throughout | held; the budget was never reached |
-
-## What failed
+No money was lost or doubled. At a load of 24 to 68, stalls were 0.46 s at most. At 124 to 177, promise 7 broke 8 times (the
+longest 3.6 s), 8 broke 16 times (5.0 s), and 9 once (1.5 s).
 
 - **The time promises, under overload.** All 26 stalls came within two minutes, at 4 to 5.5 times as many runnable
   tasks as cores. Seeds 3 and 4 ran side by side and stalled at some of the same moments, the probes themselves ran up to
@@ -58,18 +130,7 @@ Numbered as in [docs/promises.md](../docs/promises.md). Each was judged on every
 - **The check's own mistake.** In seed 2 the nodes' users could not write to the archive, so nothing was forgotten. After that was
   mended, `id_too_old` was judged by the documented floor instead of by the attempt's age, before any run had failed on it.
 
-## That it can fail
-
-35 unit tests feed the judge small records, most of them doctored. `--faults sabotage` puts all five disks back at
-once, which no ledger survives: on the record of that run, cut short while it read the last answers, the judge found 1, 2, 3, 4, 6 and 15 broken.
-
-## Not shown
-
-Separate machines; tokens and TLS; loss of unsynced writes; wrong clocks; packet loss; a full disk or a failed `fsync`;
-overload; a replica 50,000 operations behind; scaling by itself; orphan groups; S3 and the Parquet files; the Rust client
-and the command line; a port or folder in use; a bug planted in the ledger itself.
-
-## Repeated on `c952119`
+### Repeated on `c952119`
 
 **No money was lost or spent twice. Promises 7 and 8 broke again, and the judge objects to two kinds of answer.**
 Seeds 3 and 4 ran side by side, once, with the check unchanged, next to the test suite and the simulator. The load average,
@@ -103,7 +164,7 @@ to the judge as commits; the other 11,342 moved no money, and stay unanswered. V
 | 12 overload | not tested | not tested |
 | 14 history | complete †; flagged 4 times for empty first pages | held † |
 
-### What failed
+#### What failed then
 
 - **26 stalls, all at a load of 91 to 98.** That is three times the cores, less than the known limit describes, and the probes ran
   0.05 s late at most. Starvation alone does not explain them. In each seed's longest stall the logs show no election, and a handoff
@@ -121,9 +182,8 @@ to the judge as commits; the other 11,342 moved no money, and stay unanswered. V
 - **Old keys are still dear**, which is why the runs did not end: 700 to 8,000 answers a minute, while one node of each cluster used over 4 cores.
 
 No promise is new since the first runs. Two new statements are not covered: `trust` with a prefix, and resuming an interrupted `load`.
-All that is [not shown](#not-shown) above still applies. Commits after `c952119` are unchecked.
 
-## After the last fix
+### Seed 6
 
 **Seed 6, at `66739ce`, did not pass: 7 and 8 broke, service collapsed under load, and the money was only partly judged.**
 The check was unchanged, and was run once.
@@ -156,7 +216,7 @@ on 32 cores, which the simulator shared. For lack of time it was stopped after 3
 - **The stalls are not covered by the known limit.** Those listed came at a load of 60 to 62, the probes at most 0.07 s late,
   and several with no fault under way. Seeds 1 and 2 held at such a load, though without the 2 s window.
 
-## Seed 6 again, after mending the throttle
+### Seed 6 again, after mending the throttle
 
 The same command on `2a97618`, where a full search table no longer holds up a caller's other calls ([bugs.md](bugs.md)). The load
 average was only 7 to 16, so **the fix and the quieter machine cannot be told apart**. 412,943 transfer attempts, 167,230
@@ -170,4 +230,4 @@ and stopped three minutes later, unfinished.
 | 1, 5, 11, 14 | **the judge says broken.** They need the final balances, audit and statements, which were never read |
 | 9, 12 | not tested |
 
-One transfer attempt in nine still got no answer, and we have not looked at which. A whole run to its end is still owed.
+One transfer attempt in nine still got no answer, and we have not looked at which.

@@ -101,7 +101,7 @@ and that depends on who leads. It still shows that all six nodes are used, that 
 
 ### Changes to its judge since
 
-Both came after the judge had objected to an answer. The limits, timing, workload and faults of seeds 3, 4 and 6 are as they were.
+The first three came after the judge had objected to an answer. The limits, timing, workload and faults of seeds 3, 4 and 6 are as they were.
 
 - **A floor is a date.** Seed 4 on `c952119` flagged one `id_too_old`, for a key in the same millisecond as one that its payer
   had used. [history.md](../docs/history.md#old-keys) said then, as now, that only a key dated *after* the floor is new, so the
@@ -111,6 +111,10 @@ Both came after the judge had objected to an answer. The limits, timing, workloa
   demanded 401 of every stranger, and got one "this node has not heard from the others yet" as the node came back from a
   power cut. No document promises which refusal it is. A 503 is now passed over, but only from a node in a fault or 2 s out of
   one. Any success is a breach as before, and so is any money that a stranger's payment moves.
+- **An unconfirmed node is listed by address** (not yet checked by anybody else). Seed 8 on `4ae62dc` flagged three refusals of a new token by a node that was
+  cut off. The answer had listed that node, as the documents ask, but by address, and the judge looked for its name. So it had held every node
+  to the rule for confirmed ones. The recorder now writes down each node's address. No rule or limit changed, and the run was not
+  repeated: its record was judged again, with the five addresses taken from the nodes' logs.
 - Stricter: an empty page with a `next` is a breach again, and so is a short page of 63 or fewer, as history.md now promises.
 
 ## The rest of the history
@@ -142,7 +146,7 @@ It covers every change to a test or a checker from `7f44d78` to `ecbb424`, and w
 | `0c22892`, `431ea34`: `nodes/strain`, `nodes/memory` | They stopped saying where replicas end up. | Both bound the fullest node, and `memory` the nodes in use. `strain` then failed, and [the ledger was mended](bugs.md) (`59221e7`). |
 | the simulator's clients, with drains | A change of policy could be refused or go unanswered, as a drain may. | Only a drain may (`2918464`). |
 | `c6b68d0`: the archive's tests | They compared every row of a file, and then one in 20,001. | A new test reads back each row of a file of three groups (`2918464`). |
-| `d3a88e7`: the outside judge | It passes over *any* 503 near a fault, and so a revoked token that was let in and got `outcome_unknown`. | It should pass over only "has not heard from the others". |
+| `d3a88e7`: the outside judge | It passes over *any* 503 near a fault, and so a revoked token that was let in and got `outcome_unknown`. | It passes over only "has not heard from the others". |
 | `c6b68d0`: a file without its promised rows | A look-up that finds no row in a file is now an answer, where it was an error. | **It stands.** A link names a bucket's file and not an account's, so no row is a true answer. Checksums and a missing file still fail the read, but another sound file put under this one's name would not. |
 
 These are as strict as before, or stricter:
