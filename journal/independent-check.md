@@ -82,6 +82,17 @@ S3 and the Parquet files; `trust` with a prefix; resuming a `load`; a port or fo
 limits on connections, sizes and slow senders; the findings of `status`, metrics, alerts and the dashboard; the Rust client and the
 command line; and every figure of speed.
 
+A second reader, who has not read the ledger's code either, held these lists against the documents. All 19 promises are there.
+These were missing, and are **not tried** either:
+
+- From [operations.md](../docs/operations.md): the systemd unit and the steps of the guide; five replicas; that no two copies share a machine's name;
+  a node that joins at a new address; a folder of another version or cluster, another node's, or a log that contradicts itself; that rejected
+  files are kept; a shard that has lost two disks for good; and that `up` never founds twice.
+- From [security.md](../docs/security.md): that a node without TLS keeps to loopback; adding hosts to the certificate; that tokens outlast new
+  credentials; and that no client can delay a heartbeat.
+- From [history.md](../docs/history.md): the bounds on reads of the archive; a node that cannot find the archive when it starts; and what `/healthz` says of it.
+- From the [known limits](../docs/promises.md#known-limits): a parcel that is damaged after the seal.
+
 ## What failed
 
 - **Promise 8, in the crowded seed 4.** Just after a node woke from a pause of 2.5 s, a shard with a replica there took no write for

@@ -111,7 +111,7 @@ The first three came after the judge had objected to an answer. The limits, timi
   demanded 401 of every stranger, and got one "this node has not heard from the others yet" as the node came back from a
   power cut. No document promises which refusal it is. A 503 is now passed over, but only from a node in a fault or 2 s out of
   one. Any success is a breach as before, and so is any money that a stranger's payment moves.
-- **An unconfirmed node is listed by address** (not yet checked by anybody else). Seed 8 on `4ae62dc` flagged three refusals of a new token by a node that was
+- **An unconfirmed node is listed by address** ([checked since](#the-fourth-check)). Seed 8 on `4ae62dc` flagged three refusals of a new token by a node that was
   cut off. The answer had listed that node, as the documents ask, but by address, and the judge looked for its name. So it had held every node
   to the rule for confirmed ones. The recorder now writes down each node's address. No rule or limit changed, and the run was not
   repeated: its record was judged again, with the five addresses taken from the nodes' logs.
@@ -167,3 +167,19 @@ These are as strict as before, or stricter:
 - `22f47e5` asks for statuses less often only beyond 50 nodes, and no scenario of that size existed before.
 - `long-run` has four times the load and accounts, another seed, and 20 s in place of 10 from a split to its merge.
   `scale-out` has fewer clients at the same rate. No limit of either changed.
+
+## The fourth check
+
+It covers the outside judge's two changes as they were committed, and was made by somebody who wrote neither the ledger nor that judge.
+**Both are right, and neither excuses anything that the documents forbid.**
+
+- **`b4412b3`, an unconfirmed node by its address.** The rule is the same, and so are its 2 s. The old code could never find a node in
+  the list, so it failed what [security.md](../docs/security.md#how-fast-a-revocation-takes-effect) allows. The three refusals came from `n2`
+  while it was isolated, within 40 ms of an answer that listed its address.
+  - When seed 8 ran, the documents did not say in what form a node is listed: "addresses" was added afterwards. The allowance itself was there.
+  - In the records of seeds 7 and 8, those three are the only answers that it turns from a breach into none. It lets off no revoked token that
+    was let in.
+  - A ledger that listed every node would now be judged more kindly, and the judge would not object. This one did not: in 1,559 changes it
+    listed a node 167 times, always one that was in a fault, just out of one, or being kept down.
+  - A unit test fails if the judge looks for the name again, if any entry in the list excuses every node, or if the excuse never ends.
+- **`c5d8481`, the 503.** It is on the main branch, and is the change that the third check asked for. It only excuses less, and its new test fails without it.
