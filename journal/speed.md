@@ -43,15 +43,31 @@ off did not help (p99 753 ms against 569, one run each). So a thread keeps a res
 | without (`0d26e16`) | 98, 187, 44 | 252, 334, 67 | 5.2, 5.1, 5.4 |
 | with | 46, 34, 57 | 79, 56, 120 | 9.2, 9.1, 9.1 |
 
-The ranges overlap, so **the gain is not proven**, and it costs 4 GiB and the tree's only `unsafe`. It stays for now because the
-baseline was measured with it. A better cure is to allocate less: history that reuses its own chunks would hardly grow.
+The ranges overlap, so **the gain is not proven**, and it costs 4 GiB and the tree's only `unsafe`. It stayed, and
+[now also gives memory back](pacing.md#memory).
 
 ## Loading accounts in order of key (`7b4660e`)
 
 About half of a bulk load's time went on cache misses. Sending neighbours together took 40 million accounts from 269 s to 104 s
 (one run each; the first shared the machine with other work).
 
+## The plateau, on a machine that is nearly full
+
+On a machine of 32 EPYC cores the fixed layout alone has a p99 of 33 to 56 ms, with 22% of the cores idle. Each row is three runs in turn.
+
+| | `commit_ms` p99 | generator's lag, p99 | nodes' CPU, s |
+| --- | --- | --- | --- |
+| `ed2bbb8`, 40 s | 56, 48, 47 | 29, 23, 24 | 557, 548, 542 |
+| with passes, entries, deliveries and syncs twice as far apart or more | 72, 68, 94 | 35, 22, 54 | 455, 456, 445 |
+| `4777f07`, 32 s | 172, 48, 41 | 85, 26, 16 | 396, 429, 429 |
+| `5dcfeaf` with link-time optimisation, and 20 processes of clients for 12 | 45, 36, 33 | 2.6, 1.7, 2.3 | 390, 415, 395 |
+
+Doing less, in larger bursts, saved a sixth of the CPU and made the tail *worse*. We blamed fresh memory, and the runs on warm memory were no better.
+We blamed the host, and a real-time thread on each core saw no stall of over 8 ms in five runs of six. No packet was lost.
+So part of the wait was the drill's own clients, which now have more processes. For the rest our guess is that two busy threads
+share a core for tens of milliseconds while others idle: the nodes' threads spent about a fifth as long waiting for a core as running.
+
 ## Next
 
-An operation still costs the nodes about 80 µs of CPU in all, of which the ledger's own work is about a fifth. See
-[baseline.md](baseline.md) for where the waits come from.
+An operation still costs the nodes 55 to 80 µs of CPU in all, half of it in the kernel, for each packet. Two threads for clients' sockets, or
+fewer and larger nodes to a machine, would test the guess above. [pacing.md](pacing.md) has what handoffs cost.

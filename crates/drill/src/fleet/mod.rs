@@ -34,8 +34,8 @@ use crate::{
 /// The hidden subcommand that calls [`work`].
 pub const WORKER_COMMAND: &str = "fleet";
 
-/// About half of what one core can start and hear, so that bursts do not queue in the generator.
-const OPS_PER_PROCESS: f64 = 17_000.0;
+/// About a third of what one core can start and hear. At a half, its own lag had a p99 of 16 to 26 ms.
+const OPS_PER_PROCESS: f64 = 10_000.0;
 
 /// Files that a process needs besides its connections.
 const SPARE_FILES: u64 = 64;
