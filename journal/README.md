@@ -39,6 +39,7 @@ won. Wrong guesses stay in.
 ## The figures
 
 - [baseline.md](baseline.md): the first complete version, which later ones are measured against.
+- [small-machines.md](small-machines.md): the day on machines of 2 cores: the night and midday fit, and the rush did not.
 - [scenarios.md](scenarios.md): every scenario at full size.
 - [long-run.md](long-run.md): half an hour, and what did not stay flat.
 - [overload.md](overload.md): what happens under more load than a cluster can take.

@@ -51,6 +51,8 @@ two heats are combined as the root of the sum of their squares. Work that does a
 limit for merging or gathering, times 1.42, is under the limit that would undo it. Slow payments could still carry a
 node across that gap; it would then go back and forth no more often than `merge_after`.
 
+Heat was not enough at the rush. [small-machines.md](small-machines.md) has what it got wrong, and what is still unmended.
+
 ## Herds
 
 A handoff waits while any of its six nodes is in another copy, and puts up with one more copy for each 5 seconds that it has
