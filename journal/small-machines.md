@@ -49,7 +49,7 @@ had collapsed, and the last lost two of its histories. **None was judged**, so t
 | --- | --- | --- |
 | the rush, `b930969` | 32, 12 of mostly 3 cores | p99 of 75-316 ms on the ramp. Collapsed at about 85,000 a second |
 | `quiet-hours`, `b930969` | 20, 4 | Stalls of 2 to 27 s from 35,000 a second on; 23 shards |
-| the rush, with `5dcfeaf`'s change | 52, 12 of 6 or 8 cores | Collapsed at about 50,000 a second: the first splits took 15 s and more |
+| the rush, with `5dcfeaf`'s change | 52, 12 of 6 or 8 cores | Collapsed at about 50,000 a second: three of the first splits took 12 to 25 s, and the fourth was aborted |
 | the same, with a ramp of 150 s for 60 | 52, 19 of 20 | p99 of 42-90 ms up to 75,000 a second, on 32 nodes; 100-300 ms above that. Collapsed at about 100,000 |
 | the peak alone, 32 fixed shards, 20 million accounts | 52, 18 of 20 | p99 of 350-400 ms at about 135,000 a second. Collapsed after 10 s |
 
@@ -64,7 +64,7 @@ What tipped the first leader over differed:
 1. **The wrong shards split.** Retries after a stall looked like growth, so shards of 5,000 a second split while those of 14,000 waited
    for those copies. And new replicas went to busy leaders, because those were in no copy. `5dcfeaf` mended both, and
    `quiet-hours` went from the second row above to the run that worked, though it also had more machines and larger clients.
-2. **Copying is slower than this dusk.** A night's shard has 10 million accounts, and splitting it took 11 to 26 s. The scenario's
+2. **Copying is slower than this dusk.** A night's shard has 10 million accounts, and splitting it took 6 to 25 s. The scenario's
    load rises from 4,000 to 50,000 a second in 22. Looking ahead began the splits 3 s into the ramp, and that was not enough.
 3. **Heat says too little near the limit.** In the slow ramp two shards reached 16,000 a second with their threads 30-60% busy, and
    never stayed hot for the 3 s that a split needs, while their neighbours had split at half that. Meanwhile replicas *gathered*,
