@@ -41,7 +41,7 @@ won. Wrong guesses stay in.
 - [baseline.md](baseline.md): the first complete version, which later ones are measured against.
 - [small-machines.md](small-machines.md): the day on machines of 2 cores: the night and midday fit, and the rush did not.
 - [scenarios.md](scenarios.md): every scenario at full size.
-- [long-run.md](long-run.md): half an hour, and what did not stay flat.
+- [long-run.md](long-run.md): half an hour, and what stayed flat.
 - [overload.md](overload.md): what happens under more load than a cluster can take.
 - [pacing.md](pacing.md): why a handoff was felt, and sealing first against copying first.
 - [speed.md](speed.md): what made it faster, and what did not.

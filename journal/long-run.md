@@ -3,11 +3,37 @@
 **The question.** Does anything grow with age? The aim: over 30 minutes at 150,000 transfers a second on 40 million accounts,
 memory, disk use, restart time and handoff time stay within 20% of what they were after the first 5.
 
-**The answer is incomplete.** Memory (+7%) and disk use (+3%) did. **Restart time ended at the limit (+19%, median +21%), and
-handoff time missed it (+30%).** And the run was not clean: one machine of clients broke down in the 11th minute, so
-**its answers were never judged**. A second run of 6 minutes at the same size was judged, and passed. A clean half hour is still owed.
+**The answer.** At **half that size**, in a clean and judged run, the means of all four did: memory +8%, disk use +1%, restarts +2%,
+splits +19% and merges +15%. The handoffs' medians were just outside, at +21% and +20%. At full size, on separate machines, memory and disk use did, restarts
+were at the limit, and **handoff time missed (+30%)**; that run broke down midway and was never judged. A clean half hour at full size is still owed.
 
-## The run
+## On one machine, at half the size
+
+```sh
+cargo build --release && bench/long-run /tmp/long --scale 0.5 --seed 8842
+```
+
+At `4bb1fcc`: 75,000 transfers a second on 20 million accounts, 16 nodes and 16 shards, on 18 cores of a machine of 32. The full size filled those
+cores, and we stopped it after 75 s; we did not try it on all 32. The other 14 ran builds and fault tests, most heavily in minutes 5 to 8 and from minute 14 on.
+**Every promise held**, over 135,009,886 transfers, 6,750,891 reads, 45 splits, 45 merges, 90 kills and 901 audits. The archive took 7.2 GiB, or 57 bytes a
+transfer with the opening of the accounts.
+
+| minutes | 0-5 | **5-10** | 10-15 | 15-20 | 20-25 | 25-30 | last against 5-10 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| memory of all nodes, GB: mean | 16.5 | 13.7 | 14.2 | 14.3 | 14.5 | 14.8 | +8% |
+| most | 28.2 | 14.3 | 14.9 | 14.9 | 15.1 | 15.6 | +9% |
+| folders of all nodes, GB: mean | 9.3 | 9.3 | 9.3 | 9.3 | 9.4 | 9.4 | +1% |
+| restart, s: mean of 15 | 3.84 | 4.32 | 4.18 | 4.21 | 4.43 | 4.41 | +2% |
+| longest | 5.1 | 5.7 | 6.2 | 7.1 | 7.5 | 6.6 | +17% |
+| split, s: mean | 1.97 | 1.24 | 1.20 | 1.31 | 1.36 | 1.48 | +19% |
+| median | 1.42 | 1.22 | 1.14 | 1.29 | 1.32 | 1.48 | **+21%** |
+| merge, s: mean | 2.98 | 2.15 | 2.22 | 2.31 | 2.17 | 2.48 | +15% |
+| median | 2.09 | 2.05 | 2.17 | 2.29 | 2.17 | 2.47 | **+20%** |
+
+A copy [takes only the time that nodes can spare](pacing.md), so it measures how busy the machine is as much as how old the shard is. That may be the
+whole rise, but both runs show one, and we have not ruled out age. Memory crept by about 0.2 GB in each five minutes and had not stopped; we do not know why.
+
+## On separate machines, at full size
 
 [`long-run.toml`](../scenarios/long-run.toml) at `2240b52`, on virtual machines: 32 nodes of 5 cores, their core threads a third
 busy, six machines of clients, and `s3s-fs`. The commands are those of [real-machines.md](real-machines.md). The network ran
