@@ -320,4 +320,4 @@
 - **Found by** the [outside check](independent-check.md), seed 4, crowded on purpose. It broke promise 8.
 - **Cause**, inferred and not traced: search threads ran at a tenth of the others' priority, and share the runtime's queue and the inbox with the
   core thread. One that lost its core while it held either made the core thread wait until it next ran.
-- **Fix:** they keep their priority, and only their number bounds them.
+- **Fix:** they keep their priority, and only their number bounds them. The crowded runs [then held](independent-check.md#the-runs-on-1568dde), once each.

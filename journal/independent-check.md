@@ -3,9 +3,37 @@
 [`outside-check/`](../outside-check) was written from the documents alone, without reading the ledger's code or its checker.
 Its [README](../outside-check/README.md) has the commands.
 
-**On `4ae62dc` no run found a wrong answer or lost money, and every run reached the end of its final reading. With cores to
-spare, every promise that was tried held. On a machine crowded on purpose, promise 8 broke**: one shard stalled twice, for
-1.2 and 1.3 s. Later commits are unchecked. [Earlier rounds](#earlier-rounds) broke 7, 8 and 9, with stalls of up to 5 s.
+**On `1568dde` every promise that was tried held, in six runs of six, two of them on a machine crowded on purpose.** Before that, on
+`4ae62dc`, the same crowding [broke promise 8](#what-failed): one shard stalled twice, for 1.2 and 1.3 s.
+[Earlier rounds](#earlier-rounds) broke 7, 8 and 9, with stalls of up to 5 s. But for [sabotage](#that-it-can-fail), no run that was read to its end found a wrong answer
+or lost money.
+
+## The runs on `1568dde`
+
+They follow `e0a538b`, which was [meant to mend](bugs.md#a-starved-search-held-up-the-core-thread) that stall. They were made by somebody who wrote neither
+the ledger nor the check, with the check unchanged and the set-up [of the round before](#the-runs-on-4ae62dc). Each was run once, reached the end
+of its final reading, and exited 0. Seed 11 is new: `--seed 11 --tls --guests --faults round`.
+
+| seed | faults | transfer attempts | reads | handoffs | longest stall: 7, 8, 9, 10 | broken |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3, crowded | a round: 23, and 16 in a storm | 594,861 | 218,423 | 486 | 0.39, 0.61, 0.41, 0.57 s | nothing |
+| 4, crowded | 28, and 26 in two storms | 432,909 | 161,493 | 330 | 0.35, **0.79**, 0.41, 0.30 s | nothing |
+| 4 | 28, and 35 in two storms | 389,377 | 155,245 | 314 | 0.38, 0.30, 0.42, 0.39 s | nothing |
+| 6 | 16, most of them to disks | 456,659 | 172,694 | 387 | 0.32, 0.28, none, 0.34 s | nothing |
+| 7, TLS | upkeep: 23 | 381,178 | 136,462 | 318 | 0.40, 0.36, none, 0.30 s | nothing |
+| 11, TLS | a round: 23, and 21 in a storm | 557,924 | 188,122 | 447 | 0.44, 0.32, 0.54, 0.60 s | nothing |
+
+The crowded pair ran together on 14 cores, beside 28 busy loops and at times compilers. The cores were 100% busy, with a median of 58 runnable
+threads and never under 40, sampled every 5 s. The other four then ran together on the same cores without the loops: 79% busy, and a median of 43.
+
+- **One pass does not prove the cause.** The seed fixes the order of the faults, but not their timing or whom they hit, and on `4ae62dc` two crowded
+  runs of three held as well. The release profile changed too (`ecbb424`). The margin is thin: 0.79 s of the 1 s allowed, against 0.36 s without the loops.
+- **The loops were ended once both runs' faults were over**, to save time. So seed 3's final reading was not crowded, and seed 4's was for 50 of its
+  58 s. On `4ae62dc` they took 4 and 6 minutes. The other four took 26 to 38 s. Seed 6 was not run crowded again.
+- **Passes of the core thread can still be long.** Under the clients' load, the longest on a node that was not itself in a fault took 419 ms. While the
+  clusters were being set up, with their bulk load and before any probe, passes took up to 1.9 s. Nothing judges that time, and the cause is not known.
+- Between faults every probe was committed, 287,511 in all, leaving out the 6 s for which `power_cut_and_trust` keeps a node down.
+- What was [not tried](#what-is-promised-and-what-became-of-it) before was not tried now, overload (promise 12) included.
 
 ## The runs on `4ae62dc`
 
@@ -36,8 +64,8 @@ cuts the power three times: plainly, with one old disk, and with one lost disk a
 
 ## What is promised, and what became of it
 
-Numbered as in [docs/promises.md](../docs/promises.md). Each was judged on every operation above. Counts of faults are
-for the five runs that were not crowded.
+Numbered as in [docs/promises.md](../docs/promises.md). Each was judged on every operation of both rounds. The counts and times are
+for the five runs on `4ae62dc` that were not crowded.
 
 | | how it was attacked and judged | verdict |
 | --- | --- | --- |
@@ -48,7 +76,7 @@ for the five runs that were not crowded.
 | 5 constant | two audits a second throughout, and the clients' own sum at the end | held |
 | 6 one owner | no two debits share a sequence number; each list of shards covers each key once | held |
 | 7 handoff, 2 s | 40 writes a second inside each eighth of the keys | held |
-| 8 leader, 1 s | the same writes; also 4 disks whose syncs hung | held, and **broken when crowded** |
+| 8 leader, 1 s | the same writes; also 4 disks whose syncs hung | held; **broken when crowded on `4ae62dc`**, and not on `1568dde` |
 | 9 majority | both followers of a shard paused for 3 s, 4 times | held: bystanders waited 0.76 s at most |
 | 10 power cut, 5 s | 10 power cuts and 4 storms | held |
 | 11 mends | a dead node leaves the rosters in 15 s, and a hung disk in 20; all shards merge into one at the end | held, as far as HTTP shows |
@@ -95,11 +123,13 @@ These were missing, and are **not tried** either:
 
 ## What failed
 
+All of this was on `4ae62dc`, or before it.
+
 - **Promise 8, in the crowded seed 4.** Just after a node woke from a pause of 2.5 s, a shard with a replica there took no write for
   1.24 s, and a moment later for 1.29 s. The judge counts 8 breaches, as the shard had four probed prefixes. The probes' own process was
   0.04 s late at most, yet single passes of the core thread took 990 ms on the leader, 613 ms on the next leader and 1,213 ms on the node that woke.
   So those threads seem to have been blocked, and not just short of a core. The waking node brings a backlog of keys older than the retry
-  window, and searches run at `nice` 10: a core thread that waits for something a starved search holds would fit. That is a guess.
+  window, and searches then ran at `nice` 10: a core thread that waits for something a starved search holds would fit. That is a guess.
 - **Old keys are slow when crowded.** The final reading took 20 to 29 s in each ordinary run, where it never ended before. In the crowded seeds 3 and 4 it
   took 4 and 6 minutes, and about 2,000 attempts a run timed out or got a 503 between faults.
 - **Seed 8 first failed through the judge.** A node that was cut off refused a new token three times. The answer had listed it as
