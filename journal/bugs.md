@@ -321,3 +321,12 @@
 - **Cause**, inferred and not traced: search threads ran at a tenth of the others' priority, and share the runtime's queue and the inbox with the
   core thread. One that lost its core while it held either made the core thread wait until it next ran.
 - **Fix:** they keep their priority, and only their number bounds them. The crowded runs [then held](independent-check.md#the-runs-on-1568dde), once each.
+
+## A replica said that it was vouched for too soon
+
+- **Symptom:** two replicas of one group differed at the same index.
+- **Found by** seed 218689, the only failure in 100,000.
+- **Cause:** an old copy of the founder's disk caught up and noted that it was vouched for, and its disk failed before that was synced. So it
+  came back as the old copy. The simulator took the note at its word, as an operator would: it let a second disk be rolled back, and then
+  gave `trust` to the first. Both are outside the promises, but it was the node's note that led there. Votes and acknowledgements did wait for the sync.
+- **Fix:** the note waits for the sync too. The simulator is unchanged.

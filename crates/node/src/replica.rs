@@ -283,7 +283,8 @@ impl Replica {
 
     pub fn vouch(&mut self, cx: &mut Context) {
         self.group.consensus.vouch(cx);
-        cx.outbox.note(Note::Vouched { group: self.group.id, replica: self.group.consensus.id() });
+        // Whoever hears this may take another disk away, so a crash must not undo it.
+        cx.log.after_sync(Effect::Note(Note::Vouched { group: self.group.id, replica: self.group.consensus.id() }));
     }
 
     /// Whether its group has ended, or has removed it.
