@@ -45,4 +45,5 @@ won. Wrong guesses stay in.
 - [overload.md](overload.md): what happens under more load than a cluster can take.
 - [pacing.md](pacing.md): why a handoff was felt, and sealing first against copying first.
 - [speed.md](speed.md): what made it faster, and what did not.
+- [scale.md](scale.md): more machines, a thousand nodes, and what breaks first.
 - [peers.md](peers.md): against PostgreSQL, and the cost of a batched transfer.
