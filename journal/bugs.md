@@ -330,3 +330,8 @@
   came back as the old copy. The simulator took the note at its word, as an operator would: it let a second disk be rolled back, and then
   gave `trust` to the first. Both are outside the promises, but it was the node's note that led there. Votes and acknowledgements did wait for the sync.
 - **Fix:** the note waits for the sync too. The simulator is unchanged.
+
+## Shards split without end on machines that were already full (not mended)
+
+**Symptom:** 256 shards became 917, and waits passed 100 s. **Found** by `thousand-nodes.toml` on 72 small machines.
+**Likely cause:** retries count towards `split_above`, and each split adds packets. See [scale.md](scale.md).
