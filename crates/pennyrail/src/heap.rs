@@ -7,7 +7,10 @@
 use std::{hint::black_box, thread, time::Duration};
 
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
-use rustix::mm::{Advice, madvise};
+use rustix::{
+    mm::{Advice, madvise},
+    time::{ClockId, clock_gettime},
+};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -16,26 +19,31 @@ const PURGE_DELAY_MS: mi_option_t = 15;
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// The reserve is a quarter of what the process holds, up to this.
-const MAX_RESERVE_BYTES: usize = 192 << 20;
+const MAX_RESERVE_BYTES: usize = 128 << 20;
 const INTERVAL: Duration = Duration::from_millis(50);
 /// A process this small is idle, and there may be hundreds on the machine.
 const IDLE_BYTES: usize = 64 << 20;
 const IDLE_INTERVAL: Duration = Duration::from_millis(500);
+/// Memory goes back only if the process used less than this much CPU time in so many rounds. Whatever a busy one gave
+/// back it would soon touch again, and not all of it from this thread.
+const QUIET_CPU: Duration = Duration::from_secs(1);
 const ROUNDS_BETWEEN_PURGES: usize = 200;
 
 /// For the processes that somebody waits for: nodes, and the clients of a drill.
 pub fn keep_warm() {
     // Otherwise whichever thread next allocates gives back all that has been free for a second.
     // SAFETY: the option may be set at any time, and no other thread runs yet.
-    unsafe { mi_option_set(PURGE_DELAY_MS, 3_600_000) };
+    unsafe { mi_option_set(PURGE_DELAY_MS, i32::MAX.into()) };
     // Without the thread the process is only slower.
     let _ = thread::Builder::new().name("heap".into()).spawn(|| {
+        let mut worked = cpu_time();
         for round in (0..ROUNDS_BETWEEN_PURGES).cycle() {
             let resident = resident_bytes();
             if resident < IDLE_BYTES {
                 thread::sleep(IDLE_INTERVAL);
             } else {
-                tend((resident / 4).min(MAX_RESERVE_BYTES), round == 0);
+                let purges = round == 0 && std::mem::replace(&mut worked, cpu_time()) + QUIET_CPU > worked;
+                tend((resident / 4).min(MAX_RESERVE_BYTES), purges);
                 thread::sleep(INTERVAL);
             }
         }
@@ -57,6 +65,10 @@ fn tend(reserve_bytes: usize, purges: bool) {
         // SAFETY: this advice changes no byte, whoever owns the pages by now, and fails if they are not mapped.
         let _ = unsafe { madvise(address, HUGE_PAGE_BYTES, Advice::LinuxPopulateWrite) };
     }
+}
+
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
 
 fn resident_bytes() -> usize {
