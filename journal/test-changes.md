@@ -183,3 +183,19 @@ It covers the outside judge's two changes as they were committed, and was made b
     listed a node 167 times, always one that was in a fault, just out of one, or being kept down.
   - A unit test fails if the judge looks for the name again, if any entry in the list excuses every node, or if the excuse never ends.
 - **`c5d8481`, the 503.** It is on the main branch, and is the change that the third check asked for. It only excuses less, and its new test fails without it.
+
+## The fifth check
+
+It covers the third check's own edits and two that it had not named. It was made by somebody who wrote none of them, by reading alone.
+**None excuses a wrong answer. `herd` allows more time than its first draft did, and rightly.**
+
+| change | verdict |
+| --- | --- |
+| `7b1779b`: `Garble` takes a share | **As strict.** The seeds garble the same 0.3 with the same draws. The script is new, and other scripts keep their slice size. |
+| `59221e7`: `nodes/memory`, `nodes/strain` | **Stricter than just before.** A figure over its bound is printed, and fails. Twelve replicas on at most five nodes still put 3 on the fullest. `strain` is still looser than at first: it accepts `[3, 3, 3, 1, 1, 1]`, where it had `[2, 2, 2, 2, 2, 2]`. |
+| `2918464` | **Stricter.** It adds a test, of 10,000 rows, and a change of policy must succeed again. "Only a drain" includes its undoing and a removal. |
+| `7880e67`: a drain may go unanswered after 2 s, or be refused | **As strict, since `2918464`.** Drains were new, and get the patience of a split. Payments and reads must be answered as before. A drained node that keeps a replica fails the calm, and the seeds must reach a drain's move. No seed asks whether a refusal was due, or a drain answered in time: only the scripts do, within 1 s. |
+| `431ea34`: the second flood of `nodes/herd` lasts 9 s, and not 4 | **Looser than its draft, which was wrong.** The draft was never committed, so its 4 s is its author's word. Each of the three nodes holds both ends of the held split, which counts as two copies. So the sibling waits twice 5 s, after about 1 s to see its heat. That is over the draft's 8 s in all and within 13; a third wait would fail. The half that catches a herd, one copy after 4 s, is untouched by it. |
+
+One loosening was not listed before, and **it stands**: since `431ea34`, `nodes/night-and-dusk` says how many nodes are in use, and not what each
+holds. That loses nothing at night, on three nodes, but it would now pass an uneven spread before the gathering.
