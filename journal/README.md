@@ -33,6 +33,7 @@ won. Wrong guesses stay in.
 - [fuzzing.md](fuzzing.md): what was fuzzed, what that found, and what is left out.
 - [independent-check.md](independent-check.md): a second check, written from the documents alone.
 - [real-machines.md](real-machines.md): power cuts and partitions on twelve separate machines.
+- [operating.md](operating.md): the operator's guide, followed on six machines while payments flowed.
 - [test-changes.md](test-changes.md): each test that was changed after it failed, and whether it is as strict.
 - [bugs.md](bugs.md): each bug, how it was found, and its fix.
 
