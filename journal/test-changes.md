@@ -199,3 +199,10 @@ It covers the third check's own edits and two that it had not named. It was made
 
 One loosening was not listed before, and **it stands**: since `431ea34`, `nodes/night-and-dusk` says how many nodes are in use, and not what each
 holds. That loses nothing at night, on three nodes, but it would now pass an uneven spread before the gathering.
+
+## The simulated operator, after seed 309541
+
+One voter's disk was destroyed, and a second voter lost its power before the first was replaced. By design that shard waits for `trust`. The
+simulated operator withheld it, and the seed failed as stuck: a harmless bit had been flipped on the second disk *before* that replica was made, and the
+simulator counted the replica as harmed. The operator now also trusts a replica that was first made after the last harm to its disk. Which faults are
+allowed, and every limit and check, are unchanged.

@@ -173,7 +173,9 @@ impl World {
     fn replicas_to_trust(&self) -> Vec<(usize, Key)> {
         let census = self.census();
         let is_led = |group| census.iter().any(|(_, it)| it.group == group && it.role == Role::Leader);
-        let is_harmed = |it: &ReplicaStatus| it.roster.member(it.replica).is_none_or(|me| self.has_lost(me));
+        let is_harmed = |it: &ReplicaStatus| {
+            it.roster.member(it.replica).is_none_or(|me| self.has_lost(me) && !self.is_younger_than_harm(me))
+        };
         let is_gone = |voter: &Member| self.has_lost(voter) && find(&census, voter).is_none();
         let peers = |of: &ReplicaStatus| {
             let (group, version) = (of.group, of.roster.version);

@@ -25,6 +25,9 @@ struct Record {
     harmed_boots: usize,
     /// ...unless it has been vouched for since.
     redeemed: Vec<ReplicaId>,
+    /// Every replica made here, and how many of them before the last harm.
+    created: Vec<ReplicaId>,
+    created_before: usize,
     /// Done since the node last started.
     fresh: Option<Damage>,
     backup: Option<(Memory, Vec<ReplicaStatus>)>,
@@ -39,6 +42,10 @@ impl Harm {
             _ => {}
         }
         record.boots.push(identity.boot);
+    }
+
+    pub fn note_created(&mut self, node: usize, replica: ReplicaId) {
+        self.0.entry(node).or_default().created.push(replica);
     }
 
     pub fn note_vouched(&mut self, node: usize, replica: ReplicaId) {
@@ -90,6 +97,7 @@ impl World {
         let (host, record) = (&mut self.hosts[node], self.harm.0.entry(node).or_default());
         (record.harmed_boots, record.fresh) = (record.boots.len(), Some(damage));
         record.redeemed.clear();
+        record.created_before = record.created.len();
         match damage {
             Damage::Wipe | Damage::Destroy => {
                 (host.folder, host.last_replicas) = Default::default();
@@ -107,5 +115,13 @@ impl World {
     /// Whether a fault may have cost this member something that it had synced.
     pub fn has_lost(&self, member: &Member) -> bool {
         self.harm.has_lost(member)
+    }
+
+    /// Whether it was first made after the last harm to its disk, and so lost nothing by that. Harm that the disk
+    /// passes over leaves the boot as it was, so [`has_lost`](World::has_lost) cannot tell.
+    pub fn is_younger_than_harm(&self, member: &Member) -> bool {
+        self.harm.0.get(&Party::node_at(&member.addr)).is_some_and(|record| {
+            record.created.iter().position(|it| *it == member.replica).is_some_and(|at| at >= record.created_before)
+        })
     }
 }

@@ -322,6 +322,7 @@ impl World {
             Note::Created { replica, .. } if self.hosts[node].process.iter().any(|it| it.dropped.contains(replica)) => {
                 return Err(Failure::Revived(*replica));
             }
+            Note::Created { replica, .. } => self.harm.note_created(node, *replica),
             Note::Roster { roster, .. } => {
                 let is_growing = roster.voters.len() < self.shape.replicas.into();
                 let leaving = roster.leaving.and_then(|leaving| roster.member(leaving));
