@@ -206,3 +206,8 @@ One voter's disk was destroyed, and a second voter lost its power before the fir
 simulated operator withheld it, and the seed failed as stuck: a harmless bit had been flipped on the second disk *before* that replica was made, and the
 simulator counted the replica as harmed. The operator now also trusts a replica that was first made after the last harm to its disk. Which faults are
 allowed, and every limit and check, are unchanged.
+
+**Checked by somebody who did not write `2397d36`, by reading alone: the test was wrong, and is as strict now.** One voter's folder was set aside as damaged (7.55 s), and
+another, made at 7.91 s on a disk whose bit flipped at 5.37 s, lost power at 8.20 s: promise 10 says to wait for `trust`. What counts as stuck is unchanged, so no group
+that could recover by itself is newly helped. A replica counts from its *first* making, so one that is rolled back, or made again, stays distrusted. One gap: the founder's
+first replica is never noted as made, so it would pass as young if it were made again on a copy from before the founding. That was not shown to be reachable.
