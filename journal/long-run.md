@@ -32,6 +32,7 @@ transfer with the opening of the accounts.
 
 A copy [takes only the time that nodes can spare](pacing.md), so it measures how busy the machine is as much as how old the shard is. That may be the
 whole rise, but both runs show one, and we have not ruled out age. Memory crept by about 0.2 GB in each five minutes and had not stopped; we do not know why.
+Since this run a busy node [no longer gives memory back](pacing.md#memory), so it would stay nearer the peak of the first minutes.
 
 ## On separate machines, at full size
 

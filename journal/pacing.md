@@ -49,6 +49,9 @@ time spent on making segments. The log and snapshots now bypass the cache.
 - The allocator gave memory back on whichever thread allocated next, which was 23% of the samples in the plateau's slow passes. The heap's own thread
   does it now.
 - Giving back only whole huge pages **freed almost nothing**: the first nodes stayed at 2.6 GB all day, against 1.7 with small pieces.
+- Giving it back every 10 s was **worse**, which these runs hid, as other work kept the machine's memory warm. On the whole machine, just emptied, the day's p99
+  was 70 ms and a moving payer's 120: what had been given back was touched again by the core thread, which with the clients spent 0.3 of a core waiting for pages.
+  Now only a quiet process gives memory back (`eea9c16`). That gave 14 and 23 ms, for 2.2 GiB more, in one run each. A busy node keeps its peak.
 - A file's rows were one block of 40 MB, and so always fresh memory: 60% of what slow passes were left. They are in pieces now.
 - A bulk load outran the archive, and sat at the budget of 8 million records: a gigabyte a replica, and live payers would have been refused.
   It now waits for the archive.

@@ -51,6 +51,9 @@ after a power cut. The run before it, on `c952119`, had stopped at seed 61613 ([
 Since then disks can hang and a failed sync drops its writes, which [led to more fixes](bugs.md). Seeds 100,000..130,000 on `07f3e18`
 then passed, over 572,444 finished handoffs, with longest waits of 767, 752 and 2,089 ms. All 58 planted bugs were caught.
 
+Seeds 200,000..300,000 on `1568dde` held 1,934,108 finished handoffs, with longest waits of 819, 779 and 3,491 ms. **One failed**, 218689, and the node was
+[mended](bugs.md). Of 15,000 more on `eea9c16` **one failed**, 309541, through [a fault of the simulated operator](test-changes.md). All 58 planted bugs were caught.
+
 Earlier, seeds 0..95,000, in three runs while the code was still changing: none failed (but for the 6 that could not finish), over 1,802,420 finished handoffs, 42.8
 million calls and 3.2 million faults. Before those, the simulator had found six bugs of progress, a panic, and an audit
 that listed a currency from a garbled parcel (`bugs.md`; review found two of them at the same time). In the 6,679 seeds
