@@ -3,10 +3,26 @@
 [`outside-check/`](../outside-check) was written from the documents alone, without reading the ledger's code or its checker.
 Its [README](../outside-check/README.md) has the commands.
 
-**On `1568dde` every promise that was tried held, in six runs of six, two of them on a machine crowded on purpose.** Before that, on
+**On `1568dde` every promise that was tried held, in six runs of six, two of them on a machine crowded on purpose.**
+Three of them were [repeated on `eea9c16`](#the-runs-on-eea9c16), uncrowded, and held again. Earlier, on
 `4ae62dc`, the same crowding [broke promise 8](#what-failed): one shard stalled twice, for 1.2 and 1.3 s.
 [Earlier rounds](#earlier-rounds) broke 7, 8 and 9, with stalls of up to 5 s. But for [sabotage](#that-it-can-fail), no run that was read to its end found a wrong answer
 or lost money.
+
+## The runs on `eea9c16`
+
+Two changes to the node followed `1568dde`: when it says that a replica is vouched for, and when it gives memory back. So yet another
+person, who wrote neither the ledger nor the check, repeated three runs with the check unchanged, on a release build that was handed to them.
+Each was run once, reached the end of its final reading, and exited 0.
+
+| seed | faults | transfer attempts | reads | handoffs | longest stall: 7, 8, 9, 10 | broken |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4 | 28, and 34 in two storms | 384,244 | 155,183 | 332 | 0.28, 0.28, 0.28, 0.25 s | nothing |
+| 6 | 16, most of them to disks | 434,082 | 168,306 | 405 | 0.27, 0.28, none, 0.42 s | nothing |
+| 7, TLS | upkeep: 23 | 394,397 | 140,664 | 360 | 0.31, 0.31, none, 0.18 s | nothing |
+
+They ran together on 24 cores of 32, with compilers on the others, at a load average of 8 to 30. **The crowded runs were not repeated**, nor
+were seeds 3, 8 and 11. Overload (promise 12) was again not tried.
 
 ## The runs on `1568dde`
 
