@@ -68,7 +68,7 @@ ledger's own randomized test. The other five break the finer rules for unvouched
 a seventh of them aimed at elections, and survived: each takes half a dozen faults at just the right messages, and a run
 spends its steps on heartbeats and payments.
 
-So `node/src/consensus/interleavings.rs` drives three replicas' consensus with no clock and no shard, where every step
+So `node/src/consensus/tests/interleavings.rs` drives three replicas' consensus with no clock and no shard, where every step
 is a message, a timeout or a crash. A run costs a quarter of a millisecond.
 
 | rule taken out | runs until two entries are committed at one index |

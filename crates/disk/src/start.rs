@@ -1,9 +1,14 @@
 //! Starting a node from a disk.
 
-use node::{Config, Damaged, Identity, Node, Now, Recovery, SnapshotId};
+use std::thread;
+
+use node::{Backlog, CaughtUp, Config, Damaged, Identity, Node, Now, Recovery, SnapshotId};
 use wire::{Charter, ClusterId, Policy};
 
 use crate::{Disk, Error, Fault, Folder, Opened, Reader};
+
+/// Entries. A shorter backlog is applied on the thread that opens the disk.
+const WORTH_A_THREAD: usize = 256;
 
 impl<F: Folder> Disk<F> {
     /// Makes a folder that was never used into the first node of a new cluster.
@@ -46,8 +51,17 @@ impl Reader for Start<'_> {
     }
 
     fn finish(self, identity: Identity) -> Result<Node, Fault> {
-        Ok(Node::start(self.config.clone(), identity, self.recovery, self.now)?)
+        Ok(Node::start(self.config.clone(), identity, self.recovery, self.now, apply_side_by_side)?)
     }
+}
+
+fn apply_side_by_side(backlogs: Vec<Backlog>) -> Result<Vec<CaughtUp>, Damaged> {
+    let (long, short): (Vec<_>, Vec<_>) = backlogs.into_iter().partition(|it| it.entries() >= WORTH_A_THREAD);
+    thread::scope(|scope| {
+        let threads = Vec::from_iter(long.into_iter().map(|backlog| scope.spawn(|| backlog.apply())));
+        let long = threads.into_iter().map(|thread| thread.join().expect("no thread panics"));
+        short.into_iter().map(Backlog::apply).chain(long).collect()
+    })
 }
 
 impl From<Damaged> for Fault {

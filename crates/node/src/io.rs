@@ -65,7 +65,7 @@ pub enum Effect {
 pub struct LogWrite {
     /// From 1 in each run.
     pub number: u64,
-    /// It starts a checkpoint, after which earlier writes will not be needed: it should begin a new file.
+    /// It starts a checkpoint, so the next [`Effect::TrimLog`] gives up every earlier write.
     pub restates: bool,
     pub bytes: Vec<u8>,
 }

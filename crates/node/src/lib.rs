@@ -1,11 +1,12 @@
 //! One node's logic. It does no I/O and reads no clock: events go in, effects come out.
 //!
 //! A payment enters at `dispatch`, is batched by `leader::proposals`, committed by `consensus`, applied by
-//! `replica`, and answered by `leader`. Its receipt leaves by `leader::courier`.
+//! `replica`, and answered by `leader::requests`. Its receipt leaves by `leader::courier`.
 //! A split is decided in `leader::scaler`, begun by `leader::planner`, and driven to its end by `leader::giver`.
 
 mod archive;
 mod audit;
+mod backlog;
 mod checkpoint;
 mod config;
 mod consensus;
@@ -27,9 +28,13 @@ mod recovery;
 mod replica;
 mod snapshot;
 mod stall;
+mod status;
 mod stopping;
+#[cfg(test)]
+mod testing;
 mod tokens;
 
+pub use backlog::{Backlog, CaughtUp};
 pub use config::{Config, Identity, Limits};
 pub use io::{ArchiveResult, ArchiveTask, ClientId, Effect, Event, LogWrite, Now, SnapshotId, SnapshotWrite};
 pub use node::Node;

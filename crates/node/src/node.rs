@@ -5,13 +5,12 @@ use std::{
     time::Duration,
 };
 
-use ledger::{GroupId, Shard};
 use rand::{SeedableRng, rngs::SmallRng};
 use routing::Calls;
-use wire::{Addr, Birth, Create, NodeStatus, Note, Op, Packet, PeerMessage, PeerOp, ReplicaId, Request, Token};
+use wire::{Addr, Birth, Create, Note, Op, Packet, PeerMessage, PeerOp, ReplicaId, Request, Token};
 
 use crate::{
-    ArchiveResult, Config, Damaged, Effect, Event, Identity, Now, Recovery, Tokens,
+    ArchiveResult, Backlog, CaughtUp, Config, Damaged, Effect, Event, Identity, Now, Recovery, Tokens,
     archive::Archive,
     audit::Auditor,
     checkpoint::Checkpoint,
@@ -50,10 +49,17 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn start(config: Config, identity: Identity, recovery: Recovery, now: Now) -> Result<Node, Damaged> {
-        if recovery.charter.is_none() && !recovery.replicas.is_empty() {
-            return Err(Damaged("the log has replicas but names no cluster".into()));
-        }
+    /// `apply` must [apply](Backlog::apply) every backlog, in any order or all at once.
+    pub fn start(
+        config: Config,
+        identity: Identity,
+        mut recovery: Recovery,
+        now: Now,
+        apply: impl FnOnce(Vec<Backlog>) -> Result<Vec<CaughtUp>, Damaged>,
+    ) -> Result<Node, Damaged> {
+        let mut replicas = apply(recovery.take_backlogs()?)?;
+        // Each draws from the node's generator as it starts, and a seed must replay exactly.
+        replicas.sort_by_key(|replica| replica.origin.member.replica);
         let mut calls = Calls::new(config.entropy);
         calls.set_seeds(config.seeds.clone());
         let mut cx = Context {
@@ -79,8 +85,9 @@ impl Node {
             config,
         };
         recovery.cards.into_iter().for_each(|card| cx.hints.file(card, &cx.config.addr));
+        let replicas = replicas.into_iter().map(|it| (it.origin.member.replica, Replica::start(it, &mut cx)));
         Ok(Node {
-            replicas: Replica::restart_all(recovery.replicas, &mut cx)?,
+            replicas: replicas.collect(),
             tombstones: recovery.tombstones,
             waiting: Waiting::default(),
             payees: Payees::new(cx.config.limits.cached_payees),
@@ -162,25 +169,6 @@ impl Node {
         self.cx.next_turn.min(self.next_tick).min(self.cx.calls.next_tick().unwrap_or(Duration::MAX))
     }
 
-    pub fn status(&self) -> NodeStatus {
-        let cx = &self.cx;
-        NodeStatus {
-            name: cx.config.name.clone(),
-            addr: cx.config.addr.clone(),
-            machine: cx.config.machine.clone(),
-            disk: cx.identity.disk,
-            charter: cx.charter,
-            policy: cx.hints.policy(),
-            condition: cx.condition(),
-            busy: cx.load.busy,
-            archive_trouble: cx.archive.trouble(),
-            archive_budget: cx.config.limits.unarchived_records,
-            known_nodes: cx.current_cards().count() as u32,
-            replicas: self.replicas.values().map(|replica| replica.status(cx)).collect(),
-            tally: cx.observer.tally(cx.now),
-        }
-    }
-
     /// The tokens that it knows, and whether it has reason to think that they are all.
     pub fn tokens(&self) -> (&Tokens, bool) {
         (&self.cx.tokens, self.cx.tokens_are_current())
@@ -189,18 +177,6 @@ impl Node {
     /// For the token that the cluster was made with. If that has been revoked, it stays so.
     pub fn learn_token(&mut self, token: Token) {
         self.cx.learn_token(token.into());
-    }
-
-    /// Each replica's state, and the index of the last entry applied to it.
-    pub fn shards(&self) -> impl Iterator<Item = (ReplicaId, u64, &Shard)> {
-        self.replicas.iter().map(|(&id, replica)| (id, replica.group.applied.index, &replica.group.shard))
-    }
-
-    /// The groups in which a replica here has won an election against others, with the term. It may not serve yet.
-    pub fn victories(&self) -> impl Iterator<Item = (GroupId, u64)> {
-        let groups = self.replicas.values().map(|replica| &replica.group);
-        let led = groups.filter(|group| group.consensus.leads() && group.consensus.roster().voters.len() > 1);
-        led.map(|group| (group.id, group.consensus.term()))
     }
 
     /// Ticks missed in a pause are not made up: a node that wakes has no cause to suspect everybody at once.
@@ -303,7 +279,8 @@ impl Node {
             return;
         }
         cx.log.append(&Record::Created(create.clone()));
-        let mut replica = Replica::start(Recovered::new(create), cx).expect("a new replica has nothing to be damaged");
+        let empty = Backlog { recovered: Recovered::new(create), max_depth: cx.charter().max_depth };
+        let mut replica = Replica::start(empty.apply().expect("a new replica has nothing to be damaged"), cx);
         replica.campaign_if_first();
         self.replicas.insert(id, replica);
         cx.outbox.note(Note::Created { group, replica: id });

@@ -10,9 +10,8 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use wire::{Addr, Birth, Boot, Card, Charter, Create, Member, Policy, RaftEntry, ReplicaId, Roster};
 
 use crate::{
-    Config, Identity, SnapshotId, Tokens,
+    Backlog, Config, Identity, SnapshotId, Tokens,
     log::{Promise, Record, Saved, encode},
-    replica::Batch,
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -149,22 +148,23 @@ impl Recovery {
         };
         Ok(())
     }
+
+    pub(crate) fn take_backlogs(&mut self) -> Result<Vec<Backlog>, Damaged> {
+        let backlog = |recovered| match self.charter {
+            Some(Charter { max_depth, .. }) => Ok(Backlog { recovered, max_depth }),
+            None => Err(Damaged("the log has replicas but names no cluster".into())),
+        };
+        std::mem::take(&mut self.replicas).into_values().map(backlog).collect()
+    }
 }
 
-/// Finds now what could not be read or used later, when there is no way left to refuse it.
+/// Finds now what could not be used later, when there is no way left to refuse it.
 fn check(record: &Record) -> Result<(), Damaged> {
-    let is_readable = |entry: &RaftEntry| match &entry.data[..] {
-        data if entry.changes_roster => postcard::from_bytes::<Roster>(data).is_ok(),
-        data => data.is_empty() || postcard::from_bytes::<Batch>(data).is_ok(),
-    };
     match record {
         Record::Joined(charter) if charter.max_depth > MAX_DEPTH => Err(Damaged("the charter makes no sense".into())),
         Record::Created(origin) if !is_possible(origin) => Err(Damaged("the birth of a replica makes no sense".into())),
         Record::Saved { snapshot, .. } if !snapshot.end.roster.is_well_formed() => {
             Err(Damaged("the roster of a snapshot makes no sense".into()))
-        }
-        Record::Appended { replica, entries, .. } if !entries.iter().all(is_readable) => {
-            Err(Damaged(format!("an entry of replica {replica:?} is unreadable")))
         }
         _ => Ok(()),
     }
@@ -177,36 +177,30 @@ fn is_possible(Create { member, roster, birth, .. }: &Create) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use bytes::Bytes;
     use ledger::{Command, Delivery, Key, Prefix, Receipt, Stream, Timestamp};
-    use wire::{ClusterId, DiskId};
+    use wire::ClusterId;
 
     use super::*;
-    use crate::{Effect, Limits, Node, Now};
+    use crate::{
+        Effect, Node, Now,
+        replica::Batch,
+        testing::{self, IDENTITY},
+    };
 
-    fn is_damage(record: Record) -> bool {
-        Recovery::default().replay(&encode(&record)).is_err()
+    /// Starts a founder whose log ends in this entry.
+    fn start(data: Vec<u8>, changes_roster: bool, is_committed: bool) -> Result<Node, Damaged> {
+        let (config, charter) = (testing::config("n"), Charter { cluster: ClusterId(1), replicas: 1, max_depth: 0 });
+        let mut recovery = Recovery::default();
+        recovery.replay(&found(&config, IDENTITY, charter, Policy::default()))?;
+        let replica = *recovery.replicas.keys().next().unwrap();
+        let promise = Promise { term: 1, vote: 0, commit: 1 + u64::from(is_committed) };
+        let entries = vec![RaftEntry { term: 1, index: 2, data: data.into(), changes_roster }];
+        recovery.replay(&encode(&Record::Appended { replica, promise, entries }))?;
+        testing::start(config, recovery)
     }
 
-    /// Starts a founder whose log ends in this committed entry, and gives the first thing that it does.
     fn first_effect(data: Vec<u8>, changes_roster: bool) -> Option<Effect> {
-        let config = Config {
-            name: "n".into(),
-            addr: "n".into(),
-            machine: "n".into(),
-            seeds: Vec::new(),
-            memory_bytes: 0,
-            entropy: 0,
-            limits: Limits::default(),
-        };
-        let identity = Identity { disk: DiskId(1), boot: Boot(1) };
-        let charter = Charter { cluster: ClusterId(1), replicas: 1, max_depth: 0 };
-        let mut recovery = Recovery::default();
-        recovery.replay(&found(&config, identity, charter, Policy::default())).unwrap();
-        let (replica, promise) = (*recovery.replicas.keys().next()?, Promise { term: 1, vote: 0, commit: 2 });
-        let entries = vec![RaftEntry { term: 1, index: 2, data: data.into(), changes_roster }];
-        recovery.replay(&encode(&Record::Appended { replica, promise, entries })).unwrap();
-        Node::start(config, identity, recovery, Now::default()).unwrap().turn(Now::default()).next()
+        start(data, changes_roster, true).unwrap().turn(Now::default()).next()
     }
 
     #[test]
@@ -222,15 +216,14 @@ mod tests {
 
     #[test]
     fn what_could_not_be_used_later_is_damage_now() {
-        let appended = |data, changes_roster| {
-            let entries = vec![RaftEntry { term: 1, index: 2, data, changes_roster }];
-            Record::Appended { replica: ReplicaId(1), promise: Promise::default(), entries }
-        };
-        assert!(!is_damage(appended(Bytes::new(), false)));
-        assert!(!is_damage(appended(encode(&Roster::default()).into(), true)));
-        assert!(is_damage(appended(Bytes::from_static(&[0xff]), false)));
-        assert!(is_damage(appended(Bytes::from_static(&[0xff]), true)));
+        for is_committed in [false, true] {
+            assert!(start(Vec::new(), false, is_committed).is_ok());
+            assert!(start(encode(&Roster::default()), true, is_committed).is_ok());
+            assert!(start(vec![0xff], false, is_committed).is_err());
+            assert!(start(vec![0xff], true, is_committed).is_err());
+        }
 
+        let is_damage = |record| Recovery::default().replay(&encode(&record)).is_err();
         let joined = |max_depth| Record::Joined(Charter { cluster: ClusterId(1), replicas: 3, max_depth });
         assert!(!is_damage(joined(14)));
         assert!(is_damage(joined(255)));

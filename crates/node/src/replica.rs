@@ -3,27 +3,23 @@
 //! **Invariant:** the shard changes only by applying committed entries in order, or by taking a snapshot of a
 //! replica that did. A replica leaves only when a committed fact shows that it will never be needed again.
 
-use std::{collections::BTreeMap, sync::Arc, thread};
+use std::sync::Arc;
 
 use ledger::{Command, GroupId, Shard, Timestamp};
 use serde::{Deserialize, Serialize};
-use wire::{Birth, Boot, Create, Note, RaftEntry, ReplicaId, ReplicaStatus, Route, SnapshotEnd, Stage};
+use wire::{Birth, Boot, Create, Note, RaftEntry, ReplicaId, Roster, Route, SnapshotEnd, Stage};
 
 use crate::{
-    Damaged, Effect, SnapshotWrite,
+    CaughtUp, Effect, SnapshotWrite,
     consensus::{Consensus, Position, Start},
     context::Context,
     leader::Leader,
     log::{Record, Saved},
-    recovery::{Contents, Recovered},
     snapshot::{Receiving, Saving, Sending},
 };
 
 /// Where a new group's log starts. A blank replica is before even this, so it always needs a snapshot.
 const GENESIS: Position = Position { index: 1, term: 1 };
-
-/// Entries. A shorter log is simply followed.
-const WORTH_A_THREAD: u64 = 256;
 
 /// The contents of an ordinary log entry.
 #[derive(Serialize, Deserialize)]
@@ -32,10 +28,21 @@ pub(crate) struct Batch {
     pub commands: Vec<Command>,
 }
 
-impl Batch {
-    fn of(entry: &RaftEntry) -> Option<Batch> {
-        let has_batch = !entry.changes_roster && !entry.data.is_empty();
-        has_batch.then(|| postcard::from_bytes(&entry.data).expect("a committed batch is readable"))
+/// What a log entry holds.
+pub(crate) enum Change {
+    /// A leader's first entry.
+    Nothing,
+    Batch(Batch),
+    Roster(Roster),
+}
+
+impl Change {
+    pub fn of(entry: &RaftEntry) -> postcard::Result<Change> {
+        match &entry.data[..] {
+            data if entry.changes_roster => postcard::from_bytes(data).map(Change::Roster),
+            [] => Ok(Change::Nothing),
+            data => postcard::from_bytes(data).map(Change::Batch),
+        }
     }
 }
 
@@ -60,10 +67,8 @@ pub(crate) struct Replica {
     pub receiving: Option<Receiving>,
     /// What the hints were last told: the term and leader, and the epoch and roster.
     published: Option<(u64, ReplicaId, ledger::Epoch, u64)>,
-    /// The shard had the batches up to this index before the replica began to follow its log.
-    replayed: u64,
     /// As last counted with no copy staged among them, so that a merge does not seem to add any.
-    own_accounts: u64,
+    pub own_accounts: u64,
 }
 
 impl Group {
@@ -71,6 +76,16 @@ impl Group {
     pub fn route(&self) -> Option<Arc<Route>> {
         let (marker, leader) = (self.shard.marker()?, self.consensus.leader()?);
         Some(Arc::new(Route { marker, roster: self.consensus.roster().clone(), term: self.consensus.term(), leader }))
+    }
+
+    fn change_roster(&mut self, roster: Roster, cx: &mut Context) {
+        if let Err(invalid) = self.consensus.apply_roster(roster, cx) {
+            return self.stop(invalid.0, cx);
+        }
+        if self.consensus.leads() {
+            cx.outbox.note(Note::Roster { group: self.id, roster: self.consensus.roster().clone() });
+        }
+        cx.owners_changed = true;
     }
 
     /// For a log that is well formed and false. Every replica may hold the same one, so no disk is set aside.
@@ -89,80 +104,27 @@ impl Group {
 }
 
 impl Replica {
-    /// Returns with every entry known to be committed applied.
-    ///
-    /// Applying is most of a restart, and a node that is silent for long is replaced. So each shard is replayed on a
-    /// thread of its own. Shards share nothing, so the result does not depend on how the threads run.
-    pub fn restart_all(
-        recovered: BTreeMap<ReplicaId, Recovered>,
-        cx: &mut Context,
-    ) -> Result<BTreeMap<ReplicaId, Replica>, Damaged> {
-        let replicas = recovered.into_iter().map(|(id, recovered)| Ok((id, Replica::start(recovered, cx)?)));
-        let mut replicas: BTreeMap<_, _> = replicas.collect::<Result<_, _>>()?;
-        thread::scope(|scope| {
-            for Replica { group: Group { consensus, shard, applied, .. }, replayed, .. } in replicas.values_mut() {
-                let commit = consensus.promise().commit;
-                if commit - applied.index < WORTH_A_THREAD {
-                    continue;
-                }
-                let entries = consensus.entries_after(applied.index).into_iter();
-                let committed = entries.take_while(move |entry| entry.index <= commit);
-                *replayed = commit;
-                scope.spawn(move || {
-                    for Batch { at, commands } in committed.filter_map(|entry| Batch::of(&entry)) {
-                        shard.apply_all(at, commands, drop);
-                    }
-                });
-            }
-        });
-        for replica in replicas.values_mut() {
-            while replica.group.consensus.has_work() {
-                replica.follow_log(cx);
-            }
-            assert!(replica.group.applied.index >= replica.replayed);
-        }
-        Ok(replicas)
-    }
-
-    /// Its shard is as its snapshot or its birth left it.
-    pub fn start(recovered: Recovered, cx: &mut Context) -> Result<Replica, Damaged> {
-        let Recovered { origin, vouched_in, promise, entries, snapshot, contents } = recovered;
-        let (id, max_depth) = (origin.member.replica, cx.charter().max_depth);
-        let (shard, applied, commands, roster) = match (&snapshot, contents) {
-            (Some(Saved { end, .. }), Contents::Whole(shard)) => {
-                (*shard, Position { index: end.index, term: end.term }, end.commands, end.roster.clone())
-            }
-            (Some(_), _) => return Err(Damaged(format!("the snapshot of replica {id:?} is incomplete"))),
-            (None, _) => {
-                let shard = match origin.birth {
-                    Birth::Root => Shard::root(origin.group, max_depth),
-                    Birth::Split(handoff) => Shard::waiting(handoff, max_depth),
-                    Birth::Blank { anchor, epoch } => Shard::blank(origin.group, anchor, epoch, max_depth),
-                };
-                (shard, birth_position(origin.birth), 0, origin.roster.clone())
-            }
-        };
-        let follows_on =
-            entries.iter().zip(1..).all(|(entry, ahead)| entry.index.checked_sub(ahead) == Some(applied.index));
-        if !follows_on || promise.commit.saturating_sub(applied.index) > entries.len() as u64 {
-            return Err(Damaged(format!("the log of replica {id:?} has a gap")));
-        }
-
+    pub fn start(caught_up: CaughtUp, cx: &mut Context) -> Replica {
+        let CaughtUp { origin, vouched_in, promise, base, roster, entries, shard, applied, commands, .. } = caught_up;
         let start =
-            Start { applied, roster, promise, entries: entries.into(), vouched: vouched_in == cx.identity.boot };
-        let group = Group { id: origin.group, consensus: Consensus::new(id, start, cx), shard, applied, commands };
-        Ok(Replica {
+            Start { base, roster, promise, entries, applied: applied.index, vouched: vouched_in == cx.identity.boot };
+        let consensus = Consensus::new(origin.member.replica, start, cx);
+        let mut group = Group { id: origin.group, consensus, shard, applied, commands };
+        caught_up.later_rosters.into_iter().for_each(|roster| group.change_roster(roster, cx));
+        let mut replica = Replica {
             origin,
             own_accounts: group.shard.accounts(),
             group,
             leader: None,
-            snapshot,
+            snapshot: caught_up.snapshot,
             saving: None,
             sending: Vec::new(),
             receiving: None,
             published: None,
-            replayed: 0,
-        })
+        };
+        // If its backlog broke the shard, the node stops before it says anything.
+        replica.follow_log(cx);
+        replica
     }
 
     /// The first member of a new group was chosen to lead it, and need not wait out an election timeout.
@@ -232,25 +194,16 @@ impl Replica {
         let group = &mut self.group;
         assert_eq!(entry.index, group.applied.index + 1);
         group.applied = Position { index: entry.index, term: entry.term };
-        if entry.changes_roster {
-            let roster = postcard::from_bytes(&entry.data).expect("a committed roster is readable");
-            if let Err(invalid) = group.consensus.apply_roster(roster, cx) {
-                return group.stop(invalid.0, cx);
-            }
-            if group.consensus.leads() {
-                cx.outbox.note(Note::Roster { group: group.id, roster: group.consensus.roster().clone() });
-            }
-            cx.owners_changed = true;
-        } else if let Some(batch) = Batch::of(&entry) {
-            group.commands += batch.commands.len() as u64;
-            if entry.index <= self.replayed {
-                return;
-            }
-            let Some(leader) = &mut self.leader else { return group.shard.apply_all(batch.at, batch.commands, drop) };
-            let mut results = Vec::with_capacity(batch.commands.len());
-            group.shard.apply_all(batch.at, batch.commands, |result| results.push(result));
-            leader.applied(results, group, cx);
-        }
+        let batch = match Change::of(&entry).expect("a committed entry is readable") {
+            Change::Nothing => return,
+            Change::Roster(roster) => return group.change_roster(roster, cx),
+            Change::Batch(batch) => batch,
+        };
+        group.commands += batch.commands.len() as u64;
+        let Some(leader) = &mut self.leader else { return group.shard.apply_all(batch.at, batch.commands, drop) };
+        let mut results = Vec::with_capacity(batch.commands.len());
+        group.shard.apply_all(batch.at, batch.commands, |result| results.push(result));
+        leader.applied(results, group, cx);
     }
 
     fn review_leadership(&mut self, cx: &mut Context) {
@@ -293,9 +246,8 @@ impl Replica {
     /// owns the anchor in a later epoch, this one was merged away, or was made for a split that was aborted.
     pub fn has_ended(&self, cx: &Context) -> bool {
         let Group { id, consensus, shard, .. } = &self.group;
-        let is_removed = |roster: &wire::Roster| {
-            roster.version >= consensus.roster().version && roster.member(consensus.id()).is_none()
-        };
+        let is_removed =
+            |roster: &Roster| roster.version >= consensus.roster().version && roster.member(consensus.id()).is_none();
         let is_held = shard.giving().is_some_and(|giving| cx.is_held(giving.handoff(), Stage::Activated));
         cx.hints.routes().get(shard.anchor().0).is_some_and(|route| {
             if route.marker.group == *id {
@@ -310,11 +262,10 @@ impl Replica {
     pub fn discard(mut self, cx: &mut Context) {
         if let Some(leader) = self.leader.take() {
             let merged = self.group.shard.giving().map(|giving| giving.handoff());
-            for handoff in merged.into_iter().filter(|&handoff| cx.hints.ending(handoff).is_some()).collect::<Vec<_>>()
-            {
-                [Stage::Activated, Stage::Released]
-                    .into_iter()
-                    .for_each(|stage| cx.outbox.note(Note::Handoff { handoff, stage }));
+            // The giver of a merge is released by being dropped.
+            if let Some(handoff) = merged.filter(|&handoff| cx.hints.ending(handoff).is_some()) {
+                cx.outbox.note(Note::Handoff { handoff, stage: Stage::Activated });
+                cx.outbox.note(Note::Handoff { handoff, stage: Stage::Released });
             }
             leader.resign(cx);
         }
@@ -347,33 +298,8 @@ impl Replica {
         .into_iter()
         .flatten()
     }
-
-    pub fn status(&self, cx: &Context) -> ReplicaStatus {
-        let Group { id, consensus, shard, applied, commands } = &self.group;
-        let giving = shard.giving().map(|giving| (giving.handoff(), crate::leader::stage(giving)));
-        let voters = consensus.roster().voters.iter().map(|voter| voter.replica);
-        ReplicaStatus {
-            replica: consensus.id(),
-            group: *id,
-            anchor: shard.anchor().0,
-            marker: shard.marker(),
-            roster: consensus.roster().clone(),
-            role: consensus.role(),
-            missing: voters.filter(|&voter| consensus.misses(voter, cx)).collect(),
-            vouched: consensus.is_vouched(),
-            term: consensus.term(),
-            applied: applied.index,
-            commands: *commands,
-            accounts: if shard.taking().is_some() { self.own_accounts } else { shard.accounts() },
-            receipts: shard.receipts(),
-            records: shard.records(),
-            unarchived: shard.unarchived(),
-            ops: self.leader.as_ref().map_or(0, Leader::ops),
-            handoff: giving.or(shard.taking().map(|taking| (taking.handoff(), Stage::Copying))),
-        }
-    }
 }
 
-fn birth_position(birth: Birth) -> Position {
+pub(crate) fn birth_position(birth: Birth) -> Position {
     if matches!(birth, Birth::Blank { .. }) { Position::default() } else { GENESIS }
 }

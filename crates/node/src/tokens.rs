@@ -114,10 +114,10 @@ impl Context {
 
 #[cfg(test)]
 mod tests {
-    use wire::{Boot, DiskId, Grant};
+    use wire::Grant;
 
     use super::*;
-    use crate::{Config, Identity, Limits, LogWrite, Node, Now, Recovery};
+    use crate::{Config, Limits, LogWrite, Now, Recovery, testing};
 
     fn token(byte: u8, revoked: bool) -> Token {
         Token { fingerprint: Fingerprint([byte; 32]), grant: Grant::unlimited("a"), revoked }
@@ -141,17 +141,9 @@ mod tests {
 
     #[test]
     fn a_checkpoint_alone_has_every_token_and_revocation() {
-        let config = Config {
-            name: "n1".into(),
-            machine: "n1".into(),
-            addr: "n1:1".into(),
-            seeds: vec!["n2:1".into()],
-            memory_bytes: 1 << 30,
-            entropy: 1,
-            limits: Limits { log_bytes: 0, ..Limits::default() },
-        };
-        let identity = Identity { disk: DiskId(1), boot: Boot(1) };
-        let mut node = Node::start(config, identity, Recovery::default(), Now::default()).unwrap();
+        let limits = Limits { log_bytes: 0, ..Limits::default() };
+        let config = Config { seeds: vec!["n2".into()], limits, ..testing::config("n1") };
+        let mut node = testing::start(config, Recovery::default()).unwrap();
         [token(1, false), token(2, false), token(1, true)].into_iter().for_each(|token| node.learn_token(token));
 
         let mut recovery = Recovery::default();

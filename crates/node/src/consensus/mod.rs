@@ -7,11 +7,11 @@
 //! removes itself; a replica that may have lost data does not follow (`vouching`); timeouts are seeded (`timing`).
 
 mod codec;
-#[cfg(test)]
-mod interleavings;
 mod members;
 mod output;
 mod tail;
+#[cfg(test)]
+mod tests;
 mod timing;
 mod vouching;
 
@@ -47,11 +47,13 @@ const MAX_UNSYNCED: usize = 1024;
 
 /// What a replica's part in Raft starts from.
 pub(crate) struct Start {
-    /// Where its state machine stands. At index 0 it is blank: it has no state yet, and never campaigns.
-    pub applied: Position,
+    /// The place before `entries`, which `roster` is of. At index 0 it is blank: it has no state, and never campaigns.
+    pub base: Position,
     pub roster: Roster,
     pub promise: Promise,
     pub entries: Vec<RaftEntry>,
+    /// The index at which its shard stands.
+    pub applied: u64,
     pub vouched: bool,
 }
 
@@ -77,19 +79,20 @@ pub(crate) struct Consensus {
 
 impl Consensus {
     pub fn new(id: ReplicaId, start: Start, cx: &mut Context) -> Consensus {
-        let Start { applied, roster, promise, entries, vouched } = start;
+        let Start { base, roster, promise, entries, applied, vouched } = start;
         let hard_state = HardState {
-            term: promise.term.max(applied.term),
-            vote: if promise.term < applied.term { raft::INVALID_ID } else { promise.vote },
-            commit: promise.commit.max(applied.index),
+            term: promise.term.max(base.term),
+            vote: if promise.term < base.term { raft::INVALID_ID } else { promise.vote },
+            commit: promise.commit.max(base.index),
             ..HardState::default()
         };
-        let members = if applied.index == 0 { Default::default() } else { codec::conf_state(&roster) };
-        let mut tail = Tail::new(RaftState::new(hard_state, members), applied);
+        let members = if base.index == 0 { Default::default() } else { codec::conf_state(&roster) };
+        let mut tail = Tail::new(RaftState::new(hard_state, members), base);
         entries.into_iter().for_each(|entry| tail.push(codec::decode_entry(entry)));
+        tail.trim(applied, 0, cx.config.limits.tail_bytes);
         let config = raft::Config {
             id: id.0,
-            applied: applied.index,
+            applied,
             heartbeat_tick: timing::HEARTBEAT_TICKS,
             election_tick: timing::LOYALTY_TICKS,
             max_election_tick: timing::MAX_ELECTION_TICKS,

@@ -119,10 +119,11 @@ impl Replica {
         let group = &mut self.group;
         (group.applied, group.commands) = (Position { index, term }, commands);
         let start = Start {
-            applied: group.applied,
+            base: group.applied,
             roster,
             promise,
             entries: Vec::new(),
+            applied: index,
             vouched: group.consensus.is_vouched(),
         };
         group.consensus.restart(start, cx);

@@ -9,8 +9,7 @@ use std::collections::BTreeMap;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use wire::{Boot, Charter, ClusterId, DiskId, Member, Packet};
 
-use super::*;
-use crate::{Config, Effect, Identity, Limits, Node, Now, Recovery};
+use crate::{Config, Effect, Recovery, consensus::*, testing};
 
 const VOTERS: usize = 3;
 /// With a learner, which keeps changing places with a voter.
@@ -82,15 +81,14 @@ fn place(replica: ReplicaId) -> usize {
 }
 
 fn start(voter: usize, replicas: usize, disk: Disk, entropy: u64) -> (Consensus, Context) {
-    let Member { replica, name, addr, machine, boot, .. } = member(voter);
-    let config = Config { name, addr, machine, seeds: Vec::new(), memory_bytes: 0, entropy, limits: Limits::default() };
+    let config = Config { entropy, ..testing::config(&voter.to_string()) };
     let charter = Some(Charter { cluster: ClusterId(0), replicas: VOTERS as u8, max_depth: 0 });
-    let (identity, recovery) = (Identity { disk: DiskId(0), boot }, Recovery { charter, ..Recovery::default() });
-    let mut cx = Node::start(config, identity, recovery, Now::default()).unwrap().cx;
+    let mut cx = testing::start(config, Recovery { charter, ..Recovery::default() }).unwrap().cx;
     let roster =
         Roster { learners: (VOTERS..replicas).map(member).collect(), ..Roster::of((0..VOTERS).map(member).collect()) };
     let Disk { promise, entries, vouched } = disk;
-    (Consensus::new(replica, Start { applied: GENESIS, roster, promise, entries, vouched }, &mut cx), cx)
+    let start = Start { base: GENESIS, roster, promise, entries, applied: GENESIS.index, vouched };
+    (Consensus::new(member(voter).replica, start, &mut cx), cx)
 }
 
 /// Ends the swap that is under way, or begins one in which this voter leaves. A leader does neither to itself.

@@ -1,0 +1,4 @@
+//! Tests of the rules for vouching, which need to reach inside a replica.
+
+mod elections;
+mod interleavings;

@@ -1,0 +1,143 @@
+//! A request's way into the log, and its answer's way out.
+//!
+//! **Invariant:** every answer about money comes from an entry that was proposed after the request arrived, at the
+//! moment that it is applied. A leader that has been deposed without knowing it can commit nothing, so it can answer
+//! nothing. What is said without an entry is "try again", or a fact that stays true once it is.
+
+use std::time::Duration;
+
+use ledger::{Applied, Command, Giving, Payee, Question, Refusal, Step, Transfer};
+use wire::{Answer, Note, Op, PeerOp, Stage, Unavailable};
+
+use super::{Leader, pace, proposals::Waiter, scaler};
+use crate::{context::Context, dispatch::Ask, replica::Group};
+
+/// An id dated later than this would, once forgotten, make every honest id of its payer look old.
+const FUTURE_TOLERANCE: Duration = Duration::from_secs(10);
+
+impl Leader {
+    /// Takes a request that this shard seems to own.
+    pub fn take(&mut self, ask: Ask, group: &Group, cx: &mut Context) {
+        let shard = &group.shard;
+        let command = match &ask.op {
+            // Only the cluster's first group is ever short of voters: a replacement is promoted before any leaves.
+            _ if group.consensus.roster().voters.len() < cx.charter().replicas.into() => {
+                Err(Answer::Retry(Unavailable::TooFewNodes))
+            }
+            &Op::Pay(transfer) => {
+                self.meter.count(transfer.from.key());
+                if transfer.id.date() > cx.neighbours.latest_time(cx.now).plus(FUTURE_TOLERANCE) {
+                    Err(Answer::Retry(Unavailable::FutureId))
+                } else if shard.receipts() >= cx.config.limits.outbox_receipts && !shard.serves(transfer.to.key()) {
+                    Err(Answer::Retry(Unavailable::Crowded))
+                } else if shard.unarchived() >= cx.config.limits.unarchived_records
+                    && shard.is_new(transfer.from, transfer.id)
+                {
+                    Err(Answer::Retry(Unavailable::ArchiveBehind))
+                } else {
+                    Ok(Command::Pay { transfer, payee: ask.checked.unwrap_or(Payee::Unchecked) })
+                }
+            }
+            &Op::Open { account, currency } => match ask.checked {
+                Some(Payee::Holds(_)) => Ok(Command::Open { account, currency }),
+                Some(Payee::Missing) => Err(Answer::UnknownCurrency),
+                Some(Payee::Unchecked) | None => Err(Answer::Retry(Unavailable::Unreachable)),
+            },
+            &Op::Issue { currency, supply } => Ok(Command::Issue { currency, supply }),
+            Op::Read(account) | Op::Peer(PeerOp::CurrencyOf(account)) => {
+                self.meter.count(account.key());
+                return self.proposals.read(*account, ask);
+            }
+            Op::Search(question) => {
+                self.meter.count(question.account().key());
+                return self.proposals.read(question.account(), ask);
+            }
+            &Op::AwaitCredit { payee, receipt } if shard.is_credited(payee, receipt) => Err(Answer::Done),
+            Op::AwaitCredit { .. } => return self.awaiting_credit.push(ask),
+            Op::Split(_) | Op::Merge(_) => return self.planner.request(ask, group, cx),
+            Op::Peer(PeerOp::Deliver(delivery)) => Ok(Command::Deliver((**delivery).clone())),
+            Op::Peer(PeerOp::Expect(handoff)) => Ok(Command::Handoff(Step::Expect(*handoff))),
+            Op::Peer(PeerOp::Import { handoff, parcel }) => {
+                Ok(Command::Handoff(Step::Import { handoff: *handoff, parcel: parcel.clone() }))
+            }
+            Op::Peer(PeerOp::Load(_)) => Err(scaler::report_load(&self.meter, group, cx)),
+            &Op::Peer(PeerOp::Cut { number, .. }) => Ok(Command::Cut(number)),
+            Op::Routes
+            | Op::Audit
+            | Op::Tokens
+            | Op::PutToken(_)
+            | Op::Status
+            | Op::SetPolicy(_)
+            | Op::Cards
+            | Op::Assign(..)
+            | Op::Trust(_)
+            | Op::Peer(PeerOp::Room | PeerOp::CurrenciesOf(_)) => {
+                unreachable!("the node answers these itself")
+            }
+        };
+        match command {
+            Ok(command) => self.proposals.push(command, Waiter::Caller(ask)),
+            Err(answer) => cx.outbox.answer(ask.caller, answer),
+        }
+    }
+
+    /// Answers the callers of the entry just applied.
+    pub fn applied(&mut self, results: Vec<Result<Applied, Refusal>>, group: &Group, cx: &mut Context) {
+        let has_credited = results.iter().any(|result| matches!(result, Ok(Applied::Delivered(_))));
+        let proposal = self.proposals.applied(group.applied.index, cx.now);
+        assert_eq!(proposal.waiters.len(), results.len());
+        for (waiter, result) in proposal.waiters.into_iter().zip(results) {
+            self.archivist.applied(&waiter);
+            if let Waiter::Caller(ask) = waiter {
+                answer(ask, result, group, cx);
+            }
+        }
+        for (account, ask) in proposal.reads {
+            match group.shard.account(account) {
+                Ok(_) if let Op::Search(question) = ask.op => cx.search(question, ask, &group.shard),
+                Ok(account) => cx.outbox.answer(ask.caller, Answer::Account(account)),
+                Err(_) => cx.returned.push(ask),
+            }
+        }
+        if group.shard.giving().is_some_and(Giving::is_sealed) {
+            let has_moved = |ask: &mut Ask| ask.op.key().is_some_and(|payee| !group.shard.serves(payee));
+            cx.returned.extend(self.awaiting_credit.extract_if(.., has_moved));
+        }
+        if has_credited {
+            let is_credited = |ask: &mut Ask| matches!(ask.op, Op::AwaitCredit { payee, receipt } if group.shard.is_credited(payee, receipt));
+            self.awaiting_credit.extract_if(.., is_credited).for_each(|ask| cx.outbox.answer(ask.caller, Answer::Done));
+        }
+    }
+}
+
+/// Turns the result of a command into its caller's answer.
+fn answer(ask: Ask, result: Result<Applied, Refusal>, group: &Group, cx: &mut Context) {
+    let answer = match (result, &ask.op) {
+        (Ok(Applied::Paid { outcome, replayed }), _) => {
+            cx.load.paid(cx.now - ask.arrival());
+            cx.observer.paid(outcome, replayed, cx.now - ask.arrival());
+            Answer::Paid { outcome, replayed }
+        }
+        (Ok(Applied::Opened { account, created }), _) => Answer::Opened { account, created },
+        (Ok(Applied::Delivered(prefix)), _) => Answer::Delivered(prefix),
+        (Ok(Applied::Staged { next }), _) => Answer::Staged { next, ready: pace::keeps_up(group, cx) },
+        (Ok(Applied::Done), &Op::Peer(PeerOp::Import { handoff, .. })) => {
+            cx.outbox.note(Note::Handoff { handoff, stage: Stage::Activated });
+            Answer::Routes(group.route().into_iter().collect())
+        }
+        (Ok(Applied::Done), &Op::Peer(PeerOp::Cut { key, number })) => match group.shard.served() {
+            Some(serves) if serves.contains(key) => Answer::Cut { serves, cut: group.shard.cut(number).cloned() },
+            _ => return cx.returned.push(ask),
+        },
+        (Ok(Applied::Done), _) => Answer::Done,
+        (Err(Refusal::Forgotten), &Op::Pay(Transfer { from, id, .. })) => {
+            return cx.search(Question::Outcome { payer: from, id }, ask, &group.shard);
+        }
+        (Err(Refusal::Spoiled { parcel }), _) => Answer::Spoiled { parcel },
+        (Err(Refusal::PayeeUnchecked), _) if ask.checked.is_some() => Answer::Retry(Unavailable::Unreachable),
+        // A seal came first, and took the payer or the payee with it.
+        (Err(Refusal::NotOwner | Refusal::PayeeUnchecked), _) => return cx.returned.push(ask),
+        (Err(refusal), _) => Answer::Conflict(refusal.to_string()),
+    };
+    cx.outbox.answer(ask.caller, answer);
+}
