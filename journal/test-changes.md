@@ -211,3 +211,4 @@ allowed, and every limit and check, are unchanged.
 another, made at 7.91 s on a disk whose bit flipped at 5.37 s, lost power at 8.20 s: promise 10 says to wait for `trust`. What counts as stuck is unchanged, so no group
 that could recover by itself is newly helped. A replica counts from its *first* making, so one that is rolled back, or made again, stays distrusted. One gap: the founder's
 first replica is never noted as made, so it would pass as young if it were made again on a copy from before the founding. That was not shown to be reachable.
+It has since been closed: the simulator notes that replica when it founds the cluster, which can only make it distrust more.

@@ -111,6 +111,8 @@ impl World {
         let (config, charter) = (world.config(0), Charter { cluster: ClusterId(seed), replicas, max_depth });
         world.disk(0).found(&config, charter, policy).map_err(|error| Failure::Stopped(error.to_string()))?;
         world.obey_faults()?;
+        // The founder's first replica is made with its disk, so no node notes it.
+        world.replicas(0).iter().for_each(|root| world.harm.note_created(0, root.replica));
         Ok(world)
     }
 
