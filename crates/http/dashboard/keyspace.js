@@ -21,7 +21,7 @@ export function keySpace({ status, zoom, chosen, isAdmin }) {
   // The choice outlasts a split or a merge: it is then whichever shard has its first key.
   const selected = chosen == null ? null : status.shards.find((shard) => overlap(shard.prefix, chosen));
   const shown = status.shards.filter((shard) => overlap(shard.prefix, zoom));
-  const moving = status.handoffs.filter(({ step }) => step !== "released" && step !== "aborted");
+  const moving = status.handoffs.filter(({ stage }) => stage !== "released" && stage !== "aborted");
   const rowBits = Math.min(MOST_ROW_BITS, Math.max(0, Math.ceil(Math.log2(shown.length / SHARDS_A_ROW))));
   const place = (prefix) => rectangle(prefix.slice(zoom.length), rowBits);
 

@@ -3,18 +3,18 @@
 import { card, h, table } from "./dom.js";
 import { star, time, whole } from "./format.js";
 
-const STEPS = ["begun", "copying", "sealed", "activated", "released"];
+const STAGES = ["begun", "copying", "sealed", "activated", "released"];
 /** A cluster of more nodes than this gets a square for each, and rows for the few that matter most. */
 const NODE_ROWS = 8;
 const URGENCY = ["dead", "draining", "serving", "idle", "off"];
 
 export function handoffs({ status }) {
-  const row = ({ kind, prefix, step, gap_ms, age_ms, reason }) => {
-    const dots = STEPS.map((_, place) => h(place <= STEPS.indexOf(step) ? "i.done" : "i"));
+  const row = ({ kind, prefix, stage, gap_ms, age_ms, reason }) => {
+    const dots = STAGES.map((_, place) => h(place <= STAGES.indexOf(stage) ? "i.done" : "i"));
     return h(
       "tr",
       h("td", `${kind} `, h("code", star(prefix))),
-      h("td", h(`span.steps.${step}`, dots), step === "released" ? "done" : step),
+      h("td", h(`span.stages.${stage}`, dots), stage === "released" ? "done" : stage),
       h("td.number", time(gap_ms)),
       h("td.why", reason ?? "–"),
       h("td.number.quiet", `${time(1000 * Math.ceil(age_ms / 1000))} ago`),
@@ -25,7 +25,7 @@ export function handoffs({ status }) {
     "Handoffs",
     h("div.aside", "The gap is how long nobody served the moving keys"),
     status.handoffs.length > 0
-      ? table(["What", "Step", ">Gap", "Why", ">Began"], status.handoffs.map(row))
+      ? table(["What", "Stage", ">Gap", "Why", ">Began"], status.handoffs.map(row))
       : h("p.quiet", "No shard has split or merged lately."),
   );
 }

@@ -7,9 +7,9 @@ use std::{
 
 use serde::Serialize;
 use utoipa::ToSchema;
-use wire::Charter;
+use wire::{Charter, Stage};
 
-use crate::{Node, NodeState, Shard, ShardState, Status, Step, Survey};
+use crate::{Node, NodeState, Shard, ShardState, Status, Survey};
 
 /// A sentence names this many, and counts the rest.
 const NAMED: usize = 5;
@@ -49,6 +49,7 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
     };
     let findings = [
         forming(status, charter),
+        disks_lost(status),
         no_majority(status),
         stranded(status),
         leaderless(status),
@@ -74,25 +75,42 @@ fn forming(status: &Status, charter: Charter) -> Option<Finding> {
     finding(Severity::Critical, "too_few_nodes", summary, advice)
 }
 
+/// Whether too few voters could come back for it ever to have a majority.
+fn has_lost_its_disks(shard: &Shard) -> bool {
+    shard.state == ShardState::NoMajority && 2 * shard.wiped.len() >= shard.replicas.len()
+}
+
+fn disks_lost(status: &Status) -> Option<Finding> {
+    let lost = shards(status, has_lost_its_disks)?;
+    let wiped = names(status, has_lost_its_disks, |shard| shard.wiped.clone())?;
+    let summary = format!("The folders on {wiped} are not those that held {lost}, and too few copies are left.");
+    let advice = "If an old folder is only unmounted or moved, start its node on it; never restore one from a backup. \
+                  If they are destroyed, those keys never serve again: keep the last copy, and read \"A lost majority\" \
+                  in docs/operations.md.";
+    finding(Severity::Critical, "disks_lost", summary, advice)
+}
+
 fn no_majority(status: &Status) -> Option<Finding> {
-    let is_lost = |shard: &Shard| matches!(shard.state, ShardState::NoMajority | ShardState::Unknown);
+    let is_lost = |shard: &Shard| {
+        matches!(shard.state, ShardState::NoMajority | ShardState::Unknown) && !has_lost_its_disks(shard)
+    };
     let lost = shards(status, is_lost)?;
-    let needed = missing(status, is_lost).unwrap_or("the nodes that do not answer".into());
+    let needed = awaited(status, is_lost).unwrap_or("the nodes that do not answer".into());
     let advice = format!(
         "Bring back {needed}, with the same data folder. Nothing is lost while those disks exist; never restore \
-         one from a backup."
+         one from a backup. If they are destroyed, read \"A lost majority\" in docs/operations.md."
     );
     finding(Severity::Critical, "no_majority", format!("No majority, and so no payments, for {lost}."), advice)
 }
 
 fn stranded(status: &Status) -> Option<Finding> {
     let is_stranded = |shard: &Shard| shard.state == ShardState::Stranded;
-    let (stranded, awaited) = (shards(status, is_stranded)?, missing(status, is_stranded)?);
+    let stranded = shards(status, is_stranded)?;
     let summary = format!("After a power cut, nothing vouches for the disks of {stranded}, which cannot serve.");
-    let advice = format!(
-        "Bring back {awaited}. If that cannot be, stop any node whose folder may be an old copy, and run \
-         `pennyrail trust`."
-    );
+    let first = awaited(status, is_stranded).map_or("The disk that could is gone, so".into(), |awaited| {
+        format!("Bring back {awaited}. If that cannot be,")
+    });
+    let advice = format!("{first} stop any node whose folder may be an old copy, and run `pennyrail trust`.");
     finding(Severity::Critical, "needs_trust", summary, advice)
 }
 
@@ -110,7 +128,7 @@ fn dead(status: &Status) -> Option<Finding> {
 
 fn short(status: &Status, survey: &Survey) -> Option<Finding> {
     let is_short = |shard: &Shard| shard.state == ShardState::Short;
-    let (short, missing) = (shards(status, is_short)?, missing(status, is_short)?);
+    let (short, missing) = (shards(status, is_short)?, names(status, is_short, |shard| shard.missing.clone())?);
     let machines: HashSet<_> = survey.up().map(|node| &node.machine).collect();
     let advice = if machines.len() < survey.charter()?.replicas.into() {
         format!("No machine is left to take a new copy. Bring back {missing}, or add a machine.")
@@ -123,15 +141,15 @@ fn short(status: &Status, survey: &Survey) -> Option<Finding> {
 fn stuck_handoffs(status: &Status) -> Option<Finding> {
     let stuck = status.handoffs.iter().filter(|handoff| {
         !handoff.has_ended()
-            && handoff.in_step_ms > if handoff.step == Step::Sealed { STUCK_SEALED_MS } else { STUCK_MS }
+            && handoff.in_stage_ms > if handoff.stage == Stage::Sealed { STUCK_SEALED_MS } else { STUCK_MS }
     });
     let stuck: Vec<_> = stuck.collect();
     let names = stuck.iter().map(|handoff| {
-        let (kind, prefix, seconds) = (handoff.kind, &handoff.prefix, handoff.in_step_ms / 1e3);
-        format!("the {kind} of {prefix}* ({} for {seconds:.0} s)", handoff.step)
+        let (kind, prefix, seconds) = (handoff.kind, &handoff.prefix, handoff.in_stage_ms / 1e3);
+        format!("the {kind} of {prefix}* ({} for {seconds:.0} s)", handoff.stage)
     });
     let summary = format!("Stuck: {}.", list(names.collect())?);
-    let (severity, advice) = if stuck.iter().any(|handoff| handoff.step == Step::Sealed) {
+    let (severity, advice) = if stuck.iter().any(|handoff| handoff.stage == Stage::Sealed) {
         let advice = "Nobody serves sealed keys, and nothing undoes a seal. It ends by itself once both of its groups \
                       have a majority and reach each other, so bring back their nodes.";
         (Severity::Critical, advice)
@@ -209,10 +227,15 @@ fn nodes(status: &Status, is_such: impl Fn(&Node) -> bool) -> Option<String> {
     list(status.nodes.iter().filter(|node| is_such(node)).map(|node| node.name.clone()).collect())
 }
 
-/// The nodes that such shards miss.
-fn missing(status: &Status, is_such: impl Fn(&Shard) -> bool) -> Option<String> {
+/// The nodes that such shards miss, and that may yet come back with their replicas.
+fn awaited(status: &Status, is_such: impl Fn(&Shard) -> bool) -> Option<String> {
+    names(status, is_such, |shard| shard.missing.iter().filter(|name| !shard.wiped.contains(name)).cloned().collect())
+}
+
+/// Some nodes of each such shard, each named once.
+fn names(status: &Status, is_such: impl Fn(&Shard) -> bool, nodes_of: fn(&Shard) -> Vec<String>) -> Option<String> {
     let such = status.shards.iter().filter(|shard| is_such(shard));
-    list(BTreeSet::from_iter(such.flat_map(|shard| shard.missing.clone())).into_iter().collect())
+    list(BTreeSet::from_iter(such.flat_map(nodes_of)).into_iter().collect())
 }
 
 fn list(mut names: Vec<String>) -> Option<String> {

@@ -20,27 +20,16 @@ pub struct Handoff {
     pub prefix: String,
     /// The keys that change hands.
     pub moving: String,
-    pub step: Step,
+    #[schema(value_type = String, pattern = "^(begun|copying|sealed|activated|released|aborted)$")]
+    pub stage: Stage,
     /// Why it was begun or aborted, if the node that decided is up and remembers.
     pub reason: Option<String>,
     /// Since it began.
     pub age_ms: f64,
-    /// Since it reached its step.
-    pub in_step_ms: f64,
+    /// Since it reached its stage.
+    pub in_stage_ms: f64,
     /// How long nobody served the moving keys. While they are sealed, how long so far.
     pub gap_ms: Option<f64>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema, strum::Display)]
-#[serde(rename_all = "snake_case")]
-#[strum(serialize_all = "snake_case")]
-pub enum Step {
-    Begun,
-    Copying,
-    Sealed,
-    Activated,
-    Released,
-    Aborted,
 }
 
 /// Those under way, and then the rest, newest first.
@@ -61,15 +50,10 @@ impl Handoff {
     /// None if it is over and those who saw how it ended have gone or forgotten.
     fn new(reports: &[&HandoffReport], is_live: bool) -> Option<Handoff> {
         let furthest = reports.iter().max_by_key(|report| (report.stage, report.in_stage))?;
-        let step = match furthest.stage {
-            Stage::Aborted => Step::Aborted,
-            Stage::Released => Step::Released,
-            Stage::Activated if is_live => Step::Activated,
-            Stage::Activated => Step::Released,
-            _ if !is_live => return None,
-            Stage::Sealed => Step::Sealed,
-            Stage::Copying => Step::Copying,
-            Stage::Begun => Step::Begun,
+        let stage = match furthest.stage {
+            Stage::Activated if !is_live => Stage::Released,
+            Stage::Begun | Stage::Copying | Stage::Sealed if !is_live => return None,
+            stage => stage,
         };
         let (handoff, moving) = (furthest.handoff, furthest.handoff.moving());
         // Only the giver's leader reports the release. A follower hears of the seal late, and would flatter the gap.
@@ -78,15 +62,15 @@ impl Handoff {
             kind: if handoff.is_split() { "split" } else { "merge" },
             prefix: moving.parent()?.to_string(),
             moving: moving.to_string(),
-            step,
+            stage,
             reason: [furthest].into_iter().chain(reports).find_map(|report| report.reason.clone()),
             age_ms: millis(reports.iter().map(|report| report.age).max()?),
-            in_step_ms: millis(furthest.in_stage),
-            gap_ms: gap.or((step == Step::Sealed).then_some(furthest.in_stage)).map(millis),
+            in_stage_ms: millis(furthest.in_stage),
+            gap_ms: gap.or((stage == Stage::Sealed).then_some(furthest.in_stage)).map(millis),
         })
     }
 
     pub fn has_ended(&self) -> bool {
-        matches!(self.step, Step::Released | Step::Aborted)
+        matches!(self.stage, Stage::Released | Stage::Aborted)
     }
 }

@@ -14,7 +14,7 @@ mod survey;
 mod trend;
 
 pub use findings::{Finding, Severity};
-pub use handoffs::{Handoff, Step};
+pub use handoffs::Handoff;
 pub use metrics::{METRICS_MEDIA_TYPE, metrics};
 pub use nodes::{Node, NodeState};
 pub use shards::{Shard, ShardState};

@@ -22,6 +22,8 @@ pub struct Shard {
     pub replicas: Vec<String>,
     /// Those of them that are dead, have lost their disk, or do not keep up with the leader.
     pub missing: Vec<String>,
+    /// Those of the missing that answer, but from another data folder than the one that held the replica.
+    pub wiped: Vec<String>,
     pub accounts: u64,
     /// Transfers and reads a second.
     pub ops: u32,
@@ -89,10 +91,11 @@ impl Shard {
         // An unvouched replica does not follow a leader that was elected without it.
         let is_unvouched = |voter: &Member| replicas.iter().any(|it| it.replica == voter.replica && !it.vouched);
         let is_missing = |voter: &&Member| {
-            !survey.has_found(voter)
+            survey.has_its_disk(voter) != Some(true)
                 || leader.is_some_and(|leader| leader.missing.contains(&voter.replica) || is_unvouched(voter))
         };
         let missing: Vec<_> = voters.iter().filter(is_missing).map(|voter| voter.name.to_string()).collect();
+        let wiped = voters.iter().filter(|voter| survey.has_its_disk(voter) == Some(false));
         let found = voters.len() - missing.len();
         let votes = |replica: &&&ReplicaStatus| voters.iter().any(|voter| voter.replica == replica.replica);
         let unvouched = replicas.iter().filter(votes).filter(|replica| !replica.vouched).count();
@@ -120,6 +123,7 @@ impl Shard {
             leader: leader.and_then(|leader| leader.roster.member(leader.replica)).map(|own| own.name.to_string()),
             replicas: voters.iter().map(|voter| voter.name.to_string()).collect(),
             missing,
+            wiped: wiped.map(|voter| voter.name.to_string()).collect(),
             accounts: latest.map_or(0, |replica| replica.accounts),
             ops: latest.map_or(0, |replica| replica.ops),
             receipts: latest.map_or(0, |replica| replica.receipts),

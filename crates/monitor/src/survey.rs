@@ -49,8 +49,8 @@ impl Survey {
         self.up().find_map(|node| node.charter)
     }
 
-    /// Whether the member's node answered, and still has the disk that the replica was put on.
-    pub(crate) fn has_found(&self, member: &Member) -> bool {
-        self.statuses.get(&member.addr).is_some_and(|node| node.disk == member.disk)
+    /// Whether the member's node still has the disk that the replica was put on. None if it did not answer.
+    pub(crate) fn has_its_disk(&self, member: &Member) -> Option<bool> {
+        self.statuses.get(&member.addr).map(|node| node.disk == member.disk)
     }
 }

@@ -79,6 +79,19 @@ fn it_names_dead_nodes_and_tells_a_lost_copy_from_a_lost_majority() {
 }
 
 #[test]
+fn it_does_not_ask_for_nodes_that_are_back_without_their_disks() {
+    let mut bench = Bench::start(3);
+    bench.cluster.nodes[..2].iter_mut().for_each(|node| node.kill());
+    bench.cluster.nodes[0].wipe().and_then(|()| bench.cluster.nodes[0].start()).unwrap();
+    let advice = || expect(&bench, &["no_majority", "node_dead"])["findings"][0]["advice"].to_string();
+    eventually(|| advice().contains("Bring back n2,").then_some(()));
+
+    bench.cluster.nodes[1].wipe().and_then(|()| bench.cluster.nodes[1].start()).unwrap();
+    let lost = expect(&bench, &["disks_lost"]);
+    assert_eq!((&lost["health"], &lost["shards"][0]["wiped"]), (&json!("critical"), &json!(["n1", "n2"])));
+}
+
+#[test]
 fn it_sees_a_copy_that_is_up_but_cut_off() {
     let bench = Bench::start(3);
     bench.cluster.nodes[0].remote().set_faults(&Faults { mute_to: Nodes::All, ..Faults::default() }).unwrap();
@@ -176,7 +189,7 @@ fn it_sees_a_stuck_seal_and_the_receipts_behind_it_and_then_the_gap() {
     set_holds(&bench, &[]);
     bench.cluster.wait_until_serving(PATIENCE).unwrap();
     let merge = &expect(&bench, &[])["handoffs"][0];
-    assert_eq!([&merge["kind"], &merge["step"], &merge["reason"]], ["merge", "released", "an operator asked"]);
+    assert_eq!([&merge["kind"], &merge["stage"], &merge["reason"]], ["merge", "released", "an operator asked"]);
     assert!(merge["gap_ms"].as_f64().unwrap() > 2_000.0);
     assert_eq!(["split", "merged"].map(|end| total(&bench, &format!("handoffs_total{{outcome=\"{end}\""))), [1.0; 2]);
     assert!(total(&bench, "handoff_gap_seconds_sum") > 2.0);
