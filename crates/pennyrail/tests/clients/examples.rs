@@ -7,9 +7,10 @@ use std::{
     path::Path,
     process::{Child, Command, Stdio},
     thread,
+    time::SystemTime,
 };
 
-use crate::up::{PROGRAM, Up, eventually};
+use crate::up::{PROGRAM, Up, eventually, new_key};
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 const README: &str = include_str!("../../../../README.md");
@@ -49,24 +50,16 @@ fn the_readme_pays_by_curl_the_command_line_rust_and_python() {
 #[ignore = "needs Python"]
 fn the_fare_gate_charges_each_tap_once_through_lost_answers_and_a_crash() {
     let up = Up::with_accounts(2, 3);
-    let gate = |nodes: &[&str], taps: &str| -> Child {
-        let mut python = Command::new("python3");
-        python.arg(format!("{ROOT}/examples/fare_gate.py")).args(["--merchant", "3", "--fare", "30"]).args(nodes);
-        python.env("PENNYRAIL_TOKEN", &up.token).current_dir(up.path(""));
-        let mut gate = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
-        gate.stdin.take().unwrap().write_all(taps.as_bytes()).unwrap();
-        gate
-    };
     let (mute, misleading) = (proxy(up.url(0), ""), proxy(up.url(1), UNAVAILABLE));
 
     // The ledger makes both payments, and the gate never hears so.
-    let mut crashing = gate(&[&mute, &misleading], "1\n2\n");
+    let mut crashing = gate(&up, &[&mute, &misleading], "1\n2\n");
     let verdicts = BufReader::new(crashing.stdout.take().unwrap()).lines().take(2).map(Result::unwrap);
     assert_eq!(Vec::from_iter(verdicts), ["1 open on trust", "2 open on trust"]);
     eventually("both are paid", || (up.balance(3) == 160).then_some(()));
     crashing.kill().and_then(|()| crashing.wait()).unwrap();
 
-    assert!(gate(&[&mute, &misleading, up.url(2)], "1\n1\n1\n99\n").wait_with_output().unwrap().status.success());
+    assert!(gate(&up, &[&mute, &misleading, up.url(2)], "1\n1\n1\n99\n").wait_with_output().unwrap().status.success());
     eventually("the credits arrive", || (up.balance(3) == 220).then_some(()));
     assert_eq!([up.balance(1), up.balance(2)], [10, 70]);
     let query =
@@ -75,6 +68,34 @@ fn the_fare_gate_charges_each_tap_once_through_lost_answers_and_a_crash() {
     let mut outcomes = Vec::from_iter(str::from_utf8(&outcomes).unwrap().lines());
     outcomes.sort();
     assert_eq!(outcomes, ["insufficient_funds", "paid", "paid", "paid", "paid", "unknown_account"]);
+}
+
+#[test]
+#[ignore = "needs Python"]
+fn the_fare_gate_charges_a_tap_whose_key_grew_too_old_while_it_was_offline() {
+    let up = Up::start_with(1, vec![("PENNYRAIL_RETRY_WINDOW", "500ms".into())]);
+    up.says("currency PNY 1000");
+    up.says("load 3 PNY --balance 100");
+    let mut offline = gate(&up, &["http://127.0.0.1:1"], "1\n");
+    assert_eq!(BufReader::new(offline.stdout.take().unwrap()).lines().next().unwrap().unwrap(), "1 open on trust");
+    offline.kill().and_then(|()| offline.wait()).unwrap();
+
+    // The rider pays elsewhere, and in time the shard takes no key of theirs from before that.
+    let tapped = SystemTime::now();
+    assert_eq!(up.pay(&new_key(), 1, 2, 1).status, 201);
+    let overdraw = || up.pay(&client::transfer_id_for(new_key(), tapped).to_string(), 1, 2, 1000);
+    eventually("such a key is too old", || (overdraw().body["code"] == "id_too_old").then_some(()));
+    assert!(gate(&up, &[up.url(0)], "").wait().unwrap().success());
+    assert_eq!([up.balance(1), up.balance(3)], [69, 130]);
+}
+
+fn gate(up: &Up, nodes: &[&str], taps: &str) -> Child {
+    let mut python = Command::new("python3");
+    python.arg(format!("{ROOT}/examples/fare_gate.py")).args(["--merchant", "3", "--fare", "30"]).args(nodes);
+    python.env("PENNYRAIL_TOKEN", &up.token).current_dir(up.path(""));
+    let mut gate = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    gate.stdin.take().unwrap().write_all(taps.as_bytes()).unwrap();
+    gate
 }
 
 const UNAVAILABLE: &str = "HTTP/1.1 503 Service Unavailable\r\n\r\n{\"detail\": \"the answer was lost\"}";
