@@ -5,7 +5,7 @@
 //! | `admin.token` | the operator |
 //! | `ca.pem` | every client |
 //! | `ca.key` | nobody: it is needed only to sign again |
-//! | `node/` | every node, and nobody else |
+//! | `node/` | every node, and no client |
 
 use std::{
     fs::{self, DirBuilder, File},
@@ -14,7 +14,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
 };
@@ -36,6 +36,11 @@ impl Authority {
     /// Makes the nodes' secret and the first token, unless they have been made.
     pub fn make_secrets(&self) -> Result<()> {
         let node = self.node();
+        // Made again, they would shut out every node and overwrite what the operator cannot get back.
+        let is_certified = [self.ca(), node.join(CA)].iter().any(|file| file.exists());
+        for file in [self.ca(), node.join(SECRET)] {
+            ensure!(!is_certified || file.exists(), "{} is missing; copy it back from a node", file.display());
+        }
         let made = DirBuilder::new().recursive(true).mode(0o700).create(&node);
         made.with_context(|| format!("cannot make {}", node.display()))?;
         if !node.join(SECRET).exists() {

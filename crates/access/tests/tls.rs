@@ -91,3 +91,15 @@ fn no_meddling_causes_a_panic_or_changes_what_is_heard() {
         assert!(results.iter().all(|(heard, _)| heard.is_empty() || heard == b"pay"));
     }
 }
+
+#[test]
+fn a_folder_that_has_lost_a_file_is_not_given_new_secrets() {
+    for lost in ["node/secret", "ca.pem"] {
+        let (_, authority, dir) = node(None);
+        let irreplaceable = || ["admin.token", "ca.key"].map(|file| std::fs::read(dir.path().join(file)).unwrap());
+        let before = irreplaceable();
+        std::fs::remove_file(dir.path().join(lost)).unwrap();
+        assert!(authority.make_secrets().and_then(|()| authority.certify(&[])).is_err(), "{lost}");
+        assert!(irreplaceable() == before, "{lost}");
+    }
+}

@@ -20,7 +20,7 @@ impl Args {
         authority.make_secrets()?;
         authority.certify(&self.hosts)?;
         let (node, token, ca) = (authority.node(), authority.admin_token(), authority.ca());
-        println!("Copy {} to each node and to nobody else, and give it to `node --credentials`.", node.display());
+        println!("Copy {} to each node and to no client, and give it to `node --credentials`.", node.display());
         println!("Every client needs ca.pem. To be the first admin:\n");
         println!("    export PENNYRAIL_CA={} PENNYRAIL_TOKEN=$(cat {})", ca.display(), token.display());
         Ok(())
