@@ -16,7 +16,7 @@ use crate::{Problem, batch::MAX_TRANSFERS, schema};
 #[serde(deny_unknown_fields)]
 pub(crate) struct NewCurrency {
     /// All that there will ever be, in the smallest unit. It starts in the reserve account.
-    #[schema(value_type = u64, minimum = 1, maximum = 9007199254740991u64, example = 1000000000)]
+    #[schema(value_type = schema::Amount, example = 1000000000)]
     supply: Value,
 }
 
@@ -34,8 +34,7 @@ pub(crate) struct NewTransfer {
     from: Value,
     #[schema(value_type = schema::AccountId, example = "1002")]
     to: Value,
-    /// In the currency's smallest unit.
-    #[schema(value_type = u64, minimum = 1, maximum = 9007199254740991u64, example = 250)]
+    #[schema(value_type = schema::Amount)]
     amount: Value,
     #[schema(value_type = Option<schema::Wait>)]
     wait: Option<Value>,
@@ -51,6 +50,7 @@ pub(crate) struct NewBatch<'a> {
     wait: Option<Value>,
 }
 
+// It lists a transfer's fields again, because serde cannot both flatten a struct and refuse unknown fields.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct KeyedTransfer {
@@ -60,8 +60,7 @@ struct KeyedTransfer {
     from: Value,
     #[schema(value_type = schema::AccountId, example = "1002")]
     to: Value,
-    /// In the currency's smallest unit.
-    #[schema(value_type = u64, minimum = 1, maximum = 9007199254740991u64, example = 250)]
+    #[schema(value_type = schema::Amount)]
     amount: Value,
 }
 
@@ -100,8 +99,7 @@ pub fn transfer(keys: &[&[u8]], body: &[u8]) -> Result<(Transfer, Wait), Problem
     let id = key("Idempotency-Key", String::from_utf8_lossy(header).trim_matches('"'))?;
 
     let fields: NewTransfer = object(body, r#"{"from": "1001", "to": "1002", "amount": 250}"#)?;
-    let (from, to) = (string("from", &fields.from)?, string("to", &fields.to)?);
-    let transfer = Transfer { id, from, to, amount: amount("amount", &fields.amount)? };
+    let transfer = contents(id, &fields.from, &fields.to, &fields.amount)?;
     transfer.validate().map_err(Problem::invalid)?;
     Ok((transfer, wait(fields.wait)?))
 }
@@ -111,9 +109,7 @@ pub fn batch(body: &[u8]) -> Result<(Vec<Transfer>, Wait), Problem> {
     let keyed = |json: &RawValue| {
         let fields: KeyedTransfer =
             object(json.get().as_bytes(), r#"{"id": KEY, "from": "1001", "to": "1002", "amount": 250}"#)?;
-        let id = key("id", fields.id.as_str().unwrap_or_default())?;
-        let (from, to) = (string("from", &fields.from)?, string("to", &fields.to)?);
-        Ok(Transfer { id, from, to, amount: amount("amount", &fields.amount)? })
+        contents(key("id", fields.id.as_str().unwrap_or_default())?, &fields.from, &fields.to, &fields.amount)
     };
     let fields: NewBatch = object(body, r#"{"transfers": [...]}"#).map_err(|problem| problem.of_batch("the body"))?;
     if fields.transfers.len() > MAX_TRANSFERS {
@@ -128,16 +124,22 @@ pub fn batch(body: &[u8]) -> Result<(Vec<Transfer>, Wait), Problem> {
 
 /// The query of `GET /v1/accounts/{id}/entries`. An empty value is the same as none.
 pub fn page(query: &str) -> Result<(u16, Option<Bookmark>), Problem> {
-    let (mut limit, mut from) = (20, None);
+    let (mut limit, mut from) = (None, None);
     for pair in query.split_terminator('&') {
-        match pair.split_once('=').unwrap_or((pair, "")) {
-            ("limit" | "cursor", "") => {}
-            ("cursor", cursor) => from = Some(text("cursor", cursor)?),
-            ("limit", number) if let Ok(number @ 1..=Question::MAX_LIMIT) = number.parse() => limit = number,
-            _ => return Err(Problem::invalid(format!("{pair}: the query takes a limit from 1 to 1000, and a cursor"))),
+        match (pair.split_once('=').unwrap_or((pair, "")), limit, from) {
+            (("limit" | "cursor", ""), ..) => {}
+            (("cursor", cursor), _, None) => from = Some(text("cursor", cursor)?),
+            (("limit", number), None, _) if let Ok(number @ 1..=Question::MAX_LIMIT) = number.parse() => {
+                limit = Some(number)
+            }
+            _ => {
+                return Err(Problem::invalid(format!(
+                    "{pair}: the query takes one limit from 1 to 1000, and one cursor"
+                )));
+            }
         }
     }
-    Ok((limit, from))
+    Ok((limit.unwrap_or(20), from))
 }
 
 /// A segment of the path, or any other text that has a `name`.
@@ -152,6 +154,10 @@ pub(crate) fn object<'a, T: Deserialize<'a>>(body: &'a [u8], example: &str) -> R
     }
     serde_json::from_slice(body)
         .map_err(|error| Problem::invalid(format!("{error}; send a JSON object like {example}")))
+}
+
+fn contents(id: TransferId, from: &Value, to: &Value, units: &Value) -> Result<Transfer, Problem> {
+    Ok(Transfer { id, from: string("from", from)?, to: string("to", to)?, amount: amount("amount", units)? })
 }
 
 fn string<T: FromStr<Err = Invalid>>(name: &str, value: &Value) -> Result<T, Problem> {
@@ -226,6 +232,7 @@ mod tests {
             "limit=0",
             "limit=1001",
             "limit=-1",
+            "limit=1&limit=2",
             "cursor=7",
             "cursor=7r0.cb8c79f0",
             "cursor=8p1f.aaacdd90",

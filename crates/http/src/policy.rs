@@ -58,14 +58,16 @@ fn given<'de, T: Deserialize<'de>, D: Deserializer<'de>>(field: D) -> Result<Opt
 impl PolicyChange {
     /// Returns the policy as it then is.
     pub async fn apply(self, client: &Client) -> Result<Policy, Problem> {
-        let merge_after = self.merge_after_s.map(Duration::try_from_secs_f64).transpose();
-        let merge_after = merge_after.map_err(|_| Problem::invalid("merge_after_s: give seconds, from 0 to 3600"))?;
+        let allowed = 0.0..=wire::Policy::LONGEST_MERGE_AFTER.as_secs_f64();
+        if self.merge_after_s.is_some_and(|seconds| !allowed.contains(&seconds)) {
+            return Err(Problem::invalid("merge_after_s: give seconds, from 0 to 3600"));
+        }
         let old = client.status(None).await?.policy;
         let new = wire::Policy {
             autoscale: self.autoscale.unwrap_or(old.autoscale),
             split_above: self.split_above.unwrap_or(old.split_above),
             merge_below: self.merge_below.unwrap_or(old.merge_below),
-            merge_after: merge_after.unwrap_or(old.merge_after),
+            merge_after: self.merge_after_s.map_or(old.merge_after, Duration::from_secs_f64),
             min_nodes: self.min_nodes.unwrap_or(old.min_nodes),
         };
         if new != old {

@@ -1,8 +1,11 @@
 //! The kinds of value that requests hold, as `/openapi.json` describes them. [`parse`](crate::parse) reads them.
 
-use utoipa::ToSchema;
+use utoipa::{
+    PartialSchema, ToSchema,
+    openapi::{ObjectBuilder, RefOr, Schema, Type},
+};
 
-/// 128 bits of the caller's choosing: a UUID, or a decimal number below 2^128.
+/// 128 bits of the caller's choosing: a UUID with its hyphens, or a decimal number below 2^128.
 #[derive(ToSchema)]
 #[schema(pattern = "^([0-9]{1,39}|[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12})$", example = "1001")]
 pub struct AccountId(pub String);
@@ -14,6 +17,19 @@ pub struct AccountId(pub String);
     example = "019b76da-a800-7c3e-9d41-5be0a6f2c917"
 )]
 pub struct IdempotencyKey(pub String);
+
+/// By hand, since a derived schema cannot bound a newtype.
+pub struct Amount;
+
+impl ToSchema for Amount {}
+
+impl PartialSchema for Amount {
+    fn schema() -> RefOr<Schema> {
+        let whole =
+            ObjectBuilder::new().schema_type(Type::Integer).description(Some("In the currency's smallest unit."));
+        whole.minimum(Some(1)).maximum(Some(ledger::Amount::MAX.get())).examples([250]).into()
+    }
+}
 
 /// 3 to 6 capital letters or digits.
 #[derive(ToSchema)]

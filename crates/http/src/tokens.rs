@@ -17,7 +17,7 @@ pub struct NewToken {
     #[schema(pattern = "^[A-Za-z0-9._-]{1,64}$", example = "gate-17")]
     pub name: String,
     #[schema(value_type = Vec<schema::Scope>, min_items = 1, example = json!(["pay"]))]
-    pub scopes: Vec<Scope>,
+    pub scopes: Vec<String>,
     /// The only accounts that it may pay from. Without this, any. Not for an admin.
     #[schema(value_type = Option<Vec<schema::AccountId>>, min_items = 1, max_items = 100)]
     pub payers: Option<Vec<String>>,
@@ -79,9 +79,15 @@ impl From<Spread> for TokenChange {
 }
 
 pub async fn make(client: &Client, new: NewToken) -> Result<TokenChange, Problem> {
+    // Counted before those that are named twice become one.
+    if new.payers.as_ref().is_some_and(|payers| payers.len() > Grant::MAX_PAYERS) {
+        return Err(Problem::invalid(format!("payers: give {} at most", Grant::MAX_PAYERS)));
+    }
+    let scopes = new.scopes.iter().map(|scope| scope.parse()).collect::<Result<_, _>>();
+    let scopes = scopes.map_err(|_| Problem::invalid("the scopes are read, pay, reserve and admin"))?;
     let payers = new.payers.map(|payers| payers.iter().map(|id| parse::text("payers", id)).collect()).transpose()?;
     let (connections, rate) = (new.connections.unwrap_or(DEFAULT_CONNECTIONS), new.rate.or(Some(DEFAULT_RATE)));
-    let grant = Grant { name: new.name, scopes: new.scopes.into_iter().collect(), payers, connections, rate };
+    let grant = Grant { name: new.name, scopes, payers, connections, rate };
     let (secret, spread) = client.make_token(grant).await?;
     Ok(TokenChange { token: Some(secret.reveal().into()), ..spread.into() })
 }

@@ -3,7 +3,7 @@
 use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
-use uuid::Uuid;
+use uuid::{Uuid, fmt::Hyphenated};
 
 use crate::{Currency, Invalid, Key};
 
@@ -55,12 +55,15 @@ impl FromStr for AccountId {
     type Err = Invalid;
 
     fn from_str(text: &str) -> Result<Self, Invalid> {
-        let id = if text.bytes().all(|byte| byte.is_ascii_digit()) {
+        const MOST_DIGITS: usize = u128::MAX.ilog10() as usize + 1;
+        let id = if text.len() <= MOST_DIGITS && text.bytes().all(|byte| byte.is_ascii_digit()) {
             text.parse().ok()
         } else {
-            Uuid::try_parse(text).ok().map(|uuid| uuid.as_u128())
+            // Without its hyphens, a UUID that happened to have no letters would be read as another account's number.
+            text.parse::<Hyphenated>().ok().map(|uuid| uuid.as_uuid().as_u128())
         };
-        id.map(AccountId::from).ok_or(Invalid("an account id is a UUID, or a decimal number below 2^128"))
+        id.map(AccountId::from)
+            .ok_or(Invalid("an account id is a UUID with its hyphens, or a decimal number below 2^128"))
     }
 }
 
@@ -109,6 +112,14 @@ mod tests {
             assert_eq!(id.is_reserve(), id == reserve);
         }
         for text in ["", "-1", "+1", "1.0", "alice", "340282366920938463463374607431768211456"] {
+            assert!(text.parse::<AccountId>().is_err(), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_uuid_needs_its_hyphens_and_nothing_around_it() {
+        let uuid = Uuid::from_u128(0xabc);
+        for text in [uuid.simple().to_string(), uuid.braced().to_string(), uuid.urn().to_string(), "0".repeat(40)] {
             assert!(text.parse::<AccountId>().is_err(), "{text}");
         }
     }

@@ -65,7 +65,6 @@ pub struct Grant {
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::Display, strum::EnumString,
 )]
-#[serde(rename_all = "lowercase")]
 #[strum(serialize_all = "lowercase")]
 pub enum Scope {
     /// Any balance or statement, the audit, and how the cluster stands.
@@ -99,7 +98,7 @@ pub enum Denial {
 
 impl Grant {
     const MAX_NAME_BYTES: usize = 64;
-    const MAX_PAYERS: usize = 100;
+    pub const MAX_PAYERS: usize = 100;
 
     /// Everything, without limit.
     pub fn unlimited(name: &str) -> Grant {
@@ -139,11 +138,12 @@ impl Grant {
             Op::Routes => true,
             Op::Pay(transfer) => self.may_pay_from(transfer.from),
             Op::Open { account, .. } => self.may_pay_from(*account),
-            Op::AwaitCredit { .. } => self.has(Scope::Pay) || self.has(Scope::Reserve),
+            // It is part of paying, and of looking up an outcome.
+            Op::AwaitCredit { .. } => self.has(Scope::Pay) || self.has(Scope::Reserve) || self.has(Scope::Read),
             Op::Search(Question::Outcome { payer, .. }) => self.has(Scope::Read) || self.may_pay_from(*payer),
-            Op::Read(_) | Op::Search(Question::Statement { .. }) | Op::Status | Op::Audit => self.has(Scope::Read),
+            Op::Read(_) | Op::Search(Question::Statement { .. }) => self.has(Scope::Read),
+            Op::Status | Op::Cards | Op::Audit => self.has(Scope::Read),
             Op::Issue { .. } | Op::Split(_) | Op::Merge(_) | Op::SetPolicy(_) | Op::Trust(_) => self.has(Scope::Admin),
-            Op::Cards => self.has(Scope::Read),
             Op::Assign(..) | Op::Tokens | Op::PutToken(_) => self.has(Scope::Admin),
             Op::Peer(_) => false,
         }

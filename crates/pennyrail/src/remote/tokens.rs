@@ -7,7 +7,6 @@ use http::{
     tokens::{self, DEFAULT_CONNECTIONS, DEFAULT_RATE, NewToken, Token, TokenChange},
 };
 use ledger::AccountId;
-use wire::Scope;
 
 use super::{Action, Remote, Report, money::account};
 
@@ -36,8 +35,8 @@ pub struct Create {
     /// Who it is for
     name: String,
     /// Any of read, pay, reserve and admin
-    #[arg(long, value_name = "SCOPE,...", value_delimiter = ',', required = true, value_parser = scope)]
-    scopes: Vec<Scope>,
+    #[arg(long, value_name = "SCOPE,...", value_delimiter = ',', required = true)]
+    scopes: Vec<String>,
     /// The only accounts that it may pay from [default: any]
     #[arg(long, value_name = "ACCOUNT,...", value_delimiter = ',', value_parser = account)]
     payers: Option<Vec<AccountId>>,
@@ -47,10 +46,6 @@ pub struct Create {
     /// Requests a second, at each node
     #[arg(long, value_name = "N", default_value_t = DEFAULT_RATE)]
     rate: u32,
-}
-
-fn scope(text: &str) -> Result<Scope, &'static str> {
-    text.parse().or(Err("the scopes are read, pay, reserve and admin"))
 }
 
 impl Action for Create {

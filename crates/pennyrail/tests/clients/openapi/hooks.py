@@ -16,7 +16,7 @@ def number(account):
 def breaks_a_rule(case):
     body = case.body if isinstance(case.body, dict) else {}
     objects = [body, case.path_parameters or {}, *body.get("transfers", [])]
-    values = [value for fields in objects for value in fields.values()]
+    values = [value for fields in objects for value in fields.values()] + (body.get("payers") or [])
     return (
         # To JSON Schema 250.0 is an integer. To us it is a caller who may mean pounds, not pence.
         any(isinstance(value, float) for value in values)
