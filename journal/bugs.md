@@ -335,3 +335,42 @@
 
 **Symptom:** 256 shards became 917, and waits passed 100 s. **Found** by `thousand-nodes.toml` on 72 small machines.
 **Likely cause:** retries count towards `split_above`, and each split adds packets. See [scale.md](scale.md).
+
+## A new node took the revoked first token
+
+- **Symptom:** a payment from the reserve, sent with the first admin's token long after that was revoked, got a 201.
+- **Found** by reading, and then by a test that sends it to a node with an empty folder just before that node joins.
+- **Cause:** every node learned the first token from its credentials as it started, as valid. The request was let in, waited for
+  the node to join, and went on under the nodes' secret. A revocation cannot list a machine that is added later, so this broke promise 19.
+- **Fix:** a node that has not joined learns that token from the others, like any other. So it cannot give its own status to
+  a token either, and the error says to check that it has joined.
+
+## The fare gate lost a fare that had waited too long
+
+- **Symptom:** a tap that could not be sent for over a minute was never charged, if its rider had paid elsewhere meanwhile.
+- **Found** by reading the example beside [history.md](../docs/history.md#old-keys).
+- **Cause:** it took `id_too_old` as the end of the tap. That is the end only of the key.
+- **Fix:** it stores a new date, which gives a new key, and goes on.
+
+## A UUID without hyphens could name another account
+
+- **Symptom:** `00000000000000000000000000001001` was account 1001, though with its hyphens that UUID is account 4097.
+- **Found** by reading. Of random UUIDs, about one in three million has no letters.
+- **Cause:** an id of digits alone is a decimal number, and UUIDs were also taken without their hyphens.
+- **Fix:** a UUID needs its hyphens, as `/openapi.json` had always said.
+
+## A token that sent batches too fast got nothing at all
+
+- **Symptom:** with a rate of 2, and a batch sent every 50 ms, one of the first five batches was still refused after a minute.
+- **Found** by reading.
+- **Cause:** a batch paid for one request at the door and for the rest in its handler. The first part took each bit of room as it came, and the second was refused.
+- **Fix:** it pays once.
+
+## Smaller ones, from the same reading
+
+Each has a test that failed first.
+
+- With a token that may only read, the library and the command line never saw a transfer between shards as `settled`. HTTP did.
+- `pennyrail trust` exited with 0 when every node had refused it.
+- `pennyrail credentials`, run again without `node/secret` or `ca.pem`, overwrote `admin.token` or `ca.key`. It now refuses.
+- `pennyrail status` asked for nodes that were already back, on empty disks.

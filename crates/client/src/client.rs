@@ -27,7 +27,8 @@ pub enum ConnectError {
     #[error("cannot connect to {node}: {reason}; check the address, and that the node is running")]
     Unreachable { node: Addr, reason: io::Error },
     #[error(
-        "{0} takes connections but does not answer; check that this is a node's own port, not its HTTP port, and that PENNYRAIL_CA is set if the cluster has certificates"
+        "{0} takes connections but does not answer; check that this is a node's own port, not its HTTP port, \
+         that the node has joined its cluster, and that PENNYRAIL_CA is set if the cluster has certificates"
     )]
     Mute(Addr),
     #[error("{0}")]

@@ -69,9 +69,10 @@ pub(crate) async fn post_batch(
     caller: Caller,
     body: Body,
 ) -> Result<Json<Outcomes>, Problem> {
-    let (transfers, wait) = parse::batch(&body?)?;
+    let batch = body.map_err(Problem::from).and_then(|body| parse::batch(&body));
+    caller.spend(batch.as_ref().map_or(1, |(transfers, _)| transfers.len().max(1) as u32))?;
+    let (transfers, wait) = batch?;
     transfers.iter().try_for_each(|&transfer| caller.permit(&Op::Pay(transfer)))?;
-    caller.spend(transfers.len().saturating_sub(1) as u32)?;
     let results = client.transfer_batch(&transfers, wait).await;
     let outcomes = transfers.into_iter().zip(results).map(|(transfer, result)| Outcome::new(transfer, wait, result));
     Ok(Json(Outcomes { outcomes: outcomes.collect() }))

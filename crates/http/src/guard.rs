@@ -4,7 +4,7 @@
 
 use std::{
     sync::{Arc, Mutex, MutexGuard},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use access::{Keyring, Pass, Refusal, Visit};
@@ -23,8 +23,12 @@ use wire::{Denial, Fingerprint, Op, Scope, Secret};
 
 use crate::{Problem, problem::MEDIA_TYPE};
 
-/// For a body to arrive and be answered. No handler waits half as long for the cluster.
+/// For a body to arrive and be answered. Each call that a handler makes to the cluster gives up after 5 s.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// A node that has just started hears of the cluster's tokens within moments, so a request waits that long for them.
+const TOKENS_PATIENCE: Duration = Duration::from_millis(500);
+const TOKENS_POLL: Duration = Duration::from_millis(10);
 
 /// The token that a request came with.
 pub(crate) type Caller = Extension<Arc<Pass>>;
@@ -45,6 +49,16 @@ fn need(method: &Method, path: &str) -> Need {
         ("GET", "/v1/accounts/{id}/transfers/{key}") | ("PUT", "/v1/accounts/{id}") => Need::Token,
         ("POST", "/v1/transfers" | "/v1/transfers/batch") => Need::Token,
         _ => Need::Scope(Scope::Admin),
+    }
+}
+
+/// How many requests it counts as, against its token's rate.
+fn weight(need: &Need, path: Option<&str>) -> u32 {
+    match (need, path) {
+        // Its handler pays for all its transfers at once. Paid in two parts, the first could leave nothing for the second.
+        (Need::Token, Some("/v1/transfers/batch")) => 0,
+        (Need::Scope(Scope::Read), path) if path != Some("/v1/accounts/{id}") => Op::HEAVY,
+        _ => 1,
     }
 }
 
@@ -92,9 +106,8 @@ async fn guard(mut request: Request, next: Next) -> Result<Response, Problem> {
     let need = path.map_or(Need::Nothing, |path| need(request.method(), path));
     if !matches!(need, Need::Nothing) {
         let visitor: &Arc<Visitor> = extensions.get().ok_or(Denial::NoToken)?;
-        let pass = visitor.show(bearer(request.headers()))?;
-        let is_heavy = matches!(need, Need::Scope(Scope::Read)) && path != Some("/v1/accounts/{id}");
-        pass.spend(if is_heavy { Op::HEAVY } else { 1 })?;
+        let pass = visitor.admit(bearer(request.headers())).await?;
+        pass.spend(weight(&need, path))?;
         if matches!(need, Need::Scope(scope) if !pass.grant.has(scope)) {
             return Err(Denial::Forbidden.into());
         }
@@ -127,18 +140,29 @@ impl Visitor {
         self.visit().as_ref().is_some_and(|(_, visit)| visit.pass().is_revoked())
     }
 
-    fn show(&self, secret: Secret) -> Result<Arc<Pass>, Problem> {
-        let (mut last, fingerprint) = (self.visit(), access::fingerprint(&secret));
+    async fn admit(&self, secret: Secret) -> Result<Arc<Pass>, Problem> {
+        let began = Instant::now();
+        loop {
+            match self.show(&secret) {
+                Ok(pass) => return Ok(pass),
+                Err(Refusal::Denied(denial)) => return Err(denial.into()),
+                Err(Refusal::CannotTell) if began.elapsed() < TOKENS_PATIENCE => tokio::time::sleep(TOKENS_POLL).await,
+                Err(Refusal::CannotTell) => {
+                    let detail = "this node has not heard from the others yet; ask another, or check its --join";
+                    return Err(Problem::unavailable(detail));
+                }
+            }
+        }
+    }
+
+    fn show(&self, secret: &Secret) -> Result<Arc<Pass>, Refusal> {
+        let (mut last, fingerprint) = (self.visit(), access::fingerprint(secret));
         if let Some((_, visit)) =
             last.as_ref().filter(|(shown, visit)| *shown == fingerprint && !visit.pass().is_revoked())
         {
             return Ok(visit.pass().clone());
         }
-        match self.keyring.admit(&secret) {
-            Ok(visit) => Ok(last.insert((fingerprint, visit)).1.pass().clone()),
-            Err(Refusal::Denied(denial)) => Err(denial.into()),
-            Err(Refusal::CannotTell) => Err(Problem::unavailable("this node has not heard from the others yet")),
-        }
+        Ok(last.insert((fingerprint, self.keyring.admit(secret)?)).1.pass().clone())
     }
 
     fn visit(&self) -> MutexGuard<'_, Option<(Fingerprint, Visit)>> {

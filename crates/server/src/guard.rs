@@ -26,7 +26,9 @@ impl Guard {
     /// Brings the keyring up to date. It must run before a turn's responses leave, so that whoever hears that a token
     /// is revoked can rely on it.
     pub fn follow(&mut self, node: &Node) {
-        let (tokens, are_current) = node.tokens();
+        let (tokens, has_caught_up) = node.tokens();
+        // A cluster has its first token at least. A node that knows none has only met another newcomer.
+        let are_current = has_caught_up && tokens.all().next().is_some();
         if self.told.replace((tokens.version(), are_current)) != self.told {
             self.keyring.learn(tokens.all().map(Arc::as_ref), are_current);
         }

@@ -81,7 +81,10 @@ pub fn serve(folder: &DataFolder, config: &Config, options: &Options) -> Result<
     let poll = Poll::new()?;
     let (postbox, inbox) = Postbox::new(poll.registry())?;
     let (membership, mut guard) = (&options.membership, Guard::new(&options.membership));
-    membership.first_token.iter().for_each(|token| node.learn_token(token.clone()));
+    // A newcomer waits to hear of the first token from the others, who know whether it has been revoked.
+    if let Some(token) = membership.first_token.as_ref().filter(|_| node.status().charter.is_some()) {
+        node.learn_token(token.clone());
+    }
     guard.follow(&node);
     let porter = Porter::spawn(listen(frames, "--listen")?, guard.clone(), postbox.clone())?;
     let outbound = Outbound::new(config.addr.clone(), membership.clone(), postbox.clone());

@@ -65,8 +65,15 @@ pub struct Trust {
 
 impl Action for Trust {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
+        let answers = client.trust(self.prefix).await?;
+        // Some node is dead, or there would be no need of trust. But if none has done as asked, the command has failed.
+        let errors = Vec::from_iter(answers.iter().filter_map(|(_, answer)| answer.as_ref().err()));
+        let clearest = errors.iter().min_by_key(|error| matches!(error, Error::Unknown(_)));
+        if let Some(&error) = clearest.filter(|_| errors.len() == answers.len()) {
+            return Err(error.clone().into());
+        }
         let (mut lines, mut nodes) = (Vec::new(), Vec::new());
-        for (node, trusted) in client.trust(self.prefix).await? {
+        for (node, trusted) in answers {
             lines.push(match &trusted {
                 Ok(count) => format!("{node}: {} may now vote", replicas(*count as usize)),
                 Err(Error::Unknown(_)) => format!("{node}: no answer; if it is up, run this again"),

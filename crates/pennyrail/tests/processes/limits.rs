@@ -7,7 +7,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use client::Error;
+use client::{Error, new_transfer_id};
+use serde_json::json;
 use server::local::ask;
 use wire::{Answer, Denial, Grant, Hello, Op, Unavailable};
 
@@ -101,4 +102,16 @@ fn a_greedy_token_gets_its_rate_and_no_more_while_others_are_served() {
     let served = (answers.iter().flatten().count() + by_http) as f64;
     assert!((1.0..=2.0 + began.elapsed().as_secs_f64()).contains(&(served / f64::from(RATE))), "{served}");
     assert!(answers.contains(&Err(client::Unknown::Unavailable(Unavailable::TooFast).into())));
+}
+
+#[test]
+fn a_token_that_sends_batches_too_fast_still_gets_its_rate() {
+    let bench = Bench::start(1);
+    let (credentials, _) = bench.token(Grant { rate: Some(2), ..grant(&["pay"], None) });
+    let transfer = || json!({ "id": new_transfer_id().to_string(), "from": "1001", "to": "1002", "amount": 1 });
+    let (mut web, began) = (bench.web(0, &credentials), Instant::now());
+    let mut send =
+        || web.send("POST /v1/transfers/batch", &json!({ "transfers": [transfer(), transfer()] }).to_string());
+    (0..5).for_each(|_| eventually(|| (send().unwrap().0 == 200).then_some(())));
+    assert!(began.elapsed() >= Duration::from_secs(3), "it may run a second ahead, and one batch more");
 }

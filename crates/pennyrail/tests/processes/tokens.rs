@@ -1,6 +1,6 @@
 //! What a token allows, and its life through the loss of nodes.
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, process::Command, thread, time::Duration};
 
 use client::{Credentials, Error, PayError, Unknown, Wait, new_transfer_id};
 use ledger::{AccountId, Prefix, Question, Transfer};
@@ -8,7 +8,7 @@ use serde_json::json;
 use server::local::ask;
 use wire::{Answer, Denial, Fingerprint, Grant, Op, Token};
 
-use crate::harness::{Bench, currency, eventually};
+use crate::harness::{Bench, PATIENCE, PROGRAM, assert_fails, currency, eventually};
 
 pub fn grant(scopes: &[&str], payer: Option<AccountId>) -> Grant {
     let scopes = scopes.iter().map(|scope| scope.parse().unwrap()).collect();
@@ -130,6 +130,54 @@ fn a_stolen_token_cannot_hide_from_its_revocation_behind_a_decoy_with_its_id() {
     assert_eq!(bench.http(0, &stolen, "GET /v1/tokens", "").0, 401);
 }
 
+/// Every node's credentials name the first token for ever, and no revocation can have listed a node that came later.
+#[test]
+fn a_node_with_an_empty_folder_does_not_take_the_revoked_first_token() {
+    let mut bench = Bench::start(3);
+    let (first, (heir, _)) = (bench.cluster.admin.clone(), bench.token(grant(&["admin"], None)));
+    bench.client = bench.client_with(&heir);
+    bench.runtime.block_on(bench.client.revoke_token(access::fingerprint(first.secret()).id())).unwrap().unwrap();
+
+    // The thief's request is there before the newcomer has heard from anybody.
+    bench.cluster.nodes[..2].iter().for_each(|node| node.pause().unwrap());
+    bench.cluster.nodes[2].wipe().and_then(|()| bench.cluster.nodes[2].start()).unwrap();
+    eventually(|| bench.cluster.nodes[2].remote().status().ok());
+    let theft = json!({ "from": AccountId::reserve(currency()).to_string(), "to": "1001", "amount": 1 }).to_string();
+    let mut web = bench.web(2, &first);
+    let thief = thread::spawn(move || web.send("POST /v1/transfers", &theft));
+    thread::sleep(Duration::from_millis(300));
+    bench.cluster.nodes[..2].iter().for_each(|node| node.resume().unwrap());
+
+    let answer = thief.join().unwrap();
+    assert!(matches!(answer, Some((401 | 503, _))), "{answer:?}");
+    expect(&bench, &[(&heir, 200), (&first, 401)]);
+    assert_eq!(bench.balance(), 0);
+}
+
+#[test]
+fn a_reader_is_told_that_a_transfer_between_shards_has_settled() {
+    let mut bench = Bench::start(1);
+    bench.cluster.split_to(2, PATIENCE).unwrap();
+    let reserve = AccountId::reserve(currency());
+    let to = (1..).map(AccountId::from).find(|id| id.key().0 >> 63 != reserve.key().0 >> 63).unwrap();
+    let (paid, reader) =
+        (Transfer { to, ..transfer(reserve) }, bench.client_with(&bench.token(grant(&["read"], None)).0));
+    bench.runtime.block_on(bench.client.open(to, currency())).unwrap();
+    assert!(bench.runtime.block_on(bench.client.transfer(paid, Wait::Settled)).unwrap().receipt.is_some());
+    eventually(|| bench.runtime.block_on(reader.look_up(reserve, paid.id)).unwrap().filter(|past| past.settled));
+}
+
+#[test]
+fn trust_fails_if_the_token_does_not_allow_it() {
+    let bench = Bench::start(1);
+    let (reader, _) = bench.token(grant(&["read"], None));
+    let mut trust = Command::new(PROGRAM);
+    trust
+        .args(["trust", "--node", bench.cluster.nodes[0].addr.as_str()])
+        .env("PENNYRAIL_TOKEN", reader.secret().reveal());
+    assert_fails(&trust.output().unwrap(), "do not allow that");
+}
+
 /// Waits until every node gives each token the same answer.
 #[track_caller]
 fn expect(bench: &Bench, tokens: &[(&Credentials, u16)]) {
@@ -161,7 +209,7 @@ fn tokens_and_revocations_outlive_a_power_cut_and_a_lost_disk_and_are_written_no
         bench.runtime.block_on(client.revoke_token(id)).unwrap().unwrap();
     }
 
-    // Only the second node still knows. The first is left with just the first token, from its credentials.
+    // Only the second node still knows.
     bench.cluster.nodes.iter_mut().for_each(|node| node.lose_power().unwrap());
     bench.cluster.nodes[0].wipe().unwrap();
     bench.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
