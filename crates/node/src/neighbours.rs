@@ -72,8 +72,11 @@ impl Neighbours {
         self.nodes.get(node).map(|node| node.condition)
     }
 
-    pub fn most_led(&self) -> u32 {
-        self.nodes.values().map(|node| node.led).max().unwrap_or(0)
+    /// Among those that lead anything.
+    pub fn median_led(&self) -> Option<u32> {
+        let mut led = Vec::from_iter(self.nodes.values().map(|node| node.led).filter(|&led| led > 0));
+        led.sort_unstable();
+        led.get(led.len() / 2).copied()
     }
 
     pub fn led(&self, node: &Addr) -> Option<u32> {

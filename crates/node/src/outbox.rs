@@ -7,7 +7,7 @@ use wire::{Addr, Answer, Note, Packet, PeerMessage, Response};
 use crate::{ClientId, Effect, SnapshotId, SnapshotWrite};
 
 /// Who waits for an answer, and under which request id.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Hash)]
 pub(crate) enum Caller {
     Client(ClientId, u64),
     Node(Addr, u64),

@@ -21,7 +21,7 @@ const FULL_MEMORY: f64 = 0.75;
 /// A load that has grown by this much is no longer the one that a move was planned for.
 const OUTGROWN: f32 = 1.5;
 
-/// A shard whose load has been low for long enough.
+/// A shard whose load has been low for long enough, and is not rising.
 #[derive(Clone, Copy)]
 pub(super) struct Gathering {
     /// The most that it has had lately, and that as a multiple of the present.
@@ -37,10 +37,10 @@ pub(super) fn look<'a>(
 ) -> Option<(Gathering, &'a Member, Vec<Addr>)> {
     let policy = cx.hints.policy();
     // Merges go first, as each leaves fewer replicas to move.
-    if !meter.has_measured(policy.merge_after * 5 / 4, cx.now) {
+    if !meter.has_settled(policy.merge_after * 5 / 4, cx.now) {
         return None;
     }
-    let peak_ops = meter.peak_ops(policy.merge_after, cx.now).max(meter.forecast());
+    let peak_ops = meter.peak_ops(policy.merge_after, cx.now);
     let night = Gathering { peak_ops, swing: weight(peak_ops) as f32 / weight(meter.ops()) as f32 };
 
     let (in_use, voters) = (cx.hints.replicas_by_node(), &group.consensus.roster().voters);

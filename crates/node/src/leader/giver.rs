@@ -112,6 +112,13 @@ impl Giver {
         self.withdrawn = Some(reason);
     }
 
+    /// Only a split is a race.
+    pub fn hurry(&mut self) {
+        if self.handoff.is_split() {
+            self.pace.hurry();
+        }
+    }
+
     pub fn has_receiver(&self) -> bool {
         self.stage >= Stage::Copying
     }
@@ -222,6 +229,7 @@ impl Giver {
             parcels: imported..giving.next_parcel() + proposals.own_steps(),
             keep_up: *ready && keeps_up(group, cx),
             open_requests: proposals.len(),
+            credits: proposals.credits(),
         };
         Some(Step::Pack { handoff: self.handoff, imported, records: self.pace.next(pressure, group, cx)? })
     }

@@ -1,20 +1,32 @@
-//! Measures a shard's load: how much, for how long, and how much of it no split could divide.
+//! Measures a shard's load: how much, where it is heading, and how much of it no split could divide.
+//!
+//! A request counts once, however often it is sent. Callers repeat themselves when the cluster is slow, and a split
+//! for that would only slow it more.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, hash::BuildHasher, time::Duration};
 
 use ledger::{Epoch, Key, Prefix};
 use rand::Rng;
+use rustc_hash::FxBuildHasher;
+use wire::Op;
 
 use super::balance::weight;
-use crate::{context::Context, replica::Group};
+use crate::{context::Context, dispatch::Ask, outbox::Caller, replica::Group};
 
 const PERIOD: Duration = Duration::from_millis(500);
-/// A trend is taken over this many samples, and followed for about as long as a large shard takes to split.
-const TREND_SAMPLES: usize = 6;
-const FORESIGHT: Duration = Duration::from_secs(10);
-/// Less growth than this in either half of them may be chance.
-const LEAST_GROWTH: f32 = 1.02;
+/// The samples that make up "lately". A stall and its backlog are seldom most of them.
+const LATELY: usize = 5;
+/// Samples are kept for `merge_after`, and at least this long, in which a slow rise shows.
+const LEAST_MEMORY: Duration = Duration::from_secs(15);
+/// A load that has grown by less than this, or by less in each step of a trend, may have done so by chance.
+const LEAST_RISE: f32 = 1.04;
+const LEAST_STEP: f32 = 0.02;
+/// A trend is three steps of so many samples. It is followed for as long as a large shard may take to split.
+const STEP: usize = 3;
+const FORESIGHT: Duration = Duration::from_secs(15);
 const KEYS_KEPT: usize = 256;
+/// A second or two of a busy shard's reads.
+const READS_KEPT: usize = 1 << 14;
 
 #[derive(Clone, Copy)]
 pub(super) struct Sample {
@@ -24,6 +36,7 @@ pub(super) struct Sample {
     /// The part of the node's heat that this shard accounts for.
     heat: f32,
     pub node_heat: f32,
+    pub node_busy: f32,
     /// Whether the node was in no copy.
     pub is_calm: bool,
 }
@@ -36,6 +49,8 @@ pub(super) struct Meter {
     period_end: Duration,
     count: usize,
     recent_keys: Vec<Key>,
+    /// Hashes of who asked, and under which id. Each has one slot, and evicts whoever had it.
+    recent_reads: Vec<u32>,
     ops: u32,
     samples: VecDeque<Sample>,
 }
@@ -51,17 +66,31 @@ impl Meter {
             period_end: now + first_period,
             count: 0,
             recent_keys: Vec::new(),
+            recent_reads: vec![0; READS_KEPT],
             ops: 0,
             samples: VecDeque::new(),
         }
     }
 
+    /// For a transfer, when it is applied for the first time.
     pub fn count(&mut self, key: Key) {
         match self.recent_keys.get_mut(self.count % KEYS_KEPT) {
             Some(slot) => *slot = key,
             None => self.recent_keys.push(key),
         }
         self.count += 1;
+    }
+
+    /// Every attempt at a read carries the same id, unless it was relayed, and a first attempt seldom is.
+    pub fn count_read(&mut self, key: Key, ask: &Ask) {
+        if matches!(ask.caller, Caller::Node(..)) && !matches!(ask.op, Op::Peer(_)) {
+            return;
+        }
+        let hash = FxBuildHasher.hash_one(&ask.caller);
+        let (slot, mark) = (hash as usize % READS_KEPT, (hash >> 32) as u32);
+        if std::mem::replace(&mut self.recent_reads[slot], mark) != mark {
+            self.count(key);
+        }
     }
 
     /// Returns whether there is a new sample.
@@ -82,9 +111,10 @@ impl Meter {
             ops: self.ops,
             heat: cx.load.heat * share,
             node_heat: cx.load.heat,
+            node_busy: cx.load.busy,
             is_calm: cx.load.is_calm(),
         });
-        let kept = cx.hints.policy().merge_after.max(PERIOD * (TREND_SAMPLES as u32 + 3));
+        let kept = cx.hints.policy().merge_after.max(LEAST_MEMORY);
         while self.samples.pop_front_if(|sample| cx.now - sample.end > kept).is_some() {}
         true
     }
@@ -94,13 +124,36 @@ impl Meter {
         self.ops
     }
 
-    /// Whether the last two samples both pass: one alone may be the backlog of a stall.
+    /// Whether most of the last few samples pass.
     pub fn has_lately(&self, passes: impl Fn(&Sample) -> bool) -> bool {
-        self.samples.len() >= 2 && self.samples.iter().rev().take(2).all(passes)
+        self.latest().filter(|sample| passes(sample)).count() > LATELY / 2
     }
 
-    pub fn has_measured(&self, span: Duration, now: Duration) -> bool {
-        !self.samples.is_empty() && now - self.since >= span
+    /// Whether most of the oldest samples pass.
+    pub fn had_at_first(&self, passes: impl Fn(&Sample) -> bool) -> bool {
+        self.oldest().filter(|sample| passes(sample)).count() > self.oldest().len() / 2
+    }
+
+    /// Whether the load is higher than it was at first.
+    pub fn has_risen(&self) -> bool {
+        weight(median_ops(self.latest())) as f32 > weight(median_ops(self.oldest())) as f32 * LEAST_RISE
+    }
+
+    /// Whether it has been watched for `span`, and is no busier than it was.
+    pub fn has_settled(&self, span: Duration, now: Duration) -> bool {
+        !self.samples.is_empty() && now - self.since >= span && !self.has_risen()
+    }
+
+    /// The factor by which the load will soon have grown. It goes by the lesser of its last two rises, so that a
+    /// single jump is no trend.
+    pub fn growth(&self) -> f32 {
+        if self.samples.len() < 3 * STEP {
+            return 1.0;
+        }
+        let step = |age| median_ops(self.samples.iter().rev().skip(age * STEP).take(STEP)) as f32;
+        let [present, middle, past] = [0, 1, 2].map(step);
+        let rise = (present - middle).min(middle - past) / present.max(1.0);
+        1.0 + (rise - LEAST_STEP).max(0.0) * FORESIGHT.div_duration_f32(PERIOD * STEP as u32)
     }
 
     pub fn peak_ops(&self, span: Duration, now: Duration) -> u32 {
@@ -115,27 +168,6 @@ impl Meter {
         heat * weight(self.peak_ops(span, now)) as f32 / load.max(1.0)
     }
 
-    /// The rate that it is heading for, if it has grown in both halves of the last few seconds. A single step may be
-    /// only the retries after a stall. Of each pair of samples, the one that shows less growth counts.
-    pub fn forecast(&self) -> u32 {
-        let ops = |age: usize| self.samples.iter().nth_back(age).map(|sample| sample.ops as f32);
-        let [Some(a), Some(b), Some(middle), Some(c), Some(d)] =
-            [0, 1, TREND_SAMPLES / 2, TREND_SAMPLES, TREND_SAMPLES + 1].map(ops)
-        else {
-            return self.ops;
-        };
-        let (present, past) = (a.min(b), c.max(d));
-        if present <= middle * LEAST_GROWTH || middle <= past * LEAST_GROWTH {
-            return self.ops;
-        }
-        let spans_ahead = FORESIGHT.div_duration_f32(PERIOD) / (TREND_SAMPLES - 1) as f32;
-        self.ops.saturating_add(((present - past) * spans_ahead) as u32)
-    }
-
-    fn samples_in(&self, span: Duration, now: Duration) -> impl Iterator<Item = &Sample> {
-        self.samples.iter().filter(move |sample| now - sample.end <= span.max(PERIOD))
-    }
-
     /// The share of the load that falls outside the hottest prefix of this depth.
     pub fn divisible_share(&self, max_depth: u8) -> f32 {
         let mut prefixes: Vec<Prefix> = self.recent_keys.iter().map(|&key| Prefix::of(key, max_depth)).collect();
@@ -143,4 +175,22 @@ impl Meter {
         let hottest = prefixes.chunk_by(PartialEq::eq).map(<[_]>::len).max();
         hottest.map_or(0.0, |hottest| 1.0 - hottest as f32 / prefixes.len() as f32)
     }
+
+    fn latest(&self) -> impl Iterator<Item = &Sample> {
+        self.samples.iter().rev().take(LATELY)
+    }
+
+    fn oldest(&self) -> impl ExactSizeIterator<Item = &Sample> {
+        self.samples.iter().take(LATELY.max(self.samples.len() / 3))
+    }
+
+    fn samples_in(&self, span: Duration, now: Duration) -> impl Iterator<Item = &Sample> {
+        self.samples.iter().filter(move |sample| now - sample.end <= span.max(PERIOD))
+    }
+}
+
+fn median_ops<'a>(samples: impl Iterator<Item = &'a Sample>) -> u32 {
+    let mut ops = Vec::from_iter(samples.map(|sample| sample.ops));
+    ops.sort_unstable();
+    ops.get(ops.len() / 2).copied().unwrap_or(0)
 }

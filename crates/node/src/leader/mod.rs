@@ -18,6 +18,7 @@ mod repair;
 mod requests;
 mod scaler;
 mod survey;
+mod urge;
 
 use ledger::{Command, FileId, Handoff, Step};
 use routing::Target;
@@ -151,6 +152,9 @@ impl Leader {
         self.repair.tick(group, cx);
         self.review_moves(group, cx);
         balance::leave(group, cx);
+        if let Some(giver) = self.giver.as_mut().filter(|_| urge::is_steep(&self.meter, cx)) {
+            giver.hurry();
+        }
         let led_besides = cx.load.led.saturating_sub(self.weight());
         if !self.meter.tick(group, cx) {
             return;

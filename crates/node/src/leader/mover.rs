@@ -17,12 +17,10 @@ use super::{
     repair::Move,
     survey::Survey,
 };
-use crate::{context::Context, replica::Group};
+use crate::{context::Context, load::together, replica::Group};
 
 /// The pause between looks, in milliseconds. Leaders hear of a drain at one moment, and must not all act at one.
 const PAUSE_MS: std::ops::Range<u64> = 100..900;
-/// Only a node this cool relieves one that has too much work: twice its heat would not yet strain it.
-const RELIEF_HEAT: f32 = 0.4;
 
 #[derive(Default)]
 pub(super) struct Mover {
@@ -139,14 +137,18 @@ fn changing_rosters(cx: &Context) -> impl Iterator<Item = &Roster> {
     cx.hints.routes().spans().map(|(_, route)| &route.roster).filter(|roster| roster.is_changing())
 }
 
-/// A node's only replica stays: it would strain the next node as much.
+/// For heat, a replica goes only to a node that holds under half as many, and that would stay cooler than the strained
+/// one is now. A node's only replica stays: it would strain the next node as much.
 fn relief(source: &Room, need: &Need, mut others: Vec<Room>) -> Option<Room> {
-    let is_full = source.accounts > source.accounts_that_fit;
-    others.retain(|room| {
-        room.condition == Condition::Fit
-            && room.accounts + need.accounts <= room.accounts_that_fit
-            && (is_full
-                || room.steady_heat.is_some_and(|heat| heat < RELIEF_HEAT) && room.replicas + 1 < source.replicas)
-    });
+    let share = source.heat / source.replicas as f32;
+    let is_better = |room: &Room| {
+        if source.accounts > source.accounts_that_fit {
+            room.condition == Condition::Fit
+        } else {
+            (room.replicas * 2).max(1) < source.replicas
+                && room.steady_heat.is_some_and(|it| together(it, share) < source.heat)
+        }
+    };
+    others.retain(|room| room.accounts + need.accounts <= room.accounts_that_fit && is_better(room));
     need.emptiest(&others).ok()?.pop().filter(|_| source.condition == Condition::Strained)
 }

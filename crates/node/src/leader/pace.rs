@@ -3,7 +3,8 @@
 //! A parcel holds the thread of each replica that packs or imports it, and the payments of all of that node's shards
 //! wait behind it. A parcel's round trip goes through both logs, and so meets the same queues as those payments do.
 //! The copy takes only what time the nodes can spare, by shrinking its parcels whenever that trip grows. But it always
-//! does so much for each of the giver's payments that it ends, under any load. And a sealed range that must be copied
+//! does so much for each of the giver's payments and credits that it gains on them. A copy that races a steep rise of
+//! the load does not yield, since the waits would be far longer if it lost. And a sealed range that must be copied
 //! again is not paced at all, since nobody serves it meanwhile.
 
 use std::{ops::Range, time::Duration};
@@ -20,10 +21,15 @@ const MERGE_INTERVAL: Duration = Duration::from_millis(3);
 const WINDOW: u64 = 8;
 const SHARES: u64 = 32;
 const MIN_SHARES: u64 = 8;
+/// A hurried copy has large parcels, as on a slow network it is the window that limits it. On a fast one, this pause
+/// keeps it to about a sixth of the giver's thread.
+const HURRIED_SHARES: u64 = 64;
+const HURRIED_INTERVAL: Duration = Duration::from_millis(3);
 /// How much longer a trip may take than half again the shortest.
 const QUEUEING: Duration = Duration::from_millis(5);
-/// A payment adds about six to what is left to copy, so the copy gains on any load.
+/// A payment adds about six to what is left to copy, and a credit three. The larger of these two covers both.
 const RECORDS_PER_COMMAND: u64 = 24;
+const RECORDS_PER_CREDIT: u64 = 6;
 /// With this share of its open requests in one shard, a node is overloaded. Its waits are lost until the shard has
 /// split, so the copy then gets half of its time. A smaller share would turn any short stall into an overload.
 const OVERLOADED_SHARE: usize = 2;
@@ -39,6 +45,8 @@ pub(super) struct Pace {
     interval: Duration,
     next_parcel: Duration,
     commands_at_parcel: u64,
+    credits_at_parcel: Option<u64>,
+    is_hurried: bool,
     /// The size of a parcel, in [`SHARES`] of a slice.
     shares: u64,
     /// The parcel that is being timed, and when it was asked for.
@@ -54,6 +62,8 @@ pub(super) struct Pressure {
     pub keep_up: bool,
     /// The giver's commands and reads that are not applied yet.
     pub open_requests: usize,
+    /// A count of the receipts that the giver has been sent.
+    pub credits: u64,
 }
 
 impl Pace {
@@ -62,6 +72,8 @@ impl Pace {
             interval: if handoff.is_split() { SPLIT_INTERVAL } else { MERGE_INTERVAL },
             next_parcel: cx.now,
             commands_at_parcel: group.commands,
+            credits_at_parcel: None,
+            is_hurried: false,
             shares: MIN_SHARES,
             timed: None,
             shortest_trip: Duration::MAX,
@@ -82,7 +94,9 @@ impl Pace {
             return None;
         }
         self.timed.get_or_insert((pressure.parcels.end, cx.now));
-        self.next_parcel = cx.now + self.interval;
+        let (shares, interval) =
+            if self.is_hurried { (HURRIED_SHARES, HURRIED_INTERVAL) } else { (self.shares, self.interval) };
+        self.next_parcel = cx.now + interval;
         cx.wake_by(self.next_parcel);
 
         let limits = &cx.config.limits;
@@ -90,7 +104,8 @@ impl Pace {
         let per_command = if is_overloaded { RECORDS_PER_COMMAND_OVERLOADED } else { RECORDS_PER_COMMAND };
         let commands = group.commands - std::mem::replace(&mut self.commands_at_parcel, group.commands);
         let slice = u64::from(limits.slice_records);
-        let records = (slice * self.shares).div_ceil(SHARES).max(commands * per_command);
+        let credits = pressure.credits - self.credits_at_parcel.replace(pressure.credits).unwrap_or(pressure.credits);
+        let records = (slice * shares).div_ceil(SHARES).max(commands * per_command).max(credits * RECORDS_PER_CREDIT);
         Some(records.min(slice * MAX_PARCEL_SLICES) as u32)
     }
 
@@ -98,6 +113,10 @@ impl Pace {
         self.shortest_trip = self.shortest_trip.min(trip);
         let is_queueing = trip > self.shortest_trip * 3 / 2 + QUEUEING;
         self.shares = if is_queueing { self.shares * 3 / 4 } else { self.shares + 1 }.clamp(MIN_SHARES, SHARES);
+    }
+
+    pub fn hurry(&mut self) {
+        self.is_hurried = true;
     }
 
     pub fn rest(&mut self, until: Duration) {

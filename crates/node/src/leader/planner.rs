@@ -22,14 +22,15 @@ pub(super) enum Wish {
 /// A wish is dropped if the nodes turn out to have more than this.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) struct Tolerance {
-    /// On the node that is to lead a new group.
+    /// On the node that is to lead a new group: its heat, and the weight that it leads already.
     pub heat: f32,
+    pub led: u32,
     /// On any node of either group.
     pub copies: u32,
 }
 
 impl Tolerance {
-    pub const ANY: Tolerance = Tolerance { heat: f32::INFINITY, copies: u32::MAX };
+    pub const ANY: Tolerance = Tolerance { heat: f32::INFINITY, led: u32::MAX, copies: u32::MAX };
 
     fn check<'a>(
         self,
@@ -39,10 +40,11 @@ impl Tolerance {
         accounts: u64,
     ) -> Result<Vec<Room>, String> {
         let is_busy = |room: &Room| room.copies > self.copies;
+        let is_loaded = |room: &Room| room.heat > self.heat || room.led > self.led;
         let is_full = |room: &Room| room.accounts + accounts > room.accounts_that_fit;
         match wish {
             _ if givers.any(is_busy) || receivers.iter().any(is_busy) => Err("its nodes are in other copies".into()),
-            Wish::Split if receivers[0].heat > self.heat => Err("no node has room to lead another shard".into()),
+            Wish::Split if is_loaded(&receivers[0]) => Err("no node has room to lead another shard".into()),
             Wish::Merge(_) if receivers.iter().any(is_full) => Err("the sibling's nodes are short of memory".into()),
             _ => Ok(receivers),
         }

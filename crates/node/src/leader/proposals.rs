@@ -51,12 +51,16 @@ pub(super) struct Proposals {
     /// The last of the audit's cuts that was proposed.
     cut: u64,
     own_steps: u64,
+    credits: u64,
     len: usize,
 }
 
 impl Proposals {
     pub fn push(&mut self, command: Command, waiter: Waiter) {
         self.own_steps += u64::from(matches!(waiter, Waiter::Step));
+        if let Command::Deliver(delivery) = &command {
+            self.credits += delivery.receipts.len() as u64;
+        }
         let queue = if matches!(command, Command::Handoff(_)) { &mut self.steps } else { &mut self.commands };
         queue.push_back((command, waiter));
         self.len += 1;
@@ -70,6 +74,11 @@ impl Proposals {
     /// This leader's own steps that are not applied yet.
     pub fn own_steps(&self) -> u64 {
         self.own_steps
+    }
+
+    /// Receipts that have been delivered to this leader.
+    pub fn credits(&self) -> u64 {
+        self.credits
     }
 
     /// Commands and reads that are not applied yet.

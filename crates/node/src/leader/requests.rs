@@ -25,7 +25,6 @@ impl Leader {
                 Err(Answer::Retry(Unavailable::TooFewNodes))
             }
             &Op::Pay(transfer) => {
-                self.meter.count(transfer.from.key());
                 if transfer.id.date() > cx.neighbours.latest_time(cx.now).plus(FUTURE_TOLERANCE) {
                     Err(Answer::Retry(Unavailable::FutureId))
                 } else if shard.receipts() >= cx.config.limits.outbox_receipts && !shard.serves(transfer.to.key()) {
@@ -45,11 +44,11 @@ impl Leader {
             },
             &Op::Issue { currency, supply } => Ok(Command::Issue { currency, supply }),
             Op::Read(account) | Op::Peer(PeerOp::CurrencyOf(account)) => {
-                self.meter.count(account.key());
+                self.meter.count_read(account.key(), &ask);
                 return self.proposals.read(*account, ask);
             }
             Op::Search(question) => {
-                self.meter.count(question.account().key());
+                self.meter.count_read(question.account().key(), &ask);
                 return self.proposals.read(question.account(), ask);
             }
             &Op::AwaitCredit { payee, receipt } if shard.is_credited(payee, receipt) => Err(Answer::Done),
@@ -89,6 +88,9 @@ impl Leader {
         for (waiter, result) in proposal.waiters.into_iter().zip(results) {
             self.archivist.applied(&waiter);
             if let Waiter::Caller(ask) = waiter {
+                if let (Op::Pay(transfer), Ok(Applied::Paid { replayed: false, .. })) = (&ask.op, &result) {
+                    self.meter.count(transfer.from.key());
+                }
                 answer(ask, result, group, cx);
             }
         }

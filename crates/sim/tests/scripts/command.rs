@@ -80,6 +80,9 @@ pub enum Command {
         to: String,
         #[arg(key)]
         rate: u32,
+        /// The rate changes evenly to this.
+        #[arg(key)]
+        rising_to: Option<u32>,
         #[arg(key = "for")]
         length: Duration,
         #[arg(key)]
@@ -87,6 +90,16 @@ pub enum Command {
         /// Also says how many took longer than this.
         #[arg(key)]
         within: Option<Duration>,
+    },
+    /// The same with reads, and without the wait.
+    Poll {
+        accounts: String,
+        #[arg(key)]
+        rate: u32,
+        #[arg(key)]
+        rising_to: Option<u32>,
+        #[arg(key = "for")]
+        length: Duration,
     },
     /// Runs until the handoff has ended, or to the very step at which it reaches `until`.
     Split {
@@ -118,8 +131,8 @@ pub enum Command {
     Show(Option<String>),
     /// Prints whether more writes wait for the node's disk than when this was last asked.
     Backlog(String),
-    /// Prints how many nodes are in use, and whether nothing has moved since it last did. Where the exact placement is
-    /// chance, it prints these bounds instead, or the true figures if they are higher.
+    /// Prints how many replicas each node holds, and whether none has moved since it last did. Where the exact placement
+    /// is chance, it prints these bounds instead, or the true figures if they are higher.
     Nodes {
         #[arg(key)]
         at_most: Option<usize>,

@@ -44,11 +44,16 @@ impl Story {
     }
 
     pub fn nodes(&mut self, at_most: Option<usize>, replicas_each: Option<usize>, world: &World) -> String {
-        let counts = world.nodes().map(|node| world.replicas(node).len()).filter(|&count| count > 0);
-        let still = if std::mem::take(&mut self.has_created) { "" } else { ", and nothing has moved" };
-        let (in_use, fullest) = counts.fold((0, 0), |(in_use, fullest), count| (in_use + 1, count.max(fullest)));
+        let mut counts = Vec::from_iter(world.nodes().map(|node| world.replicas(node).len()));
+        counts.sort_unstable_by(|a, b| b.cmp(a));
+        let is_still = !std::mem::take(&mut self.has_created);
+        if at_most.is_none() && replicas_each.is_none() {
+            return format!("replicas: {counts:?}{}\n", if is_still { ", and none has moved" } else { "" });
+        }
+        let in_use = counts.iter().filter(|&&count| count > 0).count();
         let in_use = at_most.map_or(in_use.to_string(), |bound| format!("at most {}", bound.max(in_use)));
-        let each = replicas_each.map(|bound| format!(", with at most {} replicas each", bound.max(fullest)));
+        let each = replicas_each.map(|bound| format!(", with at most {} replicas each", bound.max(counts[0])));
+        let still = if is_still { ", and nothing has moved" } else { "" };
         format!("{in_use} nodes are in use{}{still}\n", each.unwrap_or_default())
     }
 

@@ -97,10 +97,18 @@ impl Theatre {
             Command::Read { account, client, wait } => {
                 self.call(account.clone(), *client, Ask::Read(self.accounts(account)?[0]), patience(wait))?;
             }
-            Command::Flood { from, to, rate, length, wait, within } => {
+            Command::Flood { from, to, rate, rising_to, length, wait, within } => {
                 let first = self.world.calls().len();
-                said = self.flood(from, to, *rate, **length, patience(wait))?;
+                said = self.flood(from, to, gaps(*rate, *rising_to, **length), patience(wait))?;
                 said.extend(within.map(|limit| story::slow_calls(&self.world.calls()[first..], limit)));
+            }
+            Command::Poll { accounts, rate, rising_to, length } => {
+                for (account, gap) in
+                    self.accounts(accounts)?.into_iter().cycle().zip(gaps(*rate, *rising_to, **length))
+                {
+                    self.world.ask(0, Ask::Read(account))?;
+                    self.run_until(gap, |_| false)?;
+                }
             }
             Command::Split { prefix, until, wait } => self.hand_off(Ask::Split(prefix.0), *until, patience(wait))?,
             Command::Merge { prefix, until } => self.hand_off(Ask::Merge(prefix.0), *until, SECOND)?,
@@ -283,15 +291,15 @@ impl Theatre {
         Ok(())
     }
 
-    fn flood(&mut self, from: &str, to: &str, rate: u32, length: Duration, patience: Duration) -> Result<String> {
+    fn flood(&mut self, from: &str, to: &str, gaps: Vec<Duration>, patience: Duration) -> Result<String> {
         let pairs = self.accounts(from)?.into_iter().cycle().zip(self.accounts(to)?.into_iter().cycle());
-        let count = (length.as_secs_f64() * f64::from(rate)) as usize;
+        let count = gaps.len();
         let (first, open) = (self.world.calls().len(), self.world.open_calls());
         let (elections, refusals) = (self.story.elections, self.world.coverage()[Path::Overloaded]);
-        for (from, to) in pairs.take(count) {
+        for ((from, to), gap) in pairs.zip(gaps) {
             let transfer = self.transfer(from, to, 1)?;
             self.world.ask(0, Ask::Pay(transfer, Wait::Committed))?;
-            self.run_until(SECOND / rate, |_| false)?;
+            self.run_until(gap, |_| false)?;
         }
         self.run_until(patience, |theatre| theatre.world.open_calls() <= open)?;
 
@@ -307,4 +315,12 @@ impl Theatre {
         }
         Ok(said)
     }
+}
+
+/// The pause after each call of a load that changes evenly.
+fn gaps(rate: u32, rising_to: Option<u32>, length: Duration) -> Vec<Duration> {
+    let [start, end] = [rate, rising_to.unwrap_or(rate)].map(f64::from);
+    let count = (length.as_secs_f64() * (start + end) / 2.0) as u32;
+    let rate = |done| (start * start + (end * end - start * start) * f64::from(done) / f64::from(count)).sqrt();
+    (0..count).map(|done| SECOND / rate(done) as u32).collect()
 }
