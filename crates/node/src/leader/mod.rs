@@ -8,6 +8,7 @@ mod balance;
 mod courier;
 mod gathering;
 mod giver;
+mod intake;
 mod meter;
 mod mover;
 mod pace;
@@ -28,6 +29,7 @@ use self::{
     archivist::Archivist,
     courier::{Courier, Trip},
     giver::Giver,
+    intake::Intake,
     meter::Meter,
     mover::Mover,
     planner::Planner,
@@ -57,6 +59,7 @@ pub(crate) struct Leader {
     scaler: Scaler,
     planner: Planner,
     giver: Option<Giver>,
+    intake: Intake,
     repair: Repair,
     mover: Mover,
 }
@@ -90,6 +93,7 @@ impl Leader {
             scaler: Scaler::default(),
             planner: Planner::default(),
             giver: None,
+            intake: Intake::default(),
             repair: Repair::default(),
             mover: Mover::default(),
         }

@@ -101,7 +101,7 @@ impl Proposals {
             return;
         }
 
-        // One at a time, as a replica applies no less than an entry in a turn.
+        // One at a time, as a replica applies no less than an entry in a turn. And in order, which `intake` counts on.
         if let Some(step) = self.steps.pop_front() {
             self.commands.push_front(step);
         }
@@ -117,6 +117,8 @@ impl Proposals {
                 Command::Archived(_, Gathered { spans, .. }) | Command::Forget(spans) => {
                     spans.iter().map(|span| (span.end - span.start) as usize).sum()
                 }
+                // A cut must not crowd out the step behind it, or the next would overtake that.
+                Command::Cut(_) => 0,
                 _ => 1,
             };
             commands.push(command);

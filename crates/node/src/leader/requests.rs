@@ -56,8 +56,10 @@ impl Leader {
             Op::Split(_) | Op::Merge(_) => return self.planner.request(ask, group, cx),
             Op::Peer(PeerOp::Deliver(delivery)) => Ok(Command::Deliver((**delivery).clone())),
             Op::Peer(PeerOp::Expect(handoff)) => Ok(Command::Handoff(Step::Expect(*handoff))),
-            Op::Peer(PeerOp::Import { handoff, parcel }) => {
-                Ok(Command::Handoff(Step::Import { handoff: *handoff, parcel: parcel.clone() }))
+            &Op::Peer(PeerOp::Import { handoff, ref parcel }) => {
+                let taking = shard.taking().filter(|taking| taking.handoff() == handoff);
+                let parcel = taking.map_or_else(|| parcel.clone(), |it| self.intake.admit(handoff, it.next(), parcel));
+                Ok(Command::Handoff(Step::Import { handoff, parcel }))
             }
             Op::Peer(PeerOp::Load(_)) => Err(scaler::report_load(&self.meter, group, cx)),
             &Op::Peer(PeerOp::Cut { number, .. }) => Ok(Command::Cut(number)),
