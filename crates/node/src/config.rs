@@ -51,7 +51,7 @@ pub struct Limits {
     pub log_bytes: u64,
     /// How long a shard remembers an archived id. Until then, a late first attempt cannot be too old.
     pub retry_window: Duration,
-    /// Records of history on one shard, about 100 bytes each, beyond which it forgets archived ones early.
+    /// Records of history on one shard, 50 to 90 bytes each, beyond which it forgets archived ones early.
     pub remembered_records: u64,
     /// Unarchived records on one shard, at which it refuses new transfers: the budget for the archive's outages.
     pub unarchived_records: u64,

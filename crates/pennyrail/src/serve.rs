@@ -32,7 +32,7 @@ pub struct Args {
     /// How long a shard remembers each key. An older retry is answered from the archive [default: 60s]
     #[arg(long, value_name = "TIME", env = "PENNYRAIL_RETRY_WINDOW", value_parser = humantime::parse_duration)]
     retry_window: Option<Duration>,
-    /// Unarchived records, of about 100 bytes and two to a transfer, at which a shard refuses new transfers
+    /// Unarchived records, of 50 to 90 bytes and two to a transfer, at which a shard refuses new transfers
     #[arg(long, value_name = "RECORDS", env = "PENNYRAIL_ARCHIVE_BUDGET", default_value_t = Limits::default().unarchived_records, value_parser = clap::value_parser!(u64).range(1..))]
     archive_budget: u64,
     /// Refuse a data folder of any other cluster than this, as `init` printed it

@@ -10,7 +10,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{FileId, Record};
+use super::FileId;
 use crate::{
     Key, Timestamp,
     digest::digest,
@@ -60,12 +60,14 @@ impl Fold {
     }
 }
 
-/// Enters the bucket's next archived records, the first of which is at `start`.
-pub(super) fn extend(store: &mut Store, key: Key, file: FileId, start: u64, records: &[Record]) {
+/// Enters the bucket's next archived records, the first of which is at `start`. `dates` are those of their outcomes' ids.
+pub(super) fn extend(store: &mut Store, key: Key, file: FileId, start: u64, dates: &[Timestamp]) {
     let last = store.catalogue(key).last().filter(|last| (last.file, last.level) == (file, 0));
     let link = last.copied().unwrap_or(Link { file, level: 0, start, dates: None });
-    let dates = records.iter().filter(|record| record.outcome().is_some()).map(|record| record.transfer.id.date());
-    store.change(Change::Link(key, Link { dates: hull(dates.map(|date| (date, date)).chain(link.dates)), ..link }));
+    store.change(Change::Link(
+        key,
+        Link { dates: hull(dates.iter().map(|&date| (date, date)).chain(link.dates)), ..link },
+    ));
 }
 
 /// The link that leads to this position.

@@ -4,7 +4,10 @@
 use std::{ops::Range, time::Duration};
 
 use super::{Contents, Fold, Gathered, Row, Span};
-use crate::{Key, Shard, Timestamp, store::Bucket};
+use crate::{
+    Key, Shard, Timestamp,
+    store::{Bucket, PREFETCHED},
+};
 
 /// One archive file, as it is collected.
 #[derive(Default)]
@@ -32,11 +35,8 @@ impl Gathering {
             let taken = self.partial.take().unwrap_or(archived..archived);
             let held = if taken.start == archived { bucket.history.positions().end } else { taken.end };
             let (start, end) = (taken.end, held.min(taken.end + left));
-            for (_, stored) in bucket.history.from(start).take((end - start) as usize) {
-                let record = stored.record();
-                let previous = record.entry().and_then(|_| shard.store.account(record.account())?.file);
-                rows.push(Row { record, previous });
-            }
+            let records = bucket.history.from(start).take((end - start) as usize);
+            rows.extend(records.map(|(_, stored)| Row { record: stored.record(), previous: None }));
             if taken.is_empty()
                 && start < end
                 && let Some((fold, fork)) = Fold::due(key, &bucket.catalogue)
@@ -50,6 +50,12 @@ impl Gathering {
                 self.partial = Some(archived..end);
             } else {
                 self.walk.advance(shard);
+            }
+        }
+        for rows in rows.chunks_mut(PREFETCHED) {
+            shard.store.prefetch_accounts(rows.iter().map(|row| row.record.account()));
+            for Row { record, previous } in rows {
+                *previous = record.entry().and_then(|_| shard.store.account(record.account())?.file);
             }
         }
         self.rows += rows.len() as u64;
@@ -100,9 +106,10 @@ impl Forgetting {
             let share = ((held.end - held.start) * self.excess).div_ceil(self.held.max(1));
             let (reached, forced) = self.partial.take().unwrap_or((held.start, held.start + share));
             let start = reached.max(held.start);
-            let archived = bucket.history.from(start).take_while(|(at, _)| *at < bucket.header.archived.get());
-            let due = archived.take_while(|(at, stored)| *at < forced || !young.contains(&stored.at()));
-            let count = due.take(left as usize).count() as u64;
+            let limit = bucket.header.archived.get().min(held.end).clamp(start, start + left);
+            let forced_end = forced.clamp(start, limit);
+            let old = bucket.history.from(forced_end).take((limit - forced_end) as usize);
+            let count = forced_end - start + old.take_while(|(_, stored)| !young.contains(&stored.at())).count() as u64;
             spans.extend((count > 0).then_some(Span { key, start, end: start + count }));
             if count == left {
                 self.partial = Some((start + count, forced));

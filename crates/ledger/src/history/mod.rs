@@ -28,7 +28,7 @@ pub use self::{
 use crate::{
     Applied, Key, Refusal,
     books::Books,
-    store::{Change, Header, StoredAccount, U48, U56},
+    store::{Change, Header, PREFETCHED, StoredAccount, StoredRecord, U48, U56},
 };
 
 /// Some records of this key's bucket: from one position, up to another.
@@ -37,6 +37,12 @@ pub struct Span {
     pub key: Key,
     pub start: u64,
     pub end: u64,
+}
+
+impl Span {
+    fn len(self) -> usize {
+        (self.end - self.start) as usize
+    }
 }
 
 /// What one step of a [`Gathering`] put in its file.
@@ -57,15 +63,22 @@ impl Books<'_> {
             if span.start != header.archived.get() || !self.holds(span) {
                 continue;
             }
-            let records = self.records(span);
-            for record in records.iter().filter(|record| record.entry().is_some()) {
-                if let Some(account) = self.store.account(record.account())
-                    && { account.file } != Some(file)
-                {
-                    self.store.change(Change::Account(StoredAccount { file: Some(file), ..account }));
+            let (mut accounts, mut dates) = (Vec::with_capacity(span.len()), Vec::with_capacity(span.len()));
+            for record in self.records(span) {
+                accounts.extend(record.is_entry().then(|| record.account()));
+                dates.extend(record.is_outcome().then(|| record.id().date()));
+            }
+            for accounts in accounts.chunks(PREFETCHED) {
+                self.store.prefetch_accounts(accounts.iter().copied());
+                for &account in accounts {
+                    if let Some(account) = self.store.account(account)
+                        && { account.file } != Some(file)
+                    {
+                        self.store.change(Change::Account(StoredAccount { file: Some(file), ..account }));
+                    }
                 }
             }
-            catalogue::extend(self.store, span.key, file, span.start, &records);
+            catalogue::extend(self.store, span.key, file, span.start, &dates);
             self.store.change(Change::Header(span.key, Header { archived: U56::new(span.end), ..header }));
         }
         Ok(Applied::Done)
@@ -77,12 +90,18 @@ impl Books<'_> {
             if span.start != header.forgotten.get() || span.end > header.archived.get() || !self.holds(span) {
                 continue;
             }
-            for record in self.records(span).iter().filter(|record| record.outcome().is_some()) {
-                let date = record.transfer.id.date().0;
-                match self.store.account(record.account()) {
-                    Some(payer) if date <= payer.floor.get() => {}
-                    Some(payer) => self.store.change(Change::Account(StoredAccount { floor: U48::new(date), ..payer })),
-                    None => header.floor = U48::new(header.floor.get().max(date)),
+            let mut ids = Vec::with_capacity(span.len());
+            ids.extend(self.records(span).filter(|it| it.is_outcome()).map(|it| (it.account(), it.id().date().0)));
+            for ids in ids.chunks(PREFETCHED) {
+                self.store.prefetch_accounts(ids.iter().map(|&(payer, _)| payer));
+                for &(payer, date) in ids {
+                    match self.store.account(payer) {
+                        Some(payer) if date <= payer.floor.get() => {}
+                        Some(payer) => {
+                            self.store.change(Change::Account(StoredAccount { floor: U48::new(date), ..payer }))
+                        }
+                        None => header.floor = U48::new(header.floor.get().max(date)),
+                    }
                 }
             }
             self.store.change(Change::Header(span.key, Header { forgotten: U56::new(span.end), ..header }));
@@ -95,8 +114,8 @@ impl Books<'_> {
         self.served.contains(span.key) && span.start < span.end && span.end <= held
     }
 
-    fn records(&self, span: Span) -> Vec<Record> {
-        let records = self.store.bucket(span.key).into_iter().flat_map(|bucket| bucket.history.from(span.start));
-        records.take((span.end - span.start) as usize).map(|(_, stored)| stored.record()).collect()
+    fn records(&self, span: Span) -> impl Iterator<Item = StoredRecord> {
+        let records = self.store.bucket(span.key).into_iter().flat_map(move |bucket| bucket.history.from(span.start));
+        records.take(span.len()).map(|(_, stored)| stored)
     }
 }

@@ -115,8 +115,8 @@ impl Shard {
             return Ok(Progress::Found(Finding::Statement(None)));
         };
         let held = |low_bits: u32, sequence: u64| {
-            let stored = bucket.history.near(low_bits).filter(|stored| stored.account() == id)?;
-            (stored.record().sequence() == Some(sequence)).then(|| (bucket.history.position_near(low_bits), stored))
+            let near = bucket.history.near(low_bits);
+            near.filter(|(_, stored)| stored.account() == id && stored.record().sequence() == Some(sequence))
         };
         let latest = account.sequence.get();
         let place = held(account.latest, latest).map(|(position, _)| Place::Bucket(position));
@@ -132,7 +132,7 @@ impl Shard {
         let mut draft = Draft { found: Vec::new(), sequence: first.sequence, limit: limit.into(), reads: 0 };
         let mut place = first.place;
         while let (Place::Bucket(position), false) = (place, draft.is_done()) {
-            let by_later = || held(held(position as u32, draft.sequence + 1)?.1.previous, draft.sequence);
+            let by_later = || held(held(position as u32, draft.sequence + 1)?.1.previous(), draft.sequence);
             let Some((position, stored)) = held(position as u32, draft.sequence).or_else(by_later) else { break };
             draft.add(stored.record())?;
             place = Place::Bucket(position);

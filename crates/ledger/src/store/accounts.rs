@@ -4,8 +4,8 @@ use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 
 use super::{
+    chunks::Chunks,
     narrow::{U48, U56},
-    queue::Queue,
 };
 use crate::{Account, AccountId, Currency, FileId, Key};
 
@@ -34,7 +34,7 @@ impl From<StoredAccount> for Account {
 
 #[derive(Default)]
 pub(super) struct Accounts {
-    slots: Queue<StoredAccount>,
+    slots: Chunks<StoredAccount>,
     index: HashTable<u32>,
     /// The sum of the balances in `slots`, in order of currency. It follows what is stored, and knows nothing of why.
     pub balances: Vec<(Currency, u128)>,

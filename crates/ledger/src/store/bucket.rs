@@ -68,7 +68,7 @@ impl Bucket {
         let links = self.catalogue.iter().map(move |&link| (Part::Link(link.start), Change::Link(key, link)));
         let supplies = self.supplies.iter().map(|(&code, &supply)| (Part::Supply(code), Change::Supply(code, supply)));
         let accounts = self.accounts.from(slot).map(|(slot, account)| (Part::Account(slot), Change::Account(account)));
-        let records = self.history.from(position).map(|(at, &record)| (Part::Record(at), Change::Record(at, record)));
+        let records = self.history.from(position).map(|(at, record)| (Part::Record(at), Change::Record(at, record)));
         let outboxes = self.outboxes.range(reached..).flat_map(move |(&stream, outbox)| {
             let receipts = outbox.after(if stream == reached { number.saturating_sub(1) } else { 0 });
             std::iter::once((Part::Outbox(stream, 0), Change::Stream(stream, outbox.last()))).chain(

@@ -8,12 +8,14 @@
 
 mod accounts;
 mod bucket;
+mod chunks;
 mod copier;
 mod history;
 mod index;
 mod narrow;
 mod prefetch;
-mod queue;
+mod record;
+mod tape;
 
 use std::{collections::BTreeSet, num::Wrapping, ops::Range};
 
@@ -24,9 +26,9 @@ pub(crate) use self::{
     accounts::StoredAccount,
     bucket::{Bucket, Header},
     copier::{Batch, Copier},
-    history::StoredRecord,
     narrow::{U48, U56},
     prefetch::PREFETCHED,
+    record::StoredRecord,
 };
 use crate::{
     AccountId, Amount, Currency, Invalid, Key, Link, Outbox, Prefix, Receipt, Record, Stream, Timestamp, TransferId,
@@ -34,7 +36,7 @@ use crate::{
 };
 
 /// Allocations that one sweep frees.
-const SWEEP: usize = 1024;
+const SWEEP: usize = 512;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Change {
@@ -229,7 +231,7 @@ impl Store {
                 if position != bucket.history.positions().end {
                     return Err(Invalid("a history has no gaps"));
                 }
-                bucket.history.push(*record);
+                bucket.history.push(record);
                 counts.appended += 1;
                 replace(sum, None, Some((position, record)));
                 Part::Record(position)

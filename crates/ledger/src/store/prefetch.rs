@@ -6,7 +6,7 @@
 
 use std::hint::black_box;
 
-use super::{Bucket, Store};
+use super::{Bucket, Store, index::Probe};
 use crate::{AccountId, Key, TransferId};
 
 /// Accounts to prefetch at once: enough to keep memory busy, and few enough to stay in the cache.
@@ -29,10 +29,7 @@ impl Store {
 
     /// For looking up these payers' ids, and remembering them.
     pub fn prefetch_outcomes(&self, ids: impl Iterator<Item = (AccountId, TransferId)>) {
-        let places = ids.filter_map(|(payer, id)| self.bucket(payer.key())?.history.outcome_place(payer, id));
-        let places = Vec::from_iter(places);
-        places.iter().for_each(|place| _ = black_box(place.touch_tags()));
-        places.iter().for_each(|place| _ = black_box(place.touch_slots()));
+        load_places(ids.filter_map(|(payer, id)| self.bucket(payer.key())?.history.outcome_place(payer, id)));
     }
 
     fn filed(&self, accounts: impl Iterator<Item = AccountId>) -> Vec<(Key, &Bucket)> {
@@ -40,6 +37,13 @@ impl Store {
         filed.extend(accounts.map(AccountId::key).filter_map(|key| Some((key, self.bucket(key)?))));
         filed
     }
+}
+
+pub(super) fn load_places<'a>(probes: impl Iterator<Item = Probe<'a>>) {
+    let mut places = Vec::with_capacity(PREFETCHED);
+    places.extend(probes);
+    places.iter().for_each(|place| _ = black_box(place.touch_tags()));
+    places.iter().for_each(|place| _ = black_box(place.touch_slots()));
 }
 
 fn load_accounts(filed: &[(Key, &Bucket)]) {

@@ -1,0 +1,143 @@
+//! A [`Record`] as a row of numbers, most of which are small.
+
+use std::hash::{Hash, Hasher};
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+
+use super::tape::{self, LONGEST_ROW, Row};
+use crate::{
+    AccountId, Currency, Entry, Fact, Key, ReceiptId, Record, Rejection, Stream, Timestamp, Transfer, TransferId,
+};
+
+/// It always makes a record.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct StoredRecord(pub(super) Row);
+
+/// The kinds of record. Those from `DEBITED` on are outcomes, and those up to it are entries.
+const ISSUED: u64 = 0;
+const CREDITED: u64 = 1;
+const DEBITED: u64 = 2;
+const INSUFFICIENT_FUNDS: u64 = 3;
+const UNKNOWN_PAYER: u64 = 4;
+const UNKNOWN_PAYEE: u64 = 5;
+const CURRENCY_MISMATCH: u64 = 6;
+/// The kind shares a number with the currency.
+const KINDS: u64 = 8;
+
+impl StoredRecord {
+    /// `previous` is the low bits of the position of the account's entry before this one.
+    pub fn new(record: Record, previous: u32) -> StoredRecord {
+        let of = |entry: Entry| (u32::from(entry.currency).into(), entry.sequence, entry.balance);
+        let (kind, (currency, sequence, balance), receipt) = match record.fact {
+            Fact::Issued(entry) => (ISSUED, of(entry), None),
+            Fact::Credited(entry) => (CREDITED, of(entry), None),
+            Fact::Debited(entry, receipt) => (DEBITED, of(entry), receipt),
+            Fact::Rejected(rejection) => match rejection {
+                Rejection::InsufficientFunds { sequence, balance } => {
+                    (INSUFFICIENT_FUNDS, (0, sequence, balance), None)
+                }
+                Rejection::UnknownPayer => (UNKNOWN_PAYER, (0, 0, 0), None),
+                Rejection::UnknownPayee => (UNKNOWN_PAYEE, (0, 0, 0), None),
+                Rejection::CurrencyMismatch => (CURRENCY_MISMATCH, (0, 0, 0), None),
+                Rejection::IdempotencyConflict | Rejection::IdTooOld => unreachable!("these follow from the history"),
+            },
+        };
+        let Transfer { id, from, to, amount } = record.transfer;
+        let (own, other) = if kind >= DEBITED { (from, to) } else { (to, from) };
+        let ([own, other], id_bits) = ([own, other].map(u128::from), u128::from(id));
+        StoredRecord([
+            currency * KINDS + kind,
+            (own >> 64) as u64,
+            own as u64,
+            (id_bits >> 64) as u64,
+            id_bits as u64,
+            // The two are close, and a stream's key has only its top bits.
+            record.at.0 ^ id.date().0,
+            receipt.map_or(0, |receipt| receipt.stream.0.0.swap_bytes()),
+            receipt.map_or(0, |receipt| receipt.number),
+            (other >> 64) as u64,
+            other as u64,
+            amount.get(),
+            sequence,
+            balance,
+            previous.into(),
+        ])
+    }
+
+    pub fn record(&self) -> Record {
+        self.read().expect("a stored record was checked on arrival")
+    }
+
+    fn read(&self) -> Option<Record> {
+        let [kind, _, _, _, _, _, stream, number, other_high, other_low, amount, sequence, balance, _] = self.0;
+        let currency = || Currency::try_from(u32::try_from(kind / KINDS).ok()?).ok();
+        let entry = || Some(Entry { currency: currency()?, sequence, balance });
+        let receipt = (number > 0).then_some(ReceiptId { stream: Stream(Key(stream.swap_bytes())), number });
+        let fact = match kind % KINDS {
+            ISSUED => Fact::Issued(entry()?),
+            CREDITED => Fact::Credited(entry()?),
+            DEBITED => Fact::Debited(entry()?, receipt),
+            INSUFFICIENT_FUNDS => Fact::Rejected(Rejection::InsufficientFunds { sequence, balance }),
+            UNKNOWN_PAYER => Fact::Rejected(Rejection::UnknownPayer),
+            UNKNOWN_PAYEE => Fact::Rejected(Rejection::UnknownPayee),
+            CURRENCY_MISMATCH => Fact::Rejected(Rejection::CurrencyMismatch),
+            _ => return None,
+        };
+        let (own, other) = (self.account(), join(other_high, other_low).into());
+        let (from, to) = if self.is_outcome() { (own, other) } else { (other, own) };
+        let transfer = Transfer { id: self.id(), from, to, amount: amount.try_into().ok()? };
+        Some(Record { at: self.at(), transfer, fact })
+    }
+
+    pub fn is_outcome(&self) -> bool {
+        self.0[0] % KINDS >= DEBITED
+    }
+
+    pub fn is_entry(&self) -> bool {
+        self.0[0] % KINDS <= DEBITED
+    }
+
+    pub fn account(&self) -> AccountId {
+        join(self.0[1], self.0[2]).into()
+    }
+
+    pub fn id(&self) -> TransferId {
+        join(self.0[3], self.0[4]).into()
+    }
+
+    pub fn at(&self) -> Timestamp {
+        Timestamp(self.0[5] ^ self.id().date().0)
+    }
+
+    pub fn previous(&self) -> u32 {
+        self.0[13] as u32
+    }
+}
+
+fn join(high: u64, low: u64) -> u128 {
+    u128::from(high) << 64 | u128::from(low)
+}
+
+/// An array would be hashed as bytes, in the machine's order.
+impl Hash for StoredRecord {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.0.iter().for_each(|&number| state.write_u64(number));
+    }
+}
+
+impl Serialize for StoredRecord {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut room = [0; LONGEST_ROW];
+        let length = tape::pack(&self.0, &mut room);
+        serializer.serialize_bytes(&room[..length])
+    }
+}
+
+impl<'de> Deserialize<'de> for StoredRecord {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (bytes, mut room) = (<&[u8]>::deserialize(deserializer)?, [0; LONGEST_ROW]);
+        room.get_mut(..bytes.len()).ok_or_else(|| D::Error::custom("a record is short"))?.copy_from_slice(bytes);
+        let stored = StoredRecord(tape::unpack(&room));
+        stored.read().map(|_| stored).ok_or_else(|| D::Error::custom("a record makes sense"))
+    }
+}
