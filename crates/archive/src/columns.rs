@@ -8,15 +8,21 @@ use ledger::{
 };
 use parquet::{
     basic::{Compression, Encoding, ZstdLevel},
-    column::{page::PageReader, reader::ColumnReaderImpl},
-    data_type::{ByteArray, ByteArrayType, DataType, FixedLenByteArray, FixedLenByteArrayType, Int64Type},
+    column::{
+        page::{CompressedPage, Page, PageReader, PageWriter},
+        reader::ColumnReaderImpl,
+        writer::ColumnCloseResult,
+    },
+    data_type::{ByteArray, ByteArrayType, DataType, Int64Type},
     errors::{ParquetError, Result},
     file::{
+        metadata::ColumnChunkMetaData,
         properties::{EnabledStatistics, WriterProperties},
-        writer::SerializedRowGroupWriter,
+        writer::{SerializedPageWriter, SerializedRowGroupWriter, TrackedWrite},
     },
-    schema::types::ColumnDescPtr,
+    schema::types::{ColumnDescPtr, SchemaDescriptor},
 };
+use zstd::bulk::Compressor;
 
 pub const SCHEMA: &str = "message history {
     required fixed_len_byte_array(16) account (UUID);
@@ -33,14 +39,17 @@ pub const SCHEMA: &str = "message history {
     optional int64 previous_file (INTEGER(64,false));
 }";
 
-/// The places in the schema of the columns by which rows are found.
+/// The places in the schema of the columns that are not simply taken in turn.
 const ACCOUNT: usize = 0;
 const SEQUENCE: usize = 2;
 const TRANSFER: usize = 6;
+const COUNTERPARTY: usize = 7;
 
+type Group<'a> = SerializedRowGroupWriter<'a, Vec<u8>>;
+
+/// Only the ids are compressed. The other columns are packed so tightly that it saved a hundredth.
 pub fn properties() -> WriterProperties {
     let mut properties = WriterProperties::builder()
-        .set_compression(Compression::ZSTD(ZstdLevel::try_new(3).expect("zstd has a level 3")))
         .set_dictionary_enabled(false)
         .set_encoding(Encoding::PLAIN)
         .set_statistics_enabled(EnabledStatistics::None)
@@ -79,13 +88,13 @@ pub fn state(record: &Record) -> Option<(u64, u64)> {
 }
 
 /// Writes every column, in the schema's order.
-pub fn write(group: &mut SerializedRowGroupWriter<Vec<u8>>, rows: &[&Row]) -> Result<()> {
+pub fn write(group: &mut Group, schema: &SchemaDescriptor, zstd: &mut Compressor, rows: &[&Row]) -> Result<()> {
     let records = || rows.iter().map(|row| &row.record);
     let is_payers = |record: &Record| record.outcome().is_some();
     let receipt = |record: &Record| if let Fact::Debited(_, receipt) = record.fact { receipt } else { None };
     let text = |text: &'static str| ByteArray::from(Bytes::from(text));
 
-    write_ids(group, records().map(|it| it.account().into()))?;
+    write_ids(group, schema.column(ACCOUNT), zstd, records().map(|it| it.account().into()))?;
     write_column::<ByteArrayType>(group, records().map(|it| Some(text(kind(it.fact)))))?;
     write_numbers(group, records().map(|it| Some(state(it)?.0)))?;
     let amounts = records().map(|it| Some(it.transfer.amount.get() as i64 * if is_payers(it) { -1 } else { 1 }));
@@ -95,28 +104,51 @@ pub fn write(group: &mut SerializedRowGroupWriter<Vec<u8>>, rows: &[&Row]) -> Re
     let mut code =
         |currency: Currency| codes.entry(currency).or_insert_with(|| Bytes::from(currency.to_string())).clone();
     write_column::<ByteArrayType>(group, records().map(|it| Some(code(it.entry()?.currency).into())))?;
-    write_ids(group, records().map(|it| it.transfer.id.into()))?;
-    write_ids(group, records().map(|it| if is_payers(it) { it.transfer.to } else { it.transfer.from }.into()))?;
+    write_ids(group, schema.column(TRANSFER), zstd, records().map(|it| it.transfer.id.into()))?;
+    let counterparties = records().map(|it| if is_payers(it) { it.transfer.to } else { it.transfer.from }.into());
+    write_ids(group, schema.column(COUNTERPARTY), zstd, counterparties)?;
     write_numbers(group, records().map(|it| Some(it.at.0)))?;
     write_numbers(group, records().map(|it| Some(receipt(it)?.stream.0.0)))?;
     write_numbers(group, records().map(|it| Some(receipt(it)?.number)))?;
     write_numbers(group, rows.iter().map(|row| Some(row.previous?.0.get())))
 }
 
-fn write_ids(group: &mut SerializedRowGroupWriter<Vec<u8>>, ids: impl Iterator<Item = u128>) -> Result<()> {
-    let all = Bytes::from(Vec::from_iter(ids.map(u128::to_be_bytes)).into_flattened());
-    let ids = all.chunks(16).map(|id| Some(FixedLenByteArray::from(ByteArray::from(all.slice_ref(id)))));
-    write_column::<FixedLenByteArrayType>(group, ids)
+/// As one page, which is just the ids in a row. The library would count a reference for each.
+fn write_ids(
+    group: &mut Group,
+    column: ColumnDescPtr,
+    zstd: &mut Compressor,
+    ids: impl Iterator<Item = u128>,
+) -> Result<()> {
+    let ids = Vec::from_iter(ids.map(u128::to_be_bytes));
+    let page = Page::DataPage {
+        buf: zstd.compress(ids.as_flattened())?.into(),
+        num_values: ids.len() as u32,
+        encoding: Encoding::PLAIN,
+        def_level_encoding: Encoding::RLE,
+        rep_level_encoding: Encoding::RLE,
+        statistics: None,
+    };
+    let mut bytes = TrackedWrite::new(Vec::new());
+    let written = SerializedPageWriter::new(&mut bytes).write_page(CompressedPage::new(page, size_of_val(&ids[..])))?;
+    let metadata = ColumnChunkMetaData::builder(column)
+        .set_compression(Compression::ZSTD(ZstdLevel::default()))
+        .set_encodings(vec![Encoding::PLAIN, Encoding::RLE])
+        .set_num_values(ids.len() as i64)
+        .set_total_compressed_size(written.compressed_size as i64)
+        .set_total_uncompressed_size(written.uncompressed_size as i64)
+        .build()?;
+    let (bytes_written, rows_written) = (written.bytes_written, ids.len() as u64);
+    let (bloom_filter, column_index, offset_index) = (None, None, None);
+    let close = ColumnCloseResult { bytes_written, rows_written, metadata, bloom_filter, column_index, offset_index };
+    group.append_column(&Bytes::from(bytes.into_inner()?), close)
 }
 
-fn write_numbers(group: &mut SerializedRowGroupWriter<Vec<u8>>, all: impl Iterator<Item = Option<u64>>) -> Result<()> {
+fn write_numbers(group: &mut Group, all: impl Iterator<Item = Option<u64>>) -> Result<()> {
     write_column::<Int64Type>(group, all.map(|number| number.map(u64::cast_signed)))
 }
 
-fn write_column<T: DataType>(
-    group: &mut SerializedRowGroupWriter<Vec<u8>>,
-    cells: impl Iterator<Item = Option<T::T>>,
-) -> Result<()> {
+fn write_column<T: DataType>(group: &mut Group, cells: impl Iterator<Item = Option<T::T>>) -> Result<()> {
     let rows = cells.size_hint().0;
     let (mut present, mut values) = (Vec::with_capacity(rows), Vec::with_capacity(rows));
     for cell in cells {

@@ -23,12 +23,15 @@ use parquet::{
     },
     schema::parser::parse_message_type,
 };
+use zstd::bulk::Compressor;
 
 use crate::columns::{self, malformed};
 
 /// What a look-up reads: 200 KB at most. Smaller groups compress worse.
 const GROUP_ROWS: usize = 4096;
 const BLOCK_FORKS: usize = 128;
+/// At 1 a transfer can take over 100 bytes.
+const ZSTD_LEVEL: i32 = 2;
 
 /// The keys of the two indexes in the footer. The number is the format's version.
 const GROUPS: &str = "pennyrail.groups.2";
@@ -62,6 +65,7 @@ fn in_order(pieces: &[Vec<Row>]) -> Vec<&Row> {
 fn write(rows: &[&Row], forks: &[(Key, Vec<Link>)]) -> Result<Vec<u8>> {
     let schema = parse_message_type(columns::SCHEMA)?;
     let mut writer = SerializedFileWriter::new(Vec::new(), schema.into(), columns::properties().into())?;
+    let (schema, mut zstd) = (writer.schema_descr().clone(), Compressor::new(ZSTD_LEVEL)?);
     let (mut groups, mut blocks) = (Vec::new(), Vec::new());
     let describe =
         |writer: &mut SerializedFileWriter<Vec<u8>>, [first, last]: [Key; 2], start: usize, rows: &[&Row]| {
@@ -74,13 +78,13 @@ fn write(rows: &[&Row], forks: &[(Key, Vec<Link>)]) -> Result<Vec<u8>> {
     for rows in rows.chunks(GROUP_ROWS) {
         let start = writer.bytes_written();
         let mut group = writer.next_row_group()?;
-        columns::write(&mut group, rows)?;
+        columns::write(&mut group, &schema, &mut zstd, rows)?;
         group.close()?;
         groups.push(describe(&mut writer, [0, rows.len() - 1].map(|at| rows[at].record.account().key()), start, rows)?);
     }
     for forks in forks.chunks(BLOCK_FORKS) {
         let start = writer.bytes_written();
-        writer.write_all(&zstd::bulk::compress(&postcard::to_stdvec(forks).expect("links can be encoded"), 3)?)?;
+        writer.write_all(&zstd.compress(&postcard::to_stdvec(forks).expect("links can be encoded"))?)?;
         blocks.push(describe(&mut writer, [0, forks.len() - 1].map(|at| forks[at].0), start, &[])?);
     }
     writer.append_key_value_metadata(KeyValue::new(GROUPS.into(), groups.join(" ")));
