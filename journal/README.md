@@ -22,7 +22,7 @@ won. Wrong guesses stay in.
 - [archive-files.md](archive-files.md): Parquet at under 100 bytes a transfer.
 - [monitoring.md](monitoring.md): seeing a whole cluster from any node, at a bounded cost.
 - [security.md](security.md): tokens that need no leader, and TLS for 120,000 connections.
-- [placement.md](placement.md): draining, gathering at night, and how a node knows what it can carry.
+- [placement.md](placement.md): draining, gathering at night, how a node knows what it can carry, and the race at dusk.
 - [dependencies.md](dependencies.md): what we build on, and the traps in `raft`.
 
 ## The evidence

@@ -374,3 +374,21 @@ Each has a test that failed first.
 - `pennyrail trust` exited with 0 when every node had refused it.
 - `pennyrail credentials`, run again without `node/secret` or `ca.pem`, overwrote `admin.token` or `ca.key`. It now refuses.
 - `pennyrail status` asked for nodes that were already back, on empty disks.
+
+## A level load never split its shard
+
+- **Symptom:** on small machines, two hot shards never split, and tipped over. We put it down to how heat is measured.
+- **Found:** a new script that expected no split still passed with its rule taken out, at a heat of 0.74.
+- **Cause:** only a node's hottest shard could split. The hottest rate was counted a tick earlier, so a lone shard was compared with its
+  own last sample. Whenever its rate dipped, its two seconds of waiting began again. Only a growing load got through.
+- **Fix:** any shard within a third of the hottest may split (`nodes/level-heat`).
+
+## A slow receiver was made slower by repeats of its parcels
+
+- **Symptom:** a split during a bulk load was [aborted with no fault](operating.md#what-it-found): "the receiver does not answer".
+- **Found** by reading. In the simulator, with syncs of up to 285 ms as in that run, a copy of 102 parcels arrived as 340.
+- **Cause:** a parcel that is not answered in 150 ms is sent again, and each repeat was written to the receiver's log. In a bulk load
+  parcels are megabytes. Once a commit takes over a second, every call ends before its answer, and after 5 s the giver gives up.
+  **That this was the cause there is likely, and not shown**: the simulator's disks do not slow with the bytes written.
+- **Fix:** a repeat goes through the log empty (`leader/intake.rs`). A trial assertion then showed that with one command to an entry,
+  as some seeds have, an audit's cut let one step overtake another. It no longer does.

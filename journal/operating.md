@@ -40,6 +40,6 @@ balances then matched the answers, 400 keys sent again (the 100 slowest among th
 - A node that had not joined yet advised `pennyrail init`, which would have founded a second ledger. It now says when that is right.
 - `useradd` failed on a machine that had been removed and was added again. The guide now looks first; that line has not been run there.
 - **A split begun during the bulk load was aborted**, with no fault: "the receiver does not answer". The receiver's leader was up, with
-  passes of up to 131 ms and a sync of 285 ms. We did not find why it gave no answer for 5 s. Later splits took 0.5 to 1 s. So the cluster
+  passes of up to 131 ms and a sync of 285 ms. We later found [a likely cause](bugs.md#a-slow-receiver-was-made-slower-by-repeats-of-its-parcels). Later splits took 0.5 to 1 s. So the cluster
   had **one shard** until after the first power cut, and four from then on. The rehearsal had four throughout.
 - When two disks are destroyed, `status` still says to bring them back. There is no way to rebuild a shard from its last replica.

@@ -51,7 +51,64 @@ two heats are combined as the root of the sum of their squares. Work that does a
 limit for merging or gathering, times 1.42, is under the limit that would undo it. Slow payments could still carry a
 node across that gap; it would then go back and forth no more often than `merge_after`.
 
-Heat was not enough at the rush. [small-machines.md](small-machines.md) has what it got wrong, and what is still unmended.
+## What small machines taught it
+
+The first policy failed at the rush on [small machines](small-machines.md), and on [a thousand nodes](scale.md). Each row has a
+script in `crates/sim/scripts` that fails when its cure is taken out.
+
+| what went wrong | cure | script |
+| --- | --- | --- |
+| Retries counted as load, so a slow cluster split without end. | A transfer counts when it is first applied. A read counts unless its caller and id were lately seen, or it was relayed. | `retries-are-no-load` |
+| Hot shards "never stayed hot for 3 s". | [A bug](bugs.md#a-level-load-never-split-its-shard). Besides, "lately" is now three samples of five, and not two of two. | `level-heat` |
+| Waits that came from elsewhere counted as heat. | They count only if the node was not cool under the same load before. | `slow-for-another-reason` |
+| A half could go to a node that was no better off. | That node must lead less, with the half, than this one does now. | `no-better-node` |
+| Heat stays level up to the limit, so some shards reached twice their neighbours' load. | Such a shard splits at a heat of 0.45, if its load is rising. | `outlier` |
+| Replicas gathered under a rise of 1% a second. | Nothing merges or gathers while the load is 4% over what it was `merge_after` ago, or 15 s if that is longer. | `slow-rise` |
+| Dusk outran the copies. | See below. | `steep-dusk` |
+
+We had blamed the second row on heat, and meant to add the time that our threads wait for a core. We left that out: it is
+highest where many nodes share a machine, which is where a split helps least. An outlier must be *rising* because the first
+of several pairs to merge is an outlier too, and would split again.
+
+One gap remains. A node forgets after `merge_after` that it was cool, so lasting slowness does split shards in the end. That stops
+at 4,000 a second each, or when no node leads less.
+
+## Dusk
+
+In `small-machines.toml` the load is about 5,300 + 3,000 *t* operations a second. A leader on 2 cores tips over at about 15,000, and
+the three nodes of the night carried 35,000 together. So:
+
+| shards | needed by | each split moves | rate of a copy that would do |
+| --- | --- | --- | --- |
+| 8 | 10 s, or 18 at the very latest | 5 million accounts | 1 million a second, or 400,000 |
+| 16 | 38 s | 2.5 million | 200,000 |
+| 32 | only for room to spare | 1.25 million | any |
+
+That allows 5 s to see the rise before each round. **Only the first round is hard**, and it was lost in two ways.
+
+- *The splits queued.* Only a node's hottest shard could split, it waited 2 s for each copy on its nodes, and 6 s more if another
+  node led half again as much. With four shards on three nodes, one does.
+- *A copy is limited by its round trips, and not by CPU.* Eight parcels are under way, and they shrink to 640 records whenever a trip
+  is longer than usual, which on these machines it often is. At 20 ms a trip that is 256,000 a second, or 20 s; whole parcels would
+  take 5 s. We had measured 6 to 25.
+
+So a load that will grow by 30% in 15 s is a **race**. Every shard that is heading for heat splits at once, and its parcels are
+5,120 records whatever the trip. With trips of 30 to 60 ms that is 4 to 8 s. Each of the night's nodes then packs 20 million
+records, 2 CPU-seconds on a fast machine, so payments will wait longer for those seconds. A shard with a `split_above` never
+races: its operator has chosen the slack.
+
+We built none of these:
+
+- *More shards at night.* They would have to be spread by moves, which copy a shard once for each replica. A split packs half of it once,
+  and fills three new nodes.
+- *Spreading leaders first.* The night's replicas are on three nodes, and those lead already.
+- *More nodes at night.* It helps, and costs what merging is meant to save. `min_nodes` does it.
+
+## Relief
+
+A strained node used to give a replica only to one under a heat of 0.4. In `nodes/strain` that could leave a node with four
+replicas and no idle time beside one with a single replica, at 0.41. Now any node will do that holds under half as many and would stay
+cooler. The script ended with two replicas on every node in 8 of 10 seeds, against 1 of 6 before. The other two had one node with three.
 
 ## Herds
 

@@ -212,3 +212,9 @@ another, made at 7.91 s on a disk whose bit flipped at 5.37 s, lost power at 8.2
 that could recover by itself is newly helped. A replica counts from its *first* making, so one that is rolled back, or made again, stays distrusted. One gap: the founder's
 first replica is never noted as made, so it would pass as young if it were made again on a copy from before the founding. That was not shown to be reachable.
 It has since been closed: the simulator notes that replica when it founds the cluster, which can only make it distrust more.
+
+## `nodes/strain` and `nodes/night-and-dusk` are as they first were
+
+Since `5797eec` both files are byte for byte those of `fa43526`, and say what each node holds. For `strain` to pass so, [the ledger was
+changed](placement.md#relief), and not the script. Its even spread is still partly chance: under ten seeds of the simulator it came
+in eight, the script's own among them. `night-and-dusk` gave the same output under all ten.
