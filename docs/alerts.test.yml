@@ -1,0 +1,73 @@
+# Shows that each of alerts.yml fires, and that a healthy cluster fires none: promtool test rules docs/alerts.test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+
+tests:
+  - name: a healthy cluster, just short of every threshold
+    interval: 1m
+    input_series:
+      - { series: 'up{job="pennyrail", instance="n1"}', values: 1x10 }
+      - { series: 'pennyrail_replicas{instance="n1"}', values: 1x10 }
+      - { series: 'pennyrail_served_keys_ratio{instance="n1"}', values: 1x10 }
+      - { series: 'pennyrail_refusals_total{instance="n1", reason="overloaded"}', values: 0+540x10 }
+      - { series: 'pennyrail_refusals_total{instance="n1", reason="not_credited"}', values: 0+6000x10 }
+      - { series: 'pennyrail_transfer_wait_seconds_bucket{instance="n1", le="0.1"}', values: 0+995x10 }
+      - { series: 'pennyrail_transfer_wait_seconds_bucket{instance="n1", le="0.2"}', values: 0+1000x10 }
+      - { series: 'pennyrail_transfer_wait_seconds_bucket{instance="n1", le="+Inf"}', values: 0+1000x10 }
+      - { series: 'pennyrail_shard_unarchived_records{instance="n1", shard="*"}', values: 500x10 }
+      - { series: 'pennyrail_archive_budget_records{instance="n1"}', values: 1000x10 }
+      - { series: 'pennyrail_archive_up{instance="n1"}', values: 1x10 }
+      - { series: 'pennyrail_shard_missing_voters{instance="n1", shard="*"}', values: 0x8 1 1 }
+      - { series: 'pennyrail_unvouched_replicas{instance="n1"}', values: 0x8 1 1 }
+      - { series: 'pennyrail_shard_handoff_age_seconds{instance="n1", shard="*"}', values: 0x8 60 120 }
+      - { series: 'pennyrail_handoff_gap_seconds_bucket{instance="n1", le="0.2"}', values: 0x10 }
+      - { series: 'pennyrail_handoff_gap_seconds_bucket{instance="n1", le="0.3"}', values: 0x4 1x5 }
+      - { series: 'pennyrail_handoff_gap_seconds_bucket{instance="n1", le="0.5"}', values: 0x4 1x5 }
+      - { series: 'pennyrail_handoff_gap_seconds_bucket{instance="n1", le="+Inf"}', values: 0x4 1x5 }
+      - { series: 'pennyrail_shard_receipts{instance="n1", shard="*"}', values: 3000x10 }
+      - { series: 'pennyrail_shard_operations_per_second{instance="n1", shard="*"}', values: 2000x10 }
+      - { series: 'pennyrail_busy_ratio{instance="n1"}', values: 0.8x10 }
+      # An idle node that is switched off.
+      - { series: 'up{job="pennyrail", instance="n2"}', values: 1 1 0x8 }
+      - { series: 'pennyrail_replicas{instance="n2"}', values: 0 0 stale }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 10m, exp_samples: [] }
+
+  - name: a cluster with everything wrong
+    interval: 1m
+    input_series:
+      - { series: 'pennyrail_served_keys_ratio{instance="n1"}', values: 0.99993896484375x10 } # all but the smallest shard
+      - { series: 'pennyrail_refusals_total{instance="n1", reason="overloaded"}', values: 0+660x10 }
+      - { series: 'pennyrail_transfer_wait_seconds_bucket{instance="n1", le="0.1"}', values: 0+980x10 }
+      - { series: 'pennyrail_transfer_wait_seconds_bucket{instance="n1", le="0.2"}', values: 0+1000x10 }
+      - { series: 'pennyrail_transfer_wait_seconds_bucket{instance="n1", le="+Inf"}', values: 0+1000x10 }
+      - { series: 'pennyrail_shard_unarchived_records{instance="n1", shard="*"}', values: 501x10 }
+      - { series: 'pennyrail_archive_budget_records{instance="n1"}', values: 1000x10 }
+      - { series: 'pennyrail_archive_up{instance="n1"}', values: 0x10 }
+      - { series: 'pennyrail_shard_missing_voters{instance="n1", shard="*"}', values: 1x10 }
+      - { series: 'pennyrail_unvouched_replicas{instance="n1"}', values: 1x10 }
+      - { series: 'pennyrail_shard_handoff_age_seconds{instance="n1", shard="*"}', values: 0+60x10 }
+      - { series: 'pennyrail_handoff_gap_seconds_bucket{instance="n1", le="0.3"}', values: 0x10 }
+      - { series: 'pennyrail_handoff_gap_seconds_bucket{instance="n1", le="0.5"}', values: 0x4 1x5 }
+      - { series: 'pennyrail_handoff_gap_seconds_bucket{instance="n1", le="+Inf"}', values: 0x4 1x5 }
+      - { series: 'pennyrail_shard_receipts{instance="n1", shard="*"}', values: 3001x10 }
+      - { series: 'pennyrail_shard_operations_per_second{instance="n1", shard="*"}', values: 2000x10 }
+      - { series: 'pennyrail_busy_ratio{instance="n1"}', values: 0.9x10 }
+      - { series: 'up{job="pennyrail", instance="n2"}', values: 1 1 0x8 }
+      - { series: 'pennyrail_replicas{instance="n2"}', values: 1 1 stale }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="KeysNotServed"}', value: 1 }
+          - { labels: '{alertname="PaymentsRefused"}', value: 1 }
+          - { labels: '{alertname="PaymentsSlow"}', value: 1 }
+          - { labels: '{alertname="ArchiveBudgetHalfSpent"}', value: 1 }
+          - { labels: '{alertname="ArchiveDown"}', value: 1 }
+          - { labels: '{alertname="NodeDead"}', value: 1 }
+          - { labels: '{alertname="ShortOfReplicas"}', value: 1 }
+          - { labels: '{alertname="DisksAwaitTrust"}', value: 1 }
+          - { labels: '{alertname="HandoffStuck"}', value: 1 }
+          - { labels: '{alertname="HandoffGapLong"}', value: 1 }
+          - { labels: '{alertname="ReceiptsPilingUp"}', value: 1 }
+          - { labels: '{alertname="NodeSaturated"}', value: 1 }
