@@ -17,7 +17,7 @@ use crate::{Problem, Segment, guard::Caller, parse, problem::MEDIA_TYPE, schema,
     get, path = "/v1/accounts/{id}/entries",
     params(
         ("id" = schema::AccountId, Path),
-        ("limit" = Option<u16>, Query, description = "At most this many; 20 unless given", minimum = 1, maximum = 1000),
+        ("limit" = Option<schema::Limit>, Query, description = "At most this many; 20 if it is empty or left out"),
         ("cursor" = Option<String>, Query, description = "The `next` of the page before. It never expires"),
     ),
     responses(

@@ -70,7 +70,7 @@ type Segment = Result<Path<String>, PathRejection>;
         status::metrics,
     ),
     modifiers(&Description),
-    components(schemas(schema::AccountId, schema::IdempotencyKey, schema::CurrencyCode))
+    components(schemas(schema::AccountId, schema::IdempotencyKey, schema::CurrencyCode, schema::Limit))
 )]
 struct Api;
 

@@ -124,22 +124,21 @@ pub fn batch(body: &[u8]) -> Result<(Vec<Transfer>, Wait), Problem> {
 
 /// The query of `GET /v1/accounts/{id}/entries`. An empty value is the same as none.
 pub fn page(query: &str) -> Result<(u16, Option<Bookmark>), Problem> {
-    let (mut limit, mut from) = (None, None);
+    let refusal = || Problem::invalid("the query takes one limit, from 1 to 1000, and one cursor");
+    let (mut limit, mut cursor) = (None, None);
     for pair in query.split_terminator('&') {
-        match (pair.split_once('=').unwrap_or((pair, "")), limit, from) {
-            (("limit" | "cursor", ""), ..) => {}
-            (("cursor", cursor), _, None) => from = Some(text("cursor", cursor)?),
-            (("limit", number), None, _) if let Ok(number @ 1..=Question::MAX_LIMIT) = number.parse() => {
-                limit = Some(number)
-            }
-            _ => {
-                return Err(Problem::invalid(format!(
-                    "{pair}: the query takes one limit from 1 to 1000, and one cursor"
-                )));
-            }
+        let earlier = match pair.split_once('=').unwrap_or((pair, "")) {
+            ("limit", value) => limit.replace(value),
+            ("cursor", value) => cursor.replace(value),
+            _ => return Err(refusal()),
+        };
+        if earlier.is_some() {
+            return Err(refusal());
         }
     }
-    Ok((limit.unwrap_or(20), from))
+    let [limit, cursor] = [limit, cursor].map(|value| value.filter(|value| !value.is_empty()));
+    let Ok(limit @ 1..=Question::MAX_LIMIT) = limit.map_or(Ok(20), str::parse) else { return Err(refusal()) };
+    Ok((limit, cursor.map(|cursor| text("cursor", cursor)).transpose()?))
 }
 
 /// A segment of the path, or any other text that has a `name`.
@@ -232,7 +231,7 @@ mod tests {
             "limit=0",
             "limit=1001",
             "limit=-1",
-            "limit=1&limit=2",
+            "limit=&limit=2",
             "cursor=7",
             "cursor=7r0.cb8c79f0",
             "cursor=8p1f.aaacdd90",

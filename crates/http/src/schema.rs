@@ -2,7 +2,7 @@
 
 use utoipa::{
     PartialSchema, ToSchema,
-    openapi::{ObjectBuilder, RefOr, Schema, Type},
+    openapi::{ObjectBuilder, OneOfBuilder, RefOr, Schema, Type},
 };
 
 /// 128 bits of the caller's choosing: a UUID with its hyphens, or a decimal number below 2^128.
@@ -28,6 +28,19 @@ impl PartialSchema for Amount {
         let whole =
             ObjectBuilder::new().schema_type(Type::Integer).description(Some("In the currency's smallest unit."));
         whole.minimum(Some(1)).maximum(Some(ledger::Amount::MAX.get())).examples([250]).into()
+    }
+}
+
+/// The length of a page. A query may leave it empty.
+pub struct Limit;
+
+impl ToSchema for Limit {}
+
+impl PartialSchema for Limit {
+    fn schema() -> RefOr<Schema> {
+        let number = ObjectBuilder::new().schema_type(Type::Integer).minimum(Some(1));
+        let empty = ObjectBuilder::new().schema_type(Type::String).max_length(Some(0));
+        OneOfBuilder::new().item(number.maximum(Some(ledger::Question::MAX_LIMIT))).item(empty).into()
     }
 }
 
