@@ -105,7 +105,7 @@ for the five runs on `4ae62dc` that were not crowded.
 | 18 tokens | 15,000 tries of 9 actions with each scope, with named payers, and with no token, a false one and another cluster's; logs and folders searched for tokens | held, at the HTTP port |
 | 19 revocation | 969 requests for a token and 682 to revoke one, under faults; each tried at once on every node's open connections, and for the rest of the run | held |
 
-The other documents, and the brief, promise these as well.
+The other documents, and the project's requirements, promise these as well.
 
 | | how it was attacked and judged | verdict |
 | --- | --- | --- |

@@ -19,7 +19,7 @@ use crate::{Membership, fingerprint};
 const SECOND_NANOS: u64 = 1_000_000_000;
 
 pub struct Keyring {
-    /// Of the nodes' secret. With none, anybody may do anything.
+    /// The fingerprint of the nodes' secret. With none, anybody may do anything.
     nodes: Option<Fingerprint>,
     unlimited: Arc<Pass>,
     passes: RwLock<HashMap<Fingerprint, Arc<Pass>>>,
@@ -43,6 +43,7 @@ impl Keyring {
         }
     }
 
+    /// `is_current`: these are all the tokens that the cluster has, as far as this node can tell.
     pub fn learn<'a>(&self, tokens: impl Iterator<Item = &'a Token>, is_current: bool) {
         let mut passes = self.passes.write().expect("no holder panics");
         for token in tokens {
@@ -56,7 +57,8 @@ impl Keyring {
         self.is_current.store(is_current, SeqCst);
     }
 
-    pub fn is_a_nodes(&self, secret: &Secret) -> bool {
+    /// Whether it is the secret that the nodes share.
+    pub fn is_nodes_secret(&self, secret: &Secret) -> bool {
         self.nodes.is_none_or(|nodes| nodes == fingerprint(secret))
     }
 
@@ -65,7 +67,7 @@ impl Keyring {
         let passes = self.passes.read().expect("no holder panics");
         let pass = match passes.get(&fingerprint(secret)) {
             Some(pass) => pass,
-            None if self.is_a_nodes(secret) => &self.unlimited,
+            None if self.is_nodes_secret(secret) => &self.unlimited,
             None if secret.reveal().is_empty() => return Err(Refusal::Denied(Denial::NoToken)),
             None if self.is_current.load(SeqCst) => return Err(Refusal::Denied(Denial::UnknownToken)),
             None => return Err(Refusal::CannotTell),

@@ -36,7 +36,7 @@ pub struct Args {
     /// Where a new cluster keeps its history: a folder, s3://BUCKET/PREFIX or http(s)://HOST/BUCKET/PREFIX [default: DIR/archive]
     #[arg(long, value_name = "PLACE", env = "PENNYRAIL_ARCHIVE")]
     archive: Option<archive::Location>,
-    /// Split and merge only when told to
+    /// Split and merge only when told to. Each start sets the policy's `autoscale` by this flag
     #[arg(long)]
     no_autoscale: bool,
 }
@@ -45,15 +45,9 @@ impl Args {
     pub fn run(self) -> Result<()> {
         let stop = server::stop_signal()?;
         let mut cluster = Cluster::start(&Plan {
-            program: std::env::current_exe()?,
-            dir: self.data.clone(),
-            nodes: self.nodes.unwrap_or(NODES).into(),
-            replicas: 3,
             base_port: Some(self.base_port.unwrap_or(BASE_PORT)),
             archive: self.archive.clone(),
-            retry_window: None,
-            drill: false,
-            tls: false,
+            ..Plan::new(std::env::current_exe()?, self.data.clone(), self.nodes.unwrap_or(NODES).into())
         })?;
         let (nodes, base_port) = (cluster.nodes.len(), cluster.base_port());
         ensure!(

@@ -216,7 +216,7 @@ impl Connection {
 /// A node must have the cluster's secret, and over TLS its certificate too.
 fn identify(hello: Hello, keyring: &Keyring, tls: Option<&Tls>) -> Result<Caller, Answer> {
     match hello {
-        Hello::Node(addr, secret) if keyring.is_a_nodes(&secret) && tls.is_none_or(Tls::is_from_a_node) => {
+        Hello::Node(addr, secret) if keyring.is_nodes_secret(&secret) && tls.is_none_or(Tls::is_from_a_node) => {
             Ok(Caller::Node(addr))
         }
         Hello::Node(..) => Err(Answer::Denied(Denial::NotAMember)),

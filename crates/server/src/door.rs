@@ -161,7 +161,7 @@ impl Door {
             let answer = routes.call(request);
             async {
                 let mut response = answer.await?;
-                // A stranger must queue anew for each request, and the queue moves only one place a round.
+                // Otherwise a caller with no token could keep this thread busy from one connection.
                 if !visitor.is_known() {
                     response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
                 }

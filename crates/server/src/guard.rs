@@ -29,7 +29,9 @@ impl Guard {
         let (tokens, has_caught_up) = node.tokens();
         // A cluster has its first token at least. A node that knows none has only met another newcomer.
         let are_current = has_caught_up && tokens.all().next().is_some();
-        if self.told.replace((tokens.version(), are_current)) != self.told {
+        let latest = Some((tokens.version(), are_current));
+        if self.told != latest {
+            self.told = latest;
             self.keyring.learn(tokens.all().map(Arc::as_ref), are_current);
         }
     }

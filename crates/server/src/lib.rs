@@ -8,7 +8,9 @@
 //! | log-chores | makes segments ready, and retires them |
 //! | snapshots | writes snapshot files |
 //! | free | frees the memory of shards that have gone |
-//! | archive | writes and reads the archive's files |
+//! | archive | writes the archive's files |
+//! | search | reads them, for statements and old keys |
+//! | look-up | resolves one node's name |
 //! | http | the HTTP API, and a drill's controls |
 
 mod archiver;

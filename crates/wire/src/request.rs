@@ -106,9 +106,8 @@ impl Op {
             Op::Merge(prefix) => Some(prefix.parent().unwrap_or(*prefix).last()),
             Op::Peer(PeerOp::Deliver(delivery)) => Some(delivery.prefix.first()),
             Op::Peer(PeerOp::Load(key) | PeerOp::Cut { key, .. }) => Some(*key),
-            Op::Routes | Op::Status | Op::SetPolicy(_) | Op::Trust(_) | Op::Audit => None,
-            Op::Tokens | Op::PutToken(_) => None,
-            Op::Cards | Op::Assign(..) => None,
+            Op::Routes | Op::Status | Op::Cards | Op::Audit | Op::Tokens => None,
+            Op::SetPolicy(_) | Op::Assign(..) | Op::Trust(_) | Op::PutToken(_) => None,
             Op::Peer(PeerOp::Expect(_) | PeerOp::Import { .. } | PeerOp::Room) => None,
         }
     }
