@@ -22,7 +22,7 @@ use crate::{
     guard::Guard,
     lobby::Lobby,
     seats::MAX_SEATS,
-    tokens::Source,
+    source::Source,
 };
 
 /// For one turn. At a few microseconds for each system call, each of these is a millisecond or two.

@@ -14,7 +14,7 @@ use mio::{Interest, Registry, net::TcpStream};
 use node::{ClientId, Event};
 use wire::{Addr, Answer, Denial, FrameError, Hello, MAX_FRAME_BYTES, Request, Response, Unavailable};
 
-use crate::{guard::Guard, seats::Seat, socket::Unsent, tokens::Source};
+use crate::{guard::Guard, seats::Seat, socket::Unsent, source::Source};
 
 const HELLO_BYTES: usize = 1 << 10;
 const CLIENT_FRAME_BYTES: usize = 1 << 20;

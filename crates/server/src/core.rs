@@ -24,7 +24,7 @@ use crate::{
     pacer::Pacer,
     peers::Peers,
     porter::Porter,
-    tokens::Source,
+    source::Source,
     writers::{LogTask, Writers},
 };
 

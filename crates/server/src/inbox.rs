@@ -11,7 +11,7 @@ use mio::{Registry, Waker};
 use node::Event;
 use wire::Addr;
 
-use crate::{connection::Connection, drill::Control, tokens::Source};
+use crate::{connection::Connection, drill::Control, source::Source};
 
 pub enum Message {
     Event(Event),

@@ -34,8 +34,8 @@ mod peers;
 mod porter;
 mod seats;
 mod socket;
+mod source;
 mod start;
-mod tokens;
 mod writers;
 
 pub use archiver::ArchivePlace;

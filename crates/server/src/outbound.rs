@@ -18,7 +18,7 @@ use crate::{
     channel::Channel,
     inbox::{Message, Postbox},
     socket::{self, Unsent},
-    tokens::Source,
+    source::Source,
 };
 
 const IDLE: Duration = Duration::from_secs(30);

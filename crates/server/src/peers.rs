@@ -7,7 +7,7 @@ use slab::Slab;
 
 use crate::{
     connection::{Connection, NODE_READ_BYTES},
-    tokens::Source,
+    source::Source,
 };
 
 pub struct Peers {

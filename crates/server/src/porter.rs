@@ -21,7 +21,7 @@ use crate::{
     guard::Guard,
     inbox::{Message, Postbox},
     pacer::Pacer,
-    tokens::Source,
+    source::Source,
 };
 
 /// Batches of requests that may wait for the core thread. Beyond this, requests wait in their sockets.
