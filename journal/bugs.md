@@ -392,3 +392,18 @@ Each has a test that failed first.
   **That this was the cause there is likely, and not shown**: the simulator's disks do not slow with the bytes written.
 - **Fix:** a repeat goes through the log empty (`leader/intake.rs`). A trial assertion then showed that with one command to an entry,
   as some seeds have, an audit's cut let one step overtake another. It no longer does.
+## A node that could speak but not hear was never replaced
+
+- **Symptom:** with its incoming traffic blocked, or restarted at another address, a voter stayed in its groups for ever. Each then
+  rested on two voters of three, and the next failure stopped it.
+- **Found:** by review, and shown by `nodes/deaf`. Every seed heals its faults within seconds, so none could have shown it.
+- **Cause:** hearing no leader, the voter asked for pre-votes a few times a second, and its leader took those for signs of life.
+- **Fix:** a leader counts no request for a pre-vote. It had ignored only those of unvouched replicas.
+
+## One node without the archive stopped every shard that it led
+
+- **Symptom:** with only its leader's node cut off from the archive, a shard spent its budget and refused new transfers for good,
+  though both followers could have archived.
+- **Found:** by review, and shown by `nodes/leader-without-archive`.
+- **Cause:** only a leader archives, and nothing made it give way.
+- **Fix:** at a quarter of the budget it hands over to a voter that reaches the archive, and no lead is handed to it for balance.

@@ -193,8 +193,8 @@ impl Consensus {
         let lost_entries = message.msg_type == MessageType::MsgHeartbeat
             && message.term >= raft.term
             && message.commit > raft.raft_log.last_index();
-        // An unvouched replica campaigns while it waits to be replaced. That is no sign of health.
-        if envelope.vouched || !self.leads() || message.msg_type != MessageType::MsgRequestPreVote {
+        // A replica that is unvouched, or cannot hear its leader, campaigns for ever. That is no sign of health.
+        if !self.leads() || message.msg_type != MessageType::MsgRequestPreVote {
             self.heard.insert(envelope.from, Heard { from: from.clone(), at: cx.now, unapplied: envelope.unapplied });
         }
         self.replicated = self.replicated.max(envelope.replicated);

@@ -1,4 +1,4 @@
-//! Spreads leaders over the nodes: a leader hands over to a follower whose node leads clearly less.
+//! When a leader hands over: to a follower whose node leads clearly less, or because its own is unfit to lead.
 
 use std::time::Duration;
 
@@ -26,6 +26,7 @@ pub(super) fn review(weight: u32, led_besides: u32, group: &mut Group, cx: &mut 
     // A snapshot on its way to a learner would start again.
     let fit =
         successors(group, cx).filter(|voter| consensus.roster().learners.is_empty() && is_ready(voter, group, cx));
+    let fit = fit.filter(|voter| cx.neighbours.reaches_archive(&voter.addr) || !cx.archive.is_reached());
     let Some((led, successor)) =
         fit.filter_map(|voter| Some((cx.neighbours.led(&voter.addr)?, voter))).min_by_key(|(led, _)| *led)
     else {
@@ -33,16 +34,9 @@ pub(super) fn review(weight: u32, led_besides: u32, group: &mut Group, cx: &mut 
     };
     // With less of a gap, the move would only swap which node is the busier.
     if led_besides.saturating_sub(led) > weight / 2 {
-        cx.decided(
-            group.id,
-            format!(
-                "hand the lead to {}: its node leads a weight of {led} against {} here",
-                successor.name, cx.load.led
-            ),
-        );
         cx.load.next_handover = cx.now + HANDOVER_INTERVAL;
-        let successor = successor.replica;
-        group.consensus.hand_over(successor);
+        let reason = format!("its node leads a weight of {led} against {} here", cx.load.led);
+        hand_over(successor.clone(), &reason, group, cx);
     }
 }
 
@@ -53,10 +47,20 @@ pub(super) fn leave(group: &mut Group, cx: &mut Context) {
     }
     let ready = successors(group, cx).filter(|voter| is_ready(voter, group, cx));
     if let Some(successor) = ready.min_by_key(|voter| cx.neighbours.led(&voter.addr)) {
-        cx.decided(group.id, format!("hand the lead to {}: this node is leaving", successor.name));
-        let successor = successor.replica;
-        group.consensus.hand_over(successor);
+        hand_over(successor.clone(), "this node is leaving", group, cx);
     }
+}
+
+/// Only a leader archives. If its node cannot, it gives way to one that can, well before the shard refuses transfers.
+pub(super) fn seek_archive(group: &mut Group, cx: &mut Context) {
+    let is_pressing = group.shard.unarchived() >= cx.config.limits.unarchived_records / 4;
+    if !is_pressing || cx.archive.is_reached() || cx.now < cx.load.next_handover {
+        return;
+    }
+    let can_archive = |voter: &&Member| is_ready(voter, group, cx) && cx.neighbours.reaches_archive(&voter.addr);
+    let Some(successor) = successors(group, cx).find(can_archive) else { return };
+    cx.load.next_handover = cx.now + HANDOVER_INTERVAL;
+    hand_over(successor.clone(), "this node cannot reach the archive", group, cx);
 }
 
 /// Hands the lead to the follower that is furthest on.
@@ -64,10 +68,13 @@ pub(crate) fn abdicate(reason: &str, group: &mut Group, cx: &mut Context) {
     let consensus = &group.consensus;
     let cost = |voter: &&Member| (is_leaving(voter, cx), consensus.progress(voter.replica).entries_behind);
     if let Some(successor) = successors(group, cx).min_by_key(cost) {
-        cx.decided(group.id, format!("hand the lead to {}: {reason}", successor.name));
-        let successor = successor.replica;
-        group.consensus.hand_over(successor);
+        hand_over(successor.clone(), reason, group, cx);
     }
+}
+
+fn hand_over(successor: Member, reason: &str, group: &mut Group, cx: &mut Context) {
+    cx.decided(group.id, format!("hand the lead to {}: {reason}", successor.name));
+    group.consensus.hand_over(successor.replica);
 }
 
 /// The voters that could take the lead. There are none while it is being handed over.

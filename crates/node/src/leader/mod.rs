@@ -156,6 +156,7 @@ impl Leader {
         self.repair.tick(group, cx);
         self.review_moves(group, cx);
         balance::leave(group, cx);
+        balance::seek_archive(group, cx);
         if let Some(giver) = self.giver.as_mut().filter(|_| urge::is_steep(&self.meter, cx)) {
             giver.hurry();
         }

@@ -18,6 +18,8 @@ pub enum Command {
         open_requests: Option<usize>,
         #[arg(key)]
         slice_records: Option<u32>,
+        #[arg(key)]
+        unarchived_records: Option<u64>,
         /// Turns autoscaling on.
         #[arg(key)]
         split_above: Option<u32>,
@@ -162,6 +164,8 @@ pub enum Command {
     /// The client reaches only these nodes.
     Confine(String, String),
     Lag(String),
+    /// All that these nodes ask of the archive fails.
+    CutArchive(String),
     /// Changes every parcel on its way.
     Garble,
     Pause(String),

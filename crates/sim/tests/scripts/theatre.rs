@@ -33,8 +33,16 @@ pub struct Theatre {
 
 impl Theatre {
     pub fn open(command: &Command) -> Result<Theatre> {
-        let &Command::Cluster { nodes, tail_bytes, open_requests, slice_records, split_above, accounts, cost } =
-            command
+        let &Command::Cluster {
+            nodes,
+            tail_bytes,
+            open_requests,
+            slice_records,
+            unarchived_records,
+            split_above,
+            accounts,
+            cost,
+        } = command
         else {
             return Err("a script starts with `cluster`".into());
         };
@@ -52,6 +60,7 @@ impl Theatre {
                 tail_bytes: tail_bytes.unwrap_or(usual.tail_bytes),
                 open_requests: open_requests.unwrap_or(usual.open_requests),
                 slice_records: slice_records.unwrap_or(usual.slice_records),
+                unarchived_records: unarchived_records.unwrap_or(usual.unarchived_records),
                 ..usual
             },
             sizes: Sizes::default(),
@@ -195,6 +204,10 @@ impl Theatre {
                 ("confine", vec![Fault::Cut { from, to, both_ways: true }])
             }
             Command::Lag(name) => ("lag", each(name, &Fault::Lag)?),
+            Command::CutArchive(name) => (
+                "cut_archive",
+                vec![Fault::Archive { nodes: cast.parties(name)?, delay: Duration::ZERO, failing: 1.0 }],
+            ),
             Command::Garble => ("garble", vec![Fault::Garble(1.0)]),
             Command::Pause(name) => ("pause", each(name, &|node| Fault::Pause { node, suspended: true })?),
             Command::SlowDisk(name, delay) => {
