@@ -5,6 +5,7 @@ three faults, each within a millisecond or two of a seal, a vote or a sync.
 
 ```sh
 cargo run --release -p sim -- seeds 0..100000   # totals, rare paths, longest waits
+cargo run --release -p sim -- seeds 0..3000 --faults lasting   # one fault that is not healed
 cargo run --release -p sim -- trace 57          # one seed; --messages for every packet
 cargo run --release -p sim --bin plant          # every planted bug, about 15 minutes on 8 busy cores
 cargo test -p sim                               # 800 seeds, those that ever failed, and the scripts
@@ -23,6 +24,9 @@ A fifth of that once went on asking each process which of its threads was due, w
   most faults wait for a note (a stage, an election, a change of members) or for a vote in flight.
 - The sixth has one fault at a time on a good network, and owes the time promises for **every call**: 1 s for a failover,
   2 s in a moving range, 5 s after a power cut.
+- Those all heal their faults within seconds, which hid [a voter that was never replaced](bugs.md#a-node-that-could-speak-but-not-hear-was-never-replaced).
+  So with `--faults lasting` a seed has one fault that stays for 12 to 20 s under load. By then a useless node must be no voter,
+  and no call or handoff may have been open for 8 s.
 - A group is the most advanced state that any replica has applied. After every turn: one owner a key, rising epochs,
   equal digests at equal indexes, one leader a term, which wins it once, no replica back from its tombstone, no sound disk set aside, and no
   copy that fails its digest unless a fault garbled it. That last check exists because a repack hides a wrong copy.

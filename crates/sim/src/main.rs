@@ -13,7 +13,7 @@ use clap::Parser;
 use rayon::prelude::*;
 use sim::{
     Path,
-    seeded::{self, Delay, Report},
+    seeded::{self, Delay, Faults, Report},
 };
 use strum::IntoEnumIterator;
 
@@ -30,6 +30,8 @@ enum Command {
         /// Starts no more seeds once this many have failed
         #[arg(long, default_value_t = 20)]
         failures: u64,
+        #[arg(long, default_value = "passing")]
+        faults: Faults,
     },
     /// Runs one seed and prints what happens
     Trace {
@@ -37,6 +39,8 @@ enum Command {
         /// Prints every message too
         #[arg(long)]
         messages: bool,
+        #[arg(long, default_value = "passing")]
+        faults: Faults,
     },
 }
 
@@ -51,30 +55,30 @@ fn main() -> ExitCode {
     // In a release build a panic ends the process, so the seed has to be named here.
     panic::set_hook(Box::new(|panic| println!("seed {}: {panic}", SEED.get())));
     let passed = match Command::parse() {
-        Command::Seeds { range, threads, failures } => {
+        Command::Seeds { range, threads, failures, faults } => {
             let pool = rayon::ThreadPoolBuilder::new().num_threads(threads.unwrap_or(0)).build();
-            pool.expect("threads can be started").install(|| run_range(range, failures))
+            pool.expect("threads can be started").install(|| run_range(faults, range, failures))
         }
-        Command::Trace { seed, messages } => {
-            let report = run(seed, 1 + u8::from(messages));
+        Command::Trace { seed, messages, faults } => {
+            let report = run(faults, seed, 1 + u8::from(messages));
             report.inspect(|report| println!("passed, with fingerprint {:016x}", report.fingerprint)).is_some()
         }
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn run(seed: u64, verbosity: u8) -> Option<Report> {
+fn run(faults: Faults, seed: u64, verbosity: u8) -> Option<Report> {
     SEED.set(seed);
-    seeded::run(seed, verbosity).inspect_err(|failure| println!("seed {seed}: {failure}")).ok()
+    seeded::run(faults, seed, verbosity).inspect_err(|failure| println!("seed {seed}: {failure}")).ok()
 }
 
-fn run_range(seeds: Range<u64>, most_failures: u64) -> bool {
+fn run_range(faults: Faults, seeds: Range<u64>, most_failures: u64) -> bool {
     let (start, failures) = (Instant::now(), AtomicU64::new(0));
     let reports: Vec<Report> = seeds
         .take_while(|_| failures.load(Ordering::Relaxed) < most_failures)
         .par_bridge()
         .filter_map(|seed| {
-            let report = run(seed, 0);
+            let report = run(faults, seed, 0);
             failures.fetch_add(report.is_none().into(), Ordering::Relaxed);
             report
         })

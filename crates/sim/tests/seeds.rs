@@ -3,12 +3,15 @@
 use std::process::Command;
 
 use rayon::prelude::*;
-use sim::{Coverage, Path, seeded};
+use sim::{
+    Coverage, Path,
+    seeded::{self, Faults},
+};
 use strum::IntoEnumIterator;
 
 fn run(seed: u64) -> seeded::Report {
     let hint = "to see why: cargo run --release -p sim -- trace";
-    seeded::run(seed, 0).unwrap_or_else(|failure| panic!("seed {seed}: {failure}\n{hint} {seed}"))
+    seeded::run(Faults::Passing, seed, 0).unwrap_or_else(|failure| panic!("seed {seed}: {failure}\n{hint} {seed}"))
 }
 
 #[test]
@@ -19,6 +22,14 @@ fn a_slice_of_seeds_passes_and_reaches_every_rare_path() {
     }
     let missed: Vec<Path> = Path::iter().filter(|path| coverage[*path] == 0).collect();
     assert_eq!(missed, [], "no seed reached these paths");
+}
+
+#[test]
+fn nothing_waits_for_a_fault_that_lasts() {
+    (0..60).into_par_iter().for_each(|seed| {
+        let hint = "to see why: cargo run --release -p sim -- trace --faults lasting";
+        seeded::run(Faults::Lasting, seed, 0).unwrap_or_else(|failure| panic!("seed {seed}: {failure}\n{hint} {seed}"));
+    });
 }
 
 #[test]

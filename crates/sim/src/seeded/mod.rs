@@ -1,5 +1,6 @@
 //! Runs in which one seed picks everything: the cluster, its limits, the load and the faults.
 
+mod lasting;
 mod load;
 mod nemesis;
 mod shape;
@@ -39,16 +40,28 @@ trait Adversary {
     fn act(&mut self, world: &mut World) -> Result<(), Failure>;
 }
 
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Faults {
+    /// Many, each healed within seconds
+    Passing,
+    /// One, which lasts until the end of the load
+    Lasting,
+}
+
 /// Runs one seed. A panic is a failure like any other, in builds where panics unwind.
-pub fn run(seed: u64, verbosity: u8) -> Result<Report, Failure> {
-    panic::catch_unwind(AssertUnwindSafe(|| simulate(seed, verbosity))).unwrap_or_else(|panic| {
+pub fn run(faults: Faults, seed: u64, verbosity: u8) -> Result<Report, Failure> {
+    let rng = &mut SmallRng::seed_from_u64(seed);
+    let simulate = || match faults {
+        Faults::Passing => simulate(rng, verbosity),
+        Faults::Lasting => lasting::simulate(rng, verbosity),
+    };
+    panic::catch_unwind(AssertUnwindSafe(simulate)).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         Err(Failure::Panic(text.unwrap_or_default().into()))
     })
 }
 
-fn simulate(seed: u64, verbosity: u8) -> Result<Report, Failure> {
-    let rng = &mut SmallRng::seed_from_u64(seed);
+fn simulate(rng: &mut SmallRng, verbosity: u8) -> Result<Report, Failure> {
     let is_timely = rng.random_ratio(1, 6);
     let shape = if is_timely { shape::healthy(rng) } else { shape::any(rng) };
     let mut world = World::new(shape, rng.random(), verbosity)?;
@@ -76,6 +89,10 @@ fn simulate(seed: u64, verbosity: u8) -> Result<Report, Failure> {
         world.trace(|| "the calm begins".into());
         world.finish(vec![Outage { prefix: Prefix::ROOT, from: Time(0), until: Time::NEVER, total: true }])?;
     }
+    Ok(Report { longest_waits, ..conclude(world)? })
+}
+
+fn conclude(mut world: World) -> Result<Report, Failure> {
     world.check_records()?;
     Ok(Report {
         coverage: world.coverage().clone(),
@@ -83,7 +100,7 @@ fn simulate(seed: u64, verbosity: u8) -> Result<Report, Failure> {
         faults: world.faults_injected(),
         simulated: world.now(),
         fingerprint: world.fingerprint(),
-        longest_waits,
+        longest_waits: None,
     })
 }
 
