@@ -4,7 +4,7 @@ use std::{hash::Hash, time::Duration};
 
 use check::{Audit, History, Open, Paid, Payment, Read, Settlement};
 use client::{Ask, Commit, Error, PayError, Reply, Session, Wait};
-use ledger::{Account, Entry, Outcome, Question, Record, Rejection, Total};
+use ledger::{Account, Currency, Entry, Outcome, Question, Record, Rejection, Total};
 
 use super::{Party, World, network::Message};
 use crate::{Failure, Path};
@@ -162,10 +162,23 @@ impl World {
                     history.audits.extend(totals.iter().map(|&Total { currency, supply, balances, in_flight }| {
                         Audit { at, currency, supply, balances, in_flight }
                     }));
+                    // To leave out a currency that had been issued is to say that it has no supply.
+                    for currency in
+                        self.issued_by(call.start).filter(|it| totals.iter().all(|total| total.currency != *it))
+                    {
+                        history.audits.push(Audit { at, currency, supply: 0, balances: 0, in_flight: 0 });
+                    }
                 }
                 _ => {}
             }
         }
         history
+    }
+
+    fn issued_by(&self, time: Duration) -> impl Iterator<Item = Currency> {
+        self.calls.iter().filter_map(move |call| match (&call.ask, &call.reply) {
+            (&Ask::Issue(currency, _), Some((at, _))) if *at < time => Some(currency),
+            _ => None,
+        })
     }
 }
