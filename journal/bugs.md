@@ -392,6 +392,7 @@ Each has a test that failed first.
   **That this was the cause there is likely, and not shown**: the simulator's disks do not slow with the bytes written.
 - **Fix:** a repeat goes through the log empty (`leader/intake.rs`). A trial assertion then showed that with one command to an entry,
   as some seeds have, an audit's cut let one step overtake another. It no longer does.
+
 ## A node that could speak but not hear was never replaced
 
 - **Symptom:** with its incoming traffic blocked, or restarted at another address, a voter stayed in its groups for ever. Each then

@@ -22,7 +22,7 @@ use ledger::AccountId;
 use crate::{attempts::Fate, floors::Newcomers, mention::Mention, progress::Ranges, timeline::Timeline, totals::Gains};
 pub use crate::{
     history::{Audit, History, Open, Paid, Payment, Read, Settlement, Time},
-    run::{Move, Outage, Run},
+    run::{Outage, Run, TimedHandoff},
     slice::Slice,
     verdict::{Promise, Transfers, Verdict, Violation},
 };

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use ledger::{Key, Prefix};
 
-use crate::{Move, Outage, Payment, Promise, Run, Time, Verdict, Violation, spread};
+use crate::{Outage, Payment, Promise, Run, Time, TimedHandoff, Verdict, Violation, spread};
 
 const LIMIT: Duration = Duration::from_secs(2);
 /// The limit for a majority that has just come back.
@@ -53,7 +53,7 @@ impl<'a> Ranges<'a> {
         let mut outages = run.outages.clone();
         outages.sort_by_key(|outage| outage.from);
         let follow = |(prefix, lives)| {
-            let moving = run.moves.iter().filter(|it| it.handoff.moving() == prefix).map(|it| it.begun..it.ended);
+            let moving = run.handoffs.iter().filter(|it| it.handoff.moving() == prefix).map(|it| it.begun..it.ended);
             Followed { prefix, lives, moving: moving.collect(), waiting: None, verdict: Verdict::default() }
         };
         Ranges { run, outages, ranges: lifetimes(run).into_iter().map(follow).collect() }
@@ -114,9 +114,9 @@ fn deadline<'a>(start: Time, outages: impl Iterator<Item = &'a Outage>) -> Time 
 fn lifetimes(run: &Run) -> BTreeMap<Prefix, Vec<Range<Time>>> {
     let mut lives: BTreeMap<_, Vec<_>> = BTreeMap::new();
     let mut since: BTreeMap<_, _> = run.shards.iter().map(|shard| (*shard, Time(0))).collect();
-    let mut moves = run.moves.clone();
-    moves.sort_by_key(|it| it.begun);
-    for Move { handoff, begun, ended, aborted } in moves {
+    let mut handoffs = run.handoffs.clone();
+    handoffs.sort_by_key(|it| it.begun);
+    for TimedHandoff { handoff, begun, ended, aborted } in handoffs {
         let moving = handoff.moving();
         let (Some(whole), Some(staying)) = (moving.parent(), moving.sibling()) else { continue };
         for prefix in [whole, staying, moving] {

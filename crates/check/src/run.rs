@@ -19,13 +19,12 @@ pub struct Run<'a> {
     pub end: Time,
     /// The shards at the start.
     pub shards: Vec<Prefix>,
-    pub moves: Vec<Move>,
+    pub handoffs: Vec<TimedHandoff>,
     pub outages: Vec<Outage>,
 }
 
-/// One handoff.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Move {
+pub struct TimedHandoff {
     pub handoff: Handoff,
     pub begun: Time,
     /// When it was activated or aborted, or [`Time::NEVER`].
@@ -34,7 +33,7 @@ pub struct Move {
 }
 
 /// A time in which a prefix owed no progress: its shard, or either group of its handoff, had no majority that was
-/// up, connected, reachable and able to vote, or the tester itself held the handoff. The checker adds the grace.
+/// up, connected, reachable and able to vote. The checker adds the grace.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Outage {
     pub prefix: Prefix,

@@ -3,7 +3,7 @@
 use std::{sync::Mutex, thread, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use check::{History, Move, Promise, Run, Slice, Time};
+use check::{History, Promise, Run, Slice, Time, TimedHandoff};
 use client::Credentials;
 use rayon::prelude::*;
 use sysinfo::System;
@@ -48,7 +48,7 @@ pub fn judge(
         clock_error,
         end,
         shards: watched.markers.iter().map(|marker| marker.prefix).collect(),
-        moves: picture.handoffs.iter().map(as_move).collect(),
+        handoffs: picture.handoffs.iter().map(timed).collect(),
         outages,
     };
     let operations = batches.iter().map(|batch| u64::from(batch.operations)).sum();
@@ -127,7 +127,7 @@ fn history(batches: &[Packed], slice: Slice, run: &Run, expected: usize) -> Resu
     Ok(history.into_inner().expect("no holder panics"))
 }
 
-fn as_move(progress: &Progress) -> Move {
+fn timed(progress: &Progress) -> TimedHandoff {
     let (ended, aborted) = (progress.ended().unwrap_or(Time::NEVER), progress.at(Stage::Aborted).is_some());
-    Move { handoff: progress.handoff, begun: progress.begun(), ended, aborted }
+    TimedHandoff { handoff: progress.handoff, begun: progress.begun(), ended, aborted }
 }

@@ -40,7 +40,7 @@ impl World {
         let (start, mut operator_due) = (self.now(), self.now() + OPERATOR_WAITS);
         let mut deadlines = FxHashMap::default();
         while let unfinished @ [_, ..] = &self.unfinished()[..] {
-            let merges = self.moves().iter().filter(|it| !it.handoff.is_split() && !it.aborted);
+            let merges = self.handoffs().iter().filter(|it| !it.handoff.is_split() && !it.aborted);
             let last_merge = merges.map(|it| it.begun.since(Time(0))).fold(start, Duration::max).min(start + 3 * BOUND);
             let deadline = |work| deadlines.get(work).copied().unwrap_or(last_merge + BOUND);
             deadlines = unfinished.iter().map(|(work, _)| (*work, deadline(work))).collect();
@@ -94,7 +94,7 @@ impl World {
             clock_error: Duration::ZERO,
             end: self.now().into(),
             shards: vec![Prefix::ROOT],
-            moves: self.moves().to_vec(),
+            handoffs: self.handoffs().to_vec(),
             outages,
         };
         if let Some(violation) = check::check(&history, &run).violations.into_iter().next() {

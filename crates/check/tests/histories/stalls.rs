@@ -2,7 +2,7 @@
 
 use std::{ops::Range, time::Duration};
 
-use check::{History, Move, Outage, Paid, Payment, Promise, Run, Settlement, Time, Verdict};
+use check::{History, Outage, Paid, Payment, Promise, Run, Settlement, Time, TimedHandoff, Verdict};
 use ledger::{
     Account, AccountId, Epoch, GroupId, Handoff, Marker, Outcome, Prefix, Receiver, Rejection, Timestamp, Transfer,
     TransferId,
@@ -41,8 +41,8 @@ fn judge(stall: Range<u64>, outages: &[Outage]) -> Verdict {
     history.finals = history.touched().into_iter().filter_map(opening).collect();
     let giver = Marker { prefix: Prefix::ROOT, epoch: Epoch(1), group: GroupId(1) };
     let handoff = Handoff { giver, receiver: Receiver::New(GroupId(2)) };
-    let moves = vec![Move { handoff, begun: ms(10_000), ended: ms(11_000), aborted: false }];
-    model::check_both_ways(&history, &Run { moves, outages: outages.to_vec(), ..model::run(&opening) })
+    let handoffs = vec![TimedHandoff { handoff, begun: ms(10_000), ended: ms(11_000), aborted: false }];
+    model::check_both_ways(&history, &Run { handoffs, outages: outages.to_vec(), ..model::run(&opening) })
 }
 
 fn stalled(verdict: Verdict) -> bool {

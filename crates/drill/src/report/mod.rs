@@ -162,7 +162,7 @@ impl Report {
         let moved = |(progress, moving): (&Progress, &mut waits::Moving)| {
             Moved::new(progress, moving.gap().as_secs_f64() * 1e3, moving.commit.in_ms())
         };
-        let handoffs = picture.handoffs.iter().zip(&mut tally.moves).map(moved).collect();
+        let handoffs = picture.handoffs.iter().zip(&mut tally.handoffs).map(moved).collect();
         let nodes = occupancy::nodes_in_use(&watched.log, tally.seconds.len());
         let point = |(second, waits::Second { offered, committed, commit }): (usize, &waits::Second)| {
             let (Percentiles { p50, p99, .. }, shards) =

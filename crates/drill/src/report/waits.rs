@@ -62,7 +62,7 @@ impl Waits {
 #[derive(Default)]
 pub struct Tally {
     pub seconds: Vec<Second>,
-    pub moves: Vec<Moving>,
+    pub handoffs: Vec<Moving>,
     pub failovers: Vec<Failover>,
     pub settle: Waits,
     pub read: Waits,
@@ -106,15 +106,16 @@ impl Tally {
         end: Time,
     ) -> Tally {
         let seconds = vec![Second::default(); duration.as_secs_f64().ceil() as usize];
-        let moves = handoffs.iter().map(Moving::new).collect();
+        let handoffs = handoffs.iter().map(Moving::new).collect();
         let failovers = events.iter().filter_map(Failover::of).collect();
-        let mut tally = Tally { seconds, moves, failovers, end, ..Tally::default() };
+        let mut tally = Tally { seconds, handoffs, failovers, end, ..Tally::default() };
         for batch in batches {
             // A batch is short, so few handoffs concern it.
             let payments = || batch.payments.iter().chain(&batch.resends);
             let first = payments().map(|payment| payment.start).min().unwrap_or_default();
             let last = payments().map(|payment| tally.answered(payment)).max().unwrap_or_default();
-            let near: Vec<_> = (0..tally.moves.len()).filter(|it| tally.moves[*it].is_near(first, last)).collect();
+            let near: Vec<_> =
+                (0..tally.handoffs.len()).filter(|it| tally.handoffs[*it].is_near(first, last)).collect();
 
             payments().for_each(|payment| tally.time(payment, &near));
             batch.payments.iter().for_each(|payment| tally.count(payment));
@@ -183,7 +184,7 @@ impl Tally {
 
         let (mut in_whole, mut in_seal) = (false, false);
         for index in near {
-            let moving = &mut self.moves[*index];
+            let moving = &mut self.handoffs[*index];
             if !moving.prefix.contains(key) {
                 continue;
             }
@@ -273,7 +274,7 @@ mod tests {
         let mut tally = tally(moving.chain([(false, 20_000, Some(900)), (true, 22_101, Some(900))]));
         assert_eq!((tally.whole.in_ms().p99, tally.handoff().p99.floor()), (1.0, 81.0));
         assert_eq!(tally.handoff().max.floor(), 101.0);
-        assert_eq!(tally.moves[0].gap(), Duration::from_millis(101));
+        assert_eq!(tally.handoffs[0].gap(), Duration::from_millis(101));
     }
 
     #[test]

@@ -78,7 +78,7 @@ pub(super) fn simulate(rng: &mut SmallRng, verbosity: u8) -> Result<Report, Fail
         return Err(Failure::Stuck(format!("after {:?}, there is no answer to {call:?}", blow.fault)));
     }
     if let Some(open) =
-        world.moves().iter().find(|it| it.ended == Time::NEVER && Time::from(world.now()).since(it.begun) > OVERDUE)
+        world.handoffs().iter().find(|it| it.ended == Time::NEVER && Time::from(world.now()).since(it.begun) > OVERDUE)
     {
         return Err(Failure::Stuck(format!("after {:?}, {open:?} has not ended", blow.fault)));
     }

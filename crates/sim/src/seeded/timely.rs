@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use check::{Move, Outage, Time};
+use check::{Outage, Time, TimedHandoff};
 use client::Ask;
 use ledger::{AccountId, Prefix};
 use rand::{Rng, rngs::SmallRng, seq::IteratorRandom};
@@ -106,8 +106,8 @@ impl Timely {
 
     /// A call that a power cut has held up is owed less. One that starts once the cluster is whole again is not.
     fn wait(&self, world: &World, accounts: [AccountId; 2], start: Time, end: Time) -> (Delay, Duration) {
-        let moves_it = |it: &Move| accounts.iter().any(|account| it.handoff.moving().contains(account.key()));
-        let is_moved = world.moves().iter().any(|it| moves_it(it) && it.begun <= end && start <= it.ended);
+        let moves_it = |it: &TimedHandoff| accounts.iter().any(|account| it.handoff.moving().contains(account.key()));
+        let is_moved = world.handoffs().iter().any(|it| moves_it(it) && it.begun <= end && start <= it.ended);
         let usual = if is_moved { Delay::Handoff } else { Delay::Failover };
         match self.power_cuts.iter().rfind(|cut| cut.from <= end) {
             Some(cut) if !self.recoveries.iter().any(|at| (cut.until..=start).contains(at)) => {

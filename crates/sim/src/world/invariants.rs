@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use check::{Move, Time};
+use check::{Time, TimedHandoff};
 use ledger::{GroupId, Handoff, Marker, Shard};
 use rustc_hash::FxHashMap;
 use wire::ReplicaId;
@@ -27,7 +27,7 @@ pub struct Group {
 #[derive(Default)]
 pub struct Invariants {
     pub groups: BTreeMap<GroupId, Group>,
-    pub moves: Vec<Move>,
+    pub handoffs: Vec<TimedHandoff>,
     /// Markers that no later one covers.
     markers: Vec<Marker>,
     /// Each replica's group, and the index at which it was last seen.
@@ -98,12 +98,12 @@ impl Invariants {
         group.taking = shard.taking().map(|taking| taking.handoff());
 
         if let Some(handoff) = group.giving.filter(|_| group.giving != before.giving) {
-            self.moves.push(Move { handoff, begun: now, ended: Time::NEVER, aborted: false });
+            self.handoffs.push(TimedHandoff { handoff, begun: now, ended: Time::NEVER, aborted: false });
         }
         let Some(marker) = group.serving.filter(|_| group.serving != before.serving) else { return Ok(()) };
         self.judge_marker(marker)?;
-        let ended = |it: &&mut Move| it.ended == Time::NEVER && it.handoff.is_ended_by(marker);
-        for Move { handoff, ended, aborted, .. } in self.moves.iter_mut().filter(ended) {
+        let ended = |it: &&mut TimedHandoff| it.ended == Time::NEVER && it.handoff.is_ended_by(marker);
+        for TimedHandoff { handoff, ended, aborted, .. } in self.handoffs.iter_mut().filter(ended) {
             (*ended, *aborted) = (now, marker.group == handoff.giver.group);
             coverage.count(match (handoff.is_split(), *aborted) {
                 (true, false) => Path::Split,

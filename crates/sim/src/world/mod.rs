@@ -13,7 +13,7 @@ mod process;
 
 use std::{collections::BTreeMap, hash::Hasher, time::Duration};
 
-use check::Move;
+use check::TimedHandoff;
 use client::Session;
 use disk::{Folder, Sizes};
 use ledger::{GroupId, Timestamp};
@@ -194,8 +194,8 @@ impl World {
         &self.invariants.groups
     }
 
-    pub fn moves(&self) -> &[Move] {
-        &self.invariants.moves
+    pub fn handoffs(&self) -> &[TimedHandoff] {
+        &self.invariants.handoffs
     }
 
     /// What nodes have noted since this was last called.

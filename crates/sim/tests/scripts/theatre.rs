@@ -135,7 +135,7 @@ impl Theatre {
                 self.story.scales = true;
             }
             Command::Copies => {
-                let open = self.world.moves().iter().filter(|it| it.ended == check::Time::NEVER);
+                let open = self.world.handoffs().iter().filter(|it| it.ended == check::Time::NEVER);
                 said = format!("copies: {}\n", open.count());
             }
             &Command::Nodes { at_most, replicas_each } => said = self.story.nodes(at_most, replicas_each, &self.world),
