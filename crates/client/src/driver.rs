@@ -153,7 +153,8 @@ impl Driver {
                 continue;
             }
             let open = |node: &Addr| Link::open(node.clone(), self.credentials.clone(), self.heard.clone());
-            self.links.entry(node).or_insert_with_key(open).send(requests);
+            let lag = self.session.feared_lag(self.now());
+            self.links.entry(node).or_insert_with_key(open).send(requests, lag);
         }
     }
 

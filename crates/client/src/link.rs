@@ -1,17 +1,13 @@
 //! One connection to one node. It is opened by the first request and ends at the first fault; calls outlive it.
 
-use std::{
-    io,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
-    time::Duration,
-};
+use std::{io, time::Duration};
 
 use access::Credentials;
 use bytes::{Buf, BytesMut};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::TcpStream,
-    sync::mpsc,
+    sync::{mpsc, watch},
     time::timeout,
 };
 use tokio_rustls::TlsConnector;
@@ -23,7 +19,8 @@ const REQUESTS_PER_FRAME: usize = 4096;
 /// Batches waiting to be written. More are dropped, like packets, and their calls go elsewhere or again.
 const QUEUED_BATCHES: usize = 1024;
 
-/// After a partition TCP may back off for minutes, so a connection that owes an answer this long is given up.
+/// After a partition TCP may back off for minutes, so a connection is given up if an answer is this much later than
+/// any has lately been. To drop one that is only slow would lose the answers on their way, and add their calls to the load.
 const STALLED: Duration = Duration::from_secs(2);
 
 type Reader = Box<dyn AsyncRead + Send + Unpin>;
@@ -35,7 +32,15 @@ pub(crate) enum Heard {
 }
 
 /// Dropping it closes the connection.
-pub(crate) struct Link(mpsc::Sender<Vec<Request>>);
+pub(crate) struct Link(mpsc::Sender<Batch>);
+
+struct Batch {
+    requests: Vec<Request>,
+    patience: Duration,
+}
+
+/// How long the reader is to wait, if an answer is owed.
+type Owed = watch::Sender<Option<Duration>>;
 
 impl Link {
     pub fn open(node: Addr, credentials: Credentials, heard: mpsc::Sender<(Addr, Heard)>) -> Link {
@@ -48,8 +53,8 @@ impl Link {
         Link(sender)
     }
 
-    pub fn send(&self, batch: Vec<Request>) {
-        _ = self.0.try_send(batch);
+    pub fn send(&self, requests: Vec<Request>, feared_lag: Duration) {
+        _ = self.0.try_send(Batch { requests, patience: STALLED + 2 * feared_lag });
     }
 }
 
@@ -68,34 +73,29 @@ pub(crate) async fn dial(node: &Addr, credentials: &Credentials) -> io::Result<(
 async fn talk(
     node: &Addr,
     credentials: &Credentials,
-    batches: mpsc::Receiver<Vec<Request>>,
+    batches: mpsc::Receiver<Batch>,
     heard: &mpsc::Sender<(Addr, Heard)>,
 ) -> io::Result<()> {
     let (reader, writer) = dial(node, credentials).await?;
-    let owes_answer = AtomicBool::new(false);
+    let owed = Owed::default();
     tokio::select! {
-        ended = write(writer, credentials.secret(), batches, &owes_answer) => ended,
-        ended = read(reader, node, heard, &owes_answer) => ended,
+        ended = write(writer, credentials.secret(), batches, &owed) => ended,
+        ended = read(reader, node, heard, &owed) => ended,
     }
 }
 
-async fn write(
-    mut writer: Writer,
-    token: &Secret,
-    mut batches: mpsc::Receiver<Vec<Request>>,
-    owes_answer: &AtomicBool,
-) -> io::Result<()> {
+async fn write(mut writer: Writer, token: &Secret, mut batches: mpsc::Receiver<Batch>, owed: &Owed) -> io::Result<()> {
     let mut bytes = Vec::new();
     wire::encode(&Hello::Client(token.clone()), &mut bytes);
-    while let Some(mut requests) = batches.recv().await {
+    while let Some(Batch { mut requests, patience }) = batches.recv().await {
         while requests.len() < REQUESTS_PER_FRAME
             && let Ok(more) = batches.try_recv()
         {
-            requests.extend(more);
+            requests.extend(more.requests);
         }
         for frame in requests.chunks(REQUESTS_PER_FRAME) {
             wire::encode(frame, &mut bytes);
-            owes_answer.store(true, Relaxed);
+            owed.send_replace(Some(patience));
             writer.write_all(&bytes).await?;
             writer.flush().await?;
             bytes.clear();
@@ -104,23 +104,18 @@ async fn write(
     Ok(())
 }
 
-async fn read(
-    mut reader: Reader,
-    node: &Addr,
-    heard: &mpsc::Sender<(Addr, Heard)>,
-    owes_answer: &AtomicBool,
-) -> io::Result<()> {
+async fn read(mut reader: Reader, node: &Addr, heard: &mpsc::Sender<(Addr, Heard)>, owed: &Owed) -> io::Result<()> {
     let mut bytes = BytesMut::new();
     loop {
         bytes.reserve(4096);
-        let owed = owes_answer.load(Relaxed);
-        match timeout(STALLED, reader.read_buf(&mut bytes)).await {
-            Err(stalled) if owed => return Err(stalled.into()),
+        let patience = *owed.borrow();
+        match timeout(patience.unwrap_or(STALLED), reader.read_buf(&mut bytes)).await {
+            Err(stalled) if patience.is_some() => return Err(stalled.into()),
             Err(_idle) => continue,
             Ok(Ok(0)) => return Err(io::ErrorKind::UnexpectedEof.into()),
             Ok(count) => count?,
         };
-        owes_answer.store(false, Relaxed);
+        owed.send_replace(None);
 
         let (mut rest, mut responses) = (&bytes[..], Vec::new());
         while let Some(frame) = wire::decode::<Vec<Response>>(&mut rest, MAX_FRAME_BYTES).map_err(io::Error::other)? {

@@ -192,6 +192,11 @@ impl<T: Clone> Session<T> {
         self.calls.len()
     }
 
+    /// The longest that an answer has lately taken.
+    pub fn feared_lag(&self, now: Duration) -> Duration {
+        self.calls.feared_lag(now)
+    }
+
     pub fn routes(&self) -> &Routes {
         &self.routes
     }

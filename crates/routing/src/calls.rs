@@ -3,8 +3,8 @@
 //! Invariant: a call ends exactly once, with an answer or at its deadline, and until then has exactly one timer.
 //! Every attempt carries the same id, so the answer to any of them ends it, however late.
 //!
-//! There are no hot loops. A call is sent again at once only for a later route, for a node newly found silent,
-//! or to turn a plain attempt into a relayed one. Anything else waits for the timer.
+//! There are no hot loops. A call is sent again at once only for a later route, for a node newly found silent
+//! or back, or to turn a plain attempt into a relayed one. Anything else waits for the timer.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,26 +13,15 @@ use std::{
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
-use wire::{Addr, Answer, Op, Request, Response, Unavailable};
+use wire::{Addr, Answer, Op, PeerOp, Request, Response, Unavailable};
 
 use crate::{
     Routes, Target,
+    attempt::{Attempt, SILENCE, Verdict},
     contacts::Contacts,
     search::Search,
     throttle::{Lane, Throttle},
 };
-
-/// A node that owes an answer and says nothing at all for this long is silent. Nodes hold a request for less.
-const SILENCE: Duration = Duration::from_millis(150);
-
-/// A node may answer a great many calls in one burst, after a long quiet. So a call that was sent behind many others
-/// allows this much more silence for each, up to a limit that keeps a failover under a second.
-const QUEUEING_PER_CALL: Duration = Duration::from_micros(30);
-const QUEUEING_LIMIT: Duration = Duration::from_millis(500);
-
-/// A node that answers other calls gets this long for one, before it is taken as lost. A slow node gets twice
-/// what it has lately needed, or else a long queue would fill with copies of itself.
-const PATIENCE: Duration = Duration::from_millis(400);
 
 /// The first and the longest pause after "try again".
 const BACKOFF: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(100)];
@@ -67,18 +56,15 @@ struct Call<T> {
     timer: Duration,
     /// None during a pause, and while a throttle holds it.
     attempt: Option<Attempt>,
+    /// Kept until its node answers: a late answer is how a caller learns that nodes are slow.
+    first_overdue: Option<Attempt>,
+    /// Whether it went elsewhere only because another call had found the leader silent.
+    has_passed_leader: bool,
     pauses: u8,
     timeouts: u8,
     reason: Option<Unavailable>,
     /// The node that gave that reason, if it was `SearchesFull`.
     searches_full: Option<Addr>,
-}
-
-struct Attempt {
-    node: Addr,
-    sent: Duration,
-    relay: bool,
-    queueing: Duration,
 }
 
 impl<T> Call<T> {
@@ -90,13 +76,12 @@ impl<T> Call<T> {
         if self.searches_full.as_ref() == Some(node) { Lane::Searches } else { Lane::All }
     }
 
-    /// Stays short for as long as two elections take.
-    fn silence(&self) -> Duration {
-        SILENCE * (1 << (self.timeouts / 8).min(2))
-    }
-
-    fn patience(&self) -> Duration {
-        (PATIENCE * (1 << self.timeouts.min(2))).max(self.silence())
+    /// When the attempt that `node` has just answered was sent, if that tells how long the node takes.
+    fn sent_to(&self, node: &Addr) -> Option<Duration> {
+        // A split or a search takes its own time, however idle the node.
+        let is_prompt = matches!(self.op, Op::Pay(_) | Op::Read(_) | Op::Open { .. } | Op::Peer(PeerOp::Deliver(_)));
+        let attempt = self.first_overdue.as_ref().or(self.attempt.as_ref().filter(|_| self.timeouts == 0));
+        attempt.filter(|it| is_prompt && !it.relay && it.node == *node).map(|attempt| attempt.sent)
     }
 }
 
@@ -146,20 +131,19 @@ impl<T> Calls<T> {
         if let Answer::Redirect(route) = &response.answer {
             routes.learn(route.clone());
         }
-        let call = self.take(response.id)?;
+        let mut call = self.take(response.id)?;
         let has_room = !matches!(response.answer, Answer::Retry(Unavailable::Overloaded | Unavailable::SearchesFull));
+        // Other refusals come after the node has held the request on purpose.
+        if let Some(sent) = call.sent_to(from).filter(|_| !has_room || !matches!(response.answer, Answer::Retry(_))) {
+            self.contacts.note_lag(now, from, now.saturating_sub(sent));
+        }
+        call.first_overdue.take_if(|attempt| attempt.node == *from);
         let lane = call.lane(from);
         let mut ended = None;
         match response.answer {
             Answer::Redirect(_) => self.redirected(now, routes, from, call),
             Answer::Retry(reason) => self.refused(now, routes, from, reason, call),
             answer => {
-                // After a second attempt, there is no telling which one was answered.
-                // And a split or a search takes its own time, however idle the node.
-                let is_telling = call.timeouts == 0 && matches!(call.op, Op::Pay(_) | Op::Read(_) | Op::Open { .. });
-                if let Some(attempt) = call.attempt.as_ref().filter(|attempt| is_telling && !attempt.relay) {
-                    self.contacts.note_lag(now, &attempt.node, now.saturating_sub(attempt.sent));
-                }
                 if matches!(call.search.target, Target::Group(_)) {
                     self.contacts.note_served(now, from);
                 }
@@ -226,6 +210,11 @@ impl<T> Calls<T> {
         self.outgoing.drain(..)
     }
 
+    /// The longest that an answer has lately taken.
+    pub fn feared_lag(&self, now: Duration) -> Duration {
+        self.contacts.feared_lag(now)
+    }
+
     pub fn len(&self) -> usize {
         self.open.len()
     }
@@ -245,6 +234,8 @@ impl<T> Calls<T> {
             deadline,
             timer: deadline,
             attempt: None,
+            first_overdue: None,
+            has_passed_leader: false,
             pauses: 0,
             timeouts: 0,
             reason: None,
@@ -256,7 +247,8 @@ impl<T> Calls<T> {
         let has_moved = call.search.follow(routes);
         let is_cut_off = call.search.leader().is_some_and(|leader| self.contacts.note_named(now, leader));
         let is_relayed = call.attempt.as_ref().is_some_and(|attempt| attempt.relay);
-        if has_moved {
+        let is_back = !is_cut_off && std::mem::take(&mut call.has_passed_leader);
+        if has_moved || is_back {
             self.send(now, routes, call);
         } else if is_cut_off && call.may_relay && !is_relayed {
             self.send_to(now, from.clone(), true, call);
@@ -311,23 +303,24 @@ impl<T> Calls<T> {
     /// The call's timer has fired.
     fn wake(&mut self, now: Duration, routes: &Routes, mut call: Box<Call<T>>) {
         let Some(attempt) = &call.attempt else { return self.send(now, routes, call) };
-        let quiet_since = self.contacts.last_heard(&attempt.node).unwrap_or_default().max(attempt.sent);
-        let lag = self.contacts.lag(now, &attempt.node);
-        let patience = call.patience().max(2 * lag);
-        let queueing = if self.contacts.is_silent(&attempt.node) { Duration::ZERO } else { attempt.queueing };
-        // Taking a slow node for a silent one would send each call to two more, just when all are busiest.
-        let silence = (queueing + call.silence()).max(QUEUEING_LIMIT.min(3 * lag));
-        // A call is not lost sooner than its node could be silent: sending it again would start that wait afresh.
-        let (silent_at, lost_at) = (quiet_since + silence, attempt.sent + silence.max(queueing + patience));
-        if silent_at <= now {
-            self.contacts.note_silent(&attempt.node);
-            call.search.move_on_from(&attempt.node);
-        } else if now < lost_at {
-            let has_moved = call.search.follow(routes) && call.search.leader() != Some(&attempt.node);
-            if !has_moved {
-                // Looks again soon, in case another call finds the node silent or the route changed.
-                return self.park(silent_at.min(lost_at).min(now + SILENCE), call);
+        match attempt.judge(now, call.timeouts, &self.contacts) {
+            Verdict::Silent => {
+                self.contacts.note_silent(&attempt.node);
+                call.search.move_on_from(&attempt.node);
             }
+            Verdict::WaitUntil(due) => {
+                let has_moved = call.search.follow(routes) && call.search.leader() != Some(&attempt.node);
+                let is_back = call.search.leader().is_some_and(|leader| !self.contacts.is_silent(leader));
+                if !(has_moved || is_back && call.has_passed_leader) {
+                    // Looks again soon, in case another call learns something.
+                    return self.park(due.min(now + SILENCE), call);
+                }
+            }
+            Verdict::Lost if attempt.is_held => call.search.move_on_from(&attempt.node),
+            Verdict::Lost => {}
+        }
+        if call.timeouts == 0 {
+            call.first_overdue = call.attempt.take();
         }
         call.timeouts = call.timeouts.saturating_add(1);
         self.send(now, routes, call);
@@ -339,6 +332,7 @@ impl<T> Calls<T> {
         let search = &call.search;
         let is_for_group = call.may_relay && matches!(search.target, Target::Group(_));
         if let Some(node) = search.first_choice().filter(|node| !self.contacts.is_silent(node)) {
+            call.has_passed_leader = false;
             return self.send_to(now, node.clone(), false, call);
         }
 
@@ -349,11 +343,13 @@ impl<T> Calls<T> {
             return self.pause(now, BACKOFF, call);
         };
         for passed in last_resort.into_iter().chain(choices().take_while(|choice| *choice != node)) {
-            if passed != node && self.contacts.take_probe(now, passed) {
+            let has_it = call.first_overdue.as_ref().is_some_and(|attempt| attempt.node == *passed);
+            if passed != node && !has_it && self.contacts.take_probe(now, passed) {
                 self.outgoing.push((passed.clone(), Request { id: call.id, relay: is_for_group, op: call.op.clone() }));
             }
         }
         let is_cut_off = search.leader().is_some_and(|leader| self.contacts.needs_relay(now, leader));
+        call.has_passed_leader |= call.timeouts == 0 && search.first_choice().is_some();
         self.send_to(now, node.clone(), is_for_group || call.may_relay && is_cut_off, call);
     }
 
@@ -365,10 +361,12 @@ impl<T> Calls<T> {
             return self.park(call.deadline, call);
         }
         let (node, _) = queue;
+        // With two attempts there, an answer would not say how long either took.
+        call.first_overdue.take_if(|attempt| attempt.node == node);
         self.outgoing.push((node.clone(), Request { id: call.id, relay, op: call.op.clone() }));
-        let queueing = (QUEUEING_PER_CALL * self.open.len() as u32).min(QUEUEING_LIMIT);
-        call.attempt = Some(Attempt { node, sent: now, relay, queueing });
-        self.park(now + call.silence(), call);
+        let is_held = relay && call.search.target == Target::Owner;
+        call.attempt = Some(Attempt { node, sent: now, relay, is_held, behind: self.open.len() as u32 });
+        self.park(now + SILENCE, call);
     }
 
     fn pause(&mut self, now: Duration, range: [Duration; 2], mut call: Box<Call<T>>) {

@@ -11,11 +11,41 @@ const PROBE_EVERY: Duration = Duration::from_millis(250);
 /// A relayed answer teaches no route, so relaying lapses soon, and a redirect gets its chance to name a new leader.
 const RELAY_FOR: Duration = Duration::from_millis(250);
 
-/// How long a slow answer is remembered.
-const SLOW_FOR: Duration = Duration::from_secs(2);
+/// A node whose answers come closer together than this is known well enough for its silence to mean something.
+const OFTEN: Duration = Duration::from_millis(250);
+
+/// The slowest answer counts for half as much after this long.
+const HALF_LIFE: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
-pub(crate) struct Contacts(FxHashMap<Addr, Contact>);
+pub(crate) struct Contacts {
+    nodes: FxHashMap<Addr, Contact>,
+    /// Of any node.
+    slowest: Sample,
+}
+
+/// How long a node is expected to take.
+pub(crate) enum Lag {
+    /// Its latest answer took this long.
+    Known(Duration),
+    /// It is asked too seldom to tell, so it may be as slow as any has lately been. A crowd of such callers cannot
+    /// afford to find out for each node: their questions would overload its followers too.
+    Feared(Duration),
+}
+
+/// How long an answer took, and when it came.
+#[derive(Clone, Copy, Default)]
+struct Sample {
+    lag: Duration,
+    at: Duration,
+}
+
+impl Sample {
+    fn faded(self, now: Duration) -> Duration {
+        let age = now.saturating_sub(self.at);
+        self.lag.div_f32(1.0 + age.div_duration_f32(HALF_LIFE).powi(2))
+    }
+}
 
 #[derive(Default)]
 struct Contact {
@@ -23,9 +53,9 @@ struct Contact {
     /// When it last answered for a group.
     served: Option<Duration>,
     silence: Option<Silence>,
-    /// How long its latest answer took, and until when that counts.
-    lag: Duration,
-    lag_until: Duration,
+    latest: Sample,
+    /// A moving average of the time between its samples.
+    gap: Duration,
 }
 
 #[derive(Default)]
@@ -37,37 +67,49 @@ struct Silence {
 
 impl Contacts {
     pub fn hear(&mut self, now: Duration, node: &Addr) {
-        match self.0.get_mut(node) {
+        match self.nodes.get_mut(node) {
             Some(contact) => (contact.heard, contact.silence) = (Some(now), None),
-            None => _ = self.0.insert(node.clone(), Contact { heard: Some(now), ..Contact::default() }),
+            None => _ = self.nodes.insert(node.clone(), Contact { heard: Some(now), ..Contact::default() }),
         }
     }
 
     pub fn last_heard(&self, node: &Addr) -> Option<Duration> {
-        self.0.get(node)?.heard
+        self.nodes.get(node)?.heard
     }
 
     pub fn note_lag(&mut self, now: Duration, node: &Addr, lag: Duration) {
-        if let Some(contact) = self.0.get_mut(node) {
-            (contact.lag, contact.lag_until) = (lag, now + SLOW_FOR);
+        let sample = Sample { lag, at: now };
+        if lag >= self.feared_lag(now) {
+            self.slowest = sample;
+        }
+        if let Some(contact) = self.nodes.get_mut(node) {
+            contact.gap = (contact.gap * 3 + (now - contact.latest.at).min(OFTEN * 8)) / 4;
+            contact.latest = sample;
         }
     }
 
-    pub fn lag(&self, now: Duration, node: &Addr) -> Duration {
-        self.0.get(node).filter(|contact| now < contact.lag_until).map_or(Duration::ZERO, |contact| contact.lag)
+    pub fn lag(&self, now: Duration, sent: Duration, node: &Addr) -> Lag {
+        match self.nodes.get(node) {
+            Some(Contact { latest, gap, .. }) if *gap < OFTEN && sent < latest.at + OFTEN * 2 => Lag::Known(latest.lag),
+            _ => Lag::Feared(self.feared_lag(now)),
+        }
+    }
+
+    pub fn feared_lag(&self, now: Duration) -> Duration {
+        self.slowest.faded(now)
     }
 
     pub fn note_served(&mut self, now: Duration, node: &Addr) {
-        self.0.entry(node.clone()).or_default().served = Some(now);
+        self.nodes.entry(node.clone()).or_default().served = Some(now);
     }
 
     pub fn last_served(&self, node: &Addr) -> Option<Duration> {
-        self.0.get(node)?.served
+        self.nodes.get(node)?.served
     }
 
     /// Returns whether that is news.
     pub fn note_silent(&mut self, node: &Addr) -> bool {
-        let silence = &mut self.0.entry(node.clone()).or_default().silence;
+        let silence = &mut self.nodes.entry(node.clone()).or_default().silence;
         let news = silence.is_none();
         silence.get_or_insert_default();
         news
@@ -93,10 +135,10 @@ impl Contacts {
     }
 
     fn silence(&self, node: &Addr) -> Option<&Silence> {
-        self.0.get(node)?.silence.as_ref()
+        self.nodes.get(node)?.silence.as_ref()
     }
 
     fn silence_mut(&mut self, node: &Addr) -> Option<&mut Silence> {
-        self.0.get_mut(node)?.silence.as_mut()
+        self.nodes.get_mut(node)?.silence.as_mut()
     }
 }

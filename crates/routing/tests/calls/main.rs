@@ -1,5 +1,6 @@
 //! How long calls wait, and how much they send, when nodes misbehave.
 
+mod crowd;
 mod world;
 
 use routing::{Routes, Target};

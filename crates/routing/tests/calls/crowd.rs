@@ -1,0 +1,115 @@
+//! Many callers that each make few calls, at nodes that take time for each request. One such caller hears too little
+//! to tell a slow node from a dead one, so together they could keep the nodes overloaded with copies for ever.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use ledger::{Key, Marker, Prefix};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use routing::{Calls, Routes, Target};
+use wire::{Answer, Op, Request, Response, Route};
+
+use crate::world::{addr, route};
+
+/// Each leads one shard, and follows the two before it.
+const DEPTH: u8 = 5;
+const NODES: usize = 1 << DEPTH;
+/// In a millisecond, from all callers. The slowest node is then 70% busy, and the fastest 50%.
+const CALLS: usize = 8;
+/// Each makes 20 calls a second, as at the evening rush.
+const CALLERS: usize = CALLS * 50;
+const SLOWEST: f64 = CALLS as f64 / NODES as f64 / 0.7;
+
+struct Node {
+    /// Requests a millisecond, and what is left of that.
+    speed: f64,
+    credit: f64,
+    /// Each request with its caller, and the node that the caller sent it to.
+    queue: VecDeque<(usize, usize, Request)>,
+}
+
+struct Crowd {
+    now: u64,
+    rng: SmallRng,
+    routes: Routes,
+    callers: Vec<Calls<u64>>,
+    nodes: Vec<Node>,
+    /// When the last call that waited over 150 ms was answered.
+    last_slow: u64,
+}
+
+impl Crowd {
+    fn new() -> Crowd {
+        let (mut rng, mut routes) = (SmallRng::seed_from_u64(1), Routes::default());
+        for node in 0..NODES {
+            let led = route(1, [0, 1, 2].map(|step| (node + step) % NODES));
+            let marker = Marker { prefix: Prefix::of(Key((node as u64) << (64 - DEPTH)), DEPTH), ..led.marker };
+            routes.learn(Arc::new(Route { marker, ..Route::clone(&led) }));
+        }
+        let callers = (0..CALLERS).map(|_| Calls::new(rng.random())).collect();
+        let node = |_| Node { speed: SLOWEST * rng.random_range(1.0..1.4), credit: 0.0, queue: VecDeque::new() };
+        Crowd { now: 0, nodes: (0..NODES).map(node).collect(), rng, routes, callers, last_slow: 0 }
+    }
+
+    /// The first `slowed` nodes work at `share` of their speed.
+    fn run(&mut self, span: u64, slowed: usize, share: f64) {
+        for _ in 0..span {
+            self.now += 1;
+            self.call();
+            (0..NODES).for_each(|node| self.serve(node, if node < slowed { share } else { 1.0 }));
+        }
+    }
+
+    fn call(&mut self) {
+        let now = Duration::from_millis(self.now);
+        for _ in 0..CALLS {
+            let (caller, op) =
+                (self.rng.random_range(..self.callers.len()), Op::Read(self.rng.random::<u128>().into()));
+            self.callers[caller].start(now, &self.routes, op, Target::Owner, Duration::MAX, self.now);
+        }
+        for (caller, calls) in self.callers.iter_mut().enumerate() {
+            calls.tick(now, &self.routes);
+            for (node, request) in calls.drain() {
+                let node: usize = node.as_str().parse().unwrap();
+                self.nodes[node].queue.push_back((caller, node, request));
+            }
+        }
+    }
+
+    fn serve(&mut self, index: usize, share: f64) {
+        let node = &mut self.nodes[index];
+        node.credit = node.credit.min(1.0) + node.speed * share;
+        let served = (node.credit as usize).min(node.queue.len());
+        node.credit -= served as f64;
+        for (caller, asked, request) in Vec::from_iter(node.queue.drain(..served)) {
+            let route = self.routes.get(request.op.key().unwrap()).unwrap().clone();
+            let leader: usize = route.leader().unwrap().addr.as_str().parse().unwrap();
+            if leader != index && request.relay {
+                self.nodes[leader].queue.push_back((caller, asked, request));
+                continue;
+            }
+            let response = Response {
+                id: request.id,
+                answer: if leader == index { Answer::Done } else { Answer::Redirect(route) },
+            };
+            let ended =
+                self.callers[caller].handle(Duration::from_millis(self.now), &mut self.routes, &addr(asked), response);
+            if ended.is_some_and(|(started, _)| self.now - started > 150) {
+                self.last_slow = self.now;
+            }
+        }
+    }
+}
+
+#[test]
+fn a_crowd_lets_slow_nodes_catch_up() {
+    for (slowed, share, span) in [(NODES, 0.0, 400), (NODES, 0.4, 3000), (NODES / 2, 0.4, 3000), (1, 0.4, 3000)] {
+        let mut crowd = Crowd::new();
+        crowd.run(2000, 0, 1.0);
+        crowd.run(span, slowed, share);
+        let relief = crowd.now;
+        crowd.run(8000, 0, 1.0);
+        // With no copy at all, the queues take up to 2.5 s to drain.
+        let recovery = crowd.last_slow - relief;
+        assert!(recovery < 6000, "{slowed} nodes at {share} of their speed needed {recovery} ms or more");
+    }
+}
