@@ -69,7 +69,9 @@ impl Urge {
             return Some(Urge::Size);
         }
         let urge = match cx.hints.policy().split_above {
-            Some(limit) => meter.has_lately(|sample| sample.ops > limit).then_some(Urge::Threshold(limit)),
+            Some(limit) => {
+                (meter.ops() > limit && meter.has_lately(|it| it.ops > limit)).then_some(Urge::Threshold(limit))
+            }
             None => Urge::by_heat(meter, cx),
         };
         urge.filter(|_| meter.divisible_share(max_depth) >= MIN_DIVISIBLE)
