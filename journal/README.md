@@ -14,6 +14,7 @@ won. Wrong guesses stay in.
 - [store.md](store.md): how a shard keeps its records, so that no step grows with it.
 - [log.md](log.md): the shared log, torn tails, and the threads around it.
 - [clients.md](clients.md): finding the leader, and loading forty million accounts.
+- [retries.md](retries.md): how a crowd of callers kept a slow cluster down, and what stops it.
 - [integrating.md](integrating.md): batches over HTTP, derived keys, and what Schemathesis found.
 - [gateways.md](gateways.md): clients that ask every leader, against one node that forwards.
 - [audit.md](audit.md): adding up the money without stopping it.

@@ -408,3 +408,10 @@ Each has a test that failed first.
 - **Found:** by review, and shown by `nodes/leader-without-archive`.
 - **Cause:** only a leader archives, and nothing made it give way.
 - **Fix:** at a quarter of the budget it hands over to a voter that reaches the archive, and no lead is handed to it for balance.
+
+## A slow cluster was kept down by its clients
+
+- **Symptom:** on small machines the rush collapsed once one leader was 150 ms behind, and did not recover.
+- **Found:** there, and then in a model of a crowd.
+- **Cause:** callers learned how slow a node was only from answers that were not late.
+- **Fix:** [retries.md](retries.md).
