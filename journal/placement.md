@@ -97,6 +97,10 @@ So a load that will grow by 30% in 15 s is a **race**. Every shard that is headi
 records, 2 CPU-seconds on a fast machine, so payments will wait longer for those seconds. A shard with a `split_above` never
 races: its operator has chosen the slack.
 
+On one crowded machine, a shortened `surge.toml` at `--scale 0.3` began its split 3.5 s into the ramp, at a heat of 0.2, in both of two runs. The copy
+took 2.5 s, at about 700,000 records a second, and the moving payers' p99 was 26 and 50 ms. Recent history counts too, three times an account each, so a
+shard that has just been loaded takes several times longer than one that has had a night.
+
 We built none of these:
 
 - *More shards at night.* They would have to be spread by moves, which copy a shard once for each replica. A split packs half of it once,

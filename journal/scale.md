@@ -85,8 +85,7 @@ the p99 was 1.9 s within five seconds. The machines that we looked at had no idl
 nodes did, and the host a third of the whole. Shards then split without end, to 917. The median split gave its load as 104 a second,
 though no more than about 20 were offered to a shard. So it seems that retries count as heat, each split adds packets, and that causes more retries.
 A minute after the load had fallen to a fifteenth, the p99 was 105 s and no audit was answered. We stopped the run before the judge
-had finished, so **its answers are unchecked**. This is not mended. A shard should count only first attempts, and should not
-split while its machine, as against its own thread, has no time to spare.
+had finished, so **its answers are unchecked**. A shard now [counts each request once](placement.md#what-small-machines-taught-it), but this run has not been repeated.
 
 **A much lighter run passed**, on 1,008 fresh nodes. It does not clear the first.
 

@@ -68,8 +68,8 @@ What tipped the first leader over differed:
    load rises from 4,000 to 50,000 a second in 22. Looking ahead began the splits 3 s into the ramp, and that was not enough.
 3. **Heat says too little near the limit.** In the slow ramp two shards reached 16,000 a second with their threads 30-60% busy, and
    never stayed hot for the 3 s that a split needs, while their neighbours had split at half that. Meanwhile replicas *gathered*,
-   since growth of 1% a second is not seen as a trend. **Neither is mended.** We would next split any shard that has twice the load
-   of most others, and gather only when the load is no higher than it was `merge_after` ago.
+   since growth of 1% a second is not seen as a trend. The first turned out to be a bug. [placement.md](placement.md#what-small-machines-taught-it) has the cures for
+   both, and for the dusk.
 4. **The reserve's shard** takes every top-up, 8,000 a second that no split divides. It was probably the one leader at 19,000 in the last run.
 
 The third run also had a hot leader move itself from node to node, taking its heat along. `9ad9d5c` stops that, and has run only in the simulator
