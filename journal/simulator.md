@@ -65,6 +65,15 @@ of the last run that owed the time promises, the longest waits are now 821 ms fo
 and 3,062 ms after a power cut. Elections take under 400 ms; the rest is a caller, or a node that relays for it, waiting
 on the old leader.
 
+With `--faults lasting`, the deaf voter's bug fails 17 seeds in 200. A node that lost the archive for good was tried too, and left 13 of
+2,000 seeds with a retry of a forgotten key waiting at its leader. Promise 15 allows that, so that fault is left out.
+
+**Bounds that small runs never meet.** Some are constants and not `Limits`: what a replica applies in a turn, a copy's backlog, entries in
+flight, rounds before a seal, the size of a sweep. Once, in a copy of the tree, 14 of them were cut to a few bytes or items. 3,000 seeds passed.
+So did 1,498 of 1,500 with 1 to 4 replicas, up to 9 shards and three times the load. In the other two the simulator harmed two disks of
+four, as its bound assumes an odd number. A first try also sent each slice and parcel in a packet of its own, which the network then
+reordered. No answer was wrong, but 37 of 1,770 seeds outlasted the calm, and in those that were traced a copy was crawling: a receiver keeps nothing that comes early.
+
 ## Where seeds are too shallow
 
 All of the first 49 planted bugs were caught, 43 by seeds (37 within the first hundred, the last at seed 2,865) and one by the

@@ -47,7 +47,7 @@ pub(super) fn simulate(rng: &mut SmallRng, verbosity: u8) -> Result<Report, Fail
     let node = rng.random_range(0..nodes);
     let (it, others) = (Parties::node(node), Parties::NODES.without(Parties::node(node)));
     let other = Parties::node((node + rng.random_range(1..nodes)) % nodes);
-    let fatal = [
+    let disabling = [
         Fault::Cut { from: it, to: others, both_ways: true },
         Fault::Cut { from: it, to: others, both_ways: false },
         Fault::Cut { from: others, to: it, both_ways: false },
@@ -55,18 +55,23 @@ pub(super) fn simulate(rng: &mut SmallRng, verbosity: u8) -> Result<Report, Fail
         Fault::Pause { node, suspended: false },
         Fault::HungDisk(node),
     ];
+    // A lost archive is not among them: retries of forgotten keys may then wait for it.
     let partial = [
         Fault::Cut { from: it, to: other, both_ways: true },
         Fault::Cut { from: it, to: other, both_ways: false },
         Fault::Cut { from: it, to: Parties::CLIENTS, both_ways: true },
+        Fault::Cut { from: it, to: Parties::CLIENTS, both_ways: false },
+        Fault::SlowDisk { node, delay: span(rng, 100, 4000) },
+        Fault::Lag(node),
+        Fault::Clock { node, skew_ms: pick(rng, &[-86_400_000, 86_400_000]), rate: 100 },
     ];
     let lead = span(rng, 100, 4000);
-    let mut blow = Blow { due: world.now() + lead, fault: pick(rng, &[&fatal[..], &partial].concat()) };
+    let mut blow = Blow { due: world.now() + lead, fault: pick(rng, &[&disabling[..], &partial].concat()) };
     let length = lead + world.shape().limits.replace_after + TO_MEND;
     contend(&mut world, &mut load, &mut blow, length)?;
 
     let relies_on_it = |it: &ReplicaStatus| {
-        fatal.contains(&blow.fault)
+        disabling.contains(&blow.fault)
             && it.role == Role::Leader
             && it.roster.voters.iter().any(|voter| Party::node_at(&voter.addr) == node)
     };
