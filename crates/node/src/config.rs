@@ -1,4 +1,4 @@
-//! What a node is told when it starts, and every bound that it keeps.
+//! What a node is told when it starts, and the bounds that its driver may set.
 
 use std::{sync::Arc, time::Duration};
 

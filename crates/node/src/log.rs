@@ -1,4 +1,7 @@
 //! The node's one write-ahead log: what it holds, and the batching that lets every replica share a sync.
+//!
+//! **Invariant:** a turn's records are one write, which a crash keeps whole or not at all, and writes are synced in
+//! order. So one number says how much is durable, and whatever must wait for a record waits for that number.
 
 use std::{collections::VecDeque, sync::Arc};
 

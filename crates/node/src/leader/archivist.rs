@@ -22,7 +22,7 @@ const FILES_A_WINDOW: u32 = 6;
 const PASSES_A_WINDOW: u32 = 30;
 
 pub(super) struct Archivist {
-    stage: Stage,
+    state: State,
     /// The file that is being gathered, or else the next.
     gathering: Gathering,
     forgetting: Option<Forgetting>,
@@ -38,7 +38,7 @@ pub(super) struct Archivist {
 }
 
 /// One file at a time, since each file's rows link to the one before.
-enum Stage {
+enum State {
     Resting,
     Gathering,
     Writing(FileId, Vec<Gathered>),
@@ -48,7 +48,7 @@ enum Stage {
 impl Archivist {
     pub fn new(now: Duration) -> Archivist {
         Archivist {
-            stage: Stage::Resting,
+            state: State::Resting,
             gathering: Gathering::default(),
             forgetting: None,
             marks: 0,
@@ -77,11 +77,11 @@ impl Archivist {
     }
 
     pub fn written(&mut self, written: FileId, is_durable: bool) {
-        if let Stage::Writing(file, steps) = &mut self.stage
+        if let State::Writing(file, steps) = &mut self.state
             && *file == written
         {
-            self.stage =
-                if is_durable { Stage::Marking(written, std::mem::take(steps).into()) } else { Stage::Resting };
+            self.state =
+                if is_durable { State::Marking(written, std::mem::take(steps).into()) } else { State::Resting };
         }
     }
 
@@ -92,29 +92,29 @@ impl Archivist {
 
     fn archive(&mut self, proposals: &mut Proposals, group: &Group, cx: &mut Context) -> bool {
         let (shard, limits) = (&group.shard, &cx.config.limits);
-        match &mut self.stage {
-            Stage::Resting => {
+        match &mut self.state {
+            State::Resting => {
                 let is_due = cx.now >= self.next_file
                     || shard.unarchived() >= limits.file_rows.min(limits.unarchived_records / 4);
                 if !is_due || shard.unarchived() == 0 || self.marks > 0 || !is_archive_shared(group, cx) {
                     return false;
                 }
-                (self.stage, self.next_file) = (Stage::Gathering, cx.now + limits.retry_window / FILES_A_WINDOW);
+                (self.state, self.next_file) = (State::Gathering, cx.now + limits.retry_window / FILES_A_WINDOW);
             }
-            Stage::Gathering => {
+            State::Gathering => {
                 let has_more = self.gathering.step(shard, step_size(shard.unarchived(), self.inflow, cx));
                 if !has_more || self.gathering.rows >= limits.file_rows {
                     self.write(group, cx);
                 }
             }
-            Stage::Writing(..) => return false,
-            Stage::Marking(..) if self.marks >= WINDOW => return false,
-            Stage::Marking(file, steps) => match steps.pop_front() {
+            State::Writing(..) => return false,
+            State::Marking(..) if self.marks >= WINDOW => return false,
+            State::Marking(file, steps) => match steps.pop_front() {
                 Some(step) => {
                     proposals.push(Command::Archived(*file, step), Waiter::Archived);
                     self.marks += 1;
                 }
-                None => self.stage = Stage::Resting,
+                None => self.state = State::Resting,
             },
         }
         true
@@ -123,11 +123,11 @@ impl Archivist {
     fn write(&mut self, group: &Group, cx: &mut Context) {
         let next = self.gathering.successor(&group.shard);
         let Gathering { contents, steps, .. } = std::mem::replace(&mut self.gathering, next);
-        self.stage = Stage::Resting;
+        self.state = State::Resting;
         if !steps.is_empty() {
             let file = FileId(cx.rng.random());
             cx.use_archive(ArchiveTask::Write { file, contents });
-            self.stage = Stage::Writing(file, steps);
+            self.state = State::Writing(file, steps);
         }
     }
 

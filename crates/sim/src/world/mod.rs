@@ -8,6 +8,7 @@ mod harm;
 mod host;
 mod invariants;
 mod network;
+mod overhearing;
 mod party;
 mod process;
 
@@ -20,10 +21,7 @@ use ledger::{GroupId, Timestamp};
 use node::{ClientId, Event, Limits};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHasher;
-use wire::{
-    Addr, Answer, Charter, ClusterId, Condition, Note, Op, PeerMessage, PeerOp, Policy, ReplicaStatus, Request,
-    Unavailable,
-};
+use wire::{Addr, Charter, ClusterId, Condition, Note, PeerMessage, Policy, ReplicaStatus};
 
 pub use self::{
     clients::Call,
@@ -261,86 +259,6 @@ impl World {
             }
             stray => unreachable!("nobody sends {stray:?}"),
         }
-        Ok(())
-    }
-
-    fn count_message(&mut self, message: &Message) {
-        let of_answer = |answer: &Answer| match answer {
-            Answer::Redirect(_) => Some(Path::Redirected),
-            Answer::Retry(Unavailable::Overloaded) => Some(Path::Overloaded),
-            Answer::Retry(Unavailable::Unreachable) => Some(Path::PayeeUnreachable),
-            Answer::Retry(Unavailable::NotCredited) => Some(Path::NotYetCredited),
-            Answer::Retry(Unavailable::ArchiveBehind) => Some(Path::ArchiveBehind),
-            Answer::Retry(Unavailable::ArchiveUnreadable) => Some(Path::ArchiveUnreadable),
-            Answer::Retry(Unavailable::Searching) => Some(Path::SlowSearch),
-            Answer::Currencies(held) if held.contains(&None) => Some(Path::PayeeLeftToItsOwner),
-            Answer::Currencies(_) => Some(Path::PayeesCheckedTogether),
-            Answer::Spoiled { .. } => Some(Path::SpoiledParcel),
-            _ => None,
-        };
-        let of_peer = |message: &PeerMessage| match message {
-            PeerMessage::Unvouched { .. } => Some(Path::UnvouchedRefusesLeader),
-            PeerMessage::Response(response) => of_answer(&response.answer),
-            PeerMessage::Request(Request { op: Op::Peer(PeerOp::Import { parcel, .. }), .. }) => {
-                (parcel.number == 2).then_some(Path::ThirdParcel)
-            }
-            _ => None,
-        };
-        let count = |path| self.coverage.count(path);
-        match message {
-            Message::Packet(packet) => packet.messages.iter().filter_map(of_peer).for_each(count),
-            Message::Request(request) => request.relay.then_some(Path::Relayed).into_iter().for_each(count),
-            Message::Response(response) => of_answer(&response.answer).into_iter().for_each(count),
-            Message::Refused => {}
-        }
-    }
-
-    fn note(&mut self, node: usize, note: Note) -> Result<(), Failure> {
-        self.trace(|| format!("n{node} {note:?}"));
-        let known = |group| self.invariants.groups.get(group).cloned().unwrap_or_default();
-        match &note {
-            Note::Leads { group, term, unanimous, .. } => {
-                let Group { giving, is_sealed, taking, leader, .. } = known(group);
-                self.coverage.count_if(*unanimous, Path::UnanimousElection);
-                self.coverage.count_if(giving.is_some() && !is_sealed, Path::NewGiverWhileCopying);
-                self.coverage.count_if(is_sealed, Path::NewGiverWhileSealed);
-                self.coverage.count_if(taking.is_some() && leader.is_some(), Path::NewReceiverWhileTaking);
-                self.invariants.observe_leader(*group, *term, node)?;
-            }
-            Note::Restored { group, .. } => {
-                let Group { giving, taking, .. } = known(group);
-                self.coverage.count(Path::SnapshotRestored);
-                self.coverage.count_if(giving.or(taking).is_some(), Path::SnapshotMidHandoff);
-            }
-            Note::Vouched { replica, .. } => {
-                self.coverage.count(Path::VouchedAgain);
-                self.harm.note_vouched(node, *replica);
-            }
-            Note::Dropped { replica, .. } => {
-                self.coverage.count(Path::Tombstone);
-                self.invariants.forget(node, *replica);
-                self.hosts[node].process.iter_mut().for_each(|process| process.dropped.push(*replica));
-            }
-            Note::Created { replica, .. } if self.hosts[node].process.iter().any(|it| it.dropped.contains(replica)) => {
-                return Err(Failure::Revived(*replica));
-            }
-            Note::Created { replica, .. } => self.harm.note_created(node, *replica),
-            Note::Roster { roster, .. } => {
-                let is_growing = roster.voters.len() < self.shape.replicas.into();
-                let leaving = roster.leaving.and_then(|leaving| roster.member(leaving));
-                let is_drained = leaving.is_some_and(|it| self.is_leaving(Party::node_at(&it.addr)));
-                self.coverage.count_if(is_drained, Path::Drained);
-                self.coverage.count_if(leaving.is_some_and(|it| it.addr == self.addrs[node]), Path::LeaderMovedItself);
-                self.coverage.count_if(!is_growing && !roster.learners.is_empty(), Path::MemberReplaced);
-            }
-            Note::Decided { reason, .. } => {
-                self.coverage.count_if(reason.contains("can be done without"), Path::Gathered);
-                self.coverage.count_if(reason.contains("too much to carry"), Path::Relieved);
-            }
-            Note::Checkpointed => self.coverage.count(Path::Checkpoint),
-            _ => {}
-        }
-        self.notes.push((node, note));
         Ok(())
     }
 }
