@@ -11,7 +11,7 @@ use crate::{
     AccountId, Amount, Applied, Currency, Delivery, Entry, Fact, Key, Outcome, Payee, Prefix, Receipt, ReceiptId,
     Record, Refusal, Rejection, Stream, Timestamp, Transfer, TransferId,
     cursors::Cursors,
-    store::{Change, PREFETCHED, Store, StoredAccount, StoredRecord, U56},
+    store::{Found, PREFETCHED, Store, StoredAccount, StoredRecord},
 };
 
 /// A serving shard's records, open for one command.
@@ -31,9 +31,11 @@ impl Books<'_> {
             let is_same = issued == Some(&supply);
             return is_same.then(|| Applied::Opened { account: reserve.into(), created: false }).ok_or(Refusal::Taken);
         }
-        self.store.change(Change::Supply(currency, supply));
+        self.store.edit(id.key()).set_supply(currency, supply);
+        let empty = self.empty_account(id, currency);
+        let empty = self.store.edit(id.key()).open(empty);
         let transfer = Transfer { id: TransferId::from(0), from: id, to: id, amount: supply };
-        let reserve = self.post(self.empty_account(id, currency), supply.get(), transfer, Fact::Issued);
+        let reserve = self.post(empty, supply.get(), transfer, Fact::Issued);
         Ok(Applied::Opened { account: reserve.into(), created: true })
     }
 
@@ -41,11 +43,11 @@ impl Books<'_> {
         self.own(id.key())?;
         let found = self.store.account(id);
         let account = found.unwrap_or_else(|| self.empty_account(id, currency));
-        if id.is_reserve() || { account.currency } != currency {
+        if id.is_reserve() || account.currency != currency {
             return Err(Refusal::Taken);
         }
         if found.is_none() {
-            self.store.change(Change::Account(account));
+            self.store.edit(id.key()).open(account);
         }
         Ok(Applied::Opened { account: account.into(), created: found.is_none() })
     }
@@ -57,19 +59,22 @@ impl Books<'_> {
             let (outcome, replayed) = first.answer(&transfer);
             return Ok(Applied::Paid { outcome, replayed });
         }
-        let payer = self.store.account(transfer.from);
-        if transfer.id.date() <= self.store.floor(key, payer) {
+        let payer = self.store.find(transfer.from);
+        if transfer.id.date() <= self.store.floor(key, payer.map(|payer| payer.account)) {
             return Err(Refusal::Forgotten);
         }
         let verdict = match payer {
-            Some(payer) => judge(payer, self.currency_of(transfer.to, payee)?, transfer.amount),
+            Some(payer) => {
+                judge(&payer.account, self.currency_of(transfer.to, payee)?, transfer.amount).map(|()| payer)
+            }
             None => Err(Rejection::UnknownPayer),
         };
         let outcome = match verdict {
             Ok(payer) => self.debit(payer, transfer)?,
             Err(rejection) => {
                 // Remembered, so that a late duplicate cannot succeed after the caller was told no.
-                self.append(Record { at: self.at, transfer, fact: Fact::Rejected(rejection) }, 0);
+                let record = Record { at: self.at, transfer, fact: Fact::Rejected(rejection) };
+                self.store.edit(key).append(&StoredRecord::new(record, 0));
                 Outcome::Rejected(rejection)
             }
         };
@@ -93,10 +98,9 @@ impl Books<'_> {
 
     pub fn acknowledge(&mut self, stream: Stream, numbers: &[u64]) -> Result<Applied, Refusal> {
         self.own(stream.0)?;
-        for &number in numbers {
-            if self.store.outbox(stream).is_some_and(|outbox| outbox.get(number).is_some()) {
-                self.store.change(Change::Acknowledged(stream, number));
-            }
+        if self.store.outbox(stream).is_some() {
+            let mut editor = self.store.edit(stream.0);
+            numbers.iter().for_each(|&number| editor.acknowledge(number));
         }
         Ok(Applied::Done)
     }
@@ -115,22 +119,22 @@ impl Books<'_> {
         }
     }
 
-    fn debit(&mut self, payer: StoredAccount, transfer: Transfer) -> Result<Outcome, Refusal> {
+    fn debit(&mut self, payer: Found, transfer: Transfer) -> Result<Outcome, Refusal> {
         let is_local = self.served.contains(transfer.to.key());
-        let receipt = (!is_local).then(|| self.write_receipt(transfer, payer.currency));
-        let balance = payer.balance.get() - transfer.amount.get();
+        let receipt = (!is_local).then(|| self.write_receipt(transfer, payer.account.currency));
+        let balance = payer.account.balance - transfer.amount.get();
         let payer = self.post(payer, balance, transfer, |entry| Fact::Debited(entry, receipt));
         if is_local {
             self.credit(transfer, payer.currency)?;
         }
-        Ok(Outcome::Committed { sequence: payer.sequence.get(), balance, receipt })
+        Ok(Outcome::Committed { sequence: payer.sequence, balance, receipt })
     }
 
     /// Fails only in a log that the invariant was never true of.
     fn credit(&mut self, transfer: Transfer, currency: Currency) -> Result<(), Refusal> {
-        let payee = self.store.account(transfer.to).ok_or(Refusal::Impossible)?;
-        let balance = payee.balance.get() + transfer.amount.get();
-        if { payee.currency } != currency || balance > Amount::MAX.get() {
+        let payee = self.store.find(transfer.to).ok_or(Refusal::Impossible)?;
+        let balance = payee.account.balance + transfer.amount.get();
+        if payee.account.currency != currency || balance > Amount::MAX.get() {
             return Err(Refusal::Impossible);
         }
         self.post(payee, balance, transfer, Fact::Credited);
@@ -140,46 +144,42 @@ impl Books<'_> {
     fn write_receipt(&mut self, Transfer { id, from, to, amount }: Transfer, currency: Currency) -> ReceiptId {
         let stream = Stream(self.served.first());
         let number = self.store.outbox(stream).map_or(0, |outbox| outbox.last()) + 1;
-        self.store.change(Change::Stream(stream, number));
-        self.store.change(Change::Receipt(stream, Receipt { number, transfer: id, from, to, amount, currency }));
+        let mut editor = self.store.edit(stream.0);
+        editor.set_last(number);
+        editor.put_receipt(Receipt { number, transfer: id, from, to, amount, currency });
         ReceiptId { stream, number }
     }
 
     /// The only place where a balance changes, so every change has its entry.
     fn post(
         &mut self,
-        account: StoredAccount,
+        Found { key, slot, account }: Found,
         balance: u64,
         transfer: Transfer,
         fact: impl FnOnce(Entry) -> Fact,
     ) -> StoredAccount {
-        let sequence = account.sequence.get() + 1;
+        let sequence = account.sequence + 1;
         let fact = fact(Entry { currency: account.currency, sequence, balance });
-        let latest = self.append(Record { at: self.at, transfer, fact }, account.latest) as u32;
-        let account = StoredAccount { balance: U56::new(balance), sequence: U56::new(sequence), latest, ..account };
-        self.store.change(Change::Account(account));
+        let (record, mut editor) = (Record { at: self.at, transfer, fact }, self.store.edit(key));
+        let latest = editor.append(&StoredRecord::new(record, account.latest)) as u32;
+        let account = StoredAccount { balance, sequence, latest, ..account };
+        editor.update(slot, &account);
         account
-    }
-
-    fn append(&mut self, record: Record, previous: u32) -> u64 {
-        let position = self.store.bucket(record.account().key()).map_or(0, |bucket| bucket.history.positions().end);
-        self.store.change(Change::Record(position, StoredRecord::new(record, previous)));
-        position
     }
 
     fn empty_account(&self, id: AccountId, currency: Currency) -> StoredAccount {
         // Ids that it used before it existed may have been forgotten already.
         let floor = self.store.header(id.key()).floor;
-        StoredAccount { id, currency, latest: 0, file: None, balance: U56::new(0), sequence: U56::new(0), floor }
+        StoredAccount { id, currency, latest: 0, file: None, balance: 0, sequence: 0, floor }
     }
 }
 
-fn judge(payer: StoredAccount, payee: Option<Currency>, amount: Amount) -> Result<StoredAccount, Rejection> {
-    let (sequence, balance) = (payer.sequence.get(), payer.balance.get());
+fn judge(payer: &StoredAccount, payee: Option<Currency>, amount: Amount) -> Result<(), Rejection> {
+    let (sequence, balance) = (payer.sequence, payer.balance);
     match payee {
         None => Err(Rejection::UnknownPayee),
-        Some(currency) if currency != { payer.currency } => Err(Rejection::CurrencyMismatch),
+        Some(currency) if currency != payer.currency => Err(Rejection::CurrencyMismatch),
         Some(_) if balance < amount.get() => Err(Rejection::InsufficientFunds { sequence, balance }),
-        Some(_) => Ok(payer),
+        Some(_) => Ok(()),
     }
 }

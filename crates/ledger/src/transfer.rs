@@ -2,7 +2,7 @@
 
 use std::{fmt, str::FromStr, time::Duration};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use uuid::{Uuid, Variant};
 
 use crate::{AccountId, Invalid, ReceiptId};
@@ -50,8 +50,8 @@ impl TryFrom<u64> for Amount {
 }
 
 /// A transfer's idempotency key: a UUIDv7, scoped to the paying account. Ids sort by their date.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct TransferId(#[serde(with = "postcard::fixint::le")] u64, #[serde(with = "postcard::fixint::le")] u64);
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct TransferId(u64, u64);
 
 impl TransferId {
     /// The UUIDv7 of this date and 74 of these bits.
@@ -73,6 +73,20 @@ impl From<u128> for TransferId {
 impl From<TransferId> for u128 {
     fn from(id: TransferId) -> u128 {
         u128::from(id.0) << 64 | u128::from(id.1)
+    }
+}
+
+/// As one piece: an id is too random to shorten, and two numbers of fixed size would go a byte at a time.
+impl Serialize for TransferId {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&u128::from(*self).to_le_bytes())
+    }
+}
+
+impl<'de> Deserialize<'de> for TransferId {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let bytes = <&[u8]>::deserialize(deserializer)?.try_into().map_err(D::Error::custom)?;
+        Ok(u128::from_le_bytes(bytes).into())
     }
 }
 

@@ -16,10 +16,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{giving::Giving, taking::Taking};
 use crate::{
-    Applied, Handoff, Marker, Parcel, Receiver, Refusal, Shard, Step,
-    cursors::Cursors,
-    shard::Life,
-    store::{Batch, Change},
+    Applied, Handoff, Marker, Parcel, Receiver, Refusal, Shard, Step, cursors::Cursors, shard::Life, store::Batch,
 };
 
 /// What a parcel holds.
@@ -144,7 +141,7 @@ impl Shard {
         }
         assert!(!handoff.moving().overlaps(marker.prefix), "served records are never dropped");
         *duty = Duty::Free;
-        self.store.change(Change::Clear(handoff.moving()));
+        self.store.clear(handoff.moving());
         self.cursors = self.cursors.clipped(marker.prefix);
         Ok(())
     }

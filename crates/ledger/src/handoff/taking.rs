@@ -3,12 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Contents;
-use crate::{
-    Handoff, Invalid, Parcel, Refusal,
-    cursors::Cursors,
-    digest::digest,
-    store::{Change, Store},
-};
+use crate::{Handoff, Invalid, Parcel, Refusal, cursors::Cursors, digest::digest, store::Store};
 
 #[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 pub struct Taking {
@@ -38,7 +33,7 @@ impl Taking {
         let fits = (parcel.number == self.next && !self.spoiled) || (parcel.number > self.next && parcel.opens);
         if fits {
             if parcel.opens {
-                store.change(Change::Clear(self.handoff.moving()));
+                store.clear(self.handoff.moving());
             }
             let staged = self.stage(store, parcel);
             self.spoiled = staged.is_err();

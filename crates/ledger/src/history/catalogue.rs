@@ -11,11 +11,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::FileId;
-use crate::{
-    Key, Timestamp,
-    digest::digest,
-    store::{Change, Store},
-};
+use crate::{Key, Timestamp, digest::digest, store::Store};
 
 const FAN_OUT: usize = 8;
 
@@ -55,8 +51,9 @@ impl Fold {
         let due = Fold::due(self.key, store.catalogue(self.key)).filter(|(due, _)| *due == self);
         let Some(fork) = due.map(|(_, fork)| fork.to_vec()) else { return };
         let dates = hull(fork.iter().filter_map(|link| link.dates));
-        store.change(Change::Link(self.key, Link { file, level: fork[0].level + 1, start: fork[0].start, dates }));
-        fork[1..].iter().for_each(|link| store.change(Change::Unlink(self.key, link.start)));
+        let mut editor = store.edit(self.key);
+        editor.link(Link { file, level: fork[0].level + 1, start: fork[0].start, dates });
+        fork[1..].iter().for_each(|link| editor.unlink(link.start));
     }
 }
 
@@ -64,10 +61,7 @@ impl Fold {
 pub(super) fn extend(store: &mut Store, key: Key, file: FileId, start: u64, dates: &[Timestamp]) {
     let last = store.catalogue(key).last().filter(|last| (last.file, last.level) == (file, 0));
     let link = last.copied().unwrap_or(Link { file, level: 0, start, dates: None });
-    store.change(Change::Link(
-        key,
-        Link { dates: hull(dates.iter().map(|&date| (date, date)).chain(link.dates)), ..link },
-    ));
+    store.edit(key).link(Link { dates: hull(dates.iter().map(|&date| (date, date)).chain(link.dates)), ..link });
 }
 
 /// The link that leads to this position.

@@ -29,7 +29,7 @@ impl Gathering {
         while left > 0
             && let Some((key, bucket)) = self.walk.current(shard)
         {
-            let archived = bucket.header.archived.get();
+            let archived = bucket.header.archived;
             // An account's rows in a file must run on from its link without a gap. If another file has moved the
             // links in this bucket meanwhile, the rest of it waits.
             let taken = self.partial.take().unwrap_or(archived..archived);
@@ -106,7 +106,7 @@ impl Forgetting {
             let share = ((held.end - held.start) * self.excess).div_ceil(self.held.max(1));
             let (reached, forced) = self.partial.take().unwrap_or((held.start, held.start + share));
             let start = reached.max(held.start);
-            let limit = bucket.header.archived.get().min(held.end).clamp(start, start + left);
+            let limit = bucket.header.archived.min(held.end).clamp(start, start + left);
             let forced_end = forced.clamp(start, limit);
             let old = bucket.history.from(forced_end).take((limit - forced_end) as usize);
             let count = forced_end - start + old.take_while(|(_, stored)| !young.contains(&stored.at())).count() as u64;

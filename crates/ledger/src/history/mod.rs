@@ -28,7 +28,7 @@ pub use self::{
 use crate::{
     Applied, Key, Refusal,
     books::Books,
-    store::{Change, Header, PREFETCHED, StoredAccount, StoredRecord, U48, U56},
+    store::{Found, Header, PREFETCHED, StoredAccount},
 };
 
 /// Some records of this key's bucket: from one position, up to another.
@@ -60,26 +60,27 @@ impl Books<'_> {
         }
         for &span in spans {
             let header = self.store.header(span.key);
-            if span.start != header.archived.get() || !self.holds(span) {
+            if span.start != header.archived || !self.holds(span) {
                 continue;
             }
             let (mut accounts, mut dates) = (Vec::with_capacity(span.len()), Vec::with_capacity(span.len()));
-            for record in self.records(span) {
+            let bucket = self.store.bucket(span.key).expect("it holds the span");
+            for (_, record) in bucket.history.from(span.start).take(span.len()) {
                 accounts.extend(record.is_entry().then(|| record.account()));
                 dates.extend(record.is_outcome().then(|| record.id().date()));
             }
             for accounts in accounts.chunks(PREFETCHED) {
                 self.store.prefetch_accounts(accounts.iter().copied());
-                for &account in accounts {
-                    if let Some(account) = self.store.account(account)
-                        && { account.file } != Some(file)
+                for &id in accounts {
+                    if let Some(Found { key, slot, account }) = self.store.find(id)
+                        && account.file != Some(file)
                     {
-                        self.store.change(Change::Account(StoredAccount { file: Some(file), ..account }));
+                        self.store.edit(key).update(slot, &StoredAccount { file: Some(file), ..account });
                     }
                 }
             }
             catalogue::extend(self.store, span.key, file, span.start, &dates);
-            self.store.change(Change::Header(span.key, Header { archived: U56::new(span.end), ..header }));
+            self.store.edit(span.key).set_header(Header { archived: span.end, ..header });
         }
         Ok(Applied::Done)
     }
@@ -87,24 +88,26 @@ impl Books<'_> {
     pub(crate) fn forget(&mut self, spans: &[Span]) -> Result<Applied, Refusal> {
         for &span in spans {
             let mut header = self.store.header(span.key);
-            if span.start != header.forgotten.get() || span.end > header.archived.get() || !self.holds(span) {
+            if span.start != header.forgotten || span.end > header.archived || !self.holds(span) {
                 continue;
             }
-            let mut ids = Vec::with_capacity(span.len());
-            ids.extend(self.records(span).filter(|it| it.is_outcome()).map(|it| (it.account(), it.id().date().0)));
-            for ids in ids.chunks(PREFETCHED) {
-                self.store.prefetch_accounts(ids.iter().map(|&(payer, _)| payer));
-                for &(payer, date) in ids {
-                    match self.store.account(payer) {
-                        Some(payer) if date <= payer.floor.get() => {}
-                        Some(payer) => {
-                            self.store.change(Change::Account(StoredAccount { floor: U48::new(date), ..payer }))
+            header.forgotten = span.end;
+            for outcomes in self.store.edit(span.key).set_header(header).chunks(PREFETCHED) {
+                self.store.prefetch_accounts(outcomes.iter().map(|&(payer, _)| payer));
+                for &(payer, id) in outcomes {
+                    let floor = id.date();
+                    match self.store.find(payer) {
+                        Some(Found { key, slot, account }) if floor > account.floor => {
+                            self.store.edit(key).update(slot, &StoredAccount { floor, ..account })
                         }
-                        None => header.floor = U48::new(header.floor.get().max(date)),
+                        None if floor > header.floor => {
+                            header.floor = floor;
+                            self.store.edit(span.key).set_header(header);
+                        }
+                        _ => {}
                     }
                 }
             }
-            self.store.change(Change::Header(span.key, Header { forgotten: U56::new(span.end), ..header }));
         }
         Ok(Applied::Done)
     }
@@ -112,10 +115,5 @@ impl Books<'_> {
     fn holds(&self, span: Span) -> bool {
         let held = self.store.bucket(span.key).map_or(0, |bucket| bucket.history.positions().end);
         self.served.contains(span.key) && span.start < span.end && span.end <= held
-    }
-
-    fn records(&self, span: Span) -> impl Iterator<Item = StoredRecord> {
-        let records = self.store.bucket(span.key).into_iter().flat_map(move |bucket| bucket.history.from(span.start));
-        records.take(span.len()).map(|(_, stored)| stored)
     }
 }

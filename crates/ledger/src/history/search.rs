@@ -118,7 +118,7 @@ impl Shard {
             let near = bucket.history.near(low_bits);
             near.filter(|(_, stored)| stored.account() == id && stored.record().sequence() == Some(sequence))
         };
-        let latest = account.sequence.get();
+        let latest = account.sequence;
         let place = held(account.latest, latest).map(|(position, _)| Place::Bucket(position));
         let newest = place.or(account.file.map(Place::Archive)).map(|place| Bookmark { sequence: latest, place });
         let Some(first) = from.or(newest) else {
@@ -140,7 +140,7 @@ impl Shard {
         let goal = match place {
             _ if draft.is_done() => return Ok(draft.finish(place)),
             Place::Archive(file) => Goal::Entries(draft, file),
-            Place::Bucket(position) if position < bucket.header.archived.get() => {
+            Place::Bucket(position) if position < bucket.header.archived => {
                 draft.towards(position, &bucket.catalogue)?
             }
             Place::Bucket(_) => Goal::Entries(draft, account.file.ok_or(BROKEN)?),

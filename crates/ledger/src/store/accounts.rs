@@ -7,10 +7,9 @@ use super::{
     chunks::Chunks,
     narrow::{U48, U56},
 };
-use crate::{Account, AccountId, Currency, FileId, Key};
+use crate::{Account, AccountId, Currency, FileId, Key, Timestamp};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[repr(C, packed(4))]
 pub(crate) struct StoredAccount {
     pub id: AccountId,
     pub currency: Currency,
@@ -18,23 +17,57 @@ pub(crate) struct StoredAccount {
     pub latest: u32,
     /// The archive file with its newest archived entry.
     pub file: Option<FileId>,
-    pub balance: U56,
-    pub sequence: U56,
+    pub balance: u64,
+    pub sequence: u64,
     /// The date of the newest id that it has forgotten.
-    pub floor: U48,
+    pub floor: Timestamp,
 }
-
-const _: () = assert!(size_of::<StoredAccount>() == 52);
 
 impl From<StoredAccount> for Account {
     fn from(StoredAccount { id, currency, balance, sequence, .. }: StoredAccount) -> Account {
-        Account { id, currency, balance: balance.get(), sequence: sequence.get() }
+        Account { id, currency, balance, sequence }
     }
+}
+
+/// The same, at rest. It is slow to copy just after one of its odd-sized fields was written, so nothing else sees it.
+#[derive(Clone, Copy)]
+#[repr(C, packed(4))]
+struct Packed {
+    id: AccountId,
+    currency: Currency,
+    latest: u32,
+    file: Option<FileId>,
+    balance: U56,
+    sequence: U56,
+    floor: U48,
+}
+
+const _: () = assert!(size_of::<Packed>() == 52);
+
+impl Packed {
+    fn new(&StoredAccount { id, currency, latest, file, balance, sequence, floor }: &StoredAccount) -> Packed {
+        let (balance, sequence, floor) = (U56::new(balance), U56::new(sequence), U48::new(floor.0));
+        Packed { id, currency, latest, file, balance, sequence, floor }
+    }
+
+    fn get(&self) -> StoredAccount {
+        let Packed { id, currency, latest, file, balance, sequence, floor } = *self;
+        let (balance, sequence, floor) = (balance.get(), sequence.get(), Timestamp(floor.get()));
+        StoredAccount { id, currency, latest, file, balance, sequence, floor }
+    }
+}
+
+/// An account and its place, for a caller that may go on to change it.
+#[derive(Clone, Copy)]
+pub(crate) struct Found {
+    pub key: Key,
+    pub slot: u32,
+    pub account: StoredAccount,
 }
 
 #[derive(Default)]
 pub(super) struct Accounts {
-    slots: Chunks<StoredAccount>,
+    slots: Chunks<Packed>,
     index: HashTable<u32>,
     /// The sum of the balances in `slots`, in order of currency. It follows what is stored, and knows nothing of why.
     pub balances: Vec<(Currency, u128)>,
@@ -45,8 +78,10 @@ impl Accounts {
         self.slots.len()
     }
 
-    pub fn get(&self, key: Key, id: AccountId) -> Option<StoredAccount> {
-        self.slot(key, id).map(|slot| self.slots[slot as usize])
+    #[inline]
+    pub fn get(&self, key: Key, id: AccountId) -> Option<Found> {
+        let slot = *self.index.find(spread(key), |&slot| { self.slots[slot as usize].id } == id)?;
+        Some(Found { key, slot, account: self.slots[slot as usize].get() })
     }
 
     /// Loads its own fields.
@@ -65,22 +100,30 @@ impl Accounts {
         (account.id, account.floor)
     }
 
-    /// Gives the account's slot, and what was there.
-    pub fn put(&mut self, key: Key, account: StoredAccount) -> (u32, Option<StoredAccount>) {
-        *self.sum(account.currency) += u128::from(account.balance.get());
-        if let Some(slot) = self.slot(key, account.id) {
-            let old = std::mem::replace(&mut self.slots[slot as usize], account);
-            *self.sum(old.currency) -= u128::from(old.balance.get());
-            return (slot, Some(old));
-        }
+    pub fn push(&mut self, key: Key, account: &StoredAccount) -> u32 {
         let slot = u32::try_from(self.slots.len()).expect("a bucket has under 2^32 accounts");
-        self.slots.push(account);
+        self.slots.push(Packed::new(account));
         self.index.insert_unique(spread(key), slot, |&slot| spread({ self.slots[slot as usize].id }.key()));
-        (slot, None)
+        *self.sum(account.currency) += u128::from(account.balance);
+        slot
+    }
+
+    /// Gives what was there.
+    #[inline]
+    pub fn replace(&mut self, slot: u32, account: &StoredAccount) -> StoredAccount {
+        let packed = &mut self.slots[slot as usize];
+        let old = packed.get();
+        assert!(old.id == account.id, "an account keeps its slot");
+        *packed = Packed::new(account);
+        if (old.currency, old.balance) != (account.currency, account.balance) {
+            *self.sum(account.currency) += u128::from(account.balance);
+            *self.sum(old.currency) -= u128::from(old.balance);
+        }
+        old
     }
 
     pub fn from(&self, slot: u32) -> impl Iterator<Item = (u32, StoredAccount)> {
-        (slot..self.slots.len() as u32).map(|slot| (slot, self.slots[slot as usize]))
+        (slot..self.slots.len() as u32).map(|slot| (slot, self.slots[slot as usize].get()))
     }
 
     pub fn shed(&mut self) -> bool {
@@ -94,10 +137,6 @@ impl Accounts {
             place
         });
         &mut self.balances[place].1
-    }
-
-    fn slot(&self, key: Key, id: AccountId) -> Option<u32> {
-        self.index.find(spread(key), |&slot| { self.slots[slot as usize].id } == id).copied()
     }
 }
 

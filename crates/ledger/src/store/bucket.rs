@@ -4,13 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{
-    Change,
-    accounts::Accounts,
-    history::History,
-    narrow::{U48, U56},
-};
-use crate::{Amount, Currency, Key, Link, Outbox, Stream};
+use super::{Change, accounts::Accounts, history::History};
+use crate::{Amount, Currency, Key, Link, Outbox, Stream, Timestamp};
 
 #[derive(Default)]
 pub(crate) struct Bucket {
@@ -27,11 +22,11 @@ pub(crate) struct Bucket {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Header {
     /// Records before this position have been dropped.
-    pub forgotten: U56,
+    pub forgotten: u64,
     /// Records before this position are in the archive.
-    pub archived: U56,
+    pub archived: u64,
     /// The floor of the payers that do not exist. A new account inherits it.
-    pub floor: U48,
+    pub floor: Timestamp,
 }
 
 /// A place in a bucket, in the order that a copy walks it.
@@ -92,7 +87,7 @@ impl Bucket {
 
     /// In a copy under way, the header can be ahead of the records.
     pub(super) fn unarchived(&self) -> u64 {
-        self.history.positions().end.saturating_sub(self.header.archived.get())
+        self.history.positions().end.saturating_sub(self.header.archived)
     }
 
     /// Frees one allocation or so. False once what is left is quick to drop.

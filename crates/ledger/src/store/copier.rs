@@ -150,7 +150,7 @@ impl Store {
             if !is_inside {
                 return Err(Invalid("a copy stays within its prefix"));
             }
-            self.apply(change)?;
+            self.apply(&change)?;
         }
         let Some(check) = &batch.check else { return Ok(false) };
         if self.check(prefix, check.buckets).as_ref() != Some(check) {

@@ -56,20 +56,29 @@ impl History {
         self.records.push(&stored.0);
     }
 
-    /// Drops the records before `position`, and shows each to `dropped`. A copy can be told to forget records that it
-    /// has not been given yet.
-    pub(super) fn start_at(&mut self, position: u64, mut dropped: impl FnMut(u64, &StoredRecord)) {
-        let count = position.saturating_sub(self.positions().start).min(self.positions().count() as u64) as usize;
-        let mut outcomes = Vec::with_capacity(count);
-        for (position, stored) in self.from(0).take(count) {
-            outcomes.extend(stored.is_outcome().then(|| (hash(stored.account(), stored.id()), position as u32)));
+    /// Drops the records before `position`, shows each to `dropped`, and gives the payers and ids of the outcomes.
+    /// A copy can be told to forget records that it has not been given yet.
+    pub(super) fn start_at(
+        &mut self,
+        position: u64,
+        mut dropped: impl FnMut(u64, &StoredRecord),
+    ) -> Vec<(AccountId, TransferId)> {
+        let held = self.positions();
+        let count = (position.clamp(held.start, held.end) - held.start) as usize;
+        let (mut outcomes, mut indexed) = (Vec::with_capacity(count), Vec::with_capacity(count));
+        for (position, stored) in self.from(held.start).take(count) {
+            if stored.is_outcome() {
+                outcomes.push((stored.account(), stored.id()));
+                indexed.push((hash(stored.account(), stored.id()), position as u32));
+            }
             dropped(position, &stored);
         }
-        for outcomes in outcomes.chunks(prefetch::PREFETCHED) {
-            prefetch::load_places(outcomes.iter().filter_map(|&(hash, _)| self.outcomes.probe(hash)));
-            outcomes.iter().for_each(|&(hash, low_bits)| self.outcomes.remove(hash, low_bits));
+        for indexed in indexed.chunks(prefetch::PREFETCHED) {
+            prefetch::load_places(indexed.iter().filter_map(|&(hash, _)| self.outcomes.probe(hash)));
+            indexed.iter().for_each(|&(hash, low_bits)| self.outcomes.remove(hash, low_bits));
         }
         self.records.start_at(position);
+        outcomes
     }
 
     pub(super) fn shed(&mut self) -> bool {

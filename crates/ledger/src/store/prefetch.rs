@@ -10,7 +10,7 @@ use super::{Bucket, Store, index::Probe};
 use crate::{AccountId, Key, TransferId};
 
 /// Accounts to prefetch at once: enough to keep memory busy, and few enough to stay in the cache.
-pub(crate) const PREFETCHED: usize = 64;
+pub(crate) const PREFETCHED: usize = 32;
 
 impl Store {
     /// For reading these accounts.

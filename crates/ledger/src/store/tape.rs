@@ -49,14 +49,17 @@ impl Tape {
     pub fn from(&self, position: u64) -> impl Iterator<Item = (u64, Row)> {
         let positions = position.max(self.positions.start)..self.positions.end;
         let (mut page, mut offset) = if positions.is_empty() { (0, 0) } else { self.find(positions.start) };
-        positions.map(move |position| {
-            if self.pages[page].room(offset).is_none() {
-                (page, offset) = (page + 1, 0);
-            }
-            let row = unpack(self.pages[page].room(offset).expect("a page has room for its first row"));
-            offset = self.pages[page].after(offset);
-            (position, row)
-        })
+        positions.map(
+            #[inline(always)]
+            move |position| {
+                if self.pages[page].room(offset).is_none() {
+                    (page, offset) = (page + 1, 0);
+                }
+                let row = unpack(self.pages[page].room(offset).expect("a page has room for its first row"));
+                offset = self.pages[page].after(offset);
+                (position, row)
+            },
+        )
     }
 
     /// Loads the room where the next row is likely to go.
@@ -112,7 +115,8 @@ pub(super) fn pack(row: &Row, room: &mut [u8; LONGEST_ROW]) -> usize {
     end
 }
 
-/// Any bytes make some row.
+/// Any bytes make some row. Inlined, it reads only as far as its caller looks.
+#[inline(always)]
 pub(super) fn unpack(room: &[u8; LONGEST_ROW]) -> Row {
     const MASKS: [u64; 9] =
         [0, 0xff, 0xffff, 0xff_ffff, 0xffff_ffff, 0xff_ffff_ffff, 0xffff_ffff_ffff, u64::MAX >> 8, u64::MAX];

@@ -1,0 +1,88 @@
+//! What a copy is made of. A change comes from another node, so it is checked before it is made.
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Header, Store, StoredAccount, StoredRecord,
+    narrow::{U48, U56},
+};
+use crate::{AccountId, Amount, Currency, Invalid, Key, Link, Prefix, Receipt, Stream};
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) enum Change {
+    /// Replaces the header of this key's bucket, and drops the records that it calls forgotten.
+    Header(Key, Header),
+    /// Puts a link in the catalogue of this key's bucket, in place of any with the same start.
+    Link(Key, Link),
+    Unlink(Key, u64),
+    Supply(Currency, Amount),
+    Account(StoredAccount),
+    /// Appends the record at this position.
+    Record(u64, StoredRecord),
+    /// Sets a stream's last number.
+    Stream(Stream, u64),
+    Receipt(Stream, Receipt),
+    Acknowledged(Stream, u64),
+    /// Drops everything under a prefix.
+    Clear(Prefix),
+}
+
+impl Change {
+    pub fn key(&self) -> Key {
+        match *self {
+            Change::Header(key, _) | Change::Link(key, _) | Change::Unlink(key, _) => key,
+            Change::Supply(currency, _) => AccountId::reserve(currency).key(),
+            Change::Account(StoredAccount { id, .. }) => id.key(),
+            Change::Record(_, ref record) => record.account().key(),
+            Change::Stream(stream, _) | Change::Receipt(stream, _) | Change::Acknowledged(stream, _) => stream.0,
+            Change::Clear(prefix) => prefix.first(),
+        }
+    }
+}
+
+impl Store {
+    pub(super) fn apply(&mut self, change: &Change) -> Result<(), Invalid> {
+        let key = change.key();
+        if let Some(problem) = self.problem(key, change) {
+            return Err(Invalid(problem));
+        }
+        match *change {
+            Change::Header(_, header) => _ = self.edit(key).set_header(header),
+            Change::Link(_, link) => self.edit(key).link(link),
+            Change::Unlink(_, start) => self.edit(key).unlink(start),
+            Change::Supply(currency, supply) => self.edit(key).set_supply(currency, supply),
+            Change::Account(account) => match self.find(account.id) {
+                Some(found) => self.edit(key).update(found.slot, &account),
+                None => _ = self.edit(key).open(account),
+            },
+            Change::Record(_, ref record) => _ = self.edit(key).append(record),
+            Change::Stream(_, last) => self.edit(key).set_last(last),
+            Change::Receipt(_, receipt) => self.edit(key).put_receipt(receipt),
+            Change::Acknowledged(_, number) => self.edit(key).acknowledge(number),
+            Change::Clear(prefix) => self.clear(prefix),
+        }
+        Ok(())
+    }
+
+    fn problem(&self, key: Key, change: &Change) -> Option<&'static str> {
+        let end = || self.bucket(key).map_or(0, |bucket| bucket.history.positions().end);
+        Some(match *change {
+            Change::Header(_, header) if header.forgotten < self.header(key).forgotten => {
+                "what is forgotten stays forgotten"
+            }
+            Change::Header(_, Header { forgotten: one, archived: other, floor })
+            | Change::Account(StoredAccount { balance: one, sequence: other, floor, .. })
+                if one.max(other) > U56::MAX || floor.0 > U48::MAX =>
+            {
+                "a stored number fits its field"
+            }
+            Change::Record(position, _) if position != end() => "a history has no gaps",
+            Change::Receipt(_, Receipt { number: 0, .. }) => "receipts are numbered from 1",
+            Change::Receipt(stream, _) | Change::Acknowledged(stream, _) if self.outbox(stream).is_none() => {
+                "a stream comes before its receipts"
+            }
+            Change::Clear(prefix) if prefix.depth() > self.depth => "a bucket is never divided",
+            _ => return None,
+        })
+    }
+}

@@ -1,0 +1,129 @@
+//! The only way to change a bucket. Each method keeps its digest and the store's counts, and notes the [`Change`] that
+//! would do the same in a copy.
+
+use std::{collections::BTreeSet, hash::Hash, num::Wrapping};
+
+use super::{Bucket, Change, Counts, Found, Header, Part, Place, Store, StoredAccount, StoredRecord};
+use crate::{AccountId, Amount, Currency, Key, Link, Receipt, Stream, TransferId, digest::digest};
+
+pub(crate) struct Editor<'a> {
+    key: Key,
+    number: usize,
+    bucket: &'a mut Bucket,
+    digest: &'a mut Wrapping<u64>,
+    counts: &'a mut Counts,
+    streams: &'a mut BTreeSet<Stream>,
+    changed: &'a mut Option<Vec<(Place, Change)>>,
+}
+
+impl Store {
+    /// For changing what is filed under this key.
+    #[inline]
+    pub fn edit(&mut self, key: Key) -> Editor<'_> {
+        let number = self.number(key);
+        let Store { buckets, digests, counts, streams, changed, .. } = self;
+        let (bucket, digest) = (buckets[number].get_or_insert_default(), &mut digests[number]);
+        Editor { key, number, bucket, digest, counts, streams, changed }
+    }
+}
+
+impl Editor<'_> {
+    /// Drops the records that it calls forgotten, and gives the payer and id of each outcome among them.
+    pub fn set_header(&mut self, header: Header) -> Vec<(AccountId, TransferId)> {
+        self.counts.records -= self.bucket.records();
+        self.counts.unarchived -= self.bucket.unarchived();
+        replace(self.digest, Some(std::mem::replace(&mut self.bucket.header, header)), Some(header));
+        let dropped = |position, record: &StoredRecord| replace(self.digest, Some((position, record)), None);
+        let outcomes = self.bucket.history.start_at(header.forgotten, dropped);
+        self.counts.records += self.bucket.records();
+        self.counts.unarchived += self.bucket.unarchived();
+        self.note(Part::Header, |key| Change::Header(key, header));
+        outcomes
+    }
+
+    /// In place of any with the same start.
+    pub fn link(&mut self, link: Link) {
+        replace(self.digest, self.bucket.relink(link.start, Some(link)), Some(link));
+        self.note(Part::Link(link.start), |key| Change::Link(key, link));
+    }
+
+    pub fn unlink(&mut self, start: u64) {
+        replace(self.digest, self.bucket.relink(start, None), None);
+        self.note(Part::Link(start), |key| Change::Unlink(key, start));
+    }
+
+    pub fn set_supply(&mut self, currency: Currency, supply: Amount) {
+        let old = self.bucket.supplies.insert(currency, supply);
+        replace(self.digest, old.map(|old| (currency, old)), Some((currency, supply)));
+        self.note(Part::Supply(currency), |_| Change::Supply(currency, supply));
+    }
+
+    /// The account must be new, and have this key.
+    pub fn open(&mut self, account: StoredAccount) -> Found {
+        let slot = self.bucket.accounts.push(self.key, &account);
+        self.counts.accounts += 1;
+        replace(self.digest, None, Some(account));
+        self.note(Part::Account(slot), |_| Change::Account(account));
+        Found { key: self.key, slot, account }
+    }
+
+    pub fn update(&mut self, slot: u32, account: &StoredAccount) {
+        let old = self.bucket.accounts.replace(slot, account);
+        replace(self.digest, Some(&old), Some(account));
+        self.note(Part::Account(slot), |_| Change::Account(*account));
+    }
+
+    /// Gives its position.
+    pub fn append(&mut self, record: &StoredRecord) -> u64 {
+        let position = self.bucket.history.positions().end;
+        self.bucket.history.push(record);
+        self.counts.records += 1;
+        self.counts.appended += 1;
+        self.counts.unarchived += u64::from(position >= self.bucket.header.archived);
+        replace(self.digest, None, Some((position, record)));
+        self.note(Part::Record(position), |_| Change::Record(position, *record));
+        position
+    }
+
+    /// Sets the last number of this key's stream, which it starts if need be.
+    pub fn set_last(&mut self, last: u64) {
+        let stream = Stream(self.key);
+        let old = self.bucket.outboxes.get_mut(&stream).map(|outbox| std::mem::replace(&mut outbox.last, last));
+        if old.is_none() {
+            self.bucket.outboxes.entry(stream).or_default().last = last;
+            self.streams.insert(stream);
+        }
+        replace(self.digest, old.map(|old| (stream, old)), Some((stream, last)));
+        self.note(Part::Outbox(stream, 0), |_| Change::Stream(stream, last));
+    }
+
+    /// The stream must have been started.
+    pub fn put_receipt(&mut self, receipt: Receipt) {
+        let stream = Stream(self.key);
+        let old = self.bucket.outboxes.get_mut(&stream).expect("a stream comes before its receipts").insert(receipt);
+        self.counts.receipts += u64::from(old.is_none());
+        replace(self.digest, old, Some(receipt));
+        self.note(Part::Outbox(stream, receipt.number), |_| Change::Receipt(stream, receipt));
+    }
+
+    /// Drops the stream's receipt, if it has that one.
+    pub fn acknowledge(&mut self, number: u64) {
+        let stream = Stream(self.key);
+        if let Some(old) = self.bucket.outboxes.get_mut(&stream).and_then(|outbox| outbox.remove(number)) {
+            self.counts.receipts -= 1;
+            replace(self.digest, Some(old), None);
+            self.note(Part::Outbox(stream, number), |_| Change::Acknowledged(stream, number));
+        }
+    }
+
+    fn note(&mut self, part: Part, change: impl FnOnce(Key) -> Change) {
+        if let Some(changed) = self.changed {
+            changed.push((Place { bucket: self.number, part }, change(self.key)));
+        }
+    }
+}
+
+fn replace<T: Hash>(sum: &mut Wrapping<u64>, old: Option<T>, new: Option<T>) {
+    *sum -= old.map_or(0, |old| digest(&old));
+    *sum += new.map_or(0, |new| digest(&new));
+}
