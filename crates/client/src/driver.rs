@@ -4,6 +4,7 @@ use std::{collections::HashMap, time::Duration};
 
 use access::Credentials;
 use routing::Routes;
+use rustc_hash::FxHashMap;
 use slab::Slab;
 use tokio::{
     sync::{mpsc, oneshot},
@@ -142,7 +143,7 @@ impl Driver {
     }
 
     fn send_requests(&mut self) {
-        let mut by_node: HashMap<Addr, Vec<Request>> = HashMap::new();
+        let mut by_node: FxHashMap<Addr, Vec<Request>> = FxHashMap::default();
         for (node, request) in self.session.requests() {
             by_node.entry(node).or_default().push(request);
         }

@@ -6,17 +6,14 @@
 //! There are no hot loops. A call is sent again at once only for a later route, for a node newly found silent
 //! or back, or to turn a plain attempt into a relayed one. Anything else waits for the timer.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use rustc_hash::FxHashMap;
 use wire::{Addr, Answer, Op, PeerOp, Request, Response, Unavailable};
 
 use crate::{
     Routes, Target,
+    agenda::Agenda,
     attempt::{Attempt, SILENCE, Verdict},
     contacts::Contacts,
     search::Search,
@@ -29,14 +26,10 @@ const BACKOFF: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(
 /// The same after "overloaded". Retries are load too.
 const OVERLOAD_BACKOFF: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(1000)];
 
-/// Room for more calls than this is given back when the last one ends.
-const IDLE_CAPACITY: usize = 4096;
-
 /// Calls under way. `T` is the caller's tag for each.
 pub struct Calls<T> {
     /// Boxed, because calls are large and move often.
-    open: FxHashMap<u64, Box<Call<T>>>,
-    timers: BTreeSet<(Duration, u64)>,
+    open: Agenda<Box<Call<T>>>,
     contacts: Contacts,
     throttles: BTreeMap<(Addr, Lane), Throttle>,
     seeds: Vec<Addr>,
@@ -90,8 +83,7 @@ impl<T> Calls<T> {
     pub fn new(entropy: u64) -> Self {
         let mut rng = SmallRng::seed_from_u64(entropy);
         Calls {
-            open: FxHashMap::default(),
-            timers: BTreeSet::new(),
+            open: Agenda::new(),
             contacts: Contacts::default(),
             throttles: BTreeMap::new(),
             seeds: Vec::new(),
@@ -131,7 +123,7 @@ impl<T> Calls<T> {
         if let Answer::Redirect(route) = &response.answer {
             routes.learn(route.clone());
         }
-        let mut call = self.take(response.id)?;
+        let mut call = self.open.remove(response.id)?;
         let has_room = !matches!(response.answer, Answer::Retry(Unavailable::Overloaded | Unavailable::SearchesFull));
         // Other refusals come after the node has held the request on purpose.
         if let Some(sent) = call.sent_to(from).filter(|_| !has_room || !matches!(response.answer, Answer::Retry(_))) {
@@ -146,9 +138,6 @@ impl<T> Calls<T> {
             answer => {
                 if matches!(call.search.target, Target::Group(_)) {
                     self.contacts.note_served(now, from);
-                }
-                if self.open.is_empty() {
-                    self.open.shrink_to(IDLE_CAPACITY);
                 }
                 ended = Some((call.tag, answer));
             }
@@ -165,9 +154,9 @@ impl<T> Calls<T> {
         if !self.contacts.note_silent(node) {
             return;
         }
-        let stranded: Vec<u64> = self.open.values().filter(|call| call.is_asking(node)).map(|call| call.id).collect();
+        let stranded: Vec<u64> = self.open.items().filter(|call| call.is_asking(node)).map(|call| call.id).collect();
         for id in stranded {
-            let mut call = self.take(id).expect("it was just seen");
+            let mut call = self.open.remove(id).expect("it was just seen");
             call.search.move_on_from(node);
             self.send(now, routes, call);
         }
@@ -175,7 +164,7 @@ impl<T> Calls<T> {
 
     /// Brings a call's deadline forward to `now`.
     pub fn give_up(&mut self, now: Duration, id: u64) {
-        if let Some(mut call) = self.take(id) {
+        if let Some(mut call) = self.open.remove(id) {
             call.deadline = now;
             self.park(now, call);
         }
@@ -184,8 +173,7 @@ impl<T> Calls<T> {
     /// Sends again what is due. Returns the calls that are past their deadline, each with the last reason given.
     pub fn tick(&mut self, now: Duration, routes: &Routes) -> Vec<(T, Option<Unavailable>)> {
         let mut expired = Vec::new();
-        while let Some(&(_, id)) = self.timers.first().filter(|(timer, _)| *timer <= now) {
-            let call = self.take(id).expect("every timer has its call");
+        while let Some(call) = self.open.pop_due(now) {
             if call.deadline <= now {
                 expired.push((call.tag, call.reason));
             } else {
@@ -202,7 +190,7 @@ impl<T> Calls<T> {
 
     pub fn next_tick(&self) -> Option<Duration> {
         let probes = self.throttles.values().map(|throttle| throttle.next_probe);
-        probes.chain(self.timers.first().map(|(timer, _)| *timer)).min()
+        probes.chain(self.open.next_due()).min()
     }
 
     /// The requests to send.
@@ -220,7 +208,7 @@ impl<T> Calls<T> {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.open.is_empty()
+        self.len() == 0
     }
 
     fn new_call(&mut self, op: Op, target: Target, deadline: Duration, tag: T) -> Box<Call<T>> {
@@ -293,8 +281,8 @@ impl<T> Calls<T> {
         by(throttle);
         while let Some(id) = self.throttles.get_mut(queue).and_then(Throttle::next) {
             // A late answer may have ended it, or sent it on.
-            if self.open.get(&id).is_some_and(|call| call.attempt.is_none()) {
-                let call = self.take(id).expect("it was just seen");
+            if self.open.get(id).is_some_and(|call| call.attempt.is_none()) {
+                let call = self.open.remove(id).expect("it was just seen");
                 self.send(now, routes, call);
             }
         }
@@ -377,14 +365,7 @@ impl<T> Calls<T> {
 
     fn park(&mut self, until: Duration, mut call: Box<Call<T>>) {
         call.timer = until.min(call.deadline);
-        self.timers.insert((call.timer, call.id));
-        self.open.insert(call.id, call);
-    }
-
-    fn take(&mut self, id: u64) -> Option<Box<Call<T>>> {
-        let call = self.open.remove(&id)?;
-        self.timers.remove(&(call.timer, id));
-        Some(call)
+        self.open.insert(call.id, call.timer, call);
     }
 }
 

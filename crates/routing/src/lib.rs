@@ -3,6 +3,7 @@
 //! Nothing here bears on safety: every request may be sent again, to any node, and only an owner answers it.
 //! A wrong guess costs time. There is no I/O and no clock; times are durations since any fixed moment.
 
+mod agenda;
 mod attempt;
 mod calls;
 mod contacts;
