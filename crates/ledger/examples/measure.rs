@@ -86,7 +86,7 @@ fn split(giver: &mut Shard) {
     let handoff = Handoff { giver: giver.marker().unwrap(), receiver: Receiver::New(GroupId(2)) };
     let mut receiver = Shard::waiting(handoff, DEPTH);
     let [mut packing, mut importing, mut sealing, mut activating, mut releasing, mut sweeping] = Default::default();
-    let step = |watch: &mut Watch, shard: &mut Shard, step| watch.time(|| shard.apply(NOW, Command::Handoff(step)));
+    let step = |watch: &mut Watch, shard: &mut Shard, step: Step| watch.time(|| shard.apply(NOW, step.into()));
     let import =
         |giver: &Shard| Step::Import { handoff, parcel: giver.giving().unwrap().parcels().back().unwrap().clone() };
 

@@ -32,7 +32,8 @@ pub enum Command {
         stream: Stream,
         numbers: Vec<u64>,
     },
-    Handoff(Step),
+    /// Boxed, so that it does not make every payment larger.
+    Handoff(Box<Step>),
     /// Takes the audit's cut of this number, unless it has been taken.
     Cut(u64),
     /// This file is durable, and holds this.
@@ -74,6 +75,12 @@ pub enum Step {
     /// Either side: this marker shows that the handoff has ended. A sealed giver drops its frozen records,
     /// and a receiver that was never activated drops its staging.
     Release(Marker),
+}
+
+impl From<Step> for Command {
+    fn from(step: Step) -> Command {
+        Command::Handoff(Box::new(step))
+    }
 }
 
 /// A slice of the moving records and of the changes to them. The giver's log decides what each holds, so every

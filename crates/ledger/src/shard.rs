@@ -103,7 +103,7 @@ impl Shard {
             Command::Acknowledge { stream, numbers } => self.books(at)?.acknowledge(stream, &numbers),
             Command::Archived(file, gathered) => self.books(at)?.archived(file, &gathered),
             Command::Forget(spans) => self.books(at)?.forget(&spans),
-            Command::Handoff(step) => self.step(step),
+            Command::Handoff(step) => self.step(*step),
             Command::Cut(number) => {
                 self.take_cut(number);
                 Ok(Applied::Done)

@@ -109,8 +109,8 @@ impl Node {
 
     pub(crate) fn dispatch(&mut self, ask: Ask) {
         match ask.op {
-            Op::Peer(PeerOp::Expect(handoff) | PeerOp::Import { handoff, .. }) => {
-                self.dispatch_to_receiver(handoff, ask)
+            Op::Peer(PeerOp::Expect(ref handoff) | PeerOp::Import { ref handoff, .. }) => {
+                self.dispatch_to_receiver(**handoff, ask)
             }
             _ => self.dispatch_to_owner(ask.op.key().expect("every other request was answered on arrival"), ask),
         }

@@ -68,6 +68,9 @@ pub enum Op {
     Peer(PeerOp),
 }
 
+// A payment is moved a dozen times, and no rarer operation may make it larger.
+const _: () = assert!(size_of::<Op>() == 64);
+
 /// What one shard asks of another.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum PeerOp {
@@ -78,9 +81,9 @@ pub enum PeerOp {
     /// `Delivered`.
     Deliver(Arc<Delivery>),
     /// `Staged`, or `Conflict` if the receiver will not take it.
-    Expect(Handoff),
+    Expect(Box<Handoff>),
     /// `Staged`, `Spoiled`, `Routes` with the receiver's own once the handoff has ended, or `Conflict`.
-    Import { handoff: Handoff, parcel: Parcel },
+    Import { handoff: Box<Handoff>, parcel: Parcel },
     /// `Load` of the shard that owns this key.
     Load(Key),
     /// `Cut` of the shard that owns this key.

@@ -225,7 +225,7 @@ impl<'a> World<'a> {
     }
 
     fn step(&mut self, group: GroupId, step: Step) -> Option<Result<Applied, Refusal>> {
-        self.send(group, Command::Handoff(step))
+        self.send(group, step.into())
     }
 
     /// None if the command is delayed, perhaps for ever.
@@ -252,7 +252,7 @@ impl<'a> World<'a> {
                 self.count(if first.is_some() { "forgotten outcome" } else { "id too old" }, true);
                 self.model.looked_up(transfer, first);
             }
-            (Command::Handoff(step), Ok(Applied::Done)) => match step {
+            (Command::Handoff(step), Ok(Applied::Done)) => match **step {
                 Step::Import { handoff, .. } => self.count(if handoff.is_split() { "split" } else { "merge" }, true),
                 Step::Abort(_) => self.count("abort", true),
                 Step::Repack { .. } => {

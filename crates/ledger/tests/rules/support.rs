@@ -41,7 +41,7 @@ pub trait Drive {
     fn shard(&self) -> &Shard;
 
     fn step(&mut self, step: Step) -> Result<Applied, Refusal> {
-        self.run(Command::Handoff(step))
+        self.run(step.into())
     }
 
     /// The outcome, and whether it is a replay.

@@ -135,7 +135,7 @@ impl Giver {
         }
         if matches!(self.receiver, ReceiverState::Unasked) && self.calls == 0 {
             create_receiver(giving, cx);
-            self.call(PeerOp::Expect(self.handoff), giving, group, cx);
+            self.call(PeerOp::Expect(self.handoff.into()), giving, group, cx);
         }
         // Whatever was sent and is neither imported nor on its way was lost or overtaken.
         if self.calls == 0 {
@@ -144,7 +144,7 @@ impl Giver {
         for parcel in giving.parcels() {
             if parcel.number >= self.sent && !(parcel.closes && cx.is_held(self.handoff, Stage::Sealed)) {
                 self.sent = parcel.number + 1;
-                self.call(PeerOp::Import { handoff: self.handoff, parcel: parcel.clone() }, giving, group, cx);
+                self.call(PeerOp::Import { handoff: self.handoff.into(), parcel: parcel.clone() }, giving, group, cx);
             }
         }
     }

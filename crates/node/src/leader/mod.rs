@@ -21,7 +21,7 @@ mod scaler;
 mod survey;
 mod urge;
 
-use ledger::{Command, FileId, Handoff, Step};
+use ledger::{FileId, Handoff, Step};
 use routing::Target;
 use wire::{Answer, Note, PeerOp, ReplicaId, Unavailable};
 
@@ -203,7 +203,7 @@ impl Leader {
             Some(giver) => begin.or_else(|| giver.next_step(&self.proposals, group, cx)),
             None => begin.or_else(|| drop_staging(group, cx)),
         };
-        step.into_iter().for_each(|step| self.proposals.push(Command::Handoff(step), Waiter::Step));
+        step.into_iter().for_each(|step| self.proposals.push(step.into(), Waiter::Step));
         self.courier.advance(&mut self.proposals, group, cx);
         self.archivist.advance(&mut self.proposals, group, cx);
         self.proposals.propose(group, cx);

@@ -55,11 +55,12 @@ impl Leader {
             Op::AwaitCredit { .. } => return self.awaiting_credit.push(ask),
             Op::Split(_) | Op::Merge(_) => return self.planner.request(ask, group, cx),
             Op::Peer(PeerOp::Deliver(delivery)) => Ok(Command::Deliver((**delivery).clone())),
-            Op::Peer(PeerOp::Expect(handoff)) => Ok(Command::Handoff(Step::Expect(*handoff))),
-            &Op::Peer(PeerOp::Import { handoff, ref parcel }) => {
+            Op::Peer(PeerOp::Expect(handoff)) => Ok(Step::Expect(**handoff).into()),
+            Op::Peer(PeerOp::Import { handoff, parcel }) => {
+                let handoff = **handoff;
                 let taking = shard.taking().filter(|taking| taking.handoff() == handoff);
                 let parcel = taking.map_or_else(|| parcel.clone(), |it| self.intake.admit(handoff, it.next(), parcel));
-                Ok(Command::Handoff(Step::Import { handoff, parcel }))
+                Ok(Step::Import { handoff, parcel }.into())
             }
             Op::Peer(PeerOp::Load(_)) => Err(scaler::report_load(&self.meter, group, cx)),
             &Op::Peer(PeerOp::Cut { number, .. }) => Ok(Command::Cut(number)),
@@ -125,8 +126,8 @@ fn answer(ask: Ask, result: Result<Applied, Refusal>, group: &Group, cx: &mut Co
         (Ok(Applied::Opened { account, created }), _) => Answer::Opened { account, created },
         (Ok(Applied::Delivered(prefix)), _) => Answer::Delivered(prefix),
         (Ok(Applied::Staged { next }), _) => Answer::Staged { next, ready: pace::keeps_up(group, cx) },
-        (Ok(Applied::Done), &Op::Peer(PeerOp::Import { handoff, .. })) => {
-            cx.outbox.note(Note::Handoff { handoff, stage: Stage::Activated });
+        (Ok(Applied::Done), Op::Peer(PeerOp::Import { handoff, .. })) => {
+            cx.outbox.note(Note::Handoff { handoff: **handoff, stage: Stage::Activated });
             Answer::Routes(group.route().into_iter().collect())
         }
         (Ok(Applied::Done), &Op::Peer(PeerOp::Cut { key, number })) => match group.shard.served() {
