@@ -27,7 +27,7 @@ pub(crate) struct Payees {
 
 impl Payees {
     pub fn new(capacity: usize) -> Payees {
-        Payees { unchecked: Vec::new(), asked: 0, cache: Cache { capacity: capacity.max(1), slots: Vec::new() } }
+        Payees { unchecked: Vec::new(), asked: 0, cache: Cache::new(capacity.max(1)) }
     }
 }
 
@@ -106,26 +106,36 @@ impl Node {
     }
 }
 
-/// Each account has one slot, and evicts whoever had it: no lookup or insertion ever costs more than another.
+/// Each account has one slot, and evicts whoever had it.
+///
+/// The slots come a page at a time, as they are needed. A node first needs them when it activates its first shard,
+/// with that shard's payments waiting, and to touch them all at once took 100 ms.
 struct Cache {
     capacity: usize,
-    /// Empty until first needed: a node that leads nothing needs none.
-    slots: Vec<Option<(AccountId, Currency)>>,
+    pages: Vec<Option<Box<Page>>>,
 }
 
+const PAGE_SLOTS: usize = 128;
+type Page = [Option<(AccountId, Currency)>; PAGE_SLOTS];
+
 impl Cache {
+    fn new(capacity: usize) -> Cache {
+        Cache { capacity, pages: vec![None; capacity.div_ceil(PAGE_SLOTS)] }
+    }
+
     fn get(&self, account: AccountId) -> Option<Currency> {
-        let (cached, currency) = (*self.slots.get(self.slot(account))?)?;
+        let (page, slot) = self.place(account);
+        let (cached, currency) = self.pages[page].as_ref()?[slot]?;
         (cached == account).then_some(currency)
     }
 
     fn insert(&mut self, account: AccountId, currency: Currency) {
-        let slot = self.slot(account);
-        self.slots.resize(self.capacity, None);
-        self.slots[slot] = Some((account, currency));
+        let (page, slot) = self.place(account);
+        self.pages[page].get_or_insert_with(|| Box::new([None; PAGE_SLOTS]))[slot] = Some((account, currency));
     }
 
-    fn slot(&self, account: AccountId) -> usize {
-        account.key().0 as usize % self.capacity
+    fn place(&self, account: AccountId) -> (usize, usize) {
+        let index = account.key().0 as usize % self.capacity;
+        (index / PAGE_SLOTS, index % PAGE_SLOTS)
     }
 }

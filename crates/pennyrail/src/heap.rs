@@ -42,9 +42,12 @@ pub fn keep_warm() {
             if resident < IDLE_BYTES {
                 thread::sleep(IDLE_INTERVAL);
             } else {
-                let purges = round == 0 && std::mem::replace(&mut worked, cpu_time()) + QUIET_CPU > worked;
-                tend((resident / 4).min(MAX_RESERVE_BYTES), purges);
+                let is_quiet = round == 0 && cpu_time() - worked < QUIET_CPU;
+                tend((resident / 4).min(MAX_RESERVE_BYTES), is_quiet);
                 thread::sleep(INTERVAL);
+            }
+            if round == 0 {
+                worked = cpu_time();
             }
         }
     });
