@@ -361,7 +361,7 @@
 
 ## A token that sent batches too fast got nothing at all
 
-- **Symptom:** with a rate of 2, and a batch sent every 50 ms, one of the first five batches was still refused after a minute.
+- **Symptom:** with a rate of 2, and a batch of two sent every 50 ms, a batch was still being refused after a minute.
 - **Found** by reading.
 - **Cause:** a batch paid for one request at the door and for the rest in its handler. The first part took each bit of room as it came, and the second was refused.
 - **Fix:** it pays once.

@@ -26,3 +26,15 @@ every 400. So a run without that file and its settings does report these.
 
 Preparing for it showed one more fault. A key dated in the future was retried for five seconds and then got a 503, though it
 is the caller's mistake. It now gets a 409 at once, which is still not final.
+
+**Making it dependable.** Its seed is fresh each time, so a rare mismatch fails a change that has nothing to do with it. We read
+the parsers beside the description, and ran it with 12 times its usual cases.
+
+| the API took, against its description | found by | we |
+| --- | --- | --- |
+| over 100 `payers`, if some were the same | a usual run | count them as they are given |
+| `limit=`, with no value | the long run | describe it |
+| a `limit` or a `cursor` twice; a UUID without hyphens; 40 digits of an id; `{"pay": null}` as a scope; a hair over 3,600 seconds | reading | refuse them |
+
+One excuse in `hooks.py` was widened: an id of 39 digits may be over 2^128, which no readable pattern says, and that now covers
+`payers` too. Then 102 usual runs passed of 102, six at a time, and so did one with 10 times the cases.
