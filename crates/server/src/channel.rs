@@ -1,69 +1,181 @@
-//! The socket of a link to another node, with or without TLS. Frames go one way only.
+//! One connection between two nodes, with or without TLS. Packets go both ways, whichever of them opened it.
+//!
+//! **Invariant:** a packet is put down to the name that its sender gave, and not to the address that was dialled. That
+//! may be another name of the same node, as a seed's often is. So the first frame each way is a name.
 
-use std::io::{self, ErrorKind, Read};
+use std::{
+    io::{self, ErrorKind, Read},
+    net::SocketAddr,
+    time::{Duration, Instant},
+};
 
 use access::Tls;
-use mio::net::TcpStream;
-use wire::{Answer, Response};
+use mio::{Interest, Registry, net::TcpStream};
+use node::Event;
+use wire::{Addr, Answer, MAX_FRAME_BYTES, Response};
 
-use crate::socket::Unsent;
+use crate::{
+    seats::Seat,
+    socket::{self, Unsent},
+    source::Source,
+};
 
 /// Frames are encrypted only as the socket takes them, so that a link's bound on waiting frames still holds.
 const SEALED_BYTES: usize = 128 << 10;
+const NAME_BYTES: usize = 1 << 10;
+
+pub const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
+const PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct Channel {
+    /// The address that was dialled, or else the caller's name.
+    pub to: Addr,
+    pub origin: Origin,
+    pub last_used: Instant,
+    pub frames: Unsent,
     socket: TcpStream,
     tls: Option<Tls>,
     sealed: Unsent,
+    /// The time by which it must be open, until it is.
+    opening: Option<Instant>,
+    sender: Option<Addr>,
+    /// The start of a frame.
+    partial: Vec<u8>,
+    /// The socket may hold more bytes.
+    readable: bool,
+    /// The end of the stream is on its way, and no further event will announce it.
+    ending: bool,
+}
+
+pub enum Origin {
+    Dialled(Instant),
+    Accepted { _seat: Seat },
 }
 
 impl Channel {
-    pub fn new(socket: TcpStream, tls: Option<Tls>) -> Channel {
-        Channel { socket, tls, sealed: Unsent::default() }
+    pub fn dial(now: Instant, to: Addr, target: SocketAddr, tls: Option<Tls>) -> io::Result<Channel> {
+        let socket = TcpStream::connect(target)?;
+        socket.set_nodelay(true)?;
+        socket::send_unpaced((&socket).into());
+        let opening = Some(now + CONNECT_TIMEOUT * (1 + u32::from(tls.is_some())));
+        Ok(Channel { opening, ..Channel::new(to, Origin::Dialled(now), socket, tls) })
     }
 
-    /// Takes the next step towards being open, and says whether it is.
-    pub fn open(&mut self) -> io::Result<bool> {
-        if self.socket.peer_addr().is_err() {
-            return Ok(false);
+    /// For a caller that has shown itself to be a node. `partial` is what it has said since.
+    pub fn accepted(from: Addr, socket: TcpStream, tls: Option<Tls>, seat: Seat, partial: Vec<u8>) -> Channel {
+        Channel {
+            sender: Some(from.clone()),
+            partial,
+            ..Channel::new(from, Origin::Accepted { _seat: seat }, socket, tls)
         }
-        let Some(tls) = &mut self.tls else { return Ok(true) };
-        let (end, is_open) = (self.sealed.bytes.len(), !tls.is_handshaking());
-        tls.seal(&mut self.sealed.bytes, end)?;
-        self.sealed.flush(&self.socket).map(|()| is_open)
     }
 
-    /// Only the handshake is ever sent back, or else why the link is refused: an `InvalidData` error.
-    pub fn read(&mut self) -> io::Result<()> {
-        let (mut bytes, mut said) = ([0; 4096], Vec::new());
-        while said.is_empty() {
-            match (self.socket.read(&mut bytes), &mut self.tls) {
-                (Ok(0), _) => return Err(ErrorKind::UnexpectedEof.into()),
-                (Ok(count), Some(tls)) => tls.open(&bytes[..count], &mut said)?,
-                (Ok(count), None) => said.extend(&bytes[..count]),
-                (Err(error), _) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
-                (Err(error), _) => return Err(error),
-            }
+    fn new(to: Addr, origin: Origin, socket: TcpStream, tls: Option<Tls>) -> Channel {
+        Channel {
+            to,
+            origin,
+            last_used: Instant::now(),
+            frames: Unsent::default(),
+            socket,
+            tls,
+            sealed: Unsent::default(),
+            opening: None,
+            sender: None,
+            partial: Vec::new(),
+            readable: true,
+            ending: false,
         }
-        let why = match wire::decode::<Vec<Response>>(&mut &said[..], said.len()).ok().flatten().as_deref() {
-            Some([Response { answer: Answer::Denied(denial), .. }]) => denial.to_string(),
-            Some([Response { answer: Answer::Invalid(why), .. }]) => why.clone(),
-            _ => "it does not answer like a node".into(),
+    }
+
+    pub fn register(&mut self, registry: &Registry, source: Source) -> io::Result<()> {
+        socket::give_up_after((&self.socket).into(), PATIENCE)?;
+        registry.register(&mut self.socket, source.into(), Interest::READABLE | Interest::WRITABLE)
+    }
+
+    pub fn is_dialled(&self) -> bool {
+        matches!(self.origin, Origin::Dialled(_))
+    }
+
+    pub fn is_overdue(&self, now: Instant) -> bool {
+        self.opening.is_some_and(|deadline| now >= deadline)
+    }
+
+    pub fn has_input(&self) -> bool {
+        self.readable
+    }
+
+    pub fn wake(&mut self, event: &mio::event::Event) {
+        self.ending |= event.is_read_closed() || event.is_error();
+        self.readable |= event.is_readable() || self.ending;
+    }
+
+    /// Delivers a buffer's worth. After an error it must be closed; an `InvalidData` one says what the other end lacks.
+    pub fn receive(&mut self, now: Instant, buffer: &mut [u8], deliver: &mut impl FnMut(Event)) -> io::Result<()> {
+        let count = match self.socket.read(buffer) {
+            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+            Ok(count) => count,
+            Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(()),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
+            Err(error) => return Err(error),
         };
-        Err(io::Error::new(ErrorKind::InvalidData, why))
+        // A short read has emptied the socket.
+        self.readable = count == buffer.len() || (self.ending && count > 0);
+        self.last_used = now;
+        match &mut self.tls {
+            Some(tls) => tls.open(&buffer[..count], &mut self.partial)?,
+            None => self.partial.extend_from_slice(&buffer[..count]),
+        }
+
+        let mut bytes = &self.partial[..];
+        if self.sender.is_none() {
+            self.sender = take_name(&mut bytes)?;
+        }
+        while let Some(sender) = &self.sender
+            && let Some(packet) = wire::decode(&mut bytes, MAX_FRAME_BYTES).map_err(io::Error::other)?
+        {
+            deliver(Event::Packet(sender.clone(), packet));
+        }
+        if bytes.len() < self.partial.len() {
+            self.partial = bytes.to_vec();
+        }
+        Ok(())
     }
 
-    /// Sends as much of `frames` as the socket takes.
-    pub fn flush(&mut self, frames: &mut Unsent) -> io::Result<()> {
-        let Some(tls) = &mut self.tls else { return frames.flush(&self.socket) };
+    /// Takes the next step towards being open, and then sends as much of `frames` as the socket takes.
+    pub fn flush(&mut self) -> io::Result<()> {
+        if self.opening.is_some() {
+            if self.socket.peer_addr().is_err() {
+                return Ok(());
+            }
+            if let Some(tls) = self.tls.as_mut().filter(|tls| tls.is_handshaking()) {
+                let end = self.sealed.bytes.len();
+                tls.seal(&mut self.sealed.bytes, end)?;
+                return self.sealed.flush(&self.socket);
+            }
+            self.opening = None;
+        }
+        let Some(tls) = &mut self.tls else { return self.frames.flush(&self.socket) };
         self.sealed.flush(&self.socket)?;
-        while self.sealed.len() == 0 && frames.len() > 0 {
-            let (end, count) = (self.sealed.bytes.len(), frames.len().min(SEALED_BYTES));
-            self.sealed.bytes.extend_from_slice(&frames.waiting()[..count]);
-            frames.consume(count);
+        while self.sealed.len() == 0 && self.frames.len() > 0 {
+            let (end, count) = (self.sealed.bytes.len(), self.frames.len().min(SEALED_BYTES));
+            self.sealed.bytes.extend_from_slice(&self.frames.waiting()[..count]);
+            self.frames.consume(count);
             tls.seal(&mut self.sealed.bytes, end)?;
             self.sealed.flush(&self.socket)?;
         }
         Ok(())
     }
+}
+
+/// A node that was dialled first says its name, or else why it refuses the link.
+fn take_name(bytes: &mut &[u8]) -> io::Result<Option<Addr>> {
+    let mut said = *bytes;
+    wire::decode(bytes, NAME_BYTES).map_err(|_| {
+        let why = match wire::decode::<Vec<Response>>(&mut said, NAME_BYTES).ok().flatten().as_deref() {
+            Some([Response { answer: Answer::Denied(denial), .. }]) => denial.to_string(),
+            Some([Response { answer: Answer::Invalid(why), .. }]) => why.clone(),
+            _ => "it does not answer like a node".into(),
+        };
+        io::Error::new(ErrorKind::InvalidData, why)
+    })
 }

@@ -18,6 +18,7 @@ use slab::Slab;
 use wire::Response;
 
 use crate::{
+    channel::Channel,
     connection::{CLIENT_READ_BYTES, Caller, Connection},
     guard::Guard,
     lobby::Lobby,
@@ -106,7 +107,7 @@ impl Clients {
     }
 
     /// Adds one turn's requests to `events`, and returns the connections that are other nodes'.
-    pub fn receive(&mut self, registry: &Registry, events: &mut Vec<Event>) -> Vec<Connection> {
+    pub fn receive(&mut self, registry: &Registry, events: &mut Vec<Event>) -> Vec<Channel> {
         let now = Instant::now();
         self.review(now);
         self.accept(registry, now);
@@ -178,15 +179,13 @@ impl Clients {
     }
 
     /// Hears a stranger. Returns its connection if it proves to be another node.
-    fn greet(&mut self, registry: &Registry, id: ClientId, events: &mut Vec<Event>) -> Option<Connection> {
+    fn greet(&mut self, registry: &Registry, id: ClientId, events: &mut Vec<Event>) -> Option<Channel> {
         self.read(id, events);
         match find(&mut self.connections, id)?.caller {
             Caller::Unknown(_) => {}
             Caller::Client(_) if self.guard.seats.are_scarce() => drop(self.remove(id)),
             Caller::Client(_) => self.lobby.leave(id.0),
-            Caller::Node(_) => {
-                return self.remove(id).and_then(|mut peer| peer.deregister(registry).ok().map(|()| peer));
-            }
+            Caller::Node(_) => return self.remove(id)?.into_channel(registry),
         }
         None
     }

@@ -1,7 +1,7 @@
-//! One connection that a client or another node opened: bytes in, events out, and a client's responses.
+//! One connection that somebody opened: bytes in, requests out, and responses back. A node's becomes a `Channel`.
 //!
-//! **Invariant:** nothing reaches the node from a caller that has not shown who it is. Only a node's connection yields
-//! packets, and a client's yields only the requests that its token allows at that moment.
+//! **Invariant:** nothing reaches the node from a caller that has not shown who it is. Only a node's connection becomes a
+//! channel, and a client's yields only the requests that its token allows at that moment.
 
 use std::{
     collections::VecDeque,
@@ -12,9 +12,9 @@ use std::{
 use access::{Keyring, Refusal, Tls, Visit};
 use mio::{Interest, Registry, net::TcpStream};
 use node::{ClientId, Event};
-use wire::{Addr, Answer, Denial, FrameError, Hello, MAX_FRAME_BYTES, Request, Response, Unavailable};
+use wire::{Addr, Answer, Denial, FrameError, Hello, Request, Response, Unavailable};
 
-use crate::{guard::Guard, seats::Seat, socket::Unsent, source::Source};
+use crate::{channel::Channel, guard::Guard, seats::Seat, socket::Unsent, source::Source};
 
 const HELLO_BYTES: usize = 1 << 10;
 const CLIENT_FRAME_BYTES: usize = 1 << 20;
@@ -23,7 +23,6 @@ const RESPONSES_PER_FRAME: usize = 4096;
 /// What one connection may bring to one turn, so that a flood on it cannot starve the others.
 pub const CLIENT_READ_BYTES: usize = 64 << 10;
 const CLIENT_REQUESTS: usize = 4096;
-pub const NODE_READ_BYTES: usize = 1 << 20;
 
 /// A client has this many reviews, a second apart, to finish a frame that it has begun.
 const REVIEWS_PER_FRAME: u8 = 10;
@@ -39,7 +38,7 @@ pub struct Connection {
     pub caller: Caller,
     socket: TcpStream,
     tls: Option<Tls>,
-    _seat: Seat,
+    seat: Seat,
     /// The socket may hold more bytes.
     readable: bool,
     /// The end of the stream is on its way, and no further event will announce it.
@@ -70,7 +69,7 @@ impl Connection {
             caller: Caller::Unknown(guard.keyring.clone()),
             socket,
             tls: guard.tls.as_ref().map(|tls| Tls::server(&tls.frames)).transpose()?,
-            _seat: seat,
+            seat,
             readable: false,
             ending: false,
             partial: Vec::new(),
@@ -85,8 +84,11 @@ impl Connection {
         registry.register(&mut self.socket, source.into(), Interest::READABLE | Interest::WRITABLE)
     }
 
-    pub fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
-        registry.deregister(&mut self.socket)
+    /// None unless it is another node's. If it fails it closes, and that node dials again.
+    pub fn into_channel(mut self, registry: &Registry) -> Option<Channel> {
+        let Caller::Node(from) = self.caller else { return None };
+        let is_free = self.unsent.len() == 0 && registry.deregister(&mut self.socket).is_ok();
+        is_free.then(|| Channel::accepted(from, self.socket, self.tls, self.seat, self.partial))
     }
 
     pub fn wake(&mut self, ending: bool) {
@@ -115,10 +117,9 @@ impl Connection {
     /// Delivers this connection's share of a turn. After an error it must be closed.
     pub fn receive(&mut self, buffer: &mut [u8], deliver: &mut impl FnMut(Event)) -> io::Result<()> {
         if self.backlog.is_empty() {
-            let share = if matches!(self.caller, Caller::Node(_)) { NODE_READ_BYTES } else { CLIENT_READ_BYTES };
-            let count = self.read(&mut buffer[..share])?;
+            let count = self.read(buffer)?;
             let bytes = self.decrypt(&buffer[..count])?;
-            if let Err(Farewell(answer)) = self.absorb(bytes, deliver) {
+            if let Err(Farewell(answer)) = self.absorb(bytes) {
                 self.responses.push(Response { id: 0, answer });
                 return self.send(&mut Vec::new()).and(Err(ErrorKind::InvalidData.into()));
             }
@@ -179,20 +180,20 @@ impl Connection {
     }
 
     /// Takes whole frames straight from the shared buffer, and keeps only what is left over.
-    fn absorb(&mut self, bytes: &[u8], deliver: &mut impl FnMut(Event)) -> Result<(), Farewell> {
+    fn absorb(&mut self, bytes: &[u8]) -> Result<(), Farewell> {
         if self.partial.is_empty() {
-            self.partial = self.take_frames(bytes, deliver)?.to_vec();
+            self.partial = self.take_frames(bytes)?.to_vec();
         } else {
             let mut joined = std::mem::take(&mut self.partial);
             joined.extend_from_slice(bytes);
-            let rest = self.take_frames(&joined, deliver)?;
+            let rest = self.take_frames(&joined)?;
             (self.partial, self.reviews) =
                 if rest.len() == joined.len() { (joined, self.reviews) } else { (rest.to_vec(), 0) };
         }
         Ok(())
     }
 
-    fn take_frames<'a>(&mut self, mut bytes: &'a [u8], deliver: &mut impl FnMut(Event)) -> Result<&'a [u8], Farewell> {
+    fn take_frames<'a>(&mut self, mut bytes: &'a [u8]) -> Result<&'a [u8], Farewell> {
         loop {
             match &self.caller {
                 Caller::Unknown(keyring) => match wire::decode(&mut bytes, HELLO_BYTES)? {
@@ -204,10 +205,7 @@ impl Connection {
                     Some(requests) => self.backlog.extend(requests),
                     None => return Ok(bytes),
                 },
-                Caller::Node(addr) => match wire::decode(&mut bytes, MAX_FRAME_BYTES)? {
-                    Some(packet) => deliver(Event::Packet(addr.clone(), packet)),
-                    None => return Ok(bytes),
-                },
+                Caller::Node(_) => return Ok(bytes),
             }
         }
     }

@@ -20,9 +20,8 @@ use crate::{
     drill::{Control, Gate, Noted},
     guard::Guard,
     inbox::Message,
-    outbound::Outbound,
+    links::Links,
     pacer::Pacer,
-    peers::Peers,
     porter::Porter,
     source::Source,
     writers::{LogTask, Writers},
@@ -36,8 +35,7 @@ pub struct Core {
     pub pacer: Pacer,
     pub inbox: Receiver<Message>,
     pub porter: Porter,
-    pub peers: Peers,
-    pub outbound: Outbound,
+    pub links: Links,
     pub writers: Writers,
     pub archiver: Archiver,
     pub door: Latch,
@@ -64,9 +62,9 @@ impl Core {
                 self.door.close();
                 self.node.handle(now, Event::Stop);
             }
-            self.wake_sockets(instant);
+            self.wake_links();
             self.read_inbox(instant, now)?;
-            self.read_sockets(now);
+            self.read_sockets(instant, now);
             self.turn(instant, now)?;
             clock::report_if_slow("a pass of the core thread", instant);
         }
@@ -74,19 +72,17 @@ impl Core {
     }
 
     fn wait(&self, start: Instant, now: Instant) -> Duration {
-        if self.peers.has_input() || self.gate.has_released() {
+        if self.links.has_input() || self.gate.has_released() {
             return Duration::ZERO;
         }
         let for_gate = self.gate.next_due().map_or(LONGEST_WAIT, |due| due.saturating_duration_since(now));
         self.node.next_turn().saturating_sub(now - start).min(for_gate).min(LONGEST_WAIT)
     }
 
-    fn wake_sockets(&mut self, instant: Instant) {
+    fn wake_links(&mut self) {
         for event in self.pacer.events() {
-            match event.token().into() {
-                Source::Inbox | Source::Listener => {}
-                Source::Connection(slot) => self.peers.wake(slot, event),
-                Source::Link(slot) => self.outbound.wake(instant, slot, event),
+            if let Source::Link(slot) = event.token().into() {
+                self.links.wake(slot, event);
             }
         }
     }
@@ -97,8 +93,8 @@ impl Core {
                 Message::Event(event) => {
                     self.gate.admit(event).into_iter().for_each(|event| self.node.handle(now, event))
                 }
-                Message::Resolved(addr, found) => self.outbound.resolved(instant, self.pacer.registry(), &addr, &found),
-                Message::Peer(connection) => self.peers.adopt(self.pacer.registry(), *connection),
+                Message::Resolved(addr, found) => self.links.resolved(instant, &addr, &found),
+                Message::Peer(channel) => self.links.adopt(instant, *channel),
                 Message::DiskFailed(error) => bail!(
                     "stopping, because a write to the data folder failed: {error}. Nothing that was acknowledged is \
                      lost; free some space or replace the disk, and start the node again"
@@ -114,21 +110,21 @@ impl Core {
         Ok(())
     }
 
-    fn read_sockets(&mut self, now: Now) {
+    fn read_sockets(&mut self, instant: Instant, now: Now) {
         self.gate.released().for_each(|event| self.node.handle(now, event));
         let mut deliver = |event| self.gate.admit(event).into_iter().for_each(|event| self.node.handle(now, event));
-        self.peers.receive(&mut deliver);
+        self.links.receive(instant, &mut deliver);
         self.porter.requests().for_each(deliver);
     }
 
     fn turn(&mut self, instant: Instant, now: Now) -> Result<()> {
         while let Some((to, packet)) = self.gate.take_due(instant) {
-            self.outbound.send(instant, &to, &packet);
+            self.links.send(instant, &to, &packet);
         }
         for effect in self.node.turn(now) {
             match self.gate.emit(instant, effect) {
                 Some(Effect::Respond(client, response)) => self.porter.respond(client, response),
-                Some(Effect::Send(to, packet)) => self.outbound.send(instant, &to, &packet),
+                Some(Effect::Send(to, packet)) => self.links.send(instant, &to, &packet),
                 Some(Effect::Log(write)) => self.writers.log(LogTask::Write(write)),
                 Some(Effect::TrimLog) => self.writers.log(LogTask::Trim),
                 Some(Effect::Snapshot(id, write)) => self.writers.snapshot(id, write),
@@ -144,7 +140,7 @@ impl Core {
         }
         self.guard.follow(&self.node);
         self.porter.flush()?;
-        self.outbound.flush(instant, self.pacer.registry());
+        self.links.flush(instant);
         Ok(())
     }
 }

@@ -11,12 +11,12 @@ use mio::{Registry, Waker};
 use node::Event;
 use wire::Addr;
 
-use crate::{connection::Connection, drill::Control, source::Source};
+use crate::{channel::Channel, drill::Control, source::Source};
 
 pub enum Message {
     Event(Event),
     /// Another node has connected.
-    Peer(Box<Connection>),
+    Peer(Box<Channel>),
     DiskFailed(io::Error),
     Resolved(Addr, Vec<SocketAddr>),
     Drill(Control),

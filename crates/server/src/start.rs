@@ -26,9 +26,8 @@ use crate::{
     folder::once_released,
     guard::Guard,
     inbox::Postbox,
-    outbound::Outbound,
+    links::Links,
     pacer::Pacer,
-    peers::Peers,
     porter::Porter,
     socket::{give_up_after, send_unpaced},
     writers::Writers,
@@ -87,7 +86,7 @@ pub fn serve(folder: &DataFolder, config: &Config, options: &Options) -> Result<
     }
     guard.follow(&node);
     let porter = Porter::spawn(listen(frames, "--listen")?, guard.clone(), postbox.clone())?;
-    let outbound = Outbound::new(config.addr.clone(), membership.clone(), postbox.clone());
+    let links = Links::new(config.addr.clone(), membership.clone(), postbox.clone(), poll.registry().try_clone()?);
     let writers = Writers::spawn(log, snapshots, &postbox)?;
     let archiver = Archiver::spawn(options.archive.clone(), postbox.clone())?;
     let notes = tokio::sync::broadcast::Sender::new(if options.drill { NOTES } else { 1 });
@@ -97,8 +96,8 @@ pub fn serve(folder: &DataFolder, config: &Config, options: &Options) -> Result<
 
     let stop = stop_signal()?;
     tracing::info!("{} serves on {}, and HTTP on {}", config.name, config.addr, options.http);
-    let (pacer, peers, gate) = (Pacer::new(poll), Peers::new(), Gate::default());
-    Core { node, pacer, inbox, porter, peers, outbound, writers, archiver, door, guard, gate, notes }.run(&stop)
+    let (pacer, gate) = (Pacer::new(poll), Gate::default());
+    Core { node, pacer, inbox, porter, links, writers, archiver, door, guard, gate, notes }.run(&stop)
 }
 
 /// Set by SIGINT or SIGTERM.

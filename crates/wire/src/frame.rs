@@ -1,7 +1,7 @@
 //! Frames: a length (4 bytes, little-endian), a version (1 byte), and a postcard body.
 //!
 //! A connection opens with a [`Hello`]. A client then sends `Vec<Request>` and gets `Vec<Response>`, in any order
-//! and grouping. A node sends [`Packet`](crate::Packet)s, and hears back on the other node's own connection.
+//! and grouping. A node is answered with the other's [`Addr`], and then both send [`Packet`](crate::Packet)s.
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
