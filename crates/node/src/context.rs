@@ -10,6 +10,7 @@ use wire::{Charter, Hold, Note, Op, PeerOp, ReplicaId, Stage};
 use crate::{
     Config, Identity,
     archive::Archive,
+    beat::Beat,
     dispatch::Ask,
     gossip::Hints,
     leader::Errand,
@@ -35,6 +36,7 @@ pub(crate) struct Context {
     pub rng: SmallRng,
     pub log: Log,
     pub stall: Stall,
+    pub beat: Beat,
     pub outbox: Outbox,
     pub hints: Hints,
     pub tokens: Tokens,

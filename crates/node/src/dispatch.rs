@@ -86,10 +86,14 @@ impl Node {
             (_, Op::Tokens) => Answer::Tokens(self.cx.tokens.all().cloned().collect()),
             (_, Op::PutToken(token)) => return self.cx.put_token(caller, token.clone()),
             (_, Op::Audit) => return self.auditor.request(caller, &mut self.cx),
-            (_, &Op::Peer(PeerOp::CurrencyOf(account))) if let Some(currency) = self.currency_held_here(account) => {
+            (_, &Op::Peer(PeerOp::CurrencyOf(account)))
+                if let Some(currency) = self.tell_currencies(&caller, &[account])[0] =>
+            {
                 Answer::Holds(currency)
             }
-            (_, Op::Peer(PeerOp::CurrenciesOf(accounts))) => Answer::Currencies(self.currencies_held_here(accounts)),
+            (_, Op::Peer(PeerOp::CurrenciesOf(accounts))) => {
+                Answer::Currencies(self.tell_currencies(&caller, accounts))
+            }
             _ if self.waiting.open >= limit => Answer::Retry(Unavailable::Overloaded),
             _ => {
                 self.waiting.open += 1;
@@ -234,7 +238,7 @@ impl Node {
         }
         let leaders = self.replicas.values().filter_map(|replica| replica.leader.as_ref());
         let with_leaders: usize = leaders.map(|leader| leader.open_requests()).sum();
-        let with_payees = self.payees.unchecked.len() + self.payees.asked;
+        let with_payees = self.payees.open_requests();
         self.waiting.open = with_leaders + with_payees + self.waiting.asks.len() + self.cx.calls.len();
     }
 

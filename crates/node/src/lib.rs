@@ -7,6 +7,7 @@
 mod archive;
 mod audit;
 mod backlog;
+mod beat;
 mod checkpoint;
 mod config;
 mod consensus;

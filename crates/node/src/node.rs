@@ -13,6 +13,7 @@ use crate::{
     ArchiveResult, Backlog, CaughtUp, Config, Damaged, Effect, Event, Identity, Now, Recovery, Tokens,
     archive::Archive,
     audit::Auditor,
+    beat::Beat,
     checkpoint::Checkpoint,
     context::Context,
     dispatch::Waiting,
@@ -69,6 +70,7 @@ impl Node {
             rng: SmallRng::seed_from_u64(config.entropy),
             log: Log::new(recovery.log_bytes),
             stall: Stall::default(),
+            beat: Beat::default(),
             outbox: Outbox::default(),
             hints: Hints::new(recovery.nodes.into_iter().chain([config.addr.clone()]), recovery.policy),
             tokens: recovery.tokens,
@@ -255,6 +257,7 @@ impl Node {
             PeerMessage::Create(create) => self.create(from, *create),
             PeerMessage::Request(request) => self.admit(Caller::Node(from.clone(), request.id), request),
             PeerMessage::Response(response) => self.answered(from, response),
+            PeerMessage::Payees(payees) => self.payees.learn(payees),
             PeerMessage::Join => {
                 let Some(charter) = cx.charter else { return };
                 cx.outbox.send(from, PeerMessage::Welcome(charter));

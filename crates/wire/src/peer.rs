@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ledger::{Epoch, GroupId, Handoff, Key, Timestamp};
+use ledger::{AccountId, Currency, Epoch, GroupId, Handoff, Key, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -54,6 +54,8 @@ pub enum PeerMessage {
     WhichTokens,
     /// All that the sender knows.
     Tokens(Vec<Arc<Token>>),
+    /// Accounts that exist, and that others often ask about.
+    Payees(Vec<(AccountId, Currency)>),
 }
 
 impl PeerMessage {

@@ -21,9 +21,10 @@ use super::{
 };
 use crate::{context::Context, replica::Group};
 
-/// Rounds are spaced so that a shard makes about this many deliveries for each entry of its log: 2,000 a second at
-/// most, however many shards there are.
-const DELIVERIES_PER_ENTRY: u32 = 2;
+/// Rounds are spaced so that a shard makes about this many deliveries to a beat: 2,000 a second at most, however many
+/// shards there are. But they are never further apart than a quarter of the 100 ms in which a transfer should settle.
+const DELIVERIES_PER_BEAT: u32 = 2;
+const MAX_PAUSE: Duration = Duration::from_millis(25);
 /// Receipts sorted in one turn, so that a long backlog cannot hold the thread.
 const SORTED_PER_TURN: usize = 16_384;
 
@@ -86,7 +87,7 @@ impl Courier {
             }
         }
         let deliveries = if has_backlog { 1 } else { self.prefixes.len().min(most).max(2) as u32 };
-        self.next_round = cx.now + proposals.linger() * deliveries / DELIVERIES_PER_ENTRY;
+        self.next_round = cx.now + (cx.beat.interval() * deliveries / DELIVERIES_PER_BEAT).min(MAX_PAUSE);
         cx.wake_by(self.next_round);
     }
 

@@ -15,9 +15,6 @@ use crate::{
     replica::{Batch, Group},
 };
 
-/// Entries are half a commit apart, within these bounds, unless they are full. Each costs every replica a write and
-/// a few messages, whatever it holds. So a machine that is slow with those is given fewer.
-const LINGER: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(3)];
 const MAX_IN_FLIGHT: usize = 32;
 
 pub(super) enum Waiter {
@@ -45,9 +42,6 @@ pub(super) struct Proposals {
     commands: VecDeque<(Command, Waiter)>,
     reads: Vec<(AccountId, Ask)>,
     in_flight: VecDeque<Proposal>,
-    last_proposed: Duration,
-    /// A moving average of the time from proposing an entry to applying it.
-    commit_time: Duration,
     /// The last of the audit's cuts that was proposed.
     cut: u64,
     own_steps: u64,
@@ -86,10 +80,6 @@ impl Proposals {
         self.len
     }
 
-    pub fn linger(&self) -> Duration {
-        (self.commit_time / 2).clamp(LINGER[0], LINGER[1])
-    }
-
     pub fn propose(&mut self, group: &mut Group, cx: &mut Context) {
         let is_empty = self.steps.is_empty() && self.commands.is_empty() && self.reads.is_empty();
         if is_empty || self.in_flight.len() >= MAX_IN_FLIGHT || !group.consensus.can_propose() {
@@ -97,7 +87,7 @@ impl Proposals {
         }
         let most = cx.config.limits.batch_commands;
         let may_linger = self.steps.is_empty() && self.commands.len() < most;
-        if may_linger && !cx.is_due(self.last_proposed + self.linger()) {
+        if may_linger && !cx.is_due(cx.beat.next(cx.now)) {
             return;
         }
 
@@ -126,18 +116,17 @@ impl Proposals {
         }
         let index = group.consensus.propose(encode(&Batch { at: cx.neighbours.time(cx.now), commands }));
         self.in_flight.push_back(Proposal { index, proposed: cx.now, waiters, reads: std::mem::take(&mut self.reads) });
-        self.last_proposed = cx.now;
+        cx.beat.strike(cx.now);
         if !self.commands.is_empty() || !self.steps.is_empty() {
             cx.wake_by(cx.now);
         }
     }
 
     /// Every batch that a leader applies is its own: it began only after applying an entry of its term.
-    pub fn applied(&mut self, index: u64, now: Duration) -> Proposal {
+    pub fn applied(&mut self, index: u64, cx: &mut Context) -> Proposal {
         let proposal = self.in_flight.pop_front().filter(|proposal| proposal.index == index);
         let proposal = proposal.expect("a leader's entries are applied in the order proposed");
-        // One stall says little about the machine, so it counts for little.
-        self.commit_time = (self.commit_time * 63 + (now - proposal.proposed).min(LINGER[1] * 4)) / 64;
+        cx.beat.committed(cx.now - proposal.proposed);
         self.own_steps -= proposal.waiters.iter().filter(|waiter| matches!(waiter, Waiter::Step)).count() as u64;
         self.len -= proposal.waiters.len() + proposal.reads.len();
         proposal

@@ -86,7 +86,7 @@ impl Leader {
     /// Answers the callers of the entry just applied.
     pub fn applied(&mut self, results: Vec<Result<Applied, Refusal>>, group: &Group, cx: &mut Context) {
         let has_credited = results.iter().any(|result| matches!(result, Ok(Applied::Delivered(_))));
-        let proposal = self.proposals.applied(group.applied.index, cx.now);
+        let proposal = self.proposals.applied(group.applied.index, cx);
         assert_eq!(proposal.waiters.len(), results.len());
         for (waiter, result) in proposal.waiters.into_iter().zip(results) {
             self.archivist.applied(&waiter);

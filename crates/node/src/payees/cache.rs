@@ -1,0 +1,47 @@
+//! The currencies of accounts that were lately asked about.
+
+use ledger::{AccountId, Currency};
+
+/// With one, a third as many merchants as slots would keep a sixth of them out.
+const WAYS: usize = 4;
+const PAGE_SETS: usize = 32;
+type Page = [[Option<(AccountId, Currency)>; WAYS]; PAGE_SETS];
+
+/// Each account has one small set, and evicts the oldest in it.
+///
+/// The sets come a page at a time, as they are needed. A node first needs them when it activates its first shard,
+/// with that shard's payments waiting, and to touch them all at once took 100 ms.
+pub(super) struct Cache {
+    sets: usize,
+    pages: Vec<Option<Box<Page>>>,
+}
+
+impl Cache {
+    pub fn new(capacity: usize) -> Cache {
+        let sets = capacity.div_ceil(WAYS).max(1);
+        Cache { sets, pages: vec![None; sets.div_ceil(PAGE_SETS)] }
+    }
+
+    pub fn get(&self, account: AccountId) -> Option<Currency> {
+        let (page, set) = self.place(account);
+        let set = &self.pages[page].as_ref()?[set];
+        set.iter().flatten().find(|(cached, _)| *cached == account).map(|&(_, currency)| currency)
+    }
+
+    /// Returns whether it is new here.
+    pub fn insert(&mut self, account: AccountId, currency: Currency) -> bool {
+        let is_new = self.get(account).is_none();
+        if is_new {
+            let (page, set) = self.place(account);
+            let set = &mut self.pages[page].get_or_insert_default()[set];
+            set.rotate_right(1);
+            set[0] = Some((account, currency));
+        }
+        is_new
+    }
+
+    fn place(&self, account: AccountId) -> (usize, usize) {
+        let index = account.key().0 as usize % self.sets;
+        (index / PAGE_SETS, index % PAGE_SETS)
+    }
+}
