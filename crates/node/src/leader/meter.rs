@@ -72,8 +72,17 @@ impl Meter {
         }
     }
 
-    /// For a transfer, when it is applied for the first time.
-    pub fn count(&mut self, key: Key) {
+    /// For a transfer, when it is applied for the first time. Slow commits apply them in bursts, which are no peak, so
+    /// one that has waited long is put down to the time at which it came.
+    pub fn count_transfer(&mut self, key: Key, ask: &Ask) {
+        let due = ask.arrival() + PERIOD / 4;
+        match self.samples.iter_mut().rev().take_while(|sample| due < sample.end).last() {
+            Some(sample) => sample.ops += Duration::from_secs(1).div_duration_f32(PERIOD) as u32,
+            None => self.count(key),
+        }
+    }
+
+    fn count(&mut self, key: Key) {
         match self.recent_keys.get_mut(self.count % KEYS_KEPT) {
             Some(slot) => *slot = key,
             None => self.recent_keys.push(key),

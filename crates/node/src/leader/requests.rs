@@ -92,7 +92,7 @@ impl Leader {
             self.archivist.applied(&waiter);
             if let Waiter::Caller(ask) = waiter {
                 if let (Op::Pay(transfer), Ok(Applied::Paid { replayed: false, .. })) = (&ask.op, &result) {
-                    self.meter.count(transfer.from.key());
+                    self.meter.count_transfer(transfer.from.key(), &ask);
                 }
                 answer(ask, result, group, cx);
             }
