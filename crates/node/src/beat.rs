@@ -5,9 +5,9 @@
 
 use std::time::Duration;
 
-/// Beats are half a commit apart, within these bounds. What a commit takes beyond `QUICK` is mostly spent in queues of
-/// packets, so it counts in full.
-const INTERVAL: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(5)];
+/// Beats are half a commit apart, within these bounds. Longer ones add to every wait, and did not shorten the tail.
+const INTERVAL: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(3)];
+/// What a commit takes beyond this is mostly spent in queues of packets.
 const QUICK: Duration = Duration::from_millis(4);
 /// One stall says little about the machine, so it counts for no more than this.
 const STALL: Duration = Duration::from_millis(12);
@@ -25,7 +25,12 @@ impl Beat {
     }
 
     pub fn interval(&self) -> Duration {
-        (self.commit_time - self.commit_time.min(QUICK) / 2).clamp(INTERVAL[0], INTERVAL[1])
+        (self.commit_time / 2).clamp(INTERVAL[0], INTERVAL[1])
+    }
+
+    /// Between one shard's deliveries. No commit waits for those, so they give way first.
+    pub fn delivery_interval(&self) -> Duration {
+        self.interval() / 2 + self.commit_time.saturating_sub(QUICK)
     }
 
     /// When an entry may next be proposed. All leaders here go on the same beat, and so share a sync and their packets.

@@ -21,9 +21,8 @@ use super::{
 };
 use crate::{context::Context, replica::Group};
 
-/// Rounds are spaced so that a shard makes about this many deliveries to a beat: 2,000 a second at most, however many
-/// shards there are. But they are never further apart than a quarter of the 100 ms in which a transfer should settle.
-const DELIVERIES_PER_BEAT: u32 = 2;
+/// Rounds are spaced by the `beat`, so that a shard makes 2,000 deliveries a second at most, however many shards there
+/// are. But they are never further apart than a quarter of the 100 ms in which a transfer should settle.
 const MAX_PAUSE: Duration = Duration::from_millis(25);
 /// Receipts sorted in one turn, so that a long backlog cannot hold the thread.
 const SORTED_PER_TURN: usize = 16_384;
@@ -86,8 +85,9 @@ impl Courier {
                 group.call(PeerOp::Deliver(trip.delivery.clone()), Target::Owner, Errand::Deliver(trip), cx);
             }
         }
-        let deliveries = if has_backlog { 1 } else { self.prefixes.len().min(most).max(2) as u32 };
-        self.next_round = cx.now + (cx.beat.interval() * deliveries / DELIVERIES_PER_BEAT).min(MAX_PAUSE);
+        let deliveries = self.prefixes.len().min(most).max(2) as u32;
+        let pause = if has_backlog { cx.beat.interval() / 2 } else { cx.beat.delivery_interval() * deliveries };
+        self.next_round = cx.now + pause.min(MAX_PAUSE);
         cx.wake_by(self.next_round);
     }
 
