@@ -3,9 +3,34 @@
 **The question.** Does anything grow with age? The aim: over 30 minutes at 150,000 transfers a second on 40 million accounts,
 memory, disk use, restart time and handoff time stay within 20% of what they were after the first 5.
 
-**The answer.** At **half that size**, in a clean and judged run, the means of all four did: memory +8%, disk use +1%, restarts +2%,
-splits +19% and merges +15%. The handoffs' medians were just outside, at +21% and +20%. At full size, on separate machines, memory and disk use did, restarts
-were at the limit, and **handoff time missed (+30%)**; that run broke down midway and was never judged. A clean half hour at full size is still owed.
+**The answer.** They did: in the last five minutes memory was level, disk use +2%, restarts +2%, splits -10% and merges -3%. One stretch in between had restarts at +31%,
+from which they came back. Two earlier runs, further down, had suggested that handoffs slow with age. They ran beside other work, and this one shows no such thing.
+
+## At full size
+
+```sh
+cargo build --release && bench/long-run /tmp/long --seed 9153    # 45 minutes and 90 GB of memory
+```
+
+At `eea9c16`: 150,000 transfers a second on 40 million accounts, 16 nodes and 16 shards, on 26 cores of a machine of 32. The same 1.26 million accounts were split off and merged back
+every 40 seconds, and a node was killed and restarted every 20. **Every promise held**, over 269,991,411 transfers, 13,494,512 reads, 45 splits, 45 merges, 90 kills and 901 audits.
+The archive took 15 GB, or under 60 bytes a transfer with the opening of the accounts.
+
+| minutes | 0-5 | **5-10** | 10-15 | 15-20 | 20-25 | 25-30 | last against 5-10 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| memory of all nodes, GB: mean | 42.1 | 41.2 | 41.1 | 41.2 | 41.1 | 41.1 | 0% |
+| folders of all nodes, GB: mean | 17.1 | 15.9 | 16.2 | 16.2 | 16.3 | 16.2 | +2% |
+| restart, s: mean of 15 | 6.82 | 5.07 | 5.68 | 6.63 | 4.77 | 5.18 | +2% |
+| median | 6.09 | 5.21 | 5.09 | 6.08 | 4.39 | 4.49 | -14% |
+| longest | 12.7 | 8.4 | 10.7 | 11.7 | 9.0 | 8.1 | -5% |
+| split, s: mean | 2.65 | 1.39 | 1.30 | 1.52 | 1.30 | 1.25 | -10% |
+| merge, s: mean | 5.61 | 3.31 | 3.30 | 3.30 | 3.24 | 3.21 | -3% |
+| p99 of a typical second, ms | 9.6 | 6.6 | 6.0 | 6.7 | 6.1 | 5.7 | |
+
+- **Memory is level at the bulk load's peak**, since a busy node [gives none back](pacing.md#memory). That could hide a slow creep underneath, such as the half-size run had.
+  It is 340 bytes an account a replica, of which the accounts take [62 to 65](store.md).
+- A compiler ran on the same cores in minutes 1 to 3, and single seconds then had a p99 of up to 1.3 s. So the whole run's p99 is 81 ms. After minute 5, none that the log shows was over 12.
+- Four splits had a gap of 140 to 177 ms, all when the new leader's node had lately been restarted. That [led to the cause](pacing.md#the-gap-of-150-ms) of the day's longest gap.
 
 ## On one machine, at half the size
 
@@ -14,7 +39,7 @@ cargo build --release && bench/long-run /tmp/long --scale 0.5 --seed 8842
 ```
 
 At `4bb1fcc`: 75,000 transfers a second on 20 million accounts, 16 nodes and 16 shards, on 18 cores of a machine of 32. The full size filled those
-cores, and we stopped it after 75 s; we did not try it on all 32. The other 14 ran builds and fault tests, most heavily in minutes 5 to 8 and from minute 14 on.
+cores, and we stopped it after 75 s. The other 14 ran builds and fault tests, most heavily in minutes 5 to 8 and from minute 14 on.
 **Every promise held**, over 135,009,886 transfers, 6,750,891 reads, 45 splits, 45 merges, 90 kills and 901 audits. The archive took 7.2 GiB, or 57 bytes a
 transfer with the opening of the accounts.
 
@@ -31,7 +56,7 @@ transfer with the opening of the accounts.
 | median | 2.09 | 2.05 | 2.17 | 2.29 | 2.17 | 2.47 | **+20%** |
 
 A copy [takes only the time that nodes can spare](pacing.md), so it measures how busy the machine is as much as how old the shard is. That may be the
-whole rise, but both runs show one, and we have not ruled out age. Memory crept by about 0.2 GB in each five minutes and had not stopped; we do not know why.
+whole rise, as the quieter run above suggests. Memory crept by about 0.2 GB in each five minutes and had not stopped; we do not know why.
 Since this run a busy node [no longer gives memory back](pacing.md#memory), so it would stay nearer the peak of the first minutes.
 
 ## On separate machines, at full size
@@ -78,7 +103,7 @@ machines. A run with a part missing cannot be judged.
 It did find a fault in the ledger. Those retries came to outlive the retry window, so they searched the archive. The nodes then
 had 8,000 connections open at the store, writes timed out, and the unarchived records rose from 5 to 35 million. They were
 caught up within a minute or two of the clients' end. [old-keys.md](old-keys.md#a-flood-of-them) has the mending, which has not
-been tried against a store in that state. **That a client on a saturated link never recovers is not mended.**
+been tried against a store in that state. [retries.md](retries.md) has why the clients never recovered.
 
 ## Six minutes, judged
 

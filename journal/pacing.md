@@ -56,6 +56,14 @@ time spent on making segments. The log and snapshots now bypass the cache.
 - A bulk load outran the archive, and sat at the budget of 8 million records: a gigabyte a replica, and live payers would have been refused.
   It now waits for the archive.
 
+## The gap of 150 ms
+
+Two or three handoffs of a day had a gap of 120 to 160 ms, and the rest under 30. We put that down to imports touching fresh memory, and thought it the machine's fault.
+**That was wrong.** The [long run](long-run.md) repeated one split 45 times, and the four slow ones each had a single pass of 100 to 130 ms on the new leader, starting at the
+activation, on a node that had led nothing since its restart. That node was making its cache of payees: 16 MB of fresh memory, with the sealed range's payments waiting.
+
+The cache now comes 4 KB at a time. In a half-size day straight afterwards, the longest gap of 12 handoffs was 11 ms.
+
 ## Sealing first (`b26dbd1`), and splitting in place
 
 Sealing first needs no backlog and no rounds, and copies a frozen range four times as fast. We ran both in turn on the same seeds, with only
