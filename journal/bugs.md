@@ -415,3 +415,10 @@ Each has a test that failed first.
 - **Found:** there, and then in a model of a crowd.
 - **Cause:** callers learned how slow a node was only from answers that were not late.
 - **Fix:** [retries.md](retries.md).
+
+## An idle node said that it was overloaded
+
+- **Symptom:** with four of seven machines destroyed, a node refused nearly every request for good.
+- **Found:** by seed 420000, on `ec14620`, where a node holds only a few requests. `overload/own-errands-are-no-load` shows it.
+- **Cause:** it counted all of its own calls as open requests, and its leaders never stopped asking the dead nodes for room. With the real limit they could not have filled it.
+- **Fix:** only calls that hold a caller's request count.

@@ -41,7 +41,9 @@ impl Ask {
 pub(crate) struct Waiting {
     /// Requests that have nowhere to go just now.
     asks: Vec<Ask>,
-    /// About how many requests the whole node holds.
+    /// Requests that have been passed on to another node.
+    relayed: usize,
+    /// About how many requests the whole node holds. Its own errands do not count.
     open: usize,
 }
 
@@ -182,6 +184,7 @@ impl Node {
     }
 
     fn relay(&mut self, ask: Ask, target: Target) {
+        self.waiting.relayed += 1;
         let cx = &mut self.cx;
         cx.calls.start_direct(
             cx.now,
@@ -213,9 +216,12 @@ impl Node {
 
     fn conclude(&mut self, purpose: Purpose, answer: Answer) {
         match purpose {
-            Purpose::Relay(caller) => self.cx.outbox.answer(caller, answer),
+            Purpose::Relay(caller) => {
+                self.waiting.relayed -= 1;
+                self.cx.outbox.answer(caller, answer);
+            }
             Purpose::Audit => self.auditor.answered(answer, &mut self.cx),
-            Purpose::Check(check) => self.heard_of_payee(*check, answer),
+            Purpose::Check(check) => self.heard_from_owner(*check, answer),
             Purpose::Checks(checks) => self.heard_of_payees(checks, answer),
             Purpose::Leader { replica, term, errand } => {
                 let Some(Replica { leader: Some(leader), group, .. }) = self.replicas.get_mut(&replica) else { return };
@@ -239,7 +245,7 @@ impl Node {
         let leaders = self.replicas.values().filter_map(|replica| replica.leader.as_ref());
         let with_leaders: usize = leaders.map(|leader| leader.open_requests()).sum();
         let with_payees = self.payees.open_requests();
-        self.waiting.open = with_leaders + with_payees + self.waiting.asks.len() + self.cx.calls.len();
+        self.waiting.open = with_leaders + with_payees + self.waiting.asks.len() + self.waiting.relayed;
     }
 
     pub(crate) fn expire_waiting(&mut self) {

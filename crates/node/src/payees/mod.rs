@@ -41,7 +41,7 @@ pub(crate) struct Payees {
     /// For the next round of questions.
     unasked: Vec<Check>,
     next_round: Duration,
-    /// Checks that other nodes have been asked together.
+    /// Checks that other nodes have been asked.
     asked: usize,
     /// Popular payees that others have told of, on their way into the cache.
     heard: VecDeque<(AccountId, Currency)>,
@@ -146,7 +146,12 @@ impl Node {
         }
     }
 
-    pub(crate) fn heard_of_payee(&mut self, (account, ask): Check, answer: Answer) {
+    pub(crate) fn heard_from_owner(&mut self, check: Check, answer: Answer) {
+        self.payees.asked -= 1;
+        self.heard_of_payee(check, answer);
+    }
+
+    fn heard_of_payee(&mut self, (account, ask): Check, answer: Answer) {
         let payee = match answer {
             Answer::Holds(currency) | Answer::Account(Some(Account { currency, .. })) => {
                 self.payees.cache.insert(account, currency);
@@ -159,6 +164,7 @@ impl Node {
     }
 
     fn ask_owner(&mut self, check: Check) {
+        self.payees.asked += 1;
         self.cx.call(PeerOp::CurrencyOf(check.0), Target::Owner, Purpose::Check(Box::new(check)));
     }
 
