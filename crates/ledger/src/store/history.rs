@@ -64,7 +64,10 @@ impl History {
         mut dropped: impl FnMut(u64, &StoredRecord),
     ) -> Vec<(AccountId, TransferId)> {
         let held = self.positions();
-        let count = (position.clamp(held.start, held.end) - held.start) as usize;
+        if position <= held.start {
+            return Vec::new();
+        }
+        let count = (position.min(held.end) - held.start) as usize;
         let (mut outcomes, mut indexed) = (Vec::with_capacity(count), Vec::with_capacity(count));
         for (position, stored) in self.from(held.start).take(count) {
             if stored.is_outcome() {

@@ -4,7 +4,7 @@
 //! all be large, and few are, so this halves it. Rows are nearly always read in order; finding one takes a walk over
 //! its page.
 
-use std::{collections::VecDeque, ops::Range};
+use std::{collections::VecDeque, hint::black_box, ops::Range};
 
 pub(super) type Row = [u64; WIDTH];
 const WIDTH: usize = 14;
@@ -36,6 +36,11 @@ impl Page {
         self.bytes[offset..].first_chunk()
     }
 
+    /// Each row says where the next is, so a walk alone would wait for one line of memory after another.
+    fn prefetch(&self) {
+        black_box(self.bytes.iter().step_by(64).fold(0, |all, byte| all ^ byte));
+    }
+
     fn after(&self, offset: usize) -> usize {
         offset + usize::from(self.bytes[offset])
     }
@@ -54,6 +59,7 @@ impl Tape {
             move |position| {
                 if self.pages[page].room(offset).is_none() {
                     (page, offset) = (page + 1, 0);
+                    self.pages[page].prefetch();
                 }
                 let row = unpack(self.pages[page].room(offset).expect("a page has room for its first row"));
                 offset = self.pages[page].after(offset);
@@ -97,6 +103,7 @@ impl Tape {
     fn find(&self, position: u64) -> (usize, usize) {
         let number = self.pages.partition_point(|page| page.first <= position) - 1;
         let page = &self.pages[number];
+        page.prefetch();
         let (first, offset) = if number == 0 { (self.positions.start, self.head) } else { (page.first, 0) };
         (number, (first..position).fold(offset, |offset, _| page.after(offset)))
     }
