@@ -100,7 +100,8 @@ impl Proposals {
             self.commands.push_front((Command::Cut(cx.cut), Waiter::Nobody));
             self.len += 1;
         }
-        let (mut commands, mut waiters, mut work) = (Vec::new(), Vec::new(), 0);
+        let room = self.commands.len().min(most);
+        let (mut commands, mut waiters, mut work) = (Vec::with_capacity(room), Vec::with_capacity(room), 0);
         while let Some((command, waiter)) = self.commands.pop_front_if(|_| work < most) {
             work += match &command {
                 Command::Deliver(delivery) => 1 + delivery.receipts.len(),

@@ -1,5 +1,7 @@
 //! The currencies of accounts that were lately asked about.
 
+use std::hint::black_box;
+
 use ledger::{AccountId, Currency};
 
 /// With one, a third as many merchants as slots would keep a sixth of them out.
@@ -26,6 +28,13 @@ impl Cache {
         let (page, set) = self.place(account);
         let set = &self.pages[page].as_ref()?[set];
         set.iter().flatten().find(|(cached, _)| *cached == account).map(|&(_, currency)| currency)
+    }
+
+    /// Loads their sets in a loop so short that the waits for memory overlap.
+    pub fn prefetch(&self, accounts: impl Iterator<Item = AccountId>) {
+        let places = accounts.map(|account| self.place(account));
+        let sets = Vec::from_iter(places.filter_map(|(page, set)| Some(&self.pages[page].as_ref()?[set])));
+        sets.iter().for_each(|set| _ = black_box(set.iter().flatten().count()));
     }
 
     /// Returns whether it is new here.

@@ -71,6 +71,7 @@ impl Node {
         heard.drain(..heard.len().min(CACHED_PER_TURN)).for_each(|(id, currency)| _ = cache.insert(id, currency));
 
         let checks = std::mem::take(&mut self.payees.unchecked);
+        self.payees.cache.prefetch(checks.iter().map(|&(account, _)| account));
         let cached = Vec::from_iter(checks.iter().map(|&(account, _)| self.payees.cache.get(account)));
         let uncached = checks.iter().zip(&cached).filter(|(_, cached)| cached.is_none());
         let uncached = Vec::from_iter(uncached.map(|(&(account, _), _)| account));
@@ -111,6 +112,7 @@ impl Node {
     pub(crate) fn tell_currencies(&mut self, asker: &Caller, accounts: &[AccountId]) -> Vec<Option<Currency>> {
         let currencies = self.currencies_held_here(accounts);
         let Payees { cache, popular, .. } = &mut self.payees;
+        cache.prefetch(accounts.iter().copied());
         for (&account, currency) in accounts.iter().zip(&currencies).filter_map(|(id, held)| Some((id, (*held)?))) {
             if !cache.insert(account, currency) {
                 popular.add(account, currency);
@@ -137,6 +139,7 @@ impl Node {
         let Answer::Currencies(currencies) = answer else {
             return checks.into_iter().for_each(|(_, ask)| self.resume(ask, Payee::Unchecked));
         };
+        self.payees.cache.prefetch(checks.iter().map(|&(account, _)| account));
         let mut currencies = currencies.into_iter();
         for check in checks {
             match currencies.next().flatten() {
