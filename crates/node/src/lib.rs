@@ -17,6 +17,7 @@ mod dispatch;
 mod gossip;
 mod io;
 mod join;
+mod lag;
 mod leader;
 mod load;
 mod log;

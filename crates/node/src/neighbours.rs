@@ -27,6 +27,7 @@ struct Neighbour {
     heard: Duration,
     origin: Timestamp,
     led: u32,
+    lag: u8,
     condition: Condition,
     reaches_archive: bool,
 }
@@ -38,9 +39,11 @@ impl Neighbours {
     }
 
     pub fn hear(&mut self, from: &Addr, packet: &Packet, now: Duration) {
-        let &Packet { clock, led, condition, reaches_archive, .. } = packet;
-        self.nodes
-            .insert(from.clone(), Neighbour { heard: now, origin: clock.minus(now), led, condition, reaches_archive });
+        let &Packet { clock, led, lag, condition, reaches_archive, .. } = packet;
+        self.nodes.insert(
+            from.clone(),
+            Neighbour { heard: now, origin: clock.minus(now), led, lag, condition, reaches_archive },
+        );
     }
 
     pub fn review(&mut self, now: Now) {
@@ -77,6 +80,10 @@ impl Neighbours {
         let mut led = Vec::from_iter(self.nodes.values().map(|node| node.led).filter(|&led| led > 0));
         led.sort_unstable();
         led.get(led.len() / 2).copied()
+    }
+
+    pub fn lag(&self, node: &Addr) -> u8 {
+        self.nodes.get(node).map_or(0, |node| node.lag)
     }
 
     pub fn led(&self, node: &Addr) -> Option<u32> {

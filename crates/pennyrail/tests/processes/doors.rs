@@ -83,6 +83,7 @@ fn pose_as_node(bench: &Bench, shown: &Membership, secret: &Secret, mark: u32) -
         cluster: status().charter.map(|charter| charter.cluster),
         clock: Timestamp(0),
         led: 0,
+        lag: 0,
         reaches_archive: true,
         cut: 0,
         condition: <_>::default(),
