@@ -24,7 +24,7 @@ const MOST_ALLOWED: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_millis(400);
 
 /// A sound node may stall for this long, and keep its lead. That is no sign of overload.
-const HICCUP: Duration = Duration::from_millis(250);
+pub(crate) const HICCUP: Duration = Duration::from_millis(250);
 
 pub(crate) struct Attempt {
     pub node: Addr,

@@ -14,7 +14,7 @@ use wire::{Addr, Answer, Op, PeerOp, Request, Response, Unavailable};
 use crate::{
     Routes, Target,
     agenda::Agenda,
-    attempt::{Attempt, SILENCE, Verdict},
+    attempt::{Attempt, HICCUP, SILENCE, Verdict},
     contacts::Contacts,
     search::Search,
     throttle::{Lane, Throttle},
@@ -35,6 +35,8 @@ pub struct Calls<T> {
     seeds: Vec<Addr>,
     outgoing: Vec<(Addr, Request)>,
     last_id: u64,
+    /// When the caller itself last came out of a pause. A wait that began earlier says nothing about a node.
+    woke: Duration,
     rng: SmallRng,
 }
 
@@ -89,6 +91,7 @@ impl<T> Calls<T> {
             seeds: Vec::new(),
             outgoing: Vec::new(),
             last_id: rng.random::<u64>() >> 1,
+            woke: Duration::ZERO,
             rng,
         }
     }
@@ -119,6 +122,7 @@ impl<T> Calls<T> {
         from: &Addr,
         response: Response,
     ) -> Option<(T, Answer)> {
+        self.notice_pause(now);
         self.contacts.hear(now, from);
         if let Answer::Redirect(route) = &response.answer {
             routes.learn(route.clone());
@@ -126,7 +130,8 @@ impl<T> Calls<T> {
         let mut call = self.open.remove(response.id)?;
         let has_room = !matches!(response.answer, Answer::Retry(Unavailable::Overloaded | Unavailable::SearchesFull));
         // Other refusals come after the node has held the request on purpose.
-        if let Some(sent) = call.sent_to(from).filter(|_| !has_room || !matches!(response.answer, Answer::Retry(_))) {
+        let is_telling = !has_room || !matches!(response.answer, Answer::Retry(_));
+        if let Some(sent) = call.sent_to(from).filter(|&sent| is_telling && sent >= self.woke) {
             self.contacts.note_lag(now, from, now.saturating_sub(sent));
         }
         call.first_overdue.take_if(|attempt| attempt.node == *from);
@@ -172,6 +177,7 @@ impl<T> Calls<T> {
 
     /// Sends again what is due. Returns the calls that are past their deadline, each with the last reason given.
     pub fn tick(&mut self, now: Duration, routes: &Routes) -> Vec<(T, Option<Unavailable>)> {
+        self.notice_pause(now);
         let mut expired = Vec::new();
         while let Some(call) = self.open.pop_due(now) {
             if call.deadline <= now {
@@ -209,6 +215,12 @@ impl<T> Calls<T> {
 
     pub fn is_empty(&self) -> bool {
         self.len() == 0
+    }
+
+    fn notice_pause(&mut self, now: Duration) {
+        if self.open.next_due().is_some_and(|due| now.saturating_sub(due) > HICCUP) {
+            self.woke = now;
+        }
     }
 
     fn new_call(&mut self, op: Op, target: Target, deadline: Duration, tag: T) -> Box<Call<T>> {

@@ -184,3 +184,21 @@ fn a_call_for_one_node_goes_to_no_other() {
     assert!(world.longest_wait() <= 1300);
     assert!(world.sent.iter().all(|(node, _)| *node == 0));
 }
+
+#[test]
+fn a_caller_that_was_paused_does_not_blame_the_nodes() {
+    // It wakes either to the answer, or just before it.
+    for early in [0, 1] {
+        let mut world = World::new(0);
+        world.round_trip = 4000;
+        world.call(Target::Owner);
+        world.run(1);
+        (world.now, world.round_trip) = (3999 - early, 1);
+        world.run(1000);
+        assert_eq!(std::mem::take(&mut world.waits), [4000]);
+
+        (world.moods[0], world.truth) = (Mood::Paused, route(2, [1, 2, 0]));
+        world.call(Target::Owner);
+        assert!(world.longest_wait() <= 160);
+    }
+}
