@@ -422,3 +422,20 @@ Each has a test that failed first.
 - **Found:** by seed 420000, on `ec14620`, where a node holds only a few requests. `overload/own-errands-are-no-load` shows it.
 - **Cause:** it counted all of its own calls as open requests, and its leaders never stopped asking the dead nodes for room. With the real limit they could not have filled it.
 - **Fix:** only calls that hold a caller's request count.
+
+## A caller that had been paused would not leave a silent leader
+
+- **Symptom:** after a client was paused for 4 s with a call open, its next call stayed with a silent leader until its deadline, 5 s later.
+  A node's calls go by the same code.
+- **Found:** by review, and shown in `routing/tests/calls`.
+- **Cause:** the answer had lain in its socket, and the caller took its own pause for the time that nodes need. Since [the cure for retries](retries.md),
+  that time has no upper limit.
+- **Fix:** a caller whose timers are 250 ms overdue learns nothing from the calls that were open then.
+
+## A second process with a node's address made that node deaf
+
+- **Symptom:** with two processes giving one name, as when a machine comes back after its address went to its replacement, the one that dialled last
+  got all the answers. The other's connection stayed sound, so it never dialled again.
+- **Found:** by review, and shown with a real node and two bare sockets (`pennyrail/tests/processes/links.rs`).
+- **Cause:** once two nodes shared a connection, a node sent to whoever had last claimed a name, and no longer to the address.
+- **Fix:** if the displaced connection still speaks 0.9 s later, the node dials the address.

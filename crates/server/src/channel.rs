@@ -32,6 +32,8 @@ pub struct Channel {
     pub to: Addr,
     pub origin: Origin,
     pub last_used: Instant,
+    /// When a later caller with the same name took its link.
+    pub displaced: Option<Instant>,
     pub frames: Unsent,
     socket: TcpStream,
     tls: Option<Tls>,
@@ -75,6 +77,7 @@ impl Channel {
             to,
             origin,
             last_used: Instant::now(),
+            displaced: None,
             frames: Unsent::default(),
             socket,
             tls,

@@ -132,6 +132,7 @@ impl Links {
                 Ok(()) => {}
                 Err(error) => self.close(now, slot, &error),
             }
+            self.look_for_twin(now, slot);
         }
     }
 
@@ -144,7 +145,22 @@ impl Links {
         let has_crossed = matches!(state, State::Through(own)
             if matches!(self.channels[own].origin, Origin::Dialled(at) if now < at + CONNECT_TIMEOUT));
         if !has_crossed || to < self.own {
+            if let State::Through(old) = state {
+                self.channels[old].displaced = Some(now);
+            }
             self.switch(now, &to, slot);
+        }
+    }
+
+    /// If a displaced channel goes on speaking, two processes may have one name, as when a machine comes back after its
+    /// address went to another. Only dialling shows which of them has the address.
+    fn look_for_twin(&mut self, now: Instant, slot: usize) {
+        if let Some(channel) = self.channels.get_mut(slot)
+            && channel.displaced.take_if(|at| now >= *at + CONNECT_TIMEOUT).is_some()
+            && let Some(link) = self.links.get_mut(&channel.to)
+            && matches!(link.state, State::Through(other) if !self.channels[other].is_dialled())
+        {
+            link.state = State::Down { retry_at: now };
         }
     }
 

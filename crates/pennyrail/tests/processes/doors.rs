@@ -9,10 +9,9 @@ use std::{
 };
 
 use access::{Authority, Credentials, Membership, Stream};
-use ledger::Timestamp;
 use rustls::{ClientConnection, StreamOwned};
 use server::local::ask;
-use wire::{Answer, Denial, Grant, Hello, Op, Packet, PeerMessage, PeerOp, Policy, Request, Secret};
+use wire::{Answer, Denial, Grant, Hello, Op, PeerMessage, PeerOp, Policy, Request, Secret};
 
 use crate::harness::{Bench, PATIENCE, PROGRAM, Running, assert_fails, eventually, run};
 
@@ -79,17 +78,8 @@ fn every_path_is_as_shut_as_its_description_says() {
 fn pose_as_node(bench: &Bench, shown: &Membership, secret: &Secret, mark: u32) -> bool {
     let status = || bench.cluster.nodes[0].remote().status().unwrap();
     let op = Op::SetPolicy(Policy { split_above: Some(mark), ..status().policy });
-    let packet = Packet {
-        cluster: status().charter.map(|charter| charter.cluster),
-        clock: Timestamp(0),
-        led: 0,
-        lag: 0,
-        reaches_archive: true,
-        cut: 0,
-        condition: <_>::default(),
-        tokens: <_>::default(),
-        messages: vec![PeerMessage::Request(Request { id: 1, relay: false, op })],
-    };
+    let request = PeerMessage::Request(Request { id: 1, relay: false, op });
+    let packet = crate::links::packet(status().charter.map(|charter| charter.cluster), request);
     let mut bytes = Vec::new();
     wire::encode(&Hello::Node("127.0.0.1:1".into(), secret.clone()), &mut bytes);
     wire::encode(&packet, &mut bytes);
@@ -104,7 +94,9 @@ fn pose_as_node(bench: &Bench, shown: &Membership, secret: &Secret, mark: u32) -
     };
     _ = stream.write_all(&bytes);
     eventually(|| {
-        let is_open = stream.read(&mut [0]).is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock);
+        // A node that is let in is sent bytes too, so only the end of them is a refusal.
+        let read = stream.read_to_end(&mut Vec::new());
+        let is_open = read.is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock);
         let has_obeyed = status().policy.split_above == Some(mark);
         (has_obeyed || !is_open).then_some(has_obeyed)
     })

@@ -9,6 +9,7 @@ mod doors;
 mod faulty_disk;
 mod harness;
 mod limits;
+mod links;
 mod logs;
 mod nodes;
 mod overload;
