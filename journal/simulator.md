@@ -67,6 +67,8 @@ on the old leader.
 
 With `--faults lasting`, the deaf voter's bug fails 17 seeds in 200. A node that lost the archive for good was tried too, and left 13 of
 2,000 seeds with a retry of a forgotten key waiting at its leader. Promise 15 allows that, so that fault is left out.
+Of seeds 10,000..15,000 on `e880155` **two failed**, and the giver was [mended](bugs.md#one-slow-disk-drew-a-small-merge-out-for-more-than-eight-seconds). Seeds 10,000..25,000 then passed.
+All 59 planted bugs were caught on `2c0bccb`.
 
 **Bounds that small runs never meet.** Some are constants and not `Limits`: what a replica applies in a turn, a copy's backlog, entries in
 flight, rounds before a seal, the size of a sweep. Once, in a copy of the tree, 14 of them were cut to a few bytes or items. 3,000 seeds passed.

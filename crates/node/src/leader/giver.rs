@@ -25,6 +25,8 @@ const IDLE_INTERVAL: Duration = Duration::from_millis(20);
 /// Once everything is packed, each round carries only what changed during the last. If that is still a lot after
 /// so many rounds it will not shrink, and the seal itself is the shortest way to throttle the range.
 const MAX_ROUNDS: u32 = 100;
+/// How long the seal waits for a voter of the receiver to catch up. One with a slow disk never does.
+const LAGGARD_PATIENCE: Duration = Duration::from_secs(2);
 
 pub(crate) fn stage(giving: &Giving) -> Stage {
     match giving {
@@ -46,6 +48,7 @@ pub(super) struct Giver {
     sent: u64,
     calls: usize,
     rounds: u32,
+    first_round: Option<Duration>,
     pace: Pace,
     heard_at: Duration,
     next_call: Duration,
@@ -90,6 +93,7 @@ impl Giver {
             sent: 0,
             calls: 0,
             rounds: 0,
+            first_round: None,
             pace: Pace::new(handoff, group, cx),
             heard_at: now,
             next_call: now,
@@ -204,7 +208,8 @@ impl Giver {
         let is_held = cx.is_held(handoff, Stage::Copying);
         let is_small = giving.unpacked_changes() <= cx.config.limits.slice_records as usize;
         let is_fresh = self.imported > 0 && cx.now - self.heard_at < IDLE_INTERVAL;
-        if !is_held && is_fresh && (ready && is_small || self.rounds >= MAX_ROUNDS) {
+        let is_ready = ready || self.first_round.is_some_and(|first| cx.now - first > LAGGARD_PATIENCE);
+        if !is_held && is_fresh && (is_ready && is_small || self.rounds >= MAX_ROUNDS) {
             return Some(Step::Seal(handoff));
         }
         let round = self.pack(proposals, group, cx)?;
@@ -212,6 +217,7 @@ impl Giver {
             self.pace.rest(cx.now + IDLE_INTERVAL);
         } else {
             self.rounds += 1;
+            self.first_round.get_or_insert(cx.now);
         }
         Some(round)
     }
