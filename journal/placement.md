@@ -70,7 +70,7 @@ We had blamed the second row on heat, and meant to add the time that our threads
 highest where many nodes share a machine, which is where a split helps least. An outlier must be *rising* because the first
 of several pairs to merge is an outlier too, and would split again.
 
-One gap remains. A node forgets after `merge_after` that it was cool, so lasting slowness does split shards in the end. That stops
+One gap remains. Slowness that lasts beyond `merge_after`, or that comes with a rising load, is still taken for heat. Those splits stop
 at 4,000 a second each, or when no node leads less.
 
 ## Dusk
@@ -100,6 +100,11 @@ races: its operator has chosen the slack.
 On one crowded machine, a shortened `surge.toml` at `--scale 0.3` began its split 3.5 s into the ramp, at a heat of 0.2, in both of two runs. The copy
 took 2.5 s, at about 700,000 records a second, and the moving payers' p99 was 26 and 50 ms. Recent history counts too, three times an account each, so a
 shard that has just been loaded takes several times longer than one that has had a night.
+
+**On 64 machines of 2 cores the rush was then carried**, in one run that also had the cure for [retries](overload.md) and fewer packets, so the credit is shared
+([small-machines.md](small-machines.md)). Three shards raced 3 to 4 s into the ramp. The fourth, on a faster machine, began 3 s later. There were 8 shards 15 s into the
+ramp, which is later than we had reckoned, and 32 after 40 s. But there were 65 at the peak, where 32 might have done: on those machines payments are slow at
+any load over 4,000 a second, so shards split until every machine leads one. We do not know which number gives the shorter waits.
 
 We built none of these:
 
