@@ -447,3 +447,11 @@ Each has a test that failed first.
 - **Cause:** a seal waits until the receiver's voters have caught up, for 100 rounds at most. The slow node was such a voter and never
   did. It led the giver too, so each round took a slow sync.
 - **Fix:** that wait also ends after 2 s.
+
+
+## One failover made the next too slow
+
+- **Symptom:** seed 642418. A payment that was lost in a short cut was sent again only after 1.002 s, which breaks promise 8.
+- **Cause:** two seconds earlier a leader with a slow disk had held requests for over half a second, and then redirected them. The client took that for an overload.
+- **Fix:** a redirect from the node that a call took for the leader is no measure of lag. In seeds 640,000 to 652,000 the longest wait for a failover
+  was 956 ms besides that one, and is now 654 ms.

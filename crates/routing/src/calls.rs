@@ -129,8 +129,13 @@ impl<T> Calls<T> {
         }
         let mut call = self.open.remove(response.id)?;
         let has_room = !matches!(response.answer, Answer::Retry(Unavailable::Overloaded | Unavailable::SearchesFull));
-        // Other refusals come after the node has held the request on purpose.
-        let is_telling = !has_room || !matches!(response.answer, Answer::Retry(_));
+        let is_telling = match response.answer {
+            // A leader that gave way held the request until it did. That is a failover, and no sign of overload.
+            Answer::Redirect(_) => call.search.leader() != Some(from),
+            // Other refusals come after the node has held the request on purpose.
+            Answer::Retry(_) => !has_room,
+            _ => true,
+        };
         if let Some(sent) = call.sent_to(from).filter(|&sent| is_telling && sent >= self.woke) {
             self.contacts.note_lag(now, from, now.saturating_sub(sent));
         }

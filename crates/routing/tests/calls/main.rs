@@ -202,3 +202,19 @@ fn a_caller_that_was_paused_does_not_blame_the_nodes() {
         assert!(world.longest_wait() <= 160);
     }
 }
+
+#[test]
+fn one_failover_does_not_make_the_next_slower() {
+    let mut world = World::new(0);
+    world.run(2000);
+    (world.round_trip, world.truth) = (140, route(2, [1, 2, 0]));
+    world.call(Target::Owner);
+    world.run(1);
+    world.round_trip = 1;
+    world.run(200);
+    assert_eq!(std::mem::take(&mut world.waits), [141]);
+
+    (world.moods[1], world.truth) = (Mood::Paused, route(3, [2, 0, 1]));
+    world.call(Target::Owner);
+    assert!(world.longest_wait() <= 160);
+}
