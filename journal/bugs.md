@@ -439,6 +439,7 @@ Each has a test that failed first.
 - **Found:** by review, and shown with a real node and two bare sockets (`pennyrail/tests/processes/links.rs`).
 - **Cause:** once two nodes shared a connection, a node sent to whoever had last claimed a name, and no longer to the address.
 - **Fix:** if the displaced connection still speaks 0.9 s later, the node dials the address.
+
 ## One slow disk drew a small merge out for more than eight seconds
 
 - **Symptom:** with syncs of up to 150 ms on one node, a merge of a few accounts was still unsealed after 13 s. Both shards served
@@ -447,7 +448,6 @@ Each has a test that failed first.
 - **Cause:** a seal waits until the receiver's voters have caught up, for 100 rounds at most. The slow node was such a voter and never
   did. It led the giver too, so each round took a slow sync.
 - **Fix:** that wait also ends after 2 s.
-
 
 ## One failover made the next too slow
 
