@@ -75,11 +75,19 @@ impl Neighbours {
         self.nodes.get(node).map(|node| node.condition)
     }
 
-    /// Among those that lead anything.
     pub fn median_led(&self) -> Option<u32> {
-        let mut led = Vec::from_iter(self.nodes.values().map(|node| node.led).filter(|&led| led > 0));
-        led.sort_unstable();
-        led.get(led.len() / 2).copied()
+        self.median(|node| node.led)
+    }
+
+    pub fn median_lag(&self) -> Option<u8> {
+        self.median(|node| node.lag)
+    }
+
+    /// Among those that lead anything.
+    fn median<T: Ord + Copy>(&self, of: fn(&Neighbour) -> T) -> Option<T> {
+        let mut values = Vec::from_iter(self.nodes.values().filter(|node| node.led > 0).map(of));
+        values.sort_unstable();
+        values.get(values.len() / 2).copied()
     }
 
     pub fn lag(&self, node: &Addr) -> u8 {

@@ -43,9 +43,11 @@ pub(super) fn review(weight: u32, led_besides: u32, group: &mut Group, cx: &mut 
     let is_idler = led_besides.saturating_sub(led) > weight / 2;
     // A shard that is heavier than most may be the cause of the lag, and would take it along.
     let has_room = cx.neighbours.median_led().is_some_and(|typical| led.max(weight) < typical.saturating_mul(3) / 2);
+    // Where most leaders lag, a follower that does not is only idle or lucky.
+    let elsewhere = cx.neighbours.median_lag().unwrap_or(0).max(lag(successor));
     let reason = if is_idler {
         format!("its node leads a weight of {led} against {} here", cx.load.led)
-    } else if has_room && lags_far_more(own_lag, lag(successor), LAG_TO_GIVE_UP) {
+    } else if has_room && lags_far_more(own_lag, elsewhere, LAG_TO_GIVE_UP) {
         format!("this node is held up {own_lag}% of the time, and that one {}%", lag(successor))
     } else {
         return;
