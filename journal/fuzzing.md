@@ -7,18 +7,19 @@ libFuzzer works on stable Rust with a few compiler flags, so `crates/fuzz/run [S
 seeds are not files in the repo: each run makes them from two real nodes that pay, split, merge and checkpoint, so they
 never go stale. `cargo test -p fuzz` mutates the same seeds blindly, 10,000 inputs for each target.
 
-`crates/fuzz/run 420`, one core for each target:
+`crates/fuzz/run 240` on `9aa4987`, one crowded core for each target:
 
 | target | reaches | inputs | edges |
 | --- | --- | --- | --- |
-| `frames` | the decoder, for every kind of frame; what decodes must survive being passed on | 25,757,616 | 3,669 |
-| `requests` | a node that serves, with whatever a client can say | 1,601,501 | 8,058 |
-| `files` | a data folder, up to a started node | 2,005,365 | 4,223 |
-| `resealed-files` | the same with every checksum made right; in this run, only up to the decoded log | 2,605,737 | 3,445 |
-| `snapshot` | the ledger's reader of slices | 11,806,268 | 1,788 |
-| `http` | every path, query, key and body | 15,798,707 | 1,195 |
+| `frames` | the decoder, for every kind of frame; what decodes must survive being passed on | 14,080,409 | 4,273 |
+| `requests` | a node that serves, with whatever a client can say | 1,236,549 | 9,910 |
+| `files` | a data folder, up to a started node | 1,350,206 | 4,405 |
+| `resealed-files` | the same with every checksum made right | 1,246,395 | 6,296 |
+| `snapshot` | the ledger's reader of slices | 5,708,558 | 1,949 |
+| `http` | every path, query, key and body | 9,041,248 | 1,294 |
 
-That is **59.6 million inputs and no panic**. An earlier run of 300 s had 44.2 million more.
+That is **32.7 million inputs and no panic**. It went on from the inputs kept by a run of 51.3 million on `9114bd9`. Runs on
+older code had 59.6 and 44.2 million more. None of them panicked.
 
 **What it found.** Plain mutation of files only ever meets a checksum. With the checksums made right, the first 200,000
 inputs hit seven different panics. Three were readers that trusted their bytes, and are fixed ([bugs.md](bugs.md)).
