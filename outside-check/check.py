@@ -15,25 +15,27 @@ from pathlib import Path
 
 import judge
 import record
-from faults import episodes, network, upkeep
+from faults import episodes, network, strain, upkeep
 from faults.cluster import local_cluster
 from recorder.run import run
 
-SETS = {"round": episodes.ROUND, "upkeep": upkeep.UPKEEP}
-FAULTS = sorted({*SETS, *episodes.ROUND, *upkeep.UPKEEP, "sabotage"})
+SETS = {"round": episodes.ROUND, "upkeep": upkeep.UPKEEP, "strain": strain.STRAIN}
+FAULTS = sorted({*SETS, *sum(SETS.values(), []), "sabotage"})
+ON = {"action": argparse.BooleanOptionalAction, "default": True}
+STILL = 40  # seconds without handoffs, in which it is known which shards a fault leaves a majority
 
 
 async def run_locally(args):
     # The nodes run as other users, who may not be able to reach the build folder.
     binary = shutil.copy(args.binary, args.folder / "pennyrail")
-    with closing(record.Writer(args.folder, "faults", buffering=1)) as writer:
+    with closing(record.Writer(args.folder, "faults", lines_at_once=1)) as writer:
         faults = [name for word in args.faults for name in SETS.get(word, [word])]
-        faulty_syncs = not set(faults).isdisjoint(upkeep.SYNC_FAULTS)
+        faulty_syncs = not set(faults).isdisjoint(upkeep.SYNC_FAULTS + strain.SYNC_FAULTS)
         async with local_cluster(binary, args.folder / "cluster", writer, args.tls, faulty_syncs) as (cluster, nodes):
 
             def break_things(steward):
                 rng = random.Random(f"{args.seed} faults")
-                return episodes.play(upkeep.Upkeep(nodes, steward, writer, rng), faults)
+                return episodes.play(strain.Strain(nodes, steward, writer, rng), faults)
 
             await run(cluster, args.folder, args.seed, args.rate, args.guests, break_things)
 
@@ -45,9 +47,16 @@ async def record_remotely(args):
     else:
         cluster = json.loads(args.cluster.read_text())
 
-    def stand_by(_):
+    async def stand_by(steward):
         print(f"the load begins at {time.time():.1f}", flush=True)
-        return asyncio.sleep(args.seconds)
+        await asyncio.sleep(args.seconds)
+        async with steward.hands_off:
+            print(f"handoffs pause at {time.time():.1f}", flush=True)
+            await asyncio.sleep(STILL)
+        await asyncio.sleep(episodes.MEND)
+        with closing(record.Writer(args.folder, "overload")) as writer:
+            await steward.overload(writer)
+        await asyncio.sleep(episodes.MEND)
 
     await run(cluster, args.folder, args.seed, args.rate, args.guests, stand_by)
 
@@ -63,10 +72,10 @@ def arguments():
     for command in (local, remote):
         command.add_argument("--seed", type=int, default=1)
         command.add_argument("--rate", type=int, default=1600, help="client actions a second, each one or more requests")
-        command.add_argument("--guests", action="store_true", help="add clients of batches, tokens and locked doors")
+        command.add_argument("--guests", **ON, help="clients of batches, tokens and locked doors")
     local.add_argument("--binary", default=Path(__file__).resolve().parents[1] / "target/release/pennyrail")
-    local.add_argument("--faults", nargs="*", choices=FAULTS, default=["round"])
-    local.add_argument("--tls", action="store_true", help="between the nodes, and for HTTP")
+    local.add_argument("--faults", nargs="*", choices=FAULTS, default=list(SETS))
+    local.add_argument("--tls", **ON, help="between the nodes, and for HTTP")
     which = remote.add_mutually_exclusive_group(required=True)
     which.add_argument("--cluster", type=Path, help="a file in the form of cluster.json, with a `ca` for TLS")
     which.add_argument("--hosts", nargs="+", help="nodes so named, at ports 7100 and 7101; see PENNYRAIL_TOKEN and _CA")
@@ -87,7 +96,8 @@ def main():
         asyncio.run(run_locally(args))
     verdicts = judge.judge(record.read(args.folder))
     print(verdicts.report())
-    return 1 if verdicts.broken() else 0
+    whole = args.command == "run" and args.faults == list(SETS) and args.guests
+    return 1 if verdicts.broken() or whole and verdicts.untested() else 0
 
 
 if __name__ == "__main__":

@@ -5,6 +5,7 @@ An exchange also has `node`, `start`, `end`, `status` (0 for silence) and `reply
 
 import json
 from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 FINAL = (201, 400, 422)  # the only statuses that say what became of a transfer
@@ -12,13 +13,27 @@ DEPTH = 3  # no shard is split further, so each prefix of this length has one ow
 
 
 class Writer:
-    def __init__(self, folder, name, buffering=-1):
-        self.file = open(Path(folder) / f"{name}.jsonl", "a", buffering)
+    """Writes from a thread of its own: a client that waited for the disk would take that for the ledger's stall."""
+
+    def __init__(self, folder, name, lines_at_once=256):
+        self.file = open(Path(folder) / f"{name}.jsonl", "a", buffering=1)
+        self.thread, self.writes = ThreadPoolExecutor(1), []
+        self.lines, self.lines_at_once = [], lines_at_once
 
     def write(self, kind, **fields):
-        self.file.write(json.dumps({"kind": kind, **fields}, separators=(",", ":")) + "\n")
+        self.lines.append(json.dumps({"kind": kind, **fields}, separators=(",", ":")) + "\n")
+        if len(self.lines) >= self.lines_at_once:
+            self.flush()
+
+    def flush(self):
+        self.writes.append(self.thread.submit(self.file.write, "".join(self.lines)))
+        self.lines = []
 
     def close(self):
+        self.flush()
+        for write in self.writes:
+            write.result()
+        self.thread.shutdown()
         self.file.close()
 
 

@@ -1,7 +1,7 @@
 """The faults, one episode at a time, most of them aimed at a handoff that has just begun.
 
 Each writes a `fault` line: `do`, the `nodes` that are out, `at`, `until`, and a `scope` that says
-which time promise applies: `one` node, `two` nodes, or `all`.
+which time promise applies: `one` node, `two` nodes, `all`, or too much `load`.
 """
 
 import asyncio
@@ -86,8 +86,8 @@ class Episodes:
             node.resume()
         await sleep(REST)
 
-    async def sever(self, do, node, links):
-        with self.fault(do, "one", [node]):
+    async def sever(self, do, node, links, **about):
+        with self.fault(do, "one", [node], **about):
             network.cut(links)
             await sleep(2.5)
             network.heal(links)
@@ -100,7 +100,7 @@ class Episodes:
     async def cut_partly(self):
         node = await self.aim()
         others = self.rng.sample([other for other in self.nodes if other is not node], 2)
-        await self.sever("cut_partly", node, network.between([node], others))
+        await self.sever("cut_partly", node, network.between([node], others), harms_links=True)
 
     async def die(self):
         """Stays dead until its replicas must have been replaced."""
@@ -178,8 +178,10 @@ class Episodes:
             trust = [lost.command[0], "trust", "--node", ",".join(node.addr for node in rest)]
             done = await asyncio.to_thread(subprocess.run, trust, capture_output=True, text=True)
             about["said"] = done.stdout + done.stderr
+        at = time.time()
         await sleep(6)
         await lost.start()
+        self.writer.write("absence", nodes=[lost.name], at=at - 1, until=time.time())
         await sleep(MEND)
 
     async def storm(self):

@@ -10,6 +10,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 RETRY_WINDOW = "2s"  # so that forgetting a key races with its retries and with handoffs
+ARCHIVE_BUDGET = 1_000_000  # small enough to be spent
 
 
 class Node:
@@ -23,6 +24,7 @@ class Node:
         self.witnesses = witnesses / self.name
         self.witnesses.mkdir()
         self.command = [*entry["command"], "--witness-dir", str(self.witnesses), "--retry-window", RETRY_WINDOW]
+        self.command += ["--archive-budget", str(ARCHIVE_BUDGET)]
         self.environment = dict(os.environ)
         self.process = None
 

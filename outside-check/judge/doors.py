@@ -7,10 +7,12 @@ The documents let a node that missed a change be behind "until it hears from a n
 from math import inf
 
 import rights
+from judge.stalls import wake
 
 CATCH_UP = 2.0
 HANG_UP = 2.0
-LOSES_NEWS = ("wipe", "corrupt", "roll_back", "remove", "power_cut_")  # a disk that had confirmed a change may be gone
+OLD_DISKS = ("roll_back", "power_cut_with_old_disk")  # may take a token that they had once heard revoked
+LOST_DISKS = ("wipe", "corrupt", "remove", "power_cut_and_trust")  # take no token until they have heard of them all
 
 
 def judge(history, verdicts):
@@ -32,7 +34,7 @@ def judge(history, verdicts):
             verdicts.expect("revoked", status == 401, "a revoked token was not turned away", revoked[token], line)
         elif status == 401:
             if line["end"] < doubted.get(token, inf):
-                sure = knows(line, made[token], lines)
+                sure = knows(line, made[token], lines, OLD_DISKS + LOST_DISKS)
                 verdicts.expect("scopes", not sure, "a good token was turned away", made[token], line)
         elif rights.allows(line["bearer"], line["action"]):
             verdicts.expect("scopes", status != 403, "a token was denied what it allows", line)
@@ -42,7 +44,19 @@ def judge(history, verdicts):
         undisturbed = not any(overlaps(line, fault) for fault in lines["fault"])
         if line["id"] in revoked and undisturbed and knows(line, revoked[line["id"]], lines):
             verdicts.expect("revoked", line["end"] - line["start"] <= HANG_UP, "a connection stayed open", line)
+    for change in [*made.values(), *revoked.values()]:
+        judge_unconfirmed(change, lines, verdicts)
     judge_limits(lines, verdicts)
+
+
+def judge_unconfirmed(change, lines, verdicts):
+    """Being listed excuses a node, so it may be listed only if something ailed it, or the node that was asked."""
+    for node in lines["node"]:
+        listed = node["addr"] in change["reply"]["unconfirmed"]
+        ends = (change, {**change, "node": node["name"]})
+        ailed = any(overlaps(end, fault) for end in ends for fault in lines["fault"] + lines["absence"])
+        strained = any(f["scope"] == "load" and f["at"] < change["end"] and change["start"] < wake(f) for f in lines["fault"])
+        verdicts.expect("revoked", not listed or ailed or strained, f"{node['name']} was unconfirmed for no reason", change)
 
 
 def judge_limits(lines, verdicts):
@@ -65,12 +79,12 @@ def overlaps(line, fault):
     return line["node"] in fault["nodes"] and fault["at"] < line["end"] and line["start"] < fault["until"] + CATCH_UP
 
 
-def knows(line, change, lines):
+def knows(line, change, lines, forgetful=OLD_DISKS):
     """Whether the node that `line` went to had to know of the change by then."""
     if line["start"] < change["end"]:
         return False
     near = [fault for fault in lines["fault"] if overlaps(line, fault)]
-    if any(fault["do"].startswith(LOSES_NEWS) for fault in near):
+    if any(fault["do"].startswith(forgetful) for fault in near):
         return False
     address = next(node["addr"] for node in lines["node"] if node["name"] == line["node"])
     if address not in change["reply"]["unconfirmed"]:

@@ -17,6 +17,10 @@ def judge(history, verdicts):
     for line in lines["nonsense"]:
         if line["status"]:
             verdicts.expect("input", line["status"] == 400, "bad input did not get a 400", line)
+    for line in lines["future"]:
+        if line["status"] not in (0, 503):
+            refused = (line["status"], line["reply"].get("code")) == (409, "id_in_future")
+            verdicts.expect("input", refused, "a key from the future was not refused", line)
     for line in lines["bad_batch"]:
         if line["status"]:
             refused = (line["status"], line["reply"].get("code")) == (400, "invalid_batch")
@@ -33,6 +37,7 @@ def judge(history, verdicts):
         for line in lines[kind]:
             if line["status"] >= 300 and not ("bearer" in line and line["status"] == 401):  # doors.py judges those
                 known = line["reply"].get("code") in CODES.get(line["status"], ()) and line["reply"].get("detail")
+                known = known or line["reply"].get("code") == "id_in_future" and is_skewed(line, lines["fault"])
                 verdicts.expect("form", known, "an error is not as documented", line)
     for line in lines["transfer"]:
         if line["status"] == 201:
@@ -44,3 +49,7 @@ def judge(history, verdicts):
             name = line["account"]
             expected = {"id": name, "currency": history.accounts[name].currency, "key": f"{key_of(name):016x}"}
             verdicts.expect("form", expected.items() <= line["reply"].items(), "an account is misdescribed", line)
+
+
+def is_skewed(line, faults):
+    return any(f["do"] == "clock_behind" and f["at"] < line["end"] and line["start"] < f["until"] for f in faults)

@@ -1,8 +1,11 @@
-"""A dead node leaves the rosters, and no handoff stays open."""
+"""A dead node leaves the rosters, the cluster is whole again between faults, and no handoff or copy is left."""
+
+from itertools import pairwise
 
 from judge.shards import views
 
 REPLACED = 15  # 10 s of silence, and 5 s to copy a small shard
+CALM = 10  # seconds without a fault, in which the cluster must once be found whole, and a handoff begin
 
 
 def judge(history, verdicts):
@@ -16,5 +19,22 @@ def judge(history, verdicts):
                 rosters = [set(shard["replicas"]) for shard in view["reply"]["shards"]]
                 whole = all(len(roster) >= 3 and roster.isdisjoint(fault["nodes"]) for roster in rosters)
                 verdicts.expect("mends", whole, f"{fault['nodes']} was not replaced in {limit} s", view)
+    for start, end in calms(history.lines["fault"]):
+        asked = [line for line in history.lines["status"] if start < line["start"] < end and line["status"] == 200]
+        whole = any(line["reply"]["health"] == "ok" for line in asked)
+        verdicts.expect("mends", whole, f"the cluster was never whole in {end - start:.0f} s of calm", *asked[-1:])
+        begun = any(start < line["start"] < end and line["status"] == 202 for line in history.lines["handoff"])
+        verdicts.expect("mends", begun, f"no handoff began in {end - start:.0f} s of calm from {start}")
+    for line in history.lines["copies"]:
+        clean = line["spare"] == 0 and line["seen"]["health"] == "ok"
+        verdicts.expect("mends", clean, "copies were missing or left behind at the end", line)
     for line in history.lines["folded"]:
         verdicts.expect("mends", line["prefixes"] == [""], "the shards could not be merged into one", line)
+
+
+def calms(faults):
+    over = 0
+    for fault, following in pairwise(sorted(faults, key=lambda fault: fault["at"])):
+        over = max(over, fault["until"])
+        if following["at"] - over >= CALM:
+            yield over, following["at"]

@@ -4,6 +4,7 @@ from collections import defaultdict
 from math import inf
 
 from judge.timeline import Highest
+from record import FINAL
 
 CONFLICT = "idempotency_conflict"
 TOO_OLD = "id_too_old"  # says that the key has no outcome, and never will
@@ -44,6 +45,9 @@ class Floors:
 def judge(history, verdicts):
     for rivals in history.keys.values():
         judge_key(rivals, verdicts)
+    again = [line for line in history.lines["transfer"] if line.get("again")]
+    for line in {(line["key"], line["payer"], line["payee"], line["amount"]): line for line in again}.values():
+        verdicts.expect("forgotten", line["status"] in FINAL, "an old key got no outcome at the end", line)
     floors = Floors(history)
     for transfer in history.transfers:
         if verdicts.expect("mends", transfer.answers, "a transfer got no outcome even after the faults", transfer):

@@ -11,7 +11,7 @@ from math import inf
 
 from judge.shards import views
 
-LEADER, HANDOFF, POWER = 1.0, 2.0, 5.0
+LEADER, HANDOFF, POWER, RECOVERY = 1.0, 2.0, 5.0, 10.0
 
 
 def judge(history, verdicts):
@@ -24,7 +24,7 @@ def judge(history, verdicts):
     for prefix, sent in probes.items():
         moving = [(start, end) for moved, start, end in moves if prefix.startswith(moved)]
         for start, end in stalls(sent, lines["fault"]):
-            faults = [fault for fault in lines["fault"] if fault["at"] < end and start < fault["until"] + POWER]
+            faults = [fault for fault in lines["fault"] if fault["at"] < end and start < wake(fault)]
             in_handoff = any(begun < end and start < done for begun, done in moving)
             promise, since, limit = rule(prefix, start, faults, in_handoff)
             verdicts.longest[promise] = max(verdicts.longest[promise], end - since)
@@ -36,6 +36,10 @@ def judge(history, verdicts):
                 for line in sent:
                     if fault["at"] + 0.1 < line["start"] and line["end"] < fault["until"] - 0.1:
                         verdicts.expect("majority", line["status"] != 201, "a minority committed", line)
+
+
+def wake(fault):
+    return fault["until"] + (RECOVERY if fault["scope"] == "load" else POWER)
 
 
 def stalls(probes, faults):
@@ -79,6 +83,8 @@ def rule(prefix, start, faults, in_handoff):
     for fault in faults:
         if fault["scope"] == "all":
             return "power", max(start, fault["until"]), min(POWER, max(HANDOFF, fault["until"] + POWER - start))
+        if fault["scope"] == "load":
+            return "overload", max(start, fault["until"]), min(RECOVERY, max(HANDOFF, wake(fault) - start))
         if fault["scope"] == "two" and start < fault["until"]:
             return ("majority", fault["until"], POWER) if lost_majority(prefix, fault) else ("majority", start, LEADER)
     if in_handoff:

@@ -18,6 +18,9 @@ def judge(history, verdicts):
     if history.lines["page"]:
         for name, account in history.accounts.items():
             judge_statement(name, account, entries[name], verdicts)
+    last = {(line["payer"], line["key"]): line for line in history.lines["look_up"] if line.get("last")}
+    for line in last.values():
+        verdicts.expect("look_ups", line["status"] in (200, 404), "a look-up got no answer at the end", line)
     for line in history.lines["look_up"]:
         judge_look_up(line, history.keys[line["payer"], line["key"]], verdicts)
 
@@ -62,8 +65,9 @@ def judge_look_up(line, rivals, verdicts):
         return
     first, reply = decided[0].answers[0], line["reply"]
     if line["status"] == 404:
-        # A 404 promises nothing while things break. In the calm, a paid transfer must be found.
-        verdicts.expect("look_ups", not (line.get("last") and first["status"] == 201), "not found", first, line)
+        # A 404 promises nothing while things break. In the calm, every outcome must be found.
+        kept = first["reply"].get("code") != "id_too_old"
+        verdicts.expect("look_ups", not (line.get("last") and kept), "not found", first, line)
     elif line["status"] == 200:
         fields = ("to", "amount", "balance", "sequence") if first["status"] == 201 else ("code",)
         agrees = all(reply.get(field) == first["reply"][field] for field in fields)

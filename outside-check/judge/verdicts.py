@@ -11,30 +11,31 @@ PROMISES = {
     "owner": "6. A key has one owner at most",
     "handoff": "7. A handoff refuses writes for 2 s at most",
     "leader": "8. A failed leader is replaced within 1 s",
+    "service": "7, 8. Every healthy node answers every probe and read in 2 s, once a fault is 2 s old",
     "majority": "9. A shard without a majority refuses; the others serve",
     "power": "10. Shards serve within 5 s of a power cut's end",
     "mends": "11. The cluster mends itself",
-    "overload": "12. Overload is refused early",
+    "overload": "12. Overload is told to try again, and service is normal 10 s after it",
     "input": "13. Bad input gets an error, and no node stops",
     "statements": "14. Statements are complete and in order",
     "look_ups": "14. A look-up gives the transfer's outcome",
     "forgotten": "15. A key that is forgotten still has its first outcome",
-    "archive": "16. Shards serve without the archive",
+    "archive": "16. Shards serve without the archive, up to their budget",
     "reasons": "API: a rejection's reason is true",
     "form": "API: answers have their documented form",
     "batches": "API: a batch has an outcome for each transfer, and a malformed one is refused",
-    "strangers": "Security: nobody gets in without a token, TLS, or this cluster's credentials",
-    "scopes": "Security: a token allows what its scopes and payers say, and survives faults",
-    "revoked": "Security: a revocation is in force before its answer, and for good",
+    "strangers": "17, 18. Nobody gets in without a token, TLS, or this cluster's credentials",
+    "scopes": "18. A token allows what its scopes and payers say, and survives faults",
+    "revoked": "19. A revocation is in force before its answer, and for good",
     "limits": "Security: a token keeps to its rate",
-    "secrets": "Security: no log or folder holds a token",
+    "secrets": "18. No log or folder holds a token",
     "gentle": "Upkeep: a drain or a SIGTERM fails no payment",
     "drain": "Upkeep: a drain empties its node, and lasts until it is undone",
     "policy": "Upkeep: a change of policy is durable",
     "disk": "Upkeep: a failed sync stops its node",
 }
 EXCHANGES = ("transfer", "read", "open", "page", "look_up", "audit", "shards", "handoff", "nonsense")
-EXTRAS = ("batch", "bad_batch", "mint", "revoke", "door", "without_tls")
+EXTRAS = ("batch", "bad_batch", "mint", "revoke", "door", "without_tls", "future", "status", "flood")
 
 
 class Verdicts:
@@ -53,6 +54,9 @@ class Verdicts:
     def broken(self):
         return set(self.breaches)
 
+    def untested(self):
+        return {promise for promise in PROMISES if not self.checks[promise]}
+
     def report(self):
         faults = Counter(f["do"] if f.get("landed", True) else f"{f['do']} (missed)" for f in self.lines["fault"])
         faults.update(f"{blow} (in a storm)" for fault in self.lines["fault"] for blow in fault.get("blows", ()))
@@ -61,6 +65,7 @@ class Verdicts:
             "requests: " + listed({kind: len(self.lines[kind]) for kind in EXCHANGES + EXTRAS}),
             "answers to transfers: " + listed(Counter(map(answer, self.lines["transfer"]))),
             "handoffs begun: " + listed(Counter(h["verb"] for h in self.lines["handoff"] if h["status"] == 202)),
+            "flooded: " + listed({n: sum(line[n] for line in self.lines["flood"]) for n in ("sent", "paid", "put_off", "too_old")}),
             "faults: " + listed(faults),
             f"load average: {min(loads):.0f} to {max(loads):.0f}\n",
         ]

@@ -11,8 +11,7 @@ class Api:
     def __init__(self, cluster, writer, rng):
         token, ca = cluster["token"], cluster.get("ca")
         self.nodes = {node["name"]: Endpoint(node["http"], token, ca) for node in cluster["nodes"]}
-        self.writer = writer
-        self.rng = rng
+        self.cluster, self.writer, self.rng = cluster, writer, rng
 
     async def call(self, kind, method, path, body=None, headers=None, patience=3.0, node=None, **about):
         node = node or self.rng.choice(list(self.nodes))
@@ -48,6 +47,9 @@ class Api:
 
     def audit(self, **about):
         return self.call("audit", "GET", "/v1/audit", patience=8.0, **about)
+
+    def health(self, **about):
+        return self.call("status", "GET", "/v1/status", **about)
 
     def shards(self):
         return self.call("shards", "GET", "/v1/shards", patience=0.5)

@@ -24,6 +24,7 @@ class Clients:
             self.race_opening: 0.3,
             self.pay_impossibly: 1,
             self.send_nonsense: 1,
+            self.pay_from_the_future: 0.2,
         }
         if world.has_history:
             self.mix.update({self.look_up: 2, self.read_statement: 1})
@@ -107,6 +108,12 @@ class Clients:
 
     async def send_nonsense(self):
         await nonsense.send(self.api, *self.draft())
+
+    async def pay_from_the_future(self):
+        """It is never sent again, so any money that it moved shows in the balances."""
+        _, payer, payee, amount = self.draft()
+        key = {"Idempotency-Key": new_key(self.rng, age=-30 * 86400)}
+        await self.api.call("future", "POST", "/v1/transfers", {"from": payer, "to": payee, "amount": amount}, key)
 
     async def look_up(self):
         key, payer, *_ = self.earlier()

@@ -25,11 +25,13 @@ async def close_books(api, world, lines):
     await each(sorted(accounts), lambda account: insist(lambda: api.read(account, last=True), (200, 404)))
     await insist(lambda: api.audit(last=True), (200,))
     sample = api.rng.sample(sorted(sent), min(SAMPLE, len(sent)))
-    await each(sample, resend)
+    await each(sample, lambda transfer: insist(lambda: api.transfer(*transfer, again=True)))
     if world.has_history:
         await each(sorted(accounts), lambda account: read_whole_statement(api, account), at_once=16)
         await each(sample[:3000], lambda t: insist(lambda: api.look_up(t[1], t[0], last=True), (200, 404)))
+    await count_copies(api)
     await check_nothing_is_stuck(api)
+    await count_copies(api)
 
 
 async def await_credits(api):
@@ -46,6 +48,20 @@ async def read_whole_statement(api, account):
         reply = await insist(lambda: api.page(account, 100, cursor, last=True), (200, 404))
         if not reply or not (cursor := reply.get("next")):
             return
+
+
+async def count_copies(api):
+    """The documents give no time for the last copy to go. This waits 30 s."""
+    for _ in range(60):
+        status, reply = await api.health()
+        if status == 200 and reply["health"] == "ok" and not spare_copies(reply):
+            break
+        await asyncio.sleep(0.5)
+    api.writer.write("copies", spare=spare_copies(reply) if status == 200 else None, seen=reply)
+
+
+def spare_copies(status):
+    return sum(node["replicas"] for node in status["nodes"]) - 3 * len(status["shards"])
 
 
 async def check_nothing_is_stuck(api):

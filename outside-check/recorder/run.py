@@ -2,9 +2,10 @@
 
 import asyncio
 import multiprocessing
+import os
 import random
 import resource
-from contextlib import closing
+from contextlib import closing, suppress
 
 import record
 from recorder import batches
@@ -60,6 +61,8 @@ def play(name, cluster, folder, seed, rate, world, stop):
         api = Api(cluster, writer, random.Random(f"{seed} {name}"))
         match name:
             case "probes":
+                with suppress(PermissionError):
+                    os.nice(-10)  # they are the stopwatch
                 asyncio.run(probe(api, world, stop))
             case "guests":
                 asyncio.run(Guests(api, cluster, world).run(stop))

@@ -1,10 +1,12 @@
 """The operator: splits and merges without rest, watches the shards, and audits."""
 
 import asyncio
+import time
 
 from record import DEPTH
 from recorder import nonsense
 from recorder.api import open_loop
+from recorder.flood import Flood
 
 
 class Steward:
@@ -20,6 +22,7 @@ class Steward:
             open_loop(self.watch, 10, stop),
             open_loop(self.reshape, 2, stop, limit=2),
             open_loop(self.api.audit, 2, stop),
+            open_loop(self.api.health, 2, stop),
             open_loop(lambda: nonsense.send_garbage(self.api, self.cluster), 2, stop),
         )
 
@@ -41,6 +44,15 @@ class Steward:
         if status == 202:
             self.latest = moving
             self.begun.set()
+
+    async def overload(self, faults):
+        flood = Flood(self.api)
+        await flood.open()
+        at = time.time()
+        print(time.strftime("%T"), "overload", flush=True)
+        until = await flood.overload()
+        faults.write("fault", do="overload", scope="load", nodes=[], at=at, until=until)
+        await flood.count()
 
     async def next_handoff(self):
         """Waits a little for a handoff to begin, and returns the shard that gives in the latest one."""

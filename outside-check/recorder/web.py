@@ -1,10 +1,14 @@
 """Just enough HTTP/1.1. It never retries, so every attempt is in the record."""
 
 import asyncio
+import asyncio.sslproto
 import json
 import ssl
 from functools import cache
 from urllib.parse import urlsplit
+
+# Each connection clears a buffer of this size, and a paused node makes a process open a thousand at once.
+asyncio.sslproto.SSLProtocol.max_size = 32 * 1024
 
 
 @cache
@@ -23,6 +27,13 @@ class Endpoint:
 
     async def call(self, method, path, body, headers, patience):
         """The status and the JSON reply; 0 and None if there was no whole answer in time."""
+        status, reply, heard = await self.exchange(method, path, body, headers, patience)
+        try:
+            return status, json.loads(reply) if status else None, heard
+        except ValueError:
+            return status, {"not_json": reply[:200].decode(errors="replace")}, heard
+
+    async def exchange(self, method, path, body, headers, patience):
         payload = body if isinstance(body, bytes) else b"" if body is None else json.dumps(body).encode()
         fields = {**self.headers, **headers, "Content-Length": len(payload)}
         head = f"{method} {path} HTTP/1.1\r\n" + "".join(f"{k}: {v}\r\n" for k, v in fields.items())
@@ -35,7 +46,7 @@ class Endpoint:
         except (OSError, EOFError):
             if writer:
                 writer.transport.abort()
-            return 0, None, {}
+            return 0, b"", {}
         if answer[2].get("connection") == "close":
             writer.transport.abort()
         else:
@@ -59,8 +70,4 @@ async def read_answer(reader):
     status, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().strip().split("\r\n")
     headers = {name.lower(): value.strip() for name, _, value in (line.partition(":") for line in lines)}
     body = await reader.readexactly(int(headers.get("content-length", 0)))
-    try:
-        reply = json.loads(body)
-    except ValueError:
-        reply = {"not_json": body[:200].decode(errors="replace")}
-    return int(status.split()[1]), reply, headers
+    return int(status.split()[1]), body, headers

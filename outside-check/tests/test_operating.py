@@ -66,12 +66,25 @@ class Doors(Case):
         self.knock(200)
         self.breaks("revoked")
 
+    def test_a_healthy_node_that_is_called_unconfirmed(self):
+        self.revoke("one:7100")
+        self.breaks("revoked")
+
+    def test_a_revoked_token_at_a_node_that_was_wiped(self):
+        self.revoke()
+        self.ledger.fault("one", ["n1"], 0)
+        self.ledger.lines["fault"][-1]["do"] = "wipe"
+        self.knock(200)
+        self.breaks("revoked")
+
     def test_an_unconfirmed_node_may_be_behind_for_a_moment(self):
+        self.ledger.fault("one", ["n1"], 0)
         self.revoke("one:7100")
         self.knock(200)
         self.holds()
 
     def test_an_unconfirmed_node_that_never_learns(self):
+        self.ledger.fault("one", ["n1"], 0)
         self.revoke("one:7100")
         self.ledger.now += 3
         self.knock(200)

@@ -1,0 +1,104 @@
+"""As test_judge.py, for service at every node, overload and mending."""
+
+from tests.honest import ANN, RESERVE
+from tests.test_judge import Case
+
+
+class Service(Case):
+    def fail_a_probe(self, after):
+        self.ledger.now += after
+        self.ledger.lines["transfer"].append({**self.ledger.probe(), "status": 0, "reply": None})
+
+    def test_a_node_that_fails_calls_in_the_calm(self):
+        self.fail_a_probe(after=0)
+        self.breaks("service")
+
+    def test_a_node_that_never_finds_the_new_leader(self):
+        self.ledger.fault("one", ["n2"], 10)
+        self.fail_a_probe(after=2.1)
+        self.breaks("service")
+
+    def test_a_call_may_fail_as_its_leader_does(self):
+        self.ledger.fault("one", ["n2"], 10)
+        self.fail_a_probe(after=0)
+        self.holds()
+
+    def test_an_audit_that_fails_in_the_calm(self):
+        self.ledger.note("audit", 0, None)
+        self.breaks("constant")
+
+    def test_service_may_take_ten_seconds_to_return(self):
+        self.ledger.fault("load", [], 8)
+        self.fail_a_probe(after=17.9)
+        self.holds()
+
+    def test_but_no_longer(self):
+        self.ledger.fault("load", [], 8)
+        self.fail_a_probe(after=18.1)
+        self.breaks("overload")
+
+
+class Floods(Case):
+    def flood(self, paid, put_off, balance):
+        self.ledger.note("sink", 200, {"balance": balance}, sink="s")
+        return self.ledger.note("flood", 200, None, sink="s", sent=10, paid=paid, put_off=put_off, too_old=0)
+
+    def test_an_honest_flood_passes(self):
+        self.flood(4, 6, balance=5)
+        self.holds()
+
+    def test_a_batch_that_is_dropped(self):
+        self.flood(0, 0, balance=0)
+        self.breaks("overload")
+
+    def test_a_batch_that_waits_in_a_long_queue(self):
+        self.flood(4, 6, balance=4)["end"] += 10
+        self.breaks("overload")
+
+    def test_a_flood_that_was_too_weak(self):
+        self.flood(10, 0, balance=10)
+        self.breaks("overload")
+
+    def test_payments_that_a_flood_loses(self):
+        self.flood(4, 6, balance=3)
+        self.breaks("kept")
+
+
+class Mending(Case):
+    def calm(self, health, handoff):
+        self.ledger.fault("one", ["n2"], 0)
+        self.ledger.note("status", 200, {"health": health})
+        self.ledger.note("handoff", handoff, {"code": "conflict", "detail": "busy"}, verb="split", moving="1")
+        self.ledger.now += 15
+        self.ledger.fault("one", ["n2"], 0)
+
+    def test_a_cluster_that_mends(self):
+        self.calm("ok", 202)
+        self.holds()
+
+    def test_one_that_does_not(self):
+        self.calm("warning", 202)
+        self.breaks("mends")
+
+    def test_one_that_refuses_every_handoff(self):
+        self.calm("ok", 409)
+        self.breaks("mends")
+
+    def test_a_copy_that_is_left_behind(self):
+        self.ledger.lines["copies"].append({"spare": 1, "seen": {"health": "ok"}})
+        self.breaks("mends")
+
+
+class Keys(Case):
+    def test_an_old_key_that_is_never_answered(self):
+        self.ledger.pay("top-up", RESERVE, ANN, 100, again=True).update(status=0, reply=None)
+        self.breaks("forgotten")
+
+    def test_a_rejection_that_is_not_kept(self):
+        self.ledger.pay("a", ANN, RESERVE, 101)
+        self.ledger.note("look_up", 404, {"code": "transfer_not_found", "detail": "no"}, payer=ANN, key="a", last=True)
+        self.breaks("look_ups")
+
+    def test_a_key_from_the_future_that_is_paid(self):
+        self.ledger.note("future", 201, {})
+        self.breaks("input")
