@@ -51,12 +51,13 @@ def judge(history, verdicts):
 
 def judge_unconfirmed(change, lines, verdicts):
     """Being listed excuses a node, so it may be listed only if something ailed it, or the node that was asked."""
+    loads = [fault for fault in lines["fault"] if fault["scope"] == "load"]
+    strained = any(load["at"] < change["end"] and change["start"] < wake(load) for load in loads)
     for node in lines["node"]:
         listed = node["addr"] in change["reply"]["unconfirmed"]
         ends = (change, {**change, "node": node["name"]})
         ailed = any(overlaps(end, fault) for end in ends for fault in lines["fault"] + lines["absence"])
-        strained = any(f["scope"] == "load" and f["at"] < change["end"] and change["start"] < wake(f) for f in lines["fault"])
-        verdicts.expect("revoked", not listed or ailed or strained, f"{node['name']} was unconfirmed for no reason", change)
+        verdicts.expect("revoked", not listed or ailed or strained, f"{node['name']} was needlessly unconfirmed", change)
 
 
 def judge_limits(lines, verdicts):

@@ -36,6 +36,7 @@ PROMISES = {
 }
 EXCHANGES = ("transfer", "read", "open", "page", "look_up", "audit", "shards", "handoff", "nonsense")
 EXTRAS = ("batch", "bad_batch", "mint", "revoke", "door", "without_tls", "future", "status", "flood")
+FLOODED = ("sent", "paid", "put_off", "too_old")
 
 
 class Verdicts:
@@ -65,7 +66,7 @@ class Verdicts:
             "requests: " + listed({kind: len(self.lines[kind]) for kind in EXCHANGES + EXTRAS}),
             "answers to transfers: " + listed(Counter(map(answer, self.lines["transfer"]))),
             "handoffs begun: " + listed(Counter(h["verb"] for h in self.lines["handoff"] if h["status"] == 202)),
-            "flooded: " + listed({n: sum(line[n] for line in self.lines["flood"]) for n in ("sent", "paid", "put_off", "too_old")}),
+            "flooded: " + listed({n: sum(line[n] for line in self.lines["flood"]) for n in FLOODED}),
             "faults: " + listed(faults),
             f"load average: {min(loads):.0f} to {max(loads):.0f}\n",
         ]

@@ -27,7 +27,7 @@ async def close_books(api, world, lines):
     sample = api.rng.sample(sorted(sent), min(SAMPLE, len(sent)))
     await each(sample, lambda transfer: insist(lambda: api.transfer(*transfer, again=True)))
     if world.has_history:
-        await each(sorted(accounts), lambda account: read_whole_statement(api, account), at_once=16)
+        await each(sorted(accounts), lambda account: read_whole_statement(api, account))
         await each(sample[:3000], lambda t: insist(lambda: api.look_up(t[1], t[0], last=True), (200, 404)))
     await count_copies(api)
     await check_nothing_is_stuck(api)

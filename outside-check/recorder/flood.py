@@ -50,8 +50,9 @@ class Flood:
     async def overload(self):
         """Returns when the load fell, which is before the last answers have come."""
         loop, begin = asyncio.get_running_loop(), time.time() + 1
+        cluster, rng = self.api.cluster, self.api.rng
         with ProcessPoolExecutor(PROCESSES, get_context("spawn")) as pool:
-            shares = [(self.api.cluster, self.sink, self.template, self.api.rng.random(), begin) for _ in range(PROCESSES)]
+            shares = [(cluster, self.sink, self.template, rng.random(), begin) for _ in range(PROCESSES)]
             for lines in await asyncio.gather(*(loop.run_in_executor(pool, pour, *share) for share in shares)):
                 for line in lines:
                     self.api.writer.write("flood", **line)
