@@ -7,8 +7,8 @@ and on Pennyrail: 14 cores shared with the load, a million accounts, 20 s, fsync
 | --- | --- | --- |
 | one transfer a request: a sixth of its CPU | a tenth to a twelfth | met |
 | 300 hot merchants: 25 times its rate | 27 to 34 times | met |
-| batched: a million a second | 616,000 to 624,000 | **missed by 38%** |
-| batched: 5 CPU-seconds a million | 22 to 23 | **missed by a factor of 4.5** |
+| batched: a million a second | 616,000 to 624,000; [later](#a-second-round), on a faster machine, 1,028,000 to 1,159,000 | met there, narrowly |
+| batched: 5 CPU-seconds a million | 22 to 23; later, on that machine, 10.8 to 12.0 | **missed by a factor of 2.2 to 2.4** |
 
 ## The runs
 
@@ -71,14 +71,56 @@ These were measured on a crowded machine, so only roughly.
 | prefetch for archiving and forgetting | **no gain**, and dropped: they read one bucket at a time already |
 | leave the archive's packed columns uncompressed | under a tenth of the writing, and dropped |
 
+## A second round
+
+`9971ea3` and `990508c` in turn, three times, on 14 EPYC cores that ran nothing else: 16 clients of 4,096, 20 s, fresh seeds. Every run passed its checks.
+
+| | nodes, shards | transfers a second | p99 of a request, ms | servers' CPU-s a million | servers' memory, MB |
+| --- | --- | --- | --- | --- | --- |
+| PostgreSQL | | 103,096; 151,294; 160,352 | 117, 38, 37 | 62, 67, 61 | |
+| `9971ea3` | 12, 4 | 889,970; 870,562; 924,261 | 108, 103, 104 | 13.9, 13.5, 12.6 | 10,267; 10,370; 10,293 |
+| `990508c` | 12, 4 | 963,311; 1,037,920; 1,053,861 | 100, 93, 91 | 11.9, 10.7, 10.5 | 7,016; 7,024; 6,953 |
+| `990508c` | **24, 8** | 1,041,937; 1,027,746; 1,159,001 | 108, 97, 91 | 12.0, 12.0, 10.8 | 12,177; 12,337; 12,422 |
+
+By the medians, the same layout is 17% faster, on 21% less CPU and 32% less memory. **So most of the way from 620,000 is the machine, and not this work.**
+`9971ea3` was not run with 24 nodes. Other changes lie between the two commits, those to payees and links among them. And 20 s end at about the first
+checkpoint, so a longer run would be slower.
+
+We chose the layout by one run each of 14 s, at `215d88d`. With four shards the leaders' threads seem to be the limit: two to four cores stay idle.
+
+| nodes, shards | clients, batch | transfers a second | CPU-s a million |
+| --- | --- | --- | --- |
+| 6, 2 | 16 of 1,024 | 498,414 | 10.3 |
+| 4, 4 | 16 of 2,048 | 642,306 | **8.6** |
+| 6, 4 | 32 of 1,024 | 736,351 | 9.8 |
+| 12, 4 | 16 of 1,024; of 2,048, twice; of 4,096 | 830,432; 884,869 and 929,236; 1,007,841 | 11.0; 10.9 and 11.4; 12.3 |
+| 8, 8 | 16 of 4,096 | 957,704 | 11.0 |
+| 12, 8 | 16 of 2,048 | 900,411 | 12.5 |
+| 24, 8 | 16 of 4,096 | **1,058,545** | 11.7 |
+
+The changes were measured on a crowded Xeon, as one thread's CPU time with both versions running side by side or in turn. "The ledger" is one of four
+shards at its limit of history, doing all that its leader's would, encoding included.
+
+| change | |
+| --- | --- |
+| [records in the bytes that they need](store.md#smaller-records), and prefetching for a span (`870cbb9`) | the ledger went from 1.99 to 1.79 µs a transfer, and from 578 to 292 MB |
+| an editor, which finds an account once and builds a `Change` only for a copy (`f71cdb1`) | from 11,400 to 9,400 instructions, and about 1.7 to 1.5 µs |
+| fetch a page of history before walking it (`2f3e855`) | marking as archived went from 0.23 to 0.20 µs |
+| the archive's ids as whole pages, at zstd's level 2, and nothing else compressed (`2b5a85b`) | from 1.28 to 0.84 µs a transfer, and from 97.6 to 98.6 bytes. Level 1 took 100.7 |
+| one timer for the calls of an instant (`4e0ecaf`); requests and commands of half the size (`215d88d`) | the tree of timers was 2% of a profile and `memmove` 6%, which fell to about 4%; not timed alone |
+| inlining the store by force; encoding into a slice; prefetching 256 at a time | no gain, 0.02 µs, and a loss: all dropped |
+| 64 buckets for 16,384 | an eighth less, and dropped: it would bound the number of shards |
+
+**Our wrong guess** was that the ledger only waits for memory. With so few accounts that all were cached, it still took three quarters as long.
+
 ## What stands in the way
 
-On one core of the Xeon, the ledger alone takes 1.75 µs for a transfer between shards: 0.6 to debit, 0.3 to credit, 0.05 to drop the receipt, 0.4 to gather
-and mark it as archived, and 0.4 to forget it. Nearly all of that is done on each of three replicas. **So the aim of 5 is spent before
-a byte is sent.** Writing Parquet adds 1.3. An eighth of the machine's time went on clearing fresh memory as history grew, and
-another eighth on the clients. No other function took 4%.
+The ledger alone takes about 1.2 µs on each of three replicas: 0.6 to debit and credit, 0.2 to mark the two entries as archived, 0.25 to forget them, and the rest
+to decode and to drop the receipt. Gathering and writing Parquet add 1.0. **So the aim of 5 is nearly spent before a byte is sent.** The rest is flat: the leader's
+handling of each request, checking payees, carrying receipts, the kernel, and clearing fresh memory as history grows. The clients, which are not in that figure,
+take about a sixth of the machine, since a batch is still thousands of calls that are each retried alone.
 
-The cause is the layout. Each of a transfer's two entries is filed under its own account's bucket, and visited there four times.
+The cause is the layout. Each of a transfer's two entries is filed under its own account's bucket, and every replica visits the two accounts five times in all.
 That is what lets a handoff move a range by moving buckets, and the wait during a handoff is the number that we chose. One
 log of history for each shard, archived and dropped in whole pieces, would be far cheaper here, and a split would have to sift it.
-We have not built that.
+We have not built that, nor a request that stays one batch from the client to the log.

@@ -11,7 +11,7 @@ millions of recent records.
   the marker alone tells them apart. Sealing and activating move nothing. Dropped buckets are freed a little at a time.
 - *Accounts* are 52-byte records in chunks of 32, with a table of 4-byte slots beside them. The same trial put them in
   per-bucket hash maps, which was simpler, and took 90 bytes an account.
-- *History* is a chunked queue of 96-byte records. Its index is linear hashing over tables of about 1,000 slots that keep
+- *History* was a chunked queue of 96-byte records, and [is now packed](#smaller-records). Its index is linear hashing over tables of about 1,000 slots that keep
   their hashes, so growth never reads a record.
 - *Every mutation is one `Change`.* The store keeps an additive digest for each bucket, and one copier serves handoffs
   and snapshots: it walks in bounded steps and is told of later changes behind it. We did not use copy-on-write, which
@@ -35,3 +35,14 @@ A cold transfer costs about four times a cached one: each account is some five d
 
 **What failed.** `Release` first took 4.3 ms, because it moved 8,192 buckets out of their boxes onto the garbage list.
 Moving the boxes takes 0.4 ms.
+
+## Smaller records
+
+The last minute's history is much of a busy node's memory, and each replica reads it twice more on its way out. A record is now 14 numbers, each
+in the bytes that it needs, in pages of 2 KB (`870cbb9`). The same example, with 10 million accounts and small ids, gives **96 to 142 bytes** for a remembered
+transfer, where it gave 202 to 229. Ids that are UUIDs should add about 55; that is worked out, and not measured.
+
+The price is that finding one record takes a walk over its page, which only retries and statements do. A fixed record of 64 bytes would have needed
+a second form for large numbers. Dropping credits once they are archived would save nearly half again, but a bucket's positions would then have gaps.
+
+Mutations now go through an editor (`f71cdb1`), which builds the `Change` only while a copy is running. [peers.md](peers.md#a-second-round) has the times.

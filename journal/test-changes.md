@@ -218,3 +218,8 @@ It has since been closed: the simulator notes that replica when it founds the cl
 Since `5797eec` both files are byte for byte those of `fa43526`, and say what each node holds. For `strain` to pass so, [the ledger was
 changed](placement.md#relief), and not the script. Its even spread is still partly chance: under ten seeds of the simulator it came
 in eight, the script's own among them. `night-and-dusk` gave the same output under all ten.
+
+## The digest was pinned twice more
+
+`the_digest_never_changes` failed, as it is meant to, when records were packed (`870cbb9`) and when a transfer's id changed its encoding (`f71cdb1`). Each time it got its
+new value, and the versions of files and frames rose. It is no fault test. Those commits also moved seven planted bugs to the new source, and each is still caught.
