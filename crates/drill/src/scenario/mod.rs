@@ -59,6 +59,8 @@ pub struct Cluster {
     pub split_above: Option<u32>,
     pub merge_below: Option<u32>,
     pub merge_after: Option<Seconds>,
+    #[serde(default)]
+    pub min_nodes: u32,
     pub retry_window: Option<Seconds>,
 }
 
@@ -102,13 +104,13 @@ impl Source {
 
 impl Scenario {
     pub fn policy(&self) -> Policy {
-        let Cluster { autoscale, split_above, merge_below, merge_after, .. } = self.cluster;
+        let Cluster { autoscale, split_above, merge_below, merge_after, min_nodes, .. } = self.cluster;
         Policy {
             autoscale,
             split_above,
             merge_below,
             merge_after: merge_after.map_or(self.end() / 10, |span| span.0),
-            ..Policy::default()
+            min_nodes,
         }
     }
 
