@@ -223,3 +223,29 @@ in eight, the script's own among them. `night-and-dusk` gave the same output und
 
 `the_digest_never_changes` failed, as it is meant to, when records were packed (`870cbb9`) and when a transfer's id changed its encoding (`f71cdb1`). Each time it got its
 new value, and the versions of files and frames rose. It is no fault test. Those commits also moved seven planted bugs to the new source, and each is still caught.
+
+## The sixth check
+
+It covers every change to a test, script, checker or scenario from `9971ea3` to `7da2f98`, except those of the outside check. It was made by somebody who wrote none of them.
+**None excuses a wrong answer about money. Two were looser, and both have been tightened.** No test was removed.
+
+| looser | in what way | now |
+| --- | --- | --- |
+| `7da2f98`: `small-machines` got `min_nodes = 12` | It followed a failed run, in which a longer night had let the shards gather. The setting rules that out, so it changed the test and not the ledger. | The scenario has its old settings, and its comment says what fails. `min_nodes` is advice to operators. **That failure stands.** |
+| `d33c5d1`: `doors.rs`, with no edit | It took any byte from the node for a refusal, and a node that lets a caller in now sends its name. | It reads to the end of the stream (`ca9547e`). |
+
+| as strict, or stricter | why |
+| --- | --- |
+| `5797eec`: `nodes/strain`, `nodes/night-and-dusk` | Stricter. They are byte for byte those of `fa43526`. A flood with no `rising_to` has the count and the gaps that it had. |
+| `c18a8bd`: a simulated audit | Stricter. To leave out a currency is now a breach. |
+| `8ef42b9`: the simulated operator | Stricter. It trusts a subset of what it did. |
+| `35cc323`, `d9d75c0`, `499a995`: lasting faults | New. The other seeds draw as before. Two seeds failed, the ledger was changed, and both are kept with their limit. |
+| `9114bd9`, `7cb95a3`, `215d88d`, `1f67774`, `37ef30c` | Names, moved code, a new field and new tests. No rule or limit of the checker, the judge or the simulator changed. |
+| `846b505`: recovery and elections | The elections only moved. An unreadable entry must still refuse the start, and is now tried both committed and not. |
+| `870cbb9`, `f71cdb1`: the digest | Pinned again, each time with a new version of the files, as the test asks. |
+| the planted bugs | Eight were moved to follow the source. Each was planted again, and caught. One is new. |
+| `775f925`: Schemathesis | It excuses one more 400: a token's payer of 2^128 or more. The same number was excused in every other place, and no such account can exist. |
+
+**One run of this review failed, and was not repeated.** `sleeping-leader --tls` was started at full scale by mistake, with a test build, on 18 shared cores, at a load average
+of 35 to 58. Every promise about money held. But 16 million calls went unanswered, three ranges stalled, none of the four splits finished, and four things were left behind.
+Overload is the likely cause, and that was not shown.
