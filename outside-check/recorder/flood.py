@@ -17,7 +17,8 @@ from recorder.api import Api, each, insist, open_loop
 SIZE = 1000
 RATE = 400  # batches a second, if the processes can keep up
 PROCESSES = 4
-SECONDS = 8
+SECONDS = 12
+WARM_UP = 3  # for the processes to start
 PATIENCE = 15  # well over the time for which a node retries by itself
 STEM = 32  # a batch's keys share this many of their characters
 
@@ -48,15 +49,15 @@ class Flood:
         await each(self.payers, fund)
 
     async def overload(self):
-        """Returns when the load fell, which is before the last answers have come."""
-        loop, begin = asyncio.get_running_loop(), time.time() + 1
+        """Returns the times at which the load rose and fell. It falls before the last answers have come."""
+        loop, begin = asyncio.get_running_loop(), time.time() + WARM_UP
         cluster, rng = self.api.cluster, self.api.rng
         with ProcessPoolExecutor(PROCESSES, get_context("spawn")) as pool:
             shares = [(cluster, self.sink, self.template, rng.random(), begin) for _ in range(PROCESSES)]
             for lines in await asyncio.gather(*(loop.run_in_executor(pool, pour, *share) for share in shares)):
                 for line in lines:
                     self.api.writer.write("flood", **line)
-        return begin + SECONDS
+        return begin, begin + SECONDS
 
     async def fill(self, most):
         """Pays as fast as the shard answers, until it refuses whole batches or has taken `most`. Returns how many."""

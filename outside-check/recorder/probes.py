@@ -10,7 +10,7 @@ from recorder.api import open_loop
 RATE = 40  # a second, for each prefix
 
 
-async def probe(api, world, stop):
+async def probe(api, world, prefixes, stop):
     def writes(prefix):
         def write():
             payer, payee = api.rng.sample(world.probes[prefix], 2)
@@ -18,7 +18,7 @@ async def probe(api, world, stop):
 
         return open_loop(write, RATE, stop)
 
-    await asyncio.gather(*map(writes, world.probes), watch_machine(api.writer, stop))
+    await asyncio.gather(*map(writes, prefixes), watch_machine(api.writer, stop))
 
 
 async def watch_machine(writer, stop):

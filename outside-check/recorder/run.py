@@ -32,7 +32,8 @@ async def run(cluster, folder, seed, rate, guests, meanwhile):
         for node in cluster["nodes"]:
             writer.write("node", name=node["name"], addr=node["addr"])
         world = await open_world(api)
-        names = ["probes"] + [f"clients-{n}" for n in range(PROCESSES)] + ["guests", "batches"] * guests
+        names = [f"{job}-{n}" for job in ("probes", "clients") for n in range(PROCESSES)]
+        names += ["guests", "batches"] * guests
         shared = (cluster, folder, seed, rate / PROCESSES, world, stop)
         processes = [context.Process(target=play, args=(name, *shared), daemon=True) for name in names]
         for process in processes:
@@ -59,14 +60,14 @@ async def run(cluster, folder, seed, rate, guests, meanwhile):
 def play(name, cluster, folder, seed, rate, world, stop):
     with closing(record.Writer(folder, name)) as writer:
         api = Api(cluster, writer, random.Random(f"{seed} {name}"))
-        match name:
-            case "probes":
+        match name.split("-"):
+            case ["probes", n]:
                 with suppress(PermissionError):
                     os.nice(-10)  # they are the stopwatch
-                asyncio.run(probe(api, world, stop))
-            case "guests":
+                asyncio.run(probe(api, world, list(world.probes)[int(n) :: PROCESSES], stop))
+            case ["guests"]:
                 asyncio.run(Guests(api, cluster, world).run(stop))
-            case "batches":
+            case ["batches"]:
                 asyncio.run(open_loop(batches.Batches(api, world).act, batches.RATE, stop))
             case _:
                 asyncio.run(open_loop(Clients(api, world).act, rate, stop))

@@ -48,9 +48,8 @@ class Steward:
     async def overload(self, faults):
         flood = Flood(self.api)
         await flood.open()
-        at = time.time()
         print(time.strftime("%T"), "overload", flush=True)
-        until = await flood.overload()
+        at, until = await flood.overload()
         faults.write("fault", do="overload", scope="load", nodes=[], at=at, until=until)
         await flood.count()
 
