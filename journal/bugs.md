@@ -455,3 +455,10 @@ Each has a test that failed first.
 - **Cause:** two seconds earlier a leader with a slow disk had held requests for over half a second, and then redirected them. The client took that for an overload.
 - **Fix:** a redirect from the node that a call took for the leader is no measure of lag. In seeds 640,000 to 652,000 the longest wait for a failover
   was 956 ms besides that one, and is now 654 ms.
+
+## The HTTP API took in every batch, however far behind it was
+
+- **Symptom:** under a flood of batches, 1.2 million transfers waited in one node, and some heard "try again" only after 13 s. That broke promise 12.
+- **Found:** by the [independent check](independent-check.md), once it attacked that promise over HTTP.
+- **Cause:** the client's queue was bounded in requests, and a request can be a thousand transfers.
+- **Fix:** with 32,000 calls unanswered, a batch gets a 503 before it is read.

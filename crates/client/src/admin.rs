@@ -32,7 +32,7 @@ impl Client {
         loop {
             self.routes(None).await?;
             let (sender, map) = oneshot::channel();
-            _ = self.jobs.send(Job::Map(sender)).await;
+            _ = self.driver.jobs.send(Job::Map(sender)).await;
             let map = map.await.map_err(|_| Unknown::Stopped)?;
             if map.is_complete() || map.covers_every_key() && started.elapsed() > SPLIT_NEWS.min(self.timeout) {
                 return Ok(map);

@@ -1,11 +1,15 @@
 //! The client that applications use, on tokio.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    io,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use access::Credentials;
 use ledger::{Account, AccountId, Amount, Currency, Transfer};
 use tokio::{
-    sync::{mpsc, oneshot},
+    sync::oneshot,
     time::{Instant, timeout_at},
 };
 use wire::{Addr, Denial, Unavailable};
@@ -40,7 +44,7 @@ pub enum ConnectError {
 /// Dropping a call's future does not take the call back: it may still have its effect.
 #[derive(Clone)]
 pub struct Client {
-    pub(crate) jobs: mpsc::Sender<Job>,
+    pub(crate) driver: driver::Handle,
     seeds: Arc<[Addr]>,
     credentials: Credentials,
     pub(crate) timeout: Duration,
@@ -69,7 +73,7 @@ impl Client {
     /// Connects to nobody until the first call. Any one node is seed enough. Must be called inside a tokio runtime.
     pub fn new(seeds: Vec<Addr>, credentials: Credentials) -> Client {
         Client {
-            jobs: driver::spawn(seeds.clone(), credentials.clone()),
+            driver: driver::spawn(seeds.clone(), credentials.clone()),
             seeds: seeds.into(),
             credentials,
             timeout: DEFAULT_TIMEOUT,
@@ -98,11 +102,16 @@ impl Client {
 
     /// Unlike a clone, it has a task and connections of its own.
     pub fn twin(&self) -> Client {
-        Client { jobs: driver::spawn(self.seeds.to_vec(), self.credentials.clone()), ..self.clone() }
+        Client { driver: driver::spawn(self.seeds.to_vec(), self.credentials.clone()), ..self.clone() }
     }
 
     pub fn seeds(&self) -> &[Addr] {
         &self.seeds
+    }
+
+    /// The calls of this client and its clones that have no answer yet.
+    pub fn unanswered(&self) -> usize {
+        self.driver.unanswered.load(Relaxed)
     }
 
     /// A handle whose calls are given up after `timeout`, instead of 5 s.
@@ -170,12 +179,17 @@ impl Client {
         // The clamp lets a caller say "for ever" with `Duration::MAX`.
         let deadline = Instant::now() + self.timeout.min(Duration::from_secs(u32::MAX.into()));
         let (sender, replies) = oneshot::channel();
-        let why = match timeout_at(deadline, self.jobs.send(Job::Calls { asks, deadline, replies: sender })).await {
+        let why = match timeout_at(deadline, self.driver.jobs.reserve()).await {
             Err(_queue_stayed_full) => Unknown::Unavailable(Unavailable::Overloaded),
-            Ok(_) => match replies.await {
-                Ok(replies) => return replies,
-                Err(_) => Unknown::Stopped,
-            },
+            Ok(Err(_)) => Unknown::Stopped,
+            Ok(Ok(place)) => {
+                self.driver.unanswered.fetch_add(asks.len(), Relaxed);
+                place.send(Job::Calls { asks, deadline, replies: sender });
+                match replies.await {
+                    Ok(replies) => return replies,
+                    Err(_) => Unknown::Stopped,
+                }
+            }
         };
         kinds.into_iter().map(|kind| kind.failed(why.into())).collect()
     }

@@ -1,6 +1,13 @@
 //! The task behind a [`Client`](crate::Client): it runs one [`Session`] on real sockets and the real clock.
 
-use std::{collections::HashMap, time::Duration};
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use access::Credentials;
 use routing::Routes;
@@ -36,6 +43,14 @@ pub(crate) enum Job {
     Map(oneshot::Sender<Routes>),
 }
 
+/// A client's end of the task, which ends when the last one is dropped.
+#[derive(Clone)]
+pub(crate) struct Handle {
+    pub jobs: mpsc::Sender<Job>,
+    /// Queued or open. Whoever sends calls adds them, and the task takes off each that ends.
+    pub unanswered: Arc<AtomicUsize>,
+}
+
 struct Batch {
     replies: Vec<Option<Reply>>,
     missing: usize,
@@ -47,27 +62,29 @@ struct Driver {
     /// A call's tag is its batch and its place there.
     session: Session<(usize, usize)>,
     batches: Slab<Batch>,
+    unanswered: Arc<AtomicUsize>,
     credentials: Credentials,
     links: HashMap<Addr, Link>,
     refusals: HashMap<Addr, (Denial, Duration)>,
     heard: mpsc::Sender<(Addr, Heard)>,
 }
 
-/// The task ends when the last sender is dropped.
-pub(crate) fn spawn(seeds: Vec<Addr>, credentials: Credentials) -> mpsc::Sender<Job> {
+pub(crate) fn spawn(seeds: Vec<Addr>, credentials: Credentials) -> Handle {
     let (job_sender, jobs) = mpsc::channel(QUEUED);
     let (heard_sender, heard) = mpsc::channel(QUEUED);
+    let handle = Handle { jobs: job_sender, unanswered: Arc::default() };
     let driver = Driver {
         started: Instant::now(),
         session: Session::new(rand::random(), seeds),
         batches: Slab::new(),
+        unanswered: handle.unanswered.clone(),
         credentials,
         links: HashMap::new(),
         refusals: HashMap::new(),
         heard: heard_sender,
     };
     tokio::spawn(driver.run(jobs, heard));
-    job_sender
+    handle
 }
 
 impl Driver {
@@ -164,6 +181,7 @@ impl Driver {
             let batch = &mut self.batches[key];
             batch.replies[place] = Some(reply);
             batch.missing -= 1;
+            self.unanswered.fetch_sub(1, Relaxed);
             if batch.missing == 0 {
                 let Batch { replies, caller, .. } = self.batches.remove(key);
                 _ = caller.send(replies.into_iter().flatten().collect());

@@ -4,11 +4,11 @@
 //! as a whole is no outcome: some of its transfers may have been made by an earlier one.
 
 use axum::{Json, extract::State};
-use client::{Client, Commit, PayError, Wait};
+use client::{Client, Commit, PayError, Unknown, Wait};
 use ledger::Transfer;
 use serde::Serialize;
 use utoipa::ToSchema;
-use wire::Op;
+use wire::{Op, Unavailable};
 
 use crate::{Body, Problem, guard::Caller, money::is_replayed, parse, problem::MEDIA_TYPE, view};
 
@@ -16,6 +16,10 @@ pub(crate) const MAX_TRANSFERS: usize = 1000;
 
 /// Room for the most transfers, with the longest ids and any usual indentation.
 pub(crate) const MAX_BODY_BYTES: usize = MAX_TRANSFERS * 256;
+
+/// With this many calls unanswered, a batch is refused unread. It is less than a client keeps open, so single
+/// requests never queue behind batches.
+const MAX_UNANSWERED: usize = 32 * MAX_TRANSFERS;
 
 #[derive(Serialize, ToSchema)]
 pub(crate) struct Outcomes {
@@ -69,6 +73,10 @@ pub(crate) async fn post_batch(
     caller: Caller,
     body: Body,
 ) -> Result<Json<Outcomes>, Problem> {
+    if client.unanswered() >= MAX_UNANSWERED {
+        caller.spend(1)?;
+        return Err(PayError::Unknown(Unknown::Unavailable(Unavailable::Overloaded)).into());
+    }
     let batch = body.map_err(Problem::from).and_then(|body| parse::batch(&body));
     caller.spend(batch.as_ref().map_or(1, |(transfers, _)| transfers.len().max(1) as u32))?;
     let (transfers, wait) = batch?;

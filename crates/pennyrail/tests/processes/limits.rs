@@ -8,13 +8,15 @@ use std::{
 };
 
 use client::{Error, new_transfer_id};
+use ledger::Transfer;
 use serde_json::json;
 use server::local::ask;
 use wire::{Answer, Denial, Grant, Hello, Op, Unavailable};
 
 use crate::{
-    harness::{Bench, PATIENCE, eventually},
+    harness::{Bench, PATIENCE, eventually, top_up},
     tokens::grant,
+    web::Web,
 };
 
 /// Sends `opening`, and then a byte now and then. Returns whether the node hangs up or answers within `PATIENCE`.
@@ -114,4 +116,26 @@ fn a_token_that_sends_batches_too_fast_still_gets_its_rate() {
         || web.send("POST /v1/transfers/batch", &json!({ "transfers": [transfer(), transfer()] }).to_string());
     (0..5).for_each(|_| eventually(|| (send().unwrap().0 == 200).then_some(())));
     assert!(began.elapsed() >= Duration::from_secs(3), "it may run a second ahead, and one batch more");
+}
+
+#[test]
+fn batches_that_would_only_queue_are_refused_at_once() {
+    let mut bench = Bench::start(3);
+    bench.pay(1);
+    // With no majority, whatever the first node takes in stays unanswered.
+    (1..3).for_each(|node| bench.cluster.nodes[node].kill());
+    let transfer = |_| {
+        let Transfer { id, from, to, .. } = top_up();
+        json!({ "id": id.to_string(), "from": from.to_string(), "to": to.to_string(), "amount": 1 })
+    };
+    let body = json!({ "transfers": Vec::from_iter((0..1000).map(transfer)) }).to_string();
+    let send = |mut web: Web| web.send("POST /v1/transfers/batch", &body).unwrap();
+    let webs = Vec::from_iter((0..64).map(|_| bench.web(0, &bench.cluster.admin)));
+    let answers = thread::scope(|scope| {
+        let callers = Vec::from_iter(webs.into_iter().map(|web| scope.spawn(|| send(web))));
+        Vec::from_iter(callers.into_iter().map(|caller| caller.join().unwrap()))
+    });
+    let refused = answers.iter().filter(|(status, problem)| *status == 503 && problem["code"] == "outcome_unknown");
+    assert!((1..=32).contains(&refused.count()));
+    assert_eq!(send(bench.web(0, &bench.cluster.admin)).0, 200, "the room has come back");
 }
