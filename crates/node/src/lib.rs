@@ -17,7 +17,6 @@ mod dispatch;
 mod gossip;
 mod io;
 mod join;
-mod lag;
 mod leader;
 mod load;
 mod log;

@@ -27,7 +27,6 @@ struct Neighbour {
     heard: Duration,
     origin: Timestamp,
     led: u32,
-    lag: u8,
     condition: Condition,
     reaches_archive: bool,
 }
@@ -39,11 +38,9 @@ impl Neighbours {
     }
 
     pub fn hear(&mut self, from: &Addr, packet: &Packet, now: Duration) {
-        let &Packet { clock, led, lag, condition, reaches_archive, .. } = packet;
-        self.nodes.insert(
-            from.clone(),
-            Neighbour { heard: now, origin: clock.minus(now), led, lag, condition, reaches_archive },
-        );
+        let &Packet { clock, led, condition, reaches_archive, .. } = packet;
+        self.nodes
+            .insert(from.clone(), Neighbour { heard: now, origin: clock.minus(now), led, condition, reaches_archive });
     }
 
     pub fn review(&mut self, now: Now) {
@@ -75,23 +72,11 @@ impl Neighbours {
         self.nodes.get(node).map(|node| node.condition)
     }
 
-    pub fn median_led(&self) -> Option<u32> {
-        self.median(|node| node.led)
-    }
-
-    pub fn median_lag(&self) -> Option<u8> {
-        self.median(|node| node.lag)
-    }
-
     /// Among those that lead anything.
-    fn median<T: Ord + Copy>(&self, of: fn(&Neighbour) -> T) -> Option<T> {
-        let mut values = Vec::from_iter(self.nodes.values().filter(|node| node.led > 0).map(of));
-        values.sort_unstable();
-        values.get(values.len() / 2).copied()
-    }
-
-    pub fn lag(&self, node: &Addr) -> u8 {
-        self.nodes.get(node).map_or(0, |node| node.lag)
+    pub fn median_led(&self) -> Option<u32> {
+        let mut led = Vec::from_iter(self.nodes.values().map(|node| node.led).filter(|&led| led > 0));
+        led.sort_unstable();
+        led.get(led.len() / 2).copied()
     }
 
     pub fn led(&self, node: &Addr) -> Option<u32> {

@@ -19,7 +19,6 @@ use crate::{
     dispatch::Waiting,
     gossip::Hints,
     join::Joining,
-    lag::Lag,
     load::Load,
     log::{Log, Record},
     neighbours::Neighbours,
@@ -72,7 +71,6 @@ impl Node {
             log: Log::new(recovery.log_bytes),
             stall: Stall::default(),
             beat: Beat::default(),
-            lag: Lag::default(),
             outbox: Outbox::default(),
             hints: Hints::new(recovery.nodes.into_iter().chain([config.addr.clone()]), recovery.policy),
             tokens: recovery.tokens,
@@ -152,14 +150,12 @@ impl Node {
             cx.wake_by(cx.now);
         }
         cx.log.flush(false, &mut cx.outbox.effects);
-        cx.lag.follow(&cx.log, cx.now);
         let (cluster, led, cut) = (cx.charter.map(|charter| charter.cluster), cx.load.led, cx.cut);
         let (reaches_archive, condition, tokens) = (cx.archive.is_reached(), cx.condition(), cx.tokens.version());
         cx.outbox.flush(|messages| Packet {
             cluster,
             clock: now.wall,
             led,
-            lag: cx.lag.percent(),
             condition,
             reaches_archive,
             cut,
@@ -198,7 +194,6 @@ impl Node {
             }
         }
         self.ticks += 1;
-        cx.lag.tick(cx.config.limits.tick);
         cx.stall.tick(&cx.log, self.replicas.values().any(|replica| replica.group.consensus.is_outrun()));
 
         cx.load.recount(self.replicas.values());

@@ -20,8 +20,6 @@ pub struct Packet {
     pub clock: Timestamp,
     /// The weight of the shards that the sender leads.
     pub led: u32,
-    /// The percentage of recent time in which the sender was held up.
-    pub lag: u8,
     pub condition: Condition,
     /// Whether the sender has found the cluster's archive.
     pub reaches_archive: bool,

@@ -1,4 +1,4 @@
-//! When a leader hands over: to a follower whose node leads clearly less or lags far less, or because its own is unfit to lead.
+//! When a leader hands over: to a follower whose node leads clearly less, or because its own is unfit to lead.
 
 use std::time::Duration;
 
@@ -10,11 +10,6 @@ use crate::{context::Context, replica::Group};
 
 /// Long enough for both nodes' weights to show the last handover.
 const HANDOVER_INTERVAL: Duration = Duration::from_secs(2);
-/// A node lags far more than another if it does so this many times as much. It gives up a lead from the first of these
-/// percentages on, and is given none from the second, so that a lead does not come straight back.
-const LAG_RATIO: u8 = 4;
-const LAG_TO_GIVE_UP: u8 = 5;
-const LAG_TO_BE_SPARED: u8 = 2;
 
 /// Even an idle shard weighs something, so that leaders are spread before the rush comes.
 pub(super) fn weight(ops: u32) -> u32 {
@@ -32,32 +27,17 @@ pub(super) fn review(weight: u32, led_besides: u32, group: &mut Group, cx: &mut 
     let fit =
         successors(group, cx).filter(|voter| consensus.roster().learners.is_empty() && is_ready(voter, group, cx));
     let fit = fit.filter(|voter| cx.neighbours.reaches_archive(&voter.addr) || !cx.archive.is_reached());
-    let (own_lag, lag) = (cx.lag.percent(), |voter: &Member| cx.neighbours.lag(&voter.addr));
-    let fit = fit.filter(|voter| !lags_far_more(lag(voter), own_lag, LAG_TO_BE_SPARED));
     let Some((led, successor)) =
         fit.filter_map(|voter| Some((cx.neighbours.led(&voter.addr)?, voter))).min_by_key(|(led, _)| *led)
     else {
         return;
     };
     // With less of a gap, the move would only swap which node is the busier.
-    let is_idler = led_besides.saturating_sub(led) > weight / 2;
-    // A shard that is heavier than most may be the cause of the lag, and would take it along.
-    let has_room = cx.neighbours.median_led().is_some_and(|typical| led.max(weight) < typical.saturating_mul(3) / 2);
-    // Where most leaders lag, a follower that does not is only idle or lucky.
-    let elsewhere = cx.neighbours.median_lag().unwrap_or(0).max(lag(successor));
-    let reason = if is_idler {
-        format!("its node leads a weight of {led} against {} here", cx.load.led)
-    } else if has_room && lags_far_more(own_lag, elsewhere, LAG_TO_GIVE_UP) {
-        format!("this node is held up {own_lag}% of the time, and that one {}%", lag(successor))
-    } else {
-        return;
-    };
-    cx.load.next_handover = cx.now + HANDOVER_INTERVAL;
-    hand_over(successor.clone(), &reason, group, cx);
-}
-
-fn lags_far_more(lag: u8, other: u8, least: u8) -> bool {
-    lag >= least && lag / LAG_RATIO >= other
+    if led_besides.saturating_sub(led) > weight / 2 {
+        cx.load.next_handover = cx.now + HANDOVER_INTERVAL;
+        let reason = format!("its node leads a weight of {led} against {} here", cx.load.led);
+        hand_over(successor.clone(), &reason, group, cx);
+    }
 }
 
 /// A node that is drained or stopping gives up its leads as soon as that can be done without a wait.

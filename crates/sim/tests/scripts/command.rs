@@ -143,8 +143,6 @@ pub enum Command {
     },
     /// Prints how many handoffs are under way.
     Copies,
-    /// Prints how many shards these nodes lead.
-    Leads(String),
     /// Fails unless this many splits and merges have finished in all.
     Expect {
         #[arg(key, optional)]

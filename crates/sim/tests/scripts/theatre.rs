@@ -138,11 +138,6 @@ impl Theatre {
                 let open = self.world.handoffs().iter().filter(|it| it.ended == check::Time::NEVER);
                 said = format!("copies: {}\n", open.count());
             }
-            Command::Leads(name) => {
-                let (nodes, groups) = (self.cast.nodes(name)?, self.world.groups().values());
-                let led = groups.filter(|it| it.leader.is_some_and(|(_, node)| nodes.contains(&node)));
-                said = format!("{name} leads {}\n", led.count());
-            }
             &Command::Nodes { at_most, replicas_each } => said = self.story.nodes(at_most, replicas_each, &self.world),
             Command::Run(span) => self.run_until(**span, |_| false)?,
             Command::AwaitBallot(from, to) => {

@@ -234,7 +234,6 @@ impl Group {
             cluster: None,
             clock,
             led: 0,
-            lag: 0,
             reaches_archive: false,
             cut: 0,
             tokens: <_>::default(),
