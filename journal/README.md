@@ -41,11 +41,12 @@ won. Wrong guesses stay in.
 ## The figures
 
 - [baseline.md](baseline.md): the first complete version, which later ones are measured against.
-- [small-machines.md](small-machines.md): the day on machines of 2 cores: the night and midday fit, and the rush did not.
+- [small-machines.md](small-machines.md): the day on machines of 2 cores: 32 carry the rush if the night keeps 12, and none meets its waits.
 - [scenarios.md](scenarios.md): every scenario at full size.
 - [long-run.md](long-run.md): half an hour, and what stayed flat.
 - [overload.md](overload.md): what happens under more load than a cluster can take.
 - [pacing.md](pacing.md): why a handoff was felt, and sealing first against copying first.
 - [speed.md](speed.md): what made it faster, and what did not.
+- [packets.md](packets.md): what nodes send each other, and why the slowest machine sets the p99.
 - [scale.md](scale.md): more machines, a thousand nodes, and what breaks first.
 - [peers.md](peers.md): against PostgreSQL, and the cost of a batched transfer.

@@ -331,10 +331,11 @@
   gave `trust` to the first. Both are outside the promises, but it was the node's note that led there. Votes and acknowledgements did wait for the sync.
 - **Fix:** the note waits for the sync too. The simulator is unchanged.
 
-## Shards split without end on machines that were already full (not mended)
+## Shards split without end on machines that were already full
 
 **Symptom:** 256 shards became 917, and waits passed 100 s. **Found** by `thousand-nodes.toml` on 72 small machines.
-**Likely cause:** retries count towards `split_above`, and each split adds packets. See [scale.md](scale.md).
+**Likely cause:** retries count towards `split_above`, and each split adds packets.
+**Fix:** a request counts once. The same run then made the 529 shards that its load calls for, though it still stalls: see [scale.md](scale.md).
 
 ## A new node took the revoked first token
 
@@ -462,3 +463,16 @@ Each has a test that failed first.
 - **Found:** by the [independent check](independent-check.md), once it attacked that promise over HTTP.
 - **Cause:** the client's queue was bounded in requests, and a request can be a thousand transfers.
 - **Fix:** with 32,000 calls unanswered, a batch gets a 503 before it is read.
+
+## Slow commits passed for a peak
+
+- **Symptom:** with syncs of 400 ms, a shard that was offered 240 transfers a second split for having over 300.
+- **Found by** the script `retries-are-no-load`, when entries were spaced differently.
+- **Cause:** transfers were counted as they were applied, in bursts, and a sample of half a second held anything from none to two of those.
+- **Fix:** a transfer that has waited long is counted at the time it came (`959d3c1`). The script is unchanged.
+
+## The night's three nodes lose a steep dusk, and stay overloaded (not mended)
+
+- **Symptom:** payments waited up to 206 s, and two ranges stalled, while most of 64 machines had time to spare.
+- **Found by** `small-machines.toml` with a longer night. Earlier runs had begun before the shards could gather.
+- **Cause:** the first copies took 19 to 42 s. See [small-machines.md](small-machines.md#what-did-not-dusk-from-three-nodes).

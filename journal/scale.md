@@ -16,39 +16,30 @@ pennyrail drill play $RUN --start $START --part $I/$N --history $I.history  # on
 pennyrail drill judge *.history --clock-error 100ms
 ```
 
-## Small machines run out of packets
+## 8 to 104 machines: the aim is missed
 
-In a first look, 8 machines took 20,000 transfers a second at a p99 of 24 ms. The ledger used under a third of a core on
-each, and the network three times that. Whatever the load, a busy machine levelled off at about 37,000 TCP segments a
-second each way. Most were not the clients': a shard made 1,000 log entries and 2,000 deliveries a second however little
-they held. With entries 3 ms apart, a third of the deliveries and passes 1 ms apart, the same machines took 50,000 a second at
-36 ms, and 32 machines took 120,000 at 36 ms (one run each).
+The aim was 70% of linear at a p99 of 25 ms, up to 100 machines. These are all the runs since the [packets were cut](packets.md), one each, on builds from `ec14620`'s
+change to `159de30`. All passed. All but those on 104 had another of our clusters at work beside them, which lengthens the tail. Half of them had
+[a rule about slow leaders](packets.md#what-lost-taking-the-lead-from-a-slow-machine) that has since gone.
 
-A fixed 3 ms would slow every payment on a fast machine. So since `b6f44ef` entries are half a measured commit apart, from 1 to 3 ms,
-and deliveries follow suit.
-
-## 8, 32 and 64 machines: the aim is missed
-
-The aim was 70% of linear at a p99 of 25 ms, up to 100 machines. These are all the runs of `53dcdb5`, one each, and all passed.
-
-| machines | transfers a second | for each machine | `commit_ms` p50 | p99 | `settle_ms` p99 |
+| machines, shards | transfers a second | for each machine | `commit_ms` p50 | p99 | `settle_ms` p99 |
 | --- | --- | --- | --- | --- | --- |
-| 8 | 20,000 | 2,500 | 5.5 | **23.9** | 45 |
-| 8 | 24,000 | 3,000 | 5.6 | 25.8 | 46 |
-| 32 | 48,000 | 1,500 | 6.0 | 32.4 | 64 |
-| 32 | 96,000 | 3,000 | 7.9 | 43.5 | 93 |
-| 64 | 48,000 | 750 | 5.4 | 26.7 | 51 |
+| 8, 8 | 16,000 | 2,000 | 7.7 | **21** | 50 |
+| | 24,000 | 3,000 | 7.4, 7.6, 8.6 | **21**, 26, 31 | 48, 55, 62 |
+| | 30,000, 32,000, 36,000 | to 4,500 | 9.3, 11.7, 9.7 | 34, 41, 29 | 73, 90, 62 |
+| 32, 32 | 16,000 | 500 | 6.6 | **23** | 53 |
+| | 32,000 | 1,000 | 7.1 to 8.5 | 31, 32, 33, 53 | 71 to 114 |
+| 104, 128 | 26,000 | 250 | 6.2 | **19** | 44 |
+| | 200,000 | 1,900 | 15.8 | 59 | 197 |
 
-**Only 8 machines met 25 ms.** So 32 reach less than 60% of linear, and 64 less than 30%. We did not find the rates at which they
-do meet it, and could not get 100 machines. Four times the machines do carry four times the load, but at 44 ms instead of 26.
+**At 25 ms, 8 machines carry about 24,000 a second, and we showed no more on 32 or 104**: 17% and 8% of linear. We did not look for the limit between the
+two rates on 104. Throughput itself does grow: 104 machines carried 200,000, at 59 ms, and we offered them no more.
 
-The clients were not the limit: they started 99% of operations within 0.5 ms, on mostly idle machines. What stands in the way is
-that batches thin out. Among 64 shards, nearly every transfer is a delivery and an entry of its own, so a machine with 750 transfers a
-second still sent 34,000 segments, 45 for each.
+Two things stand in the way. The p99 is that of [the slowest machine](packets.md#the-tail-is-the-slowest-machine), and a larger cluster has a slower one. And batches thin out:
+among 128 shards nearly every transfer is a delivery and an entry of its own, so a machine with 250 transfers a second sent 3,100 packets, and was 45% busy.
 
-**The adaptive spacing is not shown to help at 25 ms.** Eight machines took 20,000 a second at 24 ms both before it and after,
-on different machines. It seems to engage too late: the median commit stays short while the tail grows. A fixed 3 ms did
-better in the first look, with passes 1 ms apart as well. We did not run the versions side by side.
+Earlier, on `53dcdb5` and other machines, 8 took 20,000 at 24 ms; 32 took 48,000 at 32 ms and 96,000 at 44; and 64 took 48,000 at 27. Those are no worse than
+today's, and the one comparison on the same 32 machines showed no gain either.
 
 ## What grew with the square
 
@@ -80,12 +71,21 @@ What an idle node costs, in a cluster with one shard:
 The first three are `pennyrail up --nodes N` on one busy machine, 35 s after the start. The last is from the 72 machines, 3 s after,
 while the links made for joining were still open. CPU and traffic are flat. Memory grows by about 13 KB for each other node.
 
-**`thousand-nodes.toml` at `--scale 0.7` collapsed, and did not recover.** It began with 256 shards and 3,600 transfers a second, and
-the p99 was 1.9 s within five seconds. The machines that we looked at had no idle time; the tunnels took about twice what the
-nodes did, and the host a third of the whole. Shards then split without end, to 917. The median split gave its load as 104 a second,
-though no more than about 20 were offered to a shard. So it seems that retries count as heat, each split adds packets, and that causes more retries.
-A minute after the load had fallen to a fifteenth, the p99 was 105 s and no audit was answered. We stopped the run before the judge
-had finished, so **its answers are unchecked**. A shard now [counts each request once](placement.md#what-small-machines-taught-it), but this run has not been repeated.
+**`thousand-nodes.toml` at `--scale 0.7` fails.** It begins with 256 shards, and rises to 12,700 transfers a second.
+
+The first run collapsed, and was not judged. Retries counted as load, so shards split without end, to 917, and a minute after the load had fallen the p99 was 105 s.
+With that [mended](placement.md#what-small-machines-taught-it), and [the retries](retries.md) too, we ran it again on 72 machines, with `37ef30c`'s change.
+
+| | |
+| --- | --- |
+| shards | 361 splits and 448 merges; 529 at most, and 169 at the end |
+| answers | all 600,848 transfers were answered, and none wrongly |
+| `commit_ms` p50, p99 | 140, 1,340. The p99 was about 150 by the end |
+| audits | 9 answered, 42 not |
+| **broken** | "no range with a majority stalls for 2 seconds", 26 times, and the ten that were listed were around the peak. The longest of those was 9.4 s |
+
+So it now recovers, but it does not keep its time promises. At the peak the machines had no idle time, with fourteen nodes on two cores, and single passes took up to 2 s. Leads also
+went from node to node by that same rule; we have not run it without.
 
 **A much lighter run passed**, on 1,008 fresh nodes. It does not clear the first.
 
@@ -98,25 +98,23 @@ sed -E 's/^shards = .*/shards = 16/; s/^duration.*/duration = 40/; s/^split_abov
 
 It made 23 splits and 31 merges, with 35 shards at most, and all 21 audits were answered. The p99 was 66 ms to commit, 86 ms during a
 handoff and 86 ms to settle. Afterwards, with 8 shards, `/v1/shards` took 4 ms, `/v1/audit` 16 ms, `/v1/nodes` 0.1 s and `/v1/status` 0.2 s.
-So a thousand *nodes* work. Hundreds of busy *shards* have not been shown to.
+So a thousand *nodes* work. The most busy *shards* that have passed are the 128 above.
 
 ## On paper: what breaks first at 1,000 machines
 
 Take a shard for each machine, and 3,000 transfers a second on each. None of this is measured.
 The runs above suggest that the first to hurt is the thinning of batches, which the cure for the first item also mends.
 
-1. **Settling.** A shard makes 670 to 2,000 deliveries a second, so a turn of 1,000 shards takes 0.5 to 1.5 s. Commits do not wait for
+1. **Settling.** A shard makes 640 to 2,000 deliveries a second, so a turn of 1,000 shards takes 0.5 to 1.6 s. Commits do not wait for
    it, but `settle_ms` passes 100 ms at 64 to 200 busy shards. The cure is to send receipts through one shard in between,
    which makes 63 destinations of 1,000 at the price of a second commit.
 2. **One hot account.** No split divides it. A reserve that pays 5% of all transfers would need 150,000 a second on one shard, fifty
    times a machine's share, so top-ups need many paying accounts. The largest merchant gets about 7% of the fares. Those come in
    batches, but its shard must still apply and archive 200,000 credits a second.
-3. **Payees.** A leader asks another node about a payee that it has not cached. With 1,000 caches, each sees a thousandth of the
-   traffic, and most payees outside the busiest are misses. That is a round trip before the commit.
-4. **Connections.** A leader has two to each other leader, which needs `ulimit -n` of 8,192. A client that pays for everybody has one
+3. **Payees.** A leader asks another node about a payee that it has not cached. Popular ones are passed on unasked, but a leader that pays
+   strangers, as the reserve's does, asks nearly every shard in each round.
+4. **Connections.** A leader has one to each other leader, which needs `ulimit -n` of 8,192. A client that pays for everybody has one
    to every leader, so each node sees every client.
 5. **The audit** brings a million cursors, 24 MB, to one node. At the limit of 16,384 shards that would be 6 GB.
 6. **Routes.** Every node hears of every change, and a full list is about 200 KB. Clients should learn from redirects, and not poll.
 7. **The archive** gets a file from each shard every 10 s: 100 writes a second, which is no trouble.
-
-Next we would make links two-way. Each carries packets one way now, so no TCP acknowledgement can ride on an answer.

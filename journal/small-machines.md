@@ -1,97 +1,92 @@
 # Small machines
 
 **The aim** was the day of `evening-rush.toml` at full size, on machines of 1 or 2 cores, under the ledger's own policy and within
-the waits that it must reach. **It was missed: no run carried the rush at all**, on up to 52 machines. 40,000 transfers a second
-were carried on 13 machines, and the night on 3, with a commit's p99 of 41 ms where 25 is the aim.
+the waits that it must reach. **32 machines carry that day, if the night keeps 12 of them. No number met the waits**: the best p99 was 86 ms, where 25
+is the aim. And from the 3 machines that the night needs, its dusk is too steep to follow.
 
-The machines were virtual, with 4 GiB a core, and their speeds varied. Their network runs through a tunnel in user space. On a
-leader the kernel and the tunnel took about four times the CPU that the ledger did, and on a machine of clients the tunnel is
-one thread. Real machines should do better; we have not shown it. Each run was made once.
+The machines were virtual, with 2 cores and 8 GiB. Their network runs through a tunnel in user space, and their hosts took up to a whole core from
+some of them. [packets.md](packets.md) shows that this sets the p99. Real machines should do better; we have not shown it. We left out two servers and several
+machines of clients that had been the slowest in trials. Each run was made once, with the clocks measured to be within 40 ms for the rush.
 
 ```sh
-# As in real-machines.md, with --insecure on every node and one --part for each machine of clients.
-pennyrail drill prepare scenarios/quiet-hours.toml --nodes $NODES    # or small-machines.toml, the rush
-pennyrail drill play scenarios/quiet-hours.toml --nodes $NODES --start $START --part 1/4 --history 1.history
-pennyrail drill judge *.history --clock-error 50ms --report quiet.json
+# As in real-machines.md, with --insecure on every node. We ran four parts on each of 18 or 20 machines of clients.
+pennyrail drill prepare scenarios/small-machines.toml --nodes $NODES    # or quiet-hours.toml
+pennyrail drill play scenarios/small-machines.toml --nodes $NODES --start $START --part 1/81 --history 1.history
+pennyrail drill judge *.history --clock-error 40ms --report rush.json
 ```
 
-## What worked: midday and night
+## The rush
 
-[`quiet-hours.toml`](../scenarios/quiet-hours.toml) on 24 machines of 2 cores, with the change of `5dcfeaf`: 40 million accounts,
-10,000 clients, 40,000 transfers and 13,300 reads a second, and then night. All 8.1 million transfers were answered and checked, with
-the clocks taken to be within 50 ms, which we did not measure. Every promise held.
+40 million accounts, 10,000 clients, and 150,000 transfers and 50,000 reads a second at the peak. Each run began with four shards on 12 nodes. **All three passed**, with
+every one of 18.6 million transfers answered and checked.
 
-| seconds | transfers a second | shards | nodes in use | p99 of a typical second, ms |
+| machines | 32 | 40 | 64 | must reach |
 | --- | --- | --- | --- | --- |
-| 10-48 | rising to 40,000 | 4 to 11 | 12 to 24 | 38-47 |
-| 48-130 | 40,000 | 11 | 24 to 13 | 34-44 |
-| 130-200 | 40,000 | 11 | **13**, briefly 14 | 32-38 |
-| 210-330 | 4,000 | 11 to 4 | 13 to 3 | 8-26 |
-| 330-400 | 4,000 | 4 | **3**, with 3.0 GiB each | 24-26 |
+| `commit_ms` p50, p99, p99.9 | 30, **168**, **517** | 22, **100**, **1,069** | 15, **86**, **166** | p99 25, p99.9 100 |
+| `handoff_ms.p99` | **537** | **124** | **145** | 100 |
+| `longest_gap_ms` | 99 | 89 | 87 | 100 |
+| `settle_ms.p99` | **389** | **295** | **335** | 100 |
+| missed taps a million | **2,357** | **3,339** | 48 | 100 |
+| shards at the peak | 42 | 64 | 65 | |
+| the first four splits took, s | 10 to 13 | 7 to 8 | 5 to 9 | |
+| node-seconds, and their share of all held throughout | 8,253, 86% | 10,014, 83% | 14,281, 74% | |
+| the build was close to | `ec14620` | `7da2f98` | `6290479` | |
 
-| over the whole run | measured | must reach |
-| --- | --- | --- |
-| `commit_ms` p99, p99.9 | **41**, 59 | 25, 100 |
-| `handoff_ms.p99` | 68 | 100 |
-| `longest_gap_ms` | 53 | 100 |
-| `settle_ms.p99` | 76 | 100 |
-| `missed_taps_per_million` | 0.1 | 100 |
+Only the run on 40 had `min_nodes = 12`. The others had too short a night to gather, and were still on 15 and 13 nodes at the end. That run also had a rule
+[that we then took out](packets.md#what-lost-taking-the-lead-from-a-slow-machine), and 20 s in which the p99 reached 1.5 s. We tried no fewer than 32.
 
-The waits were no worse while replicas gathered than just before. It used 4,628 node-seconds: 48% of its 24 machines held throughout,
-but 89% of the 13 that were enough. In so short a run, spreading fast and gathering slowly costs most of what the night saves.
+- **The slowest machine** sets the commits' p99.
+- **The reserve's leader** sets the settling's. It takes every top-up, 8,000 a second that no split divides, and that is about all that one such machine can do:
+  on 64 machines its own median wait was 73 ms, where the mean of all was 10.
+- **The policy takes every machine that there is.** Payments here are slow at any load, so nodes look hot, and shards split until each has about 4,000 operations a second.
 
-## What did not: the rush
+## What did not: dusk from three nodes
 
-[`small-machines.toml`](../scenarios/small-machines.toml) is that day with no thresholds. The first four runs were stopped once they
-had collapsed, and the last lost two of its histories. **None was judged**, so these are one machine of clients' live figures.
+We ran the same day on 64 machines with no `min_nodes`, and two more minutes of night before it (`37ef30c`). The shards had gathered on three nodes 12 s before dusk. **It failed.**
 
-| | servers, machines of clients | what happened |
-| --- | --- | --- |
-| the rush, `b930969` | 32, 12 of mostly 3 cores | p99 of 75-316 ms on the ramp. Collapsed at about 85,000 a second |
-| `quiet-hours`, `b930969` | 20, 4 | Stalls of 2 to 27 s from 35,000 a second on; 23 shards |
-| the rush, with `5dcfeaf`'s change | 52, 12 of 6 or 8 cores | Collapsed at about 50,000 a second: three of the first splits took 12 to 25 s, and the fourth was aborted |
-| the same, with a ramp of 150 s for 60 | 52, 19 of 20 | p99 of 42-90 ms up to 75,000 a second, on 32 nodes; 100-300 ms above that. Collapsed at about 100,000 |
-| the peak alone, 32 fixed shards, 20 million accounts | 52, 18 of 20 | p99 of 350-400 ms at about 135,000 a second. Collapsed after 10 s |
+All four began to split 4 s into the ramp, as they should. But every one of those nodes packed all four copies, which took 19 to 42 s, and by then they were overloaded.
+They stayed so, while machines beside them had time to spare: the shards that they kept were split only slowly, and their leads went from one of them to another.
+The commits' p99 was 116 s, and the longest wait 206 s. It was 50 s after the load had fallen before the last of the backlog was answered, and two ranges stalled for 6 and 7 s.
+Every transfer was answered in the end, and none wrongly. **This is not mended.** We would next move replicas off the night's nodes as soon as their halves have left.
 
-**Every collapse looked the same.** One leader passes 15,000 to 20,000 operations a second, and its passes take 100 to 300 ms. Its
-clients take 150 ms of silence for a failure, and ask the followers, who send them back. Leaders then count several times the real
-load, the clients' tunnels saturate, and every shard is slow. With 10,000 clients that each make a few calls, none learns that the
-node is only slow. The rush never recovered while we watched, and splitting did not end it. How much of that is the ledger's
-retries and how much the clients' machines, we did not separate.
+## Midday and night
 
-What tipped the first leader over differed:
+[`quiet-hours.toml`](../scenarios/quiet-hours.toml) on 32 machines, with `37ef30c`'s change: 40,000 transfers a second, and then night. It passed.
 
-1. **The wrong shards split.** Retries after a stall looked like growth, so shards of 5,000 a second split while those of 14,000 waited
-   for those copies. And new replicas went to busy leaders, because those were in no copy. `5dcfeaf` mended both, and
-   `quiet-hours` went from the second row above to the run that worked, though it also had more machines and larger clients.
-2. **Copying is slower than this dusk.** A night's shard has 10 million accounts, and splitting it took 6 to 25 s. The scenario's
-   load rises from 4,000 to 50,000 a second in 22. Looking ahead began the splits 3 s into the ramp, and that was not enough.
-3. **Heat says too little near the limit.** In the slow ramp two shards reached 16,000 a second with their threads 30-60% busy, and
-   never stayed hot for the 3 s that a split needs, while their neighbours had split at half that. Meanwhile replicas *gathered*,
-   since growth of 1% a second is not seen as a trend. The first turned out to be a bug. [placement.md](placement.md#what-small-machines-taught-it) has the cures for
-   both, and for the dusk.
-4. **The reserve's shard** takes every top-up, 8,000 a second that no split divides. It was probably the one leader at 19,000 in the last run.
+| | shards | nodes in use | commit p99, p99.9 | `handoff_ms.p99` | gap | `settle_ms.p99` |
+| --- | --- | --- | --- | --- | --- | --- |
+| midday, once it had gathered | 18 | 20 to 27, mostly about **22** | | | | |
+| night, 150 s after the load fell | 4 | **3** | | | | |
+| the whole run | | 6,730 node-seconds, 53% | **40**, 74 | 65 | 33 | 88 |
+| an earlier policy, on 24 machines (`5dcfeaf`) | 11, then 4 | **13**, then 3 | **41**, 59 | 68 | 53 | 76 |
 
-The third run also had a hot leader move itself from node to node, taking its heat along. `9ad9d5c` stops that, and has run only in the simulator
-and on one machine.
+So the policy that follows a rush spends nine more nodes on midday, for the same waits. Another of our clusters disturbed part of the later run.
 
 ## The 24-hour day
 
-Four hours of rush on N machines, twelve on 13 and eight on 3 come to (4N + 180) / 24N of N held throughout. That is under the aim of
-60% for any N from 18 up: 40% at 32, and 31% at 52. **But N is not known**, since no number of machines met the waits at the peak, and the
-13 did not meet the p99 either. Nor are there node-seconds for the rush. So the saving is measured, and the aim is not shown.
+Four hours of rush on 32 machines, twelve hours on 22 and eight of night, against 32 held throughout. The aim is 60%.
 
-## The first look
+| the night keeps | share | |
+| --- | --- | --- |
+| 3 nodes | **54%** | if the rush rises from midday, or the operator spreads the shards before it. We ran neither |
+| 12 nodes | **64%** | if it may come out of the night within a minute |
 
-These were made on `4a9a00c`, before any of the above, with smaller numbers of accounts.
+These are sums of runs, and 32 is the fewest that we saw *carry* the peak. None met its waits.
 
-| | what happened |
-| --- | --- |
-| 12 machines of **1 core**, a quarter of the rush | A leader with 700 operations a second had 76-94% of its core in use, and the p99 was 35 ms. It collapsed at 10,000 transfers a second, and **failed**: 12 transfers were never answered, and one range stalled. No answer was wrong. We did not try 1 core again |
-| 8 of 2 cores, the same | It passed with a p99 of 85 ms, and split once: its threads never looked busy |
-| 3 of 2 cores, 4 fixed shards | p99 of 9-21 ms at night, and 27 ms at 35,000 operations a second |
-| 8 of 2 cores, 8 fixed shards | p99 of 28 ms at only 14,000 operations a second, and about 60 ms at 40,000 |
+## The first attempts
 
-Three machines did better than eight. We take the cost to be packets between nodes, of which a gathered cluster sends few. On the eight,
-at 45,000 transfers a second, spacing deliveries four times wider gave a p99 of 62 ms; entries 3 ms apart as well gave 41; and passes 1 ms
-apart besides gave 38. The unchanged run was cut short, at 47 and 72 ms in two seconds. Entries and deliveries now follow the time that a commit takes.
+Before the clients' [retries](retries.md) and the [policy](placement.md#what-small-machines-taught-it) were mended, no run carried the rush, and none was judged.
+
+| | servers | what happened |
+| --- | --- | --- |
+| the rush, `b930969` | 32 | Collapsed at about 85,000 a second |
+| `quiet-hours`, `b930969` | 20 | Stalls of 2 to 27 s from 35,000 a second on |
+| the rush, with `5dcfeaf`'s change | 52 | Collapsed at about 50,000: the first splits took 12 to 25 s |
+| the same, with a ramp of 150 s | 52 | Collapsed at about 100,000 |
+| the peak alone, on 32 fixed shards | 52 | Collapsed after 10 s at about 135,000 |
+
+Every collapse looked the same. One leader fell 150 ms behind, its clients took that for a failure and asked its followers, and the cluster never caught up. What tipped that
+leader over differed: the wrong shards split, since retries looked like growth; copies were slower than the dusk; or hot shards never split at all.
+
+On 12 machines of **1 core** (`4a9a00c`), a leader with 700 operations a second had 76 to 94% of its core in use. That run collapsed at 10,000 transfers a second, and
+**failed**: 12 transfers were never answered, and one range stalled. No answer was wrong. We did not try 1 core again.
