@@ -7,6 +7,7 @@ The documents let a node that missed a change be behind "until it hears from a n
 from math import inf
 
 import rights
+from judge.service import is_shed
 from judge.stalls import wake
 
 CATCH_UP = 2.0
@@ -38,7 +39,7 @@ def judge(history, verdicts):
                 verdicts.expect("scopes", not sure, "a good token was turned away", made[token], line)
         elif rights.allows(line["bearer"], line["action"]):
             verdicts.expect("scopes", status != 403, "a token was denied what it allows", line)
-        else:
+        elif not (line["action"] == "batch_from_another" and is_shed(line, lines["fault"])):
             verdicts.expect("scopes", status == 403, "a token did more than it allows", line)
     for line in lines["hang_up"]:
         undisturbed = not any(overlaps(line, fault) for fault in lines["fault"])

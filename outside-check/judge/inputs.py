@@ -1,6 +1,7 @@
 """Bad input is refused, no node stops by itself, and answers have the form in docs/api.md."""
 
 from ids import key_of
+from judge.service import is_shed
 from judge.verdicts import EXCHANGES
 
 CODES = {
@@ -22,7 +23,7 @@ def judge(history, verdicts):
             refused = (line["status"], line["reply"].get("code")) == (409, "id_in_future")
             verdicts.expect("input", refused, "a key from the future was not refused", line)
     for line in lines["bad_batch"]:
-        if line["status"]:
+        if line["status"] and not is_shed(line, lines["fault"]):
             refused = (line["status"], line["reply"].get("code")) == (400, "invalid_batch")
             verdicts.expect("batches", refused, "a malformed batch was not refused", line)
     for line in lines["batch"]:

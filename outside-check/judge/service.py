@@ -5,7 +5,7 @@ It also judges overload, since promise 12 is that this service comes back.
 
 from collections import defaultdict
 
-from judge.stalls import HANDOFF, POWER, RECOVERY, hit
+from judge.stalls import HANDOFF, POWER, RECOVERY, hit, wake
 
 ANSWER = 10  # the documents give "early" no figure. This is twice the time for which a caller retries by itself
 RETRY_WINDOW = 2
@@ -63,3 +63,9 @@ def judge_floods(lines, verdicts):
 
 def outwaited(line):
     return line["end"] - line["start"] > RETRY_WINDOW
+
+
+def is_shed(batch, faults):
+    """In an overload a node refuses a whole batch unread, so it cannot say what else is wrong with it."""
+    refused = batch["status"] == 503 and "more work than it can take" in batch["reply"].get("detail", "")
+    return refused and any(f["scope"] == "load" and f["at"] < batch["end"] and batch["start"] < wake(f) for f in faults)

@@ -3,6 +3,7 @@
 from tests.test_judge import Case
 
 READER = {"id": "t", "scopes": ["read"]}
+SHED = {"code": "outcome_unknown", "detail": "the node has more work than it can take"}
 
 
 class Doors(Case):
@@ -55,6 +56,21 @@ class Doors(Case):
     def test_a_batch_that_gets_round_the_payers(self):
         bearer = {"id": "t", "scopes": ["pay"], "payers": ["1"]}
         self.knock(200, "batch_from_another", bearer, {"outcomes": [{"status": 201}]})
+        self.breaks("scopes")
+
+    def test_an_overloaded_node_may_refuse_a_batch_unread(self):
+        self.ledger.fault("load", [], 1)
+        self.knock(503, "batch_from_another", reply=SHED)
+        self.ledger.note("bad_batch", 503, SHED)
+        self.holds()
+
+    def test_but_not_without_an_overload(self):
+        self.knock(503, "batch_from_another", reply=SHED)
+        self.breaks("scopes")
+
+    def test_nor_a_single_payment(self):
+        self.ledger.fault("load", [], 1)
+        self.knock(503, "pay", reply=SHED)
         self.breaks("scopes")
 
     def test_a_token_that_is_lost(self):
