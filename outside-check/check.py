@@ -55,7 +55,7 @@ async def record_remotely(args):
             await asyncio.sleep(STILL)
         await asyncio.sleep(episodes.MEND)
         with closing(record.Writer(args.folder, "overload")) as writer:
-            await steward.overload(writer)
+            await steward.overload(writer, processes=8)  # machines of their own take twice as much
         await asyncio.sleep(episodes.MEND)
 
     await run(cluster, args.folder, args.seed, args.rate, args.guests, stand_by)

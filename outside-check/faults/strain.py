@@ -13,7 +13,7 @@ from recorder.flood import Flood
 
 class Strain(Upkeep):
     async def overload(self):
-        await self.steward.overload(self.writer)
+        await self.steward.overload(self.writer, processes=4)
         await sleep(MEND)
 
     async def spend_archive_budget(self):

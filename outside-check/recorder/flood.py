@@ -15,8 +15,7 @@ from recorder import batches
 from recorder.api import Api, each, insist, open_loop
 
 SIZE = 1000
-RATE = 400  # batches a second, if the processes can keep up
-PROCESSES = 4
+RATE = 100  # batches a second from each process, if it can keep up
 SECONDS = 12
 WARM_UP = 3  # for the processes to start
 PATIENCE = 15  # well over the time for which a node retries by itself
@@ -48,12 +47,12 @@ class Flood:
 
         await each(self.payers, fund)
 
-    async def overload(self):
+    async def overload(self, processes):
         """Returns the times at which the load rose and fell. It falls before the last answers have come."""
         loop, begin = asyncio.get_running_loop(), time.time() + WARM_UP
         cluster, rng = self.api.cluster, self.api.rng
-        with ProcessPoolExecutor(PROCESSES, get_context("spawn")) as pool:
-            shares = [(cluster, self.sink, self.template, rng.random(), begin) for _ in range(PROCESSES)]
+        with ProcessPoolExecutor(processes, get_context("spawn")) as pool:
+            shares = [(cluster, self.sink, self.template, rng.random(), begin) for _ in range(processes)]
             for lines in await asyncio.gather(*(loop.run_in_executor(pool, pour, *share) for share in shares)):
                 for line in lines:
                     self.api.writer.write("flood", **line)
@@ -99,7 +98,7 @@ def pour(cluster, sink, template, seed, begin):
     async def share():
         await asyncio.sleep(begin - time.time())
         asyncio.get_running_loop().call_later(begin + SECONDS - time.time(), stop.set)
-        await open_loop(one, RATE / PROCESSES, stop, limit=300)
+        await open_loop(one, RATE, stop, limit=300)
 
     asyncio.run(share())
     return lines

@@ -45,11 +45,11 @@ class Steward:
             self.latest = moving
             self.begun.set()
 
-    async def overload(self, faults):
+    async def overload(self, faults, processes):
         flood = Flood(self.api)
         await flood.open()
         print(time.strftime("%T"), "overload", flush=True)
-        at, until = await flood.overload()
+        at, until = await flood.overload(processes)
         faults.write("fault", do="overload", scope="load", nodes=[], at=at, until=until)
         await flood.count()
 
