@@ -32,7 +32,8 @@ every one of 18.6 million transfers answered and checked.
 | node-seconds, and their share of all held throughout | 8,253, 86% | 10,014, 83% | 14,281, 74% | |
 | the build was close to | `ec14620` | `7da2f98` | `6290479` | |
 
-Only the run on 40 had `min_nodes = 12`. The others had too short a night to gather, and were still on 15 and 13 nodes at the end. That run also had a rule
+Only the run on 40 had `min_nodes = 12`. The others had too short a night to gather, and were still on 15 and 13 nodes at the end. None had the long night that failed below, so
+`min_nodes` has not been tried against it. The run on 40 also had a rule
 [that we then took out](packets.md#what-lost-taking-the-lead-from-a-slow-machine), and 20 s in which the p99 reached 1.5 s. We tried no fewer than 32.
 
 - **The slowest machine** sets the commits' p99.
