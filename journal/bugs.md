@@ -476,3 +476,10 @@ Each has a test that failed first.
 - **Symptom:** payments waited up to 206 s, and two ranges stalled, while most of 64 machines had time to spare.
 - **Found by** `small-machines.toml` with a longer night. Earlier runs had begun before the shards could gather.
 - **Cause:** the first copies took 19 to 42 s. See [small-machines.md](small-machines.md#what-did-not-dusk-from-three-nodes).
+
+## A leader that alone had lost the archive kept old history out of reach
+
+- **Symptom:** retries of forgotten keys got "try again" for as long as the fault lasted, though both followers could read the archive.
+- **Found:** by lasting seeds, 9 of 1,500 with that fault among the others. It had been left out as excused, which a [check of that change](test-changes.md#the-seventh-check) refused.
+- **Cause:** a leader gave way only when its backlog pressed, and a failed read did not make it doubt its own reach.
+- **Fix:** a failed read starts a check of the archive. If that fails too, the leader hands over to a voter that reaches it.

@@ -66,7 +66,7 @@ and 3,062 ms after a power cut. Elections take under 400 ms; the rest is a calle
 on the old leader.
 
 With `--faults lasting`, the deaf voter's bug fails 17 seeds in 200. A node that lost the archive for good was tried too, and left 13 of
-2,000 seeds with a retry of a forgotten key waiting at its leader. Promise 15 allows that, so that fault is left out.
+2,000 seeds with a retry of a forgotten key waiting at its leader. We left that fault out, wrongly taking promise 15 to allow it. It is back, and the leader is [mended](bugs.md#a-leader-that-alone-had-lost-the-archive-kept-old-history-out-of-reach).
 Of seeds 10,000..15,000 on `e880155` **two failed**, and the giver was [mended](bugs.md#one-slow-disk-drew-a-small-merge-out-for-more-than-eight-seconds). Seeds 10,000..25,000 then passed.
 All 59 planted bugs were caught on `2c0bccb`.
 

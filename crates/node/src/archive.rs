@@ -34,6 +34,8 @@ struct Health {
     last: Option<Result<(), String>>,
     is_checking: bool,
     next_check: Duration,
+    /// Until then, a read has lately failed. That may be the fault of one file, so it only calls for a check.
+    missed_until: Duration,
 }
 
 enum Job {
@@ -62,6 +64,11 @@ impl Archive {
         self.health.last == Some(Ok(()))
     }
 
+    /// Whether some caller has lately had to do without it.
+    pub fn is_missed(&self, now: Duration) -> bool {
+        now < self.health.missed_until
+    }
+
     pub fn trouble(&self) -> Option<String> {
         self.health.last.clone()?.err()
     }
@@ -74,9 +81,10 @@ impl Context {
     }
 
     pub fn tick_archive(&mut self) {
-        let (now, is_reached) = (self.now, self.archive.is_reached());
+        let now = self.now;
+        let is_in_doubt = !self.archive.is_reached() || self.archive.is_missed(now);
         let health = &mut self.archive.health;
-        if self.charter.is_some() && !is_reached && !health.is_checking && now >= health.next_check {
+        if self.charter.is_some() && is_in_doubt && !health.is_checking && now >= health.next_check {
             health.is_checking = true;
             self.use_archive(ArchiveTask::Check);
         }
@@ -91,7 +99,8 @@ impl Context {
     }
 
     pub fn archive_checked(&mut self, result: Result<(), String>) {
-        self.archive.health = Health { last: Some(result), is_checking: false, next_check: self.now + RECHECK };
+        let health = &mut self.archive.health;
+        (health.last, health.is_checking, health.next_check) = (Some(result), false, self.now + RECHECK);
     }
 
     pub fn archive_write_failed(&mut self, reason: String) {
@@ -130,7 +139,10 @@ impl Context {
     pub fn archive_read(&mut self, question: Question, excerpt: Option<Excerpt>) {
         let Some(Job::Reading { search, asks, asked }) = self.archive.searches.remove(&question) else { return };
         let finding = match excerpt.map(|excerpt| search.absorb(excerpt)) {
-            None => Err(Failure::Unreadable),
+            None => {
+                self.archive.health.missed_until = self.now + 3 * RECHECK;
+                Err(Failure::Unreadable)
+            }
             Some(Err(invalid)) => Err(Failure::Broken(invalid)),
             Some(Ok(Progress::Found(finding))) => Ok(finding),
             Some(Ok(Progress::Unfinished(_))) if self.now - asked > INTEREST => return,

@@ -51,9 +51,11 @@ pub(super) fn leave(group: &mut Group, cx: &mut Context) {
     }
 }
 
-/// Only a leader archives. If its node cannot, it gives way to one that can, well before the shard refuses transfers.
+/// Only a leader writes and searches the archive. If its node cannot, it gives way to one that can: once a search has
+/// failed, or well before the shard refuses transfers.
 pub(super) fn seek_archive(group: &mut Group, cx: &mut Context) {
-    let is_pressing = group.shard.unarchived() >= cx.config.limits.unarchived_records / 4;
+    let is_pressing =
+        cx.archive.is_missed(cx.now) || group.shard.unarchived() >= cx.config.limits.unarchived_records / 4;
     if !is_pressing || cx.archive.is_reached() || cx.now < cx.load.next_handover {
         return;
     }

@@ -55,7 +55,6 @@ pub(super) fn simulate(rng: &mut SmallRng, verbosity: u8) -> Result<Report, Fail
         Fault::Pause { node, suspended: false },
         Fault::HungDisk(node),
     ];
-    // A lost archive is not among them: retries of forgotten keys may then wait for it.
     let partial = [
         Fault::Cut { from: it, to: other, both_ways: true },
         Fault::Cut { from: it, to: other, both_ways: false },
@@ -63,6 +62,7 @@ pub(super) fn simulate(rng: &mut SmallRng, verbosity: u8) -> Result<Report, Fail
         Fault::Cut { from: it, to: Parties::CLIENTS, both_ways: false },
         Fault::SlowDisk { node, delay: span(rng, 100, 4000) },
         Fault::Lag(node),
+        Fault::Archive { nodes: it, delay: Duration::ZERO, failing: 1.0 },
         Fault::Clock { node, skew_ms: pick(rng, &[-86_400_000, 86_400_000]), rate: 100 },
     ];
     let lead = span(rng, 100, 4000);
