@@ -320,7 +320,7 @@
 - **Found by** the [outside check](independent-check.md), seed 4, crowded on purpose. It broke promise 8.
 - **Cause**, inferred and not traced: search threads ran at a tenth of the others' priority, and share the runtime's queue and the inbox with the
   core thread. One that lost its core while it held either made the core thread wait until it next ran.
-- **Fix:** they keep their priority, and only their number bounds them. The crowded runs [then held](independent-check.md#the-runs-on-1568dde), once each.
+- **Fix:** they keep their priority, and only their number bounds them. The crowded runs [then held](independent-check.md#earlier-rounds), once each.
 
 ## A replica said that it was vouched for too soon
 
@@ -459,7 +459,7 @@ Each has a test that failed first.
 
 ## The HTTP API took in every batch, however far behind it was
 
-- **Symptom:** under a flood of batches, 1.2 million transfers waited in one node, and some heard "try again" only after 13 s. That broke promise 12.
+- **Symptom:** under a flood of batches, up to 1.2 million transfers waited at five nodes, and some heard "try again" only after 13 s. That broke promise 12.
 - **Found:** by the [independent check](independent-check.md), once it attacked that promise over HTTP.
 - **Cause:** the client's queue was bounded in requests, and a request can be a thousand transfers.
 - **Fix:** with 32,000 calls unanswered, a batch gets a 503 before it is read.

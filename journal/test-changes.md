@@ -278,3 +278,21 @@ runs passed, which clears nothing. **The cause was not found.** By reading, noth
 - `heap.rs` touches a further quarter of what a process holds, and a busy one gives nothing back. The growth was 28%.
 
 Either could first come after the round that sets the test's baseline. Neither was tried.
+
+## The outside check, strengthened
+
+`a40f148` adds rules, and removes none: an overload, a spent archive budget, syncs that hang on a majority, service at every healthy node, the copies left at the end,
+rejections that must still be found, and tokens at a node's own port. A node may be `unconfirmed` only for a reason, and one with an empty disk may no longer take a revoked token.
+Local nodes now have a budget of a million records, so old seeds do not run quite as they did.
+
+These changes followed [a failure](independent-check.md#on-the-way-to-this-commit). None changes a limit. [The seventh check](#the-seventh-check) has judged them.
+
+| change | after | what it lets pass |
+| --- | --- | --- |
+| `a40f148`: a flood's transfer may get `id_too_old` | the first trial of the flood, before it was committed | that answer, in a batch that took longer than the retry window. Those transfers must not be paid |
+| `a40f148`, `15d475b`: the record is written by a thread; the probes have smaller buffers, a higher priority and four processes | stalls during which the probes stood still | nothing. The rate and the rules are the same |
+| `159de30`: the final reading asks for 64 statements at once, not 16 | a rehearsal that was too slow on S3 | nothing |
+| `15d475b`, `bc3ab06`: the flood lasts 12 s, not 8, and is twice as large on separate machines | floods that overloaded nothing, or barely | nothing. The first of these found a bug |
+| `7c1eb8f`: a whole batch may get a 503 in place of a 400 or a 403 | `fb383cf`, which refuses batches unread | only a batch, only with the reason "more work than it can take", and only in a stated overload or 10 s after. Any money that it moved would show in the balances |
+
+One allowance came with a new fault, and not after a failure: `id_in_future` is a proper answer while a node's clock is stated to be behind.
