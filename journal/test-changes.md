@@ -259,7 +259,7 @@ and with the judge's unit tests. **None excuses a wrong answer. One fault was dr
 | --- | --- | --- |
 | `7c1eb8f`: a malformed or forbidden batch may get a 503 | **Yes.** Since `fb383cf` a full node refuses a batch before it parses it, as api.md says. That lets nothing in, and says what to do. | **Yes.** It needs a batch, that very reason, and a stated overload or its 10 s. Another reason, a 200, or no overload still fails: we tried each. A transfer that was paid would show in the balances. |
 | `15d475b`: probes from four processes, after stalls of 1.9 s | **Probably.** That the recorder was frozen then is its author's word. It does not show that the ledger was not. | **Yes.** Each prefix has the same rate and limits. The flood is longer, and is excused only from when it begins. The probes draw other numbers, so an old seed repeats only its faults. |
-| `a40f148`, `159de30`, `bc3ab06` | They add to it. | **Stricter.** Every healthy node must answer, a lost disk no longer excuses a revoked token, and a promise that was never tried fails a whole run. Newly allowed: `id_in_future` under a clock that is stated to be behind, and in an overload a stall of any shard. |
+| `a40f148`, `159de30`, `bc3ab06` | They add to it. | **Stricter.** Every healthy node must answer, a lost disk no longer excuses a revoked token, and a promise that was never tried fails a whole run. Newly allowed: `id_in_future` under a clock that is stated to be behind, and in an overload a stall of any shard, or `id_too_old` for an unpaid key that outwaited the retry window, as promise 15 says. |
 | `ca9547e`: `doors.rs` reads to the end | **Yes.** A node's name passed for a refusal, so an impostor that was let in could have passed too. | **Yes.** Only a closed stream is a refusal, and a true node must still be obeyed. |
 | `846b505`: unreadable entries | It asked `replay`, which no longer decodes entries. | **Yes.** The same four entries go through a whole start, committed and not. |
 | `6dfb826`: `nodes/laggard` is gone | It tested a rule that was taken out, and that no promise needs. | **Yes.** The node and the simulator are as before `37ef30c`, but for an unrelated fix. A slow leader now [keeps its lead](packets.md#what-lost-taking-the-lead-from-a-slow-machine). |
@@ -268,8 +268,10 @@ and with the judge's unit tests. **None excuses a wrong answer. One fault was dr
 
 **The node without the archive.** A draft of the lasting seeds failed 13 of 2,000 with that fault, and it was left out. Promise 15 excuses a forgotten key "while the archive
 cannot be read", but here the other nodes could read it. Only a leader searches (`dispatch.rs`), and it gives way only once a quarter of the budget is spent (`balance.rs`), so
-such a retry can wait for hours. No answer is wrong. It is now a [known limit](../docs/promises.md#known-limits). The draft is gone, so we
-could not see that all 13 were of that kind, and only the script `leader-without-archive` now keeps the fault for long. It belongs back in the seeds, with a leader that hands over when its searches fail.
+such a retry can wait for hours. No answer is wrong. The draft is gone, so we
+could not see that all 13 were of that kind, and only the script `leader-without-archive` kept the fault for long.
+**Since `30f9643`** such a leader hands over, and the fault is back with the same limits. One more fault to draw from may give seeds 10451 and 14428 another course,
+so they may no longer guard the slow disk's fix.
 
 **`processes/overload.rs` failed once, and was not changed.** At a load average near 47 the three nodes' peaks went from 548 to 699 MiB, where 64 more are allowed. Five later
 runs passed, which clears nothing. **The cause was not found.** By reading, nothing in `server/links.rs` grows without bound, but two bounded things are each larger than that allowance:
