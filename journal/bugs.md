@@ -489,3 +489,10 @@ Each has a test that failed first.
 - **Symptom:** it served a revoked token 2 ms after an answer that listed nobody as unconfirmed. That broke promise 19.
 - **Found:** by the [independent check](independent-check.md#the-revocation-that-came-late), seed 313, once it no longer excused a node with an empty disk.
 - **Cause:** not shown. It seems to take tokens before every other node knows of it.
+
+## A node that was just joining missed a revocation
+
+- **Symptom:** it served a revoked token for 70 ms after an answer that did not name it as unconfirmed. That broke promise 19.
+- **Found:** by the [independent check](independent-check.md), seed 313 on `6dfb826`.
+- **Cause:** a newcomer gets its tokens in one round trip, but the node that lists whom to tell hears of it only by gossip.
+- **Fix:** a node that confirms a change also names those that have lately had their tokens from it, and they are told too.

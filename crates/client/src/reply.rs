@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ledger::{Account, Finding, Handoff, Outcome, Page, Prefix, ReceiptId, Record, Rejection, Total};
-use wire::{Answer, Card, Denial, NodeStatus, Route, Token, Unavailable};
+use wire::{Addr, Answer, Card, Denial, NodeStatus, Route, Token, Unavailable};
 
 /// What a [`Session`](crate::Session) reports. Each [`Ask`](crate::Ask) names its own.
 #[derive(Clone, Debug, PartialEq)]
@@ -24,7 +24,8 @@ pub enum Reply {
     Trusted(Result<u32, Error>),
     Audited(Result<Vec<Total>, Error>),
     Tokens(Result<Vec<Arc<Token>>, Error>),
-    TokenPut(Result<(), Error>),
+    /// With the nodes that have lately had their tokens from that one.
+    TokenPut(Result<Vec<Addr>, Error>),
 }
 
 /// The payer has been debited, for good, and the payee has been or will be credited.
@@ -143,7 +144,7 @@ impl Kind {
             (Kind::Audited, Answer::Audited(totals)) => Reply::Audited(Ok(totals)),
             (Kind::Audited, Answer::Unaudited(shards)) => self.failed(Error::Unaudited(shards)),
             (Kind::Tokens, Answer::Tokens(tokens)) => Reply::Tokens(Ok(tokens)),
-            (Kind::TokenPut, Answer::Done) => Reply::TokenPut(Ok(())),
+            (Kind::TokenPut, Answer::TokenPut(pupils)) => Reply::TokenPut(Ok(pupils)),
             (_, Answer::Denied(denial)) => self.failed(Error::Denied(denial)),
             (_, Answer::Invalid(why)) => self.failed(Error::Invalid(why)),
             (_, Answer::Conflict(why)) => self.failed(Error::Conflict(why)),

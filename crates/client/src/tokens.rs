@@ -47,11 +47,22 @@ impl Client {
     async fn spread(&self, token: Token) -> Result<Spread, Error> {
         let (token, routes) = (Arc::new(token), self.routes(None).await?);
         let members = routes.iter().flat_map(|route| route.roster.members()).map(|member| member.addr.clone());
-        let nodes: BTreeSet<Addr> = self.addresses().await?.into_iter().chain(members).collect();
-        let asks = nodes.iter().map(|node| Ask::PutToken(node.clone(), token.clone()));
-        let answers = ask_all!(self.with_timeout(CONFIRM_WITHIN), asks, Reply::TokenPut);
-        let failures = nodes.into_iter().zip(answers).filter_map(|(node, answer)| Some((node, answer.err()?)));
-        let (unconfirmed, errors): (Vec<_>, Vec<_>) = failures.unzip();
+        let mut nodes: BTreeSet<Addr> = self.addresses().await?.into_iter().chain(members).collect();
+        let (mut unasked, mut unconfirmed, mut errors) = (Vec::from_iter(nodes.clone()), Vec::new(), Vec::new());
+        while !unasked.is_empty() {
+            let asks = unasked.iter().map(|node| Ask::PutToken(node.clone(), token.clone()));
+            let answers = ask_all!(self.with_timeout(CONFIRM_WITHIN), asks, Reply::TokenPut);
+            for (node, answer) in std::mem::take(&mut unasked).into_iter().zip(answers) {
+                match answer {
+                    // A newcomer takes tokens before all have heard of it, but the node that gave them to it has.
+                    Ok(pupils) => unasked.extend(pupils.into_iter().filter(|pupil| nodes.insert(pupil.clone()))),
+                    Err(error) => {
+                        unconfirmed.push(node);
+                        errors.push(error);
+                    }
+                }
+            }
+        }
 
         let has_majority = |route: &Arc<Route>| {
             let voters = &route.roster.voters;

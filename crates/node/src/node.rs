@@ -263,7 +263,7 @@ impl Node {
                 cx.outbox.send(from, PeerMessage::Welcome(charter));
             }
             PeerMessage::Welcome(charter) => self.joining.welcomed(from, charter, cx),
-            PeerMessage::WhichTokens => cx.outbox.send(from, PeerMessage::Tokens(cx.tokens.all().cloned().collect())),
+            PeerMessage::WhichTokens => cx.tell_tokens(from),
             PeerMessage::Tokens(tokens) => cx.hear_tokens(tokens),
             PeerMessage::Gossip(gossip) => cx.hear_gossip(from, *gossip),
         }

@@ -15,6 +15,8 @@ use crate::{Effect, context::Context, log::Record, outbox::Caller};
 /// Revoked ones count: they must be remembered for ever.
 const MAX_TOKENS: usize = 10_000;
 const ASK_EVERY: Duration = Duration::from_millis(100);
+/// Long enough for gossip to tell every node of a newcomer.
+const PUPIL_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Tokens {
@@ -23,6 +25,8 @@ pub struct Tokens {
     /// Whether it has, since it started, known as much as a node that it heard from.
     has_caught_up: bool,
     next_ask: Duration,
+    /// When each node last had its tokens from this one.
+    pupils: BTreeMap<Addr, Duration>,
 }
 
 impl Tokens {
@@ -87,6 +91,11 @@ impl Context {
         }
     }
 
+    pub fn tell_tokens(&mut self, pupil: &Addr) {
+        self.tokens.pupils.insert(pupil.clone(), self.now);
+        self.outbox.send(pupil, PeerMessage::Tokens(self.tokens.all().cloned().collect()));
+    }
+
     pub fn hear_tokens(&mut self, tokens: Vec<Arc<Token>>) {
         tokens.into_iter().for_each(|token| self.learn_token(token));
         self.tokens.has_caught_up = true;
@@ -105,7 +114,9 @@ impl Context {
             }
             (_, &Caller::Client(client, id)) => {
                 self.learn_token(token);
-                return self.log.after_sync(Effect::Respond(client, Response { id, answer: Answer::Done }));
+                self.tokens.pupils.retain(|_, told| self.now < *told + PUPIL_FOR);
+                let answer = Answer::TokenPut(self.tokens.pupils.keys().cloned().collect());
+                return self.log.after_sync(Effect::Respond(client, Response { id, answer }));
             }
         };
         self.outbox.answer(caller, refusal);

@@ -62,7 +62,7 @@ pub enum Op {
     Audit,
     /// `Tokens`: those that this node knows.
     Tokens,
-    /// `Done`, once this node has the token or its revocation on disk. Or `Conflict`, if there are too many.
+    /// `TokenPut`, once this node has the token or its revocation on disk. Or `Conflict`, if there are too many.
     PutToken(Arc<Token>),
     /// Refused from clients.
     Peer(PeerOp),
@@ -179,6 +179,8 @@ pub enum Answer {
         serves: Prefix,
         cut: Option<Arc<Cut>>,
     },
+    /// The nodes that have lately had their tokens from this one. The caller may not know of them yet.
+    TokenPut(Vec<Addr>),
 }
 
 /// Why a request cannot be answered now.

@@ -7,7 +7,7 @@ use std::{
 
 use access::Membership;
 use ledger::Timestamp;
-use wire::{Addr, Hello, MAX_FRAME_BYTES, Packet, PeerMessage};
+use wire::{Addr, Grant, Hello, MAX_FRAME_BYTES, Packet, PeerMessage};
 
 use crate::harness::{Bench, PATIENCE, eventually};
 
@@ -96,4 +96,17 @@ fn a_second_process_with_the_same_name_does_not_keep_the_answers_from_the_first(
     let mut called = Peer { socket, heard: Vec::new() };
     assert!(matches!(called.hear(), Hello::Node(..)));
     called.expect_welcome();
+}
+
+#[test]
+fn a_revocation_names_a_node_that_has_the_tokens_though_no_list_has_it_yet() {
+    let (bench, name) = (Bench::start(1), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (_, id) = bench.token(Grant::unlimited("thief"));
+    let cluster = bench.cluster.nodes[0].remote().status().unwrap().charter.map(|charter| charter.cluster);
+    let mut newcomer = Peer::dial(&bench, &name);
+    newcomer.say(&packet(cluster, PeerMessage::WhichTokens));
+    while !newcomer.hear::<Packet>().messages.iter().any(|message| matches!(message, PeerMessage::Tokens(_))) {}
+
+    let revoked = bench.runtime.block_on(bench.client.revoke_token(id)).unwrap().unwrap();
+    assert_eq!(revoked.unconfirmed, [name.local_addr().unwrap().to_string().as_str().into()]);
 }
