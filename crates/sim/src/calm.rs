@@ -24,6 +24,7 @@ type Census = Vec<(usize, ReplicaStatus)>;
 enum Work {
     Strength(GroupId),
     Orphan(ReplicaId),
+    Deposed(ReplicaId),
     Handoff(Handoff),
     Receipts,
     Call(usize),
@@ -111,7 +112,12 @@ impl World {
     /// Each with what to say if it is overdue.
     fn unfinished(&self) -> Vec<(Work, String)> {
         let mut unfinished = self.weaknesses();
-        for (node, replica) in self.census() {
+        let census = self.census();
+        for (node, replica) in &census {
+            let is_later = |(_, it): &(_, ReplicaStatus)| it.group == replica.group && it.term > replica.term;
+            if replica.role == Role::Leader && census.iter().any(is_later) {
+                unfinished.push((Work::Deposed(replica.replica), format!("n{node} still leads as {replica:?}")));
+            }
             let handoff = replica.handoff.map(|(handoff, _)| Work::Handoff(handoff));
             for work in handoff.into_iter().chain((replica.receipts > 0).then_some(Work::Receipts)) {
                 unfinished.push((work, format!("n{node} has a handoff or receipts left in {replica:?}")));
