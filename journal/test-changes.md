@@ -298,3 +298,16 @@ These changes followed [a failure](independent-check.md#on-the-way-to-this-commi
 | `7c1eb8f`: a whole batch may get a 503 in place of a 400 or a 403 | `fb383cf`, which refuses batches unread | only a batch, only with the reason "more work than it can take", and only in a stated overload or 10 s after. Any money that it moved would show in the balances |
 
 One allowance came with a new fault, and not after a failure: `id_in_future` is a proper answer while a node's clock is stated to be behind.
+
+## The eighth check
+
+By reading, and from the trace of one seed, at `dd7c395`.
+
+| change | was the old test wrong? | is the new one as strict? |
+| --- | --- | --- |
+| `dd7c395`: the calm waits for a deposed leader, after seed 1400724 | **Yes.** It added up every replica that thought it led, and so counted one shard twice: 11 + 11 + 5, where 16 accounts exist. The clients' history had passed. | **Yes.** The count is unchanged and still exact, and two leaders of one term still fail it. No limit, load or seed changed, and the seed is kept. A deposed leader must now stand down within the calm's bound, where before it failed a run only if the run happened to end then. |
+| `e68be1b`: `unreadable-is-absent` follows its source | Its text no longer matched, since `30f9643`. | **Yes, it is the same bug.** It matches one place, and a failed read of an outcome still becomes "no such transfer". That the seeds still catch it was not tried here. |
+| `outside-check/` after `bc3ab06` | No code changed. | **Yes.** Its guide names one more seed that must be kept, 106. |
+
+**Why n0 had not stood down.** The calm released the echoes, and about 5,500 messages reached n0 within 0.1 s. The simulator charges for each, so n0 had no turn
+from 15.1 s until after 15.5 s, when the old run ended. n2 was elected at 15.38 s and answered the reads. With the change n0 wakes and stands down, and the run passes at about 15.6 s.
