@@ -484,12 +484,6 @@ Each has a test that failed first.
 - **Cause:** a leader gave way only when its backlog pressed, and a failed read did not make it doubt its own reach.
 - **Fix:** a failed read starts a check of the archive. If that fails too, the leader hands over to a voter that reaches it.
 
-## A node that was just joining missed a revocation (not mended)
-
-- **Symptom:** it served a revoked token 2 ms after an answer that listed nobody as unconfirmed. That broke promise 19.
-- **Found:** by the [independent check](independent-check.md#the-revocation-that-came-late), seed 313, once it no longer excused a node with an empty disk.
-- **Cause:** not shown. It seems to take tokens before every other node knows of it.
-
 ## A node that was just joining missed a revocation
 
 - **Symptom:** it served a revoked token for 70 ms after an answer that did not name it as unconfirmed. That broke promise 19.

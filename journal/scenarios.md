@@ -1,18 +1,32 @@
 # Every scenario, at full size
 
 One run each, with the file's own seed, on one virtual machine of 32 cores: `pennyrail drill scenarios/NAME.toml`.
-None had a violation or a missed event. Waits are in milliseconds.
+None in the tables had a violation or a missed event. Waits are in milliseconds.
 
-| scenario | commit | transfers | splits, merges | `commit_ms` p99 | `handoff_ms` p99 | longest gap |
-| --- | --- | --- | --- | --- | --- | --- |
-| `evening-rush` | `eea9c16` | 18,579,509 | 15, 13 | 14 | 23 | 161 |
-| `sleeping-leader` | `eea9c16` | 17,409,318 | 5, 0 | 116 | 305 | 282 |
-| `hot-account` | `eea9c16` | 2,287,099 | 0, 2 | 4.5 | 4.4 | 6 |
-| `lagging-merge` | `1568dde` | 8,044,158 | 0, 4 | 99 | 217 | 277 |
-| `hot-prefix` | `1568dde` | 5,179,807 | 20, 18 | 1,072 | 1,855 | 210 |
+| on `6dfb826`, with the machine to itself | transfers | splits, merges | `commit_ms` p99 | `handoff_ms` p99 | longest gap |
+| --- | --- | --- | --- | --- | --- |
+| `evening-rush` | 18,579,509 | 15, 13 | 13 | 51 | 61 |
+| `sleeping-leader` | 17,409,318 | 5, 0 | 37 | 305 | 274 |
+| `lagging-merge` | 8,044,158 | 0, 4 | 3.7 | 215 | 278 |
+| `hot-prefix` | 5,179,807 | 20, 17 | 9.2 | 153 | 53 |
+| `hot-account` | 2,287,099 | 1, 4 | 4.0 | 6.8 | 6 |
+| `surge` | 5,937,932 | 4, 3 | 118 | 100 | 61 |
+| `peak-failover` | 10,811,130 | 0, 0 | 91 | | |
 
-The last two ran at the same time on 24 of the cores, beside a build and then another drill's bulk load, so their waits say little. We have not shown that
-this is all that slowed `hot-prefix`. `broken-machines` runs with every change.
+Two fixes followed, and the scenarios were played again on `6804a45`. These had 16 of the cores, and shared them with the test suite and the simulator, so their waits say little.
+
+| on `6804a45` | splits, merges | `commit_ms` p99 | `handoff_ms` p99 | longest gap |
+| --- | --- | --- | --- | --- |
+| `sleeping-leader` | 5, 0 | 156 | 393 | 282 |
+| `lagging-merge` | 0, 4 | 73 | 197 | 254 |
+| `hot-prefix` | 21, 17 | 79 | 160 | 17 |
+| `hot-account` | 1, 1 | 374 | none moved | 17 |
+
+`broken-machines`, `forgetful`, `odd-faults`, `old-keys` and `overload` passed on it too, and [performance.md](../docs/performance.md) has the rush. Not played again: `surge`, `peak-failover`,
+`long-run`, and those for many machines.
+
+**One run failed**, shortly before `6dfb826`: `sleeping-leader --tls`, with a test build on 18 crowded cores. It fell behind for good and [broke the time promises](test-changes.md#the-sixth-check), with no wrong answer.
+The runs above were without TLS, so they do not clear it.
 
 ## At the baseline
 

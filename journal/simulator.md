@@ -58,6 +58,10 @@ then passed, over 572,444 finished handoffs, with longest waits of 767, 752 and 
 Seeds 200,000..300,000 on `1568dde` held 1,934,108 finished handoffs, with longest waits of 819, 779 and 3,491 ms. **One failed**, 218689, and the node was
 [mended](bugs.md). Of 15,000 more on `eea9c16` **one failed**, 309541, through [a fault of the simulated operator](test-changes.md). All 58 planted bugs were caught.
 
+After the [retries](retries.md) changed, three more seeds found stalls, each [mended](bugs.md): 420000, 513686 and 642418. Then 80,000 passed on `52a90b8`, 100,000 on `6dfb826` and
+100,000 on `30f9643`, the last two with 1.9 million handoffs each and 5,000 lasting seeds besides. The longest failover on `6dfb826` was 923 ms. All 59 planted bugs were caught on `eb11a07`.
+On `6804a45` **seed 1400724 failed**, as [the run's last check was wrong](test-changes.md#the-eighth-check).
+
 Earlier, seeds 0..95,000, in three runs while the code was still changing: none failed (but for the 6 that could not finish), over 1,802,420 finished handoffs, 42.8
 million calls and 3.2 million faults. Before those, the simulator had found six bugs of progress, a panic, and an audit
 that listed a currency from a garbled parcel (`bugs.md`; review found two of them at the same time). In the 6,679 seeds
