@@ -486,7 +486,7 @@ Each has a test that failed first.
 
 ## A node that was just joining missed a revocation
 
-- **Symptom:** it served a revoked token for 70 ms after an answer that did not name it as unconfirmed. That broke promise 19.
+- **Symptom:** it served a revoked token just after an answer that did not name it as unconfirmed, and learned 70 ms late. That broke promise 19.
 - **Found:** by the [independent check](independent-check.md), seed 313 on `6dfb826`.
 - **Cause:** a newcomer gets its tokens in one round trip, but the node that lists whom to tell hears of it only by gossip.
 - **Fix:** a node that confirms a change also names those that have lately had their tokens from it, and they are told too.
