@@ -490,3 +490,9 @@ Each has a test that failed first.
 - **Found:** by the [independent check](independent-check.md), seed 313 on `6dfb826`.
 - **Cause:** a newcomer gets its tokens in one round trip, but the node that lists whom to tell hears of it only by gossip.
 - **Fix:** a node that confirms a change also names those that have lately had their tokens from it, and they are told too.
+
+## A shard that was flooded while it merged stopped for 21.5 s (not mended)
+
+- **Symptom:** it took no write for that long after the load fell. That broke promise 12.
+- **Found:** by the [independent check](independent-check.md#the-flooded-merge), seed 303 on `6804a45`, on separate machines.
+- **Cause:** not established. Its copy took 33 s, and meanwhile its unarchived records reached the budget and stayed there.

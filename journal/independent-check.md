@@ -1,7 +1,8 @@
 # The check from outside
 
-**The commit checked is `6dfb826`. In four runs, one of them on separate machines, no money was lost or doubled, no balance was stale, and every time promise held.
-Promise 19 broke once:** a node that had just joined [served a revoked token](#the-revocation-that-came-late) 2 ms after the revocation's answer.
+**The commit checked is `6804a45`. In three runs, one of them on separate machines, no money was lost or doubled and no balance was stale.
+Promise 12 broke on separate machines, and that is not mended:** a shard that was flooded while it merged [took no write for 21.5 s](#the-flooded-merge) after the load fell, where 10 s are promised.
+Every other promise held, as far as it was tried. Eight runs on the two commits before it found [one more bug](#the-revocation-that-came-late).
 
 [`outside-check/`](../outside-check) was written, and later strengthened, from the documents alone, without reading the ledger's code or its checker. Its [README](../outside-check/README.md) has the commands.
 
@@ -11,6 +12,13 @@ Each was run once, with the check at `bc3ab06`, on a release build, with TLS and
 
 | ledger | seed | faults | transfer attempts | reads | handoffs | longest stall: 7, 8, 9, 10 | broken |
 | --- | --- | --- | --- | --- | --- | --- | --- |
+| `6804a45` | 303, separate machines | 31 | 827,054 | 255,588 | 942 | 0.45, 0.41, 0.55, 0.35 s | **12** |
+| `6804a45` | 313 again | 50, and 20 in a storm | 1,069,568 | 389,417 | 939 | 0.41, 0.30, 0.65, 0.31 s | nothing |
+| `6804a45` | 331 | 50, and 19 in a storm | 1,064,413 | 391,023 | 928 | 0.54, 0.36, 0.30, 0.40 s | nothing |
+| `30f9643` | 302, separate machines | 31 | 818,982 | 255,998 | 959 | 0.29, 0.28, 0.40, 0.36 s | 11, 19, [by the check](#two-false-alarms) |
+| `30f9643` | 321 | 50, and 19 in a storm | 1,061,118 | 389,769 | 949 | 0.36, 0.41, 0.33, 0.36 s | nothing |
+| `30f9643` | 322 | 50, and 18 in a storm | 1,073,427 | 395,293 | 938 | 0.30, 0.31, 0.56, 0.35 s | nothing |
+| `30f9643` | 323 | 50, and 14 in a storm | 1,093,385 | 397,329 | 927 | 0.43, 0.44, 0.66, 0.49 s | nothing |
 | `6dfb826` | 301, separate machines | 31 | 827,883 | 257,933 | 950 | 0.32, 0.36, 0.26, 0.21 s | nothing |
 | `6dfb826` | 311 | 50, and 17 in a storm | 1,025,697 | 375,150 | 899 | 0.28, 0.33, 0.32, 0.20 s | nothing |
 | `6dfb826` | 312 | 50, and 17 in a storm | 1,035,659 | 386,893 | 931 | 0.34, 0.47, 0.27, 0.31 s | nothing |
@@ -18,7 +26,7 @@ Each was run once, with the check at `bc3ab06`, on a release build, with TLS and
 
 All have a retry window of 2 s, 200,000 idle accounts for the handoffs to carry, and a split or merge asked for twice a second.
 
-**On one machine** (`check.py run FOLDER --seed N`), three runs of five nodes shared 16 cores of 32, at a load average of 7 to 50. Each kills, pauses, isolates, half cuts off,
+**On one machine** (`check.py run FOLDER --seed N`), a commit's runs, of five nodes each, shared 16 cores of 32. The load average was 39 to 89 for `6804a45`, 18 to 66 for `30f9643` and 7 to 50 for `6dfb826`. Each kills, pauses, isolates, half cuts off,
 reboots, wipes, corrupts and rolls back one node, mostly the leader of a handoff that has just begun. It leaves a node dead, hangs and fails syncs, drains, removes and restarts nodes,
 cuts the power of all four times (once with an old disk, once with a lost one and `trust`), and batters all nodes at once for 12 s.
 
@@ -29,40 +37,33 @@ node to begin a handoff, and over half found one. While the cluster was halved o
 
 ## Each promise
 
-Numbered as in [docs/promises.md](../docs/promises.md). Every operation was judged. The counts are for the four runs on `6dfb826` together.
+Numbered as in [docs/promises.md](../docs/promises.md). Every operation was judged. The counts are for the three runs on `6804a45` together.
 
 | | how it was attacked and judged | verdict |
 | --- | --- | --- |
-| 1 never lost | 3,985,530 attempts through 3,700 handoffs, 19 disks lost, damaged or put back, and 14 power cuts of all. Every outcome is learnt. Each balance seen must be explained by real credits, and the last by exactly all | held |
-| 2 not negative | 8 contended accounts; 514,552 answers of `insufficient_funds`, each reason checked against the balance | held |
-| 3 one outcome | racing duplicates and rival contents through random nodes and within batches, hang-ups, keys borrowed by other payers; 82,663 conflicts | held |
-| 4 linearizable | 1,416,366 reads, at paused, cut-off and old nodes too, against real time and settled credits | held |
-| 5 constant | 4,376 audits asked for. Each answer must add up, and in the calm there must be one. The clients' own sum at the end | held |
-| 6 one owner | no two debits share a sequence number; 21,844 lists of shards asked for, each to cover each key once | held |
-| 7 handoff, 2 s | 40 writes a second inside each eighth of the keys, with faults aimed at a giver's leader | held: 0.38 s at most |
-| 8 leader, 1 s | the same writes, through 18 kills, 22 pauses, 11 cuts and 12 hung disks. Once a fault is 2 s old, every healthy node must answer every probe and read in 2 s: 1,253,037 calls | held: 0.47 s |
-| 9 majority | two of a shard's replicas paused 5 times, and their syncs hung 6 times. It may commit nothing | held: 0.32 s, for the others or after the fault |
-| 10 power cut, 5 s | those power cuts, and 3 storms. On separate machines they dropped whatever was not synced | held: 0.31 s |
+| 1 never lost | 2,961,035 attempts through 2,809 handoffs, 14 disks lost, damaged or put back, and 10 power cuts of all. Every outcome is learnt. Each balance seen must be explained by real credits, and the last by exactly all | held |
+| 2 not negative | 8 contended accounts; 381,430 answers of `insufficient_funds`, each reason checked against the balance | held |
+| 3 one outcome | racing duplicates and rival contents through random nodes and within batches, hang-ups, keys borrowed by other payers; 60,302 conflicts | held |
+| 4 linearizable | 1,036,028 reads, at paused, cut-off and old nodes too, against real time and settled credits | held |
+| 5 constant | 3,313 audits asked for. Each answer must add up, and in the calm there must be one. The clients' own sum at the end | held |
+| 6 one owner | no two debits share a sequence number; 16,541 lists of shards asked for, each to cover each key once | held |
+| 7 handoff, 2 s | 40 writes a second inside each eighth of the keys, with faults aimed at a giver's leader | held: 0.54 s at most |
+| 8 leader, 1 s | the same writes, through 14 kills, 17 pauses, 8 cuts and 8 hung disks. Once a fault is 2 s old, every healthy node must answer every probe and read in 2 s: 937,489 calls | held: 0.41 s. 142 of those calls failed in promise 12's stall, when no node had failed |
+| 9 majority | two of a shard's replicas paused 4 times, and their syncs hung 4 times. It may commit nothing | held: 0.65 s, for the others or after the fault |
+| 10 power cut, 5 s | those power cuts, and 2 storms. On separate machines they dropped whatever was not synced | held: 0.40 s |
 | 11 mends | a dead node leaves the rosters in 15 s, and a hung disk in 20. In every 10 s of calm the status must once be `ok`. At the end there are exactly three copies of each shard, before and after all merge into one | held, by the nodes' own count |
-| 12 overload | 4 floods of one shard for 12 s, at up to 400,000 transfers a second, or 800,000 on separate machines. With promise 16's, 25.4 million, of which 12.7 million were put off. Every batch is answered in 10 s, and every call 10 s after the load falls | held; other writes stalled for 1.43 s at most after it fell. Memory was not judged |
-| 13 bad input | 33,811 bad transfers of 19 kinds, 6,784 keys from the future, and garbage at the nodes' own ports; no node may stop | held |
-| 14 history | 132,592 pages and 79,225 look-ups, under faults and at the end, when every account's whole statement is read | held |
-| 15 old keys | 245,581 checks of retries that were over 10 s old, with a window of 2 s; first attempts dated up to an hour back | held |
-| 16 no archive | taken away 4 times for some seconds, and 3 times until a budget of a million records was spent | held |
-| 17 only nodes | a node with another cluster's credentials asks to join, 3 times | held, but **barely tested**: no client sent a node's message |
-| 18 tokens | 76,956 tries of 9 actions with each scope, and with no token, a false one and another cluster's; the command line at a node's own port; logs and folders searched for tokens | held |
-| 19 revocation | 4,587 requests for a token and 3,369 to revoke one, under faults; each tried at once on every node, and for the rest of the run. No node may be `unconfirmed` without a reason | **broken once** |
+| 12 overload | 3 floods of one shard for 12 s, at up to 400,000 transfers a second, or 800,000 on separate machines. With promise 16's, 20.2 million, of which 9.9 million were put off. Every batch is answered in 10 s, and every call 10 s after the load falls | **broken once**: a stall of 21.53 s after the load fell. Memory was not judged |
+| 13 bad input | 24,468 bad transfers of 19 kinds, 4,908 keys from the future, and garbage at the nodes' own ports; no node may stop | held |
+| 14 history | 97,056 pages and 58,259 look-ups, under faults and at the end, when every account's whole statement is read | held |
+| 15 old keys | 182,823 checks of retries that were over 10 s old, with a window of 2 s; first attempts dated up to an hour back | held |
+| 16 no archive | taken away 3 times for some seconds, and 2 times until a budget of a million records was spent | held |
+| 17 only nodes | a node with another cluster's credentials asks to join, 2 times | held, but **barely tested**: no client sent a node's message |
+| 18 tokens | 58,810 tries of 9 actions with each scope, and with no token, a false one and another cluster's; the command line at a node's own port; logs and folders searched for tokens | held |
+| 19 revocation | 3,472 requests for a token and 2,609 to revoke one, under faults; each tried at once on every node, and for the rest of the run. No node may be `unconfirmed` without a reason | held |
 
-These are promised elsewhere in the documents, and held too: a batch's outcomes (20,903 batches, and 2,239 malformed); the form of answers and the truth of
-each rejection; TLS 1.3 alone (2,184 tries); a token's rate; that 30 SIGTERMs and 6 rounds of draining fail no payment; that a failed sync stops its node;
+These are promised elsewhere in the documents, and held too: a batch's outcomes (16,038 batches, and 1,634 malformed); the form of answers and the truth of
+each rejection; TLS 1.3 alone (1,653 tries); a token's rate; that 20 SIGTERMs and 4 rounds of draining fail no payment; that a failed sync stops its node;
 and that a change of policy outlasts a power cut. The last three were tried on one machine only.
-
-### The revocation that came late
-
-In seed 313 a node was drained, removed, wiped and started again as a newcomer. 110 ms after its port opened it had heard of the tokens, and took them. 110 ms after that another node
-answered a revocation, and listed nobody as `unconfirmed`. The newcomer then served that token once more, and logged the revocation 70 ms after the answer.
-So it seems that a node which has just joined takes tokens before every other knows of it, and is neither waited for nor named. If it were cut off just then, that would last longer.
-**It is not mended**, and is a [known limit](../docs/promises.md#known-limits). The older judge excused any node that had just lost its disk, and would have missed it. The run was not repeated.
 
 ### Not tried
 
@@ -93,10 +94,35 @@ and the real failures below.
 
 ## What failed
 
+### The flooded merge
+
+**Seed 303 broke promise 12 on `6804a45`, on separate machines.** A merge of shard `101` began just as a flood of 800,000 transfers a second hit it. By the nodes' status, the merge then
+stayed at `copying` for about 33 s. The shard's unarchived records rose to its budget of 8 million in 12 s, and did not fall while the merge was open, though no fault touched the archive.
+So it took no write until 21.5 s after the load fell, when the merge ended. The probes ran 0.01 s late at most. The other shards served, and the money was right.
+
+Why the copy took so long, and why nothing was archived meanwhile, was not looked into. The status called the range `serving`, so the stall is counted against 12 and not 7; its clients saw
+a moving range refuse writes for far longer than 2 s. Ten other runs in the table had a flood and recovered in time. The run was not repeated, and this is a [known limit](../docs/promises.md#known-limits).
+
+### The revocation that came late
+
+**Seed 313 broke promise 19 on `6dfb826`.** A node was drained, removed, wiped and started again as a newcomer. 110 ms after its port opened it had heard of the tokens, and took them.
+110 ms after that another node answered a revocation, and listed nobody as `unconfirmed`. The newcomer then served that token once more, and logged the revocation 70 ms after the answer.
+The older judge excused any node that had just lost its disk, and would have missed it.
+
+`6804a45` [is meant to mend it](bugs.md#a-node-that-was-just-joining-missed-a-revocation), and leaves a narrower [known limit](../docs/promises.md#known-limits). **The repeat says little about that fix**:
+the race lasts a moment, a run has one such removal, and the five other runs on one machine did not hit it without the fix either.
+
+### Two false alarms
+
+On separate machines the judge objected twice to `30f9643`, and so that run exited 1. The record shows both to be the check's doing. The judge was left as it is, and either can recur there.
+
+- **11: no handoff began in 15 s of calm.** The recorder asked for none: it holds them back for 40 s, so that a majority can be paused, and that began 0.3 s into this calm. The requests before and after were accepted.
+- **19: a revoked token's idle connection stayed open.** It was last used just before all nodes lost power, which closes nothing, and the revocation was answered 8 s later. The restarted node refused the token.
+
 ### On the way to this commit
 
-The check was first held against the documents afresh, and [strengthened](test-changes.md#the-outside-check-strengthened). These are all its runs since, but for
-the blind ones above and a rehearsal that was stopped unjudged in its final reading. Loads are averages of a shared machine of 32 cores, of which a run had 10 to 18.
+The check was first held against the documents afresh, and [strengthened](test-changes.md#the-outside-check-strengthened). These are all its other runs, but for
+the blind ones and a rehearsal that was stopped unjudged in its final reading. Loads are averages of a shared machine of 32 cores, of which a run had 10 to 18.
 
 | ledger | run | load | what the judge said |
 | --- | --- | --- | --- |
