@@ -60,7 +60,7 @@ Seeds 200,000..300,000 on `1568dde` held 1,934,108 finished handoffs, with longe
 
 After the [retries](retries.md) changed, three more seeds found stalls, each [mended](bugs.md): 420000, 513686 and 642418. Then 80,000 passed on `52a90b8`, 100,000 on `6dfb826` and
 100,000 on `30f9643`, the last two with 1.9 million handoffs each and 5,000 lasting seeds besides. The longest failover on `6dfb826` was 923 ms. All 59 planted bugs were caught on `eb11a07`.
-On `6804a45` **seed 1400724 failed**, as [the run's last check was wrong](test-changes.md#the-eighth-check).
+On `6804a45` **seed 1400724 failed**, as [the run's last check was wrong](test-changes.md#the-eighth-check). With that mended, the same 100,000 seeds passed.
 
 Earlier, seeds 0..95,000, in three runs while the code was still changing: none failed (but for the 6 that could not finish), over 1,802,420 finished handoffs, 42.8
 million calls and 3.2 million faults. Before those, the simulator had found six bugs of progress, a panic, and an audit
