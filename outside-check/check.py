@@ -15,11 +15,13 @@ from pathlib import Path
 
 import judge
 import record
-from faults import episodes, network, strain, upkeep
+from faults import episodes, floods, network, strain, upkeep
 from faults.cluster import local_cluster
+from recorder.meetings import MEETINGS, meet
 from recorder.run import run
 
-SETS = {"round": episodes.ROUND, "upkeep": upkeep.UPKEEP, "strain": strain.STRAIN}
+SETS = {"round": episodes.ROUND, "upkeep": upkeep.UPKEEP, "strain": strain.STRAIN, "floods": floods.FLOODS}
+WHOLE = ["round", "upkeep", "strain"]  # together they try every promise
 FAULTS = sorted({*SETS, *sum(SETS.values(), []), "sabotage"})
 ON = {"action": argparse.BooleanOptionalAction, "default": True}
 STILL = 40  # seconds without handoffs, in which it is known which shards a fault leaves a majority
@@ -35,7 +37,7 @@ async def run_locally(args):
 
             def break_things(steward):
                 rng = random.Random(f"{args.seed} faults")
-                return episodes.play(strain.Strain(nodes, steward, writer, rng), faults)
+                return episodes.play(floods.Floods(nodes, steward, writer, rng), faults)
 
             await run(cluster, args.folder, args.seed, args.rate, args.guests, break_things)
 
@@ -56,7 +58,11 @@ async def record_remotely(args):
         await asyncio.sleep(episodes.MEND)
         with closing(record.Writer(args.folder, "overload")) as writer:
             await steward.overload(writer, processes=8)  # machines of their own take twice as much
-        await asyncio.sleep(episodes.MEND)
+            await asyncio.sleep(episodes.MEND)
+            for name in args.floods:
+                await asyncio.sleep(episodes.REST)
+                await meet(steward, writer, name, processes=8)
+                await asyncio.sleep(episodes.MEND)
 
     await run(cluster, args.folder, args.seed, args.rate, args.guests, stand_by)
 
@@ -74,12 +80,13 @@ def arguments():
         command.add_argument("--rate", type=int, default=1600, help="client actions a second, each one or more requests")
         command.add_argument("--guests", **ON, help="clients of batches, tokens and locked doors")
     local.add_argument("--binary", default=Path(__file__).resolve().parents[1] / "target/release/pennyrail")
-    local.add_argument("--faults", nargs="*", choices=FAULTS, default=list(SETS))
+    local.add_argument("--faults", nargs="*", choices=FAULTS, default=WHOLE)
     local.add_argument("--tls", **ON, help="between the nodes, and for HTTP")
     which = remote.add_mutually_exclusive_group(required=True)
     which.add_argument("--cluster", type=Path, help="a file in the form of cluster.json, with a `ca` for TLS")
     which.add_argument("--hosts", nargs="+", help="nodes so named, at ports 7100 and 7101; see PENNYRAIL_TOKEN and _CA")
     remote.add_argument("--seconds", type=float, default=120)
+    remote.add_argument("--floods", nargs="*", choices=MEETINGS, default=[], help="to follow the overload")
     return parser.parse_args()
 
 
@@ -96,7 +103,7 @@ def main():
         asyncio.run(run_locally(args))
     verdicts = judge.judge(record.read(args.folder))
     print(verdicts.report())
-    whole = args.command == "run" and args.faults == list(SETS) and args.guests
+    whole = args.command == "run" and args.faults == WHOLE and args.guests
     return 1 if verdicts.broken() or whole and verdicts.untested() else 0
 
 

@@ -25,9 +25,9 @@ STEM = 32  # a batch's keys share this many of their characters
 class Flood:
     """Its accounts have a currency of their own, and are judged apart from the others."""
 
-    def __init__(self, api):
+    def __init__(self, api, prefix=None):
         self.api = api
-        self.prefix = f"{api.rng.getrandbits(3):03b}"
+        self.prefix = prefix or f"{api.rng.getrandbits(3):03b}"
         spare = (new_account(api.rng) for _ in range(2000))
         self.sink, *self.payers = [account for account in spare if bits_of(account).startswith(self.prefix)][:101]
         transfers = [("?" * STEM + f"{n:04x}", self.payers[n % len(self.payers)], self.sink, 1) for n in range(SIZE)]

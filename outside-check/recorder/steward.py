@@ -34,16 +34,20 @@ class Steward:
     async def reshape(self):
         async with self.hands_off:
             prefixes = [shard["prefix"] for shard in self.shards]
-        splits = [("split", p, p + "1") for p in prefixes if len(p) < DEPTH]
-        merges = [("merge", p, p) for p in prefixes if p.endswith("1") and p[:-1] + "0" in prefixes]
-        if not splits + merges:
-            return
-        verb, prefix, moving = self.api.rng.choice(splits + merges * 2)
+        splits = [("split", p) for p in prefixes if len(p) < DEPTH]
+        merges = [("merge", p) for p in prefixes if p.endswith("1") and p[:-1] + "0" in prefixes]
+        if splits + merges:
+            await self.ask(*self.api.rng.choice(splits + merges * 2))
+
+    async def ask(self, verb, prefix):
+        """Whether the handoff began."""
+        moving = prefix + "1" if verb == "split" else prefix
         about = {"verb": verb, "moving": moving}
         status, _ = await self.api.call("handoff", "POST", f"/v1/shards/{verb}", {"prefix": prefix}, **about)
         if status == 202:
             self.latest = moving
             self.begun.set()
+        return status == 202
 
     async def overload(self, faults, processes):
         flood = Flood(self.api)
@@ -60,5 +64,8 @@ class Steward:
             await asyncio.wait_for(self.begun.wait(), 3)
         except TimeoutError:
             pass
-        lowest = self.latest.ljust(DEPTH, "0")
+        return self.owner(self.latest)
+
+    def owner(self, prefix):
+        lowest = prefix.ljust(DEPTH, "0")
         return next(shard for shard in self.shards if lowest.startswith(shard["prefix"]))

@@ -1,0 +1,62 @@
+"""A flood together with something else: a handoff, a dead leader, a replica's rebuild, or a lost archive."""
+
+from asyncio import sleep
+from functools import partialmethod
+
+from faults import network
+from faults.episodes import MEND, REST
+from faults.strain import Strain
+from recorder.flood import SECONDS
+from recorder.meetings import MEETINGS, meet
+
+
+class Floods(Strain):
+    async def flood(self, meeting, harm=None):
+        await meet(self.steward, self.writer, meeting, processes=4, harm=harm)
+        await sleep(MEND + REST)
+
+    async def leader_of(self, prefix):
+        """Whoever leads it some seconds into the flood."""
+        await sleep(self.rng.uniform(1, SECONDS / 2))
+        anyone = self.rng.choice(self.nodes)
+        return next((node for node in self.nodes if node.name == self.steward.owner(prefix)["leader"]), anyone)
+
+    async def flood_and_kill(self):
+        async def harm(prefix):
+            await self.crash("kill", await self.leader_of(prefix), lambda: None, 0)
+
+        await self.flood("flood_to_and_fro", harm)
+
+    async def flood_and_isolate(self):
+        async def harm(prefix):
+            node = await self.leader_of(prefix)
+            await self.sever("isolate", node, network.between([node], self.nodes))
+
+        await self.flood("flood_to_and_fro", harm)
+
+    async def flood_and_wipe(self):
+        """The replica is rebuilt under the flood, and then a merge is asked for."""
+
+        async def harm(prefix):
+            node = await self.leader_of(prefix)
+            await self.crash("wipe", node, node.wipe, 0)
+
+        await self.flood("flood_late_merge", harm)
+
+    async def flood_without_archive(self):
+        """The archive comes back as the load falls, to a shard that has been handing its backlog to and fro."""
+
+        async def harm(_):
+            archive = self.nodes[0].archive
+            with self.fault("lose_archive", "one", []):
+                archive.chmod(0)
+                await sleep(SECONDS)
+                archive.chmod(0o777)
+
+        await self.flood("flood_to_and_fro", harm)
+
+
+for name in MEETINGS:
+    setattr(Floods, name, partialmethod(Floods.flood, name))
+
+FLOODS = [*MEETINGS, "flood_and_kill", "flood_and_isolate", "flood_and_wipe", "flood_without_archive"]
