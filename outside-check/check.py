@@ -53,8 +53,9 @@ async def record_remotely(args):
         print(f"the load begins at {time.time():.1f}", flush=True)
         await asyncio.sleep(args.seconds)
         async with steward.hands_off:
-            print(f"handoffs pause at {time.time():.1f}", flush=True)
+            print(f"handoffs pause at {(at := time.time()):.1f}", flush=True)
             await asyncio.sleep(STILL)
+            steward.api.writer.write("still", at=at, until=time.time())
         await asyncio.sleep(episodes.MEND)
         with closing(record.Writer(args.folder, "overload")) as writer:
             await steward.overload(writer, processes=8)  # machines of their own take twice as much

@@ -14,6 +14,7 @@ CATCH_UP = 2.0
 HANG_UP = 2.0
 OLD_DISKS = ("roll_back", "power_cut_with_old_disk")  # may take a token that they had once heard revoked
 LOST_DISKS = ("wipe", "corrupt", "remove", "power_cut_and_trust")  # take no token until they have heard of them all
+POWER_LOST = ("power_cut", "reboot", "wipe_machine")
 
 
 def judge(history, verdicts):
@@ -44,10 +45,17 @@ def judge(history, verdicts):
     for line in lines["hang_up"]:
         undisturbed = not any(overlaps(line, fault) for fault in lines["fault"])
         if line["id"] in revoked and undisturbed and knows(line, revoked[line["id"]], lines):
-            verdicts.expect("revoked", line["end"] - line["start"] <= HANG_UP, "a connection stayed open", line)
+            closed = line["end"] - line["start"] <= HANG_UP or died_with_its_machine(line, lines["fault"])
+            verdicts.expect("revoked", closed, "a connection stayed open", line)
     for change in [*made.values(), *revoked.values()]:
         judge_unconfirmed(change, lines, verdicts)
     judge_limits(lines, verdicts)
+
+
+def died_with_its_machine(line, faults):
+    """A power cut closes nothing. It must have come since the connection was used, and the node must prove to lack it."""
+    cuts = [fault for fault in faults if fault["do"].startswith(POWER_LOST) and line["node"] in fault["nodes"]]
+    return line.get("dead") and any(line["used"] < cut["until"] and cut["at"] < line["start"] for cut in cuts)
 
 
 def judge_unconfirmed(change, lines, verdicts):

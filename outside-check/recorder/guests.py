@@ -13,10 +13,11 @@ from recorder import batches
 from recorder.api import Api, insist, open_loop
 from recorder.clients import Clients
 from recorder.opening import SUPPLY
-from recorder.web import Endpoint
+from recorder.web import Endpoint, is_dead
 
 SCOPES = (["read"], ["pay"], ["pay"], ["reserve"], ["read", "pay"], ["admin"])
 RATE = 20  # of a throttled token
+PATIENCE = 5  # for a node to hang up
 
 
 class Guests:
@@ -56,22 +57,25 @@ class Guests:
         for actions in (list(rights.NEEDS), [allowed]):
             await asyncio.gather(*(self.attempt(api, bearer, self.rng.choice(actions), node) for node in api.nodes))
         node = self.rng.choice(list(api.nodes))
+        used = time.time()
         await self.attempt(quiet, bearer, allowed, node)
         if self.rng.random() < 0.8:
             path = f"/v1/tokens/{bearer['id']}"
             await insist(lambda: self.api.call("revoke", "DELETE", path, patience=8.0, id=bearer["id"]), (200,))
             again = (self.attempt(api, bearer, allowed, node) for node in api.nodes)
-            await asyncio.gather(self.await_hang_up(quiet.nodes[node], node, bearer), *again)
+            await asyncio.gather(self.await_hang_up(quiet.nodes[node], node, bearer, used), *again)
         api.close(), quiet.close()
 
-    async def await_hang_up(self, endpoint, node, bearer):
-        for reader, _ in endpoint.idle[:1]:
+    async def await_hang_up(self, endpoint, node, bearer, used):
+        for reader, writer in endpoint.idle[:1]:
             start = time.time()
             try:
-                await asyncio.wait_for(reader.read(), 5)
+                await asyncio.wait_for(reader.read(), PATIENCE)
             except OSError:  # a timeout or a reset; the time tells which
                 pass
-            self.api.writer.write("hang_up", node=node, id=bearer["id"], start=start, end=time.time())
+            end = time.time()
+            dead = end - start >= PATIENCE and await is_dead(reader, writer)
+            self.api.writer.write("hang_up", node=node, id=bearer["id"], start=start, end=end, used=used, dead=dead)
 
     async def come_back(self):
         """Any token of any age, revoked or not; or a stranger."""

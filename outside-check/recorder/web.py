@@ -71,3 +71,18 @@ async def read_answer(reader):
     headers = {name.lower(): value.strip() for name, _, value in (line.partition(":") for line in lines)}
     body = await reader.readexactly(int(headers.get("content-length", 0)))
     return int(status.split()[1]), body, headers
+
+
+async def is_dead(reader, writer):
+    """Whether the other end has forgotten a connection that looks open. Its kernel then resets it at the first byte.
+
+    The request is unfinished, so a server that still held the connection would wait for the rest.
+    """
+    if writer.is_closing() or reader.at_eof():
+        return False
+    writer.write(b"G")
+    try:
+        await asyncio.wait_for(reader.read(1), 1)
+    except OSError as error:
+        return isinstance(error, ConnectionResetError)
+    return False

@@ -117,6 +117,29 @@ class Doors(Case):
         self.ledger.note("hang_up", 0, None, id="t")["end"] += 2
         self.breaks("revoked")
 
+    def linger(self, do, dead, used=0):
+        self.ledger.fault("one", ["n1"], 1)
+        self.ledger.lines["fault"][-1]["do"] = do
+        self.ledger.now += 8
+        self.revoke()
+        self.ledger.note("hang_up", 0, None, id="t", used=used, dead=dead)["end"] += 5
+
+    def test_a_connection_that_died_in_a_power_cut(self):
+        self.linger("power_cut", dead=True)
+        self.holds()
+
+    def test_one_that_the_node_still_holds(self):
+        self.linger("power_cut", dead=False)
+        self.breaks("revoked")
+
+    def test_one_that_was_used_since(self):
+        self.linger("power_cut", dead=True, used=5)
+        self.breaks("revoked")
+
+    def test_one_whose_node_only_paused(self):
+        self.linger("pause", dead=True)
+        self.breaks("revoked")
+
     def test_a_token_that_outruns_its_rate(self):
         self.ledger.note("crowd", 0, None, rate=20, statuses=[200] * 30)
         self.breaks("limits")

@@ -68,9 +68,20 @@ class Mending(Case):
     def calm(self, health, handoff):
         self.ledger.fault("one", ["n2"], 0)
         self.ledger.note("status", 200, {"health": health})
-        self.ledger.note("handoff", handoff, {"code": "conflict", "detail": "busy"}, verb="split", moving="1")
+        if handoff:
+            self.ask(handoff)
         self.ledger.now += 15
         self.ledger.fault("one", ["n2"], 0)
+
+    def ask(self, status):
+        self.ledger.note("handoff", status, {"code": "conflict", "detail": "busy"}, verb="split", moving="1")
+
+    def hold_back(self, during, after, late=0.3):
+        at = self.ledger.now + late
+        self.calm("ok", during)
+        self.ledger.now += 1
+        self.ledger.lines["still"].append({"at": at, "until": self.ledger.now})
+        self.ask(after)
 
     def test_a_cluster_that_mends(self):
         self.calm("ok", 202)
@@ -82,6 +93,27 @@ class Mending(Case):
 
     def test_one_that_refuses_every_handoff(self):
         self.calm("ok", 409)
+        self.breaks("mends")
+
+    def test_a_calm_in_which_none_was_asked_for(self):
+        self.calm("ok", None)
+        self.ask(202)
+        self.breaks("mends")
+
+    def test_a_handoff_that_was_held_back_may_begin_afterwards(self):
+        self.hold_back(during=None, after=202)
+        self.holds()
+
+    def test_but_it_must(self):
+        self.hold_back(during=None, after=409)
+        self.breaks("mends")
+
+    def test_a_refusal_before_they_were_held_back(self):
+        self.hold_back(during=409, after=202)
+        self.breaks("mends")
+
+    def test_a_silence_before_they_were_held_back(self):
+        self.hold_back(during=None, after=202, late=1)
         self.breaks("mends")
 
     def test_a_copy_that_is_left_behind(self):
