@@ -311,3 +311,15 @@ By reading, and from the trace of one seed, at `dd7c395`.
 
 **Why n0 had not stood down.** The calm released the echoes, and about 5,500 messages reached n0 within 0.1 s. The simulator charges for each, so n0 had no turn
 from 15.1 s until after 15.5 s, when the old run ended. n2 was elected at 15.38 s and answered the reads. With the change n0 wakes and stands down, and the run passes at about 15.6 s.
+
+## The outside judge's two false alarms
+
+Both came [in seed 302](independent-check.md#two-false-alarms), on separate machines. `0110802` replaces the two rules. No limit, load or draw changed, and nine new unit tests
+try each condition below. The record of seed 302 is gone, so it was not judged again.
+
+| the old rule | why it was wrong | what passes now, and did not before |
+| --- | --- | --- |
+| A handoff must begin in every calm of 10 s. | The recorder holds handoffs back for 40 s, and the ledger cannot begin one unasked. | A calm in which not one was asked for, that lies within that recorded pause but for its first 0.5 s, **if one begins within 10 s of the pause's end**. Any refusal in the calm fails as before. Runs on one machine record no such pause. |
+| A revoked token's idle connection must close in 2 s. | A machine that loses power closes nothing, and its new process never had the connection. | A connection whose node is stated to have lost power since it was last used, **if the node's kernel resets it** at the first byte of a request. A server that still held it would wait for the rest. That was tried over TLS, on a socket that was held, one that was closed, and one dropped in silence. |
+
+`1b05cec` adds floods that meet a handoff on purpose, as a set of their own. Earlier seeds play what they did.
