@@ -23,6 +23,7 @@ from recorder.run import run
 SETS = {"round": episodes.ROUND, "upkeep": upkeep.UPKEEP, "strain": strain.STRAIN, "floods": floods.FLOODS}
 WHOLE = ["round", "upkeep", "strain"]  # together they try every promise
 FAULTS = sorted({*SETS, *sum(SETS.values(), []), "sabotage"})
+SHIMS = {"sync.c": upkeep.SYNC_FAULTS + strain.SYNC_FAULTS, "slow.c": ["flood_with_slow_archive"]}
 ON = {"action": argparse.BooleanOptionalAction, "default": True}
 STILL = 40  # seconds without handoffs, in which it is known which shards a fault leaves a majority
 
@@ -32,8 +33,8 @@ async def run_locally(args):
     binary = shutil.copy(args.binary, args.folder / "pennyrail")
     with closing(record.Writer(args.folder, "faults", lines_at_once=1)) as writer:
         faults = [name for word in args.faults for name in SETS.get(word, [word])]
-        faulty_syncs = not set(faults).isdisjoint(upkeep.SYNC_FAULTS + strain.SYNC_FAULTS)
-        async with local_cluster(binary, args.folder / "cluster", writer, args.tls, faulty_syncs) as (cluster, nodes):
+        shims = [shim for shim, users in SHIMS.items() if not set(faults).isdisjoint(users)]
+        async with local_cluster(binary, args.folder / "cluster", writer, args.tls, shims) as (cluster, nodes):
 
             def break_things(steward):
                 rng = random.Random(f"{args.seed} faults")
@@ -61,9 +62,7 @@ async def record_remotely(args):
             await steward.overload(writer, processes=8)  # machines of their own take twice as much
             await asyncio.sleep(episodes.MEND)
             for name in args.floods:
-                await asyncio.sleep(episodes.REST)
                 await meet(steward, writer, name, processes=8)
-                await asyncio.sleep(episodes.MEND)
 
     await run(cluster, args.folder, args.seed, args.rate, args.guests, stand_by)
 

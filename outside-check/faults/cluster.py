@@ -14,20 +14,20 @@ from pathlib import Path
 from faults.node import Node
 
 NODES = 5
-SYNC = Path(__file__).with_name("sync.c")
 BALLAST = 200_000  # idle accounts, so that a handoff lasts long enough to be hit
 
 
 @asynccontextmanager
-async def local_cluster(binary, folder, writer, tls, faulty_syncs):
+async def local_cluster(binary, folder, writer, tls, shims):
     """Yields cluster.json and the nodes. It leaves their logs and data, and nothing running."""
     with tempfile.TemporaryDirectory(dir="/dev/shm", prefix="outside-check-") as witnesses:
         Path(witnesses).chmod(0o777)
         cluster, nodes = found(binary, folder, Path(witnesses), writer)
-        if faulty_syncs:
-            subprocess.run(["cc", "-shared", "-fPIC", "-o", folder / "sync.so", SYNC], check=True)
+        if shims:
+            sources = [Path(__file__).with_name(shim) for shim in shims]
+            subprocess.run(["cc", "-shared", "-fPIC", "-o", folder / "shims.so", *sources], check=True)
             for node in nodes:
-                node.preload(folder / "sync.so")
+                node.preload(folder / "shims.so")
         secure(binary, folder, cluster, nodes, tls)
         try:
             await asyncio.gather(*(node.start() for node in nodes))

@@ -136,7 +136,7 @@ class Episodes:
                     node.resume()
             await sleep(REST + 2)
 
-    async def blackout(self, do, harm):
+    async def blackout(self, do, harm, rest=MEND):
         with self.fault(do, "all", self.nodes):
             for node in self.nodes:
                 node.kill()
@@ -147,7 +147,7 @@ class Episodes:
             for node in self.rng.sample(self.nodes, len(self.nodes)):
                 await node.start()
                 await sleep(0 if all(node.process for node in self.nodes) else self.rng.random() / 2)
-        await sleep(MEND)
+        await sleep(rest)
 
     async def power_cut(self):
         await self.aim()

@@ -1,10 +1,9 @@
-"""A flood together with something else: a handoff, a dead leader, a replica's rebuild, or a lost archive."""
+"""A flood together with something else: a handoff, a dead leader, a replica's rebuild, a power cut, or a poor archive."""
 
 from asyncio import sleep
 from functools import partialmethod
 
 from faults import network
-from faults.episodes import MEND, REST
 from faults.strain import Strain
 from recorder.flood import SECONDS
 from recorder.meetings import MEETINGS, meet
@@ -13,7 +12,6 @@ from recorder.meetings import MEETINGS, meet
 class Floods(Strain):
     async def flood(self, meeting, harm=None):
         await meet(self.steward, self.writer, meeting, processes=4, harm=harm)
-        await sleep(MEND + REST)
 
     async def leader_of(self, prefix):
         """Whoever leads it some seconds into the flood."""
@@ -55,8 +53,28 @@ class Floods(Strain):
 
         await self.flood("flood_to_and_fro", harm)
 
+    async def flood_with_slow_archive(self):
+        """It stays slow until service should be normal again."""
+        with self.fault("slow_archive", "one", []) as about:
+            for node in self.nodes:
+                node.flag("slow").touch()
+            await self.flood("flood_merge")
+            for node in self.nodes:
+                node.flag("slow").unlink()
+            about["landed"] = any([node.take_hit() for node in self.nodes])
+
+    async def flood_and_cut_power(self):
+        """As the load falls, with a merge under way and the logs at their longest."""
+
+        async def harm(_):
+            await sleep(SECONDS - 0.5)
+            await self.blackout("power_cut", lambda: None, rest=0)
+
+        await self.flood("flood_late_merge", harm)
+
 
 for name in MEETINGS:
     setattr(Floods, name, partialmethod(Floods.flood, name))
 
-FLOODS = [*MEETINGS, "flood_and_kill", "flood_and_isolate", "flood_and_wipe", "flood_without_archive"]
+FLOODS = [*MEETINGS, "flood_and_kill", "flood_and_isolate", "flood_and_wipe", "flood_and_cut_power"]
+FLOODS += ["flood_without_archive", "flood_with_slow_archive"]

@@ -68,7 +68,7 @@ class Node:
         return process.returncode
 
     def preload(self, library):
-        """Puts sync.c between the node and its disk, from its next start."""
+        """Puts sync.c or slow.c between the node and its disk, from its next start."""
         self.environment.update(LD_PRELOAD=str(library), SYNC_FAULT=str(self.flag("hit").with_suffix("")))
 
     def flag(self, fault):

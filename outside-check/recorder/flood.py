@@ -1,4 +1,4 @@
-"""Far more transfers than a shard can take, in batches, all inside one prefix.
+"""Far more transfers than a shard can take, in batches, all from one prefix.
 
 There are too many to record singly. Each pays 1 to the same sink, so the sink's balance counts those that were paid.
 """
@@ -25,11 +25,13 @@ STEM = 32  # a batch's keys share this many of their characters
 class Flood:
     """Its accounts have a currency of their own, and are judged apart from the others."""
 
-    def __init__(self, api, prefix=None):
+    def __init__(self, api, prefix=None, paid_into=None):
         self.api = api
         self.prefix = prefix or f"{api.rng.getrandbits(3):03b}"
-        spare = (new_account(api.rng) for _ in range(2000))
+        spare = [new_account(api.rng) for _ in range(2000)]
         self.sink, *self.payers = [account for account in spare if bits_of(account).startswith(self.prefix)][:101]
+        if paid_into:
+            self.sink = next(account for account in spare if bits_of(account).startswith(paid_into))
         transfers = [("?" * STEM + f"{n:04x}", self.payers[n % len(self.payers)], self.sink, 1) for n in range(SIZE)]
         self.template = json.dumps({**batches.body(transfers), "wait": "committed"}).encode()
 

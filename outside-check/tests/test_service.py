@@ -59,6 +59,30 @@ class Floods(Case):
         self.flood(10, 0, balance=10)
         self.breaks("overload")
 
+    def silence(self, do, node):
+        self.flood(4, 6, balance=4)
+        self.ledger.fault("one", [node], 1)
+        self.ledger.lines["fault"][-1]["do"] = do
+        self.flood(0, 0, balance=4)["status"] = 0
+
+    def test_a_dead_node_need_not_answer(self):
+        self.silence("kill", "n1")
+        self.holds()
+
+    def test_but_the_others_must(self):
+        self.silence("kill", "n2")
+        self.breaks("overload")
+
+    def test_and_so_must_one_that_is_cut_off(self):
+        self.silence("isolate", "n1")
+        self.breaks("overload")
+
+    def test_a_flooded_range_that_stays_sealed(self):
+        self.ledger.fault("load", [], 12, moving="101")
+        self.ledger.now += 3
+        self.ledger.note("status", 200, {"handoffs": [{"stage": "sealed", "age_ms": 2500, "in_stage_ms": 2100}]})
+        self.breaks("handoff")
+
     def test_payments_that_a_flood_loses(self):
         self.flood(4, 6, balance=3)
         self.breaks("kept")
