@@ -491,8 +491,9 @@ Each has a test that failed first.
 - **Cause:** a newcomer gets its tokens in one round trip, but the node that lists whom to tell hears of it only by gossip.
 - **Fix:** a node that confirms a change also names those that have lately had their tokens from it, and they are told too.
 
-## A shard that was flooded while it merged stopped for 21.5 s (not mended)
+## A shard that was flooded while it merged stopped for 21.5 s
 
 - **Symptom:** it took no write for that long after the load fell. That broke promise 12.
 - **Found:** by the [independent check](independent-check.md#the-flooded-merge), seed 303 on `6804a45`, on separate machines.
-- **Cause:** not established. Its copy took 33 s, and meanwhile its unarchived records reached the budget and stayed there.
+- **Cause:** the flood made changes faster than the receiver imported them, so each round of the copy was longer than the last. And the archive rested for all of those rounds, so the shard spent its budget.
+- **Fix:** [a brake on the payments, and a limit to that rest](pacing.md#a-flood-that-outruns-the-copy).

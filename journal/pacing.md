@@ -81,3 +81,26 @@ million accounts with their history is about 4 CPU-seconds, and we estimate a da
 put off that copy, not save it, since the halves share three nodes until one is moved. It would spread the *lead* at once, which counts in a
 surge: with 20 million accounts in one shard and no warning, our split took 15 s and the p99 was about 100 ms for six of them. That is not worth a second
 protocol, and a merge in place cannot pass a lagging replica.
+
+## A flood that outruns the copy
+
+The [independent check](independent-check.md#the-flooded-merge) flooded a shard as its merge began, and the shard took no write for 21.5 s afterwards. We first suspected the archive's store. It was
+two assumptions of ours. One was that each round of a copy is shorter than the last. But a shard applies 400,000 batched payments a second, and its receiver imported the changes of 150,000 to
+400,000. The other was that the rounds are soon over, so archiving could rest for them. A limit of 100 rounds is no limit when each is longer than the one before.
+
+We played it again on one machine: six nodes on 8 cores, and 32 callers with batches of 1,000 at one shard for 12 s.
+
+| | the merge ended after | unarchived records, of 8 million | the giver's nodes grew to | longest without a probe's write |
+| --- | --- | --- | --- | --- |
+| before | 17 s, 5 s after the flood | 7.1 million | 1.3 GB | 0.5 s, as the budget was not quite spent |
+| with the brake | 4.5 s, in the flood | 3.9 million | 0.6 GB | 0.5 s |
+
+A split under the same flood took 2.4 s. We thought of four cures, and built the last:
+
+- **Abort the handoff.** Right for a merge. But a flooded shard could then never split, and a split is its way out.
+- **Seal at once.** The range would be unserved for as long as the arrears take, which was many seconds.
+- **Slow payments in proportion to the arrears.** Any fixed rate is no brake on a slow enough machine.
+- **Let only a trickle through while more than 64 slices of changes wait** (`leader/brake.rs`). That needs no rate, bounds the giver's memory, and bounds what a seal leaves to send. No ordinary load
+  comes near it: it is 25,000 payments between two parcels.
+
+The rounds, and the archive's rest with them, now also end after 2 s. The scripts are `flood-meets-a-merge` and `archiving-outlasts-a-slow-copy`, and each has a planted bug that it catches.

@@ -62,9 +62,7 @@ impl Archivist {
     }
 
     pub fn advance(&mut self, proposals: &mut Proposals, group: &Group, cx: &mut Context) {
-        // Whatever changes now would have to be sent between the seal and the activation.
-        let is_about_to_seal = group.shard.giving().is_some_and(|giving| giving.is_packed() && !giving.is_sealed());
-        if group.shard.served().is_none() || is_about_to_seal || !cx.is_due(self.next_step) {
+        if group.shard.served().is_none() || !cx.is_due(self.next_step) {
             return;
         }
         let appended = group.shard.appended() - std::mem::replace(&mut self.appended, group.shard.appended());

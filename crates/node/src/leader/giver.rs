@@ -15,6 +15,7 @@ use wire::{Addr, Answer, Birth, Create, Note, PeerMessage, PeerOp, Roster, Stage
 
 use super::{
     Errand,
+    brake::Arrears,
     pace::{Pace, Pressure, keeps_up},
     proposals::Proposals,
 };
@@ -23,10 +24,9 @@ use crate::{context::Context, replica::Group};
 /// The pause after a call that came to nothing, and between parcels while a drill holds the handoff.
 const IDLE_INTERVAL: Duration = Duration::from_millis(20);
 /// Once everything is packed, each round carries only what changed during the last. If that is still a lot after
-/// so many rounds it will not shrink, and the seal itself is the shortest way to throttle the range.
+/// so many rounds or so long, it will not shrink. Nor will a voter of the receiver that still lags ever catch up.
 const MAX_ROUNDS: u32 = 100;
-/// How long the seal waits for a voter of the receiver to catch up. One with a slow disk never does.
-const LAGGARD_PATIENCE: Duration = Duration::from_secs(2);
+const SEAL_PATIENCE: Duration = Duration::from_secs(2);
 
 pub(crate) fn stage(giving: &Giving) -> Stage {
     match giving {
@@ -48,7 +48,8 @@ pub(super) struct Giver {
     sent: u64,
     calls: usize,
     rounds: u32,
-    first_round: Option<Duration>,
+    /// Since when only changes have been left to send.
+    packed_at: Option<Duration>,
     pace: Pace,
     heard_at: Duration,
     next_call: Duration,
@@ -93,7 +94,7 @@ impl Giver {
             sent: 0,
             calls: 0,
             rounds: 0,
-            first_round: None,
+            packed_at: None,
             pace: Pace::new(handoff, group, cx),
             heard_at: now,
             next_call: now,
@@ -125,6 +126,16 @@ impl Giver {
 
     pub fn has_receiver(&self) -> bool {
         self.stage >= Stage::Copying
+    }
+
+    /// Whatever changes now would have to be sent between the seal and the activation.
+    pub fn is_about_to_seal(&self, cx: &Context) -> bool {
+        self.stage < Stage::Sealed && self.packed_at.is_some_and(|packed_at| cx.now - packed_at <= SEAL_PATIENCE)
+    }
+
+    pub fn needs_the_brake(&self, group: &Group, cx: &Context) -> bool {
+        let arrears = group.shard.giving().map(|giving| Arrears::of(giving, &cx.config.limits));
+        arrears.is_some_and(|arrears| arrears.need_the_brake(cx.now - self.heard_at))
     }
 
     pub fn refusal(&self) -> Option<&str> {
@@ -202,14 +213,17 @@ impl Giver {
         if !giving.is_packed() {
             return self.pack(proposals, group, cx);
         }
+        let is_held = cx.is_held(handoff, Stage::Copying);
+        if !is_held {
+            self.packed_at.get_or_insert(cx.now);
+        }
         if giving.is_sealed() || self.oldest_parcel(giving) < giving.next_parcel() {
             return None;
         }
-        let is_held = cx.is_held(handoff, Stage::Copying);
-        let is_small = giving.unpacked_changes() <= cx.config.limits.slice_records as usize;
+        let arrears = Arrears::of(giving, &cx.config.limits);
         let is_fresh = self.imported > 0 && cx.now - self.heard_at < IDLE_INTERVAL;
-        let is_ready = ready || self.first_round.is_some_and(|first| cx.now - first > LAGGARD_PATIENCE);
-        if !is_held && is_fresh && (is_ready && is_small || self.rounds >= MAX_ROUNDS) {
+        let has_waited = self.rounds >= MAX_ROUNDS || !self.is_about_to_seal(cx);
+        if !is_held && is_fresh && (ready && arrears.are_slight() || has_waited && arrears.allow_a_seal()) {
             return Some(Step::Seal(handoff));
         }
         let round = self.pack(proposals, group, cx)?;
@@ -217,7 +231,6 @@ impl Giver {
             self.pace.rest(cx.now + IDLE_INTERVAL);
         } else {
             self.rounds += 1;
-            self.first_round.get_or_insert(cx.now);
         }
         Some(round)
     }
@@ -251,6 +264,7 @@ impl Giver {
             _ if giving.is_sealed() => None,
             ReceiverState::Refused(reason) => Some(reason.clone()),
             _ if cx.now - self.heard_at > cx.config.limits.abort_after => Some("the receiver does not answer".into()),
+            _ if Arrears::of(giving, &cx.config.limits).are_hopeless() => Some("the copy is too far behind".into()),
             _ => self.withdrawn.map(String::from),
         }
     }

@@ -5,6 +5,7 @@
 
 mod archivist;
 mod balance;
+mod brake;
 mod courier;
 mod gathering;
 mod giver;
@@ -205,8 +206,11 @@ impl Leader {
         };
         step.into_iter().for_each(|step| self.proposals.push(step.into(), Waiter::Step));
         self.courier.advance(&mut self.proposals, group, cx);
-        self.archivist.advance(&mut self.proposals, group, cx);
-        self.proposals.propose(group, cx);
+        if !self.giver.as_ref().is_some_and(|giver| giver.is_about_to_seal(cx)) {
+            self.archivist.advance(&mut self.proposals, group, cx);
+        }
+        let is_braking = self.giver.as_ref().is_some_and(|giver| giver.needs_the_brake(group, cx));
+        self.proposals.propose(is_braking, group, cx);
     }
 }
 

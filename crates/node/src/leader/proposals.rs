@@ -8,6 +8,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use ledger::{AccountId, Command, Gathered};
 
+use super::brake::{TRICKLE_INTERVAL, trickle};
 use crate::{
     context::Context,
     dispatch::Ask,
@@ -42,6 +43,7 @@ pub(super) struct Proposals {
     commands: VecDeque<(Command, Waiter)>,
     reads: Vec<(AccountId, Ask)>,
     in_flight: VecDeque<Proposal>,
+    last_entry: Duration,
     /// The last of the audit's cuts that was proposed.
     cut: u64,
     own_steps: u64,
@@ -80,12 +82,15 @@ impl Proposals {
         self.len
     }
 
-    pub fn propose(&mut self, group: &mut Group, cx: &mut Context) {
+    pub fn propose(&mut self, is_braking: bool, group: &mut Group, cx: &mut Context) {
         let is_empty = self.steps.is_empty() && self.commands.is_empty() && self.reads.is_empty();
         if is_empty || self.in_flight.len() >= MAX_IN_FLIGHT || !group.consensus.can_propose() {
             return;
         }
-        let most = cx.config.limits.batch_commands;
+        if is_braking && self.steps.is_empty() && !cx.is_due(self.last_entry + TRICKLE_INTERVAL) {
+            return;
+        }
+        let most = if is_braking { trickle(&cx.config.limits) } else { cx.config.limits.batch_commands };
         let may_linger = self.steps.is_empty() && self.commands.len() < most;
         if may_linger && !cx.is_due(cx.beat.next(cx.now)) {
             return;
@@ -117,6 +122,7 @@ impl Proposals {
         }
         let index = group.consensus.propose(encode(&Batch { at: cx.neighbours.time(cx.now), commands }));
         self.in_flight.push_back(Proposal { index, proposed: cx.now, waiters, reads: std::mem::take(&mut self.reads) });
+        self.last_entry = cx.now;
         cx.beat.strike(cx.now);
         if !self.commands.is_empty() || !self.steps.is_empty() {
             cx.wake_by(cx.now);
