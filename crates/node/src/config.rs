@@ -57,6 +57,9 @@ pub struct Limits {
     pub unarchived_records: u64,
     /// Rows in one file of the archive, roughly.
     pub file_rows: u64,
+    /// Accounts beyond which replicas do not gather on a node. A slow machine of 2 cores hands over half of these in
+    /// about 5 seconds, which is what a steep dusk allows.
+    pub gathered_accounts: u64,
     /// Payees whose currency is remembered.
     pub cached_payees: usize,
     /// A member that is silent for this long is replaced.
@@ -81,6 +84,7 @@ impl Default for Limits {
             remembered_records: 4_000_000,
             unarchived_records: 8_000_000,
             file_rows: 1 << 18,
+            gathered_accounts: 24_000_000,
             cached_payees: 1 << 19,
             replace_after: Duration::from_secs(10),
             abort_after: Duration::from_secs(5),

@@ -13,10 +13,14 @@ use crate::{Config, Node, context::Context, replica::Replica};
 const STEADY_REPORTS: [usize; 2] = [3, 8];
 /// A node that stays this hot has not been helped by splits and handovers.
 const STRAINED_HEAT: f32 = 0.8;
+/// A node that works this much, and yet keeps most payments waiting, is falling behind.
+const SWAMPED_BUSY: f32 = 0.9;
 /// A payment is slow if the node alone takes half of the 25 ms that a caller should wait at most.
 const SLOW: Duration = Duration::from_millis(12);
 /// With this share of payments slow, the work counts twice.
 const SLOW_SHARE: f32 = 0.2;
+/// What the half of a split is taken to weigh until it arrives, so that one node is not promised several.
+const UNBORN_WEIGHT: u32 = 4_000;
 
 /// The heat of one node with the work of two. Much of a light load's cost is shared, so it is less than the sum; and
 /// the sum is at most 1.42 times this, which every limit allows for.
@@ -37,6 +41,8 @@ pub(crate) struct Load {
     /// Its heat in each report since its last copy. A copy takes what time there is, and so hides the load.
     calm: VecDeque<f32>,
     is_disturbed: bool,
+    /// The reports in a row in which it was swamped, copy or no copy.
+    swamped: usize,
     /// Payments since the last report, and those of them that were slow.
     payments: u32,
     slow_payments: u32,
@@ -64,6 +70,7 @@ impl Load {
     pub fn report(&mut self, busy: f32) {
         let slow = std::mem::take(&mut self.slow_payments) as f32 / std::mem::take(&mut self.payments).max(1) as f32;
         (self.busy, self.heat) = (busy, (busy * (1.0 + (slow / SLOW_SHARE).min(1.0))).min(1.0));
+        self.swamped = if busy > SWAMPED_BUSY && slow > 0.5 { self.swamped + 1 } else { 0 };
         if std::mem::take(&mut self.is_disturbed) {
             return self.calm.clear();
         }
@@ -75,7 +82,8 @@ impl Load {
         let leaders = replicas.clone().filter_map(|replica| replica.leader.as_ref());
         self.ops = leaders.clone().map(|leader| leader.ops()).sum();
         self.hottest_ops = leaders.clone().map(|leader| leader.ops()).max().unwrap_or(0);
-        self.led = leaders.map(|leader| leader.weight()).sum();
+        let unborn = replicas.clone().filter(|it| it.leader.is_some() && it.group.shard.marker().is_none()).count();
+        self.led = leaders.map(|leader| leader.weight()).sum::<u32>() + unborn as u32 * UNBORN_WEIGHT;
         self.accounts = replicas.clone().map(|replica| replica.group.shard.accounts()).sum();
         self.copies = replicas.clone().filter(|replica| is_copying(replica)).count() as u32;
         self.is_disturbed |= self.copies > 0 || self.replicas != replicas.len();
@@ -87,13 +95,18 @@ impl Load {
         !self.calm.is_empty()
     }
 
+    pub fn is_swamped(&self) -> bool {
+        self.swamped > 0
+    }
+
     /// None for a moment after a copy.
     pub fn steady_heat(&self) -> Option<f32> {
         (self.calm.len() >= STEADY_REPORTS[0]).then(|| self.calm.iter().sum::<f32>() / self.calm.len() as f32)
     }
 
     fn is_overworked(&self) -> bool {
-        self.calm.len() == STEADY_REPORTS[1] && self.steady_heat().is_some_and(|heat| heat > STRAINED_HEAT)
+        self.swamped >= STEADY_REPORTS[1]
+            || self.calm.len() == STEADY_REPORTS[1] && self.steady_heat().is_some_and(|heat| heat > STRAINED_HEAT)
     }
 }
 

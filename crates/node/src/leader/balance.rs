@@ -32,8 +32,10 @@ pub(super) fn review(weight: u32, led_besides: u32, group: &mut Group, cx: &mut 
     else {
         return;
     };
-    // With less of a gap, the move would only swap which node is the busier.
-    if led_besides.saturating_sub(led) > weight / 2 {
+    // With less of a gap, the move would only swap which node is the busier. What a strained node gets done wavers, and
+    // says too little of its load.
+    let is_strained = cx.neighbours.condition(&successor.addr) == Some(Condition::Strained);
+    if led_besides.saturating_sub(led) > weight / 2 + if is_strained { led } else { 0 } {
         cx.load.next_handover = cx.now + HANDOVER_INTERVAL;
         let reason = format!("its node leads a weight of {led} against {} here", cx.load.led);
         hand_over(successor.clone(), &reason, group, cx);

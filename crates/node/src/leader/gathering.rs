@@ -7,7 +7,7 @@
 use rand::seq::IteratorRandom;
 use wire::{Addr, Condition, Intent, Member, Room};
 
-use super::{balance::weight, meter::Meter, placement::Need, survey::NODES_ASKED};
+use super::{balance::weight, meter::Meter, placement::Need, spreading, survey::NODES_ASKED};
 use crate::{context::Context, load::together, replica::Group};
 
 /// How hot a node may become. The rest is for the load to grow while shards split again.
@@ -27,6 +27,7 @@ pub(super) struct Gathering {
     /// The most that it has had lately, and that as a multiple of the present.
     peak_ops: u32,
     swing: f32,
+    most_accounts: u64,
 }
 
 /// The voter that might move, and some nodes that might take it.
@@ -41,7 +42,8 @@ pub(super) fn look<'a>(
         return None;
     }
     let peak_ops = meter.peak_ops(policy.merge_after, cx.now);
-    let night = Gathering { peak_ops, swing: weight(peak_ops) as f32 / weight(meter.ops()) as f32 };
+    let swing = weight(peak_ops) as f32 / weight(meter.ops()) as f32;
+    let night = Gathering { peak_ops, swing, most_accounts: spreading::most_accounts(cx) };
 
     let (in_use, voters) = (cx.hints.replicas_by_node(), &group.consensus.roster().voters);
     let moves = cx.hints.routes().spans().filter(|(_, route)| route.roster.is_changing()).count();
@@ -71,6 +73,7 @@ impl Gathering {
                 && room.condition == Condition::Fit
                 && rank(room) > rank(source)
                 && (room.accounts + need.accounts) as f64 <= room.accounts_that_fit as f64 * FULL_MEMORY
+                && room.accounts + need.accounts <= self.most_accounts
                 && room.steady_heat.is_none_or(|heat| stays_cool(room, heat))
         };
         // Whatever the source leads will be led by one of the voters that stay.

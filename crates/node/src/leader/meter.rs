@@ -39,6 +39,8 @@ pub(super) struct Sample {
     pub node_busy: f32,
     /// Whether the node was in no copy.
     pub is_calm: bool,
+    pub is_swamped: bool,
+    pub open_requests: usize,
 }
 
 pub(super) struct Meter {
@@ -52,6 +54,8 @@ pub(super) struct Meter {
     /// Hashes of who asked, and under which id. Each has one slot, and evicts whoever had it.
     recent_reads: Vec<u32>,
     ops: u32,
+    /// The growth under the last marker, which stands in until this one has a trend. A rush does not pause for a split.
+    former_growth: f32,
     samples: VecDeque<Sample>,
 }
 
@@ -68,6 +72,7 @@ impl Meter {
             recent_keys: Vec::new(),
             recent_reads: vec![0; READS_KEPT],
             ops: 0,
+            former_growth: 1.0,
             samples: VecDeque::new(),
         }
     }
@@ -103,10 +108,10 @@ impl Meter {
     }
 
     /// Returns whether there is a new sample.
-    pub fn tick(&mut self, group: &Group, cx: &mut Context) -> bool {
+    pub fn tick(&mut self, open_requests: usize, group: &Group, cx: &mut Context) -> bool {
         let (_, epoch) = group.shard.anchor();
         if epoch != self.epoch {
-            *self = Meter { epoch, ops: self.ops, ..Meter::new(cx) };
+            *self = Meter { epoch, ops: self.ops, former_growth: self.growth(), ..Meter::new(cx) };
         }
         if cx.now < self.period_end {
             return false;
@@ -122,6 +127,8 @@ impl Meter {
             node_heat: cx.load.heat,
             node_busy: cx.load.busy,
             is_calm: cx.load.is_calm(),
+            is_swamped: cx.load.is_swamped(),
+            open_requests,
         });
         let kept = cx.hints.policy().merge_after.max(LEAST_MEMORY);
         while self.samples.pop_front_if(|sample| cx.now - sample.end > kept).is_some() {}
@@ -157,7 +164,7 @@ impl Meter {
     /// single jump is no trend.
     pub fn growth(&self) -> f32 {
         if self.samples.len() < 3 * STEP {
-            return 1.0;
+            return self.former_growth;
         }
         let step = |age| median_ops(self.samples.iter().rev().skip(age * STEP).take(STEP)) as f32;
         let [present, middle, past] = [0, 1, 2].map(step);

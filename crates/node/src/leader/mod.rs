@@ -19,6 +19,7 @@ mod proposals;
 mod repair;
 mod requests;
 mod scaler;
+mod spreading;
 mod survey;
 mod urge;
 
@@ -158,11 +159,11 @@ impl Leader {
         self.review_moves(group, cx);
         balance::leave(group, cx);
         balance::seek_archive(group, cx);
-        if let Some(giver) = self.giver.as_mut().filter(|_| urge::is_steep(&self.meter, cx)) {
+        if let Some(giver) = self.giver.as_mut().filter(|_| urge::is_racing(&self.meter, cx)) {
             giver.hurry();
         }
         let led_besides = cx.load.led.saturating_sub(self.weight());
-        if !self.meter.tick(group, cx) {
+        if !self.meter.tick(self.proposals.len(), group, cx) {
             return;
         }
         if let Some(giver) = self.giver.as_mut().filter(|giver| self.scaler.regrets(giver.handoff(), &self.meter, cx)) {

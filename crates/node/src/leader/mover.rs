@@ -1,8 +1,8 @@
 //! Decides when one of a group's sound replicas moves to another node, and which. `repair` carries the move out.
 //!
-//! A replica leaves a node that is drained, or strained, or that the night can do without (`gathering`). A move copies
-//! a whole shard, so it waits until the two nodes that do the work are in no other copy, and all but a drain's give
-//! way to a handoff.
+//! A replica leaves a node that is drained, or strained, or too full for the next dusk (`spreading`), or that the night
+//! can do without (`gathering`). A move copies a whole shard, so it waits until the two nodes that do the work are in no
+//! other copy, and all but a drain's give way to a handoff.
 
 use std::time::Duration;
 
@@ -15,6 +15,7 @@ use super::{
     meter::Meter,
     placement::{Need, member},
     repair::Move,
+    spreading,
     survey::Survey,
 };
 use crate::{context::Context, load::together, replica::Group};
@@ -34,6 +35,7 @@ pub(super) struct Mover {
 enum Cause {
     Drain,
     Strain,
+    Crowd,
     Night(Gathering),
 }
 
@@ -60,11 +62,13 @@ impl Mover {
         let staying = group.consensus.roster().voters.iter().filter(|voter| *voter != from);
         let avoid = staying.map(|voter| voter.machine.clone()).collect();
         let need = Need { replicas: 1, accounts: group.shard.accounts(), avoid };
+        let most_accounts = spreading::most_accounts(cx);
         let chosen = survey.conclude(cx, |rooms| {
             let (source, others): (Vec<Room>, Vec<Room>) = rooms.iter().cloned().partition(|it| it.addr == from.addr);
             match cause {
                 Cause::Drain => need.emptiest(&others).ok().and_then(|mut chosen| chosen.pop()),
                 Cause::Strain => source.first().and_then(|source| relief(source, &need, others)),
+                Cause::Crowd => source.first().and_then(|it| spreading::target(it, &need, others, most_accounts)),
                 Cause::Night(night) => source.first().and_then(|source| night.target(source, &need, &others)),
             }
             .ok_or(())
@@ -76,6 +80,7 @@ impl Mover {
         let reason = match cause {
             Cause::Drain => format!("{} is being drained", from.name),
             Cause::Strain => format!("{} has too much to carry", from.name),
+            Cause::Crowd => format!("{} holds too many accounts to follow a rush", from.name),
             Cause::Night(_) => format!("the load is low, and {} can be done without", from.name),
         };
         self.begun = Some(cause);
@@ -92,7 +97,7 @@ impl Mover {
         match self.begun {
             None | Some(Cause::Drain) => false,
             Some(_) if is_giving || !cx.hints.policy().autoscale => true,
-            Some(Cause::Strain) => false,
+            Some(Cause::Strain | Cause::Crowd) => false,
             Some(Cause::Night(night)) => meter.has_lately(|sample| night.is_outgrown_by(weight(sample.ops))),
         }
     }
@@ -101,31 +106,36 @@ impl Mover {
 fn look(meter: &Meter, group: &Group, cx: &mut Context) -> Option<Search> {
     let voters = &group.consensus.roster().voters;
     let drained = voters.iter().find(|voter| cx.intent(&voter.addr) == Intent::Drain);
-    let (cause, from, survey) = match drained {
-        _ if cx.load.copies > 0 => return None,
-        Some(drained) => (Cause::Drain, drained, Survey::of_cluster(group, cx)),
-        None if !cx.hints.policy().autoscale => return None,
-        None => match voters.iter().find(|voter| needs_relief(voter, cx)) {
-            Some(strained) => (Cause::Strain, strained, Survey::of_cluster(group, cx)),
-            None => {
-                let (night, from, candidates) = gathering::look(meter, group, cx)?;
-                (Cause::Night(night), from, Survey::of(candidates, group, cx))
-            }
-        },
+    if cx.load.copies > 0 || drained.is_none() && !cx.hints.policy().autoscale {
+        return None;
+    }
+    // One replica leaves a node at a time, since that may be enough.
+    let undisturbed = || voters.iter().filter(|voter| !is_in_a_move(&voter.addr, cx));
+    let (cause, from) = if let Some(drained) = drained {
+        (Cause::Drain, drained)
+    } else if let Some(strained) = undisturbed().find(|voter| is_strained(voter, cx)) {
+        (Cause::Strain, strained)
+    } else if let Some(crowded) = undisturbed().find(|voter| spreading::is_crowded(voter, meter, group, cx)) {
+        (Cause::Crowd, crowded)
+    } else {
+        let (night, from, candidates) = gathering::look(meter, group, cx)?;
+        let survey = Survey::of(candidates, group, cx);
+        return Some(Search { cause: Cause::Night(night), from: from.clone(), survey });
     };
-    Some(Search { cause, from: from.clone(), survey })
+    Some(Search { cause, from: from.clone(), survey: Survey::of_cluster(group, cx) })
 }
 
-/// One replica leaves a strained node at a time, since that may be enough.
-fn needs_relief(voter: &Member, cx: &Context) -> bool {
-    // A leader would take its heat with it, from node to node. So it leaves only for want of memory.
-    let is_strained = if voter.addr == cx.config.addr {
+/// A leader would take its heat with it, from node to node. So it leaves only for want of memory.
+fn is_strained(voter: &Member, cx: &Context) -> bool {
+    if voter.addr == cx.config.addr {
         cx.is_full()
     } else {
         cx.neighbours.condition(&voter.addr) == Some(Condition::Strained)
-    };
-    let mut changing = changing_rosters(cx).flat_map(Roster::members);
-    is_strained && !changing.any(|member| member.addr == voter.addr)
+    }
+}
+
+fn is_in_a_move(node: &Addr, cx: &Context) -> bool {
+    changing_rosters(cx).flat_map(Roster::members).any(|member| member.addr == *node)
 }
 
 /// Another leader may have chosen the node since it answered the survey.

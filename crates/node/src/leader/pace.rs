@@ -89,7 +89,8 @@ impl Pace {
         if let Some((_, asked)) = self.timed.take_if(|(number, _)| *number < pressure.parcels.start) {
             self.adjust(cx.now - asked);
         }
-        let window = if pressure.keep_up { WINDOW } else { 1 };
+        // On a slow network a voter is always some entries behind, and a race that waited for it lost half its speed.
+        let window = if pressure.keep_up || self.is_hurried { WINDOW } else { 1 };
         if pressure.parcels.end >= pressure.parcels.start + window || !cx.is_due(self.next_parcel) {
             return None;
         }

@@ -22,6 +22,8 @@ const HOT: f32 = 0.65;
 const COOL: f32 = 0.45;
 /// Below this, whatever keeps the node busy is not this shard's payments.
 pub(super) const MIN_HOT_OPS: u32 = 4_000;
+/// What that many a second leave open, if each waits for longer than a caller should.
+const MIN_QUEUE: usize = 128;
 /// A load that will soon have grown by this much could outrun a copy.
 const STEEP: f32 = 1.3;
 /// Loads that differ by this much are a split apart.
@@ -43,9 +45,20 @@ pub(super) fn max_accounts(config: &Config) -> u64 {
     MAX_ACCOUNTS.min(accounts_that_fit(config) / 4)
 }
 
-/// Whether the load is growing so fast that a split cannot afford to be gentle.
-pub(super) fn is_steep(meter: &Meter, cx: &Context) -> bool {
-    cx.hints.policy().split_above.is_none() && meter.ops() >= MIN_HOT_OPS && meter.growth() >= STEEP
+/// Whether a split cannot afford to be gentle: the load is growing steeply, or has swamped the node. What a swamped node
+/// gets done is level, or even falls, however fast the load grows.
+pub(super) fn is_racing(meter: &Meter, cx: &Context) -> bool {
+    let is_steep = meter.ops() >= MIN_HOT_OPS && meter.growth() >= STEEP;
+    cx.hints.policy().split_above.is_none() && (is_steep || swamps(meter, cx))
+}
+
+/// It goes by the shard's queue, since a swamped node may get less done than a warm one.
+fn swamps(meter: &Meter, cx: &Context) -> bool {
+    meter.has_lately(|sample| sample.is_swamped && sample.open_requests >= MIN_QUEUE) && is_among_hottest(meter, cx)
+}
+
+fn is_among_hottest(meter: &Meter, cx: &Context) -> bool {
+    meter.ops() as f32 * UNLIKE >= cx.load.hottest_ops as f32
 }
 
 #[derive(Clone, Copy)]
@@ -54,7 +67,7 @@ pub(super) enum Urge {
     Threshold(u32),
     /// Its node is hot, or soon will be.
     Heat,
-    /// The same, and its load [is steep](is_steep).
+    /// The same, and it [has no time to lose](is_racing).
     Race,
     /// The others have found less load too much, and its own is still rising. On a small machine heat can stay level
     /// right up to the limit.
@@ -86,13 +99,13 @@ impl Urge {
             true => 0.0,
         };
         let growth = meter.growth();
-        let is_over = |limit| meter.ops() >= MIN_HOT_OPS && meter.has_lately(|sample| heat(sample) * growth > limit);
-        let is_among_hottest = meter.ops() as f32 * UNLIKE > cx.load.hottest_ops as f32;
+        let is_to_blame = meter.ops() >= MIN_HOT_OPS || swamps(meter, cx);
+        let is_over = |limit| is_to_blame && meter.has_lately(|sample| heat(sample) * growth > limit);
         let is_heavy = |sample: &Sample| weight(sample.ops) as f32 > typical_weight(cx) * UNLIKE;
 
-        if is_over(HOT) && is_steep(meter, cx) {
+        if is_over(HOT) && is_racing(meter, cx) {
             Some(Urge::Race)
-        } else if is_over(HOT) && is_among_hottest {
+        } else if is_over(HOT) && is_among_hottest(meter, cx) {
             Some(Urge::Heat)
         } else {
             (is_over(COOL) && meter.has_risen() && meter.has_lately(is_heavy)).then_some(Urge::Outlier)
@@ -124,6 +137,7 @@ impl Urge {
             Urge::Size => format!("it holds {} accounts", group.shard.accounts()),
             Urge::Threshold(limit) => format!("it takes {ops} a second, over {limit}"),
             Urge::Heat => format!("it takes {ops} a second, and its node's heat is {heat:.2}"),
+            Urge::Race if swamps(meter, cx) => format!("it takes {ops} a second, and its node cannot keep up"),
             Urge::Race => {
                 let forecast = ops as f32 * meter.growth();
                 format!("it takes {ops} a second and is heading for {forecast:.0}, and its node's heat is {heat:.2}")

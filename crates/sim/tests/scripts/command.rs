@@ -26,6 +26,8 @@ pub enum Command {
         /// What each node's memory holds.
         #[arg(key)]
         accounts: Option<u64>,
+        #[arg(key)]
+        gathered_accounts: Option<u64>,
         /// The time that a node spends on each message.
         #[arg(key)]
         cost: Option<Duration>,

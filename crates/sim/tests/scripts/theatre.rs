@@ -41,6 +41,7 @@ impl Theatre {
             unarchived_records,
             split_above,
             accounts,
+            gathered_accounts,
             cost,
         } = command
         else {
@@ -61,6 +62,7 @@ impl Theatre {
                 open_requests: open_requests.unwrap_or(usual.open_requests),
                 slice_records: slice_records.unwrap_or(usual.slice_records),
                 unarchived_records: unarchived_records.unwrap_or(usual.unarchived_records),
+                gathered_accounts: gathered_accounts.unwrap_or(usual.gathered_accounts),
                 ..usual
             },
             sizes: Sizes::default(),
