@@ -120,6 +120,10 @@ A strained node used to give a replica only to one under a heat of 0.4. In `node
 replicas and no idle time beside one with a single replica, at 0.41. Now any node will do that holds under half as many and would stay
 cooler. The script ended with two replicas on every node in 8 of 10 seeds, against 1 of 6 before. The other two had one node with three.
 
+At the peak of one `evening-rush`, gathering and relief took turns on one node: it was emptied, given a strained node's replica, and emptied again. With other reliefs, that made 6 copies
+in the busiest 50 s. So where an operator has set `split_above`, a shard is now gathered only below a third of it. We first tried
+`merge_below` for that, but a `merge_below` of 0 is how merges are turned off, and six scripts showed that it then turned gathering off too.
+
 ## Herds
 
 A handoff waits while any of its six nodes is in another copy, and puts up with one more copy for each 5 seconds that it has

@@ -42,6 +42,10 @@ pub(super) fn look<'a>(
         return None;
     }
     let peak_ops = meter.peak_ops(policy.merge_after, cx.now);
+    // The halves of a split begin at half its threshold. Near that it is still the rush, however cool the nodes are.
+    if policy.split_above.is_some_and(|limit| peak_ops > limit / 3) {
+        return None;
+    }
     let swing = weight(peak_ops) as f32 / weight(meter.ops()) as f32;
     let night = Gathering { peak_ops, swing, most_accounts: spreading::most_accounts(cx) };
 
