@@ -7,11 +7,15 @@
 //! News is pushed to the nodes 1, 2, 4, ... places on in address order, which reaches everybody in log n hops over
 //! log n connections each. Whatever that misses is pulled: a node regularly sends another a summary of what it
 //! knows, and gets back the parts that differ.
+//!
+//! Every node passes on every change, and a larger cluster has more changes. So the larger it is, the longer a node
+//! gathers news between pushes. Those whom a change concerns do not wait for that: they are told, or redirected.
 
 use std::{
     cell::OnceCell,
     collections::{BTreeMap, BTreeSet},
     hash::{BuildHasher, Hash},
+    ops::Range,
     sync::Arc,
     time::Duration,
 };
@@ -24,11 +28,16 @@ use wire::{Addr, Card, Gossip, Intent, PeerMessage, Policy, Route};
 
 use crate::{context::Context, log::Record};
 
-const SLOTS: usize = 64;
+/// Routes change far more often than nodes do, so each kind has its own slots in a summary.
+const NODE_SLOTS: Range<usize> = 0..16;
+const ROUTE_SLOTS: Range<usize> = 16..64;
 
-/// News waits this long for each packet of the last push. So however much changes, it costs a node 1,000 packets a
-/// second at most.
-const REST_PER_PACKET: Duration = Duration::from_millis(1);
+/// However much changes, the whole cluster pushes this many packets a second at most. But a node may always push, and
+/// never pushes more than, so many.
+const CLUSTER_PUSHES: usize = 20_000;
+const NODE_PUSHES: [usize; 2] = [20, 1_000];
+/// While news is being held back, summaries differ whether or not any was lost. So only one pull in so many is made.
+const PULLS_SKIPPED: u32 = 10;
 
 pub(crate) struct Hints {
     /// All but those that have been removed.
@@ -130,12 +139,12 @@ impl Hints {
     }
 
     fn summarize(&self) -> Vec<u32> {
-        let mut summary = vec![0; SLOTS];
+        let mut summary = vec![0; ROUTE_SLOTS.end];
         summary[0] = hash(self.policy.0);
-        self.nodes.iter().for_each(|node| summary[slot(node)] ^= hash(node));
-        self.cards.values().for_each(|card| summary[slot(&card.addr)] ^= hash(card));
+        self.nodes.iter().for_each(|node| summary[slot(node, NODE_SLOTS)] ^= hash(node));
+        self.cards.values().for_each(|card| summary[slot(&card.addr, NODE_SLOTS)] ^= hash(card));
         for (prefix, route) in self.routes.spans() {
-            summary[slot(prefix)] ^= hash((prefix, route.marker, route.term, route.roster.version));
+            summary[slot(prefix, ROUTE_SLOTS)] ^= hash((prefix, route.marker, route.term, route.roster.version));
         }
         summary
     }
@@ -144,10 +153,10 @@ impl Hints {
     fn differences(&self, theirs: &[u32]) -> Gossip {
         let ours = self.summary();
         let differs = |slot: usize| theirs.get(slot) != Some(&ours[slot]);
-        let routes = self.routes.spans().filter(|(prefix, _)| differs(slot(prefix)));
+        let routes = self.routes.spans().filter(|(prefix, _)| differs(slot(prefix, ROUTE_SLOTS)));
         Gossip {
-            nodes: self.nodes.iter().filter(|node| differs(slot(node))).cloned().collect(),
-            cards: self.cards.values().filter(|card| differs(slot(&card.addr))).cloned().collect(),
+            nodes: self.nodes.iter().filter(|node| differs(slot(node, NODE_SLOTS))).cloned().collect(),
+            cards: self.cards.values().filter(|card| differs(slot(&card.addr, NODE_SLOTS))).cloned().collect(),
             routes: routes.map(|(_, route)| route.clone()).collect(),
             // Two policies may be set at once, with one version.
             policy: Some(self.policy),
@@ -160,8 +169,8 @@ fn hash(value: impl Hash) -> u32 {
     FxBuildHasher.hash_one(value) as u32
 }
 
-fn slot(value: impl Hash) -> usize {
-    hash(value) as usize % SLOTS
+fn slot(value: impl Hash, slots: Range<usize>) -> usize {
+    slots.start + hash(value) as usize % slots.len()
 }
 
 impl Context {
@@ -228,11 +237,20 @@ impl Context {
         }
         let fingers = self.hints.fingers(&self.config.addr);
         fingers.iter().for_each(|finger| self.outbox.send(finger, PeerMessage::Gossip(Box::new(news.clone()))));
-        self.hints.next_push = self.now + REST_PER_PACKET * fingers.len() as u32;
+        let rate = (CLUSTER_PUSHES / self.hints.nodes.len()).clamp(NODE_PUSHES[0], NODE_PUSHES[1]);
+        self.hints.next_push = self.now + Duration::from_secs(fingers.len() as u64) / rate as u32;
+    }
+
+    /// For a node that should not wait for the news to come round.
+    pub fn tell(&mut self, node: &Addr, route: Arc<Route>) {
+        self.outbox.send(node, PeerMessage::Gossip(Box::new(Gossip { routes: vec![route], ..Gossip::default() })));
     }
 
     /// Mostly from a finger, to which a connection is open. Sometimes from anybody, in case the fingers are dead.
     pub fn pull_from_somebody(&mut self) {
+        if self.now < self.hints.next_push && !self.rng.random_ratio(1, PULLS_SKIPPED) {
+            return;
+        }
         let partner = if self.rng.random_ratio(1, 4) {
             let (nodes, seeds) = (&self.hints.nodes, &self.config.seeds);
             nodes.iter().chain(seeds).nth(self.rng.random_range(0..nodes.len() + seeds.len()))

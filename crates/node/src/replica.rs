@@ -267,6 +267,10 @@ impl Replica {
                 cx.outbox.note(Note::Handoff { handoff, stage: Stage::Activated });
                 cx.outbox.note(Note::Handoff { handoff, stage: Stage::Released });
             }
+            // Its followers would otherwise elect another.
+            if let Some(route) = cx.hints.routes().get(self.group.shard.anchor().0).cloned() {
+                self.group.consensus.roster().members().for_each(|member| cx.tell(&member.addr, route.clone()));
+            }
             leader.resign(cx);
         }
         self.abandon_snapshots(cx);
