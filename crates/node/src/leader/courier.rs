@@ -2,8 +2,8 @@
 //!
 //! **Invariant:** a delivery for a prefix, up to a number, holds *every* receipt under that prefix and number that
 //! is not known to be credited. The receiver raises its cursor on that promise, so a receipt left out would be lost.
-//! It holds because lanes are filled in the stream's order, from its start, under one division of the key space,
-//! and are only ever taken from the front. When the division changes they are all filled afresh.
+//! It holds because each lane is filled in the stream's order, from its start, and is only ever taken from the front.
+//! When the division of the key space changes, the stream is gone through again for the lanes that are new.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -24,6 +24,12 @@ use crate::{context::Context, replica::Group};
 /// Rounds are spaced by the `beat`, so that a shard makes 2,000 deliveries a second at most, however many shards there
 /// are. But they are never further apart than a quarter of the 100 ms in which a transfer should settle.
 const MAX_PAUSE: Duration = Duration::from_millis(25);
+/// A lone receipt lingers this long for each shard beyond a few.
+const FEW_SHARDS: u32 = 32;
+const LINGER_PER_SHARD: Duration = Duration::from_micros(100);
+const MAX_LINGER: Duration = Duration::from_millis(40);
+/// Nobody waits for credited receipts to be dropped, so that may wait this long for an entry that goes anyway.
+const ACKNOWLEDGE_WITHIN: Duration = Duration::from_millis(200);
 /// Receipts sorted in one turn, so that a long backlog cannot hold the thread.
 const SORTED_PER_TURN: usize = 16_384;
 
@@ -48,13 +54,9 @@ struct Lanes {
 #[derive(Default)]
 struct Lane {
     numbers: VecDeque<u64>,
+    /// The last number that was put in it.
+    filled: u64,
     in_flight: bool,
-}
-
-/// One delivery on its way.
-pub(crate) struct Trip {
-    layout: u64,
-    delivery: Arc<Delivery>,
 }
 
 impl Courier {
@@ -65,10 +67,11 @@ impl Courier {
         if self.layout != cx.hints.layout() {
             self.layout = cx.hints.layout();
             self.prefixes = cx.hints.routes().spans().map(|(prefix, _)| prefix).collect();
-            self.streams.clear();
+            self.streams.retain(|&stream, _| group.shard.outboxes().any(|(held, _)| held == stream));
+            self.streams.values_mut().for_each(|lanes| lanes.divide(&self.prefixes));
         }
         for (stream, numbers) in std::mem::take(&mut self.credited) {
-            proposals.push(Command::Acknowledge { stream, numbers }, Waiter::Nobody);
+            proposals.push_by(cx.now + ACKNOWLEDGE_WITHIN, Command::Acknowledge { stream, numbers }, Waiter::Nobody);
         }
 
         let most = cx.config.limits.round_prefixes;
@@ -81,8 +84,8 @@ impl Courier {
                     continue;
                 };
                 has_backlog |= delivery.receipts.len() < lane.numbers.len();
-                let trip = Trip { layout: self.layout, delivery: Arc::new(delivery) };
-                group.call(PeerOp::Deliver(trip.delivery.clone()), Target::Owner, Errand::Deliver(trip), cx);
+                let delivery = Arc::new(delivery);
+                group.call(PeerOp::Deliver(delivery.clone()), Target::Owner, Errand::Deliver(delivery), cx);
             }
         }
         let deliveries = self.prefixes.len().min(most).max(2) as u32;
@@ -91,12 +94,12 @@ impl Courier {
         cx.wake_by(self.next_round);
     }
 
-    pub fn answered(&mut self, Trip { layout, delivery }: Trip, answer: Answer) {
+    pub fn answered(&mut self, delivery: &Delivery, answer: Answer) {
         let part = if let Answer::Delivered(part) = answer { Some(part) } else { None };
         let receipts =
             delivery.receipts.iter().filter(|receipt| part.is_some_and(|part| part.contains(receipt.to.key())));
         let credited: Vec<u64> = receipts.map(|receipt| receipt.number).collect();
-        let lanes = self.streams.get_mut(&delivery.stream).filter(|_| layout == self.layout);
+        let lanes = self.streams.get_mut(&delivery.stream);
         if let Some(lane) = lanes.and_then(|lanes| lanes.by_prefix.get_mut(&delivery.prefix)) {
             lane.in_flight = false;
             let carried = lane.numbers.partition_point(|&number| number <= delivery.through);
@@ -111,13 +114,24 @@ impl Courier {
 }
 
 impl Lanes {
+    /// Keeps the lanes that still have a shard. Among hundreds of shards some other is always changing, and to begin
+    /// them all again would send every delivery that is on its way a second time.
+    fn divide(&mut self, prefixes: &[Prefix]) {
+        self.by_prefix.retain(|&prefix, _| prefix_of(prefix.first(), prefixes) == Some(prefix));
+        self.sorted = 0;
+    }
+
     /// Returns whether more are left. A receipt for a key with no route yet is picked up with the next layout.
     fn sort(&mut self, outbox: &Outbox, prefixes: &[Prefix]) -> bool {
         let mut receipts = outbox.after(self.sorted);
         for receipt in receipts.by_ref().take(SORTED_PER_TURN) {
             self.sorted = receipt.number;
             if let Some(prefix) = prefix_of(receipt.to.key(), prefixes) {
-                self.by_prefix.entry(prefix).or_default().numbers.push_back(receipt.number);
+                let lane = self.by_prefix.entry(prefix).or_default();
+                if receipt.number > lane.filled {
+                    lane.filled = receipt.number;
+                    lane.numbers.push_back(receipt.number);
+                }
             }
         }
         receipts.next().is_some()
@@ -132,13 +146,20 @@ impl Lanes {
     }
 }
 
+/// How long a delivery that has arrived may wait to share an entry. The narrower its prefix, the more shards there are
+/// to deliver, and the less each brings.
+pub(super) fn linger(delivery: &Delivery) -> Duration {
+    let shards = 2u32.saturating_pow(delivery.prefix.depth().into()).saturating_sub(FEW_SHARDS);
+    (LINGER_PER_SHARD * shards / delivery.receipts.len().max(1) as u32).min(MAX_LINGER)
+}
+
 fn prefix_of(key: Key, prefixes: &[Prefix]) -> Option<Prefix> {
     prefixes.get(prefixes.partition_point(|prefix| prefix.last() < key)).copied().filter(|prefix| prefix.contains(key))
 }
 
 impl Lane {
     fn load(&mut self, stream: Stream, prefix: Prefix, outbox: &Outbox, most: usize) -> Option<Delivery> {
-        // An earlier leader, or a trip of an earlier layout, may have had some credited meanwhile.
+        // An earlier leader, or a lane of an earlier layout, may have had some credited meanwhile.
         while self.numbers.pop_front_if(|&mut number| outbox.get(number).is_none()).is_some() {}
         let receipts: Vec<_> =
             self.numbers.iter().take(most).filter_map(|&number| outbox.get(number).copied()).collect();

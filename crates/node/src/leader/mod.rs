@@ -23,13 +23,15 @@ mod spreading;
 mod survey;
 mod urge;
 
-use ledger::{FileId, Handoff, Step};
+use std::sync::Arc;
+
+use ledger::{Delivery, FileId, Handoff, Step};
 use routing::Target;
 use wire::{Answer, Note, PeerOp, ReplicaId, Unavailable};
 
 use self::{
     archivist::Archivist,
-    courier::{Courier, Trip},
+    courier::Courier,
     giver::Giver,
     intake::Intake,
     meter::Meter,
@@ -68,7 +70,7 @@ pub(crate) struct Leader {
 
 /// What a leader's call was for.
 pub(crate) enum Errand {
-    Deliver(Trip),
+    Deliver(Arc<Delivery>),
     Give(Handoff),
     SiblingLoad,
     /// A question about room, for the survey of this name.
@@ -129,7 +131,7 @@ impl Leader {
 
     pub fn answered(&mut self, errand: Errand, answer: Answer, group: &Group, cx: &mut Context) {
         match errand {
-            Errand::Deliver(trip) => self.courier.answered(trip, answer),
+            Errand::Deliver(delivery) => self.courier.answered(&delivery, answer),
             Errand::Give(handoff) => self
                 .giver
                 .iter_mut()

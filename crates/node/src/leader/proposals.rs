@@ -42,6 +42,8 @@ pub(super) struct Proposals {
     steps: VecDeque<(Command, Waiter)>,
     commands: VecDeque<(Command, Waiter)>,
     reads: Vec<(AccountId, Ask)>,
+    /// When the first of those must go. None if there are none.
+    due: Option<Duration>,
     in_flight: VecDeque<Proposal>,
     last_entry: Duration,
     /// The last of the audit's cuts that was proposed.
@@ -53,6 +55,12 @@ pub(super) struct Proposals {
 
 impl Proposals {
     pub fn push(&mut self, command: Command, waiter: Waiter) {
+        self.push_by(Duration::ZERO, command, waiter);
+    }
+
+    /// An entry costs a sync and two packets for each follower. Until `due`, this command only rides with others.
+    pub fn push_by(&mut self, due: Duration, command: Command, waiter: Waiter) {
+        self.due = Some(self.due.map_or(due, |other| other.min(due)));
         self.own_steps += u64::from(matches!(waiter, Waiter::Step));
         if let Command::Deliver(delivery) = &command {
             self.credits += delivery.receipts.len() as u64;
@@ -64,6 +72,7 @@ impl Proposals {
 
     pub fn read(&mut self, account: AccountId, ask: Ask) {
         self.reads.push((account, ask));
+        self.due = Some(Duration::ZERO);
         self.len += 1;
     }
 
@@ -83,8 +92,8 @@ impl Proposals {
     }
 
     pub fn propose(&mut self, is_braking: bool, group: &mut Group, cx: &mut Context) {
-        let is_empty = self.steps.is_empty() && self.commands.is_empty() && self.reads.is_empty();
-        if is_empty || self.in_flight.len() >= MAX_IN_FLIGHT || !group.consensus.can_propose() {
+        let Some(due) = self.due else { return };
+        if self.in_flight.len() >= MAX_IN_FLIGHT || !group.consensus.can_propose() {
             return;
         }
         if is_braking && self.steps.is_empty() && !cx.is_due(self.last_entry + TRICKLE_INTERVAL) {
@@ -92,7 +101,7 @@ impl Proposals {
         }
         let most = if is_braking { trickle(&cx.config.limits) } else { cx.config.limits.batch_commands };
         let may_linger = self.steps.is_empty() && self.commands.len() < most;
-        if may_linger && !cx.is_due(cx.beat.next(cx.now)) {
+        if may_linger && !cx.is_due(cx.beat.next(cx.now).max(due)) {
             return;
         }
 
@@ -124,7 +133,9 @@ impl Proposals {
         self.in_flight.push_back(Proposal { index, proposed: cx.now, waiters, reads: std::mem::take(&mut self.reads) });
         self.last_entry = cx.now;
         cx.beat.strike(cx.now);
-        if !self.commands.is_empty() || !self.steps.is_empty() {
+        if self.commands.is_empty() && self.steps.is_empty() {
+            self.due = None;
+        } else {
             cx.wake_by(cx.now);
         }
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use ledger::{Applied, Command, Giving, Payee, Question, Refusal, Step, Transfer};
 use wire::{Answer, Note, Op, PeerOp, Stage, Unavailable};
 
-use super::{Leader, pace, proposals::Waiter, scaler};
+use super::{Leader, courier, pace, proposals::Waiter, scaler};
 use crate::{context::Context, dispatch::Ask, replica::Group};
 
 /// An id dated later than this would, once forgotten, make every honest id of its payer look old.
@@ -54,7 +54,10 @@ impl Leader {
             &Op::AwaitCredit { payee, receipt } if shard.is_credited(payee, receipt) => Err(Answer::Done),
             Op::AwaitCredit { .. } => return self.awaiting_credit.push(ask),
             Op::Split(_) | Op::Merge(_) => return self.planner.request(ask, group, cx),
-            Op::Peer(PeerOp::Deliver(delivery)) => Ok(Command::Deliver((**delivery).clone())),
+            Op::Peer(PeerOp::Deliver(delivery)) => {
+                let (command, due) = (Command::Deliver((**delivery).clone()), cx.now + courier::linger(delivery));
+                return self.proposals.push_by(due, command, Waiter::Caller(ask));
+            }
             Op::Peer(PeerOp::Expect(handoff)) => Ok(Step::Expect(**handoff).into()),
             Op::Peer(PeerOp::Import { handoff, parcel }) => {
                 let handoff = **handoff;
