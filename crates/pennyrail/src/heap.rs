@@ -9,6 +9,7 @@ use std::{hint::black_box, thread, time::Duration};
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
 use rustix::{
     mm::{Advice, madvise},
+    thread::disable_transparent_huge_pages,
     time::{ClockId, clock_gettime},
 };
 
@@ -21,7 +22,8 @@ const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// The reserve is a quarter of what the process holds, up to this.
 const MAX_RESERVE_BYTES: usize = 128 << 20;
 const INTERVAL: Duration = Duration::from_millis(50);
-/// A process this small is idle, and there may be hundreds on the machine.
+/// A process this small is idle, and there may be hundreds on the machine. It gets no huge pages either: with them, a
+/// node with a few thousand accounts touched 90 MB, and without them 20.
 const IDLE_BYTES: usize = 64 << 20;
 const IDLE_INTERVAL: Duration = Duration::from_millis(500);
 /// Memory goes back only if the process used less than this much CPU time in so many rounds. Whatever a busy one gave
@@ -34,11 +36,13 @@ pub fn keep_warm() {
     // Otherwise whichever thread next allocates gives back all that has been free for a second.
     // SAFETY: the option may be set at any time, and no other thread runs yet.
     unsafe { mi_option_set(PURGE_DELAY_MS, i32::MAX.into()) };
+    let _ = disable_transparent_huge_pages(true);
     // Without the thread the process is only slower.
     let _ = thread::Builder::new().name("heap".into()).spawn(|| {
         let mut worked = cpu_time();
         for round in (0..ROUNDS_BETWEEN_PURGES).cycle() {
             let resident = resident_bytes();
+            let _ = disable_transparent_huge_pages(resident < IDLE_BYTES);
             if resident < IDLE_BYTES {
                 thread::sleep(IDLE_INTERVAL);
             } else {
