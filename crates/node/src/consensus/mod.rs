@@ -201,6 +201,9 @@ impl Consensus {
         if message.msg_type == MessageType::MsgHeartbeatResponse {
             self.notice_snapshot(&message);
         }
+        if self.outranks(&message) {
+            return;
+        }
         let raft = &self.raw.raft;
         match if lost_entries { Verdict::Refuse } else { self.vouching.admit(raft, &envelope, message) } {
             Verdict::Step(message) => self.step(message, cx),

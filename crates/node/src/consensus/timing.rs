@@ -1,5 +1,9 @@
 //! When a replica campaigns, and when a leader gives up. Only how soon a group recovers depends on this.
 
+use raft::{
+    StateRole,
+    eraftpb::{Message, MessageType},
+};
 use rand::Rng;
 use wire::{Role, Roster};
 
@@ -60,6 +64,17 @@ impl Consensus {
         }
         self.timing.set_election_timeout(raft, &self.roster, cx);
         self.raw.tick() && self.role() == Role::Candidate
+    }
+
+    /// Two replicas that begin to campaign at one moment would each grant the other's pre-vote, and then split the vote.
+    /// So if their logs are alike, the lower id ignores the higher. Only for that moment: it may be unable to win.
+    pub(super) fn outranks(&self, rival: &Message) -> bool {
+        let (raft, log) = (&self.raw.raft, &self.raw.raft.raft_log);
+        rival.msg_type == MessageType::MsgRequestPreVote
+            && raft.state == StateRole::PreCandidate
+            && raft.election_elapsed < TURN_TICKS
+            && (rival.term, rival.log_term, rival.index) == (raft.term + 1, log.last_term(), log.last_index())
+            && raft.id < rival.from
     }
 
     /// Replaces Raft's own check, whose period is tied to `LOYALTY_TICKS` and would depose every new leader on a
