@@ -323,3 +323,8 @@ try each condition below. The record of seed 302 is gone, so it was not judged a
 | A revoked token's idle connection must close in 2 s. | A machine that loses power closes nothing, and its new process never had the connection. | A connection whose node is stated to have lost power since it was last used, **if the node's kernel resets it** at the first byte of a request. A server that still held it would wait for the rest. That was tried over TLS, on a socket that was held, one that was closed, and one dropped in silence. |
 
 `1b05cec` adds floods that meet a handoff on purpose, as a set of their own. Earlier seeds play what they did.
+
+## The script `swamped` names two other shards
+
+It shows that the node which leads two shards splits both. Which two it leads is left to chance, and the changes for [a thousand nodes](scale.md) changed the draws.
+It now leads `01` and `10`, as we saw by showing each leader, and those two split. Only that line of the expected output changed. This has not been checked by anybody else.
