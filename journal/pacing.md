@@ -100,7 +100,7 @@ A split under the same flood took 2.4 s. We thought of four cures, and built the
 - **Abort the handoff.** Right for a merge. But a flooded shard could then never split, and a split is its way out.
 - **Seal at once.** The range would be unserved for as long as the arrears take, which was many seconds.
 - **Slow payments in proportion to the arrears.** Any fixed rate is no brake on a slow enough machine.
-- **Let only a trickle through while more than 64 slices of changes wait** (`leader/brake.rs`). That needs no rate, bounds the giver's memory, and bounds what a seal leaves to send. No ordinary load
-  comes near it: it is 25,000 payments between two parcels.
+- **Let only a trickle through while more than 64 slices of changes wait** (`leader/brake.rs`). That needs no rate, bounds the giver's memory, and bounds what a seal leaves to send. It takes 25,000
+  payments between two parcels: a flood, or a hot shard whose receiver is electing a leader, which is then slowed for under a second.
 
 The rounds, and the archive's rest with them, now also end after 2 s. The scripts are `flood-meets-a-merge` and `archiving-outlasts-a-slow-copy`, and each has a planted bug that it catches.

@@ -291,7 +291,7 @@ These changes followed [a failure](independent-check.md#on-the-way-to-this-commi
 
 | change | after | what it lets pass |
 | --- | --- | --- |
-| `a40f148`: a flood's transfer may get `id_too_old` | the first trial of the flood, before it was committed | that answer, in a batch that took longer than the retry window. Those transfers must not be paid |
+| `a40f148`: a flood's transfer may get `id_too_old` | the first trial of the flood, before it was committed | that answer, in a batch that took longer than the retry window. The sink's balance must leave room for those transfers to be unpaid |
 | `a40f148`, `15d475b`: the record is written by a thread; the probes have smaller buffers, a higher priority and four processes | stalls during which the probes stood still | nothing. The rate and the rules are the same |
 | `159de30`: the final reading asks for 64 statements at once, not 16 | a rehearsal that was too slow on S3 | nothing |
 | `15d475b`, `bc3ab06`: the flood lasts 12 s, not 8, and is twice as large on separate machines | floods that overloaded nothing, or barely | nothing. The first of these found a bug |
@@ -327,4 +327,20 @@ try each condition below. The record of seed 302 is gone, so it was not judged a
 ## The script `swamped` names two other shards
 
 It shows that the node which leads two shards splits both. Which two it leads is left to chance, and the changes for [a thousand nodes](scale.md) changed the draws.
-It now leads `01` and `10`, as we saw by showing each leader, and those two split. Only that line of the expected output changed. This has not been checked by anybody else.
+It now leads `01` and `10`, as we saw by showing each leader, and those two split. Only that line of the expected output changed. It was [checked since](#the-ninth-check).
+
+## The ninth check
+
+It covers every change to a test, script, scenario or judge since `fa03599`, and one older one. It was made by somebody who wrote none of them.
+**None excuses a wrong answer that the old test would have seen. One limit was raised without a word.**
+
+| change | after a failure? | is it as strict? |
+| --- | --- | --- |
+| `0110802`: a calm in which no handoff was asked for | Yes, seed 302. The test was wrong. | **Yes.** The calm must lie in a recorded pause and hold no request, and a handoff must still begin within 10 s of the pause. |
+| `0110802`: a connection that died in a power cut | Yes, seed 302. The test was wrong. | **Yes.** It needs a stated power cut of that node since the connection was used, and a reset at the first byte. |
+| `acf1fa7`: a node that is down need not answer a flood's batch | Yes, the first trial. The test was wrong. | **Yes.** Only silence is passed over, only from the killed node, and only until its port opens. One that is cut off must still answer, and the limit of 10 s stands. The bound on a flooded seal is new. |
+| `acf1fa7`: shaping the shards before a flood may take 60 s, not 30 | Its message does not say. | **No, on time alone.** It now also waits for every open handoff, and 1.2 s for each step. No promise limits a copy, and 60 s is when the ledger itself calls one stuck. The 30 s were 14 minutes old. |
+| `a40f148`: a flood's transfer may get `id_too_old` | Yes, the first trial, before it was committed. Promise 15 allows that answer. | **Yes, as no test was there before.** The batch must have outwaited the retry window, though a flooded shard may forget sooner. But a flood is judged in sum: one that was paid and then called too old would hide among those that were put off and never paid. Only the other clients' keys are judged singly. |
+| `7b451e1`: `nodes/swamped` names two other shards | Yes. The script had recorded a matter of chance. | **Yes.** Its trace shows one node leading `01` and `10`, and splitting both because it "cannot keep up". Load and timing are unchanged. |
+| `3143675`: `long-night` | Yes: it is the run that failed on small machines. | **Stricter.** It closes the gap that the seventh check found. |
+| `1b05cec`, `1a304de`, `cf92103`, `fd6c1bf`, `bd59298` | They add floods, scripts, planted bugs and a failed seed. | **Stricter.** One more drawn limit gives old seeds another course. |

@@ -14,7 +14,7 @@ use crate::config::Limits;
 /// While the brake is on, an entry goes this often, so that callers still hear from the shard.
 pub(super) const TRICKLE_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The commands in such an entry. They make less than a slice of changes.
+/// The commands in such an entry. As payments they make less than a slice of changes; a delivery goes whole.
 pub(super) fn trickle(limits: &Limits) -> usize {
     (limits.slice_records as usize).div_ceil(10).min(limits.batch_commands)
 }
