@@ -10,7 +10,7 @@ use rand::Rng;
 use rustc_hash::FxBuildHasher;
 use wire::Op;
 
-use super::balance::weight;
+use super::{balance::weight, crest::Crest};
 use crate::{context::Context, dispatch::Ask, outbox::Caller, replica::Group};
 
 const PERIOD: Duration = Duration::from_millis(500);
@@ -46,6 +46,8 @@ pub(super) struct Sample {
 pub(super) struct Meter {
     /// Samples describe one marker: they are dropped when the epoch changes.
     epoch: Epoch,
+    /// Of its prefix, or 0 until it has one. A split deepens it.
+    depth: u8,
     since: Duration,
     period_start: Duration,
     period_end: Duration,
@@ -57,14 +59,17 @@ pub(super) struct Meter {
     /// The growth under the last marker, which stands in until this one has a trend. A rush does not pause for a split.
     former_growth: f32,
     samples: VecDeque<Sample>,
+    crest: Crest,
+    is_on_a_crest: bool,
 }
 
 impl Meter {
-    pub fn new(cx: &mut Context) -> Meter {
+    pub fn new(group: &Group, cx: &mut Context) -> Meter {
         // Siblings start at one moment. In step, both would find a node free and begin to copy.
         let (now, first_period) = (cx.now, cx.rng.random_range(PERIOD / 2..PERIOD * 3 / 2));
         Meter {
-            epoch: Epoch::default(),
+            epoch: group.shard.anchor().1,
+            depth: group.shard.marker().map_or(0, |marker| marker.prefix.depth()),
             since: now,
             period_start: now,
             period_end: now + first_period,
@@ -74,6 +79,8 @@ impl Meter {
             ops: 0,
             former_growth: 1.0,
             samples: VecDeque::new(),
+            crest: Crest::default(),
+            is_on_a_crest: false,
         }
     }
 
@@ -109,9 +116,10 @@ impl Meter {
 
     /// Returns whether there is a new sample.
     pub fn tick(&mut self, open_requests: usize, group: &Group, cx: &mut Context) -> bool {
-        let (_, epoch) = group.shard.anchor();
-        if epoch != self.epoch {
-            *self = Meter { epoch, ops: self.ops, former_growth: self.growth(), ..Meter::new(cx) };
+        if group.shard.anchor().1 != self.epoch {
+            let fresh = Meter::new(group, cx);
+            let crest = if fresh.depth > self.depth { Crest::after_a_split(cx.now) } else { Crest::default() };
+            *self = Meter { ops: self.ops, former_growth: self.trend().unwrap_or(1.0), crest, ..fresh };
         }
         if cx.now < self.period_end {
             return false;
@@ -130,7 +138,14 @@ impl Meter {
             is_swamped: cx.load.is_swamped(),
             open_requests,
         });
-        let kept = cx.hints.policy().merge_after.max(LEAST_MEMORY);
+        let policy = cx.hints.policy();
+        if self.samples.len() > LATELY / 2 {
+            self.crest.follow(median_ops(self.latest()), cx.now);
+        }
+        // An operator's thresholds are simply obeyed.
+        self.is_on_a_crest =
+            policy.split_above.or(policy.merge_below).is_none() && self.crest.is_on(policy.merge_after, cx.now);
+        let kept = policy.merge_after.max(LEAST_MEMORY);
         while self.samples.pop_front_if(|sample| cx.now - sample.end > kept).is_some() {}
         true
     }
@@ -155,21 +170,25 @@ impl Meter {
         weight(median_ops(self.latest())) as f32 > weight(median_ops(self.oldest())) as f32 * LEAST_RISE
     }
 
-    /// Whether it has been watched for `span`, and is no busier than it was.
+    /// Whether it has been watched for `span`, is no busier than it was, and is not at the top of a rush.
     pub fn has_settled(&self, span: Duration, now: Duration) -> bool {
-        !self.samples.is_empty() && now - self.since >= span && !self.has_risen()
+        !self.samples.is_empty() && now - self.since >= span && !self.has_risen() && !self.is_on_a_crest
     }
 
-    /// The factor by which the load will soon have grown. It goes by the lesser of its last two rises, so that a
-    /// single jump is no trend.
+    /// The factor by which the load will soon have grown.
     pub fn growth(&self) -> f32 {
+        self.trend().unwrap_or(self.former_growth)
+    }
+
+    /// The same, by these samples alone. It goes by the lesser of their last two rises, so that a single jump is no trend.
+    fn trend(&self) -> Option<f32> {
         if self.samples.len() < 3 * STEP {
-            return self.former_growth;
+            return None;
         }
         let step = |age| median_ops(self.samples.iter().rev().skip(age * STEP).take(STEP)) as f32;
         let [present, middle, past] = [0, 1, 2].map(step);
         let rise = (present - middle).min(middle - past) / present.max(1.0);
-        1.0 + (rise - LEAST_STEP).max(0.0) * FORESIGHT.div_duration_f32(PERIOD * STEP as u32)
+        Some(1.0 + (rise - LEAST_STEP).max(0.0) * FORESIGHT.div_duration_f32(PERIOD * STEP as u32))
     }
 
     pub fn peak_ops(&self, span: Duration, now: Duration) -> u32 {

@@ -7,6 +7,7 @@ mod archivist;
 mod balance;
 mod brake;
 mod courier;
+mod crest;
 mod gathering;
 mod giver;
 mod intake;
@@ -93,7 +94,7 @@ impl Leader {
             awaiting_credit: Vec::new(),
             courier: Courier::default(),
             archivist: Archivist::new(cx.now),
-            meter: Meter::new(cx),
+            meter: Meter::new(group, cx),
             scaler: Scaler::default(),
             planner: Planner::default(),
             giver: None,
