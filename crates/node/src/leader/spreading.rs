@@ -6,7 +6,7 @@
 
 use wire::{Condition, Member, Room};
 
-use super::{meter::Meter, placement::Need};
+use super::{meter::Meter, placement::Need, urge::COOL};
 use crate::{context::Context, replica::Group};
 
 /// An operator who sets a `split_above` has chosen the slack.
@@ -24,11 +24,12 @@ pub(super) fn is_crowded(voter: &Member, meter: &Meter, group: &Group, cx: &Cont
         && meter.has_settled(cx.hints.policy().merge_after, cx.now)
 }
 
-/// The fullest node that stays within the limit, so that few more are in use.
+/// The fullest cool node that stays within the limit, so that few more are in use.
 pub(super) fn target(source: &Room, need: &Need, rooms: Vec<Room>, most_accounts: u64) -> Option<Room> {
     let has_room = |room: &Room| {
         need.allows(room)
             && room.condition == Condition::Fit
+            && room.steady_heat.is_some_and(|heat| heat < COOL)
             && room.accounts + need.accounts <= most_accounts.min(room.accounts_that_fit)
     };
     rooms.into_iter().filter(has_room).max_by_key(|room| room.accounts).filter(|_| source.accounts > most_accounts)

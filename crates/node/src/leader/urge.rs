@@ -1,8 +1,8 @@
 //! Why a shard wants to split, and what it will put up with to do so.
 //!
 //! An operator's threshold and a shard's size are simply obeyed. With no threshold it goes by the node's heat (`load`),
-//! which suits any size of machine. **Those splits end**, however slow the cluster: each needs a load of the shard's
-//! own, and a node that is cool, and that would lead less with the half than this one leads now.
+//! which suits any size of machine. **Those splits end**, however slow the cluster: each needs a load or a queue of
+//! the shard's own, and a node that is cool, and that would lead less with the half than this one leads now.
 //!
 //! Keys are hashed, so shards of one depth all grow hot together. Each waits for its nodes to finish the copies that
 //! they are in, but puts up with one more for every few seconds that it has waited. Only a race has no time for that.
@@ -19,7 +19,7 @@ use crate::{Config, context::Context, load::accounts_that_fit, replica::Group};
 /// Beyond this heat, queues grow quickly.
 const HOT: f32 = 0.65;
 /// Up to this heat, a node has time to spare.
-const COOL: f32 = 0.45;
+pub(super) const COOL: f32 = 0.45;
 /// Below this, whatever keeps the node busy is not this shard's payments.
 pub(super) const MIN_HOT_OPS: u32 = 4_000;
 /// What that many a second leave open, if each waits for longer than a caller should.
