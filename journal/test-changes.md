@@ -344,3 +344,8 @@ It covers every change to a test, script, scenario or judge since `fa03599`, and
 | `7b451e1`: `nodes/swamped` names two other shards | Yes. The script had recorded a matter of chance. | **Yes.** Its trace shows one node leading `01` and `10`, and splitting both because it "cannot keep up". Load and timing are unchanged. |
 | `3143675`: `long-night` | Yes: it is the run that failed on small machines. | **Stricter.** It closes the gap that the seventh check found. |
 | `1b05cec`, `1a304de`, `cf92103`, `fd6c1bf`, `bd59298` | They add floods, scripts, planted bugs and a failed seed. | **Stricter.** One more drawn limit gives old seeds another course. |
+
+## The script `swamped` counts its splits
+
+The draws changed again with `9fd13f0`, and a third pair of shards split. So from `58351c7` the script no longer names them: it expects five splits in all, of which the
+operator asked for three. Load and timing are unchanged, and it still fails when a swamped node does not race. **Nobody else has checked this change yet.**
