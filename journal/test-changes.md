@@ -332,20 +332,22 @@ It now leads `01` and `10`, as we saw by showing each leader, and those two spli
 ## The ninth check
 
 It covers every change to a test, script, scenario or judge since `fa03599`, and one older one. It was made by somebody who wrote none of them.
-**None excuses a wrong answer that the old test would have seen. One limit was raised without a word.**
+**None excuses a wrong answer that the old test would have seen. Two were looser: one has been tightened, and one stands.**
 
 | change | after a failure? | is it as strict? |
 | --- | --- | --- |
 | `0110802`: a calm in which no handoff was asked for | Yes, seed 302. The test was wrong. | **Yes.** The calm must lie in a recorded pause and hold no request, and a handoff must still begin within 10 s of the pause. |
 | `0110802`: a connection that died in a power cut | Yes, seed 302. The test was wrong. | **Yes.** It needs a stated power cut of that node since the connection was used, and a reset at the first byte. |
 | `acf1fa7`: a node that is down need not answer a flood's batch | Yes, the first trial. The test was wrong. | **Yes.** Only silence is passed over, only from the killed node, and only until its port opens. One that is cut off must still answer, and the limit of 10 s stands. The bound on a flooded seal is new. |
-| `acf1fa7`: shaping the shards before a flood may take 60 s, not 30 | Its message does not say. | **No, on time alone.** It now also waits for every open handoff, and 1.2 s for each step. No promise limits a copy, and 60 s is when the ledger itself calls one stuck. The 30 s were 14 minutes old. |
+| `acf1fa7`: shaping the shards before a flood may take 60 s, not 30 | No: by its author's word, that claim held all 16 times. | **No, on time alone**, but it asks more: every open handoff must end too, and each step waits 1.2 s. No promise limits a copy, and 60 s is when the ledger itself calls one stuck. **It stands.** |
 | `a40f148`: a flood's transfer may get `id_too_old` | Yes, the first trial, before it was committed. Promise 15 allows that answer. | **Yes, as no test was there before.** The batch must have outwaited the retry window, though a flooded shard may forget sooner. But a flood is judged in sum: one that was paid and then called too old would hide among those that were put off and never paid. Only the other clients' keys are judged singly. |
 | `7b451e1`: `nodes/swamped` names two other shards | Yes. The script had recorded a matter of chance. | **Yes.** Its trace shows one node leading `01` and `10`, and splitting both because it "cannot keep up". Load and timing are unchanged. |
+| `58351c7`: `nodes/swamped` counts its splits | Yes, by the same chance. | **It was looser.** `expect` gives only a least number, so splitting without end would have passed. The script now says that there are exactly six shards. |
+| `9fd13f0`: the level load of `quiet-hours` lasts 60 s longer, and its night 20 s less | No. The policy now waits that much longer before it gathers. | **Yes.** Rates and limits are unchanged. Earlier figures for that scenario are of the shorter day. |
 | `3143675`: `long-night` | Yes: it is the run that failed on small machines. | **Stricter.** It closes the gap that the seventh check found. |
 | `1b05cec`, `1a304de`, `cf92103`, `fd6c1bf`, `bd59298` | They add floods, scripts, planted bugs and a failed seed. | **Stricter.** One more drawn limit gives old seeds another course. |
 
 ## The script `swamped` counts its splits
 
 The draws changed again with `9fd13f0`, and a third pair of shards split. So from `58351c7` the script no longer names them: it expects five splits in all, of which the
-operator asked for three. Load and timing are unchanged, and it still fails when a swamped node does not race. **Nobody else has checked this change yet.**
+operator asked for three. Load and timing are unchanged, and it still fails when a swamped node does not race. That was [checked, and tightened](#the-ninth-check).

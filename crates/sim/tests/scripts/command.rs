@@ -143,9 +143,11 @@ pub enum Command {
         #[arg(key)]
         replicas_each: Option<usize>,
     },
+    /// Prints how many shards serve, where it is chance which they are.
+    Shards,
     /// Prints how many handoffs are under way.
     Copies,
-    /// Fails unless this many splits and merges have finished in all.
+    /// Fails unless at least this many splits and merges have finished in all.
     Expect {
         #[arg(key, optional)]
         splits: u64,

@@ -136,6 +136,9 @@ impl Theatre {
                 self.call("policy".into(), 0, Ask::SetPolicy(policy), SECOND)?;
                 self.story.scales = true;
             }
+            Command::Shards => {
+                said = format!("shards: {}\n", self.world.groups().values().filter_map(|group| group.serving).count());
+            }
             Command::Copies => {
                 let open = self.world.handoffs().iter().filter(|it| it.ended == check::Time::NEVER);
                 said = format!("copies: {}\n", open.count());
