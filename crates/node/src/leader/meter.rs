@@ -52,7 +52,7 @@ pub(super) struct Meter {
     period_start: Duration,
     period_end: Duration,
     count: usize,
-    recent_keys: Vec<Key>,
+    recent_keys: VecDeque<Key>,
     /// Hashes of who asked, and under which id. Each has one slot, and evicts whoever had it.
     recent_reads: Vec<u32>,
     ops: u32,
@@ -74,7 +74,7 @@ impl Meter {
             period_start: now,
             period_end: now + first_period,
             count: 0,
-            recent_keys: Vec::new(),
+            recent_keys: VecDeque::new(),
             recent_reads: vec![0; READS_KEPT],
             ops: 0,
             former_growth: 1.0,
@@ -95,10 +95,10 @@ impl Meter {
     }
 
     fn count(&mut self, key: Key) {
-        match self.recent_keys.get_mut(self.count % KEYS_KEPT) {
-            Some(slot) => *slot = key,
-            None => self.recent_keys.push(key),
+        if self.recent_keys.len() == KEYS_KEPT {
+            self.recent_keys.pop_front();
         }
+        self.recent_keys.push_back(key);
         self.count += 1;
     }
 
