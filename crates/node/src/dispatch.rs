@@ -21,6 +21,9 @@ use crate::{
 /// How long a request may wait for an owner or a credit. A seal or a handover is over well within it.
 const PATIENCE: Duration = Duration::from_millis(100);
 
+/// A node counts as overloaded for this long after it has had to refuse a request.
+const OVERLOAD_LASTS: Duration = Duration::from_secs(2);
+
 /// A request, and what has been found out for it.
 pub(crate) struct Ask {
     pub caller: Caller,
@@ -45,6 +48,7 @@ pub(crate) struct Waiting {
     relayed: usize,
     /// About how many requests the whole node holds. Its own errands do not count.
     open: usize,
+    overloaded_until: Duration,
 }
 
 impl Waiting {
@@ -54,6 +58,10 @@ impl Waiting {
 }
 
 impl Node {
+    pub fn is_overloaded(&self) -> bool {
+        self.cx.now < self.waiting.overloaded_until
+    }
+
     pub(crate) fn admit(&mut self, caller: Caller, Request { relay, op, .. }: Request) {
         // Handoffs and deliveries are how an overloaded node gets out of it, so they are refused last.
         let limit = self.cx.config.limits.open_requests
@@ -96,7 +104,10 @@ impl Node {
             (_, Op::Peer(PeerOp::CurrenciesOf(accounts))) => {
                 Answer::Currencies(self.tell_currencies(&caller, accounts))
             }
-            _ if self.waiting.open >= limit => Answer::Retry(Unavailable::Overloaded),
+            _ if self.waiting.open >= limit => {
+                self.waiting.overloaded_until = self.cx.now + OVERLOAD_LASTS;
+                Answer::Retry(Unavailable::Overloaded)
+            }
             _ => {
                 self.waiting.open += 1;
                 return self.dispatch(Ask { caller, op, relay, patience_ends: self.cx.now + PATIENCE, checked: None });

@@ -4,7 +4,12 @@
 //! a dozen processes grew at once, and a shard grows with every payment. Giving back a gigabyte took as long.
 #![expect(unsafe_code, reason = "neither the allocator's options nor madvise have a safe binding")]
 
-use std::{hint::black_box, thread, time::Duration};
+use std::{
+    hint::black_box,
+    sync::atomic::{AtomicBool, Ordering},
+    thread,
+    time::Duration,
+};
 
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
 use rustix::{
@@ -31,6 +36,10 @@ const IDLE_INTERVAL: Duration = Duration::from_millis(500);
 const QUIET_CPU: Duration = Duration::from_secs(1);
 const ROUNDS_BETWEEN_PURGES: usize = 200;
 
+/// An overloaded node takes no reserve: its memory must stay flat, and its callers wait anyway. Whenever the allocator
+/// starts on the reserve, for however little, a whole new one is touched beyond it, and bursts make it do that.
+pub static IS_OVERLOADED: AtomicBool = AtomicBool::new(false);
+
 /// For the processes that somebody waits for: nodes, and the clients of a drill.
 pub fn keep_warm() {
     // Otherwise whichever thread next allocates gives back all that has been free for a second.
@@ -47,7 +56,9 @@ pub fn keep_warm() {
                 thread::sleep(IDLE_INTERVAL);
             } else {
                 let is_quiet = round == 0 && cpu_time() - worked < QUIET_CPU;
-                tend((resident / 4).min(MAX_RESERVE_BYTES), is_quiet);
+                if !IS_OVERLOADED.load(Ordering::Relaxed) {
+                    tend((resident / 4).min(MAX_RESERVE_BYTES), is_quiet);
+                }
                 thread::sleep(INTERVAL);
             }
             if round == 0 {

@@ -120,6 +120,7 @@ impl Args {
             membership: self.credentials.as_deref().map(Membership::read).transpose()?.unwrap_or_default(),
             insecure: self.insecure,
             drill: self.drill,
+            is_overloaded: &crate::heap::IS_OVERLOADED,
         };
         server::serve(&self.node.lock()?, &config, &options)
     }

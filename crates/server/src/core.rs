@@ -42,6 +42,7 @@ pub struct Core {
     pub guard: Guard,
     pub gate: Gate,
     pub notes: broadcast::Sender<Noted>,
+    pub is_overloaded: &'static AtomicBool,
 }
 
 impl Core {
@@ -66,6 +67,7 @@ impl Core {
             self.read_inbox(instant, now)?;
             self.read_sockets(instant, now);
             self.turn(instant, now)?;
+            self.is_overloaded.store(self.node.is_overloaded(), Ordering::Relaxed);
             clock::report_if_slow("a pass of the core thread", instant);
         }
         Ok(())

@@ -50,6 +50,8 @@ pub struct Options {
     /// Whether it may listen beyond loopback without TLS.
     pub insecure: bool,
     pub drill: bool,
+    /// Where the node tells the rest of its process so.
+    pub is_overloaded: &'static AtomicBool,
 }
 
 /// Makes an unused folder the first node of a new cluster. Nothing is served until [`serve`].
@@ -96,8 +98,8 @@ pub fn serve(folder: &DataFolder, config: &Config, options: &Options) -> Result<
 
     let stop = stop_signal()?;
     tracing::info!("{} serves on {}, and HTTP on {}", config.name, config.addr, options.http);
-    let (pacer, gate) = (Pacer::new(poll), Gate::default());
-    Core { node, pacer, inbox, porter, links, writers, archiver, door, guard, gate, notes }.run(&stop)
+    let (pacer, gate, is_overloaded) = (Pacer::new(poll), Gate::default(), options.is_overloaded);
+    Core { node, pacer, inbox, porter, links, writers, archiver, door, guard, gate, notes, is_overloaded }.run(&stop)
 }
 
 /// Set by SIGINT or SIGTERM.
