@@ -1,0 +1,193 @@
+//! Open calls, from their start to their end.
+//!
+//! Invariant: a call ends exactly once, with an answer or at its deadline, and until then has exactly one timer.
+//! Every attempt carries the same id, so the answer to any of them ends it, however late.
+
+mod call;
+mod retry;
+mod send;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use wire::{Addr, Answer, Op, Request, Response, Unavailable};
+
+use self::call::Call;
+use crate::{
+    Routes, Target,
+    agenda::Agenda,
+    attempt::HICCUP,
+    contacts::Contacts,
+    search::Search,
+    throttle::{Lane, Throttle},
+};
+
+/// Calls under way. `T` is the caller's tag for each.
+pub struct Calls<T> {
+    /// Boxed, because calls are large and move often.
+    open: Agenda<Box<Call<T>>>,
+    contacts: Contacts,
+    throttles: BTreeMap<(Addr, Lane), Throttle>,
+    seeds: Vec<Addr>,
+    outgoing: Vec<(Addr, Request)>,
+    last_id: u64,
+    /// When the caller itself last came out of a pause. A wait that began earlier says nothing about a node.
+    woke: Duration,
+    rng: SmallRng,
+}
+
+impl<T> Calls<T> {
+    /// `entropy` must differ from run to run, so that an answer meant for an earlier run matches no call.
+    pub fn new(entropy: u64) -> Self {
+        let mut rng = SmallRng::seed_from_u64(entropy);
+        Calls {
+            open: Agenda::new(),
+            contacts: Contacts::default(),
+            throttles: BTreeMap::new(),
+            seeds: Vec::new(),
+            outgoing: Vec::new(),
+            last_id: rng.random::<u64>() >> 1,
+            woke: Duration::ZERO,
+            rng,
+        }
+    }
+
+    /// Whom to ask when no route is known, or a route leads nowhere.
+    pub fn set_seeds(&mut self, seeds: Vec<Addr>) {
+        self.seeds = seeds;
+    }
+
+    /// `deadline` is a time, like `now`.
+    pub fn start(&mut self, now: Duration, routes: &Routes, op: Op, target: Target, deadline: Duration, tag: T) {
+        let call = self.new_call(op, target, deadline, tag);
+        self.send(now, routes, call);
+    }
+
+    /// Like `start`, but never asks a node to relay. For calls that are themselves relays, so that none loops.
+    pub fn start_direct(&mut self, now: Duration, routes: &Routes, op: Op, target: Target, deadline: Duration, tag: T) {
+        let mut call = self.new_call(op, target, deadline, tag);
+        call.may_relay = false;
+        self.send(now, routes, call);
+    }
+
+    /// Returns the call that this response ends, if any. The answer is never `Redirect` or `Retry`.
+    pub fn handle(
+        &mut self,
+        now: Duration,
+        routes: &mut Routes,
+        from: &Addr,
+        response: Response,
+    ) -> Option<(T, Answer)> {
+        self.notice_pause(now);
+        self.contacts.hear(now, from);
+        if let Answer::Redirect(route) = &response.answer {
+            routes.learn(route.clone());
+        }
+        let mut call = self.open.remove(response.id)?;
+        let has_room = !matches!(response.answer, Answer::Retry(Unavailable::Overloaded | Unavailable::SearchesFull));
+        let is_telling = match response.answer {
+            // A leader that gave way held the request until it did. That is a failover, and no sign of overload.
+            Answer::Redirect(_) => call.search.leader() != Some(from),
+            // Other refusals come after the node has held the request on purpose.
+            Answer::Retry(_) => !has_room,
+            _ => true,
+        };
+        if let Some(sent) = call.sent_to(from).filter(|&sent| is_telling && sent >= self.woke) {
+            self.contacts.note_lag(now, from, now.saturating_sub(sent));
+        }
+        call.first_overdue.take_if(|attempt| attempt.node == *from);
+        let lane = call.lane(from);
+        let mut ended = None;
+        match response.answer {
+            Answer::Redirect(_) => self.redirected(now, routes, from, call),
+            Answer::Retry(reason) => self.refused(now, routes, from, reason, call),
+            answer => {
+                if matches!(call.search.target, Target::Group(_)) {
+                    self.contacts.note_served(now, from);
+                }
+                ended = Some((call.tag, answer));
+            }
+        }
+        // Only now: this call may be queued itself, and would lose its place if its turn came while it was out.
+        if has_room && !self.throttles.is_empty() {
+            self.ease(now, routes, &(from.clone(), lane), Throttle::answered);
+        }
+        ended
+    }
+
+    /// The connection to `node` broke, so calls that wait on it move on at once.
+    pub fn unreachable(&mut self, now: Duration, routes: &Routes, node: &Addr) {
+        if !self.contacts.note_silent(node) {
+            return;
+        }
+        let stranded: Vec<u64> = self.open.items().filter(|call| call.is_asking(node)).map(|call| call.id).collect();
+        for id in stranded {
+            let mut call = self.open.remove(id).expect("it was just seen");
+            call.search.move_on_from(node);
+            self.send(now, routes, call);
+        }
+    }
+
+    /// Brings a call's deadline forward to `now`.
+    pub fn give_up(&mut self, now: Duration, id: u64) {
+        if let Some(mut call) = self.open.remove(id) {
+            call.deadline = now;
+            self.park(now, call);
+        }
+    }
+
+    /// Sends again what is due. Returns the calls that are past their deadline, each with the last reason given.
+    pub fn tick(&mut self, now: Duration, routes: &Routes) -> Vec<(T, Option<Unavailable>)> {
+        self.notice_pause(now);
+        let mut expired = Vec::new();
+        while let Some(call) = self.open.pop_due(now) {
+            if call.deadline <= now {
+                expired.push((call.tag, call.reason));
+            } else {
+                self.wake(now, routes, call);
+            }
+        }
+        self.probe_throttles(now, routes);
+        expired
+    }
+
+    pub fn next_tick(&self) -> Option<Duration> {
+        let probes = self.throttles.values().map(|throttle| throttle.next_probe);
+        probes.chain(self.open.next_due()).min()
+    }
+
+    /// The requests to send.
+    pub fn drain(&mut self) -> impl Iterator<Item = (Addr, Request)> {
+        self.outgoing.drain(..)
+    }
+
+    /// The longest that an answer has lately taken.
+    pub fn feared_lag(&self, now: Duration) -> Duration {
+        self.contacts.feared_lag(now)
+    }
+
+    pub fn len(&self) -> usize {
+        self.open.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    fn notice_pause(&mut self, now: Duration) {
+        if self.open.next_due().is_some_and(|due| now.saturating_sub(due) > HICCUP) {
+            self.woke = now;
+        }
+    }
+
+    fn new_call(&mut self, op: Op, target: Target, deadline: Duration, tag: T) -> Box<Call<T>> {
+        self.last_id += 1;
+        let search = Search::new(target, op.key(), self.rng.random());
+        Box::new(Call::new(self.last_id, op, search, deadline, tag))
+    }
+
+    fn park(&mut self, until: Duration, mut call: Box<Call<T>>) {
+        call.timer = until.min(call.deadline);
+        self.open.insert(call.id, call.timer, call);
+    }
+}

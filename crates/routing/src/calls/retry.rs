@@ -1,0 +1,116 @@
+//! What follows a redirect, a refusal or a silence.
+//!
+//! There are no hot loops. A call is sent again at once only for a later route, for a node newly found silent
+//! or back, or to turn a plain attempt into a relayed one. Anything else waits for the timer.
+
+use std::time::Duration;
+
+use rand::{Rng, rngs::SmallRng};
+use wire::{Addr, Unavailable};
+
+use super::{Call, Calls};
+use crate::{
+    Routes,
+    attempt::{SILENCE, Verdict},
+    throttle::Throttle,
+};
+
+/// The first and the longest pause after "try again".
+pub(super) const BACKOFF: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(100)];
+
+/// The same after "overloaded". Retries are load too.
+const OVERLOAD_BACKOFF: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(1000)];
+
+impl<T> Calls<T> {
+    pub(super) fn redirected(&mut self, now: Duration, routes: &Routes, from: &Addr, mut call: Box<Call<T>>) {
+        let has_moved = call.search.follow(routes);
+        let is_cut_off = call.search.leader().is_some_and(|leader| self.contacts.note_named(now, leader));
+        let is_relayed = call.attempt.as_ref().is_some_and(|attempt| attempt.relay);
+        let is_back = !is_cut_off && std::mem::take(&mut call.has_passed_leader);
+        if has_moved || is_back {
+            self.send(now, routes, call);
+        } else if is_cut_off && call.may_relay && !is_relayed {
+            self.send_to(now, from.clone(), true, call);
+        } else if call.is_asking(from) {
+            call.search.move_on_from(from);
+            self.pause(now, BACKOFF, call);
+        } else {
+            self.park(call.timer, call);
+        }
+    }
+
+    pub(super) fn refused(
+        &mut self,
+        now: Duration,
+        routes: &Routes,
+        from: &Addr,
+        reason: Unavailable,
+        mut call: Box<Call<T>>,
+    ) {
+        call.reason = Some(reason);
+        call.searches_full = (reason == Unavailable::SearchesFull).then(|| from.clone());
+        if !call.is_asking(from) {
+            self.park(call.timer, call);
+        } else if call.search.follow(routes) {
+            self.send(now, routes, call);
+        } else if matches!(reason, Unavailable::Overloaded | Unavailable::SearchesFull) {
+            let throttle = self.throttles.entry((from.clone(), call.lane(from))).or_default();
+            if throttle.refused() {
+                throttle.next_probe = now + backoff(OVERLOAD_BACKOFF, throttle.pauses, &mut self.rng);
+                throttle.pauses = throttle.pauses.saturating_add(1);
+            }
+            self.send_to(now, from.clone(), false, call);
+        } else {
+            if matches!(reason, Unavailable::NoOwner | Unavailable::TooFewNodes) {
+                call.search.move_on_from(from);
+            }
+            let is_lasting = matches!(reason, Unavailable::ArchiveBehind | Unavailable::Crowded | Unavailable::TooFast);
+            self.pause(now, if is_lasting { OVERLOAD_BACKOFF } else { BACKOFF }, call);
+        }
+    }
+
+    /// The call's timer has fired.
+    pub(super) fn wake(&mut self, now: Duration, routes: &Routes, mut call: Box<Call<T>>) {
+        let Some(attempt) = &call.attempt else { return self.send(now, routes, call) };
+        match attempt.judge(now, call.timeouts, &self.contacts) {
+            Verdict::Silent => {
+                self.contacts.note_silent(&attempt.node);
+                call.search.move_on_from(&attempt.node);
+            }
+            Verdict::WaitUntil(due) => {
+                let has_moved = call.search.follow(routes) && call.search.leader() != Some(&attempt.node);
+                let is_back = call.search.leader().is_some_and(|leader| !self.contacts.is_silent(leader));
+                if !(has_moved || is_back && call.has_passed_leader) {
+                    // Looks again soon, in case another call learns something.
+                    return self.park(due.min(now + SILENCE), call);
+                }
+            }
+            Verdict::Lost if attempt.is_held => call.search.move_on_from(&attempt.node),
+            Verdict::Lost => {}
+        }
+        if call.timeouts == 0 {
+            call.first_overdue = call.attempt.take();
+        }
+        call.timeouts = call.timeouts.saturating_add(1);
+        self.send(now, routes, call);
+    }
+
+    /// Tries again each throttled lane whose pause is over.
+    pub(super) fn probe_throttles(&mut self, now: Duration, routes: &Routes) {
+        while let Some((queue, throttle)) = self.throttles.iter_mut().find(|(_, throttle)| throttle.next_probe <= now) {
+            throttle.next_probe = now + backoff(OVERLOAD_BACKOFF, throttle.pauses, &mut self.rng);
+            let queue = queue.clone();
+            self.ease(now, routes, &queue, Throttle::probe);
+        }
+    }
+
+    pub(super) fn pause(&mut self, now: Duration, range: [Duration; 2], mut call: Box<Call<T>>) {
+        let span = backoff(range, call.pauses, &mut self.rng);
+        (call.attempt, call.pauses) = (None, call.pauses.saturating_add(1));
+        self.park(now + span, call);
+    }
+}
+
+fn backoff([first, longest]: [Duration; 2], pauses: u8, rng: &mut SmallRng) -> Duration {
+    (first * (1 << pauses.min(8))).min(longest) * rng.random_range(50..=100) / 100
+}

@@ -1,0 +1,74 @@
+//! Where a call's next attempt goes, and whether a throttle lets it.
+
+use std::time::Duration;
+
+use wire::{Addr, Request};
+
+use super::{Call, Calls, retry::BACKOFF};
+use crate::{
+    Routes, Target,
+    attempt::{Attempt, SILENCE},
+    throttle::{Lane, Throttle},
+};
+
+impl<T> Calls<T> {
+    /// Asks the best node that is not silent. The silent ones passed over get a copy now and then, as a probe.
+    pub(super) fn send(&mut self, now: Duration, routes: &Routes, mut call: Box<Call<T>>) {
+        call.search.follow(routes);
+        let search = &call.search;
+        let is_for_group = call.may_relay && matches!(search.target, Target::Group(_));
+        if let Some(node) = search.first_choice().filter(|node| !self.contacts.is_silent(node)) {
+            call.has_passed_leader = false;
+            return self.send_to(now, node.clone(), false, call);
+        }
+
+        let others = search.other_choices(routes, &self.seeds, &self.contacts);
+        let last_resort = search.first_choice().or(search.leader());
+        let choices = || others.iter().copied().chain(last_resort);
+        let Some(node) = choices().find(|node| !self.contacts.is_silent(node)).or(choices().next()) else {
+            return self.pause(now, BACKOFF, call);
+        };
+        for passed in last_resort.into_iter().chain(choices().take_while(|choice| *choice != node)) {
+            let has_it = call.first_overdue.as_ref().is_some_and(|attempt| attempt.node == *passed);
+            if passed != node && !has_it && self.contacts.take_probe(now, passed) {
+                self.outgoing.push((passed.clone(), Request { id: call.id, relay: is_for_group, op: call.op.clone() }));
+            }
+        }
+        let is_cut_off = search.leader().is_some_and(|leader| self.contacts.needs_relay(now, leader));
+        call.has_passed_leader |= call.timeouts == 0 && search.first_choice().is_some();
+        self.send_to(now, node.clone(), is_for_group || call.may_relay && is_cut_off, call);
+    }
+
+    pub(super) fn send_to(&mut self, now: Duration, node: Addr, relay: bool, mut call: Box<Call<T>>) {
+        let lane = call.lane(&node);
+        let queue = (node, lane);
+        if self.throttles.get_mut(&queue).is_some_and(|throttle| !throttle.admit(call.id)) {
+            call.attempt = None;
+            return self.park(call.deadline, call);
+        }
+        let (node, _) = queue;
+        // With two attempts there, an answer would not say how long either took.
+        call.first_overdue.take_if(|attempt| attempt.node == node);
+        self.outgoing.push((node.clone(), Request { id: call.id, relay, op: call.op.clone() }));
+        let is_held = relay && call.search.target == Target::Owner;
+        call.attempt = Some(Attempt { node, sent: now, relay, is_held, behind: self.open.len() as u32 });
+        self.park(now + SILENCE, call);
+    }
+
+    /// Lets more calls through a node's lane, if it is throttled. Those that now belong elsewhere all leave.
+    pub(super) fn ease(&mut self, now: Duration, routes: &Routes, queue: &(Addr, Lane), by: fn(&mut Throttle)) {
+        let Some(throttle) = self.throttles.get_mut(queue) else { return };
+        if throttle.is_empty() {
+            self.throttles.remove(queue);
+            return;
+        }
+        by(throttle);
+        while let Some(id) = self.throttles.get_mut(queue).and_then(Throttle::next) {
+            // A late answer may have ended it, or sent it on.
+            if self.open.get(id).is_some_and(|call| call.attempt.is_none()) {
+                let call = self.open.remove(id).expect("it was just seen");
+                self.send(now, routes, call);
+            }
+        }
+    }
+}
