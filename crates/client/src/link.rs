@@ -1,13 +1,13 @@
 //! One connection to one node. It is opened by the first request and ends at the first fault; calls outlive it.
 
-use std::{io, time::Duration};
+use std::{io, sync::Mutex, time::Duration};
 
 use access::Credentials;
 use bytes::{Buf, BytesMut};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::TcpStream,
-    sync::{mpsc, watch},
+    sync::mpsc,
     time::timeout,
 };
 use tokio_rustls::TlsConnector;
@@ -16,8 +16,8 @@ use wire::{Addr, Hello, MAX_FRAME_BYTES, Request, Response, Secret};
 /// A request takes under 100 bytes, so this keeps a frame well below the 1 MiB that nodes accept.
 const REQUESTS_PER_FRAME: usize = 4096;
 
-/// Batches waiting to be written. More are dropped, like packets, and their calls go elsewhere or again.
-const QUEUED_BATCHES: usize = 1024;
+/// Sends that wait to be written. More are dropped, like packets, and their calls go elsewhere or again.
+const QUEUED_SENDS: usize = 1024;
 
 /// After a partition TCP may back off for minutes, so a connection is given up if an answer is this much later than
 /// any has lately been. To drop one that is only slow would lose the answers on their way, and add their calls to the load.
@@ -32,21 +32,32 @@ pub(crate) enum Heard {
 }
 
 /// Dropping it closes the connection.
-pub(crate) struct Link(mpsc::Sender<Batch>);
+pub(crate) struct Link(mpsc::Sender<Outgoing>);
 
-struct Batch {
+struct Outgoing {
     requests: Vec<Request>,
     patience: Duration,
 }
 
 /// How long the reader is to wait, if an answer is owed.
-type Owed = watch::Sender<Option<Duration>>;
+#[derive(Default)]
+struct Owed(Mutex<Option<Duration>>);
+
+impl Owed {
+    fn get(&self) -> Option<Duration> {
+        *self.0.lock().expect("no holder panics")
+    }
+
+    fn set(&self, patience: Option<Duration>) {
+        *self.0.lock().expect("no holder panics") = patience;
+    }
+}
 
 impl Link {
     pub fn open(node: Addr, credentials: Credentials, heard: mpsc::Sender<(Addr, Heard)>) -> Link {
-        let (sender, batches) = mpsc::channel(QUEUED_BATCHES);
+        let (sender, queue) = mpsc::channel(QUEUED_SENDS);
         tokio::spawn(async move {
-            if talk(&node, &credentials, batches, &heard).await.is_err() {
+            if talk(&node, &credentials, queue, &heard).await.is_err() {
                 _ = heard.send((node, Heard::Broken)).await;
             }
         });
@@ -54,7 +65,7 @@ impl Link {
     }
 
     pub fn send(&self, requests: Vec<Request>, feared_lag: Duration) {
-        _ = self.0.try_send(Batch { requests, patience: STALLED + 2 * feared_lag });
+        _ = self.0.try_send(Outgoing { requests, patience: STALLED + 2 * feared_lag });
     }
 }
 
@@ -73,29 +84,29 @@ pub(crate) async fn dial(node: &Addr, credentials: &Credentials) -> io::Result<(
 async fn talk(
     node: &Addr,
     credentials: &Credentials,
-    batches: mpsc::Receiver<Batch>,
+    queue: mpsc::Receiver<Outgoing>,
     heard: &mpsc::Sender<(Addr, Heard)>,
 ) -> io::Result<()> {
     let (reader, writer) = dial(node, credentials).await?;
     let owed = Owed::default();
     tokio::select! {
-        ended = write(writer, credentials.secret(), batches, &owed) => ended,
+        ended = write(writer, credentials.secret(), queue, &owed) => ended,
         ended = read(reader, node, heard, &owed) => ended,
     }
 }
 
-async fn write(mut writer: Writer, token: &Secret, mut batches: mpsc::Receiver<Batch>, owed: &Owed) -> io::Result<()> {
+async fn write(mut writer: Writer, token: &Secret, mut queue: mpsc::Receiver<Outgoing>, owed: &Owed) -> io::Result<()> {
     let mut bytes = Vec::new();
     wire::encode(&Hello::Client(token.clone()), &mut bytes);
-    while let Some(Batch { mut requests, patience }) = batches.recv().await {
+    while let Some(Outgoing { mut requests, patience }) = queue.recv().await {
         while requests.len() < REQUESTS_PER_FRAME
-            && let Ok(more) = batches.try_recv()
+            && let Ok(more) = queue.try_recv()
         {
             requests.extend(more.requests);
         }
         for frame in requests.chunks(REQUESTS_PER_FRAME) {
             wire::encode(frame, &mut bytes);
-            owed.send_replace(Some(patience));
+            owed.set(Some(patience));
             writer.write_all(&bytes).await?;
             writer.flush().await?;
             bytes.clear();
@@ -108,14 +119,14 @@ async fn read(mut reader: Reader, node: &Addr, heard: &mpsc::Sender<(Addr, Heard
     let mut bytes = BytesMut::new();
     loop {
         bytes.reserve(4096);
-        let patience = *owed.borrow();
+        let patience = owed.get();
         match timeout(patience.unwrap_or(STALLED), reader.read_buf(&mut bytes)).await {
             Err(stalled) if patience.is_some() => return Err(stalled.into()),
             Err(_idle) => continue,
             Ok(Ok(0)) => return Err(io::ErrorKind::UnexpectedEof.into()),
             Ok(count) => count?,
         };
-        owed.send_replace(None);
+        owed.set(None);
 
         let (mut rest, mut responses) = (&bytes[..], Vec::new());
         while let Some(frame) = wire::decode::<Vec<Response>>(&mut rest, MAX_FRAME_BYTES).map_err(io::Error::other)? {
