@@ -45,6 +45,10 @@ pub(crate) enum Verdict {
 }
 
 impl Attempt {
+    pub fn quiet_since(&self, contacts: &Contacts) -> Duration {
+        contacts.last_heard(&self.node).unwrap_or_default().max(self.sent)
+    }
+
     /// `timeouts` counts the call's earlier attempts that were given up.
     pub fn judge(&self, now: Duration, timeouts: u8, contacts: &Contacts) -> Verdict {
         let is_silent = contacts.is_silent(&self.node);
@@ -60,12 +64,13 @@ impl Attempt {
             Lag::Feared(lag) if !is_silent => (lag, lag.saturating_sub(HICCUP) * 5 / 2),
             Lag::Feared(lag) | Lag::Known(lag) => (lag, Duration::ZERO),
         };
-        let silence = (queueing + least).max(MOST_ALLOWED.min(3 * lag)).max(when_overloaded);
+        // A call may meet two faults in turn, and both waits must fit in its second.
+        let most = if timeouts == 0 { MOST_ALLOWED } else { PATIENCE };
+        let silence = (queueing + least).max(most.min(3 * lag)).max(when_overloaded);
         let patience = (PATIENCE * (1 << timeouts.min(2))).max(2 * lag);
 
-        let quiet_since = contacts.last_heard(&self.node).unwrap_or_default().max(self.sent);
         // A call is not lost sooner than its node could be silent: sending it again would start that wait afresh.
-        let (silent_at, lost_at) = (quiet_since + silence, self.sent + silence.max(queueing + patience));
+        let (silent_at, lost_at) = (self.quiet_since(contacts) + silence, self.sent + silence.max(queueing + patience));
         if silent_at <= now {
             Verdict::Silent
         } else if lost_at <= now {

@@ -8,6 +8,17 @@ use wire::Addr;
 /// How often a silent node is sent a copy of a call, to see whether it is back.
 const PROBE_EVERY: Duration = Duration::from_millis(250);
 
+/// A node that is only slow answers in the end, and probes would make it slower. So calls that have another way send none
+/// until a copy has overtaken an overdue attempt, or for this long.
+const SPARE_FOR: Duration = Duration::from_secs(2);
+
+/// The least time between two enquiries that find nothing wrong. More would keep a slow cluster overloaded.
+const ENQUIRE_EVERY: Duration = Duration::from_secs(5);
+
+/// A node that has answered this quickly, this lately, has time for an enquiry.
+const PROMPT: Duration = Duration::from_millis(100);
+const LATELY: Duration = Duration::from_secs(2);
+
 /// A relayed answer teaches no route, so relaying lapses soon, and a redirect gets its chance to name a new leader.
 const RELAY_FOR: Duration = Duration::from_millis(250);
 
@@ -22,6 +33,9 @@ pub(crate) struct Contacts {
     nodes: FxHashMap<Addr, Contact>,
     /// Of any node.
     slowest: Sample,
+    next_enquiry: Duration,
+    /// When a copy last overtook an overdue attempt.
+    overtaken: Duration,
 }
 
 /// How long a node is expected to take.
@@ -61,6 +75,8 @@ struct Contact {
 #[derive(Default)]
 struct Silence {
     next_probe: Duration,
+    /// When its answer fell overdue. Zero if it was found silent in another way.
+    overdue: Duration,
     /// Until then, others are taken to reach the node although we cannot.
     relay_until: Duration,
 }
@@ -115,6 +131,21 @@ impl Contacts {
         news
     }
 
+    /// Like `note_silent`, for a node whose answer may yet come.
+    pub fn note_overdue(&mut self, now: Duration, node: &Addr) {
+        let silence = &mut self.nodes.entry(node.clone()).or_default().silence;
+        silence.get_or_insert(Silence { overdue: now, ..Silence::default() });
+    }
+
+    /// A copy has been answered before the attempt that was overdue, so the trouble was no mere slowness.
+    pub fn note_overtaken(&mut self, now: Duration) {
+        self.overtaken = now;
+    }
+
+    pub fn is_spared(&self, now: Duration, node: &Addr) -> bool {
+        self.silence(node).is_some_and(|silence| self.overtaken < silence.overdue && now < silence.overdue + SPARE_FOR)
+    }
+
     pub fn is_silent(&self, node: &Addr) -> bool {
         self.silence(node).is_some()
     }
@@ -123,6 +154,28 @@ impl Contacts {
     pub fn take_probe(&mut self, now: Duration, node: &Addr) -> bool {
         let due = self.silence_mut(node).filter(|silence| silence.next_probe <= now);
         due.map(|silence| silence.next_probe = now + PROBE_EVERY).is_some()
+    }
+
+    /// Whether an enquiry may be made. If so, it is counted as sent.
+    pub fn take_enquiry(&mut self, now: Duration) -> bool {
+        let is_due = self.next_enquiry <= now;
+        if is_due {
+            self.next_enquiry = now + ENQUIRE_EVERY;
+        }
+        is_due
+    }
+
+    /// An enquiry has shown that `node` no longer leads. That one was needed, and does not count.
+    pub fn note_deposed(&mut self, node: &Addr) {
+        self.note_silent(node);
+        self.next_enquiry = Duration::ZERO;
+    }
+
+    /// The last node but `other_than` to have answered promptly, if any has lately.
+    pub fn last_prompt(&self, now: Duration, other_than: &Addr) -> Option<&Addr> {
+        let is_prompt = |it: &Contact| it.silence.is_none() && it.latest.lag < PROMPT && now < it.latest.at + LATELY;
+        let prompt = self.nodes.iter().filter(|(node, contact)| *node != other_than && is_prompt(contact));
+        prompt.max_by_key(|(node, contact)| (contact.latest.at, *node)).map(|(node, _)| node)
     }
 
     /// Another node has just named `leader`. Returns whether it is silent, and so needs relaying to.

@@ -21,6 +21,8 @@ pub(super) struct Call<T> {
     pub first_overdue: Option<Attempt>,
     /// Whether it went elsewhere only because another call had found the leader silent.
     pub has_passed_leader: bool,
+    /// Who has been asked whether the node of this attempt still leads.
+    pub enquiry: Option<Addr>,
     pub pauses: u8,
     pub timeouts: u8,
     pub reason: Option<Unavailable>,
@@ -41,6 +43,7 @@ impl<T> Call<T> {
             attempt: None,
             first_overdue: None,
             has_passed_leader: false,
+            enquiry: None,
             pauses: 0,
             timeouts: 0,
             reason: None,

@@ -4,6 +4,7 @@
 //! Every attempt carries the same id, so the answer to any of them ends it, however late.
 
 mod call;
+mod enquiry;
 mod retry;
 mod send;
 
@@ -95,7 +96,10 @@ impl<T> Calls<T> {
         if let Some(sent) = call.sent_to(from).filter(|&sent| is_telling && sent >= self.woke) {
             self.contacts.note_lag(now, from, now.saturating_sub(sent));
         }
-        call.first_overdue.take_if(|attempt| attempt.node == *from);
+        let is_first_overdue = call.first_overdue.take_if(|attempt| attempt.node == *from).is_some();
+        if call.enquiry.take_if(|asked| asked == from).is_some() {
+            self.end_enquiry(&call, &response.answer);
+        }
         let lane = call.lane(from);
         let mut ended = None;
         match response.answer {
@@ -104,6 +108,9 @@ impl<T> Calls<T> {
             answer => {
                 if matches!(call.search.target, Target::Group(_)) {
                     self.contacts.note_served(now, from);
+                }
+                if call.timeouts > 0 && !is_first_overdue {
+                    self.contacts.note_overtaken(now);
                 }
                 ended = Some((call.tag, answer));
             }

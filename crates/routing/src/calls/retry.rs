@@ -74,13 +74,14 @@ impl<T> Calls<T> {
         let Some(attempt) = &call.attempt else { return self.send(now, routes, call) };
         match attempt.judge(now, call.timeouts, &self.contacts) {
             Verdict::Silent => {
-                self.contacts.note_silent(&attempt.node);
+                self.contacts.note_overdue(now, &attempt.node);
                 call.search.move_on_from(&attempt.node);
             }
             Verdict::WaitUntil(due) => {
                 let has_moved = call.search.follow(routes) && call.search.leader() != Some(&attempt.node);
                 let is_back = call.search.leader().is_some_and(|leader| !self.contacts.is_silent(leader));
                 if !(has_moved || is_back && call.has_passed_leader) {
+                    self.enquire(now, routes, &mut call);
                     // Looks again soon, in case another call learns something.
                     return self.park(due.min(now + SILENCE), call);
                 }

@@ -28,9 +28,11 @@ impl<T> Calls<T> {
         let Some(node) = choices().find(|node| !self.contacts.is_silent(node)).or(choices().next()) else {
             return self.pause(now, BACKOFF, call);
         };
+        let has_other_way = call.may_relay && search.leader().is_some();
         for passed in last_resort.into_iter().chain(choices().take_while(|choice| *choice != node)) {
             let has_it = call.first_overdue.as_ref().is_some_and(|attempt| attempt.node == *passed);
-            if passed != node && !has_it && self.contacts.take_probe(now, passed) {
+            let is_spared = has_other_way && self.contacts.is_spared(now, passed);
+            if passed != node && !has_it && !is_spared && self.contacts.take_probe(now, passed) {
                 self.outgoing.push((passed.clone(), Request { id: call.id, relay: is_for_group, op: call.op.clone() }));
             }
         }
@@ -40,6 +42,7 @@ impl<T> Calls<T> {
     }
 
     pub(super) fn send_to(&mut self, now: Duration, node: Addr, relay: bool, mut call: Box<Call<T>>) {
+        call.enquiry = None;
         let lane = call.lane(&node);
         let queue = (node, lane);
         if self.throttles.get_mut(&queue).is_some_and(|throttle| !throttle.admit(call.id)) {

@@ -38,14 +38,14 @@ struct Crowd {
 }
 
 impl Crowd {
-    fn new() -> Crowd {
-        let (mut rng, mut routes) = (SmallRng::seed_from_u64(1), Routes::default());
+    fn new(callers: usize, seed: u64) -> Crowd {
+        let (mut rng, mut routes) = (SmallRng::seed_from_u64(seed), Routes::default());
         for node in 0..NODES {
             let led = route(1, [0, 1, 2].map(|step| (node + step) % NODES));
             let marker = Marker { prefix: Prefix::of(Key((node as u64) << (64 - DEPTH)), DEPTH), ..led.marker };
             routes.learn(Arc::new(Route { marker, ..Route::clone(&led) }));
         }
-        let callers = (0..CALLERS).map(|_| Calls::new(rng.random())).collect();
+        let callers = (0..callers).map(|_| Calls::new(rng.random())).collect();
         let node = |_| Node { speed: SLOWEST * rng.random_range(1.0..1.4), credit: 0.0, queue: VecDeque::new() };
         Crowd { now: 0, nodes: (0..NODES).map(node).collect(), rng, routes, callers, last_slow: 0 }
     }
@@ -103,7 +103,7 @@ impl Crowd {
 #[test]
 fn a_crowd_lets_slow_nodes_catch_up() {
     for (slowed, share, span) in [(NODES, 0.0, 400), (NODES, 0.4, 3000), (NODES / 2, 0.4, 3000), (1, 0.4, 3000)] {
-        let mut crowd = Crowd::new();
+        let mut crowd = Crowd::new(CALLERS, 1);
         crowd.run(2000, 0, 1.0);
         crowd.run(span, slowed, share);
         let relief = crowd.now;
@@ -111,5 +111,19 @@ fn a_crowd_lets_slow_nodes_catch_up() {
         // With no copy at all, the queues take up to 2.5 s to drain.
         let recovery = crowd.last_slow - relief;
         assert!(recovery < 6000, "{slowed} nodes at {share} of their speed needed {recovery} ms or more");
+    }
+}
+
+/// Each caller's first doubt costs a slow node one copy, so these take longer than promise 12 allows.
+#[test]
+fn the_busiest_node_catches_up_and_so_do_half_of_them_under_a_thin_crowd() {
+    for (callers, seed, slowed, most) in [(CALLERS, 3, 1, 15_000), (5 * CALLERS, 1, NODES / 2, 20_000)] {
+        let mut crowd = Crowd::new(callers, seed);
+        crowd.run(2000, 0, 1.0);
+        crowd.run(3000, slowed, 0.4);
+        let relief = crowd.now;
+        crowd.run(most + 2000, 0, 1.0);
+        let recovery = crowd.last_slow - relief;
+        assert!(recovery < most, "with {callers} callers it needed {recovery} ms or more");
     }
 }

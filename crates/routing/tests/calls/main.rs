@@ -218,3 +218,38 @@ fn one_failover_does_not_make_the_next_slower() {
     world.call(Target::Owner);
     assert!(world.longest_wait() <= 160);
 }
+
+#[test]
+fn a_caller_that_an_overload_made_patient_still_leaves_a_paused_leader() {
+    for entropy in 0..10 {
+        let mut world = World::new(entropy);
+        world.round_trip = 2000;
+        world.load(6000, 1000);
+        world.round_trip = 1;
+        assert!(world.longest_wait() >= 2000);
+
+        // One leader fails after another. Each is replaced 400 ms later.
+        for (failed, voters) in [(0, [1, 2, 0]), (1, [2, 0, 1])] {
+            world.moods.fill(Mood::Well);
+            world.moods[failed] = Mood::Paused;
+            world.load(400, 400);
+            world.truth = route(2 + failed as u64, voters);
+            world.load(2000, 400);
+        }
+        assert!(world.longest_wait() <= 800);
+    }
+}
+
+#[test]
+fn a_caller_that_has_seen_a_slow_answer_leaves_two_silent_nodes_within_a_second() {
+    for entropy in 0..10 {
+        let mut world = World::new(entropy);
+        (world.now, world.round_trip) = (10_000, 240);
+        world.call(Target::Owner);
+        world.run(1000);
+        world.moods[..2].fill(Mood::Paused);
+        (world.round_trip, world.truth) = (1, route(2, [2, 0, 1]));
+        world.call(Target::Owner);
+        assert!(world.longest_wait() <= 950);
+    }
+}
