@@ -144,7 +144,7 @@ impl Kind {
             (Kind::Audited, Answer::Audited(totals)) => Reply::Audited(Ok(totals)),
             (Kind::Audited, Answer::Unaudited(shards)) => self.failed(Error::Unaudited(shards)),
             (Kind::Tokens, Answer::Tokens(tokens)) => Reply::Tokens(Ok(tokens)),
-            (Kind::TokenPut, Answer::TokenPut(pupils)) => Reply::TokenPut(Ok(pupils)),
+            (Kind::TokenPut, Answer::TokenPut(nodes)) => Reply::TokenPut(Ok(nodes)),
             (_, Answer::Denied(denial)) => self.failed(Error::Denied(denial)),
             (_, Answer::Invalid(why)) => self.failed(Error::Invalid(why)),
             (_, Answer::Conflict(why)) => self.failed(Error::Conflict(why)),

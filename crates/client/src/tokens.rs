@@ -55,7 +55,7 @@ impl Client {
             for (node, answer) in std::mem::take(&mut unasked).into_iter().zip(answers) {
                 match answer {
                     // A newcomer takes tokens before all have heard of it, but the node that gave them to it has.
-                    Ok(pupils) => unasked.extend(pupils.into_iter().filter(|pupil| nodes.insert(pupil.clone()))),
+                    Ok(known) => unasked.extend(known.into_iter().filter(|node| nodes.insert(node.clone()))),
                     Err(error) => {
                         unconfirmed.push(node);
                         errors.push(error);

@@ -144,6 +144,7 @@ impl Node {
 
         let cx = &mut self.cx;
         cx.push_news();
+        cx.tell_tokens();
         cx.calls.drain().for_each(|(to, request)| cx.outbox.send(&to, PeerMessage::Request(request)));
         self.own_messages = cx.outbox.take_own(&own);
         if !self.own_messages.is_empty() || cx.owners_changed {
@@ -263,7 +264,7 @@ impl Node {
                 cx.outbox.send(from, PeerMessage::Welcome(charter));
             }
             PeerMessage::Welcome(charter) => self.joining.welcomed(from, charter, cx),
-            PeerMessage::WhichTokens => cx.tell_tokens(from),
+            PeerMessage::WhichTokens => cx.enrol(from),
             PeerMessage::Tokens(tokens) => cx.hear_tokens(tokens),
             PeerMessage::Gossip(gossip) => cx.hear_gossip(from, *gossip),
         }

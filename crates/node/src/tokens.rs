@@ -5,6 +5,9 @@
 //!
 //! Every packet carries its sender's version, and a node that hears a greater one than its own asks for the sender's
 //! tokens. So a change travels with any traffic at all, and needs no leader and no majority.
+//!
+//! A node tells its tokens only to nodes that it has on disk, and names all of those to whoever changes a token. So by
+//! asking each node that is named, that caller finds every node that has the token, or one that does not answer.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -15,8 +18,6 @@ use crate::{Effect, context::Context, log::Record, outbox::Caller};
 /// Revoked ones count: they must be remembered for ever.
 const MAX_TOKENS: usize = 10_000;
 const ASK_EVERY: Duration = Duration::from_millis(100);
-/// Long enough for gossip to tell every node of a newcomer.
-const PUPIL_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Tokens {
@@ -25,8 +26,8 @@ pub struct Tokens {
     /// Whether it has, since it started, known as much as a node that it heard from.
     has_caught_up: bool,
     next_ask: Duration,
-    /// When each node last had its tokens from this one.
-    pupils: BTreeMap<Addr, Duration>,
+    /// Nodes that have asked for the tokens, each with the write that puts it on record.
+    pupils: BTreeMap<Addr, u64>,
 }
 
 impl Tokens {
@@ -91,9 +92,18 @@ impl Context {
         }
     }
 
-    pub fn tell_tokens(&mut self, pupil: &Addr) {
-        self.tokens.pupils.insert(pupil.clone(), self.now);
-        self.outbox.send(pupil, PeerMessage::Tokens(self.tokens.all().cloned().collect()));
+    /// A node at a removed address must first be met again, by its new card.
+    pub fn enrol(&mut self, pupil: &Addr) {
+        self.meet(pupil);
+        if self.hints.nodes().contains(pupil) {
+            self.tokens.pupils.entry(pupil.clone()).or_insert(self.log.latest());
+        }
+    }
+
+    pub fn tell_tokens(&mut self) {
+        for (pupil, _) in self.tokens.pupils.extract_if(.., |_, write| self.log.is_synced(*write)) {
+            self.outbox.send(&pupil, PeerMessage::Tokens(self.tokens.known.values().cloned().collect()));
+        }
     }
 
     pub fn hear_tokens(&mut self, tokens: Vec<Arc<Token>>) {
@@ -114,8 +124,7 @@ impl Context {
             }
             (_, &Caller::Client(client, id)) => {
                 self.learn_token(token);
-                self.tokens.pupils.retain(|_, told| self.now < *told + PUPIL_FOR);
-                let answer = Answer::TokenPut(self.tokens.pupils.keys().cloned().collect());
+                let answer = Answer::TokenPut(self.hints.nodes().iter().cloned().collect());
                 return self.log.after_sync(Effect::Respond(client, Response { id, answer }));
             }
         };
@@ -125,10 +134,10 @@ impl Context {
 
 #[cfg(test)]
 mod tests {
-    use wire::Grant;
+    use wire::{Grant, Op, Packet, Request};
 
     use super::*;
-    use crate::{Config, Limits, LogWrite, Now, Recovery, testing};
+    use crate::{ClientId, Config, Event, Limits, LogWrite, Node, Now, Recovery, testing};
 
     fn token(byte: u8, revoked: bool) -> Token {
         Token { fingerprint: Fingerprint([byte; 32]), grant: Grant::unlimited("a"), revoked }
@@ -148,6 +157,48 @@ mod tests {
         assert_eq!(both, version_after(&[(1, true), (2, false), (1, false)]));
         assert_ne!(both, version_after(&[(1, false), (2, true)]));
         assert!(both > version_after(&[(1, false), (2, false)]) && both > version_after(&[(1, true)]));
+    }
+
+    /// One turn, whose write is then synced to `disk`.
+    fn turn(node: &mut Node, disk: &mut Recovery) -> Vec<Effect> {
+        let effects = Vec::from_iter(node.turn(Now::default()));
+        for effect in &effects {
+            if let Effect::Log(write) = effect {
+                disk.replay(&write.bytes).unwrap();
+                node.handle(Now::default(), Event::Logged(write.number));
+            }
+        }
+        effects
+    }
+
+    #[test]
+    fn a_node_that_restarts_still_names_the_newcomer_that_had_its_tokens() {
+        let charter = wire::Charter { cluster: wire::ClusterId(1), replicas: 3, max_depth: 8 };
+        let (mut disk, config) = (Recovery::default(), Config { seeds: vec!["n2".into()], ..testing::config("n1") });
+        let mut node = testing::start(config.clone(), Recovery::default()).unwrap();
+        let packet = |message| Packet {
+            cluster: Some(charter.cluster),
+            clock: Now::default().wall,
+            led: 0,
+            condition: wire::Condition::Fit,
+            reaches_archive: true,
+            cut: 0,
+            tokens: TokensVersion::default(),
+            messages: vec![message],
+        };
+        node.handle(Now::default(), Event::Packet("n2".into(), packet(PeerMessage::Welcome(charter))));
+        turn(&mut node, &mut disk);
+
+        node.handle(Now::default(), Event::Packet("new".into(), packet(PeerMessage::WhichTokens)));
+        let tells = |effect: &Effect| matches!(effect, Effect::Send(_, it) if it.messages.iter().any(|it| matches!(it, PeerMessage::Tokens(_))));
+        let unsynced = turn(&mut node, &mut disk);
+        assert!(!unsynced.iter().any(tells) && turn(&mut node, &mut disk).iter().any(tells));
+
+        let mut node = testing::start(config, disk).unwrap();
+        let revoke = Request { id: 1, relay: false, op: Op::PutToken(token(1, true).into()) };
+        node.handle(Now::default(), Event::Request(ClientId(1), revoke));
+        let names_it = |effect: &Effect| matches!(effect, Effect::Respond(_, Response { answer: Answer::TokenPut(nodes), .. }) if nodes.contains(&"new".into()));
+        assert!((0..2).any(|_| turn(&mut node, &mut Recovery::default()).iter().any(names_it)));
     }
 
     #[test]

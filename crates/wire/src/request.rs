@@ -179,7 +179,7 @@ pub enum Answer {
         serves: Prefix,
         cut: Option<Arc<Cut>>,
     },
-    /// The nodes that have lately had their tokens from this one. The caller may not know of them yet.
+    /// Every node that this one knows, and so every one that has had its tokens from it.
     TokenPut(Vec<Addr>),
 }
 
