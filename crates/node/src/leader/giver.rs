@@ -18,6 +18,7 @@ use super::{
     brake::Arrears,
     pace::{Pace, Pressure, keeps_up},
     proposals::Proposals,
+    urge,
 };
 use crate::{context::Context, replica::Group};
 
@@ -84,7 +85,11 @@ impl Giver {
         // Nothing is packed until the receiver has agreed.
         let receiver =
             if stage == Stage::Begun { ReceiverState::Unasked } else { ReceiverState::Staging { ready: false } };
-        let now = cx.now;
+        let (now, mut pace) = (cx.now, Pace::new(handoff, group, cx));
+        // A new leader knows nothing of the load yet, and the last one may have been losing a race.
+        if stage == Stage::Copying && handoff.is_split() && urge::goes_by_heat(cx) {
+            pace.hurry();
+        }
         Giver {
             handoff,
             stage,
@@ -95,7 +100,7 @@ impl Giver {
             calls: 0,
             rounds: 0,
             packed_at: None,
-            pace: Pace::new(handoff, group, cx),
+            pace,
             heard_at: now,
             next_call: now,
         }

@@ -175,7 +175,9 @@ impl Leader {
         if self.planner.is_idle(group) {
             self.scaler.review(&self.meter, &mut self.planner, group, cx);
         }
-        if self.planner.is_idle(group) {
+        if urge::outclasses_its_node(&self.meter, cx) {
+            balance::flee(self.weight(), group, cx);
+        } else if self.planner.is_idle(group) {
             balance::review(self.weight(), led_besides, group, cx);
         }
     }

@@ -2,7 +2,8 @@
 //!
 //! An operator's threshold and a shard's size are simply obeyed. With no threshold it goes by the node's heat (`load`),
 //! which suits any size of machine. **Those splits end**, however slow the cluster: each needs a load or a queue of
-//! the shard's own, and a node that is cool, and that would lead less with the half than this one leads now.
+//! the shard's own, and a node that would lead less with the half than this one leads now. That node must be cool,
+//! unless this one is swamped.
 //!
 //! Keys are hashed, so shards of one depth all grow hot together. Each waits for its nodes to finish the copies that
 //! they are in, but puts up with one more for every few seconds that it has waited. Only a race has no time for that.
@@ -55,6 +56,16 @@ pub(super) fn is_racing(meter: &Meter, cx: &Context) -> bool {
 /// It goes by the shard's queue, since a swamped node may get less done than a warm one.
 fn swamps(meter: &Meter, cx: &Context) -> bool {
     meter.has_lately(|sample| sample.is_swamped && sample.open_requests >= MIN_QUEUE) && is_among_hottest(meter, cx)
+}
+
+/// Whether it swamps a node that leads no more than most do. Then the machine is to blame, and a split is a slow cure.
+pub(super) fn outclasses_its_node(meter: &Meter, cx: &Context) -> bool {
+    let is_usual = |typical| (cx.load.led as f32) < typical as f32 * UNLIKE;
+    goes_by_heat(cx) && swamps(meter, cx) && cx.neighbours.median_led().is_some_and(is_usual)
+}
+
+pub(super) fn goes_by_heat(cx: &Context) -> bool {
+    cx.hints.policy().autoscale && cx.hints.policy().split_above.is_none()
 }
 
 fn is_among_hottest(meter: &Meter, cx: &Context) -> bool {
@@ -123,6 +134,8 @@ impl Urge {
                 let copies = copies(Duration::ZERO, if is_hot { HOT_PATIENCE } else { PATIENCE })?;
                 Some(Tolerance { copies, ..Tolerance::ANY })
             }
+            // In a full cluster every node is warm, and any that leads less is better than one that cannot keep up.
+            Urge::Race if swamps(meter, cx) => Some(Tolerance { led, ..Tolerance::ANY }),
             Urge::Race => Some(helpful(u32::MAX)),
             Urge::Heat | Urge::Outlier => {
                 let is_light = cx.load.led as f32 * UNLIKE < typical_weight(cx);

@@ -44,6 +44,11 @@ pub enum Fault {
         node: usize,
         delay: Duration,
     },
+    /// The node takes so many times as long over each message.
+    SlowCpu {
+        node: usize,
+        factor: u32,
+    },
     /// No write or sync returns until the healing.
     HungDisk(usize),
     /// After this many more changes the disk fails, and the node must stop at that very step.

@@ -34,6 +34,7 @@ pub struct Host {
     is_hung: bool,
     clock: Clock,
     disk_delay: Duration,
+    cpu_factor: u32,
     holds: Vec<Hold>,
     /// Until then the node's thread is at work on its last turn.
     free_at: Duration,
@@ -55,6 +56,7 @@ impl Host {
             is_hung: false,
             clock: Clock::start(Duration::ZERO),
             disk_delay: Duration::ZERO,
+            cpu_factor: 1,
             holds: Vec::new(),
             free_at: Duration::ZERO,
             worked: Default::default(),
@@ -116,12 +118,13 @@ impl World {
         let holds: Vec<Hold> = holds.collect();
         for me in 0..self.hosts.len() {
             let (mut is_down, mut is_paused, mut is_suspended) = (false, false, false);
-            let (mut disk_delay, mut clock) = (Duration::ZERO, (100, 0));
+            let (mut disk_delay, mut cpu_factor, mut clock) = (Duration::ZERO, 1, (100, 0));
             for fault in self.faults() {
                 match fault {
                     Fault::Crash { node, .. } | Fault::Stop(node) if node == me => is_down = true,
                     Fault::Pause { node, suspended } if node == me => (is_paused, is_suspended) = (true, suspended),
                     Fault::SlowDisk { node, delay } if node == me => disk_delay += delay,
+                    Fault::SlowCpu { node, factor } if node == me => cpu_factor *= factor,
                     Fault::Clock { node, skew_ms, rate } if node == me => clock = (rate, skew_ms),
                     _ => {}
                 }
@@ -132,7 +135,8 @@ impl World {
             }
             let is_hung = self.faults().any(|fault| fault == Fault::HungDisk(me));
             let host = &mut self.hosts[me];
-            (host.is_paused, host.is_hung, host.disk_delay) = (is_paused, is_hung, disk_delay);
+            (host.is_paused, host.is_hung, host.disk_delay, host.cpu_factor) =
+                (is_paused, is_hung, disk_delay, cpu_factor);
             host.clock.set(self.now, if is_suspended { 0 } else { clock.0 }, clock.1);
             if host.holds != holds {
                 host.holds = holds.clone();
@@ -226,7 +230,7 @@ impl World {
         let host = &mut self.hosts[node];
         let (now, busy) = (host.clock.now(self.now), host.busy_report(self.now));
         let process = host.process.as_mut().expect("it was due");
-        let work = self.shape.event_cost * (1 + process.inbox.len() as u32);
+        let work = self.shape.event_cost * host.cpu_factor * (1 + process.inbox.len() as u32);
         for event in process.inbox.drain(..).chain(busy) {
             process.node.handle(now, event);
         }

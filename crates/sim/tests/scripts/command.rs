@@ -174,6 +174,8 @@ pub enum Command {
     Garble,
     Pause(String),
     SlowDisk(String, Duration),
+    /// By this factor.
+    SlowCpu(String, u32),
     HangDisk(String),
     FailDisk(String),
     Kill(String),

@@ -218,6 +218,7 @@ impl Theatre {
             Command::SlowDisk(name, delay) => {
                 ("slow_disk", each(name, &|node| Fault::SlowDisk { node, delay: **delay })?)
             }
+            &Command::SlowCpu(ref name, factor) => ("slow_cpu", each(name, &|node| Fault::SlowCpu { node, factor })?),
             Command::HangDisk(name) => ("hang_disk", each(name, &Fault::HungDisk)?),
             Command::FailDisk(name) => {
                 ("fail_disk", each(name, &|node| Fault::FailingDisk { node, after: 1, loses_power: false })?)
