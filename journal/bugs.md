@@ -497,3 +497,22 @@ Each has a test that failed first.
 - **Found:** by the [independent check](independent-check.md#the-flooded-merge), seed 303 on `6804a45`, on separate machines.
 - **Cause:** the flood made changes faster than the receiver imported them, so each round of the copy was longer than the last. And the archive rested for all of those rounds, so the shard spent its budget.
 - **Fix:** [a brake on the payments, and a limit to that rest](pacing.md#a-flood-that-outruns-the-copy).
+
+## A node's restart could hide a newcomer from a revocation
+
+- **Symptom:** none seen. A revocation could be answered with nobody unconfirmed, while a newcomer still took the token.
+- **Found** by reading the fix for seed 313.
+- **Cause:** a node remembered whom it had told its tokens only in memory, and for 10 s.
+- **Fix:** it tells only nodes that it has on disk, and names every node that it knows (`1fd5264`). With n nodes, a change of a token now reads n² addresses.
+
+## After an overload, a client that called seldom waited 4 s for a failed leader
+
+- **Symptom:** that broke promise 8 for about 15 s. And in the model of a crowd, one slow node could stay overloaded for good.
+- **Found:** the first was a known cost. The second showed when the model was run with other draws.
+- **Cause and fix:** [retries.md](retries.md#asking-who-leads) (`6e6e341`).
+
+## An overloaded node's memory grew in steps
+
+- **Symptom:** by 20 to 45 MiB at a time, with no more in its queues.
+- **Found** by `processes/overload.rs`, on a crowded machine.
+- **Cause and fix:** [the heap's reserve](pacing.md#memory-under-overload) (`eb46fe0`).

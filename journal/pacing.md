@@ -56,6 +56,21 @@ time spent on making segments. The log and snapshots now bypass the cache.
 - A bulk load outran the archive, and sat at the budget of 8 million records: a gigabyte a replica, and live payers would have been refused.
   It now waits for the archive.
 
+## Memory under overload
+
+`processes/overload.rs` [failed once](test-changes.md#the-seventh-check) on its bound for memory. Three copies of it and six busy loops on four cores fail it often, so we counted every allocation.
+**No queue grew.** A node held 27 MiB at most, its links had nothing unsent, and yet it had touched up to 260 MiB. Each time the allocator started on the reserve, for however little, the heap's thread touched a whole new
+one, of 20 to 45 MiB. Now a node takes no reserve while it refuses load.
+
+| | three nodes' peaks, MiB | runs that grew by over 64 |
+| --- | --- | --- |
+| before | 468 to 645 | 5 of 12 |
+| no reserve while overloaded | 318 to 462 | 4 of 35 |
+| and no huge pages for a small process, which came separately | 176 to 283 | 1 of 12 |
+| and none up to 128 MiB while overloaded (not kept) | 161 to 253 | 3 of 24 |
+
+What is left is the allocator's own, and all but one of those runs had two elections or more: a node that changes roles fills pages of other sizes. So crowded a machine also fails the test's limit on elections.
+
 ## The gap of 150 ms
 
 Two or three handoffs of a day had a gap of 120 to 160 ms, and the rest under 30. We put that down to imports touching fresh memory, and thought it the machine's fault.

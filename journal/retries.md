@@ -23,7 +23,7 @@ Seconds to recover, at 20 calls a second. The first two rows had the busier node
 | the same, relaying at once and with no redirect first | 2.4 | 2.9 | 17.4 | 5.1 |
 | never doubt before 400 ms, nor relay before 800 | 0.7 | 2.7 | 11.3 | 0.8 |
 | three times the slowest answer from any node, with no limit | 1.9 | 2.5 | 2.9 | 2.9 |
-| **as shipped**: that, fading, and only for nodes that are seldom asked | 2.4 | 2.9 | 4.2 | 4.8 |
+| **chosen**: that, fading, and only for nodes that are seldom asked | 2.4 | 2.9 | 4.2 | 4.8 |
 
 "Never" is not within 20 s. These were a few lines each, and were not committed.
 
@@ -33,7 +33,7 @@ the followers slow, whose callers then doubt *them*, and the wave goes round the
 We thought through a budget of retries, as in gRPC, and did not build it. One slow node of 32 is 3% of a caller's calls, which any budget allows; and a shard with no
 majority would use up what another's failover needs.
 
-## What it costs
+## What it cost at first
 
 - **After an overload, a caller that seldom asks a node is slower to leave it.** If answers took 2 s, it waits about 4 s for a leader that has gone silent, and is back
   under a second in about 15 s. A killed process is still noticed at once, by its connections. Callers that ask a node four times a second or more, as nodes and the HTTP API do under load,
@@ -44,3 +44,38 @@ majority would use up what another's failover needs.
   leaves a relay that is overdue, and goes back to a leader that is heard.
 
 The library had the same fault on a longer scale. It dropped a connection that owed an answer for 2 s, and with it the late answers that it needed to learn from. That limit now follows the lag too.
+
+## Asking who leads
+
+The first of those costs broke promise 8. A new leader could tell its clients, but a thin client may have no connection to it. So a patient call now **enquires** (`calls/enquiry.rs`): after 600 ms
+of silence it sends one copy, not to be relayed, to another node, and goes on waiting. In a test, two failovers just after answers of 2 s now take 0.8 s at most.
+
+An enquiry is load too, so what matters is whom it asks, and how often. Seconds to recover at 4 calls a second, in the four cases above:
+
+| | all stop | all slow | half | one |
+| --- | --- | --- | --- | --- |
+| no enquiries | 3.4 | 8.6 | 26 | over 40 |
+| to a follower, every 5 s at most | 3.8 | 10.5 | over 40 | over 40 |
+| the same, relayed, and with a longer memory | over 40 | over 40 | over 40 | over 40 |
+| to a node that has just answered promptly, every 250 ms | 3.7 | over 40 | over 40 | over 40 |
+| **the same, every 5 s** | 3.7 | 9.2 | 26 | over 40 |
+
+An enquiry that finds a new leader does not count against the 5 s.
+
+## Sparing a slow leader
+
+**All the figures above are from one draw of the nodes' speeds, and it was a kind one.** Over eight draws, at 20 calls a second, one slow node took up to 18 s, and once never recovered.
+A caller that had found it silent relayed each new call to it, *and* sent it a copy as a probe. Now a call that can be relayed sends no probe for 2 s, since a slow node answers anyway.
+
+| one slow node | 20 calls a second, eight draws | 4 calls a second, four draws |
+| --- | --- | --- |
+| before | 4.7, 15, over 40, 8.7, 18, 6.8, 8.2, 5.4 | over 40, 34, 25, 27 |
+| **as shipped** | 3.8, 9.8, 13, 6.1, 11, 5.0, 6.4, 4.1 | over 40, 17, 14, 14 |
+| with 700 ms for a relay, not 400 | 3.3, 8.4, 11, 6.0, 8.2, 4.6, 5.7, 3.5 | 19, 15, 12, 12 |
+
+With half of the nodes slow, the thin crowd went from 14 to 26 s to 10 to 17. The other cases stay under 10 s.
+
+- **The longer wait for a relay lost**, although it is better here. Over 12,000 seeds with one fault at a time, the longest failover that passed was 991 ms with it, 901 as shipped, and 777 before any of this.
+- **Our first sparing broke promise 8** in 4 seeds of 5,000, with that longer wait: a leader was back, nobody probed it, and the relay was cut off. Sparing now ends as soon as a copy overtakes an overdue attempt.
+- **One seed in 12,000 met two faults in one call**, and waited 500 ms for each. A second wait is now 400 at most.
+- **The thin crowd is not mended.** Each caller's first doubt is still one relayed copy, since it cannot tell a slow leader from one that is cut off from it. Only the follower could, and we did not build that.
