@@ -335,7 +335,7 @@
 
 **Symptom:** 256 shards became 917, and waits passed 100 s. **Found** by `thousand-nodes.toml` on 72 small machines.
 **Likely cause:** retries count towards `split_above`, and each split adds packets.
-**Fix:** a request counts once. The same run then made the 529 shards that its load calls for, though it still stalls: see [scale.md](scale.md).
+**Fix:** a request counts once. The same run then made the 529 shards that its load calls for, though it still stalled, for the reasons below.
 
 ## A new node took the revoked first token
 
@@ -516,3 +516,24 @@ Each has a test that failed first.
 - **Symptom:** by 20 to 45 MiB at a time, with no more in its queues.
 - **Found** by `processes/overload.rs`, on a crowded machine.
 - **Cause and fix:** [the heap's reserve](pacing.md#memory-under-overload) (`eb46fe0`).
+
+## A thousand nodes spent their machines on news, and ranges stalled for 9 s
+
+- **Symptom:** 12,700 transfers a second filled 144 cores, and 26 ranges stalled for over 2 s.
+- **Found** by `thousand-nodes.toml` on 72 small machines, and explained by counting packets in [a quarter of it](scale.md#why-it-stalled).
+- **Cause:** every node passed on every change of a route at once. Any split made every shard repeat its open deliveries. And huge pages made small nodes touch over twice the memory.
+- **Fix:** news is gathered (`a7b68f1`), deliveries keep their lanes and share entries (`570090c`), and a small process has no huge pages (`b5abedf`).
+
+## Two followers split the vote twice
+
+- **Symptom:** a failover took 1.1 s, which broke promise 8.
+- **Found** by the simulator, seed 7103672.
+- **Cause:** they began to campaign in the same tick, and each granted the other's pre-vote. Then they drew the same timeout.
+- **Fix:** for the first 30 ms of its campaign, the lower id ignores a pre-vote for a log like its own (`bd59298`).
+
+## A lightly loaded shard never split, once one account had been hot
+
+- **Symptom:** 64 shards stayed at 50 a second each, under a threshold of 35.
+- **Found** by a quarter of `thousand-nodes.toml`. Needless moves had hidden it, as a new leader measures afresh.
+- **Cause:** the meter keeps 256 keys, and wrote each half second's from the first slot. So most were still those of the set-up, and the load looked like one that no split divides.
+- **Fix:** it keeps the latest (`59ef96d`). The script `nodes/hot-account-has-cooled` fails without that.

@@ -49,7 +49,7 @@ We found these by reading the code, and did not first show each of them to hurt.
 | --- | --- | --- |
 | a node's status | listed every node, so a survey moved n² addresses | counts them (`22f47e5`) |
 | a drill's watching | ten statuses a second of each node | 500 a second in all (`22f47e5`) |
-| news | log n packets for every change anywhere | at most 1,000 packets a second from a node (`cc08075`) |
+| news | log n packets for every change anywhere | at most 1,000 packets a second from a node (`cc08075`), which was [not enough](#why-it-stalled) |
 | an idle node | hashed every node and route ten times a second | only after news (`cc08075`) |
 | links | 512, so with more leaders each delivery would connect anew | an eighth of `ulimit -n`, up to 4,096 (`1fc9018`) |
 | deliveries | one burst with a packet for every shard | 16 at a time, longest waiting first (`4ae62dc`) |
@@ -69,9 +69,9 @@ What an idle node costs, in a cluster with one shard:
 | 1,008 | 0.64 | 1,900 | 30 | 179 | 10 |
 
 The first three are `pennyrail up --nodes N` on one busy machine, 35 s after the start. The last is from the 72 machines, 3 s after,
-while the links made for joining were still open. CPU and traffic are flat. Memory grows by about 13 KB for each other node.
+while the links made for joining were still open. CPU and traffic are flat. Memory grows by about 13 KB for each other node. Those were with huge pages, which a small node no longer has.
 
-**`thousand-nodes.toml` at `--scale 0.7` fails.** It begins with 256 shards, and rises to 12,700 transfers a second.
+**`thousand-nodes.toml` at `--scale 0.7` failed twice, and [now passes](#the-same-run-mended).** It begins with 256 shards, and rises to 12,700 transfers a second.
 
 The first run collapsed, and was not judged. Retries counted as load, so shards split without end, to 917, and a minute after the load had fallen the p99 was 105 s.
 With that [mended](placement.md#what-small-machines-taught-it), and [the retries](retries.md) too, we ran it again on 72 machines, with `37ef30c`'s change.
@@ -84,10 +84,10 @@ With that [mended](placement.md#what-small-machines-taught-it), and [the retries
 | audits | 9 answered, 42 not |
 | **broken** | "no range with a majority stalls for 2 seconds", 26 times, and the ten that were listed were around the peak. The longest of those was 9.4 s |
 
-So it now recovers, but it does not keep its time promises. At the peak the machines had no idle time, with fourteen nodes on two cores, and single passes took up to 2 s. Leads also
-went from node to node by that same rule; we have not run it without.
+So it recovered, but did not keep its time promises. At the peak the machines had no idle time, with fourteen nodes on two cores, and single passes took up to 2 s. Leads also
+went from node to node by that same rule.
 
-**A much lighter run passed**, on 1,008 fresh nodes. It does not clear the first.
+**A much lighter run passed**, on 1,008 fresh nodes. It did not clear the first.
 
 ```sh
 sed -E 's/^shards = .*/shards = 16/; s/^duration.*/duration = 40/; s/^split_above.*/split_above = 100/;
@@ -98,7 +98,54 @@ sed -E 's/^shards = .*/shards = 16/; s/^duration.*/duration = 40/; s/^split_abov
 
 It made 23 splits and 31 merges, with 35 shards at most, and all 21 audits were answered. The p99 was 66 ms to commit, 86 ms during a
 handoff and 86 ms to settle. Afterwards, with 8 shards, `/v1/shards` took 4 ms, `/v1/audit` 16 ms, `/v1/nodes` 0.1 s and `/v1/status` 0.2 s.
-So a thousand *nodes* work. The most busy *shards* that have passed are the 128 above.
+
+### Why it stalled
+
+We ran a quarter of it on one machine: 250 nodes, 64 shards and 3,150 transfers a second, with the same thresholds, on 6 cores. A line added for the purpose counted
+packets between nodes by their first message. Every run is here. In the first two the clients were starved too, by 13 s and more, so from the third on they had priority.
+
+| build | ranges stalled | `commit_ms` p99 | nodes' memory, GiB | |
+| --- | --- | --- | --- | --- |
+| `fa03599` | at least 10 | 29,600 | 18.9 | |
+| with gathered news and shared entries | 13 | 12,900 | 20.8 | |
+| `fa03599`, clients first | 73 | 4,510 | 23.6 | |
+| the second, and no huge pages | 0 | 84 | 8.5 | |
+| `7b451e1`, on 4 cores | 0 | 21 | 6.2 | failed: [no shard split](bugs.md#a-lightly-loaded-shard-never-split-once-one-account-had-been-hot), nor in two short runs made to find out why |
+| with `59ef96d`'s change, on 4 cores | 0 | 62 | 7.4 | |
+
+The third and the fourth differ in three things, and we did not take them apart.
+
+- **News was over half of all packets**, and up to 80,000 a second. Each change of a route cost n log n of them, and every split, election and step of a move is one. The limit
+  that we had trusted allowed a million a second among 1,000 nodes. Now the whole cluster pushes 20,000 at most, so a node of a thousand gathers news for half a second.
+  Below 20 nodes nothing changes. The only ones who could not wait are the followers of a shard that was merged away, who would elect a leader. Theirs now tells them.
+- **Deliveries were sent three times over**: 9,300 a second at worst. Any change of the layout began every lane afresh, with its delivery still on the way. The slower the answers, the more that repeated.
+- **A transfer cost three entries**, for its debit, its credit and its acknowledgement, as nothing shares an entry at 25 a second. An acknowledgement now waits up to 200 ms for one that goes anyway.
+  Among more than 32 shards a thin delivery waits too, for up to 40 ms. That is the price in `settle_ms`.
+- **A leader of 2,500 accounts held 70 to 120 MB**, and holds about 20 without huge pages. Clearing fresh memory was 11% of all CPU, and in the second run eight of the ten listed stalls began within one second.
+  A process now gets huge pages only from 64 MB.
+
+We did not build receipts through a shard in between. It saves nothing here: a shard with 25 transfers a second has no batches for 23 destinations either.
+
+Our first guess was that elections or sealed handoffs made the long stalls, and needed slower timers. No timer changed. With time to spare the stalls went, and we never traced a single one to its end.
+
+A short rush on 12 nodes (50 s at `--scale 0.12`, 6 cores, in turn) is no different beyond its noise. The p99 to commit was 31 and 10 ms before, and 12 and 12 after. To settle it was 66 and 21, and is 22 and 23.
+
+### The same run, mended
+
+`1fd5264`, on 72 machines again, with the scenario's own seed. The seed of the run that stalled was not written down. Clients had six machines.
+That build has other changes too. Above all it gathers no replicas near the threshold for a split (`fd6c1bf`), which had been the source of much news.
+
+| | stalled | mended |
+| --- | --- | --- |
+| verdict | 26 stalls, up to 9.4 s | **passed**. The longest wait of any kind was 0.55 s |
+| splits, merges, most shards | 361, 448, 529 | 352, 379, 535 |
+| `commit_ms` p50, p99 | 140, 1,340 | 4.6, 29 |
+| `handoff_ms`, `settle_ms` p99 | | 64, 76 |
+| audits answered | 9 of 51 | all 51 |
+| idle at the peak | none | 48%, and 19% on the busiest machine |
+
+**It is still dear.** At the peak a machine sent 3,200 packets a second, which is 18 for each transfer, and a transfer cost 6 ms of CPU. Of that the nodes took 2.4, and the tunnels most of the rest.
+Nine passes took longer than an election timeout, and the longest 0.74 s. We have not run the 8 to 104 machines again.
 
 ## On paper: what breaks first at 1,000 machines
 
