@@ -144,6 +144,9 @@ That build has other changes too. Above all it gathers no replicas near the thre
 | audits answered | 9 of 51 | all 51 |
 | idle at the peak | none | 48%, and 19% on the busiest machine |
 
+That is one run, and the old build was not run again on these machines. The host took almost nothing from them, against a third of their time in the run that collapsed.
+So the comparison that counts is the one above, on one machine.
+
 **It is still dear.** At the peak a machine sent 3,200 packets a second, which is 18 for each transfer, and a transfer cost 6 ms of CPU. Of that the nodes took 2.4, and the tunnels most of the rest.
 Nine passes took longer than an election timeout, and the longest 0.74 s. We have not run the 8 to 104 machines again.
 
