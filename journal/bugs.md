@@ -537,3 +537,10 @@ Each has a test that failed first.
 - **Found** by a quarter of `thousand-nodes.toml`. Needless moves had hidden it, as a new leader measures afresh.
 - **Cause:** the meter keeps 256 keys, and wrote each half second's from the first slot. So most were still those of the set-up, and the load looked like one that no split divides.
 - **Fix:** it keeps the latest (`59ef96d`). The script `nodes/hot-account-has-cooled` fails without that.
+
+## A replaced replica came back beside its replacement, and neither could be trusted
+
+- **Symptom:** a group stayed without a leader after a power cut and a lost disk. The operator could not end that safely, since `trust` takes all of a node's replicas of a shard, and one of the two was an old copy.
+- **Found:** by the simulator, seed 2103847.
+- **Cause:** a power cut lost the old replica's tombstone. It would have left again on hearing its group's route, but a group with no leader has none.
+- **Fix:** a replica also leaves when another on its node has its removal on disk.

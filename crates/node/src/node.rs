@@ -184,6 +184,10 @@ impl Node {
 
     /// Ticks missed in a pause are not made up: a node that wakes has no cause to suspect everybody at once.
     fn tick(&mut self, now: Now) {
+        // A replica may turn out to be replaced with no news of any owner, as after a power cut.
+        if self.ticks.is_multiple_of(GOSSIP_TICKS) {
+            self.drop_ended_replicas();
+        }
         let cx = &mut self.cx;
         self.next_tick = (self.next_tick + cx.config.limits.tick).max(now.elapsed + cx.config.limits.tick / 2);
         if self.ticks.is_multiple_of(GOSSIP_TICKS) {
@@ -293,8 +297,11 @@ impl Node {
     }
 
     fn drop_ended_replicas(&mut self) {
-        let ended: Vec<_> = self.replicas.extract_if(.., |_, replica| replica.has_ended(&self.cx)).collect();
-        for (id, replica) in ended {
+        let (replicas, cx) = (&self.replicas, &self.cx);
+        let has_ended = |it: &Replica| it.has_ended(cx) || replicas.values().any(|other| it.is_replaced_by(other, cx));
+        let ended: Vec<_> = replicas.iter().filter(|(_, replica)| has_ended(replica)).map(|(id, _)| *id).collect();
+        for id in ended {
+            let replica = self.replicas.remove(&id).expect("it was just seen");
             self.cx.log.append(&Record::Dropped(id));
             self.tombstones.insert(id);
             replica.discard(&mut self.cx);

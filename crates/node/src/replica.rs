@@ -245,17 +245,27 @@ impl Replica {
     /// A group owns its lowest key, its anchor, from its activation until it is merged away. So if another group
     /// owns the anchor in a later epoch, this one was merged away, or was made for a split that was aborted.
     pub fn has_ended(&self, cx: &Context) -> bool {
-        let Group { id, consensus, shard, .. } = &self.group;
-        let is_removed =
-            |roster: &Roster| roster.version >= consensus.roster().version && roster.member(consensus.id()).is_none();
+        let Group { id, shard, .. } = &self.group;
         let is_held = shard.giving().is_some_and(|giving| cx.is_held(giving.handoff(), Stage::Activated));
         cx.hints.routes().get(shard.anchor().0).is_some_and(|route| {
             if route.marker.group == *id {
-                is_removed(&route.roster)
+                self.is_removed_by(&route.roster)
             } else {
                 shard.is_superseded_by(route.marker) && !is_held
             }
         })
+    }
+
+    /// Whether another replica on its node knows of its removal. A group with no leader has no route to say so, and
+    /// an operator who then trusts the replacement must not be trusting this one too.
+    pub fn is_replaced_by(&self, other: &Replica, cx: &Context) -> bool {
+        let Group { id, consensus, .. } = &other.group;
+        *id == self.group.id && consensus.keeps_roster(cx) && self.is_removed_by(consensus.roster())
+    }
+
+    fn is_removed_by(&self, roster: &Roster) -> bool {
+        let consensus = &self.group.consensus;
+        roster.version >= consensus.roster().version && roster.member(consensus.id()).is_none()
     }
 
     /// Its tombstone must be in the log already.
