@@ -79,3 +79,7 @@ With half of the nodes slow, the thin crowd went from 14 to 26 s to 10 to 17. Th
 - **Our first sparing broke promise 8** in 4 seeds of 5,000, with that longer wait: a leader was back, nobody probed it, and the relay was cut off. Sparing now ends as soon as a copy overtakes an overdue attempt.
 - **One seed in 12,000 met two faults in one call**, and waited 500 ms for each. A second wait is now 400 at most.
 - **The thin crowd is not mended.** Each caller's first doubt is still one relayed copy, since it cannot tell a slow leader from one that is cut off from it. Only the follower could, and we did not build that.
+
+**On real processes we could not show it.** 12,000 clients made 4 calls a second each to 3 nodes, and twice for 3 s we stopped two of the nodes for six sevenths of the time. Waits reached 1 s, and
+both times they were back to 3 ms within a second. But those nodes were only 30% busy, against the model's 50 to 70%. The model is also harsher than a node in two ways: its queues refuse nothing, and a relayed copy costs it
+as much as a request on a client's own connection.
