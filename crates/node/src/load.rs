@@ -19,7 +19,6 @@ const SWAMPED_BUSY: f32 = 0.9;
 const SLOW: Duration = Duration::from_millis(12);
 /// With this share of payments slow, the work counts twice.
 const SLOW_SHARE: f32 = 0.2;
-const OUTCLASSED_FOR: Duration = Duration::from_secs(120);
 /// What the half of a split is taken to weigh until it arrives, so that one node is not promised several.
 const UNBORN_WEIGHT: u32 = 4_000;
 
@@ -50,9 +49,8 @@ pub(crate) struct Load {
     /// Transfers and reads a second on all the shards that it leads, and on the hottest.
     pub ops: u32,
     pub hottest_ops: u32,
-    /// The weight of the shards that it leads, or of those that outclassed it if that is more.
+    /// The weight of the shards that it leads.
     pub led: u32,
-    outclassed: Option<(u32, Duration)>,
     /// The handoffs and snapshots that it takes part in.
     pub copies: u32,
     replicas: usize,
@@ -81,20 +79,12 @@ impl Load {
         self.calm.truncate(STEADY_REPORTS[1]);
     }
 
-    /// It is swamped by a load that other nodes carry. Once it leads nothing it would look as good as they do, so it
-    /// goes on claiming that weight for a while.
-    pub fn note_outclassed(&mut self, weight: u32, now: Duration) {
-        self.outclassed = Some((weight, now + OUTCLASSED_FOR));
-    }
-
-    pub fn recount<'a>(&mut self, now: Duration, replicas: impl ExactSizeIterator<Item = &'a Replica> + Clone) {
+    pub fn recount<'a>(&mut self, replicas: impl ExactSizeIterator<Item = &'a Replica> + Clone) {
         let leaders = replicas.clone().filter_map(|replica| replica.leader.as_ref());
         self.ops = leaders.clone().map(|leader| leader.ops()).sum();
         self.hottest_ops = leaders.clone().map(|leader| leader.ops()).max().unwrap_or(0);
         let unborn = replicas.clone().filter(|it| it.leader.is_some() && it.group.shard.marker().is_none()).count();
         self.led = leaders.map(|leader| leader.weight()).sum::<u32>() + unborn as u32 * UNBORN_WEIGHT;
-        self.outclassed.take_if(|(_, until)| *until <= now);
-        self.led = self.led.max(self.outclassed.map_or(0, |(weight, _)| weight));
         self.accounts = replicas.clone().map(|replica| replica.group.shard.accounts()).sum();
         self.copies = replicas.clone().filter(|replica| is_copying(replica)).count() as u32;
         self.is_disturbed |= self.copies > 0 || self.replicas != replicas.len();

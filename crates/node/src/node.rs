@@ -201,7 +201,7 @@ impl Node {
         self.ticks += 1;
         cx.stall.tick(&cx.log, self.replicas.values().any(|replica| replica.group.consensus.is_outrun()));
 
-        cx.load.recount(cx.now, self.replicas.values());
+        cx.load.recount(self.replicas.values());
         self.replicas.values_mut().for_each(|replica| replica.tick(cx));
         cx.tick_archive();
         self.expire_waiting();

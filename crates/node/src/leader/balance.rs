@@ -1,8 +1,7 @@
-//! When a leader hands over: to a follower whose node leads clearly less, or because its own is unfit or too slow to lead.
+//! When a leader hands over: to a follower whose node leads clearly less, or because its own is unfit to lead.
 
 use std::time::Duration;
 
-use ledger::Giving;
 use rand::Rng;
 use wire::{Condition, Member};
 
@@ -11,8 +10,6 @@ use crate::{context::Context, replica::Group};
 
 /// Long enough for both nodes' weights to show the last handover.
 const HANDOVER_INTERVAL: Duration = Duration::from_secs(2);
-/// A swamped leader's followers are never quite up to date.
-const FLEEING_ENTRIES: u64 = 64;
 
 /// Even an idle shard weighs something, so that leaders are spread before the rush comes.
 pub(super) fn weight(ops: u32) -> u32 {
@@ -21,11 +18,20 @@ pub(super) fn weight(ops: u32) -> u32 {
 
 /// `led_besides` is the weight of the other shards that this node leads.
 pub(super) fn review(weight: u32, led_besides: u32, group: &mut Group, cx: &mut Context) {
+    let consensus = &group.consensus;
     // Leaders on several nodes see the same idle node. They must not all move there at once.
-    if cx.now < cx.load.next_handover || !group.consensus.can_change_roster() || cx.rng.random_bool(0.5) {
+    if cx.now < cx.load.next_handover || !consensus.can_change_roster() || cx.rng.random_bool(0.5) {
         return;
     }
-    let Some((led, successor)) = least_loaded(|voter| is_ready(voter, group, cx), group, cx) else { return };
+    // A snapshot on its way to a learner would start again.
+    let fit =
+        successors(group, cx).filter(|voter| consensus.roster().learners.is_empty() && is_ready(voter, group, cx));
+    let fit = fit.filter(|voter| cx.neighbours.reaches_archive(&voter.addr) || !cx.archive.is_reached());
+    let Some((led, successor)) =
+        fit.filter_map(|voter| Some((cx.neighbours.led(&voter.addr)?, voter))).min_by_key(|(led, _)| *led)
+    else {
+        return;
+    };
     // With less of a gap, the move would only swap which node is the busier. What a strained node gets done wavers, and
     // says too little of its load.
     let is_strained = cx.neighbours.condition(&successor.addr) == Some(Condition::Strained);
@@ -34,31 +40,6 @@ pub(super) fn review(weight: u32, led_besides: u32, group: &mut Group, cx: &mut 
         let reason = format!("its node leads a weight of {led} against {} here", cx.load.led);
         hand_over(successor.clone(), &reason, group, cx);
     }
-}
-
-/// For a shard that is too much for its node, and would not be for most. It goes only to a node that leads next to
-/// nothing, and this one goes on claiming its weight. So the lead neither overloads the next node nor comes back.
-pub(super) fn flee(weight: u32, group: &mut Group, cx: &mut Context) {
-    if cx.now < cx.load.next_handover || group.shard.giving().is_some_and(Giving::is_packed) {
-        return;
-    }
-    let is_fit = |voter: &Member| {
-        cx.neighbours.condition(&voter.addr) == Some(Condition::Fit)
-            && group.consensus.progress(voter.replica).entries_behind < FLEEING_ENTRIES
-    };
-    if let Some((_, successor)) = least_loaded(is_fit, group, cx).filter(|(led, _)| *led < weight / 2) {
-        cx.load.next_handover = cx.now + HANDOVER_INTERVAL;
-        cx.load.note_outclassed(weight, cx.now);
-        hand_over(successor.clone(), "this node is swamped by a load that others carry", group, cx);
-    }
-}
-
-/// With the weight that its node leads.
-fn least_loaded<'a>(will_do: impl Fn(&Member) -> bool, group: &'a Group, cx: &Context) -> Option<(u32, &'a Member)> {
-    // A snapshot on its way to a learner would start again.
-    let fit = successors(group, cx).filter(|voter| group.consensus.roster().learners.is_empty() && will_do(voter));
-    let fit = fit.filter(|voter| cx.neighbours.reaches_archive(&voter.addr) || !cx.archive.is_reached());
-    fit.filter_map(|voter| Some((cx.neighbours.led(&voter.addr)?, voter))).min_by_key(|(led, _)| *led)
 }
 
 /// A node that is drained or stopping gives up its leads as soon as that can be done without a wait.

@@ -175,9 +175,7 @@ impl Leader {
         if self.planner.is_idle(group) {
             self.scaler.review(&self.meter, &mut self.planner, group, cx);
         }
-        if urge::outclasses_its_node(&self.meter, cx) {
-            balance::flee(self.weight(), group, cx);
-        } else if self.planner.is_idle(group) {
+        if self.planner.is_idle(group) {
             balance::review(self.weight(), led_besides, group, cx);
         }
     }

@@ -58,12 +58,6 @@ fn swamps(meter: &Meter, cx: &Context) -> bool {
     meter.has_lately(|sample| sample.is_swamped && sample.open_requests >= MIN_QUEUE) && is_among_hottest(meter, cx)
 }
 
-/// Whether it swamps a node that leads no more than most do. Then the machine is to blame, and a split is a slow cure.
-pub(super) fn outclasses_its_node(meter: &Meter, cx: &Context) -> bool {
-    let is_usual = |typical| (cx.load.led as f32) < typical as f32 * UNLIKE;
-    goes_by_heat(cx) && swamps(meter, cx) && cx.neighbours.median_led().is_some_and(is_usual)
-}
-
 pub(super) fn goes_by_heat(cx: &Context) -> bool {
     cx.hints.policy().autoscale && cx.hints.policy().split_above.is_none()
 }
