@@ -41,7 +41,7 @@ won. Wrong guesses stay in.
 ## The figures
 
 - [baseline.md](baseline.md): the first complete version, which later ones are measured against.
-- [small-machines.md](small-machines.md): the day on machines of 2 cores: 32 carry the rush if it finds the shards on 12, and none meets its waits.
+- [small-machines.md](small-machines.md): the day on machines of 2 cores: 32 carry the rush from a night on 6, and miss two of its six waits.
 - [scenarios.md](scenarios.md): every scenario at full size.
 - [long-run.md](long-run.md): half an hour, and what stayed flat.
 - [overload.md](overload.md): what happens under more load than a cluster can take.

@@ -471,11 +471,12 @@ Each has a test that failed first.
 - **Cause:** transfers were counted as they were applied, in bursts, and a sample of half a second held anything from none to two of those.
 - **Fix:** a transfer that has waited long is counted at the time it came (`959d3c1`). The script is unchanged.
 
-## The night's three nodes lose a steep dusk, and stay overloaded (not mended)
+## The night's three nodes lose a steep dusk, and stay overloaded
 
 - **Symptom:** payments waited up to 206 s, and two ranges stalled, while most of 64 machines had time to spare.
 - **Found by** `small-machines.toml` with a longer night. Earlier runs had begun before the shards could gather.
-- **Cause:** the first copies took 19 to 42 s. See [small-machines.md](small-machines.md#what-did-not-dusk-from-three-nodes).
+- **Cause:** the first copies took 19 to 42 s. Each node packed all four, a race waited for voters that were a few entries behind, and an overloaded node never raced.
+- **Fix:** the night keeps six nodes, and [the races run at full speed](small-machines.md#what-mended-it) (`cf92103`). A much slower machine [still costs minutes](small-machines.md#slow-machines-among-the-nights).
 
 ## A leader that alone had lost the archive kept old history out of reach
 

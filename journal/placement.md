@@ -105,14 +105,13 @@ shard that has just been loaded takes several times longer than one that has had
 ([small-machines.md](small-machines.md)). Three shards raced 3 to 4 s into the ramp. The fourth, on a faster machine, began 3 s later. There were 8 shards 15 s into the
 ramp, which is later than we had reckoned, and 32 after 40 s. But there were 65 at the peak, where 32 might have done: on those machines payments are slow at
 any load over 4,000 a second, so shards split until every machine leads one. We do not know which number gives the shorter waits.
-That run began on twelve nodes. [From three, the race was lost](small-machines.md#what-did-not-dusk-from-three-nodes).
+That run began on twelve nodes. [From three, the race was lost](small-machines.md#what-did-not-dusk-from-three-nodes), so the night now keeps six, and [a race runs faster](small-machines.md#what-mended-it).
 
-We built none of these:
+We built neither of these:
 
 - *More shards at night.* They would have to be spread by moves, which copy a shard once for each replica. A split packs half of it once,
   and fills three new nodes.
 - *Spreading leaders first.* The night's replicas are on three nodes, and those lead already.
-- *More nodes at night.* It helps, and costs what merging is meant to save. `min_nodes` does it.
 
 ## Relief
 
