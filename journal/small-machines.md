@@ -77,8 +77,8 @@ the commits' p99 was 14 s, the longest wait 147 s, and 9% of taps were missed. T
   Each next leader met the whole backlog, and fared the same. Once that split was through, the shard split twice more within 20 s.
 - Another leader was swamped all through the peak, and never split, since no node of the full cluster was cool. Now any node that leads less will do (`swamped-in-a-full-cluster`). And a leader that inherits
   a split hurries it. **Neither has run on these machines.**
-- *Handing a swamped node's lead to an idle follower* (`c0f0bbe`) looked like the cure for the first. But a node cannot tell a slow machine from a swamped cluster. In eight simulated rushes on equally slow nodes every leader fled
-  in place of splitting, and a third fewer payments were done. We took it out (`e59c51f`). **So this is not mended.**
+- *Handing a swamped node's lead to an idle follower* (`c0f0bbe`) looked like the cure for the first. But a node cannot tell a slow machine from a swamped cluster. In eight simulated rushes on equally slow nodes a third fewer
+  payments were done, and in the one that we traced every leader fled in place of splitting. We took it out (`e59c51f`). **So this is not mended.**
 
 ## Earlier: the rush from a short night
 

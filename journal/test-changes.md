@@ -345,8 +345,9 @@ It covers every change to a test, script, scenario or judge since `fa03599`, and
 | `58351c7`: `nodes/swamped` counts its splits | Yes, by the same chance. | **It was looser.** `expect` gives only a least number, so splitting without end would have passed. The script now says that there are exactly six shards. |
 | `9fd13f0`: the level load of `quiet-hours` lasts 60 s longer, and its night 20 s less | No. The policy now waits that much longer before it gathers. | **Yes.** Rates and limits are unchanged. Earlier figures for that scenario are of the shorter day. |
 | `6e6e341`: the [second test of the crowd](#a-new-test-of-the-crowd-was-loosened-before-it-was-committed) | Yes, and **the draft was not wrong**: the code missed it. | **No.** A limit went from 12 s to 15, and a case that never recovered gave way to an easier one. It guards a gain, and does not show promise 12, which allows 10 s. **That failure stands**, as a known limit. The older test is as it was. |
+| `e59c51f`: `nodes/outclassed` is gone | No. The rule that it tested [did harm](small-machines.md#slow-machines-among-the-nights), and was taken out with it. | **Yes**, as before `c0f0bbe` added both. No promise needs that rule. |
 | `3143675`: `long-night` | Yes: it is the run that failed on small machines. | **Stricter.** It closes the gap that the seventh check found. |
-| `1b05cec`, `1a304de`, `cf92103`, `fd6c1bf`, `bd59298`, `59ef96d`, `1fd5264`, `c0f0bbe` | They add floods, scripts, tests, planted bugs and failed seeds. | **Stricter.** One more drawn limit gives old seeds another course. |
+| `1b05cec`, `1a304de`, `cf92103`, `fd6c1bf`, `bd59298`, `59ef96d`, `1fd5264`, `c0f0bbe`, `93e414d` | They add floods, scripts, tests, planted bugs and failed seeds. | **Stricter.** One more drawn limit gives old seeds another course. |
 
 ## The script `swamped` counts its splits
 
