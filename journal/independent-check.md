@@ -1,17 +1,22 @@
 # The check from outside
 
-**The commit checked is `6804a45`. In three runs, one of them on separate machines, no money was lost or doubled and no balance was stale.
-Promise 12 broke on separate machines, and that is not mended:** a shard that was flooded while it merged [took no write for 21.5 s](#the-flooded-merge) after the load fell, where 10 s are promised.
-Every other promise held, as far as it was tried. Eight runs on the two commits before it found [one more bug](#the-revocation-that-came-late).
+**The commit checked is `e59c51f`. In five runs, two of them on separate machines, no money was lost or doubled and no balance was stale. Four kept every promise that they try.
+The fifth, a new attack on separate machines, failed:** after [a flood across shards](#the-flood-across-shards), audits were refused for up to 19 s where 10 are promised, and a replica lagged for 23 s.
+The [flooded merge](#the-flooded-merge), which broke promise 12 on `6804a45`, no longer does. An earlier run found [one more bug](#the-revocation-that-came-late).
 
 [`outside-check/`](../outside-check) was written, and later strengthened, from the documents alone, without reading the ledger's code or its checker. Its [README](../outside-check/README.md) has the commands.
 
 ## The runs
 
-Each was run once, with the check at `bc3ab06`, on a release build, with TLS and tokens, to the end of its final reading.
+A dash is a promise that the run did not try. Each was run once, on a release build, with TLS and tokens, to the end of its final reading. The check was at `acf1fa7` for `e59c51f`, and at `bc3ab06` for the rest.
 
 | ledger | seed | faults | transfer attempts | reads | handoffs | longest stall: 7, 8, 9, 10 | broken |
 | --- | --- | --- | --- | --- | --- | --- | --- |
+| `e59c51f` | 303 again, separate machines | 31 | 1,112,420 | 400,193 | 939 | 0.41, 0.33, 0.51, 0.45 s | nothing |
+| `e59c51f` | 304, floods on separate machines | 27 | 1,050,666 | 389,143 | 505 | 1.98, 0.33, -, - | **5, 11** |
+| `e59c51f` | 313 again | 50, and 19 in a storm | 1,060,921 | 387,392 | 919 | 0.31, 0.55, 0.31, 0.40 s | nothing |
+| `e59c51f` | 332 | 50, and 15 in a storm | 1,047,106 | 384,107 | 910 | 0.31, 0.31, 0.34, 0.90 s | nothing |
+| `e59c51f` | 333, floods | 20 | 535,574 | 104,034 | 534 | 0.02, 0.05, -, 0.20 s | nothing |
 | `6804a45` | 303, separate machines | 31 | 827,054 | 255,588 | 942 | 0.45, 0.41, 0.55, 0.35 s | **12** |
 | `6804a45` | 313 again | 50, and 20 in a storm | 1,069,568 | 389,417 | 939 | 0.41, 0.30, 0.65, 0.31 s | nothing |
 | `6804a45` | 331 | 50, and 19 in a storm | 1,064,413 | 391,023 | 928 | 0.54, 0.36, 0.30, 0.40 s | nothing |
@@ -26,7 +31,7 @@ Each was run once, with the check at `bc3ab06`, on a release build, with TLS and
 
 All have a retry window of 2 s, 200,000 idle accounts for the handoffs to carry, and a split or merge asked for twice a second.
 
-**On one machine** (`check.py run FOLDER --seed N`), a commit's runs, of five nodes each, shared 16 cores of 32. The load average was 39 to 89 for `6804a45`, 18 to 66 for `30f9643` and 7 to 50 for `6dfb826`. Each kills, pauses, isolates, half cuts off,
+**On one machine** (`check.py run FOLDER --seed N`), a commit's runs, of five nodes each, shared 16 cores of 32. The load average was 15 to 43 for `e59c51f`, and 7 to 89 before. Each kills, pauses, isolates, half cuts off,
 reboots, wipes, corrupts and rolls back one node, mostly the leader of a handoff that has just begun. It leaves a node dead, hangs and fails syncs, drains, removes and restarts nodes,
 cuts the power of all four times (once with an old disk, once with a lost one and `trust`), and batters all nodes at once for 12 s.
 
@@ -35,34 +40,40 @@ one of them in silence. All six lost it twice, once with slow disks. There were 
 three; 2% of packets lost for 17 s; a clock an hour ahead, and one an hour behind; the archive cut off; two majorities paused; and an overload. Kills, pauses and harmed disks waited up to 4 s for their
 node to begin a handoff, and over half found one. While the cluster was halved or a clock behind, only safety and the recovery were judged.
 
+**Seed 303 was repeated from the times in its record**, as its scripts had not been kept. It had the same 31 faults in the same order, up to 15 s later. The two pauses of the first lost majority began 0.3 s apart, and were stated so.
+The archive's 4 cores, the slow disks' 100 operations a second, and which links each cut spared were inferred. Its clients got a third more calls through than before.
+
+**The floods** (`--faults floods --rate 400` for seed 333) each meet a split or a merge of the flooded shard, early, late or to and fro. In seed 333 some also meet a killed, wiped or isolated leader, a power cut, or an archive that is slow or lost.
+Seed 304 had `--seconds 10`, each of the eight `--floods` and two again, and a node killed every 23 s, in turn, 16 times.
+
 ## Each promise
 
-Numbered as in [docs/promises.md](../docs/promises.md). Every operation was judged. The counts are for the three runs on `6804a45` together.
+Numbered as in [docs/promises.md](../docs/promises.md). Every operation was judged, but a flood's only in sum. The counts are for the five runs on `e59c51f` together.
 
 | | how it was attacked and judged | verdict |
 | --- | --- | --- |
-| 1 never lost | 2,961,035 attempts through 2,809 handoffs, 14 disks lost, damaged or put back, and 10 power cuts of all. Every outcome is learnt. Each balance seen must be explained by real credits, and the last by exactly all | held |
-| 2 not negative | 8 contended accounts; 381,430 answers of `insufficient_funds`, each reason checked against the balance | held |
-| 3 one outcome | racing duplicates and rival contents through random nodes and within batches, hang-ups, keys borrowed by other payers; 60,302 conflicts | held |
-| 4 linearizable | 1,036,028 reads, at paused, cut-off and old nodes too, against real time and settled credits | held |
-| 5 constant | 3,313 audits asked for. Each answer must add up, and in the calm there must be one. The clients' own sum at the end | held |
-| 6 one owner | no two debits share a sequence number; 16,541 lists of shards asked for, each to cover each key once | held |
-| 7 handoff, 2 s | 40 writes a second inside each eighth of the keys, with faults aimed at a giver's leader | held: 0.54 s at most |
-| 8 leader, 1 s | the same writes, through 14 kills, 17 pauses, 8 cuts and 8 hung disks. Once a fault is 2 s old, every healthy node must answer every probe and read in 2 s: 937,489 calls | held: 0.41 s. 142 of those calls failed in promise 12's stall, when no node had failed |
-| 9 majority | two of a shard's replicas paused 4 times, and their syncs hung 4 times. It may commit nothing | held: 0.65 s, for the others or after the fault |
-| 10 power cut, 5 s | those power cuts, and 2 storms. On separate machines they dropped whatever was not synced | held: 0.40 s |
-| 11 mends | a dead node leaves the rosters in 15 s, and a hung disk in 20. In every 10 s of calm the status must once be `ok`. At the end there are exactly three copies of each shard, before and after all merge into one | held, by the nodes' own count |
-| 12 overload | 3 floods of one shard for 12 s, at up to 400,000 transfers a second, or 800,000 on separate machines. With promise 16's, 20.2 million, of which 9.9 million were put off. Every batch is answered in 10 s, and every call 10 s after the load falls | **broken once**: a stall of 21.53 s after the load fell. Memory was not judged |
-| 13 bad input | 24,468 bad transfers of 19 kinds, 4,908 keys from the future, and garbage at the nodes' own ports; no node may stop | held |
-| 14 history | 97,056 pages and 58,259 look-ups, under faults and at the end, when every account's whole statement is read | held |
-| 15 old keys | 182,823 checks of retries that were over 10 s old, with a window of 2 s; first attempts dated up to an hour back | held |
-| 16 no archive | taken away 3 times for some seconds, and 2 times until a budget of a million records was spent | held |
+| 1 never lost | 4,806,687 attempts through 3,807 handoffs, 15 disks lost, damaged or put back, and 11 power cuts of all. Every outcome is learnt. Each balance seen must be explained by real credits, and the last by exactly all | held |
+| 2 not negative | 8 contended accounts; 608,849 answers of `insufficient_funds`, each reason checked against the balance | held |
+| 3 one outcome | racing duplicates and rival contents through random nodes and within batches, hang-ups, keys borrowed by other payers; 96,330 conflicts | held |
+| 4 linearizable | 1,664,869 reads, at paused, cut-off and old nodes too, against real time and settled credits | held |
+| 5 constant | 5,512 audits asked for. Each answer must add up, and in the calm there must be one. The clients' own sum at the end | every sum was right. **Broken once**: after floods across shards, 19 audits were refused for too long |
+| 6 one owner | no two debits share a sequence number; 27,517 lists of shards asked for, each to cover each key once | held |
+| 7 handoff, 2 s | 40 writes a second inside each eighth of the keys, with faults aimed at a giver's leader | held, **barely**: 1.98 s once, and 0.41 at most in the other runs |
+| 8 leader, 1 s | the same writes, through 31 kills, 17 pauses, 9 cuts and 8 hung disks. Once a fault is 2 s old, every healthy node must answer every probe and read in 2 s: 1,365,548 calls | held: 0.55 s |
+| 9 majority | two of a shard's replicas paused 4 times, and their syncs hung 4 times. It may commit nothing | held: 0.51 s, for the others or after the fault |
+| 10 power cut, 5 s | those power cuts, and 2 storms. On separate machines they dropped whatever was not synced | held: 0.90 s |
+| 11 mends | a dead node leaves the rosters in 15 s, and a hung disk in 20. In every 10 s of calm the status must once be `ok`. At the end there are exactly three copies of each shard, before and after all merge into one | **broken once**: a replica lagged for 23 s. Nothing was left behind, by the nodes' own count |
+| 12 overload | 28 floods of one shard for 12 s, 24 of them aimed at its splits and merges, at up to 400,000 transfers a second, or 800,000 on separate machines. With promise 16's, 191.6 million, of which 109.6 million were put off. Every batch is answered in 10 s, and every call 10 s after the load falls | held for writes and reads: a stall ended 1.62 s after the load at most. Not so for audits. Memory was not judged |
+| 13 bad input | 39,362 bad transfers of 19 kinds, 7,907 keys from the future, and garbage at the nodes' own ports; no node may stop | held |
+| 14 history | 157,122 pages and 93,733 look-ups, under faults and at the end, when every account's whole statement is read | held |
+| 15 old keys | 303,596 checks of retries that were over 10 s old, with a window of 2 s; first attempts dated up to an hour back | held |
+| 16 no archive | taken away 4 times for some seconds, and 2 times until a budget of a million records was spent | held |
 | 17 only nodes | a node with another cluster's credentials asks to join, 2 times | held, but **barely tested**: no client sent a node's message |
-| 18 tokens | 58,810 tries of 9 actions with each scope, and with no token, a false one and another cluster's; the command line at a node's own port; logs and folders searched for tokens | held |
-| 19 revocation | 3,472 requests for a token and 2,609 to revoke one, under faults; each tried at once on every node, and for the rest of the run. No node may be `unconfirmed` without a reason | held |
+| 18 tokens | 99,077 tries of 9 actions with each scope, and with no token, a false one and another cluster's; the command line at a node's own port; logs and folders searched for tokens | held |
+| 19 revocation | 5,777 requests for a token and 4,314 to revoke one, under faults; each tried at once on every node, and for the rest of the run. No node may be `unconfirmed` without a reason | held |
 
-These are promised elsewhere in the documents, and held too: a batch's outcomes (16,038 batches, and 1,634 malformed); the form of answers and the truth of
-each rejection; TLS 1.3 alone (1,653 tries); a token's rate; that 20 SIGTERMs and 4 rounds of draining fail no payment; that a failed sync stops its node;
+These are promised elsewhere in the documents, and held too: a batch's outcomes (28,070 batches, and 2,662 malformed); the form of answers and the truth of
+each rejection; TLS 1.3 alone (2,751 tries); a token's rate; that 20 SIGTERMs and 4 rounds of draining fail no payment; that a failed sync stops its node;
 and that a change of policy outlasts a power cut. The last three were tried on one machine only.
 
 ### Not tried
@@ -94,14 +105,30 @@ and the real failures below.
 
 ## What failed
 
+### The flood across shards
+
+**Seed 304 failed on `e59c51f`, on separate machines.** Nine of its floods paid within one shard, and passed. In the other two the payee was in another shard, one of the two was merging, and a node was killed.
+
+- **Audits were refused for up to 19 s after the load fell**, where promise 12 gives service 10 s to be normal and promise 5 says "at any time". Credits piled up to 2.0 and 2.2 million, and
+  drained at 115,000 to 160,000 a second, which took 13 and 15 s. Until then every audit said that a shard was behind with its credits. Two later ones named the merging shards.
+- **The cluster was not whole in 20 s of calm.** After the second flood a follower of the payee's shard, on a node that had not failed meanwhile, was listed as missing for 23 s, and the merge took 37 s.
+  That limit is the check's own: promise 11 gives a lagging replica no time.
+- **That nearly broke promise 7.** The shard's other follower was killed 20 s after the load fell. Its leader lost the lead, and the range stalled for 1.98 s of the 2 allowed, until the killed node was back.
+  So a longer outage would probably have been a longer stall.
+
+Writes and reads were otherwise served in time, and the money was right. The same two floods passed on one machine, which pays fewer. The run was not repeated, and why the follower lagged was not found.
+
 ### The flooded merge
 
 **Seed 303 broke promise 12 on `6804a45`, on separate machines.** A merge of shard `101` began just as a flood of 800,000 transfers a second hit it. By the nodes' status, the merge then
 stayed at `copying` for about 33 s. The shard's unarchived records rose to its budget of 8 million in 12 s, and did not fall while the merge was open, though no fault touched the archive.
 So it took no write until 21.5 s after the load fell, when the merge ended. The probes ran 0.01 s late at most. The other shards served, and the money was right.
 
-Why the copy took so long, and why nothing was archived meanwhile, was not looked into. The status called the range `serving`, so the stall is counted against 12 and not 7; its clients saw
-a moving range refuse writes for far longer than 2 s. Ten other runs in the table had a flood and recovered in time. The run was not repeated, and this is a [known limit](../docs/promises.md#known-limits).
+The status called the range `serving`, so the stall is counted against 12 and not 7; its clients saw
+a moving range refuse writes for far longer than 2 s.
+
+[It was mended](bugs.md#a-shard-that-was-flooded-while-it-merged-stopped-for-215-s), and seed 303 passes on `e59c51f`. But that seed met its merge by chance, so the better evidence is seed 304: there two merges were begun just as the
+same flood rose. One was done in 2.6 s, the other was given up within the flood, and no write stalled for over 1.1 s. Those floods were never aimed at the old build on separate machines.
 
 ### The revocation that came late
 
@@ -109,19 +136,37 @@ a moving range refuse writes for far longer than 2 s. Ten other runs in the tabl
 110 ms after that another node answered a revocation, and listed nobody as `unconfirmed`. The newcomer then served that token once more, and logged the revocation 70 ms after the answer.
 The older judge excused any node that had just lost its disk, and would have missed it.
 
-`6804a45` [is meant to mend it](bugs.md#a-node-that-was-just-joining-missed-a-revocation), and leaves a narrower [known limit](../docs/promises.md#known-limits). **The repeat says little about that fix**:
+`6804a45` [was meant to mend it](bugs.md#a-node-that-was-just-joining-missed-a-revocation), and leaves a narrower [known limit](../docs/promises.md#known-limits). **The repeat says little about that fix**:
 the race lasts a moment, a run has one such removal, and the five other runs on one machine did not hit it without the fix either.
 
 ### Two false alarms
 
-On separate machines the judge objected twice to `30f9643`, and so that run exited 1. The record shows both to be the check's doing. The judge was left as it is, and either can recur there.
+On separate machines the judge objected twice to `30f9643`, and so that run exited 1. The record shows both to be the check's doing. Both rules [have been replaced](test-changes.md#the-outside-judges-two-false-alarms) since.
 
 - **11: no handoff began in 15 s of calm.** The recorder asked for none: it holds them back for 40 s, so that a majority can be paused, and that began 0.3 s into this calm. The requests before and after were accepted.
 - **19: a revoked token's idle connection stayed open.** It was last used just before all nodes lost power, which closes nothing, and the revocation was answered 8 s later. The restarted node refused the token.
 
+### The first trials of the floods
+
+They were run on 6 cores, to find what there was to find before the last changes.
+
+| ledger | seed | faults | what the judge said |
+| --- | --- | --- | --- |
+| `fa03599` | 401 | 10 aimed floods | 12 broken, by the check: it held 782 batches against two nodes that it had killed. [The rule was changed](test-changes.md#the-ninth-check) |
+| `fa03599` | 402 | 6, with a budget of 3 million | nothing. So **one machine does not show the flooded merge** |
+| `fa03599` | 403 | seed 303's timetable and 2 floods, in network namespaces | nothing |
+| `cf92103` | 404 | all 14, with a budget of 3 million | nothing |
+| `6beb72c` | 405 | a whole run | nothing |
+| `59ef96d` | 406 | 5 floods and 7 kills, in network namespaces | nothing |
+| `c0f0bbe` | 407 | 6 removals, lost disks, power cuts and 3 floods | nothing |
+| `c64d3e5` | 408 | `round`, hung majorities, and an archive that was lost or slow | nothing |
+
+In seed 402 one flood missed its merge. The check now first waits for every open handoff, and so gives that step 60 s and not 30. It had never run out of time.
+A merge begun late in a flood took up to 20 s, and a node that restarted just after one read its folder for up to 9 s. No promise limits either.
+
 ### On the way to this commit
 
-The check was first held against the documents afresh, and [strengthened](test-changes.md#the-outside-check-strengthened). These are all its other runs, but for
+Before `6804a45`, the check was first held against the documents afresh, and [strengthened](test-changes.md#the-outside-check-strengthened). These are all its other runs, but for
 the blind ones and a rehearsal that was stopped unjudged in its final reading. Loads are averages of a shared machine of 32 cores, of which a run had 10 to 18.
 
 | ledger | run | load | what the judge said |
