@@ -121,12 +121,12 @@ impl Core {
 
     fn turn(&mut self, instant: Instant, now: Now) -> Result<()> {
         while let Some((to, packet)) = self.gate.take_due(instant) {
-            self.links.send(instant, &to, &packet);
+            self.links.send(instant, &to, packet);
         }
         for effect in self.node.turn(now) {
             match self.gate.emit(instant, effect) {
                 Some(Effect::Respond(client, response)) => self.porter.respond(client, response),
-                Some(Effect::Send(to, packet)) => self.links.send(instant, &to, &packet),
+                Some(Effect::Send(to, packet)) => self.links.send(instant, &to, packet),
                 Some(Effect::Log(write)) => self.writers.log(LogTask::Write(write)),
                 Some(Effect::TrimLog) => self.writers.log(LogTask::Trim),
                 Some(Effect::Snapshot(id, write)) => self.writers.snapshot(id, write),

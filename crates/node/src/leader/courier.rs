@@ -30,6 +30,10 @@ const LINGER_PER_SHARD: Duration = Duration::from_micros(100);
 const MAX_LINGER: Duration = Duration::from_millis(40);
 /// Nobody waits for credited receipts to be dropped, so that may wait this long for an entry that goes anyway.
 const ACKNOWLEDGE_WITHIN: Duration = Duration::from_millis(200);
+/// A lane is long with this share of the receipts that a shard may hold: about half a second of deliveries.
+const LONG_LANE_SHARE: u64 = 32;
+/// Long enough for the payee's shard to elect a leader.
+const RATION_LASTS: Duration = Duration::from_secs(1);
 /// Receipts sorted in one turn, so that a long backlog cannot hold the thread.
 const SORTED_PER_TURN: usize = 16_384;
 
@@ -57,6 +61,14 @@ struct Lane {
     /// The last number that was put in it.
     filled: u64,
     in_flight: bool,
+    ration: Option<Ration>,
+}
+
+/// What a long lane may still take, until its next delivery is answered or is overdue.
+#[derive(Clone, Copy)]
+struct Ration {
+    receipts: usize,
+    until: Duration,
 }
 
 impl Courier {
@@ -94,7 +106,17 @@ impl Courier {
         cx.wake_by(self.next_round);
     }
 
-    pub fn answered(&mut self, delivery: &Delivery, answer: Answer) {
+    /// Whether a new transfer may add a receipt for this key, which is then counted. The outbox is large so that payments
+    /// outlive an outage of their payee's shard. A flood that filled it would take many seconds to settle, so a long lane
+    /// whose shard does answer takes only half as many as it delivers.
+    pub fn admits(&mut self, payee: Key, cx: &Context) -> bool {
+        let Some(prefix) = prefix_of(payee, &self.prefixes) else { return true };
+        let lanes = self.streams.values_mut().filter_map(|lanes| lanes.by_prefix.get_mut(&prefix));
+        let mut rations = lanes.filter_map(|lane| lane.ration.as_mut()).filter(|ration| cx.now < ration.until);
+        rations.all(|ration| ration.receipts.checked_sub(1).map(|left| ration.receipts = left).is_some())
+    }
+
+    pub fn answered(&mut self, delivery: &Delivery, answer: Answer, cx: &Context) {
         let part = if let Answer::Delivered(part) = answer { Some(part) } else { None };
         let receipts =
             delivery.receipts.iter().filter(|receipt| part.is_some_and(|part| part.contains(receipt.to.key())));
@@ -106,6 +128,12 @@ impl Courier {
             let uncredited: Vec<u64> =
                 lane.numbers.drain(..carried).filter(|number| credited.binary_search(number).is_err()).collect();
             uncredited.into_iter().rev().for_each(|number| lane.numbers.push_front(number));
+            if part.is_some() {
+                let limits = &cx.config.limits;
+                let is_long = lane.numbers.len() as u64 > (limits.outbox_receipts / LONG_LANE_SHARE).max(1);
+                let ration = Ration { receipts: credited.len().div_ceil(2), until: cx.now + RATION_LASTS };
+                lane.ration = is_long.then_some(ration);
+            }
         }
         if !credited.is_empty() {
             self.credited.entry(delivery.stream).or_default().extend(credited);

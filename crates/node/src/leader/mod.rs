@@ -132,7 +132,7 @@ impl Leader {
 
     pub fn answered(&mut self, errand: Errand, answer: Answer, group: &Group, cx: &mut Context) {
         match errand {
-            Errand::Deliver(delivery) => self.courier.answered(&delivery, answer),
+            Errand::Deliver(delivery) => self.courier.answered(&delivery, answer, cx),
             Errand::Give(handoff) => self
                 .giver
                 .iter_mut()

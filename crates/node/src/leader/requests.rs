@@ -25,9 +25,12 @@ impl Leader {
                 Err(Answer::Retry(Unavailable::TooFewNodes))
             }
             &Op::Pay(transfer) => {
+                let payee = transfer.to.key();
                 if transfer.id.date() > cx.neighbours.latest_time(cx.now).plus(FUTURE_TOLERANCE) {
                     Err(Answer::Retry(Unavailable::FutureId))
-                } else if shard.receipts() >= cx.config.limits.outbox_receipts && !shard.serves(transfer.to.key()) {
+                } else if !shard.serves(payee)
+                    && (shard.receipts() >= cx.config.limits.outbox_receipts || !self.courier.admits(payee, cx))
+                {
                     Err(Answer::Retry(Unavailable::Crowded))
                 } else if shard.unarchived() >= cx.config.limits.unarchived_records
                     && shard.is_new(transfer.from, transfer.id)

@@ -20,6 +20,10 @@ pub enum Command {
         slice_records: Option<u32>,
         #[arg(key)]
         unarchived_records: Option<u64>,
+        #[arg(key)]
+        outbox_receipts: Option<u64>,
+        #[arg(key)]
+        delivery_receipts: Option<usize>,
         /// Turns autoscaling on.
         #[arg(key)]
         split_above: Option<u32>,

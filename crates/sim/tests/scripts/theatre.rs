@@ -38,6 +38,8 @@ impl Theatre {
             tail_bytes,
             open_requests,
             slice_records,
+            outbox_receipts,
+            delivery_receipts,
             unarchived_records,
             split_above,
             accounts,
@@ -61,6 +63,8 @@ impl Theatre {
                 tail_bytes: tail_bytes.unwrap_or(usual.tail_bytes),
                 open_requests: open_requests.unwrap_or(usual.open_requests),
                 slice_records: slice_records.unwrap_or(usual.slice_records),
+                outbox_receipts: outbox_receipts.unwrap_or(usual.outbox_receipts),
+                delivery_receipts: delivery_receipts.unwrap_or(usual.delivery_receipts),
                 unarchived_records: unarchived_records.unwrap_or(usual.unarchived_records),
                 gathered_accounts: gathered_accounts.unwrap_or(usual.gathered_accounts),
                 ..usual
