@@ -545,3 +545,16 @@ Each has a test that failed first.
 - **Found:** by the simulator, seed 2103847.
 - **Cause:** a power cut lost the old replica's tombstone. It would have left again on hearing its group's route, but a group with no leader has none.
 - **Fix:** a replica also leaves when another on its node has its removal on disk.
+
+## After a flood across shards, audits were refused for 19 s
+
+- **Symptom:** two million credits were still owed when the load fell. That broke promise 12.
+- **Found:** by the [independent check](independent-check.md#the-flood-across-shards), seed 304 on `e59c51f`, on separate machines.
+- **Cause:** nothing slowed a payer's shard to the pace at which its payee's took credits, short of the whole outbox.
+- **Fix:** [a ration for long lanes](receipts.md#a-flood-across-shards).
+
+## One link stayed full for 20 s
+
+- **Symptom:** in that same run a sound follower counted in no quorum, so that losing another stalled its shard for 1.98 s.
+- **Cause:** as far as we can tell, parcels and slices were sent again while they still waited to leave.
+- **Fix:** [a congested link drops copies](packets.md#a-link-full-of-repeats).

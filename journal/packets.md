@@ -57,3 +57,16 @@ once, and the p99 of a second fell from about 35 to 25. The run of 53 was withou
 But where all machines were full, leads went round by chance. So from `52a90b8` most leaders had to lag far less too. At the rush on 40 machines that still made 81 handovers:
 a node lagged *because* it led, was idle once it had given its leads away, and was handed them back within seconds. The p99 reached 1.5 s meanwhile, though we did not show that the rule was the cause.
 We took it out (`6dfb826`). A better rule would compare nodes at the same load, and remember for minutes.
+
+## A link full of repeats
+
+In the [same check](independent-check.md#the-flood-across-shards), one node led a merge's giver, and another both led its receiver and needed the giver's snapshot. For 20 s each listed the other as
+missing, with no slow pass on either and long after the load had fallen. A new term ended it in 3 s.
+
+We did not capture that link, so the cause is inferred. A link kept up to 16 MB unsent, which there was over half a second; and parcels and slices, of up to 2 MB, are sent again after 400 and 500 ms. So once it was
+full, repeats would keep it full, and heartbeats were dropped with everything else. Now a link with over 1 MB unsent drops parcels and slices, and nothing else. A closing parcel is kept.
+
+On one machine, three nodes shared a network of 0.5 or 1 Gbit/s, a follower slept for 7 s of a flood, and a merge began as it woke. With the old build, neither merge had finished 10 s after the flood, and writes stalled for 4.8 s.
+With the new, both merges finished, and the longest stall after the follower woke was 2.0 and 0.8 s. One run each. **No test in the tree holds this**: the simulator's links have no bandwidth.
+
+The better cure is a second connection for copies, which would keep heartbeats from queueing behind even the first of them.

@@ -23,3 +23,15 @@ no balance can exceed the supply.
 maximum loses money, and by their minimum doubles it; crediting a receipt directly because a merge made its payee local
 doubles it; and an empty outbox does not mean that a transfer is settled, since a split can part an id from its receipt.
 `crates/ledger/tests/rules/receipts.rs` holds the cases.
+
+## A flood across shards
+
+The outbox holds 2 million receipts, so that payments outlive an outage of their payee's shard. The [independent check](independent-check.md#the-flood-across-shards) filled it with no outage at all: a shard
+commits 400,000 batched transfers a second, and one lane, with one delivery on its way at a time, carried 115,000 to 160,000. Settling and audits were then 13 to 15 s behind.
+
+- **A smaller outbox** would drain in time, but would cut the outage that it bridges by as much.
+- **Refusing while a lane is long** would refuse everything for seconds just after such an outage.
+- **A ration** is what we built. A lane of over 62,500 receipts whose shard is answering takes half as many as it delivers, and a silent one takes all.
+
+We flooded two shards into a third that was merging, on one machine with its network held to 1.5 Gbit/s. The most owed by one shard fell from 456,000 and still rising to 67,000, and 3% fewer were paid.
+`pennyrail bench`, with 12 nodes and batches, went from 1.12 to 1.18 million a second, which is chance. One run each.
