@@ -12,9 +12,10 @@ use std::{
 use access::Tls;
 use mio::{Interest, Registry, net::TcpStream};
 use node::Event;
-use wire::{Addr, Answer, MAX_FRAME_BYTES, Response};
+use wire::{Addr, Answer, MAX_FRAME_BYTES, Packet, PeerMessage, Response};
 
 use crate::{
+    copies::Copies,
     seats::Seat,
     socket::{self, Unsent},
     source::Source,
@@ -35,6 +36,7 @@ pub struct Channel {
     /// When a later caller with the same name took its link.
     pub displaced: Option<Instant>,
     pub frames: Unsent,
+    copies: Copies,
     socket: TcpStream,
     tls: Option<Tls>,
     sealed: Unsent,
@@ -72,6 +74,17 @@ impl Channel {
         }
     }
 
+    pub fn queue(&mut self, pass: Instant, mut packet: Packet) {
+        if !self.copies.have_room(self.frames.place().start, pass) {
+            packet.messages.retain(|message| !message.can_wait());
+        }
+        let start = self.frames.place().end;
+        wire::encode(&packet, &mut self.frames.bytes);
+        if packet.messages.iter().any(PeerMessage::can_wait) {
+            self.copies.add(start..self.frames.place().end, pass);
+        }
+    }
+
     fn new(to: Addr, origin: Origin, socket: TcpStream, tls: Option<Tls>) -> Channel {
         Channel {
             to,
@@ -79,6 +92,7 @@ impl Channel {
             last_used: Instant::now(),
             displaced: None,
             frames: Unsent::default(),
+            copies: Copies::default(),
             socket,
             tls,
             sealed: Unsent::default(),

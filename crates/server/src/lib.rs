@@ -18,6 +18,7 @@ mod channel;
 mod clients;
 mod clock;
 mod connection;
+mod copies;
 mod core;
 mod door;
 pub mod drill;

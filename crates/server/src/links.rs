@@ -28,9 +28,6 @@ const IDLE: Duration = Duration::from_secs(30);
 
 /// A link that has this much waiting takes no more.
 const UNSENT_BYTES: usize = 16 << 20;
-/// Beyond this, copies are dropped. One that waited here would be sent again before it had left, and its repeats would
-/// keep the link full, and heartbeats off it, for ever.
-const CONGESTED_BYTES: usize = 1 << 20;
 /// What one channel may bring to one turn.
 const READ_BYTES: usize = 1 << 20;
 
@@ -83,7 +80,7 @@ impl Links {
     }
 
     /// Holds a packet until [`Links::flush`].
-    pub fn send(&mut self, now: Instant, to: &Addr, mut packet: Packet) {
+    pub fn send(&mut self, now: Instant, to: &Addr, packet: Packet) {
         let link = self.link(now, to);
         let State::Through(slot) = link.state else {
             if link.waiting.len() < UNSENT_BYTES {
@@ -96,11 +93,8 @@ impl Links {
         if channel.frames.len() == 0 {
             self.fed.push(slot);
         }
-        if channel.frames.len() > CONGESTED_BYTES {
-            packet.messages.retain(|message| !message.can_wait());
-        }
         if channel.frames.len() < UNSENT_BYTES {
-            wire::encode(&packet, &mut channel.frames.bytes);
+            channel.queue(now, packet);
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::{
     io::{self, ErrorKind, Write},
+    ops::Range,
     time::Duration,
 };
 
@@ -12,6 +13,8 @@ use mio::net::TcpStream;
 pub struct Unsent {
     pub bytes: Vec<u8>,
     sent: usize,
+    /// All that has been consumed, ever.
+    total: u64,
 }
 
 impl Unsent {
@@ -20,6 +23,11 @@ impl Unsent {
 
     pub fn len(&self) -> usize {
         self.bytes.len() - self.sent
+    }
+
+    /// Where they are among all that has ever waited here.
+    pub fn place(&self) -> Range<u64> {
+        self.total..self.total + self.len() as u64
     }
 
     pub fn flush(&mut self, socket: &TcpStream) -> io::Result<()> {
@@ -32,8 +40,9 @@ impl Unsent {
 
     pub fn consume(&mut self, count: usize) {
         self.sent += count;
+        self.total += count as u64;
         if self.len() == 0 && self.bytes.capacity() > Unsent::KEPT_BYTES {
-            *self = Unsent::default();
+            (self.bytes, self.sent) = (Vec::new(), 0);
         } else if self.sent >= self.len() {
             self.bytes.drain(..std::mem::take(&mut self.sent));
         }

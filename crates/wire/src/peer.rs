@@ -70,11 +70,11 @@ impl PeerMessage {
         self.is_replication() || matches!(op, Some(Op::Peer(PeerOp::Import { .. } | PeerOp::Deliver(_))))
     }
 
-    /// Whether it is part of a copy that no payment waits for. Its sender repeats it until it arrives.
+    /// Whether it is part of a copy that its shard serves without. Its sender repeats it until it arrives.
     pub fn can_wait(&self) -> bool {
         let op = if let PeerMessage::Request(request) = self { Some(&request.op) } else { None };
         matches!(self, PeerMessage::Snapshot(_))
-            || matches!(op, Some(Op::Peer(PeerOp::Import { parcel, .. })) if !parcel.closes)
+            || matches!(op, Some(Op::Peer(PeerOp::Import { is_sealed: false, .. })))
     }
 }
 

@@ -32,8 +32,8 @@ const MAX_LINGER: Duration = Duration::from_millis(40);
 const ACKNOWLEDGE_WITHIN: Duration = Duration::from_millis(200);
 /// A lane is long with this share of the receipts that a shard may hold: about half a second of deliveries.
 const LONG_LANE_SHARE: u64 = 32;
-/// Long enough for the payee's shard to elect a leader.
-const RATION_LASTS: Duration = Duration::from_secs(1);
+/// A shard that takes no delivery for this long may be out, and transfers to it must then go on.
+const RATION_LASTS: Duration = Duration::from_millis(500);
 /// Receipts sorted in one turn, so that a long backlog cannot hold the thread.
 const SORTED_PER_TURN: usize = 16_384;
 
@@ -128,7 +128,7 @@ impl Courier {
             let uncredited: Vec<u64> =
                 lane.numbers.drain(..carried).filter(|number| credited.binary_search(number).is_err()).collect();
             uncredited.into_iter().rev().for_each(|number| lane.numbers.push_front(number));
-            if part.is_some() {
+            if !credited.is_empty() {
                 let limits = &cx.config.limits;
                 let is_long = lane.numbers.len() as u64 > (limits.outbox_receipts / LONG_LANE_SHARE).max(1);
                 let ration = Ration { receipts: credited.len().div_ceil(2), until: cx.now + RATION_LASTS };

@@ -164,7 +164,8 @@ impl Giver {
         for parcel in giving.parcels() {
             if parcel.number >= self.sent && !(parcel.closes && cx.is_held(self.handoff, Stage::Sealed)) {
                 self.sent = parcel.number + 1;
-                self.call(PeerOp::Import { handoff: self.handoff.into(), parcel: parcel.clone() }, giving, group, cx);
+                let (handoff, is_sealed) = (self.handoff.into(), giving.is_sealed());
+                self.call(PeerOp::Import { handoff, parcel: parcel.clone(), is_sealed }, giving, group, cx);
             }
         }
     }

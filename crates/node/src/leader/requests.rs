@@ -29,7 +29,8 @@ impl Leader {
                 if transfer.id.date() > cx.neighbours.latest_time(cx.now).plus(FUTURE_TOLERANCE) {
                     Err(Answer::Retry(Unavailable::FutureId))
                 } else if !shard.serves(payee)
-                    && (shard.receipts() >= cx.config.limits.outbox_receipts || !self.courier.admits(payee, cx))
+                    && (shard.receipts() >= cx.config.limits.outbox_receipts
+                        || !self.courier.admits(payee, cx) && shard.is_new(transfer.from, transfer.id))
                 {
                     Err(Answer::Retry(Unavailable::Crowded))
                 } else if shard.unarchived() >= cx.config.limits.unarchived_records
@@ -62,7 +63,7 @@ impl Leader {
                 return self.proposals.push_by(due, command, Waiter::Caller(ask));
             }
             Op::Peer(PeerOp::Expect(handoff)) => Ok(Step::Expect(**handoff).into()),
-            Op::Peer(PeerOp::Import { handoff, parcel }) => {
+            Op::Peer(PeerOp::Import { handoff, parcel, .. }) => {
                 let handoff = **handoff;
                 let taking = shard.taking().filter(|taking| taking.handoff() == handoff);
                 let parcel = taking.map_or_else(|| parcel.clone(), |it| self.intake.admit(handoff, it.next(), parcel));

@@ -147,7 +147,7 @@ pub enum Command {
         #[arg(key)]
         replicas_each: Option<usize>,
     },
-    /// Prints how many shards serve, where it is chance which they are.
+    /// Prints the depth and epoch of each shard that serves, where it is chance which they are.
     Shards,
     /// Prints how many handoffs are under way.
     Copies,

@@ -141,7 +141,10 @@ impl Theatre {
                 self.story.scales = true;
             }
             Command::Shards => {
-                said = format!("shards: {}\n", self.world.groups().values().filter_map(|group| group.serving).count());
+                let markers = self.world.groups().values().filter_map(|group| group.serving);
+                let mut shapes: Vec<_> = markers.map(|marker| (marker.prefix.depth(), marker.epoch.0)).collect();
+                shapes.sort();
+                said = format!("shards, by depth and epoch: {shapes:?}\n");
             }
             Command::Copies => {
                 let open = self.world.handoffs().iter().filter(|it| it.ended == check::Time::NEVER);
