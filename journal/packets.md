@@ -64,9 +64,11 @@ In the [same check](independent-check.md#the-flood-across-shards), one node led 
 missing, with no slow pass on either and long after the load had fallen. A new term ended it in 3 s.
 
 We did not capture that link, so the cause is inferred. A link kept up to 16 MB unsent, which there was over half a second; and parcels and slices, of up to 2 MB, are sent again after 400 and 500 ms. So once it was
-full, repeats would keep it full, and heartbeats were dropped with everything else. Now a link with over 1 MB unsent drops parcels and slices, and nothing else. A closing parcel is kept.
+full, repeats would keep it full, and heartbeats were dropped with everything else. Now a link that still holds 1 MB of parcels and slices drops any more of them, and nothing else (`server/copies.rs`).
+
+Our first version (`afa5d9e`) counted all that the link held, and spared only a closing parcel. Review found that other traffic could then shut a snapshot out, and that a flooded seal has several parcels, all of which payments wait for.
 
 On one machine, three nodes shared a network of 0.5 or 1 Gbit/s, a follower slept for 7 s of a flood, and a merge began as it woke. With the old build, neither merge had finished 10 s after the flood, and writes stalled for 4.8 s.
-With the new, both merges finished, and the longest stall after the follower woke was 2.0 and 0.8 s. One run each. **No test in the tree holds this**: the simulator's links have no bandwidth.
+With that first version, both merges finished, and the longest stall after the follower woke was 2.0 and 0.8 s. One run each. **Only the rule has a test**, and not its effect: the simulator's links have no bandwidth.
 
 The better cure is a second connection for copies, which would keep heartbeats from queueing behind even the first of them.

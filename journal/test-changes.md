@@ -359,3 +359,8 @@ operator asked for three. Load and timing are unchanged, and it still fails when
 The second test in `routing/tests/calls/crowd.rs` (`6e6e341`) was drafted for a longer wait on relays. It allowed the busiest node 12 s, and one slow node under a thin crowd 20 s. That wait was
 [taken out](retries.md#sparing-a-slow-leader) for promise 8's sake, and the two cases then took 13 s and over 40. The test now allows 15 s for the first, and slows half of the nodes in the second. The code before fails both.
 **The dropped case still fails**, and is among the [known limits](../docs/promises.md#known-limits). No older test changed.
+
+## The tenth check
+
+Someone else read `722f007`. A count of six shards was still looser than the markers that `nodes/swamped` first printed: it passed if one shard split twice, or if a merge undid an extra split.
+As that reader proposed, `54b5f16` prints each shard's depth and epoch.
