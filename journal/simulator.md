@@ -62,6 +62,8 @@ After the [retries](retries.md) changed, three more seeds found stalls, each [me
 100,000 on `30f9643`, the last two with 1.9 million handoffs each and 5,000 lasting seeds besides. The longest failover on `6dfb826` was 923 ms. All 59 planted bugs were caught on `eb11a07`.
 On `6804a45` **seed 1400724 failed**, as [the run's last check was wrong](test-changes.md#the-eighth-check). With that mended, the same 100,000 seeds passed.
 
+Among some thousands more, [seeds 2103847 and 7103672](bugs.md) found a stuck group and a slow failover, and both were mended. Then 100,000 and 10,000 lasting seeds passed on `e59c51f`, with a longest failover of 952 ms.
+
 Earlier, seeds 0..95,000, in three runs while the code was still changing: none failed (but for the 6 that could not finish), over 1,802,420 finished handoffs, 42.8
 million calls and 3.2 million faults. Before those, the simulator had found six bugs of progress, a panic, and an audit
 that listed a currency from a garbled parcel (`bugs.md`; review found two of them at the same time). In the 6,679 seeds

@@ -1,7 +1,7 @@
 # Small machines
 
 **The aim** was the day of `evening-rush.toml` at full size, on machines of 1 or 2 cores, under the ledger's own policy and within the waits that it must reach.
-**32 machines carry that day, from a night on 6 or 7.** They meet four of its six figures for waits. **They miss the commits' p99, 46 to 55 ms against 25, and the settling's, 151 to 181 against 100.**
+**32 machines carry that day, from a night on 6 or 7.** **They miss the commits' p99, 46 to 94 ms against 25, and the settling's, 151 to 289 against 100.** Two runs of three met the other four figures for waits; the last missed two of those as well.
 A much slower machine among the night's [still costs minutes](#slow-machines-among-the-nights).
 
 The machines were virtual, with 2 cores and 8 GiB. Their network runs through a tunnel in user space, and their hosts took up to a whole core from
@@ -37,7 +37,10 @@ All three runs were on the same 32 machines, with none left out, and **passed**:
 
 **The old build passed here too**, so we did not repeat [its failure](#what-did-not-dusk-from-three-nodes): its three nodes were faster this time, and finished their copies just as they were overloaded.
 It also had fewer machines of clients, which is about 10 ms of its p99. The builds had a few extra log lines and no link-time optimisation. A second cluster of ours ran beside the third run.
-**None of them is the last build.** Two runs of `c0f0bbe` never began, because their clients took over 40 s to connect.
+Two runs of `c0f0bbe` never began, because their clients took over 40 s to connect.
+
+**A fourth run, of `e59c51f` on 32 other machines, passed and was much slower**: `commit_ms` 18, **94**, **171**; `handoff_ms.p99` **156**; a gap of 92; `settle_ms.p99` **289**; and 57 missed taps a million. It had 6 nodes at dusk,
+41 shards at the peak and 8,646 node-seconds. At the peak the hosts took 14 to 35% of a core from each server, and 51% from one. That may be the whole difference, but we ran no control.
 
 ## What mended it
 
