@@ -558,3 +558,10 @@ Each has a test that failed first.
 - **Symptom:** in that same run a sound follower counted in no quorum, so that losing another stalled its shard for 1.98 s.
 - **Cause:** as far as we can tell, parcels and slices were sent again while they still waited to leave.
 - **Fix:** [a congested link drops copies](packets.md#a-link-full-of-repeats).
+
+## The same, a step earlier
+
+- **Symptom:** as with seed 2103847, a group stayed without a leader, since `trust` would have taken an old copy with its replacement.
+- **Found:** by the simulator, seed 3593063, on `54b5f16`.
+- **Cause:** the power cut had also undone the replacement's knowledge of the removal. It knew only of the demotion, on which the old replica may not leave.
+- **Fix:** `trust` passes over a replica that another on its node knows to be demoted. [The simulated operator](test-changes.md#the-tenth-check) now counts on that.

@@ -267,13 +267,14 @@ impl Node {
 
     /// Where a group has a leader, that replaces its unvouched replicas, and nothing need be taken on trust.
     fn trust(&mut self, prefix: Prefix) -> u32 {
-        let stranded = |Replica { group, .. }: &&mut Replica| {
-            prefix.contains(group.shard.anchor().0) && group.consensus.is_stranded(&self.cx)
+        let is_demoted = |it: &Replica| self.replicas.values().any(|other| it.is_demoted_by(other));
+        let is_stranded = |it: &Replica| {
+            prefix.contains(it.group.shard.anchor().0) && it.group.consensus.is_stranded(&self.cx) && !is_demoted(it)
         };
-        let stranded: Vec<_> = self.replicas.values_mut().filter(stranded).collect();
-        let count = stranded.len() as u32;
-        stranded.into_iter().for_each(|replica| replica.vouch(&mut self.cx));
-        count
+        let stranded: Vec<_> = self.replicas.iter().filter(|(_, it)| is_stranded(it)).map(|(id, _)| *id).collect();
+        let trusted = self.replicas.iter_mut().filter(|(id, _)| stranded.contains(id));
+        trusted.for_each(|(_, replica)| replica.vouch(&mut self.cx));
+        stranded.len() as u32
     }
 }
 

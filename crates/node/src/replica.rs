@@ -263,6 +263,14 @@ impl Replica {
         *id == self.group.id && consensus.keeps_roster(cx) && self.is_removed_by(consensus.roster())
     }
 
+    /// Whether another replica on its node knows that it no longer votes. It may be the very copy that was found wanting.
+    pub fn is_demoted_by(&self, other: &Replica) -> bool {
+        let (own, roster) = (&self.group.consensus, other.group.consensus.roster());
+        other.group.id == self.group.id
+            && roster.version > own.roster().version
+            && roster.voters.iter().all(|voter| voter.replica != own.id())
+    }
+
     fn is_removed_by(&self, roster: &Roster) -> bool {
         let consensus = &self.group.consensus;
         roster.version >= consensus.roster().version && roster.member(consensus.id()).is_none()

@@ -193,8 +193,13 @@ impl World {
             newest.is_some_and(|it| it.roster.voters.iter().any(is_gone))
         };
         let is_stuck = |it: &ReplicaStatus| !is_led(it.group) && (is_short(it) || lacks_voter(it));
-        let waiting = || census.iter().filter(|(_, it)| !it.vouched);
-        // A replica and its replacement may share a node, and are then trusted together or not at all.
+        let is_demoted = |node: usize, it: &ReplicaStatus| {
+            let beside = census.iter().filter(|(at, other)| *at == node && other.group == it.group);
+            let mut later = beside.map(|(_, other)| &other.roster).filter(|roster| roster.version > it.roster.version);
+            later.any(|roster| roster.voters.iter().all(|voter| voter.replica != it.replica))
+        };
+        let waiting = || census.iter().filter(|(node, it)| !it.vouched && !is_demoted(*node, it));
+        // A replica and its replacement may share a node. Until the first is demoted, both are trusted or neither.
         let harmed: Vec<_> = waiting().filter(|(_, it)| is_harmed(it)).map(|(node, it)| (*node, it.anchor)).collect();
         let needy = waiting().filter(|(_, it)| is_stuck(it)).map(|(node, it)| (*node, it.anchor));
         needy.filter(|place| !harmed.contains(place)).collect()
