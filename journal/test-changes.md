@@ -364,3 +364,13 @@ The second test in `routing/tests/calls/crowd.rs` (`6e6e341`) was drafted for a 
 
 Someone else read `722f007`. A count of six shards was still looser than the markers that `nodes/swamped` first printed: it passed if one shard split twice, or if a merge undid an extra split.
 As that reader proposed, `54b5f16` prints each shard's depth and epoch.
+
+Somebody who wrote neither change then read `54b5f16` and `95b60f3`, and ran nothing.
+
+**`54b5f16`: `nodes/swamped` is as strict as before `58351c7`**, but for which two shards split. Its depths and epochs arise only if two of the four shards split once each, and nothing merges.
+Load and timing are unchanged.
+
+**`95b60f3`: the simulated operator is looser in one way.** After seed 3593063 it came to call `trust` on a node where a harmed replica lies beside a replacement that knows it to be demoted.
+Its grounds for stepping in, the time limits and the checks of the history are unchanged, and the node now passes that replica over. But nothing checks that the node does so.
+If it trusted both again, which is the fault that the seed found, the simulator would count the harmed one as redeemed, and fail only if some other harm came of it.
+To be as strict as before, a run must fail when `trust` vouches for a harmed replica.
