@@ -374,3 +374,5 @@ Load and timing are unchanged.
 Its grounds for stepping in, the time limits and the checks of the history are unchanged, and the node now passes that replica over. But nothing checks that the node does so.
 If it trusted both again, which is the fault that the seed found, the simulator would count the harmed one as redeemed, and fail only if some other harm came of it.
 To be as strict as before, a run must fail when `trust` vouches for a harmed replica.
+
+It now does: a run fails if `trust` vouches for more replicas than the operator meant. With the node's fix taken out, seed 3593063 fails on that, and the planted bug `trust-in-the-demoted` keeps it so.

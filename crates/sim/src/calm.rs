@@ -39,7 +39,7 @@ impl World {
     pub fn settle(&mut self) -> Result<(), Failure> {
         self.heal_all()?;
         let (start, mut operator_due) = (self.now(), self.now() + OPERATOR_WAITS);
-        let mut deadlines = FxHashMap::default();
+        let (mut deadlines, mut trusts) = (FxHashMap::default(), Vec::new());
         while let unfinished @ [_, ..] = &self.unfinished()[..] {
             let merges = self.handoffs().iter().filter(|it| !it.handoff.is_split() && !it.aborted);
             let last_merge = merges.map(|it| it.begun.since(Time(0))).fold(start, Duration::max).min(start + 3 * BOUND);
@@ -51,8 +51,10 @@ impl World {
             }
             if self.now() >= operator_due {
                 operator_due += OPERATOR_WAITS;
-                for (node, anchor) in self.replicas_to_trust() {
-                    self.ask(0, Ask::Trust(Party::Node(node).addr(), Prefix::of(anchor, 64)))?;
+                let places = self.replicas_to_trust();
+                for &(node, anchor) in &places {
+                    let call = self.ask(0, Ask::Trust(Party::Node(node).addr(), Prefix::of(anchor, 64)))?;
+                    trusts.push((call, places.iter().filter(|place| **place == (node, anchor)).count()));
                 }
                 for node in self.drains_to_undo() {
                     self.ask(0, Ask::Assign(Party::Node(node).addr(), Intent::Serve))?;
@@ -60,7 +62,17 @@ impl World {
             }
             self.run_for(POLL)?;
         }
-        Ok(())
+        trusts.into_iter().try_for_each(|(call, meant)| self.check_trust(call, meant))
+    }
+
+    /// A harmed replica may lie beside those that the operator meant, and the node must pass it over.
+    fn check_trust(&self, call: usize, meant: usize) -> Result<(), Failure> {
+        match self.calls()[call].reply {
+            Some((_, Reply::Trusted(Ok(count)))) if count as usize > meant => {
+                Err(Failure::Senseless(format!("call {call} trusted {count} replicas, and was meant for {meant}")))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Settles, reads every account, and checks the history. Progress is owed except during the `outages`.
