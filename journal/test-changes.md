@@ -376,3 +376,18 @@ If it trusted both again, which is the fault that the seed found, the simulator 
 To be as strict as before, a run must fail when `trust` vouches for a harmed replica.
 
 It now does: a run fails if `trust` vouches for more replicas than the operator meant. With the node's fix taken out, seed 3593063 fails on that, and the planted bug `trust-in-the-demoted` keeps it so.
+
+## The eleventh check
+
+Somebody who wrote neither change read these two, and ran nothing.
+
+**`cf475b0` restores most of that strictness, but not all.** It catches the fault of seed 3593063, where both replicas are trusted. But it compares counts, and does not ask which replica was vouched for.
+A run still passes if the harmed replica is trusted in place of the one that was meant, or if the run settles before the reply comes. Failing where a harmed, demoted replica is counted as redeemed would close that gap.
+
+**The outside check's kills are now dated 30 ms earlier, after a failure. The test itself was wrong.** On `54b5f16`, seeds 303 and 304 failed on 39 calls, which by the checker's account met silence up to 4.4 ms before their node's kill.
+The judge needs faults by the recorder's clock, and these were stamped by the node's own. No node was found dead before its kill.
+The checker measured 304's nodes at 15 to 26 ms ahead, so 30 ms is a fair bound for them, with 4 to 15 ms to spare. The reader saw no record of that measurement or of the 39 calls, and no figure for 303's nodes, which had one of them.
+
+**It is as strict but for those spare milliseconds.** Only the start moves, of a kill, a wipe, a corruption or a roll-back. The ends, the judge, its limits, the load and the seeds are unchanged, and no check of the money reads that start.
+It could hide a failed or slow call, audit or token check that ended in the 30 ms before a stamp, and for calls and audits on any node, not only the killed one. In return the other nodes must serve again 30 ms sooner.
+So both verdicts should be reported, with the calls on which they differ, and each of those should be silence from the node that was killed. Correcting each stamp by its node's recorded offset would be exact.
