@@ -1,17 +1,27 @@
 # The check from outside
 
-**The commit checked is `e59c51f`. In five runs, two of them on separate machines, no money was lost or doubled and no balance was stale. Four kept every promise that they try.
-The fifth, a new attack on separate machines, failed:** after [a flood across shards](#the-flood-across-shards), audits were refused for up to 19 s where 10 are promised, and a replica lagged for 23 s.
-The [flooded merge](#the-flooded-merge), which broke promise 12 on `6804a45`, no longer does. An earlier run found [one more bug](#the-revocation-that-came-late).
+**The commit checked is `95b60f3`. In five runs, two of them on separate machines, every promise held as far as it was tried.** One of them passes only since
+[its kills were dated 30 ms earlier](#kills-dated-by-the-wrong-clock), which mended a mistake in how it was run. No run on any commit in the table lost or doubled money, or gave a stale balance.
+Earlier commits in it broke promises three times: in [a flood across shards](#the-flood-across-shards), [a flooded merge](#the-flooded-merge) and [a late revocation](#the-revocation-that-came-late). Each was mended, and its seed has passed since.
 
 [`outside-check/`](../outside-check) was written, and later strengthened, from the documents alone, without reading the ledger's code or its checker. Its [README](../outside-check/README.md) has the commands.
 
 ## The runs
 
-A dash is a promise that the run did not try. Each was run once, on a release build, with TLS and tokens, to the end of its final reading. The check was at `acf1fa7` for `e59c51f`, and at `bc3ab06` for the rest.
+A dash is a promise that the run did not try. Each was run once, on a release build, with TLS and tokens, to the end of its final reading. The check was at `acf1fa7` for `e59c51f` and later, and at `bc3ab06` for the rest.
 
 | ledger | seed | faults | transfer attempts | reads | handoffs | longest stall: 7, 8, 9, 10 | broken |
 | --- | --- | --- | --- | --- | --- | --- | --- |
+| `95b60f3` | 303 again, separate machines | 31 | 1,113,051 | 406,386 | 941 | 0.28, 0.29, 0.30, 0.26 s | nothing |
+| `95b60f3` | 304 again, separate machines | 27 | 1,027,776 | 386,451 | 476 | 0.06, 0.28, -, - | nothing, [once the kills were dated rightly](#kills-dated-by-the-wrong-clock) |
+| `95b60f3` | 336, `round` and two more `trust` | 25, and 19 in a storm | 670,885 | 238,898 | 571 | 0.31, 0.28, 0.29, 0.20 s | nothing |
+| `95b60f3` | 337, `upkeep` and `strain` | 27 | 517,546 | 192,368 | 448 | 0.32, 0.31, 0.38, 0.05 s | nothing |
+| `95b60f3` | 338, eight floods | 13 | 326,893 | 61,701 | 309 | 0.02, 0.04, -, 0.29 s | nothing |
+| `54b5f16` | 303 again, separate machines | 31 | 1,095,201 | 404,322 | 955 | 0.39, 0.30, 0.36, 0.18 s | nothing, [once the kills were dated rightly](#kills-dated-by-the-wrong-clock) |
+| `54b5f16` | 304 again, separate machines | 27 | 1,002,828 | 375,949 | 485 | 0.07, 0.28, -, - | nothing, [once the kills were dated rightly](#kills-dated-by-the-wrong-clock) |
+| `54b5f16` | 313 again | 50, and 18 in a storm | 1,046,217 | 387,361 | 930 | 0.31, 0.32, 0.31, 0.27 s | nothing |
+| `54b5f16` | 335 | 50, and 15 in a storm | 1,038,274 | 377,738 | 921 | 0.33, 0.33, 0.33, 0.57 s | nothing |
+| `54b5f16` | 333 again, floods | 20 | 546,052 | 104,489 | 557 | 0.02, 0.03, -, 0.65 s | nothing |
 | `e59c51f` | 303 again, separate machines | 31 | 1,112,420 | 400,193 | 939 | 0.41, 0.33, 0.51, 0.45 s | nothing |
 | `e59c51f` | 304, floods on separate machines | 27 | 1,050,666 | 389,143 | 505 | 1.98, 0.33, -, - | **5, 11** |
 | `e59c51f` | 313 again | 50, and 19 in a storm | 1,060,921 | 387,392 | 919 | 0.31, 0.55, 0.31, 0.40 s | nothing |
@@ -31,7 +41,7 @@ A dash is a promise that the run did not try. Each was run once, on a release bu
 
 All have a retry window of 2 s, 200,000 idle accounts for the handoffs to carry, and a split or merge asked for twice a second.
 
-**On one machine** (`check.py run FOLDER --seed N`), a commit's runs, of five nodes each, shared 16 cores of 32. The load average was 15 to 43 for `e59c51f`, and 7 to 89 before. Each kills, pauses, isolates, half cuts off,
+**On one machine** (`check.py run FOLDER --seed N`), a commit's runs, of five nodes each, shared 16 cores of 32. The load average was 21 to 63 for `95b60f3`, and 7 to 89 before. A whole run, as 336 and 337 are together, kills, pauses, isolates, half cuts off,
 reboots, wipes, corrupts and rolls back one node, mostly the leader of a handoff that has just begun. It leaves a node dead, hangs and fails syncs, drains, removes and restarts nodes,
 cuts the power of all four times (once with an old disk, once with a lost one and `trust`), and batters all nodes at once for 12 s.
 
@@ -40,40 +50,43 @@ one of them in silence. All six lost it twice, once with slow disks. There were 
 three; 2% of packets lost for 17 s; a clock an hour ahead, and one an hour behind; the archive cut off; two majorities paused; and an overload. Kills, pauses and harmed disks waited up to 4 s for their
 node to begin a handoff, and over half found one. While the cluster was halved or a clock behind, only safety and the recovery were judged.
 
-**Seed 303 was repeated from the times in its record**, as its scripts had not been kept. It had the same 31 faults in the same order, up to 15 s later. The two pauses of the first lost majority began 0.3 s apart, and were stated so.
+**Seed 303 was repeated from the times in its record**, as its scripts had not been kept. It had the same 31 faults in the same order: within 5 s of those times, but up to 15 s later on `e59c51f`, where the two pauses of a lost majority also began 0.3 s apart, and were stated so.
 The archive's 4 cores, the slow disks' 100 operations a second, and which links each cut spared were inferred. Its clients got a third more calls through than before.
 
 **The floods** (`--faults floods --rate 400` for seed 333) each meet a split or a merge of the flooded shard, early, late or to and fro. In seed 333 some also meet a killed, wiped or isolated leader, a power cut, or an archive that is slow or lost.
-Seed 304 had `--seconds 10`, each of the eight `--floods` and two again, and a node killed every 23 s, in turn, 16 times.
+Seed 304 had `--seconds 10`, each of the eight `--floods` and two again, and a node killed every 23 s, in turn, 16 times. Its late merge was accepted only just after the load fell, on the last two commits.
+
+A seed fixes neither the timing nor which prefix is flooded, so a repeat is the same attack and not the same run. Seed 313 was not repeated on `95b60f3`, whose one fix is to `trust`.
+Three runs on `afa5d9e` were stopped unjudged after 5 minutes, when that commit was replaced.
 
 ## Each promise
 
-Numbered as in [docs/promises.md](../docs/promises.md). Every operation was judged, but a flood's only in sum. The counts are for the five runs on `e59c51f` together.
+Numbered as in [docs/promises.md](../docs/promises.md). Every operation was judged, but a flood's only in sum. The counts are for the five runs on `95b60f3` together.
 
 | | how it was attacked and judged | verdict |
 | --- | --- | --- |
-| 1 never lost | 4,806,687 attempts through 3,807 handoffs, 15 disks lost, damaged or put back, and 11 power cuts of all. Every outcome is learnt. Each balance seen must be explained by real credits, and the last by exactly all | held |
-| 2 not negative | 8 contended accounts; 608,849 answers of `insufficient_funds`, each reason checked against the balance | held |
-| 3 one outcome | racing duplicates and rival contents through random nodes and within batches, hang-ups, keys borrowed by other payers; 96,330 conflicts | held |
-| 4 linearizable | 1,664,869 reads, at paused, cut-off and old nodes too, against real time and settled credits | held |
-| 5 constant | 5,512 audits asked for. Each answer must add up, and in the calm there must be one. The clients' own sum at the end | every sum was right. **Broken once**: after floods across shards, 19 audits were refused for too long |
-| 6 one owner | no two debits share a sequence number; 27,517 lists of shards asked for, each to cover each key once | held |
-| 7 handoff, 2 s | 40 writes a second inside each eighth of the keys, with faults aimed at a giver's leader | held, **barely**: 1.98 s once, and 0.41 at most in the other runs |
-| 8 leader, 1 s | the same writes, through 31 kills, 17 pauses, 9 cuts and 8 hung disks. Once a fault is 2 s old, every healthy node must answer every probe and read in 2 s: 1,365,548 calls | held: 0.55 s |
-| 9 majority | two of a shard's replicas paused 4 times, and their syncs hung 4 times. It may commit nothing | held: 0.51 s, for the others or after the fault |
-| 10 power cut, 5 s | those power cuts, and 2 storms. On separate machines they dropped whatever was not synced | held: 0.90 s |
-| 11 mends | a dead node leaves the rosters in 15 s, and a hung disk in 20. In every 10 s of calm the status must once be `ok`. At the end there are exactly three copies of each shard, before and after all merge into one | **broken once**: a replica lagged for 23 s. Nothing was left behind, by the nodes' own count |
-| 12 overload | 28 floods of one shard for 12 s, 24 of them aimed at its splits and merges, at up to 400,000 transfers a second, or 800,000 on separate machines. With promise 16's, 191.6 million, of which 109.6 million were put off. Every batch is answered in 10 s, and every call 10 s after the load falls | held for writes and reads: a stall ended 1.62 s after the load at most. Not so for audits. Memory was not judged |
-| 13 bad input | 39,362 bad transfers of 19 kinds, 7,907 keys from the future, and garbage at the nodes' own ports; no node may stop | held |
-| 14 history | 157,122 pages and 93,733 look-ups, under faults and at the end, when every account's whole statement is read | held |
-| 15 old keys | 303,596 checks of retries that were over 10 s old, with a window of 2 s; first attempts dated up to an hour back | held |
-| 16 no archive | taken away 4 times for some seconds, and 2 times until a budget of a million records was spent | held |
-| 17 only nodes | a node with another cluster's credentials asks to join, 2 times | held, but **barely tested**: no client sent a node's message |
-| 18 tokens | 99,077 tries of 9 actions with each scope, and with no token, a false one and another cluster's; the command line at a node's own port; logs and folders searched for tokens | held |
-| 19 revocation | 5,777 requests for a token and 4,314 to revoke one, under faults; each tried at once on every node, and for the rest of the run. No node may be `unconfirmed` without a reason | held |
+| 1 never lost | 3,656,151 attempts through 2,745 handoffs, 10 disks lost, damaged or put back, and 9 power cuts of all. Every outcome is learnt. Each balance seen must be explained by real credits, and the last by exactly all | held |
+| 2 not negative | 8 contended accounts; 457,265 answers of `insufficient_funds`, each reason checked against the balance | held |
+| 3 one outcome | racing duplicates and rival contents through random nodes and within batches, hang-ups, keys borrowed by other payers; 74,490 conflicts | held |
+| 4 linearizable | 1,285,804 reads, at paused, cut-off and old nodes too, against real time and settled credits | held |
+| 5 constant | 4,053 audits asked for. Each answer must add up, and in the calm there must be one. The clients' own sum at the end | held |
+| 6 one owner | no two debits share a sequence number; 20,222 lists of shards asked for, each to cover each key once | held |
+| 7 handoff, 2 s | 40 writes a second inside each eighth of the keys, with faults aimed at a giver's leader | held: 0.32 s at most |
+| 8 leader, 1 s | the same writes, through 27 kills, 12 pauses, 5 cuts and 4 hung disks. Once a fault is 2 s old, every healthy node must answer every probe and read in 2 s: 1,042,669 calls | held: 0.31 s |
+| 9 majority | two of a shard's replicas paused 3 times, and their syncs hung 2 times. It may commit nothing | held: 0.38 s, for the others or after the fault |
+| 10 power cut, 5 s | those power cuts, and a storm. On separate machines they dropped whatever was not synced | held: 0.29 s |
+| 11 mends | a dead node leaves the rosters in 15 s, and a hung disk in 20. In every 10 s of calm the status must once be `ok`. At the end there are exactly three copies of each shard, before and after all merge into one | held, by the nodes' own count |
+| 12 overload | 21 floods of one shard for 12 s, 18 of them aimed at splits and merges, at up to 400,000 transfers a second, or 800,000 on separate machines. With promise 16's, 158.9 million, of which 86.4 million were put off. Every batch is answered in 10 s, and every call 10 s after the load falls | held: a stall ended 0.85 s after the load at most. Memory was not judged |
+| 13 bad input | 30,633 bad transfers of 19 kinds, 6,092 keys from the future, and garbage at the nodes' own ports; no node may stop | held |
+| 14 history | 121,095 pages and 76,173 look-ups, under faults and at the end, when every account's whole statement is read | held |
+| 15 old keys | 276,706 checks of retries that were over 10 s old, with a window of 2 s; first attempts dated up to an hour back | held |
+| 16 no archive | taken away 3 times for some seconds, and once until a budget of a million records was spent | held |
+| 17 only nodes | a node with another cluster's credentials asks to join, once | held, but **barely tested**: no client sent a node's message |
+| 18 tokens | 72,466 tries of 9 actions with each scope, and with no token, a false one and another cluster's; the command line at a node's own port; logs and folders searched for tokens | held |
+| 19 revocation | 4,243 requests for a token and 3,107 to revoke one, under faults; each tried at once on every node, and for the rest of the run. No node may be `unconfirmed` without a reason | held |
 
-These are promised elsewhere in the documents, and held too: a batch's outcomes (28,070 batches, and 2,662 malformed); the form of answers and the truth of
-each rejection; TLS 1.3 alone (2,751 tries); a token's rate; that 20 SIGTERMs and 4 rounds of draining fail no payment; that a failed sync stops its node;
+These are promised elsewhere in the documents, and held too: a batch's outcomes (20,433 batches, and 2,007 malformed); the form of answers and the truth of
+each rejection; TLS 1.3 alone (2,020 tries); a token's rate; that 10 SIGTERMs and 2 rounds of draining fail no payment; that a failed sync stops its node;
 and that a change of policy outlasts a power cut. The last three were tried on one machine only.
 
 ### Not tried
@@ -116,7 +129,22 @@ and the real failures below.
 - **That nearly broke promise 7.** The shard's other follower was killed 20 s after the load fell. Its leader lost the lead, and the range stalled for 1.98 s of the 2 allowed, until the killed node was back.
   So a longer outage would probably have been a longer stall.
 
-Writes and reads were otherwise served in time, and the money was right. The same two floods passed on one machine, which pays fewer. The run was not repeated, and why the follower lagged was not found.
+Writes and reads were otherwise served in time, and the money was right. The same two floods passed on one machine, which pays fewer.
+
+[Both were mended](bugs.md#after-a-flood-across-shards-audits-were-refused-for-19-s). Seed 304 has since been run once on `54b5f16` and once on `95b60f3`. Every audit that was owed was answered, the cluster
+was whole in every calm, and no moving range stalled for over 0.07 s outside a flood's allowance. The follower had lagged in one flood of eleven, so two clean runs say less about that fix than about the audits.
+
+### Kills dated by the wrong clock
+
+The judge needs faults by the recorder's clock. On separate machines each kill was stamped by its own node's. Where that ran ahead, calls seemed to meet silence from a node that was still alive.
+After the two runs on `54b5f16` had failed so, and before those on `95b60f3` were judged, kills were dated 30 ms earlier. The same records were judged both ways, by the same judge. [Somebody else checked the change](test-changes.md#the-eleventh-check).
+
+| run | the nodes' clocks, ahead of the recorder's | as stamped | 30 ms earlier | the calls on which they differ |
+| --- | --- | --- | --- | --- |
+| 303 on `54b5f16` | -14 to 19 ms, afterwards | 1 failed call | holds | silence from the killed node, 2.8 ms before its stamp. That node measured -5.5 ms, but its clock had since been set twice, so **the offset is not shown for this one** |
+| 304 on `54b5f16` | 15 to 26 ms, afterwards | 38 | holds | each is silence from the killed node, at most 4.4 ms before its stamp |
+| 303 on `95b60f3` | -28 to -18 ms, afterwards, for five of six | holds | holds | none |
+| 304 on `95b60f3` | 15 to 26 ms before, 20 to 39 after | 217 | holds | 199 are batches, for which the judge accepts only silence from the killed node. Of 18 probes and reads, the 10 that it printed are such silence too, up to 22 ms before the stamp. **The other 8 were not looked at**, and the record is gone: each ended in the 30 ms before a kill |
 
 ### The flooded merge
 
@@ -127,8 +155,8 @@ So it took no write until 21.5 s after the load fell, when the merge ended. The 
 The status called the range `serving`, so the stall is counted against 12 and not 7; its clients saw
 a moving range refuse writes for far longer than 2 s.
 
-[It was mended](bugs.md#a-shard-that-was-flooded-while-it-merged-stopped-for-215-s), and seed 303 passes on `e59c51f`. But that seed met its merge by chance, so the better evidence is seed 304: there two merges were begun just as the
-same flood rose. One was done in 2.6 s, the other was given up within the flood, and no write stalled for over 1.1 s. Those floods were never aimed at the old build on separate machines.
+[It was mended](bugs.md#a-shard-that-was-flooded-while-it-merged-stopped-for-215-s), and seed 303 has passed three times since. But that seed met its merge by chance, so the better evidence is seed 304. On `e59c51f` two merges were begun just as the
+same flood rose. One was done in 2.6 s, the other was given up within the flood, and no write stalled for over 1.1 s. On `95b60f3` they took 8.0 and 2.4 s. Those floods were never aimed at the old build on separate machines.
 
 ### The revocation that came late
 
