@@ -28,6 +28,23 @@ Two fixes followed, and the scenarios were played again on `6804a45`. These had 
 **One run failed**, shortly before `6dfb826`: `sleeping-leader --tls`, with a test build on 18 crowded cores. It fell behind for good and [broke the time promises](test-changes.md#the-sixth-check), with no wrong answer.
 The runs above were without TLS, so they do not clear it.
 
+## On `95b60f3`
+
+All passed. The rush and `peak-failover` had the machine to themselves. The others had 12 to 20 cores beside other work, and `hot-prefix` shared its 14 with the simulator, so their waits say little.
+
+| | splits, merges | `commit_ms` p99 | `handoff_ms` p99 | longest gap |
+| --- | --- | --- | --- | --- |
+| `evening-rush` | 15, 12 | 10 | 31 | 27 |
+| `sleeping-leader` | 5, 0 | 80 | 391 | 276 |
+| the same with `--tls`, which had failed once | 5, 0 | 112 | 313 | 281 |
+| `lagging-merge` | 0, 4 | 54 | 215 | 275 |
+| `hot-prefix` | 19, 17 | 517 | 840 | 127 |
+| `hot-account` | 2, 3 | 35 | none moved | 20 |
+| `surge` | 3, 2 | 52 | 81 | 10 |
+| `peak-failover` | 0, 0 | 37 | | |
+
+So did `broken-machines`, `forgetful`, `odd-faults`, `old-keys` and `overload`. Not played on it: `long-run`, `short-rush`, and those for many machines.
+
 ## At the baseline
 
 | scenario | commit | transfers | splits, merges | `commit_ms` p99 | `handoff_ms` p99 | longest gap |

@@ -63,6 +63,7 @@ After the [retries](retries.md) changed, three more seeds found stalls, each [me
 On `6804a45` **seed 1400724 failed**, as [the run's last check was wrong](test-changes.md#the-eighth-check). With that mended, the same 100,000 seeds passed.
 
 Among some thousands more, [seeds 2103847 and 7103672](bugs.md) found a stuck group and a slow failover, and both were mended. Then 100,000 and 10,000 lasting seeds passed on `e59c51f`, with a longest failover of 952 ms.
+Of 100,000 on `54b5f16` **one failed**, 3593063, and the node was [mended](bugs.md#the-same-a-step-earlier). The same 100,000, with 1.9 million handoffs, and 10,000 fresh lasting seeds then passed on `cf475b0`.
 
 Earlier, seeds 0..95,000, in three runs while the code was still changing: none failed (but for the 6 that could not finish), over 1,802,420 finished handoffs, 42.8
 million calls and 3.2 million faults. Before those, the simulator had found six bugs of progress, a panic, and an audit
