@@ -24,7 +24,7 @@ struct Ledger {
     bytes: u64,
     /// One transfer in a thousand.
     samples: Vec<Transfer>,
-    /// On the shard's thread: paying, gathering, applying `Archived`, and finding and applying `Forget`.
+    /// On the shard's thread: paying, collecting, applying `Archived`, and finding and applying `Forget`.
     spent: [Duration; 4],
 }
 
@@ -58,7 +58,7 @@ async fn main() {
         let each = ledger.spent.map(|spent| spent.as_nanos() as u64 / ledger.transfers);
         let bytes = ledger.bytes / ledger.transfers;
         println!(
-            "{age} entries; a transfer takes {bytes} archived bytes, and {each:?} ns to pay, gather, mark, forget"
+            "{age} entries; a transfer takes {bytes} archived bytes, and {each:?} ns to pay, collect, mark, forget"
         );
         ledger.read_statements("riders", 1..101, 5).await;
         ledger.read_statements("the till", TILL..TILL + 1, 100).await;
@@ -92,11 +92,11 @@ impl Ledger {
     }
 
     async fn retire_history(&mut self) {
-        let mut gathering = Gathering::default();
-        self.timed(1, |ledger| while gathering.step(&ledger.shard, STEP) {});
+        let mut collecting = Collecting::default();
+        self.timed(1, |ledger| while collecting.step(&ledger.shard, STEP) {});
         let file = FileId(self.rng.random());
-        self.bytes += self.archive.write(file, gathering.contents).await.unwrap();
-        for step in gathering.steps {
+        self.bytes += self.archive.write(file, collecting.contents).await.unwrap();
+        for step in collecting.steps {
             self.timed(2, |ledger| ledger.apply(Command::Archived(file, step)));
         }
         self.now.0 += 1;

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, AccountId, Amount, Currency, Delivery, FileId, Gathered, Handoff, Marker, Outcome, Prefix, Span, Stream,
+    Account, AccountId, Amount, Collected, Currency, Delivery, FileId, Handoff, Marker, Outcome, Prefix, Span, Stream,
     Transfer,
 };
 
@@ -37,7 +37,7 @@ pub enum Command {
     /// Takes the audit's cut of this number, unless it has been taken.
     Cut(u64),
     /// This file is durable, and holds this.
-    Archived(FileId, Gathered),
+    Archived(FileId, Collected),
     /// Drops archived records, and raises their payers' floors.
     Forget(Vec<Span>),
 }

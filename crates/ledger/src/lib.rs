@@ -28,7 +28,7 @@ pub use currency::Currency;
 pub use cut::{Cut, Total, audit};
 pub use handoff::{Giving, Taking};
 pub use history::{
-    Bookmark, Contents, Entry, Excerpt, Fact, FileId, Finding, Fold, Forgetting, Gathered, Gathering, Link, Page,
+    Bookmark, Collected, Collecting, Contents, Entry, Excerpt, Fact, FileId, Finding, Fold, Forgetting, Link, Page,
     Progress, Question, Record, Row, Rows, Search, Span, Wanted,
 };
 pub use key::{Key, Prefix};

@@ -101,7 +101,7 @@ impl Shard {
             Command::Pay { transfer, payee } => self.books(at)?.pay(transfer, payee),
             Command::Deliver(delivery) => self.books(at)?.deliver(&delivery),
             Command::Acknowledge { stream, numbers } => self.books(at)?.acknowledge(stream, &numbers),
-            Command::Archived(file, gathered) => self.books(at)?.archived(file, &gathered),
+            Command::Archived(file, collected) => self.books(at)?.archived(file, &collected),
             Command::Forget(spans) => self.books(at)?.forget(&spans),
             Command::Handoff(step) => self.step(*step),
             Command::Cut(number) => {

@@ -62,7 +62,7 @@ impl Shard {
         24 * self.accounts() + 64 * (self.records() + self.receipts())
     }
 
-    /// The copy gathers changes in memory between slices, so it must be either driven to its end or cancelled.
+    /// The copy keeps changes in memory between slices, so it must be either driven to its end or cancelled.
     pub fn start_copy(&mut self) -> CopyId {
         self.copies.started += 1;
         let copy = CopyId(self.copies.started);

@@ -77,7 +77,7 @@ impl Archive {
 impl Context {
     pub fn use_archive(&mut self, task: ArchiveTask) {
         let cluster = self.charter().cluster;
-        self.outbox.effects.push(Effect::Archive(cluster, task));
+        self.output.effects.push(Effect::Archive(cluster, task));
     }
 
     pub fn tick_archive(&mut self) {
@@ -91,7 +91,7 @@ impl Context {
         self.archive.searches.retain(|_, job| match job {
             Job::Reading { asks, .. } => {
                 let impatient = asks.extract_if(.., |ask| ask.patience_ends <= now);
-                impatient.for_each(|ask| self.outbox.answer(ask.caller, Answer::Retry(Unavailable::Searching)));
+                impatient.for_each(|ask| self.output.answer(ask.caller, Answer::Retry(Unavailable::Searching)));
                 true
             }
             Job::Ended { at, .. } => now - *at < KEEP,
@@ -131,7 +131,7 @@ impl Context {
                 }
                 self.conclude_search(ask, finding);
             }
-            None if is_full => self.outbox.answer(ask.caller, Answer::Retry(Unavailable::SearchesFull)),
+            None if is_full => self.output.answer(ask.caller, Answer::Retry(Unavailable::SearchesFull)),
             None => self.read_for(search, vec![ask], self.now),
         }
     }
@@ -174,6 +174,6 @@ impl Context {
             }
             (Err(_), _) => Answer::Retry(Unavailable::ArchiveUnreadable),
         };
-        self.outbox.answer(ask.caller, answer);
+        self.output.answer(ask.caller, answer);
     }
 }

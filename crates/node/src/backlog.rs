@@ -12,7 +12,7 @@ use crate::{
     Damaged,
     consensus::Position,
     log::{Promise, Saved},
-    recovery::{Contents, Recovered},
+    recovery::{Loading, Recovered},
     replica::{Change, birth_position},
 };
 
@@ -46,10 +46,10 @@ impl Backlog {
     }
 
     pub fn apply(self) -> Result<CaughtUp, Damaged> {
-        let Recovered { origin, vouched_in, promise, entries, snapshot, contents } = self.recovered;
+        let Recovered { origin, vouched_in, promise, entries, snapshot, loading } = self.recovered;
         let damaged = |problem| Damaged(format!("replica {:?} has {problem}", origin.member.replica));
-        let (mut shard, base, mut commands, roster) = match (&snapshot, contents) {
-            (Some(Saved { end, .. }), Contents::Whole(shard)) => {
+        let (mut shard, base, mut commands, roster) = match (&snapshot, loading) {
+            (Some(Saved { end, .. }), Loading::Whole(shard)) => {
                 (*shard, Position { index: end.index, term: end.term }, end.commands, end.roster.clone())
             }
             (Some(_), _) => return Err(damaged("an incomplete snapshot")),

@@ -41,7 +41,7 @@ impl Node {
         if cx.log.holds_effects() {
             return;
         }
-        cx.log.flush(false, &mut cx.outbox.effects);
+        cx.log.flush(false, &mut cx.output.effects);
         let joined = cx.charter.map(Record::Joined);
         let tokens = cx.tokens.all().cloned().map(Record::Token);
         let tombstones = self.tombstones.iter().copied().map(Record::Dropped);
@@ -49,7 +49,7 @@ impl Node {
         for record in joined.into_iter().chain(cx.hints.restate()).chain(tokens).chain(tombstones).chain(replicas) {
             cx.log.append(&record);
         }
-        cx.log.flush(true, &mut cx.outbox.effects);
+        cx.log.flush(true, &mut cx.output.effects);
         let needed = self.replicas.iter().map(|(&id, replica)| (id, replica.group.applied.index));
         self.checkpoint = Some(Checkpoint(needed.collect()));
         cx.wake_by(cx.now);

@@ -4,28 +4,13 @@ use std::time::Duration;
 
 use ledger::{GroupId, Handoff};
 use rand::rngs::SmallRng;
-use routing::{Calls, Target};
-use wire::{Charter, Hold, Note, Op, PeerOp, ReplicaId, Stage};
+use routing::Calls;
+use wire::{Charter, Hold, Note, Stage};
 
 use crate::{
-    Config, Identity,
-    archive::Archive,
-    beat::Beat,
-    dispatch::Ask,
-    gossip::Hints,
-    leader::Errand,
-    load::Load,
-    log::Log,
-    neighbours::Neighbours,
-    observer::Observer,
-    outbox::{Caller, Outbox},
-    payees::Check,
-    stall::Stall,
-    tokens::Tokens,
+    Config, Identity, archive::Archive, beat::Beat, calls::Purpose, dispatch::Ask, gossip::Hints, load::Load, log::Log,
+    neighbours::Neighbours, observer::Observer, output::Output, stall::Stall, tokens::Tokens,
 };
-
-/// How long a call to another node is tried before whoever made it decides afresh.
-pub(crate) const CALL_DEADLINE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Context {
     pub config: Config,
@@ -37,7 +22,7 @@ pub(crate) struct Context {
     pub log: Log,
     pub stall: Stall,
     pub beat: Beat,
-    pub outbox: Outbox,
+    pub output: Output,
     pub hints: Hints,
     pub tokens: Tokens,
     pub neighbours: Neighbours,
@@ -53,20 +38,6 @@ pub(crate) struct Context {
     /// Whether a request that had nowhere to go might have somewhere now.
     pub owners_changed: bool,
     pub next_turn: Duration,
-}
-
-/// Why a call was made.
-pub(crate) enum Purpose {
-    Relay(Caller),
-    Audit,
-    /// This request waits to hear whether an account exists.
-    Check(Box<Check>),
-    Checks(Vec<Check>),
-    Leader {
-        replica: ReplicaId,
-        term: u64,
-        errand: Errand,
-    },
 }
 
 impl Context {
@@ -86,16 +57,12 @@ impl Context {
         time <= self.now
     }
 
-    pub fn call(&mut self, op: PeerOp, target: Target, purpose: Purpose) {
-        self.calls.start(self.now, self.hints.routes(), Op::Peer(op), target, self.now + CALL_DEADLINE, purpose);
-    }
-
     pub fn is_held(&self, handoff: Handoff, stage: Stage) -> bool {
         self.holds.iter().any(|hold| hold.stage == stage && handoff.touches(hold.prefix))
     }
 
     pub fn decided(&mut self, group: GroupId, reason: String) {
         let shard = self.hints.routes().spans().find(|(_, route)| route.marker.group == group).map(|(span, _)| span);
-        self.outbox.note(Note::Decided { group, shard, reason });
+        self.output.note(Note::Decided { group, shard, reason });
     }
 }

@@ -222,7 +222,7 @@ impl Context {
         gossip.routes.into_iter().for_each(|route| self.learn(route));
         gossip.policy.into_iter().for_each(|policy| self.adopt(policy));
         if !gossip.summary.is_empty() && gossip.summary != self.hints.summary() {
-            self.outbox.send(from, PeerMessage::Gossip(Box::new(self.hints.differences(&gossip.summary))));
+            self.output.send(from, PeerMessage::Gossip(Box::new(self.hints.differences(&gossip.summary))));
         }
     }
 
@@ -236,14 +236,14 @@ impl Context {
             self.hints.fingers.take();
         }
         let fingers = self.hints.fingers(&self.config.addr);
-        fingers.iter().for_each(|finger| self.outbox.send(finger, PeerMessage::Gossip(Box::new(news.clone()))));
+        fingers.iter().for_each(|finger| self.output.send(finger, PeerMessage::Gossip(Box::new(news.clone()))));
         let rate = (CLUSTER_PUSHES / self.hints.nodes.len()).clamp(NODE_PUSHES[0], NODE_PUSHES[1]);
         self.hints.next_push = self.now + Duration::from_secs(fingers.len() as u64) / rate as u32;
     }
 
     /// For a node that should not wait for the news to come round.
     pub fn tell(&mut self, node: &Addr, route: Arc<Route>) {
-        self.outbox.send(node, PeerMessage::Gossip(Box::new(Gossip { routes: vec![route], ..Gossip::default() })));
+        self.output.send(node, PeerMessage::Gossip(Box::new(Gossip { routes: vec![route], ..Gossip::default() })));
     }
 
     /// Mostly from a finger, to which a connection is open. Sometimes from anybody, in case the fingers are dead.
@@ -265,6 +265,6 @@ impl Context {
     pub fn pull(&mut self, from: &Addr) {
         let request =
             Gossip { summary: self.hints.summary().to_vec(), policy: Some(self.hints.policy), ..Gossip::default() };
-        self.outbox.send(from, PeerMessage::Gossip(Box::new(request)));
+        self.output.send(from, PeerMessage::Gossip(Box::new(request)));
     }
 }

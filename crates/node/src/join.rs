@@ -34,9 +34,9 @@ impl Joining {
             Joining::Stranger { seed, since } if cx.now - *since > PATIENCE => format!(
                 "this data folder is from another cluster than the node at {seed}: join a node of its own cluster, or use an empty folder"
             ),
-            _ => return seeds.iter().for_each(|seed| cx.outbox.send(seed, PeerMessage::Join)),
+            _ => return seeds.iter().for_each(|seed| cx.output.send(seed, PeerMessage::Join)),
         };
-        cx.outbox.effects.push(Effect::Stop(problem));
+        cx.output.effects.push(Effect::Stop(problem));
     }
 
     pub fn welcomed(&mut self, from: &Addr, charter: Charter, cx: &mut Context) {

@@ -15,6 +15,7 @@ use crate::{
     audit::Auditor,
     beat::Beat,
     checkpoint::Checkpoint,
+    consensus::Consensus,
     context::Context,
     dispatch::Waiting,
     gossip::Hints,
@@ -23,7 +24,7 @@ use crate::{
     log::{Log, Record},
     neighbours::Neighbours,
     observer::Observer,
-    outbox::{Caller, Outbox},
+    output::{Caller, Output},
     payees::Payees,
     recovery::Recovered,
     replica::Replica,
@@ -39,6 +40,7 @@ pub struct Node {
     /// Replicas that were here. A late `Create` must not bring one back without its promises.
     pub(crate) tombstones: BTreeSet<ReplicaId>,
     pub(crate) waiting: Waiting,
+    pub(crate) overloaded_until: Duration,
     pub(crate) payees: Payees,
     pub(crate) auditor: Auditor,
     pub(crate) checkpoint: Option<Checkpoint>,
@@ -71,7 +73,7 @@ impl Node {
             log: Log::new(recovery.log_bytes),
             stall: Stall::default(),
             beat: Beat::default(),
-            outbox: Outbox::default(),
+            output: Output::default(),
             hints: Hints::new(recovery.nodes.into_iter().chain([config.addr.clone()]), recovery.policy),
             tokens: recovery.tokens,
             neighbours: Neighbours::new(now),
@@ -92,6 +94,7 @@ impl Node {
             replicas: replicas.collect(),
             tombstones: recovery.tombstones,
             waiting: Waiting::default(),
+            overloaded_until: Duration::ZERO,
             payees: Payees::new(cx.config.limits.cached_payees),
             auditor: Auditor::default(),
             checkpoint: None,
@@ -145,15 +148,15 @@ impl Node {
         let cx = &mut self.cx;
         cx.push_news();
         cx.tell_tokens();
-        cx.calls.drain().for_each(|(to, request)| cx.outbox.send(&to, PeerMessage::Request(request)));
-        self.own_messages = cx.outbox.take_own(&own);
+        cx.calls.drain().for_each(|(to, request)| cx.output.send(&to, PeerMessage::Request(request)));
+        self.own_messages = cx.output.take_own(&own);
         if !self.own_messages.is_empty() || cx.owners_changed {
             cx.wake_by(cx.now);
         }
-        cx.log.flush(false, &mut cx.outbox.effects);
+        cx.log.flush(false, &mut cx.output.effects);
         let (cluster, led, cut) = (cx.charter.map(|charter| charter.cluster), cx.load.led, cx.cut);
         let (reaches_archive, condition, tokens) = (cx.archive.is_reached(), cx.condition(), cx.tokens.version());
-        cx.outbox.flush(|messages| Packet {
+        cx.output.flush(|messages| Packet {
             cluster,
             clock: now.wall,
             led,
@@ -163,8 +166,8 @@ impl Node {
             tokens,
             messages,
         });
-        cx.observer.observe(&cx.outbox.effects, cx.now);
-        cx.outbox.effects.drain(..)
+        cx.observer.observe(&cx.output.effects, cx.now);
+        cx.output.effects.drain(..)
     }
 
     /// The `elapsed` by which to call [`turn`](Node::turn) again.
@@ -265,7 +268,7 @@ impl Node {
             PeerMessage::Payees(payees) => self.payees.learn(payees),
             PeerMessage::Join => {
                 let Some(charter) = cx.charter else { return };
-                cx.outbox.send(from, PeerMessage::Welcome(charter));
+                cx.output.send(from, PeerMessage::Welcome(charter));
             }
             PeerMessage::Welcome(charter) => self.joining.welcomed(from, charter, cx),
             PeerMessage::WhichTokens => cx.enrol(from),
@@ -279,7 +282,7 @@ impl Node {
         let (cx, id, group) = (&mut self.cx, create.member.replica, create.group);
         if create.member.disk != cx.identity.disk || self.tombstones.contains(&id) {
             for member in create.roster.members().filter(|member| member.addr == *from) {
-                cx.outbox.send(from, PeerMessage::Unvouched { from: id, to: member.replica });
+                cx.output.send(from, PeerMessage::Unvouched { from: id, to: member.replica });
             }
             return;
         }
@@ -291,20 +294,15 @@ impl Node {
         let mut replica = Replica::start(empty.apply().expect("a new replica has nothing to be damaged"), cx);
         replica.campaign_if_first();
         self.replicas.insert(id, replica);
-        cx.outbox.note(Note::Created { group, replica: id });
+        cx.output.note(Note::Created { group, replica: id });
         // A late `Create` may be for a group that has ended already.
         cx.owners_changed = true;
     }
 
-    fn drop_ended_replicas(&mut self) {
-        let (replicas, cx) = (&self.replicas, &self.cx);
-        let has_ended = |it: &Replica| it.has_ended(cx) || replicas.values().any(|other| it.is_replaced_by(other, cx));
-        let ended: Vec<_> = replicas.iter().filter(|(_, replica)| has_ended(replica)).map(|(id, _)| *id).collect();
-        for id in ended {
-            let replica = self.replicas.remove(&id).expect("it was just seen");
-            self.cx.log.append(&Record::Dropped(id));
-            self.tombstones.insert(id);
-            replica.discard(&mut self.cx);
-        }
+    /// The other replicas of this one's group that are here. There is one only while a replica replaces another.
+    pub(crate) fn twins(&self, of: &Replica) -> impl Iterator<Item = &Consensus> {
+        let (group, id) = (of.group.id, of.group.consensus.id());
+        let groups = self.replicas.values().map(|replica| &replica.group);
+        groups.filter(move |it| it.id == group && it.consensus.id() != id).map(|it| &it.consensus)
     }
 }

@@ -55,11 +55,11 @@ pub(crate) struct Recovered {
     pub promise: Promise,
     pub entries: VecDeque<RaftEntry>,
     pub snapshot: Option<Saved>,
-    pub contents: Contents,
+    pub loading: Loading,
 }
 
 /// How much of its snapshot has been read.
-pub(crate) enum Contents {
+pub(crate) enum Loading {
     Unread,
     Partial(Box<Restore>),
     Whole(Box<Shard>),
@@ -68,7 +68,7 @@ pub(crate) enum Contents {
 impl Recovered {
     pub fn new(origin: Create) -> Recovered {
         let (vouched_in, promise, entries) = (origin.member.boot, Promise::default(), VecDeque::new());
-        Recovered { origin, vouched_in, promise, entries, snapshot: None, contents: Contents::Unread }
+        Recovered { origin, vouched_in, promise, entries, snapshot: None, loading: Loading::Unread }
     }
 }
 
@@ -137,14 +137,14 @@ impl Recovery {
         let max_depth = self.charter.ok_or_else(|| damaged("the log names no cluster"))?.max_depth;
         let uses_file = |replica: &&mut Recovered| replica.snapshot.as_ref().is_some_and(|saved| saved.file == file);
         let replica = self.replicas.values_mut().find(uses_file).ok_or_else(|| damaged("no replica uses it"))?;
-        let mut restore = match std::mem::replace(&mut replica.contents, Contents::Unread) {
-            Contents::Unread => Box::new(Restore::new(max_depth)),
-            Contents::Partial(restore) => restore,
-            Contents::Whole(_) => return Err(damaged("it goes on after its end")),
+        let mut restore = match std::mem::replace(&mut replica.loading, Loading::Unread) {
+            Loading::Unread => Box::new(Restore::new(max_depth)),
+            Loading::Partial(restore) => restore,
+            Loading::Whole(_) => return Err(damaged("it goes on after its end")),
         };
-        replica.contents = match restore.absorb(slice).map_err(|invalid| damaged(invalid.0))? {
-            Some(shard) => Contents::Whole(Box::new(shard)),
-            None => Contents::Partial(restore),
+        replica.loading = match restore.absorb(slice).map_err(|invalid| damaged(invalid.0))? {
+            Some(shard) => Loading::Whole(Box::new(shard)),
+            None => Loading::Partial(restore),
         };
         Ok(())
     }

@@ -1,16 +1,16 @@
 //! One replica: a shard, kept in step with its group's log.
 //!
 //! **Invariant:** the shard changes only by applying committed entries in order, or by taking a snapshot of a
-//! replica that did. A replica leaves only when a committed fact shows that it will never be needed again.
+//! replica that did.
 
 use std::sync::Arc;
 
 use ledger::{Command, GroupId, Shard, Timestamp};
 use serde::{Deserialize, Serialize};
-use wire::{Birth, Boot, Create, Note, RaftEntry, ReplicaId, Roster, Route, SnapshotEnd, Stage};
+use wire::{Birth, Boot, Create, Note, RaftEntry, ReplicaId, Roster, Route, SnapshotEnd};
 
 use crate::{
-    CaughtUp, Effect, SnapshotWrite,
+    CaughtUp, Effect,
     consensus::{Consensus, Position, Start},
     context::Context,
     leader::Leader,
@@ -83,14 +83,14 @@ impl Group {
             return self.stop(invalid.0, cx);
         }
         if self.consensus.leads() {
-            cx.outbox.note(Note::Roster { group: self.id, roster: self.consensus.roster().clone() });
+            cx.output.note(Note::Roster { group: self.id, roster: self.consensus.roster().clone() });
         }
         cx.owners_changed = true;
     }
 
     /// For a log that is well formed and false. Every replica may hold the same one, so no disk is set aside.
     fn stop(&self, problem: &str, cx: &mut Context) {
-        cx.outbox.effects.push(Effect::Stop(format!(
+        cx.output.effects.push(Effect::Stop(format!(
             "stopping, because the log of group {:?} makes no sense: {problem}. Its files are untouched. If the other \
              replicas serve, move this node's data folder away and start it again; if not, keep every folder as it is",
             self.id
@@ -238,65 +238,6 @@ impl Replica {
         self.group.consensus.vouch(cx);
         // Whoever hears this may take another disk away, so a crash must not undo it.
         cx.log.after_sync(Effect::Note(Note::Vouched { group: self.group.id, replica: self.group.consensus.id() }));
-    }
-
-    /// Whether its group has ended, or has removed it.
-    ///
-    /// A group owns its lowest key, its anchor, from its activation until it is merged away. So if another group
-    /// owns the anchor in a later epoch, this one was merged away, or was made for a split that was aborted.
-    pub fn has_ended(&self, cx: &Context) -> bool {
-        let Group { id, shard, .. } = &self.group;
-        let is_held = shard.giving().is_some_and(|giving| cx.is_held(giving.handoff(), Stage::Activated));
-        cx.hints.routes().get(shard.anchor().0).is_some_and(|route| {
-            if route.marker.group == *id {
-                self.is_removed_by(&route.roster)
-            } else {
-                shard.is_superseded_by(route.marker) && !is_held
-            }
-        })
-    }
-
-    /// Whether another replica on its node knows of its removal. A group with no leader has no route to say so, and
-    /// an operator who then trusts the replacement must not be trusting this one too.
-    pub fn is_replaced_by(&self, other: &Replica, cx: &Context) -> bool {
-        let Group { id, consensus, .. } = &other.group;
-        *id == self.group.id && consensus.keeps_roster(cx) && self.is_removed_by(consensus.roster())
-    }
-
-    /// Whether another replica on its node knows that it no longer votes. It may be the very copy that was found wanting.
-    pub fn is_demoted_by(&self, other: &Replica) -> bool {
-        let (own, roster) = (&self.group.consensus, other.group.consensus.roster());
-        other.group.id == self.group.id
-            && roster.version > own.roster().version
-            && roster.voters.iter().all(|voter| voter.replica != own.id())
-    }
-
-    fn is_removed_by(&self, roster: &Roster) -> bool {
-        let consensus = &self.group.consensus;
-        roster.version >= consensus.roster().version && roster.member(consensus.id()).is_none()
-    }
-
-    /// Its tombstone must be in the log already.
-    pub fn discard(mut self, cx: &mut Context) {
-        if let Some(leader) = self.leader.take() {
-            let merged = self.group.shard.giving().map(|giving| giving.handoff());
-            // The giver of a merge is released by being dropped.
-            if let Some(handoff) = merged.filter(|&handoff| cx.hints.ending(handoff).is_some()) {
-                cx.outbox.note(Note::Handoff { handoff, stage: Stage::Activated });
-                cx.outbox.note(Note::Handoff { handoff, stage: Stage::Released });
-            }
-            // Its followers would otherwise elect another.
-            if let Some(route) = cx.hints.routes().get(self.group.shard.anchor().0).cloned() {
-                self.group.consensus.roster().members().for_each(|member| cx.tell(&member.addr, route.clone()));
-            }
-            leader.resign(cx);
-        }
-        self.abandon_snapshots(cx);
-        if let Some(saved) = self.snapshot {
-            cx.log.after_sync(Effect::Snapshot(saved.file, SnapshotWrite::Delete));
-        }
-        cx.outbox.note(Note::Dropped { group: self.group.id, replica: self.group.consensus.id() });
-        cx.outbox.effects.push(Effect::Free(Box::new(self.group.shard)));
     }
 
     pub fn snapshot_index(&self) -> u64 {

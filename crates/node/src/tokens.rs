@@ -13,7 +13,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use wire::{Addr, Answer, Fingerprint, PeerMessage, Response, Token, TokensVersion, Unavailable};
 
-use crate::{Effect, context::Context, log::Record, outbox::Caller};
+use crate::{Effect, context::Context, log::Record, output::Caller};
 
 /// Revoked ones count: they must be remembered for ever.
 const MAX_TOKENS: usize = 10_000;
@@ -88,7 +88,7 @@ impl Context {
             self.tokens.has_caught_up = true;
         } else if self.now >= self.tokens.next_ask {
             self.tokens.next_ask = self.now + ASK_EVERY;
-            self.outbox.send(with, PeerMessage::WhichTokens);
+            self.output.send(with, PeerMessage::WhichTokens);
         }
     }
 
@@ -102,7 +102,7 @@ impl Context {
 
     pub fn tell_tokens(&mut self) {
         for (pupil, _) in self.tokens.pupils.extract_if(.., |_, write| self.log.is_synced(*write)) {
-            self.outbox.send(&pupil, PeerMessage::Tokens(self.tokens.known.values().cloned().collect()));
+            self.output.send(&pupil, PeerMessage::Tokens(self.tokens.known.values().cloned().collect()));
         }
     }
 
@@ -128,7 +128,7 @@ impl Context {
                 return self.log.after_sync(Effect::Respond(client, Response { id, answer }));
             }
         };
-        self.outbox.answer(caller, refusal);
+        self.output.answer(caller, refusal);
     }
 }
 

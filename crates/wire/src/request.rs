@@ -166,13 +166,13 @@ pub enum Answer {
     Spoiled {
         parcel: u64,
     },
-    /// `cold` is false until the shard has been free of handoffs, and measured, for the policy's `merge_after`.
+    /// `is_at_rest` is false until the shard has been free of handoffs, and measured, for the policy's `merge_after`.
     Load {
         marker: Marker,
         peak_ops: u32,
         heat: f32,
         accounts: u64,
-        cold: bool,
+        is_at_rest: bool,
     },
     Room(Box<Room>),
     /// What the shard serves now, and its cut if it has that one.

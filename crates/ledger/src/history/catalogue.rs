@@ -26,7 +26,7 @@ pub struct Link {
     pub dates: Option<(Timestamp, Timestamp)>,
 }
 
-/// Says that a file stores the fork that was due in this key's bucket when it was gathered.
+/// Says that a file stores the fork that was due in this key's bucket when it was collected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fold {
     pub(super) key: Key,

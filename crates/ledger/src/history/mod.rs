@@ -1,7 +1,7 @@
 //! History for ever, in shards that stay small.
 //!
 //! A record is first only in its bucket, then also in a file of the archive, then only there:
-//! [`Gathering`] collects rows for a file, `Archived` says that it is durable, and `Forget` drops what is archived.
+//! [`Collecting`] collects rows for a file, `Archived` says that it is durable, and `Forget` drops what is archived.
 //!
 //! **Invariant:** each record is in its bucket, or in a file that the bucket's [`catalogue`] leads to; an account's
 //! archived entries are also chained, file by file, from the account; and an id above its payer's floor has not been
@@ -12,18 +12,18 @@
 
 mod catalogue;
 mod file;
-mod gather;
 mod record;
 mod search;
+mod walks;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::{
     catalogue::{Fold, Link},
     file::{Contents, Excerpt, FileId, Row, Rows, Wanted},
-    gather::{Forgetting, Gathering},
     record::{Entry, Fact, Record},
     search::{Bookmark, Finding, Page, Progress, Question, Search},
+    walks::{Collecting, Forgetting},
 };
 use crate::{
     Applied, Key, Refusal,
@@ -45,16 +45,20 @@ impl Span {
     }
 }
 
-/// What one step of a [`Gathering`] put in its file.
+/// What one step of a [`Collecting`] put in its file.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Gathered {
+pub struct Collected {
     pub spans: Vec<Span>,
     pub folds: Vec<Fold>,
 }
 
 impl Books<'_> {
     /// A span that is served elsewhere, or is not the next to be archived, is left for a later file.
-    pub(crate) fn archived(&mut self, file: FileId, Gathered { spans, folds }: &Gathered) -> Result<Applied, Refusal> {
+    pub(crate) fn archived(
+        &mut self,
+        file: FileId,
+        Collected { spans, folds }: &Collected,
+    ) -> Result<Applied, Refusal> {
         for fold in folds.iter().filter(|fold| self.served.contains(fold.key)) {
             fold.apply(file, self.store);
         }

@@ -5,7 +5,7 @@ use ledger::*;
 pub struct Group {
     pub shard: Shard,
     /// The walks of two leaders, each unaware of the other.
-    pub gatherings: [Gathering; 2],
+    pub files: [Collecting; 2],
     pub forgetting: Option<Forgetting>,
     depth: u8,
     second: Option<Shard>,
@@ -14,7 +14,7 @@ pub struct Group {
 
 impl Group {
     pub fn new(shard: Shard, depth: u8) -> Group {
-        Group { shard, gatherings: Default::default(), forgetting: None, depth, second: None, snapshot: None }
+        Group { shard, files: Default::default(), forgetting: None, depth, second: None, snapshot: None }
     }
 
     pub fn apply(&mut self, at: Timestamp, command: &Command) -> Result<Applied, Refusal> {

@@ -66,7 +66,7 @@ impl<'a> World<'a> {
                 let is_restored = self.groups.get_mut(&group).unwrap().snapshot(records);
                 self.count("restore", is_restored);
             }
-            80..92 => self.gather(group),
+            80..92 => self.collect(group),
             92..97 => self.forget(group),
             97 => self.check_statement(),
             _ => {
@@ -107,13 +107,13 @@ impl<'a> World<'a> {
         }
     }
 
-    fn gather(&mut self, id: GroupId) {
+    fn collect(&mut self, id: GroupId) {
         let group = self.groups.get_mut(&id).unwrap();
-        let gathering = &mut group.gatherings[self.rng.random_range(0..2)];
-        if gathering.step(&group.shard, self.rng.random_range(1..12)) && self.rng.random_bool(0.7) {
+        let collecting = &mut group.files[self.rng.random_range(0..2)];
+        if collecting.step(&group.shard, self.rng.random_range(1..12)) && self.rng.random_bool(0.7) {
             return;
         }
-        let Gathering { contents, steps, .. } = std::mem::replace(gathering, gathering.successor(&group.shard));
+        let Collecting { contents, steps, .. } = std::mem::replace(collecting, collecting.successor(&group.shard));
         let file = self.archive.write(contents);
         steps.into_iter().for_each(|step| _ = self.send(id, Command::Archived(file, step)));
     }

@@ -10,14 +10,14 @@ fn file(number: u64) -> FileId {
     FileId(number.try_into().unwrap())
 }
 
-fn gather(shard: &Shard) -> Gathering {
-    let mut gathering = Gathering::default();
-    while gathering.step(shard, 3) {}
-    gathering
+fn collect(shard: &Shard) -> Collecting {
+    let mut collecting = Collecting::default();
+    while collecting.step(shard, 3) {}
+    collecting
 }
 
 fn archive(shard: &mut Shard, number: u64) -> Contents {
-    let Gathering { contents, steps, .. } = gather(shard);
+    let Collecting { contents, steps, .. } = collect(shard);
     steps.into_iter().for_each(|step| _ = shard.run(Command::Archived(file(number), step)));
     contents
 }
@@ -62,7 +62,7 @@ fn page(shard: &Shard, files: &[Contents], account: AccountId, from: Option<Book
 fn nothing_is_forgotten_before_it_is_archived() {
     let mut shard = funded(&[under("", 0)]);
     forget_all(&mut shard);
-    gather(&shard).steps.into_iter().for_each(|step| _ = shard.run(Command::Forget(step.spans)));
+    collect(&shard).steps.into_iter().for_each(|step| _ = shard.run(Command::Forget(step.spans)));
     assert_eq!((shard.records(), shard.unarchived()), (3, 3));
 }
 

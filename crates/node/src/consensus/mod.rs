@@ -1,6 +1,6 @@
 //! One replica's part in Raft, over the node's shared log. It knows nothing of accounts.
 //!
-//! Messages come in here. `output` lets nothing out before it is synced, and `members` keeps the roster.
+//! Messages come in here. `ready` lets nothing out before it is synced, and `members` keeps the roster.
 //!
 //! The `raft` crate is used within these bounds, each of which avoids a fault that it has:
 //! appends are never merged (`batch_append`); there is no ReadIndex, since reads ride on entries; a leader never
@@ -8,7 +8,7 @@
 
 mod codec;
 mod members;
-mod output;
+mod ready;
 mod tail;
 #[cfg(test)]
 mod tests;
@@ -28,7 +28,7 @@ use wire::{Addr, PeerMessage, RaftEntry, RaftMessage, ReplicaId, Role, Roster};
 pub(crate) use self::tail::Position;
 use self::{
     members::Heard,
-    output::Unsynced,
+    ready::Unsynced,
     tail::Tail,
     timing::Timing,
     vouching::{Verdict, Vouching},
@@ -211,7 +211,7 @@ impl Consensus {
             Verdict::Ignore => {}
             Verdict::Refuse => {
                 self.refused_at = Some(cx.now);
-                cx.outbox.send(from, PeerMessage::Unvouched { from: envelope.to, to: envelope.from });
+                cx.output.send(from, PeerMessage::Unvouched { from: envelope.to, to: envelope.from });
             }
         }
     }

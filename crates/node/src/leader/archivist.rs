@@ -1,11 +1,11 @@
 //! Moves a shard's history to the archive, and then out of memory, in small steps beside the payments.
 //!
 //! **Invariant:** `Archived` is proposed only for a file that the store has said is durable, and the ledger forgets
-//! only what is archived. A leader that fails at any point loses only its work: the next gathers the same records.
+//! only what is archived. A leader that fails at any point loses only its work: the next collects the same records.
 
 use std::{collections::VecDeque, time::Duration};
 
-use ledger::{Command, FileId, Forgetting, Gathered, Gathering};
+use ledger::{Collected, Collecting, Command, FileId, Forgetting};
 use rand::Rng;
 
 use super::proposals::{Proposals, Waiter};
@@ -23,8 +23,8 @@ const PASSES_A_WINDOW: u32 = 30;
 
 pub(super) struct Archivist {
     state: State,
-    /// The file that is being gathered, or else the next.
-    gathering: Gathering,
+    /// The file that is being collected, or else the next.
+    collecting: Collecting,
     forgetting: Option<Forgetting>,
     /// `Archived` and `Forget` commands not yet applied.
     marks: usize,
@@ -40,16 +40,16 @@ pub(super) struct Archivist {
 /// One file at a time, since each file's rows link to the one before.
 enum State {
     Resting,
-    Gathering,
-    Writing(FileId, Vec<Gathered>),
-    Marking(FileId, VecDeque<Gathered>),
+    Collecting,
+    Writing(FileId, Vec<Collected>),
+    Marking(FileId, VecDeque<Collected>),
 }
 
 impl Archivist {
     pub fn new(now: Duration) -> Archivist {
         Archivist {
             state: State::Resting,
-            gathering: Gathering::default(),
+            collecting: Collecting::default(),
             forgetting: None,
             marks: 0,
             forgets: 0,
@@ -97,11 +97,11 @@ impl Archivist {
                 if !is_due || shard.unarchived() == 0 || self.marks > 0 || !is_archive_shared(group, cx) {
                     return false;
                 }
-                (self.state, self.next_file) = (State::Gathering, cx.now + limits.retry_window / FILES_A_WINDOW);
+                (self.state, self.next_file) = (State::Collecting, cx.now + limits.retry_window / FILES_A_WINDOW);
             }
-            State::Gathering => {
-                let has_more = self.gathering.step(shard, step_size(shard.unarchived(), self.inflow, cx));
-                if !has_more || self.gathering.rows >= limits.file_rows {
+            State::Collecting => {
+                let has_more = self.collecting.step(shard, step_size(shard.unarchived(), self.inflow, cx));
+                if !has_more || self.collecting.rows >= limits.file_rows {
                     self.write(group, cx);
                 }
             }
@@ -119,8 +119,8 @@ impl Archivist {
     }
 
     fn write(&mut self, group: &Group, cx: &mut Context) {
-        let next = self.gathering.successor(&group.shard);
-        let Gathering { contents, steps, .. } = std::mem::replace(&mut self.gathering, next);
+        let next = self.collecting.successor(&group.shard);
+        let Collecting { contents, steps, .. } = std::mem::replace(&mut self.collecting, next);
         self.state = State::Resting;
         if !steps.is_empty() {
             let file = FileId(cx.rng.random());

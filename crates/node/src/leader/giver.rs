@@ -81,13 +81,13 @@ impl Giver {
 
     fn new(giving: &Giving, group: &Group, cx: &mut Context) -> Giver {
         let (handoff, stage) = (giving.handoff(), stage(giving));
-        cx.outbox.note(Note::Handoff { handoff, stage });
+        cx.output.note(Note::Handoff { handoff, stage });
         // Nothing is packed until the receiver has agreed.
         let receiver =
             if stage == Stage::Begun { ReceiverState::Unasked } else { ReceiverState::Staging { ready: false } };
         let (now, mut pace) = (cx.now, Pace::new(handoff, group, cx));
         // A new leader knows nothing of the load yet, and the last one may have been losing a race.
-        if stage == Stage::Copying && handoff.is_split() && urge::goes_by_heat(cx) {
+        if stage == Stage::Copying && handoff.is_split() && cx.hints.policy().autoscale && urge::goes_by_heat(cx) {
             pace.hurry();
         }
         Giver {
@@ -109,7 +109,7 @@ impl Giver {
     fn reach(&mut self, stage: Stage, cx: &mut Context) {
         if stage > self.stage {
             self.stage = stage;
-            cx.outbox.note(Note::Handoff { handoff: self.handoff, stage });
+            cx.output.note(Note::Handoff { handoff: self.handoff, stage });
         }
     }
 
@@ -129,8 +129,12 @@ impl Giver {
         }
     }
 
-    pub fn has_receiver(&self) -> bool {
-        self.stage >= Stage::Copying
+    /// Whether the receiver has agreed, or why not. None until it has said.
+    pub fn consent(&self) -> Option<Result<(), &str>> {
+        match &self.receiver {
+            ReceiverState::Refused(reason) => Some(Err(reason)),
+            _ => (self.stage >= Stage::Copying).then_some(Ok(())),
+        }
     }
 
     /// Whatever changes now would have to be sent between the seal and the activation.
@@ -141,10 +145,6 @@ impl Giver {
     pub fn needs_the_brake(&self, group: &Group, cx: &Context) -> bool {
         let arrears = group.shard.giving().map(|giving| Arrears::of(giving, &cx.config.limits));
         arrears.is_some_and(|arrears| arrears.need_the_brake(cx.now - self.heard_at))
-    }
-
-    pub fn refusal(&self) -> Option<&str> {
-        if let ReceiverState::Refused(reason) = &self.receiver { Some(reason) } else { None }
     }
 
     /// Sends the receiver what it lacks.
@@ -287,7 +287,7 @@ fn create_receiver(giving: &Giving, cx: &mut Context) {
     let roster = first_roster(giving);
     for member in &roster.voters {
         let create = Create { member: member.clone(), group, roster: roster.clone(), birth: Birth::Split(handoff) };
-        cx.outbox.send(&member.addr, PeerMessage::Create(Box::new(create)));
+        cx.output.send(&member.addr, PeerMessage::Create(Box::new(create)));
     }
 }
 

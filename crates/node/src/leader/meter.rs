@@ -11,7 +11,7 @@ use rustc_hash::FxBuildHasher;
 use wire::Op;
 
 use super::{balance::weight, crest::Crest};
-use crate::{context::Context, dispatch::Ask, outbox::Caller, replica::Group};
+use crate::{context::Context, dispatch::Ask, output::Caller, replica::Group};
 
 const PERIOD: Duration = Duration::from_millis(500);
 /// The samples that make up "lately". A stall and its backlog are seldom most of them.

@@ -47,11 +47,7 @@ pub(crate) use self::{
     giver::stage,
     repair::{invite, is_responsive},
 };
-use crate::{
-    context::{Context, Purpose},
-    dispatch::Ask,
-    replica::Group,
-};
+use crate::{calls::Purpose, context::Context, dispatch::Ask, replica::Group};
 
 pub(crate) struct Leader {
     term: u64,
@@ -87,7 +83,7 @@ impl Group {
 impl Leader {
     pub fn new(group: &Group, cx: &mut Context) -> Leader {
         let (term, unanimous) = (group.consensus.term(), group.consensus.won_unanimously());
-        cx.outbox.note(Note::Leads { group: group.id, marker: group.shard.marker(), term, unanimous });
+        cx.output.note(Note::Leads { group: group.id, marker: group.shard.marker(), term, unanimous });
         Leader {
             term,
             proposals: Proposals::default(),
@@ -156,7 +152,7 @@ impl Leader {
 
     pub fn tick(&mut self, group: &mut Group, cx: &mut Context) {
         for ask in self.awaiting_credit.extract_if(.., |ask| ask.patience_ends <= cx.now) {
-            cx.outbox.answer(ask.caller, Answer::Retry(Unavailable::NotCredited));
+            cx.output.answer(ask.caller, Answer::Retry(Unavailable::NotCredited));
         }
         self.repair.tick(group, cx);
         self.review_moves(group, cx);
@@ -165,6 +161,7 @@ impl Leader {
         if let Some(giver) = self.giver.as_mut().filter(|_| urge::is_racing(&self.meter, cx)) {
             giver.hurry();
         }
+        // The node's count is from before the new sample, so its own weight must be too.
         let led_besides = cx.load.led.saturating_sub(self.weight());
         if !self.meter.tick(self.proposals.len(), group, cx) {
             return;
@@ -196,25 +193,29 @@ impl Leader {
     }
 
     pub fn advance(&mut self, group: &mut Group, cx: &mut Context) {
-        Giver::follow(&mut self.giver, group, cx);
-        let has_receiver = self.giver.as_ref().is_some_and(Giver::has_receiver);
-        let refusal = self.giver.as_ref().and_then(Giver::refusal);
-        let has_step = self.proposals.own_steps() > 0;
-        let begin = self.planner.advance(has_receiver, refusal, has_step, group, cx);
-        self.giver.iter_mut().for_each(|giver| giver.send(group, cx));
-        let step = match &mut self.giver {
-            Some(giver) if has_step => giver.walk_on(&self.proposals, group, cx),
-            None if has_step => None,
-            Some(giver) => begin.or_else(|| giver.next_step(&self.proposals, group, cx)),
-            None => begin.or_else(|| drop_staging(group, cx)),
-        };
-        step.into_iter().for_each(|step| self.proposals.push(step.into(), Waiter::Step));
+        if let Some(step) = self.advance_handoff(group, cx) {
+            self.proposals.push(step.into(), Waiter::Step);
+        }
         self.courier.advance(&mut self.proposals, group, cx);
         if !self.giver.as_ref().is_some_and(|giver| giver.is_about_to_seal(cx)) {
             self.archivist.advance(&mut self.proposals, group, cx);
         }
         let is_braking = self.giver.as_ref().is_some_and(|giver| giver.needs_the_brake(group, cx));
         self.proposals.propose(is_braking, group, cx);
+    }
+
+    /// Returns the next step for this shard's own log, if one is due.
+    fn advance_handoff(&mut self, group: &Group, cx: &mut Context) -> Option<Step> {
+        Giver::follow(&mut self.giver, group, cx);
+        let has_step = self.proposals.own_steps() > 0;
+        let begin = self.planner.advance(self.giver.as_ref().and_then(Giver::consent), has_step, group, cx);
+        self.giver.iter_mut().for_each(|giver| giver.send(group, cx));
+        match &mut self.giver {
+            Some(giver) if has_step => giver.walk_on(&self.proposals, group, cx),
+            None if has_step => None,
+            Some(giver) => begin.or_else(|| giver.next_step(&self.proposals, group, cx)),
+            None => begin.or_else(|| drop_staging(group, cx)),
+        }
     }
 }
 

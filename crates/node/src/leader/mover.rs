@@ -25,7 +25,7 @@ const PAUSE_MS: std::ops::Range<u64> = 100..900;
 
 #[derive(Default)]
 pub(super) struct Mover {
-    search: Option<Search>,
+    prospect: Option<Prospect>,
     next_look: Duration,
     /// Why the last move began.
     begun: Option<Cause>,
@@ -35,11 +35,12 @@ pub(super) struct Mover {
 enum Cause {
     Drain,
     Strain,
-    Crowd,
+    Dusk,
     Night(Gathering),
 }
 
-struct Search {
+/// A move that has no target yet.
+struct Prospect {
     cause: Cause,
     from: Member,
     survey: Survey,
@@ -47,15 +48,15 @@ struct Search {
 
 impl Mover {
     pub fn survey(&mut self) -> Option<&mut Survey> {
-        self.search.as_mut().map(|search| &mut search.survey)
+        self.prospect.as_mut().map(|prospect| &mut prospect.survey)
     }
 
     /// The group must be at rest.
     pub fn tick(&mut self, meter: &Meter, group: &Group, cx: &mut Context) -> Option<Move> {
-        let Some(Search { cause, from, survey }) = &self.search else {
+        let Some(Prospect { cause, from, survey }) = &self.prospect else {
             if cx.now >= self.next_look {
                 self.next_look = cx.now + Duration::from_millis(cx.rng.random_range(PAUSE_MS));
-                self.search = look(meter, group, cx);
+                self.prospect = look(meter, group, cx);
             }
             return None;
         };
@@ -68,19 +69,19 @@ impl Mover {
             match cause {
                 Cause::Drain => need.emptiest(&others).ok().and_then(|mut chosen| chosen.pop()),
                 Cause::Strain => source.first().and_then(|source| relief(source, &need, others)),
-                Cause::Crowd => source.first().and_then(|it| spreading::target(it, &need, others, most_accounts)),
+                Cause::Dusk => source.first().and_then(|it| spreading::target(it, &need, others, most_accounts)),
                 Cause::Night(night) => source.first().and_then(|source| night.target(source, &need, &others)),
             }
             .ok_or(())
         })?;
 
-        let Search { cause, from, .. } = self.search.take()?;
+        let Prospect { cause, from, .. } = self.prospect.take()?;
         let room =
             chosen.ok().filter(|room| room.copies == 0 && cx.load.copies == 0 && !awaits_learner(&room.addr, cx))?;
         let reason = match cause {
             Cause::Drain => format!("{} is being drained", from.name),
             Cause::Strain => format!("{} has too much to carry", from.name),
-            Cause::Crowd => format!("{} holds too many accounts to follow a rush", from.name),
+            Cause::Dusk => format!("{} holds too many accounts to follow a rush", from.name),
             Cause::Night(_) => format!("the load is low, and {} can be done without", from.name),
         };
         self.begun = Some(cause);
@@ -89,7 +90,7 @@ impl Mover {
 
     /// A survey goes stale while the group does something else.
     pub fn interrupt(&mut self) {
-        self.search = None;
+        self.prospect = None;
     }
 
     /// Whether the move that it began should be given up.
@@ -97,13 +98,13 @@ impl Mover {
         match self.begun {
             None | Some(Cause::Drain) => false,
             Some(_) if is_giving || !cx.hints.policy().autoscale => true,
-            Some(Cause::Strain | Cause::Crowd) => false,
+            Some(Cause::Strain | Cause::Dusk) => false,
             Some(Cause::Night(night)) => meter.has_lately(|sample| night.is_outgrown_by(weight(sample.ops))),
         }
     }
 }
 
-fn look(meter: &Meter, group: &Group, cx: &mut Context) -> Option<Search> {
+fn look(meter: &Meter, group: &Group, cx: &mut Context) -> Option<Prospect> {
     let voters = &group.consensus.roster().voters;
     let drained = voters.iter().find(|voter| cx.intent(&voter.addr) == Intent::Drain);
     if cx.load.copies > 0 || drained.is_none() && !cx.hints.policy().autoscale {
@@ -115,14 +116,14 @@ fn look(meter: &Meter, group: &Group, cx: &mut Context) -> Option<Search> {
         (Cause::Drain, drained)
     } else if let Some(strained) = undisturbed().find(|voter| is_strained(voter, cx)) {
         (Cause::Strain, strained)
-    } else if let Some(crowded) = undisturbed().find(|voter| spreading::is_crowded(voter, meter, group, cx)) {
-        (Cause::Crowd, crowded)
+    } else if let Some(laden) = undisturbed().find(|voter| spreading::holds_too_much(voter, meter, group, cx)) {
+        (Cause::Dusk, laden)
     } else {
         let (night, from, candidates) = gathering::look(meter, group, cx)?;
         let survey = Survey::of(candidates, group, cx);
-        return Some(Search { cause: Cause::Night(night), from: from.clone(), survey });
+        return Some(Prospect { cause: Cause::Night(night), from: from.clone(), survey });
     };
-    Some(Search { cause, from: from.clone(), survey: Survey::of_cluster(group, cx) })
+    Some(Prospect { cause, from: from.clone(), survey: Survey::of_cluster(group, cx) })
 }
 
 /// A leader would take its heat with it, from node to node. So it leaves only for want of memory.

@@ -128,7 +128,7 @@ impl Planner {
             Op::Split(_) => Ok(Wish::Split),
             // After a restart it may not have heard of its sibling yet, which is no sign that that is split.
             _ if beside.is_none_or(|route| route.marker.prefix.depth() < prefix.depth()) => {
-                return cx.outbox.answer(ask.caller, Answer::Retry(Unavailable::NoOwner));
+                return cx.output.answer(ask.caller, Answer::Retry(Unavailable::NoOwner));
             }
             _ => sibling
                 .map(|route| Wish::Merge(route.marker))
@@ -139,7 +139,7 @@ impl Planner {
                 self.plan(wish, Tolerance::ANY, "an operator asked".into(), group, cx);
                 self.operators.push(ask);
             }
-            Err(reason) => cx.outbox.answer(ask.caller, Answer::Conflict(reason)),
+            Err(reason) => cx.output.answer(ask.caller, Answer::Conflict(reason)),
         }
     }
 
@@ -160,11 +160,10 @@ impl Planner {
         self.plan = Some(Plan { giver, reason, state });
     }
 
-    /// Returns the `Begin` once it is ready and no other step is in flight.
+    /// Returns the `Begin` once it is ready and no other step is in flight. `consent` is the receiver's, after that.
     pub fn advance(
         &mut self,
-        has_receiver: bool,
-        refusal: Option<&str>,
+        consent: Option<Result<(), &str>>,
         has_step: bool,
         group: &Group,
         cx: &mut Context,
@@ -188,7 +187,7 @@ impl Planner {
                     Err(reason) => Err(reason),
                 }
             }
-            _ if has_step && !has_receiver && refusal.is_none() => return None,
+            _ if has_step && consent.is_none() => return None,
             State::Decided { receiver, address } => {
                 let (handoff, address) = (Handoff { giver: plan.giver, receiver: *receiver }, address.clone());
                 let action = if handoff.is_split() { "split" } else { "merge" };
@@ -197,16 +196,16 @@ impl Planner {
                 plan.state = State::Proposed(handoff);
                 return Some(Step::Begin { handoff, address });
             }
-            State::Proposed(handoff) => match refusal {
-                Some(reason) => Err(format!("the receiver refused: {reason}")),
-                None if has_receiver => Ok(*handoff),
+            State::Proposed(handoff) => match consent {
+                Some(Ok(())) => Ok(*handoff),
+                Some(Err(reason)) => Err(format!("the receiver refused: {reason}")),
                 None if group.shard.giving().is_some() => return None,
                 None => Err("the shard became busy, or the receiver did not answer".into()),
             },
         };
         self.plan = None;
         let answer = outcome.map_or_else(Answer::Conflict, |handoff| Answer::Begun(Box::new(handoff)));
-        self.operators.drain(..).for_each(|ask| cx.outbox.answer(ask.caller, answer.clone()));
+        self.operators.drain(..).for_each(|ask| cx.output.answer(ask.caller, answer.clone()));
         None
     }
 }

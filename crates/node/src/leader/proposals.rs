@@ -6,7 +6,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use ledger::{AccountId, Command, Gathered};
+use ledger::{AccountId, Collected, Command};
 
 use super::brake::{TRICKLE_INTERVAL, trickle};
 use crate::{
@@ -119,7 +119,7 @@ impl Proposals {
         while let Some((command, waiter)) = self.commands.pop_front_if(|_| work < most) {
             work += match &command {
                 Command::Deliver(delivery) => 1 + delivery.receipts.len(),
-                Command::Archived(_, Gathered { spans, .. }) | Command::Forget(spans) => {
+                Command::Archived(_, Collected { spans, .. }) | Command::Forget(spans) => {
                     spans.iter().map(|span| (span.end - span.start) as usize).sum()
                 }
                 // A cut must not crowd out the step behind it, or the next would overtake that.

@@ -213,7 +213,7 @@ pub(crate) fn invite(group: &Group, cx: &mut Context) {
                 roster: roster.clone(),
                 birth: Birth::Blank { anchor, epoch },
             };
-            cx.outbox.send(&member.addr, PeerMessage::Create(Box::new(create)));
+            cx.output.send(&member.addr, PeerMessage::Create(Box::new(create)));
         }
     }
 }

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use ledger::{Applied, Command, Giving, Payee, Question, Refusal, Step, Transfer};
+use ledger::{Applied, Command, Giving, Payee, Question, Refusal, Shard, Step, Transfer};
 use wire::{Answer, Note, Op, PeerOp, Stage, Unavailable};
 
 use super::{Leader, courier, pace, proposals::Waiter, scaler};
@@ -19,28 +19,16 @@ impl Leader {
     /// Takes a request that this shard seems to own.
     pub fn take(&mut self, ask: Ask, group: &Group, cx: &mut Context) {
         let shard = &group.shard;
+        // An `Err` is an answer that needs no entry.
         let command = match &ask.op {
             // Only the cluster's first group is ever short of voters: a replacement is promoted before any leaves.
             _ if group.consensus.roster().voters.len() < cx.charter().replicas.into() => {
                 Err(Answer::Retry(Unavailable::TooFewNodes))
             }
-            &Op::Pay(transfer) => {
-                let payee = transfer.to.key();
-                if transfer.id.date() > cx.neighbours.latest_time(cx.now).plus(FUTURE_TOLERANCE) {
-                    Err(Answer::Retry(Unavailable::FutureId))
-                } else if !shard.serves(payee)
-                    && (shard.receipts() >= cx.config.limits.outbox_receipts
-                        || !self.courier.admits(payee, cx) && shard.is_new(transfer.from, transfer.id))
-                {
-                    Err(Answer::Retry(Unavailable::Crowded))
-                } else if shard.unarchived() >= cx.config.limits.unarchived_records
-                    && shard.is_new(transfer.from, transfer.id)
-                {
-                    Err(Answer::Retry(Unavailable::ArchiveBehind))
-                } else {
-                    Ok(Command::Pay { transfer, payee: ask.checked.unwrap_or(Payee::Unchecked) })
-                }
-            }
+            &Op::Pay(transfer) => match self.reason_to_defer(transfer, shard, cx) {
+                Some(reason) => Err(Answer::Retry(reason)),
+                None => Ok(Command::Pay { transfer, payee: ask.checked.unwrap_or(Payee::Unchecked) }),
+            },
             &Op::Open { account, currency } => match ask.checked {
                 Some(Payee::Holds(_)) => Ok(Command::Open { account, currency }),
                 Some(Payee::Missing) => Err(Answer::UnknownCurrency),
@@ -81,12 +69,27 @@ impl Leader {
             | Op::Assign(..)
             | Op::Trust(_)
             | Op::Peer(PeerOp::Room | PeerOp::CurrenciesOf(_)) => {
-                unreachable!("the node answers these itself")
+                unreachable!("admission answers these")
             }
         };
         match command {
             Ok(command) => self.proposals.push(command, Waiter::Caller(ask)),
-            Err(answer) => cx.outbox.answer(ask.caller, answer),
+            Err(answer) => cx.output.answer(ask.caller, answer),
+        }
+    }
+
+    /// Why a transfer must be tried again later. A repeat adds nothing to a lane or to the history.
+    fn reason_to_defer(&mut self, transfer: Transfer, shard: &Shard, cx: &Context) -> Option<Unavailable> {
+        let (limits, payee) = (&cx.config.limits, transfer.to.key());
+        let is_new = || shard.is_new(transfer.from, transfer.id);
+        let mut has_no_room_for_receipt =
+            || shard.receipts() >= limits.outbox_receipts || !self.courier.admits(payee, cx) && is_new();
+        if transfer.id.date() > cx.neighbours.latest_time(cx.now).plus(FUTURE_TOLERANCE) {
+            Some(Unavailable::FutureId)
+        } else if !shard.serves(payee) && has_no_room_for_receipt() {
+            Some(Unavailable::Crowded)
+        } else {
+            (shard.unarchived() >= limits.unarchived_records && is_new()).then_some(Unavailable::ArchiveBehind)
         }
     }
 
@@ -107,7 +110,7 @@ impl Leader {
         for (account, ask) in proposal.reads {
             match group.shard.account(account) {
                 Ok(_) if let Op::Search(question) = ask.op => cx.search(question, ask, &group.shard),
-                Ok(account) => cx.outbox.answer(ask.caller, Answer::Account(account)),
+                Ok(account) => cx.output.answer(ask.caller, Answer::Account(account)),
                 Err(_) => cx.returned.push(ask),
             }
         }
@@ -116,8 +119,11 @@ impl Leader {
             cx.returned.extend(self.awaiting_credit.extract_if(.., has_moved));
         }
         if has_credited {
-            let is_credited = |ask: &mut Ask| matches!(ask.op, Op::AwaitCredit { payee, receipt } if group.shard.is_credited(payee, receipt));
-            self.awaiting_credit.extract_if(.., is_credited).for_each(|ask| cx.outbox.answer(ask.caller, Answer::Done));
+            let is_credited = |ask: &mut Ask| match ask.op {
+                Op::AwaitCredit { payee, receipt } => group.shard.is_credited(payee, receipt),
+                _ => false,
+            };
+            self.awaiting_credit.extract_if(.., is_credited).for_each(|ask| cx.output.answer(ask.caller, Answer::Done));
         }
     }
 }
@@ -134,7 +140,7 @@ fn answer(ask: Ask, result: Result<Applied, Refusal>, group: &Group, cx: &mut Co
         (Ok(Applied::Delivered(prefix)), _) => Answer::Delivered(prefix),
         (Ok(Applied::Staged { next }), _) => Answer::Staged { next, ready: pace::keeps_up(group, cx) },
         (Ok(Applied::Done), Op::Peer(PeerOp::Import { handoff, .. })) => {
-            cx.outbox.note(Note::Handoff { handoff: **handoff, stage: Stage::Activated });
+            cx.output.note(Note::Handoff { handoff: **handoff, stage: Stage::Activated });
             Answer::Routes(group.route().into_iter().collect())
         }
         (Ok(Applied::Done), &Op::Peer(PeerOp::Cut { key, number })) => match group.shard.served() {
@@ -151,5 +157,5 @@ fn answer(ask: Ask, result: Result<Applied, Refusal>, group: &Group, cx: &mut Co
         (Err(Refusal::NotOwner | Refusal::PayeeUnchecked), _) => return cx.returned.push(ask),
         (Err(refusal), _) => Answer::Conflict(refusal.to_string()),
     };
-    cx.outbox.answer(ask.caller, answer);
+    cx.output.answer(ask.caller, answer);
 }

@@ -73,7 +73,7 @@ impl Scaler {
         cx: &mut Context,
     ) {
         self.asking_sibling = false;
-        let Answer::Load { marker, peak_ops, heat: their_heat, accounts, cold: true } = answer else {
+        let Answer::Load { marker, peak_ops, heat: their_heat, accounts, is_at_rest: true } = answer else {
             return self.cold_since = None;
         };
         let policy = cx.hints.policy();
@@ -120,7 +120,7 @@ fn is_cold(ops: u32, heat: f32, cx: &Context) -> bool {
 pub(super) fn report_load(meter: &Meter, group: &Group, cx: &Context) -> Answer {
     let (shard, span) = (&group.shard, cx.hints.policy().merge_after);
     let (peak_ops, heat) = (meter.peak_ops(span, cx.now), meter.peak_heat(span, cx.now));
-    let cold = meter.has_settled(span, cx.now) && shard.giving().is_none() && shard.taking().is_none();
+    let is_at_rest = meter.has_settled(span, cx.now) && shard.giving().is_none() && shard.taking().is_none();
     let marker = shard.marker().expect("a request reaches a shard by its marker");
-    Answer::Load { marker, peak_ops, heat, accounts: shard.accounts(), cold }
+    Answer::Load { marker, peak_ops, heat, accounts: shard.accounts(), is_at_rest }
 }

@@ -6,16 +6,20 @@
 
 use wire::{Condition, Member, Room};
 
-use super::{meter::Meter, placement::Need, urge::COOL};
+use super::{
+    meter::Meter,
+    placement::Need,
+    urge::{COOL, goes_by_heat},
+};
 use crate::{context::Context, replica::Group};
 
 /// An operator who sets a `split_above` has chosen the slack.
 pub(super) fn most_accounts(cx: &Context) -> u64 {
-    if cx.hints.policy().split_above.is_some() { u64::MAX } else { cx.config.limits.gathered_accounts }
+    if goes_by_heat(cx) { cx.config.limits.gathered_accounts } else { u64::MAX }
 }
 
 /// Whether the voter's node seems to be over the limit. Keys are hashed, so this shard tells the size of all.
-pub(super) fn is_crowded(voter: &Member, meter: &Meter, group: &Group, cx: &Context) -> bool {
+pub(super) fn holds_too_much(voter: &Member, meter: &Meter, group: &Group, cx: &Context) -> bool {
     let Some(own) = group.shard.served() else { return false };
     let held =
         cx.hints.routes().spans().filter(|(_, route)| route.roster.voters.iter().any(|it| it.addr == voter.addr));

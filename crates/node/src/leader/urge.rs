@@ -50,7 +50,7 @@ pub(super) fn max_accounts(config: &Config) -> u64 {
 /// gets done is level, or even falls, however fast the load grows.
 pub(super) fn is_racing(meter: &Meter, cx: &Context) -> bool {
     let is_steep = meter.ops() >= MIN_HOT_OPS && meter.growth() >= STEEP;
-    cx.hints.policy().split_above.is_none() && (is_steep || swamps(meter, cx))
+    goes_by_heat(cx) && (is_steep || swamps(meter, cx))
 }
 
 /// It goes by the shard's queue, since a swamped node may get less done than a warm one.
@@ -58,8 +58,9 @@ fn swamps(meter: &Meter, cx: &Context) -> bool {
     meter.has_lately(|sample| sample.is_swamped && sample.open_requests >= MIN_QUEUE) && is_among_hottest(meter, cx)
 }
 
+/// Whether the operator has left it to the ledger to tell when a shard is hot.
 pub(super) fn goes_by_heat(cx: &Context) -> bool {
-    cx.hints.policy().autoscale && cx.hints.policy().split_above.is_none()
+    cx.hints.policy().split_above.is_none()
 }
 
 fn is_among_hottest(meter: &Meter, cx: &Context) -> bool {

@@ -20,7 +20,7 @@ use routing::Target;
 use wire::{Answer, PeerMessage, PeerOp};
 
 use self::{cache::Cache, popular::Popular};
-use crate::{Node, context::Purpose, dispatch::Ask, outbox::Caller};
+use crate::{Node, calls::Purpose, dispatch::Ask, output::Caller};
 
 /// Rounds of questions are spaced so that there are about this many questions to a beat, but are never further apart
 /// than so many beats. Only a leader that pays many strangers, as the reserve's does, has to wait.
@@ -122,7 +122,7 @@ impl Node {
             && let news = popular.news_for(node)
             && !news.is_empty()
         {
-            self.cx.outbox.send(node, PeerMessage::Payees(news));
+            self.cx.output.send(node, PeerMessage::Payees(news));
         }
         currencies
     }

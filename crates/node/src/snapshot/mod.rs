@@ -41,15 +41,15 @@ impl File {
 
     fn append(&mut self, slice: Bytes, last: bool, cx: &mut Context) {
         self.appended += 1;
-        cx.outbox.write_snapshot(self.id, SnapshotWrite::Append(slice));
+        cx.output.write_snapshot(self.id, SnapshotWrite::Append(slice));
         if last {
-            cx.outbox.write_snapshot(self.id, SnapshotWrite::Finish);
+            cx.output.write_snapshot(self.id, SnapshotWrite::Finish);
         }
     }
 
     fn delete(self, cx: &mut Context) {
         if self.appended > 0 {
-            cx.outbox.write_snapshot(self.id, SnapshotWrite::Delete);
+            cx.output.write_snapshot(self.id, SnapshotWrite::Delete);
         }
     }
 }

@@ -40,12 +40,12 @@ impl Receiving {
     fn acknowledge(&self, cx: &mut Context) {
         let ((to, addr), is_whole) = (&self.sender, matches!(self.state, State::Syncing(..)));
         let next = self.file.written.min(self.file.appended - u64::from(is_whole));
-        cx.outbox.send(addr, PeerMessage::SnapshotAck { to: *to, copy: self.name, next });
+        cx.output.send(addr, PeerMessage::SnapshotAck { to: *to, copy: self.name, next });
     }
 
     pub(super) fn abandon(self, cx: &mut Context) {
         self.file.delete(cx);
-        cx.outbox.effects.push(Effect::Free(Box::new(self.state)));
+        cx.output.effects.push(Effect::Free(Box::new(self.state)));
     }
 }
 
@@ -63,7 +63,7 @@ impl Replica {
             self.receiving.replace(fresh).into_iter().for_each(|old| old.abandon(cx));
         }
         let Some(receiving) = self.receiving.as_mut().filter(|receiving| receiving.name == slice.copy) else {
-            return cx.outbox.send(from, PeerMessage::SnapshotAck { to: slice.from, copy: slice.copy, next: 0 });
+            return cx.output.send(from, PeerMessage::SnapshotAck { to: slice.from, copy: slice.copy, next: 0 });
         };
         receiving.heard_at = cx.now;
         let restore = match &mut receiving.state {
@@ -127,8 +127,8 @@ impl Replica {
             vouched: group.consensus.is_vouched(),
         };
         group.consensus.restart(start, cx);
-        cx.outbox.effects.push(Effect::Free(Box::new(std::mem::replace(&mut group.shard, shard))));
-        cx.outbox.note(Note::Restored { group: group.id, replica });
+        cx.output.effects.push(Effect::Free(Box::new(std::mem::replace(&mut group.shard, shard))));
+        cx.output.note(Note::Restored { group: group.id, replica });
         cx.owners_changed = true;
     }
 }

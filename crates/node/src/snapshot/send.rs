@@ -101,7 +101,7 @@ impl Sending {
     }
 
     fn send(&self, slice: &SnapshotSlice, cx: &mut Context) {
-        cx.outbox.send(&self.to.addr, PeerMessage::Snapshot(Box::new(slice.clone())));
+        cx.output.send(&self.to.addr, PeerMessage::Snapshot(Box::new(slice.clone())));
     }
 
     pub fn acknowledged(&mut self, name: u64, next: u64, cx: &Context) {

@@ -230,7 +230,7 @@ impl Group {
             consensus.vouch(cx);
         }
         let clock = Default::default();
-        cx.outbox.flush(|messages| Packet {
+        cx.output.flush(|messages| Packet {
             cluster: None,
             clock,
             led: 0,
@@ -240,7 +240,7 @@ impl Group {
             condition: wire::Condition::Fit,
             messages,
         });
-        for effect in cx.outbox.effects.drain(..) {
+        for effect in cx.output.effects.drain(..) {
             let Effect::Send(_, packet) = effect else { continue };
             for message in packet.messages {
                 let PeerMessage::Raft(message) = message else { continue };

@@ -107,7 +107,7 @@ impl Consensus {
 
     fn send(&self, message: RaftMessage, cx: &mut Context) {
         if let Some(addr) = self.addr_of(message.to) {
-            cx.outbox.send(addr, PeerMessage::Raft(message));
+            cx.output.send(addr, PeerMessage::Raft(message));
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Gathers one turn's effects, so that each other node gets one packet however many replicas wrote to it.
+//! Holds one turn's effects, so that each other node gets one packet however many replicas wrote to it.
 
 use std::collections::BTreeMap;
 
@@ -17,13 +17,13 @@ pub(crate) enum Caller {
 const PACKET_BULKY_MESSAGES: usize = 8;
 
 #[derive(Default)]
-pub(crate) struct Outbox {
+pub(crate) struct Output {
     pub effects: Vec<Effect>,
     messages: BTreeMap<Addr, Vec<PeerMessage>>,
     responses: Vec<Effect>,
 }
 
-impl Outbox {
+impl Output {
     pub fn send(&mut self, to: &Addr, message: PeerMessage) {
         match self.messages.get_mut(to) {
             Some(messages) => messages.push(message),

@@ -3,7 +3,7 @@
 
 use std::{ops::Range, time::Duration};
 
-use super::{Contents, Fold, Gathered, Row, Span};
+use super::{Collected, Contents, Fold, Row, Span};
 use crate::{
     Key, Shard, Timestamp,
     store::{Bucket, PREFETCHED},
@@ -11,20 +11,20 @@ use crate::{
 
 /// One archive file, as it is collected.
 #[derive(Default)]
-pub struct Gathering {
+pub struct Collecting {
     pub contents: Contents,
     pub rows: u64,
     /// Each makes one `Archived` command.
-    pub steps: Vec<Gathered>,
+    pub steps: Vec<Collected>,
     walk: Walk,
     /// The positions collected so far in the bucket where the last step stopped.
     partial: Option<Range<u64>>,
 }
 
-impl Gathering {
+impl Collecting {
     /// Collects up to `records` more. False once it has passed the shard's last bucket.
     pub fn step(&mut self, shard: &Shard, records: u32) -> bool {
-        let (mut left, mut step) = (u64::from(records), Gathered::default());
+        let (mut left, mut step) = (u64::from(records), Collected::default());
         let mut rows = Vec::with_capacity(shard.unarchived().min(left) as usize);
         while left > 0
             && let Some((key, bucket)) = self.walk.current(shard)
@@ -64,14 +64,14 @@ impl Gathering {
         self.walk.current(shard).is_some()
     }
 
-    /// The next file's gathering. It starts after the last bucket that this one touched, so that a hot bucket
+    /// The next file's collecting. It starts after the last bucket that this one touched, so that a hot bucket
     /// cannot starve the rest.
-    pub fn successor(&self, shard: &Shard) -> Gathering {
+    pub fn successor(&self, shard: &Shard) -> Collecting {
         let mut walk = self.walk;
         if self.partial.is_some() {
             walk.advance(shard);
         }
-        Gathering { walk: if walk.current(shard).is_some() { walk } else { Walk::default() }, ..Gathering::default() }
+        Collecting { walk: if walk.current(shard).is_some() { walk } else { Walk::default() }, ..Collecting::default() }
     }
 }
 
