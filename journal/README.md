@@ -1,7 +1,11 @@
 # The journal
 
 One file for each decision that shaped the ledger: the problem, what was tried, the numbers, and why one option
-won. Wrong guesses stay in.
+won. Wrong guesses stay in, and so do figures that later builds have overtaken: [docs/](../docs) says how things are now.
+
+The load throughout is a transit wallet's day. *Riders* pay *merchants* a fare for each *tap*; the *night* is 4,000 transfers a
+second, the *rush* 150,000, and *dusk* is the minute between them. A *drill* runs real processes, and a *seed* or a *script* runs in
+the simulator. [ARCHITECTURE.md](../ARCHITECTURE.md#words) has the other words, and promises go by [their numbers](../docs/promises.md).
 
 ## The design
 
@@ -41,7 +45,7 @@ won. Wrong guesses stay in.
 ## The figures
 
 - [baseline.md](baseline.md): the first complete version, which later ones are measured against.
-- [small-machines.md](small-machines.md): the day on machines of 2 cores: 32 carry the rush from a night on 6, and miss two of its six waits.
+- [small-machines.md](small-machines.md): the day on machines of 2 cores: 32 carry the rush, and miss two to four of the six aims for its waits.
 - [scenarios.md](scenarios.md): every scenario at full size.
 - [long-run.md](long-run.md): half an hour, and what stayed flat.
 - [overload.md](overload.md): what happens under more load than a cluster can take.

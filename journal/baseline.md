@@ -31,7 +31,7 @@ to 4. **Every figure that has a target misses it.**
   42 ms and a p99 of 7 to 34 ms. On the way up, with no copy running, the p99 was 3 ms as far as 40,000 a second.
 - **Handoffs come in herds.** Keys are hashed, so shards of one depth all cross the threshold together. Seven splits
   began within 1.1 s at 120,000 a second, and had a p99 of 65 to 337 ms. Even at night, seven merges at once had 38 to 107 ms.
-  Nothing limits how many copies one node takes part in. That is the first thing to try.
+  Nothing limits how many copies one node takes part in. That is the first thing to try. ([It was not the cause.](pacing.md))
 - **The plateau is slow without any handoff**: a p99 of 28 to 150 ms at 150,000 a second. From the start of the load, the nodes logged about 520 passes
   and 220 syncs of over 25 ms. Checkpoints are the likely cause, since each rewrites a whole node onto the shared disk; we have not
   shown it. Fresh memory is another ([speed.md](speed.md)).

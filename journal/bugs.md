@@ -1,5 +1,16 @@
 # Bugs
 
+The bugs that were found in the ledger, oldest first. Most cost time. These could have cost more:
+
+| at stake | |
+| --- | --- |
+| a committed transfer | [an election across a rollback](#a-unanimous-election-could-straddle-a-rollback); [a copy of the founder's disk](#an-early-copy-of-the-founders-disk-made-a-second-owner-of-every-key); [a failed sync](#a-write-whose-sync-had-failed-was-taken-for-synced); [a note that came too soon](#a-replica-said-that-it-was-vouched-for-too-soon) |
+| a right answer | [a false currency in an audit](#an-audit-listed-a-currency-that-was-never-issued); [a UUID that named another account](#a-uuid-without-hyphens-could-name-another-account); [a fare that the example lost](#the-fare-gate-lost-a-fare-that-had-waited-too-long) |
+| a revocation | [a decoy token](#a-stolen-admin-token-could-dodge-its-revocation); [a new node](#a-new-node-took-the-revoked-first-token); [a joining node](#a-node-that-was-just-joining-missed-a-revocation), and [again](#a-nodes-restart-could-hide-a-newcomer-from-a-revocation) |
+| a node, to a stranger | [a bad certificate](#a-bad-certificate-stopped-the-node); [a crowd of connections](#a-crowd-of-http-connections-could-stop-a-node) |
+
+A *seed* is one run of the [simulator](simulator.md), and its *calm* is the end, when every fault is healed and all work must finish.
+
 ## A unanimous election could straddle a rollback
 
 - **Symptom:** two leaders commit different entries at one index, with one old disk. X asks for votes in term 5, gets
@@ -7,8 +18,8 @@
   wakes, wins unanimously, and commits with V.
 - **Found:** by review.
 - **Cause:** Y's vote was older than what V forgot, so it could not object on V's behalf.
-- **Fix:** an unvouched voter votes only if the request names its present run, which the candidate learns from the pre-
-  vote.
+- **Fix:** an unvouched voter votes only if the request names its present run, which the candidate learns from the
+  pre-vote.
 
 ## An early copy of the founder's disk made a second owner of every key
 
@@ -202,7 +213,7 @@
 - **Cause,** by reading the code: a node with no room for another search of the archive said "overloaded". A caller then
   queues *all* of its calls for that node behind a probe, and each HTTP port is one caller.
 - **Fix:** a limit on one kind of request has its own refusal, and only that call backs off. The runs that showed the
-  symptom have not been repeated since.
+  symptom were [repeated only after further fixes](independent-check.md#earlier-rounds).
 
 ## A made-up cursor looked like a damaged archive
 
@@ -317,7 +328,7 @@
 
 - **Symptom:** on a machine with three to five runnable tasks a core, a shard took no write for 1.24 s and again for 1.29 s, just after a
   paused node woke with a backlog of old keys. Single passes of the core thread took 0.6 to 1.2 s.
-- **Found by** the [outside check](independent-check.md), seed 4, crowded on purpose. It broke promise 8.
+- **Found:** by the [outside check](independent-check.md), seed 4, crowded on purpose. It broke promise 8.
 - **Cause**, inferred and not traced: search threads ran at a tenth of the others' priority, and share the runtime's queue and the inbox with the
   core thread. One that lost its core while it held either made the core thread wait until it next ran.
 - **Fix:** they keep their priority, and only their number bounds them. The crowded runs [then held](independent-check.md#earlier-rounds), once each.
@@ -325,7 +336,7 @@
 ## A replica said that it was vouched for too soon
 
 - **Symptom:** two replicas of one group differed at the same index.
-- **Found by** seed 218689, the only failure in 100,000.
+- **Found:** by seed 218689, the only failure in 100,000.
 - **Cause:** an old copy of the founder's disk caught up and noted that it was vouched for, and its disk failed before that was synced. So it
   came back as the old copy. The simulator took the note at its word, as an operator would: it let a second disk be rolled back, and then
   gave `trust` to the first. Both are outside the promises, but it was the node's note that led there. Votes and acknowledgements did wait for the sync.
@@ -333,14 +344,16 @@
 
 ## Shards split without end on machines that were already full
 
-**Symptom:** 256 shards became 917, and waits passed 100 s. **Found** by `thousand-nodes.toml` on 72 small machines.
-**Likely cause:** retries count towards `split_above`, and each split adds packets.
-**Fix:** a request counts once. The same run then made the 529 shards that its load calls for, though it still stalled, for the reasons below.
+- **Symptom:** 256 shards became 917, and waits passed 100 s.
+- **Found:** by `thousand-nodes.toml` on 72 small machines.
+- **Likely cause:** retries count towards `split_above`, and each split adds packets.
+- **Fix:** a request counts once. The same run then made the 529 shards that its load calls for, though it still stalled,
+  [for other reasons](#a-thousand-nodes-spent-their-machines-on-news-and-ranges-stalled-for-9-s).
 
 ## A new node took the revoked first token
 
 - **Symptom:** a payment from the reserve, sent with the first admin's token long after that was revoked, got a 201.
-- **Found** by reading, and then by a test that sends it to a node with an empty folder just before that node joins.
+- **Found:** by reading, and then by a test that sends it to a node with an empty folder just before that node joins.
 - **Cause:** every node learned the first token from its credentials as it started, as valid. The request was let in, waited for
   the node to join, and went on under the nodes' secret. A revocation cannot list a machine that is added later, so this broke promise 19.
 - **Fix:** a node that has not joined learns that token from the others, like any other. So it cannot give its own status to
@@ -349,21 +362,21 @@
 ## The fare gate lost a fare that had waited too long
 
 - **Symptom:** a tap that could not be sent for over a minute was never charged, if its rider had paid elsewhere meanwhile.
-- **Found** by reading the example beside [history.md](../docs/history.md#old-keys).
+- **Found:** by reading the example beside [history.md](../docs/history.md#old-keys).
 - **Cause:** it took `id_too_old` as the end of the tap. That is the end only of the key.
 - **Fix:** it stores a new date, which gives a new key, and goes on.
 
 ## A UUID without hyphens could name another account
 
 - **Symptom:** `00000000000000000000000000001001` was account 1001, though with its hyphens that UUID is account 4097.
-- **Found** by reading. Of random UUIDs, about one in three million has no letters.
+- **Found:** by reading. Of random UUIDs, about one in three million has no letters.
 - **Cause:** an id of digits alone is a decimal number, and UUIDs were also taken without their hyphens.
 - **Fix:** a UUID needs its hyphens, as `/openapi.json` had always said.
 
 ## A token that sent batches too fast got nothing at all
 
 - **Symptom:** with a rate of 2, and a batch of two sent every 50 ms, a batch was still being refused after a minute.
-- **Found** by reading.
+- **Found:** by reading.
 - **Cause:** a batch paid for one request at the door and for the rest in its handler. The first part took each bit of room as it came, and the second was refused.
 - **Fix:** it pays once.
 
@@ -387,7 +400,7 @@ Each has a test that failed first.
 ## A slow receiver was made slower by repeats of its parcels
 
 - **Symptom:** a split during a bulk load was [aborted with no fault](operating.md#what-it-found): "the receiver does not answer".
-- **Found** by reading. In the simulator, with syncs of up to 285 ms as in that run, a copy of 102 parcels arrived as 340.
+- **Found:** by reading. In the simulator, with syncs of up to 285 ms as in that run, a copy of 102 parcels arrived as 340.
 - **Cause:** a parcel that is not answered in 150 ms is sent again, and each repeat was written to the receiver's log. In a bulk load
   parcels are megabytes. Once a commit takes over a second, every call ends before its answer, and after 5 s the giver gives up.
   **That this was the cause there is likely, and not shown**: the simulator's disks do not slow with the bytes written.
@@ -445,7 +458,7 @@ Each has a test that failed first.
 
 - **Symptom:** with syncs of up to 150 ms on one node, a merge of a few accounts was still unsealed after 13 s. Both shards served
   meanwhile, but neither could have split.
-- **Found by** seeds 10451 and 14428 of `--faults lasting`.
+- **Found:** by seeds 10451 and 14428 of `--faults lasting`.
 - **Cause:** a seal waits until the receiver's voters have caught up, for 100 rounds at most. The slow node was such a voter and never
   did. It led the giver too, so each round took a slow sync.
 - **Fix:** that wait also ends after 2 s.
@@ -467,14 +480,14 @@ Each has a test that failed first.
 ## Slow commits passed for a peak
 
 - **Symptom:** with syncs of 400 ms, a shard that was offered 240 transfers a second split for having over 300.
-- **Found by** the script `retries-are-no-load`, when entries were spaced differently.
+- **Found:** by the script `retries-are-no-load`, when entries were spaced differently.
 - **Cause:** transfers were counted as they were applied, in bursts, and a sample of half a second held anything from none to two of those.
 - **Fix:** a transfer that has waited long is counted at the time it came (`959d3c1`). The script is unchanged.
 
 ## The night's three nodes lose a steep dusk, and stay overloaded
 
 - **Symptom:** payments waited up to 206 s, and two ranges stalled, while most of 64 machines had time to spare.
-- **Found by** `small-machines.toml` with a longer night. Earlier runs had begun before the shards could gather.
+- **Found:** by `small-machines.toml` with a longer night. Earlier runs had begun before the shards could gather.
 - **Cause:** the first copies took 19 to 42 s. Each node packed all four, a race waited for voters that were a few entries behind, and an overloaded node never raced.
 - **Fix:** the night keeps six nodes, and [the races run at full speed](small-machines.md#what-mended-it) (`cf92103`). A much slower machine [still costs minutes](small-machines.md#slow-machines-among-the-nights).
 
@@ -502,7 +515,7 @@ Each has a test that failed first.
 ## A node's restart could hide a newcomer from a revocation
 
 - **Symptom:** none seen. A revocation could be answered with nobody unconfirmed, while a newcomer still took the token.
-- **Found** by reading the fix for seed 313.
+- **Found:** by reading the fix for seed 313.
 - **Cause:** a node remembered whom it had told its tokens only in memory, and for 10 s.
 - **Fix:** it tells only nodes that it has on disk, and names every node that it knows (`1fd5264`). With n nodes, a change of a token now reads n² addresses.
 
@@ -515,27 +528,27 @@ Each has a test that failed first.
 ## An overloaded node's memory grew in steps
 
 - **Symptom:** by 20 to 45 MiB at a time, with no more in its queues.
-- **Found** by `processes/overload.rs`, on a crowded machine.
+- **Found:** by `processes/overload.rs`, on a crowded machine.
 - **Cause and fix:** [the heap's reserve](pacing.md#memory-under-overload) (`eb46fe0`).
 
 ## A thousand nodes spent their machines on news, and ranges stalled for 9 s
 
 - **Symptom:** 12,700 transfers a second filled 144 cores, and 26 ranges stalled for over 2 s.
-- **Found** by `thousand-nodes.toml` on 72 small machines, and explained by counting packets in [a quarter of it](scale.md#why-it-stalled).
+- **Found:** by `thousand-nodes.toml` on 72 small machines, and explained by counting packets in [a quarter of it](scale.md#why-it-stalled).
 - **Cause:** every node passed on every change of a route at once. Any split made every shard repeat its open deliveries. And huge pages made small nodes touch over twice the memory.
 - **Fix:** news is gathered (`a7b68f1`), deliveries keep their lanes and share entries (`570090c`), and a small process has no huge pages (`b5abedf`).
 
 ## Two followers split the vote twice
 
 - **Symptom:** a failover took 1.1 s, which broke promise 8.
-- **Found** by the simulator, seed 7103672.
+- **Found:** by the simulator, seed 7103672.
 - **Cause:** they began to campaign in the same tick, and each granted the other's pre-vote. Then they drew the same timeout.
 - **Fix:** for the first 30 ms of its campaign, the lower id ignores a pre-vote for a log like its own (`bd59298`).
 
 ## A lightly loaded shard never split, once one account had been hot
 
 - **Symptom:** 64 shards stayed at 50 a second each, under a threshold of 35.
-- **Found** by a quarter of `thousand-nodes.toml`. Needless moves had hidden it, as a new leader measures afresh.
+- **Found:** by a quarter of `thousand-nodes.toml`. Needless moves had hidden it, as a new leader measures afresh.
 - **Cause:** the meter keeps 256 keys, and wrote each half second's from the first slot. So most were still those of the set-up, and the load looked like one that no split divides.
 - **Fix:** it keeps the latest (`59ef96d`). The script `nodes/hot-account-has-cooled` fails without that.
 
@@ -555,13 +568,13 @@ Each has a test that failed first.
 
 ## One link stayed full for 20 s
 
-- **Symptom:** in that same run a sound follower counted in no quorum, so that losing another stalled its shard for 1.98 s.
+- **Symptom:** in the run of the flood above, a sound follower counted in no quorum, so that losing another stalled its shard for 1.98 s.
 - **Cause:** as far as we can tell, parcels and slices were sent again while they still waited to leave.
 - **Fix:** [a congested link drops copies](packets.md#a-link-full-of-repeats).
 
-## The same, a step earlier
+## A demoted replica would have been trusted with its replacement
 
-- **Symptom:** as with seed 2103847, a group stayed without a leader, since `trust` would have taken an old copy with its replacement.
+- **Symptom:** as [with seed 2103847](#a-replaced-replica-came-back-beside-its-replacement-and-neither-could-be-trusted), a group stayed without a leader, since `trust` would have taken an old copy with its replacement.
 - **Found:** by the simulator, seed 3593063, on `54b5f16`.
 - **Cause:** the power cut had also undone the replacement's knowledge of the removal. It knew only of the demotion, on which the old replica may not leave.
 - **Fix:** `trust` passes over a replica that another on its node knows to be demoted. [The simulated operator](test-changes.md#the-tenth-check) now counts on that.

@@ -10,7 +10,7 @@ the project began, on the same kind of machine.
 | HTTP | `axum` | About 11 µs a request†. It sits outside the node, as an ordinary client. |
 | account table | `hashbrown`, one small table a bucket | One big table stalled 2 s when it grew†. See [store.md](store.md). |
 | log | our own | `raft-engine` and `fjall` both kept half a log without a word when its middle was damaged†, and neither runs on a fake disk. See [log.md](log.md). |
-| gossip | our own, under 200 lines | See below. |
+| gossip | our own, in one file | See below. |
 | history check | our own | A general linearizability search gave no verdict at 20 concurrent operations on one account†. Sequence numbers remove the search. See [checker.md](checker.md). |
 
 ## Living with `raft` 0.7

@@ -22,13 +22,13 @@ That is **32.7 million inputs and no panic**. It went on from the inputs kept by
 older code had 59.6 and 44.2 million more. None of them panicked.
 
 **What it found.** Plain mutation of files only ever meets a checksum. With the checksums made right, the first 200,000
-inputs hit seven different panics. Three were readers that trusted their bytes, and are fixed ([bugs.md](bugs.md)).
+inputs hit seven different panics. Three were readers that trusted their bytes, and are fixed ([bugs.md](bugs.md#an-unreadable-entry-under-a-good-checksum-panicked-the-node-at-every-start)).
 
 The other four came from *applying* a history that is well formed and false: a credit to an account that never existed or
 has another currency, and a roster that skips a version or is no change that Raft allows. Only a bug or a forger
 writes such a log, and all replicas would hold the same one, so stopping with the files intact is better than all of them
 setting their disks aside. At first they stayed panics, and the target stopped short of applying entries, which
-[gave up too much](test-changes.md). Now the node stops with a message, and the target goes up to a started node again.
+[gave up too much](test-changes.md#fuzzing-with-corrected-checksums). Now the node stops with a message, and the target goes up to a started node again.
 It then found an eighth panic after 2.6 million inputs, a roster with a replica numbered 0. With that mended it ran 3.2
 million more, and found none.
 

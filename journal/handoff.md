@@ -29,7 +29,7 @@ never be two owners, the wait must be short, and a lagging replica must not hold
 - *Every parcel carries a digest*, of the buckets copied so far, from the store's own running sums rather than from the
   bytes sent. A bad copy shows while an abort is still possible. After the seal, `Repack` copies the frozen records again.
 
-**Evidence.** The sealed window costs the state machine 27 µs at 40 million accounts (`store.md`).
+**Evidence.** The sealed window costs the state machine 27 µs at 40 million accounts ([store.md](store.md)).
 `SEEDS=5000 cargo test -p ledger --test random` delays, repeats, misdirects and damages commands while replicas are
 restored from running snapshots: 61,181 splits, 48,203 merges, 29,473 aborts and 14,392 repacks, 4,870 of them after the
 seal, with no two owners and no money lost. Another test flips each bit of each parcel of a split.

@@ -1,7 +1,8 @@
 # At most once, for ever, in bounded memory
 
 **The problem.** A retry of any age must never be applied again, and must get its first outcome. A remembered transfer
-takes about 210 bytes (`store.md`), so at 150,000 a second the ids outweigh 40 million accounts in 80 seconds.
+took about 210 bytes, and [now takes about half that](store.md#smaller-records). Either way, at 150,000 a second the ids outweigh
+40 million accounts within three minutes.
 
 **Options.**
 

@@ -15,7 +15,7 @@ would have to share a millisecond and those bits to collide.
 
 | it found | we |
 | --- | --- |
-| a made-up cursor got a 503, and raised a false alarm | gave cursors check digits ([bugs.md](bugs.md)) |
+| a made-up cursor got a 503, and raised a false alarm | gave cursors check digits ([bugs.md](bugs.md#a-made-up-cursor-looked-like-a-damaged-archive)) |
 | a made-up cursor gets a 400 | left it: only the ledger makes cursors |
 | `250.0` gets a 400, though JSON Schema calls it an integer | left it: that caller may mean pounds |
 | a payer who is the payee gets a 400 | left it: JSON Schema cannot compare two fields |

@@ -34,7 +34,8 @@ and footers are cached. We took that for enough, and measured **16 ms** a look-u
 32 groups in each file. The footer now has each group's dates and sequence numbers, and ids are read straight from their page. The same
 look-ups take 0.3 to 0.7 ms. [history.md](history.md) has the figures for 100 million entries.
 
-Searches run on their own threads, one for every four cores, at a lower priority than all others.
+Searches run on their own threads, one for every four cores. At first those had a lower priority than all others, which
+[probably stalled the core thread](bugs.md#a-starved-search-held-up-the-core-thread).
 
 ## A flood of them
 

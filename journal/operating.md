@@ -36,10 +36,10 @@ balances then matched the answers, 400 keys sent again (the 100 slowest among th
 
 - **The wait between restarts passed too soon, in two ways**, both seen in a rehearsal on one machine. `status` is content once a node
   that never came back has been replaced, so a bad upgrade would have gone on to the next machine. The guide now waits for the node
-  by name. And `status` [passed a copy that could not vote](bugs.md).
+  by name. And `status` [passed a copy that could not vote](bugs.md#status-said-that-all-was-well-while-a-copy-was-far-behind).
 - A node that had not joined yet advised `pennyrail init`, which would have founded a second ledger. It now says when that is right.
 - `useradd` failed on a machine that had been removed and was added again. The guide now looks first; that line has not been run there.
 - **A split begun during the bulk load was aborted**, with no fault: "the receiver does not answer". The receiver's leader was up, with
   passes of up to 131 ms and a sync of 285 ms. We later found [a likely cause](bugs.md#a-slow-receiver-was-made-slower-by-repeats-of-its-parcels). Later splits took 0.5 to 1 s. So the cluster
   had **one shard** until after the first power cut, and four from then on. The rehearsal had four throughout.
-- When two disks are destroyed, `status` still says to bring them back. There is no way to rebuild a shard from its last replica.
+- When two disks are destroyed, `status` still said to bring them back. Since `1f67774` it says `disks_lost`. There is no way to rebuild a shard from its last replica.

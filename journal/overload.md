@@ -7,13 +7,15 @@ shard is a split, and the overload stopped the split.
 
 ## Why
 
-| what we had | what it did under overload | now |
+| what we had | what it did under overload | the cure |
 | --- | --- | --- |
 | A node held 100,000 requests. | That was seconds of work. Callers sent again after 0.4 s, so the queue filled with copies. | 16,384: about 100 ms. |
 | A handoff's steps waited in that queue, one at a time. | One parcel of 4,096 records for each trip through the queue. A split took 50 s. | Steps go first, and a parcel grows, up to eight times, to make up for a slow commit. |
 | Each refused call backed off by itself, to one second. | Millions of open calls meant millions of retries a second, and refusing costs most of what serving does. | A caller queues its calls for an overloaded node behind a probe (`routing::throttle`). |
 | A node that was quiet for 150 ms was taken for dead. | Each call then went to a follower, and again by relay: three times the load. | The limit follows the node's latest answer, up to 500 ms. |
 | A merge, once begun, ran to its end. | Neither sibling could split meanwhile. | A merge that the shards chose is aborted if the load returns before the seal. |
+
+Two of those cures were later refined: [pacing.md](pacing.md) has the parcels, and [retries.md](retries.md) the limit on silence.
 
 ## What it bought
 
@@ -25,7 +27,7 @@ It drained its backlog and answered everything. The rest was cost, not control: 
 - We thought that bounding every queue was the same as handling overload. The bound must be in *time*, and shorter than the
   callers' patience.
 - The simulator did not find any of this. Its nodes work in no time, so a long queue costs nothing there.
-- The throttle's first version could lose a call, which the simulator did find ([bugs.md](bugs.md)).
+- The throttle's first version could lose a call, which the simulator did find ([bugs.md](bugs.md#a-call-that-queued-behind-an-overloaded-node-was-never-sent-again)).
 
 ## Two scenarios that keep watch
 
@@ -48,5 +50,5 @@ split took 50 s, and nothing merged afterwards. Three things were wrong.
   back and forth. Each handover also restarted the measuring that a split waits for.
 - At 1,000 operations a second a node's time goes on entries, not on payments, so such shards never looked cold.
 
-It passes now, but that first split still takes 25 s, and waits reach 10 s meanwhile. A shard must split well before it is
-saturated, or split in four at once.
+It then passed, but that first split still took 25 s, and waits reached 10 s meanwhile. A shard must split well before it is
+saturated, or split in four at once. It [now does the first](placement.md#dusk), and [performance.md](../docs/performance.md) has the later runs.

@@ -101,7 +101,7 @@ On one crowded machine, a shortened `surge.toml` at `--scale 0.3` began its spli
 took 2.5 s, at about 700,000 records a second, and the moving payers' p99 was 26 and 50 ms. Recent history counts too, three times an account each, so a
 shard that has just been loaded takes several times longer than one that has had a night.
 
-**On 64 machines of 2 cores the rush was then carried**, in one run that also had the cure for [retries](overload.md) and fewer packets, so the credit is shared
+**On 64 machines of 2 cores the rush was then carried**, in one run that also had the cure for [retries](retries.md) and fewer packets, so the credit is shared
 ([small-machines.md](small-machines.md)). Three shards raced 3 to 4 s into the ramp. The fourth, on a faster machine, began 3 s later. There were 8 shards 15 s into the
 ramp, which is later than we had reckoned, and 32 after 40 s. But there were 65 at the peak, where 32 might have done: on those machines payments are slow at
 any load over 4,000 a second, so shards split until every machine leads one. We do not know which number gives the shorter waits.

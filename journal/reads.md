@@ -5,7 +5,7 @@
 **Options.**
 
 1. *A lease.* Free, but safe only if clocks behave. Ruled out: no clock takes part in safety.
-2. *ReadIndex*, as the starting design had it. A round of heartbeats confirms the leader, with no disk write. But it is
+2. *ReadIndex*, as our first design had it. A round of heartbeats confirms the leader, with no disk write. But it is
    a second path to an answer about money, with its own queue, its own check of ownership, and two known traps in the
    `raft` crate. Each round is also four more messages, and in that crate every heartbeat answer from a follower that
    has an entry in flight triggers another append.

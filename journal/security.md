@@ -1,7 +1,7 @@
 # Keeping strangers out
 
-Until now whoever reached a node's port could say "I am a node" and send Raft messages. The job was to end that without
-adding to what a payment costs. [docs/security.md](../docs/security.md) describes the result.
+**The problem.** At first, whoever reached a node's port could say "I am a node" and send Raft messages. That had to end
+without adding to what a payment costs. [docs/security.md](../docs/security.md) describes the result.
 
 ## Where tokens live
 
@@ -30,7 +30,7 @@ TLS is a filter on bytes (`access::Tls`), not a kind of socket. A wrapped socket
 
 | 10,000 idle connections in one process, bytes each | a node's end | both ends |
 | --- | --- | --- |
-| rustls with its own buffers (5238da3) | 7,945 | 16,824 |
+| rustls with its own buffers (`5238da3`) | 7,945 | 16,824 |
 | rustls unbuffered, with ours freed when empty | 3,712 | 8,254 |
 
 At the rush's 120,000 connections that is 445 MB over all the nodes, in place of 950. The first attempt to measure it went by

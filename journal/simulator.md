@@ -40,7 +40,7 @@ A fifth of that once went on asking each process which of its threads was due, w
   replica that shared its node with a harmed one: 6 of 95,000 seeds stuck so (2676 was the first). Making `trust` skip a
   replica whose replacement is on the same node stuck 22 of 5,000, because the older replica is usually the one that is
   needed. So `trust` now takes a prefix, and no seed is excused.
-- **The calm** allows each piece of work 30 s. Work that appears after cold shards have begun a merge by themselves is timed
+- **The calm**, which ends a run with every fault healed, allows each piece of work 30 s. Work that appears after cold shards have begun a merge by themselves is timed
   from that merge, up to 120 s in all. With parcels of two records, three merges in a row outlasted a flat 30 s while making
   steady progress (seed 4230).
 
@@ -48,34 +48,37 @@ The last two were added after seeds had failed: see [test-changes.md](test-chang
 
 ## Results
 
-**Seeds 0..100,000 on `66739ce`: none failed and none was excused**, over 1,916,301 finished handoffs, 44.7 million calls and 3.4
-million faults, in 407 s on 24 threads. The longest waits were 845 ms for a failover, 905 ms in a moving range and 3,170 ms
-after a power cut. The run before it, on `c952119`, had stopped at seed 61613 ([bugs.md](bugs.md)).
+The runs, oldest first. The longest waits are those of the seeds that owe the time promises, in ms: for a failover, in a moving
+range, and after a power cut.
 
-Since then disks can hang and a failed sync drops its writes, which [led to more fixes](bugs.md). Seeds 100,000..130,000 on `07f3e18`
-then passed, over 572,444 finished handoffs, with longest waits of 767, 752 and 2,089 ms. All 58 planted bugs were caught.
+| commit | seeds | finished handoffs | longest waits | what failed |
+| --- | --- | --- | --- | --- |
+| three, while the code was changing | 0..95,000 | 1,802,420 | 821, 884, 3,062 in the last | **six could not finish**, and were [excused at the time](test-changes.md#a-seed-that-is-beyond-trust) |
+| `c952119` | stopped at the failure | | | **61613**: [a voter left too soon](bugs.md#a-replaced-voter-left-before-a-majority-knew-that-it-had) |
+| `66739ce` | 0..100,000 | 1,916,301 | 845, 905, 3,170 | none, and none was excused |
+| `07f3e18`, once disks could hang and a failed sync dropped its writes | 100,000..130,000 | 572,444 | 767, 752, 2,089 | none, after [the fixes that this led to](bugs.md#a-write-whose-sync-had-failed-was-taken-for-synced) |
+| `1568dde` | 200,000..300,000 | 1,934,108 | 819, 779, 3,491 | **218689**: [vouched for too soon](bugs.md#a-replica-said-that-it-was-vouched-for-too-soon) |
+| `eea9c16` | 15,000 | | | **309541**, through [a fault of the simulated operator](test-changes.md#the-simulated-operator-after-seed-309541) |
+| several, after the [retries](retries.md) changed | | | | three stalls, each mended: **[420000](bugs.md#an-idle-node-said-that-it-was-overloaded), 513686 and [642418](bugs.md#one-failover-made-the-next-too-slow)**. Which fix was 513686's was not written down |
+| `52a90b8` | 80,000 | | | none |
+| `6dfb826` | 100,000, and 5,000 lasting | 1.9 million | 923 | none |
+| `30f9643` | 100,000, and 5,000 lasting | 1.9 million | | none |
+| `6804a45` | 100,000 | | | **1400724**, as [the run's last check was wrong](test-changes.md#the-eighth-check). With that mended, the same seeds passed |
+| several | some thousands | | | **2103847**: [a stuck group](bugs.md#a-replaced-replica-came-back-beside-its-replacement-and-neither-could-be-trusted). **7103672**: [a slow failover](bugs.md#two-followers-split-the-vote-twice) |
+| `e59c51f` | 100,000, and 10,000 lasting | | 952 | none |
+| `54b5f16` | 100,000 | | | **3593063**: [a stuck group](bugs.md#a-demoted-replica-would-have-been-trusted-with-its-replacement) |
+| `cf475b0` | the same 100,000, and 10,000 fresh lasting | 1.9 million | | none |
 
-Seeds 200,000..300,000 on `1568dde` held 1,934,108 finished handoffs, with longest waits of 819, 779 and 3,491 ms. **One failed**, 218689, and the node was
-[mended](bugs.md). Of 15,000 more on `eea9c16` **one failed**, 309541, through [a fault of the simulated operator](test-changes.md). All 58 planted bugs were caught.
+The run on `66739ce` had 44.7 million calls and 3.4 million faults, and took 407 s on 24
+threads; the first row had 42.8 and 3.2 million. Before that row the simulator had found six bugs of progress, a panic, and an audit that
+listed a currency from a garbled parcel ([bugs.md](bugs.md); review found two of them at the same time). Elections take under 400 ms. The rest of a
+failover's wait is a caller, or a node that relays for it, waiting on the old leader.
 
-After the [retries](retries.md) changed, three more seeds found stalls, each [mended](bugs.md): 420000, 513686 and 642418. Then 80,000 passed on `52a90b8`, 100,000 on `6dfb826` and
-100,000 on `30f9643`, the last two with 1.9 million handoffs each and 5,000 lasting seeds besides. The longest failover on `6dfb826` was 923 ms. All 59 planted bugs were caught on `eb11a07`.
-On `6804a45` **seed 1400724 failed**, as [the run's last check was wrong](test-changes.md#the-eighth-check). With that mended, the same 100,000 seeds passed.
+**Planted bugs.** All 58 were caught with the runs on `07f3e18` and `eea9c16`, and all 59 on `2c0bccb` and `eb11a07`.
 
-Among some thousands more, [seeds 2103847 and 7103672](bugs.md) found a stuck group and a slow failover, and both were mended. Then 100,000 and 10,000 lasting seeds passed on `e59c51f`, with a longest failover of 952 ms.
-Of 100,000 on `54b5f16` **one failed**, 3593063, and the node was [mended](bugs.md#the-same-a-step-earlier). The same 100,000, with 1.9 million handoffs, and 10,000 fresh lasting seeds then passed on `cf475b0`.
-
-Earlier, seeds 0..95,000, in three runs while the code was still changing: none failed (but for the 6 that could not finish), over 1,802,420 finished handoffs, 42.8
-million calls and 3.2 million faults. Before those, the simulator had found six bugs of progress, a panic, and an audit
-that listed a currency from a garbled parcel (`bugs.md`; review found two of them at the same time). In the 6,679 seeds
-of the last run that owed the time promises, the longest waits are now 821 ms for a failover, 884 ms in a moving range
-and 3,062 ms after a power cut. Elections take under 400 ms; the rest is a caller, or a node that relays for it, waiting
-on the old leader.
-
-With `--faults lasting`, the deaf voter's bug fails 17 seeds in 200. A node that lost the archive for good was tried too, and left 13 of
+**Lasting faults.** With `--faults lasting`, the deaf voter's bug fails 17 seeds in 200. A node that lost the archive for good was tried too, and left 13 of
 2,000 seeds with a retry of a forgotten key waiting at its leader. We left that fault out, wrongly taking promise 15 to allow it. It is back, and the leader is [mended](bugs.md#a-leader-that-alone-had-lost-the-archive-kept-old-history-out-of-reach).
 Of seeds 10,000..15,000 on `e880155` **two failed**, and the giver was [mended](bugs.md#one-slow-disk-drew-a-small-merge-out-for-more-than-eight-seconds). Seeds 10,000..25,000 then passed.
-All 59 planted bugs were caught on `2c0bccb`.
 
 **Bounds that small runs never meet.** Some are constants and not `Limits`: what a replica applies in a turn, a copy's backlog, entries in
 flight, rounds before a seal, the size of a sweep. Once, in a copy of the tree, 14 of them were cut to a few bytes or items. 3,000 seeds passed.

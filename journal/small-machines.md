@@ -19,7 +19,7 @@ pennyrail drill judge *.history --clock-error 60ms --report rush.json
 [`long-night.toml`](../scenarios/long-night.toml): 40 million accounts, 10,000 clients, 140 s of night, and then in one minute up to 150,000 transfers and 50,000 reads a second.
 All three runs were on the same 32 machines, with none left out, and **passed**: 19 million transfers were answered and checked in each.
 
-| | before | mended | mended, with the crest | must reach |
+| | before | mended | mended, with the [crest](#what-mended-it) | must reach |
 | --- | --- | --- | --- | --- |
 | nodes at dusk | 3 | 7 | 6 | |
 | the first four splits took, s | 6.8 to 10.2 | 3.8 to 6.4 | 4.0 to 5.1 | |

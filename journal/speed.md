@@ -67,7 +67,7 @@ We blamed the host, and a real-time thread on each core saw no stall of over 8 m
 So part of the wait was the drill's own clients, which now have more processes. For the rest our guess is that two busy threads
 share a core for tens of milliseconds while others idle: the nodes' threads spent about a fifth as long waiting for a core as running.
 
-## Next
+## What is left
 
 An operation still costs the nodes 55 to 80 µs of CPU in all, half of it in the kernel, for each packet. Two threads for clients' sockets, or
 fewer and larger nodes to a machine, would test the guess above. [pacing.md](pacing.md) has what handoffs cost.

@@ -1,8 +1,24 @@
 # Tests that were changed
 
-When a fault test fails, we fix the ledger. If the test itself is wrong, its replacement must be as strict, and be checked
-by somebody who did not write it. This is that check, made by reading the code and its history up to `0d26e16`. Nothing was
-run again for it.
+When a fault test fails, we fix the ledger. If the test itself is wrong, its replacement must be as strict, and be checked by
+somebody who did not write it. This file has each such change and each such check, oldest first, as they were written.
+
+**No check found a change that excuses a wrong answer that was seen.** Several found a test made looser. Most of those were tightened
+again, and two had hidden a fault in the ledger ([one](#the-third-check), [two](#the-seventh-check)). These still stand:
+
+| what is looser, or still fails | where |
+| --- | --- |
+| A new test of a crowd of clients was eased before it was committed. The case that it dropped still fails | [the ninth check](#the-ninth-check) |
+| A look-up that finds no row in an archive file is an answer, where it was an error | [the third](#the-third-check) |
+| The outside check allows 60 s, and not 30, to shape the shards before a flood | [the ninth](#the-ninth-check) |
+| On separate machines the outside check dates a kill 30 ms early | [the eleventh](#the-eleventh-check) |
+| The simulator counts the replicas that `trust` vouches for, and does not ask which they are | [the eleventh](#the-eleventh-check) |
+
+Runs that failed on overloaded machines are [among the known limits](../docs/promises.md#on-machines-with-no-time-to-spare).
+
+## The first check
+
+It was made by reading the code and its history up to `0d26e16`. Nothing was run again for it.
 
 **No change excuses a wrong answer that was seen. Four left a test less strict, and one of those excuses a real gap.**
 
@@ -16,7 +32,49 @@ run again for it.
 | the digest was pinned again | it is no fault test | yes |
 | the outside check: archive, `id_too_old`, empty pages | yes | yes |
 
-**Since then** the four have been tightened as this check proposed. `trust` takes a prefix, and no seed is excused. A call or
+### A seed that is beyond trust
+
+The harm in such a seed is within the promises, and the group can never serve again without a risk to committed
+transfers. That is a gap in the ledger: a voter that never returns was to cost one safe command. It is now a stated
+[limit](../docs/promises.md#known-limits), which is honest, but is no fix. Trust for a named replica would be one.
+
+The excuse is also wider than the gap. It covers any `Stuck`, whichever group is stuck. The clients' history of such a
+seed is never checked, though these are among the worst runs that there are. And the seed is counted as passed, with no
+bound on how many may be: 6 of 95,000 so far. The invariants of every step still hold it.
+
+### The calm
+
+Merges that cold shards begin during the calm are new work, and no promise gives them 30 seconds. What never ends still
+fails, and the time promises are judged elsewhere, call by call. But a merge anywhere extends the bound for everything: a
+leaderless group or an unanswered call can now take 120 s. What was open when the calm began should still have 30.
+
+### The simulated operator
+
+A laggard's roster can omit the voter that its group is waiting for, so the old operator missed a group that did need
+`trust`. The new one also heeds rosters *older* than the replica's own, which may name a voter that was replaced long ago.
+Likewise `is_short` is true of any replica that still holds a roster from the founding, and not only of a group that was
+never whole. Either way a group that ought to elect by itself, and cannot, would be rescued unnoticed.
+
+This operator also knows which disks were harmed, and trusts node by node. `pennyrail trust` trusts every node that is up.
+
+### Fuzzing with corrected checksums
+
+A log that is well formed and false may stop a node, so the four assertions are no bug in a reader, and the readers are
+fuzzed as before. But the target gave up all of applying, and not just those four. It cannot find a fifth, and would not
+notice if recovery stopped checking its entries, which is the very bug that it found. That fix has no other test.
+
+### Seeds and the digest
+
+Audits, statements and the faults aimed at elections only added calls, faults and checks. Seed 1496 passed once they were
+in, but its cause was mended all the same. The lesson is that `failed-seeds.txt` replays numbers, and not stories. Of the
+bugs there, only the first snapshot, the missing member and the slow failover are among the planted bugs.
+
+`the_digest_never_changes` failed as it should, when the cut's number joined the state. It asks for a new file version, and
+none was made, since no release had written a snapshot. That reason ends with the first release.
+
+## The second check
+
+The four looser tests were tightened as the first check proposed. `trust` takes a prefix, and no seed is excused. A call or
 handoff that is open when the calm begins has 30 s. The operator ignores rosters older than the replica's own, and `is_short`
 needs every roster as new to be short. The three fixes to recovery have a unit test; `resealed-files` still applies no entries.
 
@@ -37,48 +95,6 @@ first one's 4.
 - `ca36ae8` added hung and slow disks to the seeds that owe the time promises. Its first draft failed seeds 429 and 691,
   because the next fault came while a slow sync of the last was still running, which is two faults at once. Those seeds now wait
   for that sync to end. The limits are unchanged. New kinds of fault also give every seed another course.
-
-What follows is the first check as it was written.
-
-## A seed that is beyond trust
-
-The harm in such a seed is within the promises, and the group can never serve again without a risk to committed
-transfers. That is a gap in the ledger: a voter that never returns was to cost one safe command. It is now a stated
-[limit](../docs/promises.md#known-limits), which is honest, but is no fix. Trust for a named replica would be one.
-
-The excuse is also wider than the gap. It covers any `Stuck`, whichever group is stuck. The clients' history of such a
-seed is never checked, though these are among the worst runs that there are. And the seed is counted as passed, with no
-bound on how many may be: 6 of 95,000 so far. The invariants of every step still hold it.
-
-## The calm
-
-Merges that cold shards begin during the calm are new work, and no promise gives them 30 seconds. What never ends still
-fails, and the time promises are judged elsewhere, call by call. But a merge anywhere extends the bound for everything: a
-leaderless group or an unanswered call can now take 120 s. What was open when the calm began should still have 30.
-
-## The simulated operator
-
-A laggard's roster can omit the voter that its group is waiting for, so the old operator missed a group that did need
-`trust`. The new one also heeds rosters *older* than the replica's own, which may name a voter that was replaced long ago.
-Likewise `is_short` is true of any replica that still holds a roster from the founding, and not only of a group that was
-never whole. Either way a group that ought to elect by itself, and cannot, would be rescued unnoticed.
-
-This operator also knows which disks were harmed, and trusts node by node. `pennyrail trust` trusts every node that is up.
-
-## Fuzzing with corrected checksums
-
-A log that is well formed and false may stop a node, so the four assertions are no bug in a reader, and the readers are
-fuzzed as before. But the target gave up all of applying, and not just those four. It cannot find a fifth, and would not
-notice if recovery stopped checking its entries, which is the very bug that it found. That fix has no other test.
-
-## Seeds and the digest
-
-Audits, statements and the faults aimed at elections only added calls, faults and checks. Seed 1496 passed once they were
-in, but its cause was mended all the same. The lesson is that `failed-seeds.txt` replays numbers, and not stories. Of the
-bugs there, only the first snapshot, the missing member and the slow failover are among the planted bugs.
-
-`the_digest_never_changes` failed as it should, when the cut's number joined the state. It asks for a new file version, and
-none was made, since no release had written a snapshot. That reason ends with the first release.
 
 ## A script that recorded a matter of chance
 
