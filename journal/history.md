@@ -11,7 +11,7 @@ what should never change. An *index in a database* is another store to run and k
 before. Every file that a page reads has something of that account's in it. The link is filed under the account's key, so
 handoffs need know nothing of the archive, and nobody ever lists the store. Recent entries are chained in memory the same way.
 
-A leader gathers rows in small steps, writes one file, and then commits `Archived`, also in steps. A step applies only if it
+A leader collects rows in small steps, writes one file, and then commits `Archived`, also in steps. A step applies only if it
 starts where its bucket's archived records end. So any mix of files and steps from old and new leaders, before and after
 handoffs, leaves every chain whole. The cost is that a row can be in two files, which readers drop by sequence number.
 
@@ -27,7 +27,7 @@ on a busier machine.
 | a key that was never used | 2, 0.5 ms | 3, 1 ms |
 | archived bytes a transfer | 45 | 49 |
 | the shard's thread, for each transfer: paying | 2.1 µs | 2.3 µs |
-| gathering, on the leader only | 0.4 µs | 0.5 µs |
+| collecting, on the leader only | 0.4 µs | 0.5 µs |
 | `Archived` and `Forget`, on every replica | 0.7 + 0.7 µs | 0.8 + 0.8 µs |
 
 Riders had only about 10 entries each in the first column. Each of a rider's entries is in a different file, so a page is

@@ -21,7 +21,7 @@ in the tenth year, or 0.6 bytes an account at 40 million. The forks are in the f
 cursor's position. Rejections left the accounts' chains, and the separate chain for payers that did not exist went altogether.
 
 The first draft folded whatever was due when `Archived` was applied. That is wrong if another leader's file has changed the links
-since they were gathered, so a fold names its links by their digest. `fold-of-other-links` plants that bug, and the random test
+since they were collected, so a fold names its links by their digest. `fold-of-other-links` plants that bug, and the random test
 catches it in under a second.
 
 **What is not bounded:** a late first attempt stretches its file's dates, and each such file that spans a key's date costs that

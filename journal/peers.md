@@ -116,7 +116,7 @@ shards at its limit of history, doing all that its leader's would, encoding incl
 ## What stands in the way
 
 The ledger alone takes about 1.2 µs on each of three replicas: 0.6 to debit and credit, 0.2 to mark the two entries as archived, 0.25 to forget them, and the rest
-to decode and to drop the receipt. Gathering and writing Parquet add 1.0. **So the aim of 5 is nearly spent before a byte is sent.** The rest is flat: the leader's
+to decode and to drop the receipt. Collecting rows and writing Parquet add 1.0. **So the aim of 5 is nearly spent before a byte is sent.** The rest is flat: the leader's
 handling of each request, checking payees, carrying receipts, the kernel, and clearing fresh memory as history grows. The clients, which are not in that figure,
 take about a sixth of the machine, since a batch is still thousands of calls that are each retried alone.
 

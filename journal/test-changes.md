@@ -4,7 +4,8 @@ When a fault test fails, we fix the ledger. If the test itself is wrong, its rep
 somebody who did not write it. This file has each such change and each such check, oldest first, as they were written.
 
 **No check found a change that excuses a wrong answer that was seen.** Several found a test made looser. Most of those were tightened
-again, and two had hidden a fault in the ledger ([one](#the-third-check), [two](#the-seventh-check)). These still stand:
+again, and three had hidden a fault in the ledger, which was then mended (the [first](#a-seed-that-is-beyond-trust), [third](#the-third-check) and
+[seventh](#the-seventh-check) checks). These still stand:
 
 | what is looser, or still fails | where |
 | --- | --- |
@@ -72,6 +73,45 @@ bugs there, only the first snapshot, the missing member and the slow failover ar
 `the_digest_never_changes` failed as it should, when the cut's number joined the state. It asks for a new file version, and
 none was made, since no release had written a snapshot. That reason ends with the first release.
 
+### The outside check
+
+- Its nodes could not write to the archive, so nothing was ever forgotten. Mending that, with a 2-second retry window and
+  late first attempts, made it harder.
+- `id_too_old` now needs a newer key that could have raised the floor. Before, any answer that took over a second could say so.
+- An empty page with a `next` was in [the documents](../docs/history.md) before the judge accepted it. The page after it must
+  still follow on, and each whole statement must still equal the committed transfers.
+- Its limits on stalls were not touched. **Seeds 3 and 4 broke promises 7, 8 and 9 on an overloaded machine, and that
+  stands.** Seed 5 had fewer faults and a quieter machine, so it does not clear them. The limit about CPU and disk was
+  written afterwards, on a cause that is likely and [not proven](independent-check.md).
+
+#### Changes to its judge since
+
+The first three came after the judge had objected to an answer. The limits, timing, workload and faults of seeds 3, 4 and 6 are as they were.
+
+- **A floor is a date.** Seed 4 on `c952119` flagged one `id_too_old`, for a key in the same millisecond as one that its payer
+  had used. [history.md](../docs/history.md#old-keys) said then, as now, that only a key dated *after* the floor is new, so the
+  ledger was right. `judge/outcomes.py` compared whole keys, and now compares their milliseconds. That admits this case
+  alone: two unit tests pin the same millisecond and the next.
+- **A node that has just started may answer 503 before it looks at a token.** The first trial of the new `judge/doors.py`
+  demanded 401 of every stranger, and got one "this node has not heard from the others yet" as the node came back from a
+  power cut. No document promises which refusal it is. A 503 is now passed over, but only from a node in a fault or 2 s out of
+  one. Any success is a breach as before, and so is any money that a stranger's payment moves.
+- **An unconfirmed node is listed by address** ([checked since](#the-fourth-check)). Seed 8 on `4ae62dc` flagged three refusals of a new token by a node that was
+  cut off. The answer had listed that node, as the documents ask, but by address, and the judge looked for its name. So it had held every node
+  to the rule for confirmed ones. The recorder now writes down each node's address. No rule or limit changed, and the run was not
+  repeated: its record was judged again, with the five addresses taken from the nodes' logs.
+- Stricter: an empty page with a `next` is a breach again, and so is a short page of 63 or fewer, as history.md now promises.
+
+### The rest of the history
+
+- The six first scenarios are unchanged since the first commit. The other three are additions, and were not edited either.
+- Stricter: three scripts were sharpened, a call after a power cut is owed its second sooner, and the tests run 800 seeds
+  instead of 400 (which also gives them more chances to reach every rare path).
+- Neutral: the drill's clients batch their requests, but send the same operations, timed from when they were due. The drill
+  expects one debit of the reserve, as the loader now makes. A simulated cut outranks a stall or an echo on its link.
+- The demo's full load was halved, which changes its rates only on more than 12 cores. No result rests on it.
+- `crates/check` has not changed since it was finished.
+
 ## The second check
 
 The four looser tests were tightened as the first check proposed. `trust` takes a prefix, and no seed is excused. A call or
@@ -103,45 +143,6 @@ way. Its expected output was written afresh; its load and its timing are as they
 spare random draws gave `[3, 2, 2, 2, 2, 1]` or `[3, 3, 3, 1, 1, 1]`: replicas leave a node only until it is no longer strained,
 and that depends on who leads. It still shows that all six nodes are used, that nothing flaps, and that they gather again.
 (That explanation was wrong: see [the third check](#the-third-check).)
-
-## The outside check
-
-- Its nodes could not write to the archive, so nothing was ever forgotten. Mending that, with a 2-second retry window and
-  late first attempts, made it harder.
-- `id_too_old` now needs a newer key that could have raised the floor. Before, any answer that took over a second could say so.
-- An empty page with a `next` was in [the documents](../docs/history.md) before the judge accepted it. The page after it must
-  still follow on, and each whole statement must still equal the committed transfers.
-- Its limits on stalls were not touched. **Seeds 3 and 4 broke promises 7, 8 and 9 on an overloaded machine, and that
-  stands.** Seed 5 had fewer faults and a quieter machine, so it does not clear them. The limit about CPU and disk was
-  written afterwards, on a cause that is likely and [not proven](independent-check.md).
-
-### Changes to its judge since
-
-The first three came after the judge had objected to an answer. The limits, timing, workload and faults of seeds 3, 4 and 6 are as they were.
-
-- **A floor is a date.** Seed 4 on `c952119` flagged one `id_too_old`, for a key in the same millisecond as one that its payer
-  had used. [history.md](../docs/history.md#old-keys) said then, as now, that only a key dated *after* the floor is new, so the
-  ledger was right. `judge/outcomes.py` compared whole keys, and now compares their milliseconds. That admits this case
-  alone: two unit tests pin the same millisecond and the next.
-- **A node that has just started may answer 503 before it looks at a token.** The first trial of the new `judge/doors.py`
-  demanded 401 of every stranger, and got one "this node has not heard from the others yet" as the node came back from a
-  power cut. No document promises which refusal it is. A 503 is now passed over, but only from a node in a fault or 2 s out of
-  one. Any success is a breach as before, and so is any money that a stranger's payment moves.
-- **An unconfirmed node is listed by address** ([checked since](#the-fourth-check)). Seed 8 on `4ae62dc` flagged three refusals of a new token by a node that was
-  cut off. The answer had listed that node, as the documents ask, but by address, and the judge looked for its name. So it had held every node
-  to the rule for confirmed ones. The recorder now writes down each node's address. No rule or limit changed, and the run was not
-  repeated: its record was judged again, with the five addresses taken from the nodes' logs.
-- Stricter: an empty page with a `next` is a breach again, and so is a short page of 63 or fewer, as history.md now promises.
-
-## The rest of the history
-
-- The six first scenarios are unchanged since the first commit. The other three are additions, and were not edited either.
-- Stricter: three scripts were sharpened, a call after a power cut is owed its second sooner, and the tests run 800 seeds
-  instead of 400 (which also gives them more chances to reach every rare path).
-- Neutral: the drill's clients batch their requests, but send the same operations, timed from when they were due. The drill
-  expects one debit of the reserve, as the loader now makes. A simulated cut outranks a stall or an echo on its link.
-- The demo's full load was halved, which changes its rates only on more than 12 cores. No result rests on it.
-- `crates/check` has not changed since it was finished.
 
 ## Changed with the catalogue and the sliced judge
 
