@@ -69,6 +69,6 @@ full, repeats would keep it full, and heartbeats were dropped with everything el
 Our first version (`afa5d9e`) counted all that the link held, and spared only a closing parcel. Review found that other traffic could then shut a snapshot out, and that a flooded seal has several parcels, all of which payments wait for.
 
 On one machine, three nodes shared a network of 0.5 or 1 Gbit/s, a follower slept for 7 s of a flood, and a merge began as it woke. With the old build, neither merge had finished 10 s after the flood, and writes stalled for 4.8 s.
-With that first version, both merges finished, and the longest stall after the follower woke was 2.0 and 0.8 s. One run each. **Only the rule has a test**, and not its effect: the simulator's links have no bandwidth.
+With that first version, both merges finished, and the longest stall after the follower woke was 2.0 and 0.8 s. One run each. The simulator's links have no bandwidth, so the test in `copies.rs` floods a real socket that is read slowly. Without the rule it loses heartbeats.
 
 The better cure is a second connection for copies, which would keep heartbeats from queueing behind even the first of them.
