@@ -4,7 +4,7 @@
 //! may be another name of the same node, as a seed's often is. So the first frame each way is a name.
 
 use std::{
-    io::{self, ErrorKind, Read},
+    io::{self, ErrorKind},
     net::SocketAddr,
     time::{Duration, Instant},
 };
@@ -17,7 +17,7 @@ use wire::{Addr, Answer, MAX_FRAME_BYTES, Packet, PeerMessage, Response};
 use crate::{
     copies::Copies,
     seats::Seat,
-    socket::{self, Unsent},
+    socket::{self, Unread, Unsent},
     source::Source,
 };
 
@@ -45,10 +45,7 @@ pub struct Channel {
     sender: Option<Addr>,
     /// The start of a frame.
     partial: Vec<u8>,
-    /// The socket may hold more bytes.
-    readable: bool,
-    /// The end of the stream is on its way, and no further event will announce it.
-    ending: bool,
+    unread: Unread,
 }
 
 pub enum Origin {
@@ -74,17 +71,6 @@ impl Channel {
         }
     }
 
-    pub fn queue(&mut self, pass: Instant, mut packet: Packet) {
-        if !self.copies.have_room(self.frames.place().start, pass) {
-            packet.messages.retain(|message| !message.can_wait());
-        }
-        let start = self.frames.place().end;
-        wire::encode(&packet, &mut self.frames.bytes);
-        if packet.messages.iter().any(PeerMessage::can_wait) {
-            self.copies.add(start..self.frames.place().end, pass);
-        }
-    }
-
     fn new(to: Addr, origin: Origin, socket: TcpStream, tls: Option<Tls>) -> Channel {
         Channel {
             to,
@@ -99,8 +85,7 @@ impl Channel {
             opening: None,
             sender: None,
             partial: Vec::new(),
-            readable: true,
-            ending: false,
+            unread: Unread::PERHAPS,
         }
     }
 
@@ -118,29 +103,20 @@ impl Channel {
     }
 
     pub fn has_input(&self) -> bool {
-        self.readable
+        self.unread.may_exist()
     }
 
     pub fn wake(&mut self, event: &mio::event::Event) {
-        self.ending |= event.is_read_closed() || event.is_error();
-        self.readable |= event.is_readable() || self.ending;
+        self.unread.wake(event);
     }
 
     /// Delivers a buffer's worth. After an error it must be closed; an `InvalidData` one says what the other end lacks.
     pub fn receive(&mut self, now: Instant, buffer: &mut [u8], deliver: &mut impl FnMut(Event)) -> io::Result<()> {
-        let count = match self.socket.read(buffer) {
-            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
-            Ok(count) => count,
-            Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(()),
-            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
-            Err(error) => return Err(error),
-        };
-        // A short read has emptied the socket.
-        self.readable = count == buffer.len() || (self.ending && count > 0);
+        let read = self.unread.read(&self.socket, buffer)?;
         self.last_used = now;
         match &mut self.tls {
-            Some(tls) => tls.open(&buffer[..count], &mut self.partial)?,
-            None => self.partial.extend_from_slice(&buffer[..count]),
+            Some(tls) => tls.open(read, &mut self.partial)?,
+            None => self.partial.extend_from_slice(read),
         }
 
         let mut bytes = &self.partial[..];
@@ -156,6 +132,18 @@ impl Channel {
             self.partial = bytes.to_vec();
         }
         Ok(())
+    }
+
+    /// Holds a packet until [`Channel::flush`], less its copies if too many wait already.
+    pub fn queue(&mut self, pass: Instant, mut packet: Packet) {
+        if !self.copies.have_room(self.frames.place().start, pass) {
+            packet.messages.retain(|message| !message.can_wait());
+        }
+        let start = self.frames.place().end;
+        wire::encode(&packet, &mut self.frames.bytes);
+        if packet.messages.iter().any(PeerMessage::can_wait) {
+            self.copies.add(start..self.frames.place().end, pass);
+        }
     }
 
     /// Takes the next step towards being open, and then sends as much of `frames` as the socket takes.

@@ -1,4 +1,4 @@
-//! The listener and its connections, which are read in rotation, up to a budget a turn. A connection that turns out
+//! The listener and its connections, which are read in rotation, up to a budget a pass. A connection that turns out
 //! to be another node's is handed on. Strangers have a small budget of their own, since a handshake costs as much as a
 //! hundred requests.
 
@@ -19,14 +19,14 @@ use wire::Response;
 
 use crate::{
     channel::Channel,
-    connection::{CLIENT_READ_BYTES, Caller, Connection},
+    connection::{Caller, Connection, SHARE_BYTES},
     guard::Guard,
     lobby::Lobby,
     seats::MAX_SEATS,
     source::Source,
 };
 
-/// For one turn. At a few microseconds for each system call, each of these is a millisecond or two.
+/// For one pass. At a few microseconds for each system call, each of these is a millisecond or two.
 const ACCEPTS: usize = 64;
 const HANDSHAKES: usize = 8;
 const CLIENT_READS: usize = 512;
@@ -78,7 +78,7 @@ impl Clients {
             ready: VecDeque::new(),
             ready_strangers: VecDeque::new(),
             answered: Vec::new(),
-            read_buffer: vec![0; CLIENT_READ_BYTES],
+            read_buffer: vec![0; SHARE_BYTES],
             write_buffer: Vec::new(),
         })
     }
@@ -94,10 +94,7 @@ impl Clients {
     pub fn wake(&mut self, slot: usize, event: &mio::event::Event) {
         let Some(connection) = self.connections.get_mut(slot) else { return };
         let (id, queued) = (connection.id, connection.has_input());
-        let ending = event.is_read_closed() || event.is_error();
-        if event.is_readable() || ending {
-            connection.wake(ending);
-        }
+        connection.wake(event);
         if connection.unsent_bytes() > 0 && event.is_writable() {
             self.serve(id, |connection, _, _| connection.flush());
         }
@@ -106,7 +103,7 @@ impl Clients {
         }
     }
 
-    /// Adds one turn's requests to `events`, and returns the connections that are other nodes'.
+    /// Adds one pass's requests to `events`, and returns the connections that are other nodes'.
     pub fn receive(&mut self, registry: &Registry, events: &mut Vec<Event>) -> Vec<Channel> {
         let now = Instant::now();
         self.review(now);

@@ -5,7 +5,7 @@
 
 use std::{
     collections::VecDeque,
-    io::{self, ErrorKind, Read},
+    io::{self, ErrorKind},
     sync::Arc,
 };
 
@@ -14,15 +14,21 @@ use mio::{Interest, Registry, net::TcpStream};
 use node::{ClientId, Event};
 use wire::{Addr, Answer, Denial, FrameError, Hello, Request, Response, Unavailable};
 
-use crate::{channel::Channel, guard::Guard, seats::Seat, socket::Unsent, source::Source};
+use crate::{
+    channel::Channel,
+    guard::Guard,
+    seats::Seat,
+    socket::{Unread, Unsent},
+    source::Source,
+};
 
 const HELLO_BYTES: usize = 1 << 10;
 const CLIENT_FRAME_BYTES: usize = 1 << 20;
 const RESPONSES_PER_FRAME: usize = 4096;
 
-/// What one connection may bring to one turn, so that a flood on it cannot starve the others.
-pub const CLIENT_READ_BYTES: usize = 64 << 10;
-const CLIENT_REQUESTS: usize = 4096;
+/// What one connection may bring to one pass, so that a flood on it cannot starve the others.
+pub const SHARE_BYTES: usize = 64 << 10;
+const SHARE_REQUESTS: usize = 4096;
 
 /// A client has this many reviews, a second apart, to finish a frame that it has begun.
 const REVIEWS_PER_FRAME: u8 = 10;
@@ -39,14 +45,11 @@ pub struct Connection {
     socket: TcpStream,
     tls: Option<Tls>,
     seat: Seat,
-    /// The socket may hold more bytes.
-    readable: bool,
-    /// The end of the stream is on its way, and no further event will announce it.
-    ending: bool,
+    unread: Unread,
     /// The start of a frame, and the reviews that have found it unfinished.
     partial: Vec<u8>,
     reviews: u8,
-    /// Read, but beyond this connection's share of a turn.
+    /// Read, but beyond this connection's share of a pass.
     backlog: VecDeque<Request>,
     pub responses: Vec<Response>,
     unsent: Unsent,
@@ -70,8 +73,7 @@ impl Connection {
             socket,
             tls: guard.tls.as_ref().map(|tls| Tls::server(&tls.frames)).transpose()?,
             seat,
-            readable: false,
-            ending: false,
+            unread: Unread::default(),
             partial: Vec::new(),
             reviews: 0,
             backlog: VecDeque::new(),
@@ -91,13 +93,12 @@ impl Connection {
         is_free.then(|| Channel::accepted(from, self.socket, self.tls, self.seat, self.partial))
     }
 
-    pub fn wake(&mut self, ending: bool) {
-        self.readable = true;
-        self.ending |= ending;
+    pub fn wake(&mut self, event: &mio::event::Event) {
+        self.unread.wake(event);
     }
 
     pub fn has_input(&self) -> bool {
-        self.readable || !self.backlog.is_empty()
+        self.unread.may_exist() || !self.backlog.is_empty()
     }
 
     pub fn unsent_bytes(&self) -> usize {
@@ -114,11 +115,11 @@ impl Connection {
         self.reviews > REVIEWS_PER_FRAME || matches!(&self.caller, Caller::Client(visit) if visit.pass().is_revoked())
     }
 
-    /// Delivers this connection's share of a turn. After an error it must be closed.
+    /// Delivers this connection's share of a pass. After an error it must be closed.
     pub fn receive(&mut self, buffer: &mut [u8], deliver: &mut impl FnMut(Event)) -> io::Result<()> {
         if self.backlog.is_empty() {
-            let count = self.read(buffer)?;
-            let bytes = self.decrypt(&buffer[..count])?;
+            let bytes = self.unread.read(&self.socket, buffer)?;
+            let bytes = self.decrypt(bytes)?;
             if let Err(Farewell(answer)) = self.absorb(bytes) {
                 self.responses.push(Response { id: 0, answer });
                 return self.send(&mut Vec::new()).and(Err(ErrorKind::InvalidData.into()));
@@ -126,7 +127,7 @@ impl Connection {
         }
         let Caller::Client(visit) = &self.caller else { return Ok(()) };
         let answered = self.responses.len();
-        for request in self.backlog.drain(..self.backlog.len().min(CLIENT_REQUESTS)) {
+        for request in self.backlog.drain(..self.backlog.len().min(SHARE_REQUESTS)) {
             let id = request.id;
             match visit.pass().permit(&request.op).and_then(|()| visit.pass().spend(request.op.weight())) {
                 Ok(()) => deliver(Event::Request(self.id, request)),
@@ -142,7 +143,7 @@ impl Connection {
         if self.responses.len() > answered { self.send(&mut Vec::new()) } else { Ok(()) }
     }
 
-    /// Writes all of a turn's responses at once.
+    /// Writes all of a pass's responses at once.
     pub fn send(&mut self, buffer: &mut Vec<u8>) -> io::Result<()> {
         buffer.clear();
         std::mem::take(&mut self.responses).chunks(RESPONSES_PER_FRAME).for_each(|frame| wire::encode(frame, buffer));
@@ -154,19 +155,6 @@ impl Connection {
 
     pub fn flush(&mut self) -> io::Result<()> {
         self.unsent.flush(&self.socket)
-    }
-
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let count = match self.socket.read(buffer) {
-            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
-            Ok(count) => count,
-            Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(0),
-            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
-            Err(error) => return Err(error),
-        };
-        // A short read has emptied the socket. Reading again to hear so would add a system call to every request.
-        self.readable = count == buffer.len() || (self.ending && count > 0);
-        Ok(count)
     }
 
     /// With TLS, moves all that the bytes say to `partial`, and leaves none.

@@ -28,7 +28,7 @@ const IDLE: Duration = Duration::from_secs(30);
 
 /// A link that has this much waiting takes no more.
 const UNSENT_BYTES: usize = 16 << 20;
-/// What one channel may bring to one turn.
+/// What one channel may bring to one pass.
 const READ_BYTES: usize = 1 << 20;
 
 /// The pause after a failure. A node that comes back must hear its leader before its own election timer runs out.

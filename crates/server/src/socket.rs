@@ -1,12 +1,48 @@
-//! Writing to a socket that never blocks.
+//! Reading and writing a socket that never blocks, and the options that every socket gets.
 
 use std::{
-    io::{self, ErrorKind, Write},
+    io::{self, ErrorKind, Read, Write},
     ops::Range,
     time::Duration,
 };
 
-use mio::net::TcpStream;
+use mio::{event::Event, net::TcpStream};
+
+/// Whether a socket may hold bytes that have not been read yet. It announces them only once.
+#[derive(Default)]
+pub struct Unread {
+    may_exist: bool,
+    /// The end of the stream is on its way, and no further event will announce it.
+    is_ending: bool,
+}
+
+impl Unread {
+    /// For a socket whose earlier events may have gone to another thread.
+    pub const PERHAPS: Unread = Unread { may_exist: true, is_ending: false };
+
+    pub fn may_exist(&self) -> bool {
+        self.may_exist
+    }
+
+    pub fn wake(&mut self, event: &Event) {
+        self.is_ending |= event.is_read_closed() || event.is_error();
+        self.may_exist |= event.is_readable() || self.is_ending;
+    }
+
+    /// Gives what has come, which may be nothing. The end of the stream is an error.
+    pub fn read<'a>(&mut self, mut socket: &TcpStream, buffer: &'a mut [u8]) -> io::Result<&'a [u8]> {
+        let count = match socket.read(buffer) {
+            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+            Ok(count) => count,
+            Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(&[]),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
+            Err(error) => return Err(error),
+        };
+        // A short read has emptied the socket. Reading again to hear so would add a system call to every request.
+        self.may_exist = count == buffer.len() || (self.is_ending && count > 0);
+        Ok(&buffer[..count])
+    }
+}
 
 /// Bytes that a socket has not taken yet.
 #[derive(Default)]

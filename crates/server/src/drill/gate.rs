@@ -9,7 +9,7 @@ use super::{Faults, routes::Order};
 
 /// Packets that are held or delayed. More are lost, as they would be on a network.
 const MAX_WAITING: usize = 16 << 10;
-const RELEASED_PER_TURN: usize = 64;
+const RELEASED_PER_PASS: usize = 64;
 
 #[derive(Default)]
 pub struct Gate {
@@ -61,9 +61,9 @@ impl Gate {
         !self.faults.hold_replication && !self.held.is_empty()
     }
 
-    /// One turn's share of what is no longer held.
+    /// One pass's share of what is no longer held.
     pub fn released(&mut self) -> impl Iterator<Item = Event> {
-        let count = if self.has_released() { self.held.len().min(RELEASED_PER_TURN) } else { 0 };
+        let count = if self.has_released() { self.held.len().min(RELEASED_PER_PASS) } else { 0 };
         self.held.drain(..count)
     }
 
