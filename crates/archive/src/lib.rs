@@ -22,7 +22,7 @@ pub use crate::location::Location;
 const OWNER: &str = "cluster";
 
 /// Bytes read from the end of a file in the hope that they hold its footer: enough for 400,000 rows.
-const TAIL: u64 = 128 << 10;
+const TAIL_BYTES: u64 = 128 << 10;
 
 /// Memory for the footers of the files that were read lately: those of 100 full files, or thousands of small ones.
 const FOOTER_BYTES: u64 = 32 << 20;
@@ -48,13 +48,12 @@ pub enum Error {
     Folder(#[from] std::io::Error),
 }
 
-/// One cluster's archive. Clones share their connections and their cache.
-#[derive(Clone)]
+/// One cluster's archive.
 pub struct Archive {
     store: Arc<dyn ObjectStore>,
     location: Location,
     owner: Bytes,
-    footers: Arc<Cache<FileId, Arc<Footer>, ByMemory>>,
+    footers: Cache<FileId, Arc<Footer>, ByMemory>,
 }
 
 #[derive(Clone)]
@@ -80,7 +79,7 @@ impl Archive {
         variables: impl IntoIterator<Item = (String, String)>,
     ) -> Result<Archive, Error> {
         let (store, owner) = (location.connect(variables)?, format!("{cluster:016x}\n").into());
-        Ok(Archive { store, location, owner, footers: Cache::with_weighter(256, FOOTER_BYTES, ByMemory).into() })
+        Ok(Archive { store, location, owner, footers: Cache::with_weighter(256, FOOTER_BYTES, ByMemory) })
     }
 
     /// Marks the archive as this cluster's. Only founding does this, so that a node with a folder of its own
@@ -126,7 +125,7 @@ impl Archive {
         let size = self.store.head(&path).await.map_err(failed(id))?.size;
         let last =
             async |bytes| self.store.get_range(&path, size.saturating_sub(bytes)..size).await.map_err(failed(id));
-        let mut tail = last(TAIL).await?;
+        let mut tail = last(TAIL_BYTES).await?;
         let wanted = Footer::size(&tail).map_err(damaged(id))?;
         if wanted > tail.len() as u64 {
             tail = last(wanted).await?;

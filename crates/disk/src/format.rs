@@ -62,8 +62,8 @@ impl<'a> Record<'a> {
     /// The salt, the number, `synced`, the body's length with the kind, and the checksum.
     pub const OVERHEAD: usize = 36;
 
-    /// A record starts with its file's random `salt`. That finds records beyond a damaged one, and keeps what an
-    /// earlier use left in the file, or what a client put in a body, from passing for a record.
+    /// A record starts with its file's `salt`, which in the log is random. That finds records beyond a damaged one, and
+    /// keeps what an earlier use left in the file, or what a client put in a body, from passing for a record.
     pub fn encode(&self, salt: u64, out: &mut Vec<u8>) {
         let start = out.len();
         let shape = (self.body.len() as u64) << 1 | self.kind as u64;

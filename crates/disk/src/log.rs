@@ -1,6 +1,7 @@
 //! Writing the log. A sync is one write and one `fdatasync` of a file that was made ready beforehand; all slower
 //! work is handed out as [`Chore`]s, which the log never waits for.
 //!
+//! **Invariant:** [`Log::sync`] gives a write's number only after the file has been synced and the witness told.
 //! After any error the log must not be used again: a failed sync may have dropped writes that a second would not redo.
 
 use std::{

@@ -21,7 +21,8 @@ use rustix::{
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const PURGE_DELAY_MS: mi_option_t = 15;
+/// The number of `mi_option_purge_delay`, which the binding does not name.
+const PURGE_DELAY_OPTION: mi_option_t = 15;
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// The reserve is a quarter of what the process holds, up to this.
@@ -44,7 +45,7 @@ pub static IS_OVERLOADED: AtomicBool = AtomicBool::new(false);
 pub fn keep_warm() {
     // Otherwise whichever thread next allocates gives back all that has been free for a second.
     // SAFETY: the option may be set at any time, and no other thread runs yet.
-    unsafe { mi_option_set(PURGE_DELAY_MS, i32::MAX.into()) };
+    unsafe { mi_option_set(PURGE_DELAY_OPTION, i32::MAX.into()) };
     let _ = disable_transparent_huge_pages(true);
     // Without the thread the process is only slower.
     let _ = thread::Builder::new().name("heap".into()).spawn(|| {

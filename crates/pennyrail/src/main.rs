@@ -1,4 +1,4 @@
-//! The command line. Each subcommand has a file of its own, and none holds any of the ledger's logic.
+//! The command line. No subcommand holds any of the ledger's logic.
 
 mod bench;
 mod credentials;

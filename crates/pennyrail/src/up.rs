@@ -28,7 +28,7 @@ pub struct Args {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     nodes: Option<u16>,
     /// Shards that a new cluster starts with
-    #[arg(long, value_name = "K", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=1 << 14))]
+    #[arg(long, value_name = "K", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=1 << server::MAX_DEPTH))]
     shards: u16,
     /// Each node takes two ports from here up: one for the command line and other nodes, then one for HTTP [default: 7100]
     #[arg(long, value_name = "P")]
@@ -56,11 +56,11 @@ impl Args {
             "this cluster was founded with --nodes {nodes} --base-port {base_port}; leave those out, or use a new folder"
         );
         if until_ready(&stop, || self.shape(&mut cluster))? {
-            let directory = cluster.announce()?;
+            let announcement = cluster.announce()?;
             for node in &cluster.nodes {
                 println!("{:<5} {}  {}", node.name, node.addr, node.http);
             }
-            println!("The cluster is serving; see {}. Ctrl-C stops it.", directory.display());
+            println!("The cluster is serving; see {}. Ctrl-C stops it.", announcement.display());
             println!("To use it: export PENNYRAIL_TOKEN=$(cat {})", cluster.authority.admin_token().display());
             // Anything but a terminal may be a log.
             let token = stdout().is_terminal().then(|| format!("#token={}", cluster.admin.secret().reveal()));

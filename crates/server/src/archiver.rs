@@ -7,6 +7,7 @@
 
 use std::{
     io,
+    path::PathBuf,
     sync::{Arc, Mutex, OnceLock},
     time::{Duration, Instant},
 };
@@ -26,39 +27,18 @@ const READ_TIMEOUT: Duration = Duration::from_secs(5);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Other reads wait their turn. With no such limit a slow store was sent thousands, and could then take no write.
 const READS_AT_ONCE: usize = 16;
-const QUIET: Duration = Duration::from_secs(10);
+const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 /// For compression and local files.
 const BLOCKING_THREADS: usize = 8;
 /// Searches decode on one thread for this many cores, and on four at most.
 const CORES_A_SEARCHER: usize = 4;
-
-pub struct Archiver {
-    writing: Crew,
-    searching: Crew,
-}
-
-/// Threads with their own connections to the archive.
-struct Crew {
-    /// Never shut down: that would wait for a folder that hangs.
-    runtime: &'static Runtime,
-    link: Arc<Link>,
-}
-
-struct Link {
-    place: ArchivePlace,
-    archive: OnceLock<Archive>,
-    postbox: Postbox,
-    /// When it last logged a failure, unless it has written a file since.
-    complained: Mutex<Option<Instant>>,
-    reads: Semaphore,
-}
 
 /// Where a node keeps its cluster's history.
 #[derive(Clone, Debug)]
 pub enum ArchivePlace {
     At(Location),
     /// A folder named for the cluster, beside this data folder. Nodes on one machine then share it unasked.
-    Beside(std::path::PathBuf),
+    Beside(PathBuf),
 }
 
 impl ArchivePlace {
@@ -77,6 +57,28 @@ impl ArchivePlace {
         let runtime = Builder::new_current_thread().enable_all().build()?;
         Ok(runtime.block_on(async { self.connect(cluster)?.claim().await })?)
     }
+}
+
+pub struct Archiver {
+    writing: Crew,
+    searching: Crew,
+}
+
+/// Threads with their own connections to the archive.
+struct Crew {
+    /// Never shut down: that would wait for a folder that hangs.
+    runtime: &'static Runtime,
+    store: Arc<Store>,
+}
+
+/// The archive as one crew reaches it.
+struct Store {
+    place: ArchivePlace,
+    archive: OnceLock<Archive>,
+    postbox: Postbox,
+    /// When it last logged a failure, unless it has written a file since.
+    complained: Mutex<Option<Instant>>,
+    reads: Semaphore,
 }
 
 impl Archiver {
@@ -100,26 +102,26 @@ impl Archiver {
 impl Crew {
     fn spawn(mut threads: Builder, place: ArchivePlace, postbox: Postbox) -> io::Result<Crew> {
         let runtime = threads.max_blocking_threads(BLOCKING_THREADS).enable_all().build()?;
-        let link = Arc::new(Link {
+        let store = Arc::new(Store {
             place,
             archive: OnceLock::new(),
             postbox,
             complained: Mutex::default(),
             reads: Semaphore::new(READS_AT_ONCE),
         });
-        Ok(Crew { runtime: Box::leak(Box::new(runtime)), link })
+        Ok(Crew { runtime: Box::leak(Box::new(runtime)), store })
     }
 
     fn start(&self, cluster: ClusterId, task: ArchiveTask) {
-        let link = self.link.clone();
+        let store = self.store.clone();
         self.runtime.spawn(async move {
-            let result = link.run(cluster, task).await;
-            link.postbox.post(Message::Event(Event::Archive(result)));
+            let result = store.run(cluster, task).await;
+            store.postbox.post(Message::Event(Event::Archive(result)));
         });
     }
 }
 
-impl Link {
+impl Store {
     async fn run(&self, cluster: ClusterId, task: ArchiveTask) -> ArchiveResult {
         match task {
             ArchiveTask::Check => {
@@ -159,7 +161,7 @@ impl Link {
         // An outage fails every retry alike, and must not flood the log.
         let mut complained = self.complained.lock().expect("no holder panics");
         if let Err(reason) = &result
-            && complained.is_none_or(|at| at.elapsed() >= QUIET)
+            && complained.is_none_or(|at| at.elapsed() >= COMPLAIN_EVERY)
         {
             tracing::warn!(event = "archive_failed", "{reason}");
             *complained = Some(Instant::now());

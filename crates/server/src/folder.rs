@@ -44,7 +44,7 @@ impl DataFolder {
     /// Leaves the folder as a power cut could have: unsynced writes are lost, and so is the witness.
     pub fn lose_power(&self) -> Result<()> {
         self.disk().lose_unsynced().with_context(|| self.unusable())?;
-        Ok(remove_if_there(&self.witness)?)
+        Ok(if_there(fs::remove_file(&self.witness))?)
     }
 
     pub(crate) fn unusable(&self) -> String {
@@ -93,6 +93,7 @@ fn open_witness(path: &Path) -> io::Result<File> {
     File::options().read(true).write(true).create(true).truncate(false).mode(0o600).custom_flags(no_links).open(path)
 }
 
-pub(crate) fn remove_if_there(path: &Path) -> io::Result<()> {
-    fs::remove_file(path).or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+/// Removing what is not there is no error.
+pub(crate) fn if_there(removal: io::Result<()>) -> io::Result<()> {
+    removal.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }

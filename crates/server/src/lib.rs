@@ -7,11 +7,16 @@
 //! | log | group commit |
 //! | log-chores | makes segments ready, and retires them |
 //! | snapshots | writes snapshot files |
+//! | shredder | gives back the space of deleted files |
 //! | free | frees the memory of shards that have gone |
 //! | archive | writes the archive's files |
 //! | search | reads them, for statements and old keys |
 //! | look-up | resolves one node's name |
 //! | http | the HTTP API, and a drill's controls |
+//!
+//! A payment comes by `clients` and its `connection` on the `porter`'s thread, or first by the HTTP `door`. The `core`
+//! hands it to the node, whose effects go to `writers` for the disk, to `links` and their `channel`s for other nodes,
+//! back to the porter for the answer, and later to the `archiver`. Other threads reply through the `inbox`.
 
 mod archiver;
 mod channel;
@@ -45,4 +50,4 @@ pub use socket::send_unpaced;
 pub use start::{Options, found, serve, stop_signal};
 
 /// The longest prefix, so there can be 16,384 shards.
-const MAX_DEPTH: u8 = 14;
+pub const MAX_DEPTH: u8 = 14;

@@ -50,7 +50,7 @@ pub struct Options {
     /// Whether it may listen beyond loopback without TLS.
     pub insecure: bool,
     pub drill: bool,
-    /// Where the node tells the rest of its process so.
+    /// Kept set while the node refuses load, for the rest of its process to see.
     pub is_overloaded: &'static AtomicBool,
 }
 

@@ -1,4 +1,6 @@
-//! The threads that wait for the disk or free a shard's memory, so that the core thread never does. The first error stops the node.
+//! The threads that wait for the disk or free a shard's memory, so that the core thread never does.
+//!
+//! **Invariant:** the node hears `Logged` only after the sync, and nothing more once one has failed. That stops it.
 //!
 //! Their queues are bounded by the node, which waits to hear of its writes before it makes many more.
 

@@ -127,7 +127,10 @@ fn every_outcome_outlives_splits_merges_and_a_restart() {
 #[test]
 fn a_batch_has_an_outcome_for_each_transfer_and_is_safe_to_repeat() {
     let up = Up::with_accounts(4, 500);
-    let transfer = |from: u64, to: u64, amount: u64| json!({ "id": new_key(), "from": from.to_string(), "to": to.to_string(), "amount": amount });
+    let transfer = |from: u64, to: u64, amount: u64| {
+        let (from, to) = (from.to_string(), to.to_string());
+        json!({ "id": new_key(), "from": from, "to": to, "amount": amount })
+    };
     let mut transfers = vec![transfer(1, 2, SUPPLY), transfer(1, 999, 5), transfer(1, 1, 5)];
     transfers.extend((2..=500).map(|from| transfer(from, 1, 10)));
     transfers.push(transfers[3].clone());

@@ -107,8 +107,7 @@ impl Up {
 
     /// Where a node takes frames.
     pub fn addr(&self, node: usize) -> &str {
-        let mut command = self.nodes[node]["command"].as_array().unwrap().iter();
-        command.find(|word| *word == "--listen").and(command.next()).unwrap().as_str().unwrap()
+        self.nodes[node]["addr"].as_str().unwrap()
     }
 
     pub fn url(&self, node: usize) -> &str {

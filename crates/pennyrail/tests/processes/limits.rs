@@ -19,7 +19,8 @@ use crate::{
     web::Web,
 };
 
-/// Sends `opening`, and then a byte now and then. Returns whether the node hangs up or answers within `PATIENCE`.
+/// Sends `opening`, and then a byte now and then. Returns whether the node hangs up or answers within `PATIENCE`,
+/// but not so soon that it cannot have been for the dawdling.
 fn dawdle(addr: &str, opening: &[u8]) -> bool {
     let (mut socket, began) = (TcpStream::connect(addr).unwrap(), Instant::now());
     socket.set_read_timeout(Some(Duration::from_millis(500))).unwrap();

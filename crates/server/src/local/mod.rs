@@ -23,8 +23,13 @@ use serde_json::json;
 pub use survey::{Shard, ask};
 use wire::{Answer, NodeStatus, Op, Policy};
 
+use crate::{
+    MAX_DEPTH,
+    folder::{self, if_there},
+};
+
 /// Tells scripts where the nodes are.
-const DIRECTORY: &str = "cluster.json";
+const ANNOUNCEMENT: &str = "cluster.json";
 
 const ARCHIVE: &str = "archive";
 
@@ -83,9 +88,9 @@ pub struct NotReady(String);
 impl Cluster {
     /// Starts the nodes. If `plan.dir` has held a cluster, it is that one again, with the nodes and ports that it had.
     pub fn start(plan: &Plan) -> Result<Cluster> {
-        let (dir, lock) = crate::folder::lock(&plan.dir)?;
+        let (dir, lock) = folder::lock(&plan.dir)?;
         // It is there only while the cluster serves.
-        crate::folder::remove_if_there(&dir.join(DIRECTORY))?;
+        if_there(fs::remove_file(dir.join(ANNOUNCEMENT)))?;
         let earlier = Layout::read(&dir)?;
         let (layout, ports) =
             earlier.clone().map_or_else(|| Layout::choose(plan), |layout| Ok((layout, Reservation::default())))?;
@@ -126,12 +131,12 @@ impl Cluster {
             })
         };
         let token = self.admin.secret().reveal();
-        let directory = json!({ "token": token, "nodes": self.nodes.iter().map(describe).collect::<Vec<_>>() });
-        let path = self.dir.join(DIRECTORY);
+        let announcement = json!({ "token": token, "nodes": self.nodes.iter().map(describe).collect::<Vec<_>>() });
+        let path = self.dir.join(ANNOUNCEMENT);
         // A script that waits for the file must never read half of it.
         let draft = path.with_extension("new");
         let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
-        writeln!(file, "{directory:#}")?;
+        writeln!(file, "{announcement:#}")?;
         fs::rename(draft, &path)?;
         Ok(path)
     }
@@ -149,7 +154,7 @@ impl Cluster {
 
     /// Splits the widest shards until there are `count`. `patience` is for each round of splits.
     pub fn split_to(&mut self, count: usize, patience: Duration) -> Result<()> {
-        ensure!(count <= 1 << crate::MAX_DEPTH, "there can be at most {} shards", 1 << crate::MAX_DEPTH);
+        ensure!(count <= 1 << MAX_DEPTH, "there can be at most {} shards", 1 << MAX_DEPTH);
         let mut have = self.wait_until_serving(patience)?.len();
         while have < count {
             have = self.wait(patience, |cluster| {
@@ -184,10 +189,7 @@ impl Cluster {
     pub fn destroy(mut self) -> Result<()> {
         self.nodes.iter_mut().for_each(Process::kill);
         self.nodes.iter_mut().try_for_each(Process::destroy)?;
-        match fs::remove_dir_all(self.dir.join(ARCHIVE)) {
-            Err(error) if error.kind() != std::io::ErrorKind::NotFound => Err(error.into()),
-            _ => Ok(()),
-        }
+        Ok(if_there(fs::remove_dir_all(self.dir.join(ARCHIVE)))?)
     }
 
     fn shards_at_rest(&self) -> Result<Vec<Shard>, NotReady> {
@@ -222,6 +224,6 @@ fn authority(dir: &Path) -> Authority {
 impl Drop for Cluster {
     fn drop(&mut self) {
         // If this fails, the next start removes it.
-        let _ = fs::remove_file(self.dir.join(DIRECTORY));
+        let _ = fs::remove_file(self.dir.join(ANNOUNCEMENT));
     }
 }

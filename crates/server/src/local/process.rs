@@ -2,7 +2,6 @@
 
 use std::{
     fs::{self, File},
-    io,
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
@@ -13,7 +12,11 @@ use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
 use wire::Addr;
 
-use crate::{DataFolder, WITNESS_DIR, drill::Remote, folder};
+use crate::{
+    DataFolder, WITNESS_DIR,
+    drill::Remote,
+    folder::{if_there, witness_path},
+};
 
 pub struct Process {
     pub name: String,
@@ -100,10 +103,7 @@ impl Process {
     /// Kills it, and deletes its folder. The witness stays, as it would.
     pub fn wipe(&mut self) -> Result<()> {
         self.kill();
-        match fs::remove_dir_all(&self.data) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error.into()),
-            _ => Ok(()),
-        }
+        Ok(if_there(fs::remove_dir_all(&self.data))?)
     }
 
     /// If it has stopped by itself since the last call: how, and its last words.
@@ -117,7 +117,7 @@ impl Process {
     }
 
     pub fn remove_witness(&self) -> Result<()> {
-        Ok(folder::remove_if_there(&folder::witness_path(&self.data, Path::new(WITNESS_DIR)))?)
+        Ok(if_there(fs::remove_file(witness_path(&self.data, Path::new(WITNESS_DIR))))?)
     }
 
     pub(super) fn destroy(&mut self) -> Result<()> {
