@@ -14,9 +14,9 @@ use drill::{Outside, Part, Report, Source};
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// Play a day in a minute on a local cluster, and check every promise
+    /// Play a day in a minute on a local cluster, and check what its clients saw
     Demo,
-    /// Run a scenario on a cluster of its own, and check every promise
+    /// Run a scenario on a cluster of its own, and check what its clients saw
     Drill(Box<Drill>),
     #[command(name = drill::WORKER_COMMAND, hide = true)]
     Fleet,
