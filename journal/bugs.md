@@ -578,3 +578,10 @@ Each has a test that failed first.
 - **Found:** by the simulator, seed 3593063, on `54b5f16`.
 - **Cause:** the power cut had also undone the replacement's knowledge of the removal. It knew only of the demotion, on which the old replica may not leave.
 - **Fix:** `trust` passes over a replica that another on its node knows to be demoted. [The simulated operator](test-changes.md#the-tenth-check) now counts on that.
+
+## A call in the library could outlast its timeout, for ever
+
+- **Symptom:** none was seen. With 50,000 calls open, a later call on any clone of that `Client` waited for as long as they did, whatever its own timeout.
+- **Found:** by reading.
+- **Cause:** a deadline counted only once its call had started, and none starts while the client is full.
+- **Fix:** the caller of a call that may have to queue watches the deadline too. `client/tests/scripted_node.rs` fails without that.

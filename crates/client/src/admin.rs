@@ -4,16 +4,12 @@ use std::{sync::Arc, time::Duration};
 
 use ledger::{Handoff, Prefix, Total};
 use routing::Routes;
-use tokio::{
-    sync::oneshot,
-    time::{Instant, sleep},
-};
+use tokio::time::{Instant, sleep};
 use wire::{Addr, NodeStatus, Policy, Route, Unavailable};
 
 use crate::{
     Ask, Client, Error, Reply, Unknown,
     client::{ask, ask_all},
-    driver::Job,
 };
 
 /// Between a split's seal and its activation only one half has a new route. This is how long to wait for the other.
@@ -31,9 +27,7 @@ impl Client {
         let started = Instant::now();
         loop {
             self.routes(None).await?;
-            let (sender, map) = oneshot::channel();
-            _ = self.driver.jobs.send(Job::Map(sender)).await;
-            let map = map.await.map_err(|_| Unknown::Stopped)?;
+            let map = self.driver.map(self.timeout).await?;
             if map.is_complete() || map.covers_every_key() && started.elapsed() > SPLIT_NEWS.min(self.timeout) {
                 return Ok(map);
             }
@@ -75,8 +69,8 @@ impl Client {
         ask!(self, Ask::SetPolicy(policy), Reply::Done)
     }
 
-    /// Lets leaderless replicas of the shards under `prefix` vote although nothing vouches for their disks, and says how
-    /// many each node had. **A disk that was restored from an old copy may then undo committed transfers.**
+    /// Lets leaderless replicas of the shards under `prefix` vote although nothing vouches for their disks, and says
+    /// how many each node had. **A disk that was restored from an old copy may then undo committed transfers.**
     pub async fn trust(&self, prefix: Prefix) -> Result<Vec<(Addr, Result<u32, Error>)>, Error> {
         let mut nodes = self.addresses().await?;
         nodes.extend_from_slice(self.seeds());

@@ -1,24 +1,13 @@
 //! The client that applications use, on tokio.
 
-use std::{
-    io,
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::{io, sync::Arc, time::Duration};
 
 use access::Credentials;
 use ledger::{Account, AccountId, Amount, Currency, Transfer};
-use tokio::{
-    sync::oneshot,
-    time::{Instant, timeout_at},
-};
-use wire::{Addr, Denial, Unavailable};
+use tokio::time::Instant;
+use wire::{Addr, Denial};
 
-use crate::{
-    Ask, Commit, Error, Opened, PayError, Reply, Unknown, Wait,
-    driver::{self, Job},
-    link,
-};
+use crate::{Ask, Commit, Error, Opened, PayError, Reply, Wait, driver, link};
 
 /// Outlasts any failover or handoff in which the shards keep their majorities.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -111,7 +100,7 @@ impl Client {
 
     /// The calls of this client and its clones that have no answer yet.
     pub fn unanswered(&self) -> usize {
-        self.driver.unanswered.load(Relaxed)
+        self.driver.unanswered()
     }
 
     /// A handle whose calls are given up after `timeout`, instead of 5 s.
@@ -178,19 +167,7 @@ impl Client {
         let kinds: Vec<_> = asks.iter().map(Ask::kind).collect();
         // The clamp lets a caller say "for ever" with `Duration::MAX`.
         let deadline = Instant::now() + self.timeout.min(Duration::from_secs(u32::MAX.into()));
-        let (sender, replies) = oneshot::channel();
-        let why = match timeout_at(deadline, self.driver.jobs.reserve()).await {
-            Err(_queue_stayed_full) => Unknown::Unavailable(Unavailable::Overloaded),
-            Ok(Err(_)) => Unknown::Stopped,
-            Ok(Ok(place)) => {
-                self.driver.unanswered.fetch_add(asks.len(), Relaxed);
-                place.send(Job::Calls { asks, deadline, replies: sender });
-                match replies.await {
-                    Ok(replies) => return replies,
-                    Err(_) => Unknown::Stopped,
-                }
-            }
-        };
-        kinds.into_iter().map(|kind| kind.failed(why.into())).collect()
+        let replies = self.driver.call(asks, deadline).await;
+        replies.unwrap_or_else(|why| kinds.into_iter().map(|kind| kind.failed(why.into())).collect())
     }
 }

@@ -15,12 +15,12 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 use tokio::{
     sync::{mpsc, oneshot},
-    time::{Instant, sleep_until},
+    time::{Instant, sleep_until, timeout, timeout_at},
 };
 use wire::{Addr, Answer, Denial, Request, Response, Unavailable};
 
 use crate::{
-    Ask, Reply, Session,
+    Ask, Reply, Session, Unknown,
     link::{Heard, Link},
 };
 
@@ -33,12 +33,17 @@ const QUEUED: usize = 1024;
 /// A node that has refused the token is not asked again for this long. Its refusal answers every call to it.
 const REFUSAL_LASTS: Duration = Duration::from_secs(1);
 
-pub(crate) enum Job {
+/// A job that has started ends at its deadline, with the replies that it has. Its caller allows this long for that.
+const GRACE: Duration = Duration::from_secs(1);
+
+const NO_ROOM: Unknown = Unknown::Unavailable(Unavailable::Overloaded);
+
+enum Job {
     /// Calls that give one reply each.
     Calls {
         asks: Vec<Ask>,
         deadline: Instant,
-        replies: oneshot::Sender<Vec<Reply>>,
+        caller: oneshot::Sender<Vec<Reply>>,
     },
     Map(oneshot::Sender<Routes>),
 }
@@ -46,9 +51,38 @@ pub(crate) enum Job {
 /// A client's end of the task, which ends when the last one is dropped.
 #[derive(Clone)]
 pub(crate) struct Handle {
-    pub jobs: mpsc::Sender<Job>,
+    jobs: mpsc::Sender<Job>,
     /// Queued or open. Whoever sends calls adds them, and the task takes off each that ends.
-    pub unanswered: Arc<AtomicUsize>,
+    unanswered: Arc<AtomicUsize>,
+}
+
+impl Handle {
+    pub async fn call(&self, asks: Vec<Ask>, deadline: Instant) -> Result<Vec<Reply>, Unknown> {
+        let place = timeout_at(deadline, self.jobs.reserve()).await.map_err(|_| NO_ROOM)?;
+        let (place, (caller, replies)) = (place.map_err(|_| Unknown::Stopped)?, oneshot::channel());
+        let ahead = self.unanswered.fetch_add(asks.len(), Relaxed);
+        place.send(Job::Calls { asks, deadline, caller });
+        // The task sees a deadline only once it starts the job, and those ahead may have all the time in the world.
+        let replies = match ahead < MAX_OPEN_CALLS {
+            true => replies.await,
+            false => timeout_at(deadline + GRACE, replies).await.map_err(|_| NO_ROOM)?,
+        };
+        replies.map_err(|_| Unknown::Stopped)
+    }
+
+    /// A copy of the session's routes.
+    pub async fn map(&self, within: Duration) -> Result<Routes, Unknown> {
+        let (caller, map) = oneshot::channel();
+        let ask = async {
+            _ = self.jobs.send(Job::Map(caller)).await;
+            map.await.map_err(|_| Unknown::Stopped)
+        };
+        timeout(within, ask).await.map_err(|_| NO_ROOM)?
+    }
+
+    pub fn unanswered(&self) -> usize {
+        self.unanswered.load(Relaxed)
+    }
 }
 
 struct Batch {
@@ -126,7 +160,7 @@ impl Driver {
     fn start(&mut self, job: Job) {
         match job {
             Job::Map(caller) => _ = caller.send(self.session.routes().clone()),
-            Job::Calls { asks, deadline, replies: caller } => {
+            Job::Calls { asks, deadline, caller } => {
                 let (now, deadline) = (self.now(), deadline - self.started);
                 let batch = self.batches.insert(Batch { replies: vec![None; asks.len()], missing: asks.len(), caller });
                 for (place, ask) in asks.into_iter().enumerate() {

@@ -108,12 +108,27 @@ async fn nothing_but_an_outcome_is_taken_for_a_rejection() {
 }
 
 #[tokio::test]
+async fn a_call_behind_a_full_client_of_patient_ones_still_ends() {
+    let node = node(|_| Some(Answer::Retry(Unavailable::Overloaded)));
+    let client = Client::new(vec![node.await], Credentials::default());
+    let (patient, hasty) = (client.with_timeout(Duration::MAX), client.with_timeout(Duration::from_millis(100)));
+    let transfers: Vec<_> = (1..=60_000).map(transfer).collect();
+    tokio::select! {
+        biased;
+        _ = patient.transfer_batch(&transfers, Wait::Committed) => panic!("the node gives no outcome"),
+        outcome = hasty.transfer(transfer(5), Wait::Committed) => {
+            assert_eq!(outcome, Err(PayError::Unknown(Unknown::Unavailable(Unavailable::Overloaded))));
+        }
+        () = tokio::time::sleep(Duration::from_secs(20)) => panic!("the call outlasted its timeout"),
+    }
+}
+
+#[tokio::test]
 async fn connecting_skips_a_dead_seed_and_names_it_if_there_is_no_other() {
     let (dead, alive) = (Addr::from("127.0.0.1:1"), node(|_| Some(Answer::Routes(Vec::new()))).await);
     assert!(Client::connect(vec![dead.clone(), alive], Credentials::default()).await.is_ok());
-    assert!(
-        matches!(Client::connect(vec![dead.clone()], Credentials::default()).await, Err(ConnectError::Unreachable { node, .. }) if node == dead)
-    );
+    let refusal = Client::connect(vec![dead.clone()], Credentials::default()).await;
+    assert!(matches!(refusal, Err(ConnectError::Unreachable { node, .. }) if node == dead));
 }
 
 #[tokio::test]
