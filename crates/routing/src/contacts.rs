@@ -8,8 +8,8 @@ use wire::Addr;
 /// How often a silent node is sent a copy of a call, to see whether it is back.
 const PROBE_EVERY: Duration = Duration::from_millis(250);
 
-/// A node that is only slow answers in the end, and probes would make it slower. So calls that have another way send none
-/// until a copy has overtaken an overdue attempt, or for this long.
+/// A node that is only slow answers in the end, and probes would make it slower. So calls that have another way send
+/// none until a copy has overtaken an overdue attempt, or for this long.
 const SPARE_FOR: Duration = Duration::from_secs(2);
 
 /// The least time between two enquiries that find nothing wrong. More would keep a slow cluster overloaded.

@@ -1,17 +1,24 @@
 //! Holds back the calls for a node that has said it is overloaded.
 //!
 //! If each call backed off by itself, a caller with a million open calls would still send a million retries a
-//! second, and the node would spend itself on refusing them. So they queue here, and only a few go as a probe. Each
+//! second, and the node would spend itself on refusing them. So they queue here, and only a few go as a trial. Each
 //! answer lets two more through, which finds the node's pace within a few round trips, in ever larger batches.
 
 use std::{collections::VecDeque, time::Duration};
 
+use wire::Unavailable;
+
 /// Calls let through after each pause.
-const PROBE: usize = 4;
+const TRIAL: usize = 4;
+
+/// Whether a refusal for this reason means that more calls would be refused too.
+pub(crate) fn is_full(reason: Unavailable) -> bool {
+    matches!(reason, Unavailable::Overloaded | Unavailable::SearchesFull)
+}
 
 /// Which of a node's calls a throttle holds.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Lane {
+pub(crate) enum Queue {
     All,
     /// Only those that found no room for a search. They queue apart, so that no payment waits behind them.
     Searches,
@@ -21,10 +28,10 @@ pub(crate) enum Lane {
 pub(crate) struct Throttle {
     waiting: VecDeque<u64>,
     allowed: usize,
-    /// Whether the node has refused a call since the last probe.
+    /// Whether the node has refused a call since the last trial.
     has_refused: bool,
     pub pauses: u8,
-    pub next_probe: Duration,
+    pub next_trial: Duration,
 }
 
 impl Throttle {
@@ -48,7 +55,7 @@ impl Throttle {
         self.waiting.is_empty()
     }
 
-    /// Returns whether this is the first refusal since the last probe, which starts a longer pause.
+    /// Returns whether this is the first refusal since the last trial, which starts a longer pause.
     pub fn refused(&mut self) -> bool {
         self.allowed = 0;
         !std::mem::replace(&mut self.has_refused, true)
@@ -58,7 +65,7 @@ impl Throttle {
         self.allowed += if self.has_refused { 1 } else { 2 };
     }
 
-    pub fn probe(&mut self) {
-        (self.allowed, self.has_refused) = (PROBE, false);
+    pub fn begin_trial(&mut self) {
+        (self.allowed, self.has_refused) = (TRIAL, false);
     }
 }

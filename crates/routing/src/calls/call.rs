@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use wire::{Addr, Op, PeerOp, Unavailable};
 
-use crate::{attempt::Attempt, search::Search, throttle::Lane};
+use crate::{attempt::Attempt, search::Search, throttle::Queue};
 
 /// Out of `Calls::open` and without a timer while it is being worked on, until `park` puts it back.
 pub(super) struct Call<T> {
@@ -24,7 +24,9 @@ pub(super) struct Call<T> {
     /// Who has been asked whether the node of this attempt still leads.
     pub enquiry: Option<Addr>,
     pub pauses: u8,
+    /// Attempts that were given up unanswered.
     pub timeouts: u8,
+    /// Why it was last refused.
     pub reason: Option<Unavailable>,
     /// The node that gave that reason, if it was `SearchesFull`.
     pub searches_full: Option<Addr>,
@@ -55,8 +57,8 @@ impl<T> Call<T> {
         self.attempt.as_ref().is_some_and(|attempt| attempt.node == *node)
     }
 
-    pub fn lane(&self, node: &Addr) -> Lane {
-        if self.searches_full.as_ref() == Some(node) { Lane::Searches } else { Lane::All }
+    pub fn queue_at(&self, node: &Addr) -> Queue {
+        if self.searches_full.as_ref() == Some(node) { Queue::Searches } else { Queue::All }
     }
 
     /// When the attempt that `node` has just answered was sent, if that tells how long the node takes.

@@ -2,11 +2,16 @@
 //!
 //! Invariant: a call ends exactly once, with an answer or at its deadline, and until then has exactly one timer.
 //! Every attempt carries the same id, so the answer to any of them ends it, however late.
+//!
+//! It holds because a call has one owner. It is in `open`, under its timer, or else a step has taken it out, and each
+//! step either ends it or hands it to `park`. `send` chooses a node, `retry` deals with all that is not an answer,
+//! `throttled` with an overloaded node, and `enquiry` with a leader that may have failed.
 
 mod call;
 mod enquiry;
 mod retry;
 mod send;
+mod throttled;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -20,7 +25,7 @@ use crate::{
     attempt::HICCUP,
     contacts::Contacts,
     search::Search,
-    throttle::{Lane, Throttle},
+    throttle::{Queue, Throttle, is_full},
 };
 
 /// Calls under way. `T` is the caller's tag for each.
@@ -28,11 +33,11 @@ pub struct Calls<T> {
     /// Boxed, because calls are large and move often.
     open: Agenda<Box<Call<T>>>,
     contacts: Contacts,
-    throttles: BTreeMap<(Addr, Lane), Throttle>,
+    throttles: BTreeMap<(Addr, Queue), Throttle>,
     seeds: Vec<Addr>,
     outgoing: Vec<(Addr, Request)>,
     last_id: u64,
-    /// When the caller itself last came out of a pause. A wait that began earlier says nothing about a node.
+    /// When the caller itself last came out of a stall. A wait that began earlier says nothing about a node.
     woke: Duration,
     rng: SmallRng,
 }
@@ -79,28 +84,19 @@ impl<T> Calls<T> {
         from: &Addr,
         response: Response,
     ) -> Option<(T, Answer)> {
-        self.notice_pause(now);
+        self.notice_stall(now);
         self.contacts.hear(now, from);
         if let Answer::Redirect(route) = &response.answer {
             routes.learn(route.clone());
         }
         let mut call = self.open.remove(response.id)?;
-        let has_room = !matches!(response.answer, Answer::Retry(Unavailable::Overloaded | Unavailable::SearchesFull));
-        let is_telling = match response.answer {
-            // A leader that gave way held the request until it did. That is a failover, and no sign of overload.
-            Answer::Redirect(_) => call.search.leader() != Some(from),
-            // Other refusals come after the node has held the request on purpose.
-            Answer::Retry(_) => !has_room,
-            _ => true,
-        };
-        if let Some(sent) = call.sent_to(from).filter(|&sent| is_telling && sent >= self.woke) {
-            self.contacts.note_lag(now, from, now.saturating_sub(sent));
-        }
+        self.measure_lag(now, from, &call, &response.answer);
         let is_first_overdue = call.first_overdue.take_if(|attempt| attempt.node == *from).is_some();
         if call.enquiry.take_if(|asked| asked == from).is_some() {
             self.end_enquiry(&call, &response.answer);
         }
-        let lane = call.lane(from);
+        let queue = call.queue_at(from);
+        let has_room = !matches!(response.answer, Answer::Retry(reason) if is_full(reason));
         let mut ended = None;
         match response.answer {
             Answer::Redirect(_) => self.redirected(now, routes, from, call),
@@ -117,7 +113,7 @@ impl<T> Calls<T> {
         }
         // Only now: this call may be queued itself, and would lose its place if its turn came while it was out.
         if has_room && !self.throttles.is_empty() {
-            self.ease(now, routes, &(from.clone(), lane), Throttle::answered);
+            self.ease(now, routes, &(from.clone(), queue), Throttle::answered);
         }
         ended
     }
@@ -145,7 +141,7 @@ impl<T> Calls<T> {
 
     /// Sends again what is due. Returns the calls that are past their deadline, each with the last reason given.
     pub fn tick(&mut self, now: Duration, routes: &Routes) -> Vec<(T, Option<Unavailable>)> {
-        self.notice_pause(now);
+        self.notice_stall(now);
         let mut expired = Vec::new();
         while let Some(call) = self.open.pop_due(now) {
             if call.deadline <= now {
@@ -154,13 +150,13 @@ impl<T> Calls<T> {
                 self.wake(now, routes, call);
             }
         }
-        self.probe_throttles(now, routes);
+        self.retry_throttled(now, routes);
         expired
     }
 
     pub fn next_tick(&self) -> Option<Duration> {
-        let probes = self.throttles.values().map(|throttle| throttle.next_probe);
-        probes.chain(self.open.next_due()).min()
+        let trials = self.throttles.values().map(|throttle| throttle.next_trial);
+        trials.chain(self.open.next_due()).min()
     }
 
     /// The requests to send.
@@ -181,7 +177,21 @@ impl<T> Calls<T> {
         self.len() == 0
     }
 
-    fn notice_pause(&mut self, now: Duration) {
+    /// Learns how long `from` takes, if this answer tells.
+    fn measure_lag(&mut self, now: Duration, from: &Addr, call: &Call<T>, answer: &Answer) {
+        let is_telling = match *answer {
+            // A leader that gave way held the request until it did. That is a failover, and no sign of overload.
+            Answer::Redirect(_) => call.search.leader() != Some(from),
+            // Other refusals come after the node has held the request on purpose.
+            Answer::Retry(reason) => is_full(reason),
+            _ => true,
+        };
+        if let Some(sent) = call.sent_to(from).filter(|&sent| is_telling && sent >= self.woke) {
+            self.contacts.note_lag(now, from, now.saturating_sub(sent));
+        }
+    }
+
+    fn notice_stall(&mut self, now: Duration) {
         if self.open.next_due().is_some_and(|due| now.saturating_sub(due) > HICCUP) {
             self.woke = now;
         }

@@ -12,14 +12,14 @@ use super::{Call, Calls};
 use crate::{
     Routes,
     attempt::{SILENCE, Verdict},
-    throttle::Throttle,
+    throttle::is_full,
 };
 
 /// The first and the longest pause after "try again".
 pub(super) const BACKOFF: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(100)];
 
 /// The same after "overloaded". Retries are load too.
-const OVERLOAD_BACKOFF: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(1000)];
+pub(super) const OVERLOAD_BACKOFF: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(1000)];
 
 impl<T> Calls<T> {
     pub(super) fn redirected(&mut self, now: Duration, routes: &Routes, from: &Addr, mut call: Box<Call<T>>) {
@@ -53,13 +53,8 @@ impl<T> Calls<T> {
             self.park(call.timer, call);
         } else if call.search.follow(routes) {
             self.send(now, routes, call);
-        } else if matches!(reason, Unavailable::Overloaded | Unavailable::SearchesFull) {
-            let throttle = self.throttles.entry((from.clone(), call.lane(from))).or_default();
-            if throttle.refused() {
-                throttle.next_probe = now + backoff(OVERLOAD_BACKOFF, throttle.pauses, &mut self.rng);
-                throttle.pauses = throttle.pauses.saturating_add(1);
-            }
-            self.send_to(now, from.clone(), false, call);
+        } else if is_full(reason) {
+            self.throttle(now, from, call);
         } else {
             if matches!(reason, Unavailable::NoOwner | Unavailable::TooFewNodes) {
                 call.search.move_on_from(from);
@@ -96,15 +91,6 @@ impl<T> Calls<T> {
         self.send(now, routes, call);
     }
 
-    /// Tries again each throttled lane whose pause is over.
-    pub(super) fn probe_throttles(&mut self, now: Duration, routes: &Routes) {
-        while let Some((queue, throttle)) = self.throttles.iter_mut().find(|(_, throttle)| throttle.next_probe <= now) {
-            throttle.next_probe = now + backoff(OVERLOAD_BACKOFF, throttle.pauses, &mut self.rng);
-            let queue = queue.clone();
-            self.ease(now, routes, &queue, Throttle::probe);
-        }
-    }
-
     pub(super) fn pause(&mut self, now: Duration, range: [Duration; 2], mut call: Box<Call<T>>) {
         let span = backoff(range, call.pauses, &mut self.rng);
         (call.attempt, call.pauses) = (None, call.pauses.saturating_add(1));
@@ -112,6 +98,6 @@ impl<T> Calls<T> {
     }
 }
 
-fn backoff([first, longest]: [Duration; 2], pauses: u8, rng: &mut SmallRng) -> Duration {
+pub(super) fn backoff([first, longest]: [Duration; 2], pauses: u8, rng: &mut SmallRng) -> Duration {
     (first * (1 << pauses.min(8))).min(longest) * rng.random_range(50..=100) / 100
 }

@@ -8,7 +8,6 @@ use super::{Call, Calls, retry::BACKOFF};
 use crate::{
     Routes, Target,
     attempt::{Attempt, SILENCE},
-    throttle::{Lane, Throttle},
 };
 
 impl<T> Calls<T> {
@@ -43,35 +42,15 @@ impl<T> Calls<T> {
 
     pub(super) fn send_to(&mut self, now: Duration, node: Addr, relay: bool, mut call: Box<Call<T>>) {
         call.enquiry = None;
-        let lane = call.lane(&node);
-        let queue = (node, lane);
-        if self.throttles.get_mut(&queue).is_some_and(|throttle| !throttle.admit(call.id)) {
+        if !self.admit(&node, &call) {
             call.attempt = None;
             return self.park(call.deadline, call);
         }
-        let (node, _) = queue;
         // With two attempts there, an answer would not say how long either took.
         call.first_overdue.take_if(|attempt| attempt.node == node);
         self.outgoing.push((node.clone(), Request { id: call.id, relay, op: call.op.clone() }));
         let is_held = relay && call.search.target == Target::Owner;
         call.attempt = Some(Attempt { node, sent: now, relay, is_held, behind: self.open.len() as u32 });
         self.park(now + SILENCE, call);
-    }
-
-    /// Lets more calls through a node's lane, if it is throttled. Those that now belong elsewhere all leave.
-    pub(super) fn ease(&mut self, now: Duration, routes: &Routes, queue: &(Addr, Lane), by: fn(&mut Throttle)) {
-        let Some(throttle) = self.throttles.get_mut(queue) else { return };
-        if throttle.is_empty() {
-            self.throttles.remove(queue);
-            return;
-        }
-        by(throttle);
-        while let Some(id) = self.throttles.get_mut(queue).and_then(Throttle::next) {
-            // A late answer may have ended it, or sent it on.
-            if self.open.get(id).is_some_and(|call| call.attempt.is_none()) {
-                let call = self.open.remove(id).expect("it was just seen");
-                self.send(now, routes, call);
-            }
-        }
     }
 }
