@@ -9,7 +9,7 @@ It reads taps from its input, one account id a line. Four rules make it right:
 1. A tap is on the disk before anything is sent, and its idempotency key follows from that record alone.
 2. Only a 201, a 400 or a 422 ends a tap. After anything else, the same key is sent again, to any node.
 3. A rider is not kept waiting: with no outcome in time the gate opens on trust, and goes on asking afterwards.
-4. `id_too_old` proves that a key never paid and never will. Then, and only then, the tap gets a new date and so a new key.
+4. `id_too_old` proves that a key never paid and never will. Only then does the tap get a new date, and so a new key.
 """
 
 import argparse

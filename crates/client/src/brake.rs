@@ -14,8 +14,9 @@ use crate::Client;
 const SHARE: u64 = 8;
 const PAUSE: Duration = Duration::from_millis(200);
 const PAUSE_PER_NODE: Duration = Duration::from_millis(2);
-/// How long a node has to answer, and the longest wait for a backlog to shrink.
+/// How long a node has to answer.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
+/// The longest that one chunk waits for a backlog to shrink.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 /// It watches the cluster until its last clone is dropped.
@@ -24,7 +25,7 @@ pub(crate) struct Brake(watch::Receiver<bool>);
 
 impl Brake {
     pub fn new(client: &Client) -> Brake {
-        let (client, (is_on, brake)) = (client.clone().with_timeout(SURVEY_TIMEOUT), watch::channel(false));
+        let (client, (is_on, brake)) = (client.with_timeout(SURVEY_TIMEOUT), watch::channel(false));
         tokio::spawn(async move {
             loop {
                 let nodes = client.statuses().await.unwrap_or_default();

@@ -1,7 +1,8 @@
 //! The Pennyrail client library.
 //!
 //! [`Client`] keeps its own routing map, follows redirects, and retries each call with the same key until a deadline.
-//! [`Session`] is the same protocol with no sockets and no clock.
+//! [`Session`] is the same protocol with no sockets and no clock. A call goes from `client` to the task in `driver`,
+//! whose `session` chooses a node, and out through a `link`. `reply` says what its answer means.
 //!
 //! ```no_run
 //! use client::{Client, Credentials, PayError, Unknown, Wait, new_transfer_id};

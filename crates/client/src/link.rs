@@ -20,7 +20,8 @@ const REQUESTS_PER_FRAME: usize = 4096;
 const QUEUED_SENDS: usize = 1024;
 
 /// After a partition TCP may back off for minutes, so a connection is given up if an answer is this much later than
-/// any has lately been. To drop one that is only slow would lose the answers on their way, and add their calls to the load.
+/// any has lately been. To drop one that is only slow would lose the answers on their way, and add their calls
+/// to the load.
 const STALLED: Duration = Duration::from_secs(2);
 
 type Reader = Box<dyn AsyncRead + Send + Unpin>;

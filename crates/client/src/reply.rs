@@ -24,7 +24,7 @@ pub enum Reply {
     Trusted(Result<u32, Error>),
     Audited(Result<Vec<Total>, Error>),
     Tokens(Result<Vec<Arc<Token>>, Error>),
-    /// With the nodes that have lately had their tokens from that one.
+    /// With every node that that one knows, and so every one that has had its tokens from it.
     TokenPut(Result<Vec<Addr>, Error>),
 }
 

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use ledger::{AccountId, Amount, Currency, Prefix, Question, ReceiptId, Transfer};
 use routing::{Calls, Routes, Target};
-use wire::{Addr, Intent, Op, Policy, Request, Response, Route, Token};
+use wire::{Addr, Intent, Op, Policy, Request, Response, Token};
 
 use crate::{Commit, Error, Reply, Unknown, reply::Kind};
 
@@ -145,7 +145,7 @@ impl<T: Clone> Session<T> {
         let Pending { tag, kind, settle } = pending;
         let reply = kind.answered(answer);
         if let Reply::Routes(Ok(routes)) = &reply {
-            routes.iter().for_each(|route| self.learn(route.clone()));
+            routes.iter().for_each(|route| _ = self.routes.learn(route.clone()));
         }
         match (&reply, settle) {
             (&Reply::Paid(Ok(Commit { receipt, .. })), Some((payee, deadline))) => {
@@ -199,10 +199,5 @@ impl<T: Clone> Session<T> {
 
     pub fn routes(&self) -> &Routes {
         &self.routes
-    }
-
-    /// Takes a hint from elsewhere.
-    pub fn learn(&mut self, route: Arc<Route>) {
-        self.routes.learn(route);
     }
 }

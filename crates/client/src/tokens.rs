@@ -1,7 +1,7 @@
 //! Making and revoking tokens.
 //!
-//! **Invariant:** a change succeeds only once a majority of some shard's voters have it on disk. That is where a payment
-//! is, so it survives whatever a payment survives. Nodes pass it on among themselves from there.
+//! **Invariant:** a change succeeds only once a majority of some shard's voters have it on disk. That is where a
+//! payment is, so it survives whatever a payment survives. Nodes pass it on among themselves from there.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 

@@ -55,7 +55,7 @@ fn need(method: &Method, path: &str) -> Need {
 /// How many requests it counts as, against its token's rate.
 fn weight(need: &Need, path: Option<&str>) -> u32 {
     match (need, path) {
-        // Its handler pays for all its transfers at once. Paid in two parts, the first could leave nothing for the second.
+        // Its handler spends for all its transfers at once: a part spent here could leave nothing for the rest.
         (Need::Token, Some("/v1/transfers/batch")) => 0,
         (Need::Scope(Scope::Read), path) if path != Some("/v1/accounts/{id}") => Op::HEAVY,
         _ => 1,

@@ -1,4 +1,7 @@
-//! The HTTP API. It is an ordinary client of the cluster: it holds nothing but caches, so any node can take any request.
+//! The HTTP API. It is an ordinary client of the cluster that holds only caches, so any node can take any request.
+//!
+//! A request passes the `guard`, is read by [`parse`], and is answered with a [`view`] or a [`Problem`]. The views are
+//! public because the command line prints the same JSON.
 
 pub mod audit;
 mod batch;
@@ -65,7 +68,7 @@ type Segment = Result<Path<String>, PathRejection>;
         tokens::post_token,
         tokens::get_tokens,
         tokens::delete_token,
-        shards::health,
+        status::health,
         status::status,
         status::metrics,
     ),
@@ -95,7 +98,7 @@ pub fn router(client: Client) -> Router {
         .route("/metrics", get(status::metrics))
         .route("/v1/tokens", post(tokens::post_token).get(tokens::get_tokens))
         .route("/v1/tokens/{id}", delete(tokens::delete_token))
-        .route("/healthz", get(shards::health))
+        .route("/healthz", get(status::health))
         .route("/", get(dashboard::page))
         .route("/dashboard/{file}", get(dashboard::file))
         .route("/openapi.json", get(async || Json(Api::openapi())))

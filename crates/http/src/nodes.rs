@@ -71,7 +71,7 @@ pub async fn assign(client: &Client, name: &str, intent: Intent) -> Result<Node,
         (status = "default", description = "An error", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
-pub async fn list(State(client): State<Client>) -> Result<Json<Nodes>, Problem> {
+pub(crate) async fn list(State(client): State<Client>) -> Result<Json<Nodes>, Problem> {
     Ok(Json(Nodes { nodes: client.nodes().await?.into_iter().map(Node::from).collect() }))
 }
 

@@ -85,7 +85,7 @@ impl PolicyChange {
         (status = "default", description = "An error", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
-pub async fn get_policy(State(client): State<Client>) -> Result<Json<Policy>, Problem> {
+pub(crate) async fn get_policy(State(client): State<Client>) -> Result<Json<Policy>, Problem> {
     Ok(Json(client.status(None).await?.policy.into()))
 }
 

@@ -65,7 +65,7 @@ impl Problem {
         Problem::new(StatusCode::NOT_FOUND, "transfer_not_found", detail)
     }
 
-    pub fn no_such_node(name: &str) -> Problem {
+    pub(crate) fn no_such_node(name: &str) -> Problem {
         let detail = format!("no node is called {name}; `pennyrail nodes` and /v1/nodes list them");
         Problem::new(StatusCode::NOT_FOUND, "node_not_found", detail)
     }

@@ -1,4 +1,6 @@
-//! The cluster's status, and this node's metrics.
+//! The cluster's status, and this node's health and metrics.
+
+use std::time::Duration;
 
 use axum::{
     Extension, Json,
@@ -8,8 +10,12 @@ use axum::{
 };
 use client::Client;
 use monitor::{METRICS_MEDIA_TYPE, Monitor, Status};
+use wire::Unavailable;
 
-use crate::{Problem, problem::MEDIA_TYPE};
+use crate::{Problem, problem::MEDIA_TYPE, view};
+
+/// A node that takes longer than this to speak of itself is not ready for work.
+const HEALTH_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Say what is wrong, and what to do
 ///
@@ -24,6 +30,30 @@ use crate::{Problem, problem::MEDIA_TYPE};
 )]
 pub async fn status(State(client): State<Client>, monitor: Extension<Monitor>) -> Result<Response, Problem> {
     Ok(Json(monitor.status(&client).await?).into_response())
+}
+
+/// Whether this node is ready
+///
+/// It is, once it has joined a cluster that has enough nodes to serve.
+#[utoipa::path(
+    get, path = "/healthz",
+    responses(
+        (status = 200, description = "Ready", body = view::Health),
+        (status = 503, description = "Not ready, and why", body = Problem, content_type = MEDIA_TYPE),
+    )
+)]
+pub async fn health(State(client): State<Client>) -> Result<Json<view::Health>, Problem> {
+    let (client, node) = (client.with_timeout(HEALTH_TIMEOUT), client.seeds().first().cloned());
+    let status = client.status(node.clone()).await?;
+    let charter = status.charter.ok_or_else(|| Problem::unavailable("this node has not joined a cluster yet"))?;
+    let routes = client.routes(node).await?;
+    if routes.is_empty() {
+        Err(Problem::unavailable("this node has not heard of any shard yet"))
+    } else if routes.iter().all(|route| route.roster.voters.len() < charter.replicas.into()) {
+        Err(Problem::unavailable(Unavailable::TooFewNodes))
+    } else {
+        Ok(Json(view::Health::from(&status)))
+    }
 }
 
 /// This node's metrics, for Prometheus

@@ -1,4 +1,7 @@
-//! What clients and nodes say to each other, and how it is framed. Nothing here decides anything.
+//! What clients and nodes say to each other, and how it is framed. It has no state and does no I/O.
+//!
+//! Any request may be sent again, to any node. The few rules here are those that both ends must agree on: whose key
+//! a request is for, who may ask it, which of two routes is later, and what makes a quorum.
 
 mod card;
 mod frame;

@@ -66,15 +66,18 @@ impl PeerMessage {
 
     /// Whether it may be large.
     pub fn is_bulky(&self) -> bool {
-        let op = if let PeerMessage::Request(request) = self { Some(&request.op) } else { None };
-        self.is_replication() || matches!(op, Some(Op::Peer(PeerOp::Import { .. } | PeerOp::Deliver(_))))
+        self.is_replication() || matches!(self.peer_op(), Some(PeerOp::Import { .. } | PeerOp::Deliver(_)))
     }
 
-    /// Whether it is part of a copy that its shard serves without. Its sender repeats it until it arrives.
+    /// Whether a link that is full of such copies may drop it: a slice, or a parcel before the seal. Its sender repeats
+    /// it until it arrives. No payment waits for that, unless a shard needs the snapshot to regain its majority.
     pub fn can_wait(&self) -> bool {
-        let op = if let PeerMessage::Request(request) = self { Some(&request.op) } else { None };
         matches!(self, PeerMessage::Snapshot(_))
-            || matches!(op, Some(Op::Peer(PeerOp::Import { is_sealed: false, .. })))
+            || matches!(self.peer_op(), Some(PeerOp::Import { is_sealed: false, .. }))
+    }
+
+    fn peer_op(&self) -> Option<&PeerOp> {
+        if let PeerMessage::Request(Request { op: Op::Peer(op), .. }) = self { Some(op) } else { None }
     }
 }
 

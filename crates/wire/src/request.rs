@@ -82,8 +82,8 @@ pub enum PeerOp {
     Deliver(Arc<Delivery>),
     /// `Staged`, or `Conflict` if the receiver will not take it.
     Expect(Box<Handoff>),
-    /// `Staged`, `Spoiled`, `Routes` with the receiver's own once the handoff has ended, or `Conflict`. Once the giver has sealed,
-    /// payments wait for it.
+    /// `Staged`, `Spoiled`, `Routes` with the receiver's own once the handoff has ended, or `Conflict`.
+    /// Once the giver has sealed, payments wait for it.
     Import { handoff: Box<Handoff>, parcel: Parcel, is_sealed: bool },
     /// `Load` of the shard that owns this key.
     Load(Key),

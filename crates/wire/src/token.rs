@@ -127,7 +127,7 @@ impl Grant {
         self.scopes.contains(&Scope::Admin) || self.scopes.contains(&scope)
     }
 
-    pub fn may_pay_from(&self, account: AccountId) -> bool {
+    fn may_pay_from(&self, account: AccountId) -> bool {
         self.has(if account.is_reserve() { Scope::Reserve } else { Scope::Pay })
             && self.payers.as_ref().is_none_or(|payers| payers.contains(&account))
     }
