@@ -18,7 +18,7 @@ const WINDOW: usize = 16;
 /// Accounts that are sorted into chunks at a time.
 const SLAB: u64 = 1 << 24;
 
-/// A client works on one thread, which a large cluster outruns. Together they stay below what one node will hold.
+/// A client works on one thread, which a large cluster outruns.
 const MAX_CLIENTS: usize = 4;
 
 /// The length of a cashier's prefix.

@@ -24,7 +24,7 @@ use crate::{
     link::{Heard, Link},
 };
 
-/// No new job starts while this many calls are open. It is half of what one node will hold.
+/// No new job starts while this many calls are open. A node holds fewer, and what it refuses is throttled.
 const MAX_OPEN_CALLS: usize = 50_000;
 
 /// The length of the driver's two queues. Their senders wait when they are full.

@@ -42,13 +42,13 @@ fn any_target(rng: &mut SmallRng) -> Target {
 
 #[test]
 fn every_call_ends_once_and_none_is_forgotten_until_its_deadline() {
-    for seed in 0..200 {
+    for seed in 0..1000 {
         let (mut rng, mut calls, mut routes) = (SmallRng::seed_from_u64(seed), Calls::new(seed), Routes::default());
         calls.set_seeds(vec![addr(4)]);
         // Each open call's deadline, by its tag.
         let mut open = BTreeMap::new();
         let mut arriving: BTreeMap<u64, Vec<(Addr, Response)>> = BTreeMap::new();
-        let (busy, lossy) = (rng.random_range(0.001..0.05), rng.random_range(0.0..0.5));
+        let (busy, lossy) = (*[0.0005, 0.005, 0.05].choose(&mut rng).unwrap(), rng.random_range(0.0..0.5));
         for millis in 0..STORM + RECOVERY {
             let (now, is_storm) = (Duration::from_millis(millis), millis < STORM);
             if is_storm && rng.random_bool(busy) {
