@@ -191,10 +191,7 @@ impl World {
     fn replicas_to_trust(&self) -> Vec<(usize, Key)> {
         let census = self.census();
         let is_led = |group| census.iter().any(|(_, it)| it.group == group && it.role == Role::Leader);
-        let is_harmed = |it: &ReplicaStatus| {
-            it.roster.member(it.replica).is_none_or(|me| self.has_lost(me) && !self.is_younger_than_harm(me))
-        };
-        let is_gone = |voter: &Member| self.has_lost(voter) && find(&census, voter).is_none();
+        let is_gone = |voter: &Member| self.harm().has_lost(voter) && find(&census, voter).is_none();
         let peers = |of: &ReplicaStatus| {
             let (group, version) = (of.group, of.roster.version);
             census.iter().map(|(_, it)| it).filter(move |it| it.group == group && it.roster.version >= version)
@@ -212,7 +209,8 @@ impl World {
         };
         let waiting = || census.iter().filter(|(node, it)| !it.vouched && !is_demoted(*node, it));
         // A replica and its replacement may share a node. Until the first is demoted, both are trusted or neither.
-        let harmed: Vec<_> = waiting().filter(|(_, it)| is_harmed(it)).map(|(node, it)| (*node, it.anchor)).collect();
+        let harmed = waiting().filter(|(_, it)| self.harm().is_harmed(it));
+        let harmed: Vec<_> = harmed.map(|(node, it)| (*node, it.anchor)).collect();
         let needy = waiting().filter(|(_, it)| is_stuck(it)).map(|(node, it)| (*node, it.anchor));
         needy.filter(|place| !harmed.contains(place)).collect()
     }

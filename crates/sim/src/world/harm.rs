@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use wire::{Boot, Member, ReplicaId, ReplicaStatus, Roster};
 
 use super::{Damage, Party, World};
-use crate::{Coverage, Path};
+use crate::{Coverage, Failure, Path};
 
 #[derive(Default)]
 pub struct Harm(FxHashMap<usize, Record>);
@@ -60,9 +60,33 @@ impl Harm {
             record.harmed_boots > 0 && !placed_later && !record.redeemed.contains(&member.replica)
         })
     }
+
+    /// Whether nobody may take this replica on trust: it may have lost something, or its own roster has dropped it.
+    pub fn is_harmed(&self, replica: &ReplicaStatus) -> bool {
+        replica.roster.member(replica.replica).is_none_or(|it| self.has_lost(it) && !self.is_younger_than_harm(it))
+    }
+
+    /// Whether it was first made after the last harm to its disk, and so lost nothing by that. Harm that the disk
+    /// passes over leaves the boot as it was, so [`has_lost`](Harm::has_lost) cannot tell.
+    fn is_younger_than_harm(&self, member: &Member) -> bool {
+        self.0.get(&Party::node_at(&member.addr)).is_some_and(|record| {
+            record.created.iter().position(|it| *it == member.replica).is_some_and(|at| at >= record.created_before)
+        })
+    }
+
+    /// Compares a node's replicas just before and just after it was told to trust some.
+    pub fn check_trust(&self, before: &[ReplicaStatus], after: &[ReplicaStatus]) -> Result<(), Failure> {
+        let is_trusted = |it: &ReplicaStatus| after.iter().any(|now| now.replica == it.replica && now.vouched);
+        let harmed = before.iter().find(|it| !it.vouched && is_trusted(it) && self.is_harmed(it));
+        harmed.map_or(Ok(()), |it| Err(Failure::TrustedHarm(it.replica)))
+    }
 }
 
 impl World {
+    pub(crate) fn harm(&self) -> &Harm {
+        &self.harm
+    }
+
     /// Copies the node's folder as it is now, for a later [`Damage::Rollback`].
     pub fn back_up(&mut self, node: usize) {
         let backup = (self.hosts[node].folder.copy(), self.replicas(node));
@@ -110,18 +134,5 @@ impl World {
             }
             Damage::FlipBits(bits) => (0..bits).for_each(|_| drop(host.folder.flip_bit(self.rng.random()))),
         }
-    }
-
-    /// Whether a fault may have cost this member something that it had synced.
-    pub fn has_lost(&self, member: &Member) -> bool {
-        self.harm.has_lost(member)
-    }
-
-    /// Whether it was first made after the last harm to its disk, and so lost nothing by that. Harm that the disk
-    /// passes over leaves the boot as it was, so [`has_lost`](World::has_lost) cannot tell.
-    pub fn is_younger_than_harm(&self, member: &Member) -> bool {
-        self.harm.0.get(&Party::node_at(&member.addr)).is_some_and(|record| {
-            record.created.iter().position(|it| *it == member.replica).is_some_and(|at| at >= record.created_before)
-        })
     }
 }

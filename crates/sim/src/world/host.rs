@@ -5,7 +5,7 @@ use std::{hash::Hash, time::Duration};
 use disk::{Disk, Memory, Standing};
 use node::{Config, Effect, Event};
 use rand::Rng;
-use wire::{Hold, ReplicaStatus};
+use wire::{Hold, Op, ReplicaStatus, Request};
 
 use super::{
     Damage, Fault, Party, World,
@@ -232,7 +232,12 @@ impl World {
         let process = host.process.as_mut().expect("it was due");
         let work = self.shape.event_cost * host.cpu_factor * (1 + process.inbox.len() as u32);
         for event in process.inbox.drain(..).chain(busy) {
+            let is_trust = matches!(event, Event::Request(_, Request { op: Op::Trust(_), .. }));
+            let before = is_trust.then(|| process.node.status().replicas);
             process.node.handle(now, event);
+            if let Some(before) = before {
+                self.harm.check_trust(&before, &process.node.status().replicas)?;
+            }
         }
         let effects: Vec<Effect> = process.node.turn(now).collect();
         (host.free_at, host.worked.1) = (self.now + work, host.worked.1 + work);
