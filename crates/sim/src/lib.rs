@@ -8,6 +8,7 @@
 mod calm;
 mod coverage;
 mod failure;
+mod operator;
 mod records;
 pub mod seeded;
 mod world;

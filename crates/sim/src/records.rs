@@ -10,9 +10,6 @@ use ledger::{AccountId, Fact, Outcome, Page, Question, Record, Rejection, Transf
 
 use crate::{Call, Failure, World};
 
-/// For a cluster at rest to archive all that it has.
-const BOUND: Duration = Duration::from_secs(30);
-
 /// The archive with its repeats taken out, as an analyst reads it.
 #[derive(Default)]
 struct Records {
@@ -22,8 +19,9 @@ struct Records {
 
 impl World {
     /// For a world that has finished. Its history has been checked, so the payers' answers are the truth.
-    pub fn check_records(&mut self) -> Result<(), Failure> {
-        let deadline = self.now() + BOUND;
+    /// It must have archived everything `within` this time.
+    pub fn check_records(&mut self, within: Duration) -> Result<(), Failure> {
+        let deadline = self.now() + within;
         while self.nodes().any(|node| self.replicas(node).iter().any(|replica| replica.unarchived > 0)) {
             if self.now() > deadline {
                 return Err(Failure::Stuck("some records never reach the archive".into()));

@@ -20,6 +20,9 @@ pub use self::timely::Delay;
 use self::{load::Load, nemesis::Nemesis, timely::Timely};
 use crate::{Coverage, Failure, World};
 
+/// For a cluster at rest to archive all that it has.
+const ARCHIVED_WITHIN: Duration = Duration::from_secs(30);
+
 /// What a run that passed has covered.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Report {
@@ -93,7 +96,7 @@ fn simulate(rng: &mut SmallRng, verbosity: u8) -> Result<Report, Failure> {
 }
 
 fn conclude(mut world: World) -> Result<Report, Failure> {
-    world.check_records()?;
+    world.check_records(ARCHIVED_WITHIN)?;
     Ok(Report {
         coverage: world.coverage().clone(),
         calls: world.calls().len() as u64,

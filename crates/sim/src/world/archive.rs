@@ -13,7 +13,7 @@ pub type Files = BTreeMap<FileId, Contents>;
 
 impl World {
     /// Every row of every file, whether or not a shard ever named it.
-    pub fn archived_rows(&self) -> impl Iterator<Item = &Row> {
+    pub(crate) fn archived_rows(&self) -> impl Iterator<Item = &Row> {
         self.archive.values().flat_map(Contents::rows)
     }
 

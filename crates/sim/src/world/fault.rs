@@ -90,7 +90,7 @@ pub struct Weather {
     pub delay: Duration,
 }
 
-/// Harm to what a disk has synced. [`World::can_damage`] says whether the promises cover it.
+/// Harm to what a disk has synced. Seeded runs do only as much of it as the promises cover.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Damage {
     Wipe,
@@ -142,19 +142,19 @@ impl World {
         self.obey_faults()
     }
 
-    pub fn heal_all(&mut self) -> Result<(), Failure> {
+    pub(crate) fn heal_all(&mut self) -> Result<(), Failure> {
         while let Some(&(id, _)) = self.faults.first() {
             self.heal(id)?;
         }
         Ok(())
     }
 
-    pub fn faults_injected(&self) -> u64 {
+    pub(crate) fn faults_injected(&self) -> u64 {
         self.faults_injected
     }
 
     /// Those in force.
-    pub fn faults(&self) -> impl Iterator<Item = Fault> {
+    pub(crate) fn faults(&self) -> impl Iterator<Item = Fault> {
         self.faults.iter().map(|(_, fault)| *fault)
     }
 }

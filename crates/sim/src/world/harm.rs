@@ -15,11 +15,11 @@ use super::{Damage, Party, World};
 use crate::{Coverage, Failure, Path};
 
 #[derive(Default)]
-pub struct Harm(FxHashMap<usize, Record>);
+pub struct Harm(FxHashMap<usize, Past>);
 
 /// Of one machine.
 #[derive(Default)]
-struct Record {
+struct Past {
     boots: Vec<Boot>,
     /// How many of `boots` began before the last harm. What was placed here in those has been lost...
     harmed_boots: usize,
@@ -35,13 +35,13 @@ struct Record {
 
 impl Harm {
     pub fn note_start(&mut self, node: usize, identity: Identity, standing: &Standing, coverage: &mut Coverage) {
-        let record = self.0.entry(node).or_default();
-        match (record.fresh.take(), standing) {
+        let past = self.0.entry(node).or_default();
+        match (past.fresh.take(), standing) {
             (Some(Damage::Rollback), Standing::Unvouched) => coverage.count(Path::RolledBackUnseen),
             (Some(Damage::FlipBits(_)), Standing::Unvouched) => coverage.count(Path::CorruptedUnseen),
             _ => {}
         }
-        record.boots.push(identity.boot);
+        past.boots.push(identity.boot);
     }
 
     pub fn note_created(&mut self, node: usize, replica: ReplicaId) {
@@ -54,10 +54,10 @@ impl Harm {
 
     /// Whether a fault may have cost this member something that it had synced.
     pub fn has_lost(&self, member: &Member) -> bool {
-        self.0.get(&Party::node_at(&member.addr)).is_some_and(|record| {
-            let placed_later = record.boots[record.harmed_boots..].contains(&member.boot)
-                && !record.boots[..record.harmed_boots].contains(&member.boot);
-            record.harmed_boots > 0 && !placed_later && !record.redeemed.contains(&member.replica)
+        self.0.get(&Party::node_at(&member.addr)).is_some_and(|past| {
+            let placed_later = past.boots[past.harmed_boots..].contains(&member.boot)
+                && !past.boots[..past.harmed_boots].contains(&member.boot);
+            past.harmed_boots > 0 && !placed_later && !past.redeemed.contains(&member.replica)
         })
     }
 
@@ -69,8 +69,8 @@ impl Harm {
     /// Whether it was first made after the last harm to its disk, and so lost nothing by that. Harm that the disk
     /// passes over leaves the boot as it was, so [`has_lost`](Harm::has_lost) cannot tell.
     fn is_younger_than_harm(&self, member: &Member) -> bool {
-        self.0.get(&Party::node_at(&member.addr)).is_some_and(|record| {
-            record.created.iter().position(|it| *it == member.replica).is_some_and(|at| at >= record.created_before)
+        self.0.get(&Party::node_at(&member.addr)).is_some_and(|past| {
+            past.created.iter().position(|it| *it == member.replica).is_some_and(|at| at >= past.created_before)
         })
     }
 
@@ -94,8 +94,8 @@ impl World {
     }
 
     /// Whether every group would keep a majority of unharmed disks, and enough machines to return to full strength.
-    pub fn can_damage(&self, node: usize, damage: Damage) -> bool {
-        let backup = self.harm.0.get(&node).and_then(|record| record.backup.as_ref());
+    pub(crate) fn can_damage(&self, node: usize, damage: Damage) -> bool {
+        let backup = self.harm.0.get(&node).and_then(|past| past.backup.as_ref());
         let others = self.nodes().filter(|other| *other != node);
         let machines_left: BTreeSet<usize> = others.map(|other| other % self.shape.machines).collect();
         let revived = match (damage, backup) {
@@ -118,10 +118,10 @@ impl World {
     }
 
     pub(super) fn damage(&mut self, node: usize, damage: Damage) {
-        let (host, record) = (&mut self.hosts[node], self.harm.0.entry(node).or_default());
-        (record.harmed_boots, record.fresh) = (record.boots.len(), Some(damage));
-        record.redeemed.clear();
-        record.created_before = record.created.len();
+        let (host, past) = (&mut self.hosts[node], self.harm.0.entry(node).or_default());
+        (past.harmed_boots, past.fresh) = (past.boots.len(), Some(damage));
+        past.redeemed.clear();
+        past.created_before = past.created.len();
         match damage {
             Damage::Wipe | Damage::Destroy => {
                 (host.folder, host.last_replicas) = Default::default();
@@ -129,7 +129,7 @@ impl World {
                 self.coverage.count(if host.is_destroyed { Path::Destroyed } else { Path::Wiped });
             }
             Damage::Rollback => {
-                let (folder, replicas) = record.backup.as_ref().expect("a rollback follows a backup");
+                let (folder, replicas) = past.backup.as_ref().expect("a rollback follows a backup");
                 (host.folder, host.last_replicas) = (folder.copy(), replicas.clone());
             }
             Damage::FlipBits(bits) => (0..bits).for_each(|_| drop(host.folder.flip_bit(self.rng.random()))),

@@ -167,7 +167,7 @@ impl World {
     }
 
     /// Whether the node runs, and knows that it is drained or must stop.
-    pub fn is_leaving(&self, node: usize) -> bool {
+    pub(crate) fn is_leaving(&self, node: usize) -> bool {
         self.hosts[node].process.as_ref().is_some_and(|it| it.node.status().condition == Condition::Leaving)
     }
 
@@ -211,7 +211,7 @@ impl World {
     }
 
     /// A hash of when each thread ran and each call ended, and of every byte logged.
-    pub fn fingerprint(&self) -> u64 {
+    pub(crate) fn fingerprint(&self) -> u64 {
         self.fingerprint.finish()
     }
 

@@ -44,7 +44,8 @@ pub enum Command {
         min_nodes: u32,
     },
     /// Names the `leader`, a `follower`, the `followers` or the `replicas` of the shard that has this prefix's first
-    /// key, or an `outsider` to it; the `idle` nodes; or the `receiver` (its leader) or a `newcomer` (a follower) in a handoff of that key.
+    /// key, or an `outsider` to it; the `idle` nodes; or the `receiver` (its leader) or a `newcomer` (a follower) in a
+    /// handoff of that key.
     Name(String, String, Bits),
     /// Opens and funds an account, or `count` of them, whose keys start so.
     Open {
@@ -99,7 +100,7 @@ pub enum Command {
         #[arg(key)]
         within: Option<Duration>,
     },
-    /// The same with reads, and without the wait.
+    /// Like `flood`, but with reads, and it does not wait for their answers.
     Poll {
         accounts: String,
         #[arg(key)]

@@ -1,11 +1,13 @@
 //! Runs the scripts in `scripts/`, whose README says how to read and write one.
 
 mod cast;
+mod cluster;
 mod command;
+mod faults;
 mod story;
 mod theatre;
 
-use std::{error::Error, path::Path};
+use std::{error::Error, path::Path, time::Duration};
 
 use check::{Outage, Time};
 use goldenscript::Context;
@@ -15,6 +17,9 @@ use test_each_file::test_each_path;
 use crate::{command::Command, theatre::Theatre};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
+
+/// Some scripts leave 70,000 records to steps so small that a shard archives 1,000 a second.
+const ARCHIVED_WITHIN: Duration = Duration::from_secs(120);
 
 test_each_path! { in "crates/sim/scripts/hard-cases" as hard_cases => play }
 test_each_path! { in "crates/sim/scripts/traps" as traps => play }
@@ -42,6 +47,9 @@ impl goldenscript::Runner for Runner {
     fn end_script(&mut self) -> Result<()> {
         let always = Outage { prefix: Prefix::ROOT, from: Time(0), until: Time::NEVER, total: true };
         let world = &mut self.0.as_mut().ok_or("the script is empty")?.world;
-        Ok(world.finish(vec![always]).map_err(|failure| failure.to_string())?)
+        Ok(world
+            .finish(vec![always])
+            .and_then(|()| world.check_records(ARCHIVED_WITHIN))
+            .map_err(|failure| failure.to_string())?)
     }
 }

@@ -3,16 +3,16 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use client::{Ask, Wait};
-use disk::Sizes;
 use ledger::{AccountId, Currency, Prefix, Transfer, TransferId};
-use node::Limits;
-use sim::{Damage, Fault, FaultId, Parties, Party, Path, Shape, World};
-use wire::{Hold, Intent, Policy, Stage};
+use sim::{Fault, FaultId, Party, Path, World};
+use wire::{Intent, Policy, Stage};
 
 use crate::{
     Result,
     cast::Cast,
+    cluster,
     command::{Command, StageName},
+    faults,
     story::{self, Story},
 };
 
@@ -33,48 +33,7 @@ pub struct Theatre {
 
 impl Theatre {
     pub fn open(command: &Command) -> Result<Theatre> {
-        let &Command::Cluster {
-            nodes,
-            tail_bytes,
-            open_requests,
-            slice_records,
-            outbox_receipts,
-            delivery_receipts,
-            unarchived_records,
-            split_above,
-            accounts,
-            gathered_accounts,
-            cost,
-        } = command
-        else {
-            return Err("a script starts with `cluster`".into());
-        };
-        let usual = Limits::default();
-        let (autoscale, merge_below) = (split_above.is_some(), split_above.map(|ops| ops / 3));
-        let shape = Shape {
-            nodes,
-            machines: nodes,
-            clients: 2,
-            replicas: 3,
-            max_depth: 4,
-            policy: Policy { autoscale, split_above, merge_below, merge_after: 2 * SECOND, min_nodes: 0 },
-            memory_bytes: accounts.map_or(1 << 30, |accounts| accounts * 128),
-            limits: Limits {
-                tail_bytes: tail_bytes.unwrap_or(usual.tail_bytes),
-                open_requests: open_requests.unwrap_or(usual.open_requests),
-                slice_records: slice_records.unwrap_or(usual.slice_records),
-                outbox_receipts: outbox_receipts.unwrap_or(usual.outbox_receipts),
-                delivery_receipts: delivery_receipts.unwrap_or(usual.delivery_receipts),
-                unarchived_records: unarchived_records.unwrap_or(usual.unarchived_records),
-                gathered_accounts: gathered_accounts.unwrap_or(usual.gathered_accounts),
-                ..usual
-            },
-            sizes: Sizes::default(),
-            network_latency: Duration::from_micros(200),
-            disk_latency: Duration::from_micros(200),
-            event_cost: cost.map_or(Duration::from_micros(2), Duration::from),
-        };
-        let mut world = World::new(shape, 0, std::env::var_os("TRACE").is_some().into())?;
+        let mut world = World::new(cluster::shape(command)?, 0, std::env::var_os("TRACE").is_some().into())?;
         world.back_up(0);
         let currency = "PNY".parse()?;
         world.ask(0, Ask::Issue(currency, 1_000_000_000.try_into()?))?;
@@ -163,6 +122,9 @@ impl Theatre {
             Command::AwaitDecision => {
                 let seen = self.story.decisions;
                 self.run_until(20 * SECOND, |theatre| theatre.story.decisions > seen)?;
+                if self.story.decisions == seen {
+                    return Err("no leader decided anything".into());
+                }
             }
             Command::Backlog(name) => {
                 let backlog = self.world.backlog(self.cast.nodes(name)?[0]);
@@ -198,47 +160,7 @@ impl Theatre {
     }
 
     fn inject(&mut self, command: &Command) -> Result<()> {
-        let cast = &self.cast;
-        let each =
-            |name, fault: &dyn Fn(usize) -> Fault| Result::Ok(cast.nodes(name)?.into_iter().map(fault).collect());
-        let link = |from, to, fault: fn(Parties, Parties) -> Fault| cast.ends(from, to).map(|(a, b)| vec![fault(a, b)]);
-        let crash = |name, loses_power, damage| each(name, &|node| Fault::Crash { node, loses_power, damage });
-        let (kind, faults): (_, Vec<Fault>) = match command {
-            Command::Hold(stage) => ("hold", vec![Fault::Hold(Hold { prefix: Prefix::ROOT, stage: stage.0 })]),
-            Command::Cut(from, to) => ("cut", link(from, to, |from, to| Fault::Cut { from, to, both_ways: false })?),
-            Command::Stall(from, to) => ("stall", link(from, to, |from, to| Fault::Stall { from, to })?),
-            Command::Echo(from, to) => ("echo", link(from, to, |from, to| Fault::Echo { from, to })?),
-            Command::Isolate(name) => {
-                ("isolate", link(name, "others", |from, to| Fault::Cut { from, to, both_ways: true })?)
-            }
-            Command::Confine(client, name) => {
-                let (from, to) = (cast.parties(client)?, Parties::NODES.without(cast.parties(name)?));
-                ("confine", vec![Fault::Cut { from, to, both_ways: true }])
-            }
-            Command::Lag(name) => ("lag", each(name, &Fault::Lag)?),
-            Command::CutArchive(name) => (
-                "cut_archive",
-                vec![Fault::Archive { nodes: cast.parties(name)?, delay: Duration::ZERO, failing: 1.0 }],
-            ),
-            Command::Garble => ("garble", vec![Fault::Garble(1.0)]),
-            Command::Pause(name) => ("pause", each(name, &|node| Fault::Pause { node, suspended: true })?),
-            Command::SlowDisk(name, delay) => {
-                ("slow_disk", each(name, &|node| Fault::SlowDisk { node, delay: **delay })?)
-            }
-            &Command::SlowCpu(ref name, factor) => ("slow_cpu", each(name, &|node| Fault::SlowCpu { node, factor })?),
-            Command::HangDisk(name) => ("hang_disk", each(name, &Fault::HungDisk)?),
-            Command::FailDisk(name) => {
-                ("fail_disk", each(name, &|node| Fault::FailingDisk { node, after: 1, loses_power: false })?)
-            }
-            Command::Kill(name) => ("kill", crash(name, false, None)?),
-            Command::Stop(name) => ("stop", each(name, &Fault::Stop)?),
-            Command::Unplug(name) => ("unplug", crash(name, true, None)?),
-            Command::Wipe(name) => ("wipe", crash(name, true, Some(Damage::Wipe))?),
-            Command::RollBack(name, reboot) => ("roll_back", crash(name, *reboot, Some(Damage::Rollback))?),
-            Command::Corrupt(name, reboot) => ("corrupt", crash(name, *reboot, Some(Damage::FlipBits(16)))?),
-            Command::Destroy(name) => ("destroy", crash(name, true, Some(Damage::Destroy))?),
-            _ => return Err("a script has only one cluster".into()),
-        };
+        let (kind, faults) = faults::of(command, &self.cast)?;
         for fault in faults {
             let id = self.world.inject(fault)?;
             match fault {

@@ -30,7 +30,8 @@ struct Options {
     threads: Option<usize>,
 }
 
-struct Copy {
+/// The copy of the tree in which bugs are planted.
+struct Plot {
     tree: tempfile::TempDir,
     /// Kept between runs, so that the dependencies are built once.
     target: PathBuf,
@@ -45,15 +46,15 @@ fn main() -> Result<ExitCode> {
     }
     bugs.retain(|(name, _)| options.names.is_empty() || options.names.contains(name));
 
-    let copy = Copy::new(options.threads.unwrap_or(std::thread::available_parallelism()?.get()))?;
-    let sound = copy.tree.path().join("sound-sim");
-    fs::copy(copy.build_sim()?, &sound)?;
+    let plot = Plot::new(options.threads.unwrap_or(std::thread::available_parallelism()?.get()))?;
+    let sound = plot.tree.path().join("sound-sim");
+    fs::copy(plot.build_sim()?, &sound)?;
     let mut survivors = 0;
     for (name, bug) in &bugs {
         let start = Instant::now();
         let evidence = match options.tests.as_ref().or(bug.tests.as_ref()) {
-            Some(arguments) => copy.catch_by_tests(bug, arguments),
-            None => copy.catch_by_seeds(bug, options.seeds, &sound),
+            Some(arguments) => plot.catch_by_tests(bug, arguments),
+            None => plot.catch_by_seeds(bug, options.seeds, &sound),
         };
         let evidence = evidence.with_context(|| format!("planting {name}"))?;
         let verdict = if evidence.is_some() { "caught" } else { "SURVIVED" };
@@ -64,15 +65,15 @@ fn main() -> Result<ExitCode> {
     Ok(if survivors == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-impl Copy {
-    fn new(threads: usize) -> Result<Copy> {
+impl Plot {
+    fn new(threads: usize) -> Result<Plot> {
         let original = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").canonicalize()?;
         let tree = tempfile::tempdir()?;
         let mut copy = Command::new("cp");
         copy.current_dir(&original).args(["-R", "Cargo.toml", "Cargo.lock", "crates", "docs"]).arg(tree.path());
         succeed(&mut copy)?;
         let target = std::env::var_os("CARGO_TARGET_DIR").map_or_else(|| original.join("target"), PathBuf::from);
-        Ok(Copy { target: std::path::absolute(target)?.join("planted"), tree, threads: threads.to_string() })
+        Ok(Plot { target: std::path::absolute(target)?.join("planted"), tree, threads: threads.to_string() })
     }
 
     /// A seed counts only if it passes without the bug.

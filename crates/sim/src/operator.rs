@@ -1,0 +1,77 @@
+//! What an operator does in the calm. One who stepped in too readily would hide a cluster that cannot mend itself.
+
+use std::collections::BTreeSet;
+
+use client::{Ask, Reply};
+use ledger::{Key, Prefix};
+use wire::{Intent, Member, ReplicaStatus, Role};
+
+use crate::{Failure, Party, World, calm::find};
+
+/// A call of `trust`, and how many replicas it was meant for.
+pub struct Trust {
+    call: usize,
+    meant: usize,
+}
+
+impl World {
+    /// Trusts the replicas that are stranded, and takes back the drains that cannot finish.
+    pub(crate) fn step_in(&mut self) -> Result<Vec<Trust>, Failure> {
+        let (places, mut trusts) = (self.replicas_to_trust(), Vec::new());
+        for &(node, anchor) in &places {
+            let call = self.ask(0, Ask::Trust(Party::Node(node).addr(), Prefix::of(anchor, 64)))?;
+            trusts.push(Trust { call, meant: places.iter().filter(|place| **place == (node, anchor)).count() });
+        }
+        for node in self.drains_to_undo() {
+            self.ask(0, Ask::Assign(Party::Node(node).addr(), Intent::Serve))?;
+        }
+        Ok(trusts)
+    }
+
+    /// A demoted replica may lie beside those that the operator meant. Harmed or not, the node must pass it over.
+    pub(crate) fn check_count(&self, Trust { call, meant }: Trust) -> Result<(), Failure> {
+        match self.calls()[call].reply {
+            Some((_, Reply::Trusted(Ok(count)))) if count as usize > meant => {
+                Err(Failure::Senseless(format!("call {call} trusted {count} replicas, and was meant for {meant}")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The unharmed replicas that an operator has to trust, by node and anchor. One steps in only where the design
+    /// says so: a group has no leader, and cannot be unanimous because a fault took a voter for good, or because it
+    /// has never had all of its voters.
+    fn replicas_to_trust(&self) -> Vec<(usize, Key)> {
+        let census = self.census();
+        let is_led = |group| census.iter().any(|(_, it)| it.group == group && it.role == Role::Leader);
+        let is_gone = |voter: &Member| self.harm().has_lost(voter) && find(&census, voter).is_none();
+        let peers = |of: &ReplicaStatus| {
+            let (group, version) = (of.group, of.roster.version);
+            census.iter().map(|(_, it)| it).filter(move |it| it.group == group && it.roster.version >= version)
+        };
+        let is_short = |of: &ReplicaStatus| peers(of).all(|it| it.roster.voters.len() < self.shape().replicas.into());
+        let lacks_voter = |of: &ReplicaStatus| {
+            let newest = peers(of).max_by_key(|it| it.roster.version);
+            newest.is_some_and(|it| it.roster.voters.iter().any(is_gone))
+        };
+        let is_stuck = |it: &ReplicaStatus| !is_led(it.group) && (is_short(it) || lacks_voter(it));
+        let is_demoted = |node: usize, it: &ReplicaStatus| {
+            let beside = census.iter().filter(|(at, other)| *at == node && other.group == it.group);
+            let mut later = beside.map(|(_, other)| &other.roster).filter(|roster| roster.version > it.roster.version);
+            later.any(|roster| roster.voters.iter().all(|voter| voter.replica != it.replica))
+        };
+        let waiting = || census.iter().filter(|(node, it)| !it.vouched && !is_demoted(*node, it));
+        // A replica and its replacement may share a node. Until the first is demoted, both are trusted or neither.
+        let harmed = waiting().filter(|(_, it)| self.harm().is_harmed(it));
+        let harmed: Vec<_> = harmed.map(|(node, it)| (*node, it.anchor)).collect();
+        let needy = waiting().filter(|(_, it)| is_stuck(it)).map(|(node, it)| (*node, it.anchor));
+        needy.filter(|place| !harmed.contains(place)).collect()
+    }
+
+    /// An operator takes drains back only if too few machines are left, as when one has been destroyed since.
+    fn drains_to_undo(&self) -> Vec<usize> {
+        let (drained, others): (Vec<_>, Vec<_>) = self.nodes().partition(|node| self.is_leaving(*node));
+        let machines: BTreeSet<_> = others.iter().map(|node| node % self.shape().machines).collect();
+        if machines.len() < self.shape().replicas.into() { drained } else { Vec::new() }
+    }
+}

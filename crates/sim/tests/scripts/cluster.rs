@@ -1,0 +1,54 @@
+//! The cluster that a script's first command stands for.
+
+use std::time::Duration;
+
+use disk::Sizes;
+use node::Limits;
+use sim::Shape;
+use wire::Policy;
+
+use crate::{Result, command::Command};
+
+pub fn shape(command: &Command) -> Result<Shape> {
+    let &Command::Cluster {
+        nodes,
+        tail_bytes,
+        open_requests,
+        slice_records,
+        outbox_receipts,
+        delivery_receipts,
+        unarchived_records,
+        split_above,
+        accounts,
+        gathered_accounts,
+        cost,
+    } = command
+    else {
+        return Err("a script starts with `cluster`".into());
+    };
+    let usual = Limits::default();
+    let (autoscale, merge_below) = (split_above.is_some(), split_above.map(|ops| ops / 3));
+    Ok(Shape {
+        nodes,
+        machines: nodes,
+        clients: 2,
+        replicas: 3,
+        max_depth: 4,
+        policy: Policy { autoscale, split_above, merge_below, merge_after: Duration::from_secs(2), min_nodes: 0 },
+        memory_bytes: accounts.map_or(1 << 30, |accounts| accounts * 128),
+        limits: Limits {
+            tail_bytes: tail_bytes.unwrap_or(usual.tail_bytes),
+            open_requests: open_requests.unwrap_or(usual.open_requests),
+            slice_records: slice_records.unwrap_or(usual.slice_records),
+            outbox_receipts: outbox_receipts.unwrap_or(usual.outbox_receipts),
+            delivery_receipts: delivery_receipts.unwrap_or(usual.delivery_receipts),
+            unarchived_records: unarchived_records.unwrap_or(usual.unarchived_records),
+            gathered_accounts: gathered_accounts.unwrap_or(usual.gathered_accounts),
+            ..usual
+        },
+        sizes: Sizes::default(),
+        network_latency: Duration::from_micros(200),
+        disk_latency: Duration::from_micros(200),
+        event_cost: cost.map_or(Duration::from_micros(2), Duration::from),
+    })
+}

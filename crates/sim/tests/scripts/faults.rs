@@ -1,0 +1,49 @@
+//! The faults that a script's commands stand for.
+
+use std::time::Duration;
+
+use ledger::Prefix;
+use sim::{Damage, Fault, Parties};
+use wire::Hold;
+
+use crate::{Result, cast::Cast, command::Command};
+
+/// Gives them with the name by which `heal` knows them.
+pub fn of(command: &Command, cast: &Cast) -> Result<(&'static str, Vec<Fault>)> {
+    let each = |name, fault: &dyn Fn(usize) -> Fault| Result::Ok(cast.nodes(name)?.into_iter().map(fault).collect());
+    let link = |from, to, fault: fn(Parties, Parties) -> Fault| cast.ends(from, to).map(|(a, b)| vec![fault(a, b)]);
+    let crash = |name, loses_power, damage| each(name, &|node| Fault::Crash { node, loses_power, damage });
+    Ok(match command {
+        Command::Hold(stage) => ("hold", vec![Fault::Hold(Hold { prefix: Prefix::ROOT, stage: stage.0 })]),
+        Command::Cut(from, to) => ("cut", link(from, to, |from, to| Fault::Cut { from, to, both_ways: false })?),
+        Command::Stall(from, to) => ("stall", link(from, to, |from, to| Fault::Stall { from, to })?),
+        Command::Echo(from, to) => ("echo", link(from, to, |from, to| Fault::Echo { from, to })?),
+        Command::Isolate(name) => {
+            ("isolate", link(name, "others", |from, to| Fault::Cut { from, to, both_ways: true })?)
+        }
+        Command::Confine(client, name) => {
+            let (from, to) = (cast.parties(client)?, Parties::NODES.without(cast.parties(name)?));
+            ("confine", vec![Fault::Cut { from, to, both_ways: true }])
+        }
+        Command::Lag(name) => ("lag", each(name, &Fault::Lag)?),
+        Command::CutArchive(name) => {
+            ("cut_archive", vec![Fault::Archive { nodes: cast.parties(name)?, delay: Duration::ZERO, failing: 1.0 }])
+        }
+        Command::Garble => ("garble", vec![Fault::Garble(1.0)]),
+        Command::Pause(name) => ("pause", each(name, &|node| Fault::Pause { node, suspended: true })?),
+        Command::SlowDisk(name, delay) => ("slow_disk", each(name, &|node| Fault::SlowDisk { node, delay: **delay })?),
+        &Command::SlowCpu(ref name, factor) => ("slow_cpu", each(name, &|node| Fault::SlowCpu { node, factor })?),
+        Command::HangDisk(name) => ("hang_disk", each(name, &Fault::HungDisk)?),
+        Command::FailDisk(name) => {
+            ("fail_disk", each(name, &|node| Fault::FailingDisk { node, after: 1, loses_power: false })?)
+        }
+        Command::Kill(name) => ("kill", crash(name, false, None)?),
+        Command::Stop(name) => ("stop", each(name, &Fault::Stop)?),
+        Command::Unplug(name) => ("unplug", crash(name, true, None)?),
+        Command::Wipe(name) => ("wipe", crash(name, true, Some(Damage::Wipe))?),
+        Command::RollBack(name, reboot) => ("roll_back", crash(name, *reboot, Some(Damage::Rollback))?),
+        Command::Corrupt(name, reboot) => ("corrupt", crash(name, *reboot, Some(Damage::FlipBits(16)))?),
+        Command::Destroy(name) => ("destroy", crash(name, true, Some(Damage::Destroy))?),
+        _ => return Err("a script has only one cluster".into()),
+    })
+}
