@@ -52,11 +52,19 @@ pub fn find_nodes(urls: &[String], credentials: &Credentials) -> Result<BTreeMap
     urls.iter().map(find).collect()
 }
 
+/// A node that has no seat left closes the connection without a word.
+pub fn turned_away(node: &Addr) -> String {
+    format!(
+        "cannot reach {node}; if it is up, it may be short of open files: raise its `ulimit -Hn`, or run fewer clients"
+    )
+}
+
 /// Waits until every key has a leader, and there is no handoff and no receipt. Gives the shards.
 pub fn shards_at_rest(nodes: &BTreeMap<Addr, Remote>) -> Result<Vec<Marker>> {
     let began = Instant::now();
     loop {
-        let statuses: Vec<NodeStatus> = nodes.values().map(Remote::status).collect::<Result<_>>()?;
+        let status = |(node, remote): (_, &Remote)| remote.status().with_context(|| turned_away(node));
+        let statuses: Vec<NodeStatus> = nodes.iter().map(status).collect::<Result<_>>()?;
         let leaders = statuses.iter().flat_map(|status| &status.replicas).filter(|it| it.role == Role::Leader);
         let markers: Option<Vec<_>> =
             leaders.map(|it| it.marker.filter(|_| it.handoff.is_none() && it.receipts == 0)).collect();

@@ -46,6 +46,7 @@ mod writers;
 pub use archiver::ArchivePlace;
 pub use folder::{DataFolder, WITNESS_DIR};
 pub use machine::{host_name, memory_bytes};
+pub use seats::seats_for_clients;
 pub use socket::send_unpaced;
 pub use start::{Options, found, serve, stop_signal};
 

@@ -46,6 +46,12 @@ impl Seats {
     }
 }
 
+/// How many connections a node keeps before it turns clients away, under this process's limit on open files.
+pub fn seats_for_clients() -> usize {
+    let Seats { count, kept_for_nodes, .. } = Seats::new();
+    count - kept_for_nodes
+}
+
 pub fn most_links() -> usize {
     (open_files() / 8).clamp(1, MAX_LINKS)
 }

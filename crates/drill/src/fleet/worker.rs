@@ -28,6 +28,7 @@ use crate::{
     CALM,
     clock::{self, Clock},
     load::Schedule,
+    operator::turned_away,
 };
 
 const BATCH_EVERY: Duration = Duration::from_millis(100);
@@ -55,7 +56,7 @@ pub fn work() -> Result<()> {
     let (entropy, clients) = (RandomState::new(), part.clients(scenario.clients.count));
     let mut links = Links::new(clients.len(), credentials)?;
     for node in &nodes {
-        links.warm_up(node).with_context(|| format!("cannot connect every client to {node}"))?;
+        links.warm_up(node).with_context(|| turned_away(node))?;
     }
     let sessions: Vec<_> = clients.map(|client| Session::new(entropy.hash_one(client), nodes.clone())).collect();
     let stale = (scenario.clients.stale.0 * f64::from(scenario.clients.count)).round() as u32;

@@ -20,12 +20,26 @@ use wire::Addr;
 pub use disks::{Backups, corrupt};
 pub use usage::Usage;
 
-use crate::scenario;
+use crate::scenario::{self, Scenario};
 
 const START_WITHIN: Duration = Duration::from_secs(30);
 
 /// After a failure, folders that together hold more than this are deleted all the same. The logs stay.
 const KEPT_BYTES: u64 = 1 << 30;
+
+/// The connections that the drill itself holds to a node: for its notes, its status and the operator.
+const OWN_SEATS: usize = 3;
+
+/// Every client connects to every node, as does every other node. The nodes inherit this process's limit on open files.
+pub fn check_seats(scenario: &Scenario) -> Result<()> {
+    let (clients, others) = (scenario.clients.count as usize, usize::from(scenario.cluster.nodes) - 1 + OWN_SEATS);
+    let room = server::seats_for_clients().saturating_sub(others);
+    ensure!(
+        clients <= room,
+        "a node here may open enough files for {room} clients, not {clients}; raise `ulimit -Hn`, or run fewer clients"
+    );
+    Ok(())
+}
 
 pub struct Site {
     pub dir: PathBuf,

@@ -74,6 +74,16 @@ fn a_missed_event_or_an_unmet_expectation_fails_the_drill() {
 }
 
 #[test]
+fn more_clients_than_a_node_can_seat_are_refused_with_what_to_do() {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("crowd.toml"), SHORT.replace("count = 20\n", "count = 700\n")).unwrap();
+    let script = "ulimit -n 1024; exec \"$0\" drill crowd.toml";
+    let output = Command::new("sh").args(["-c", script, PROGRAM]).current_dir(dir.path()).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && said.contains("633 clients, not 700; raise `ulimit -Hn`"), "{said}");
+}
+
+#[test]
 fn two_parts_drive_a_secured_cluster_and_are_judged_together() {
     let temporary = tempfile::tempdir().unwrap();
     let dir = temporary.path();
