@@ -84,7 +84,7 @@ These were measured on a crowded machine, so only roughly.
 
 By the medians, the same layout is 17% faster, on 21% less CPU and 32% less memory. **So most of the way from 620,000 is the machine, and not this work.**
 `9971ea3` was not run with 24 nodes. Other changes lie between the two commits, those to payees and links among them. And 20 s end at about the first
-checkpoint, so a longer run would be slower.
+checkpoint, so a longer run would be slower. The memory is that at the end of each run, which was then printed as the peak. The true peak may have been higher.
 
 We chose the layout by one run each of 14 s, at `215d88d`. With four shards the leaders' threads seem to be the limit: two to four cores stay idle.
 

@@ -3,7 +3,7 @@
 //! A scenario offers load at a set rate. Here each client sends its next request when the last is answered, as the
 //! benchmarks of other databases do, so the figure is the rate.
 
-mod tally;
+mod reconcile;
 
 use std::{
     collections::BTreeMap,
@@ -23,7 +23,7 @@ use server::drill::Remote;
 use tokio::task::JoinSet;
 use wire::Addr;
 
-use self::tally::Payment;
+use self::reconcile::Payment;
 use crate::{
     Source,
     load::{Book, Picker},
@@ -84,7 +84,7 @@ struct Traffic {
 
 /// What one client sent and got back.
 #[derive(Default)]
-struct Record {
+struct Log {
     payments: Vec<Payment>,
     waits: Vec<Duration>,
     /// The first transfer of its last request, which is sent again afterwards.
@@ -124,23 +124,24 @@ impl Bench {
         let (traffic, runtime) = (Arc::new(self.traffic(scenario)?), tokio::runtime::Runtime::new()?);
         let clients = runtime.block_on(connect(&operator, self.clients))?;
 
-        let mut usage = Usage::default();
-        usage.sample(site);
-        let started = Instant::now();
-        let records = runtime.block_on(async {
-            let pay = |(client, number)| keep_paying(client, number, traffic.clone(), started + self.duration);
-            clients.into_iter().zip(0..).map(pay).collect::<JoinSet<_>>().join_all().await
+        let (paid, usage) = Usage::during(site, || {
+            let started = Instant::now();
+            let logs = runtime.block_on(async {
+                let pay = |(client, number)| keep_paying(client, number, traffic.clone(), started + self.duration);
+                clients.into_iter().zip(0..).map(pay).collect::<JoinSet<_>>().join_all().await
+            });
+            let elapsed = started.elapsed();
+            let logs: Vec<Log> = logs.into_iter().collect::<Result<_>>()?;
+            operator::shards_at_rest(&nodes)?;
+            until_archived(&nodes)?;
+            anyhow::Ok((logs, elapsed))
         });
-        let elapsed = started.elapsed();
-        let records: Vec<Record> = records.into_iter().collect::<Result<_>>()?;
-        operator::shards_at_rest(&nodes)?;
-        until_archived(&nodes)?;
-        usage.sample(site);
+        let (logs, elapsed) = paid?;
 
         let mut waits = Histogram::new(3)?;
-        records.iter().flat_map(|record| &record.waits).try_for_each(|wait| waits.record(wait.as_micros() as u64))?;
-        let transfers = records.iter().map(|record| record.payments.len()).sum();
-        check(&operator, &traffic.book, records)?;
+        logs.iter().flat_map(|log| &log.waits).try_for_each(|wait| waits.record(wait.as_micros() as u64))?;
+        let transfers = logs.iter().map(|log| log.payments.len()).sum();
+        check(&operator, &traffic.book, logs)?;
         Ok(Figures { transfers, elapsed, waits, usage })
     }
 
@@ -176,35 +177,35 @@ async fn connect(like: &Operator, count: u32) -> Result<Vec<Client>> {
     Ok(clients)
 }
 
-async fn keep_paying(client: Client, number: u32, traffic: Arc<Traffic>, until: Instant) -> Result<Record> {
+async fn keep_paying(client: Client, number: u32, traffic: Arc<Traffic>, until: Instant) -> Result<Log> {
     let Traffic { book, payers, payees, batch } = &*traffic;
-    let (mut random, mut record) = (book.random(("client", number)), Record::default());
+    let (mut random, mut log) = (book.random(("client", number)), Log::default());
     while Instant::now() < until {
-        let (date, first) = (new_transfer_id().date(), record.payments.len());
+        let (date, first) = (new_transfer_id().date(), log.payments.len());
         let mut transfers = Vec::with_capacity(*batch);
         for _ in 0..*batch {
             let payer = payers.draw(&mut random);
             let payee = payees.draw_other(payer, &mut random).expect("there are two accounts or more");
             let amount = random.random_range(1..=LARGEST_AMOUNT);
-            record.payments.push(Payment { payer, payee, amount, sequence: 0, balance: 0 });
+            log.payments.push(Payment { payer, payee, amount, sequence: 0, balance: 0 });
             let (id, amount) = (TransferId::new(date, random.random()), Amount::try_from(u64::from(amount))?);
             transfers.push(Transfer { id, from: book.id(payer), to: book.id(payee), amount });
         }
         let sent = Instant::now();
         let outcomes = client.transfer_batch(&transfers, Wait::Committed).await;
-        record.waits.push(sent.elapsed());
-        record.sample = outcomes[0].clone().ok().map(|commit| (transfers[0], commit));
-        for ((outcome, payment), transfer) in outcomes.into_iter().zip(&mut record.payments[first..]).zip(transfers) {
+        log.waits.push(sent.elapsed());
+        log.sample = outcomes[0].clone().ok().map(|commit| (transfers[0], commit));
+        for ((outcome, payment), transfer) in outcomes.into_iter().zip(&mut log.payments[first..]).zip(transfers) {
             let commit = outcome.with_context(|| format!("{transfer:?} should have been committed"))?;
             (payment.sequence, payment.balance) = (commit.sequence.try_into()?, commit.balance);
         }
     }
-    Ok(record)
+    Ok(log)
 }
 
 /// Retries get their first outcomes, the audit balances, and the answers fit the accounts as they are now.
-fn check(operator: &Operator, book: &Book, records: Vec<Record>) -> Result<()> {
-    let (again, firsts): (Vec<_>, Vec<_>) = records.iter().filter_map(|record| record.sample).unzip();
+fn check(operator: &Operator, book: &Book, logs: Vec<Log>) -> Result<()> {
+    let (again, firsts): (Vec<_>, Vec<_>) = logs.iter().filter_map(|log| log.sample).unzip();
     let outcomes = operator.block_on(operator.client.transfer_batch(&again, Wait::Committed));
     for (outcome, first) in outcomes.into_iter().zip(firsts) {
         ensure!(outcome == Ok(Commit { replayed: true, ..first }), "a retry of {first:?} got {outcome:?}");
@@ -219,5 +220,5 @@ fn check(operator: &Operator, book: &Book, records: Vec<Record>) -> Result<()> {
     let (mut closing, unanswered) = operator.read_all(ids);
     ensure!(unanswered.is_empty(), "{} accounts could not be read", unanswered.len());
     closing.sort_unstable_by_key(|account| account.id);
-    tally::check(&opening, records.into_iter().flat_map(|record| record.payments).collect(), &closing)
+    reconcile::check(&opening, logs.into_iter().flat_map(|log| log.payments).collect(), &closing)
 }

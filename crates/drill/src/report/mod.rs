@@ -20,9 +20,11 @@ use crate::{
     watch::{Picture, Progress},
 };
 
-/// The two promises that only a drill can judge: its name in the report, and its wording.
-const STAYS_UP: (&str, &str) = ("stays_up", "no node stops by itself");
-const TIDY: (&str, &str) = ("tidy", "no replica, handoff or receipt is left behind");
+/// A promise that only a drill can judge: its name in the report, and its wording.
+type OwnPromise = (&'static str, &'static str);
+
+const STAYS_UP: OwnPromise = ("stays_up", "no node stops by itself");
+const TIDY: OwnPromise = ("tidy", "no replica, handoff or receipt is left behind");
 
 pub struct Findings {
     pub verdict: Verdict,
@@ -138,8 +140,9 @@ pub struct Point {
 impl Report {
     pub(crate) fn new(scenario: &Scenario, scale: f64, findings: Findings) -> Report {
         let Findings { verdict, mut tally, picture, outages, watched } = findings;
-        let deaths = watched.usage.iter().flat_map(|usage| usage.deaths.clone()).collect();
-        let (promises, violations) = judgements(&verdict, [(STAYS_UP, deaths), (TIDY, picture.leftovers())]);
+        // Only of its own nodes can a drill tell whether they stopped.
+        let stays_up = watched.usage.as_ref().map(|usage| (STAYS_UP, usage.deaths.clone()));
+        let (promises, violations) = judgements(&verdict, stays_up.into_iter().chain([(TIDY, picture.leftovers())]));
         let events: Vec<_> = watched.occurrences.into_iter().map(|it| Fired::new(it, &picture)).collect();
         let events_missed: Vec<_> = events.iter().filter(|event| event.missed).cloned().collect();
 
@@ -226,7 +229,10 @@ impl Report {
 }
 
 /// The checker's promises, and then the drill's own, each with what broke it.
-fn judgements(verdict: &Verdict, own: [((&str, &str), Vec<String>); 2]) -> (Vec<Judged>, Vec<Violation>) {
+fn judgements(
+    verdict: &Verdict,
+    own: impl Iterator<Item = (OwnPromise, Vec<String>)>,
+) -> (Vec<Judged>, Vec<Violation>) {
     let name = |promise: Promise| serde_json::json!(promise).as_str().unwrap_or_default().to_owned();
     let judged = |promise, says, violations| Judged { promise, says, held: violations == 0, violations };
     let count = |promise| verdict.broken.get(&promise).copied().unwrap_or(0);

@@ -1,12 +1,19 @@
 //! What the operating system says of the nodes' processes.
 
-use std::collections::HashMap;
+use std::{
+    collections::HashMap,
+    sync::mpsc::{self, RecvTimeoutError},
+    thread,
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
 use super::Site;
 use crate::watch::Watch;
+
+const SAMPLE_EVERY: Duration = Duration::from_millis(250);
 
 /// Of all nodes together.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -20,6 +27,23 @@ pub struct Usage {
 }
 
 impl Usage {
+    /// Samples all through `work`, since memory need not be at its peak at either end.
+    pub fn during<T>(site: &Site, work: impl FnOnce() -> T) -> (T, Usage) {
+        let mut usage = Usage::default();
+        usage.sample(site);
+        let result = thread::scope(|scope| {
+            let ((_working, ended), usage) = (mpsc::channel::<()>(), &mut usage);
+            scope.spawn(move || {
+                while ended.recv_timeout(SAMPLE_EVERY) == Err(RecvTimeoutError::Timeout) {
+                    usage.sample(site);
+                }
+            });
+            work()
+        });
+        usage.sample(site);
+        (result, usage)
+    }
+
     /// Counts from the first sample. A process that is killed takes with it what it used since the last.
     pub fn sample(&mut self, site: &Site) {
         let nodes = site.nodes.values().filter_map(|node| node.try_lock().ok()?.pid());

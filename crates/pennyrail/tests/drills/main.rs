@@ -47,6 +47,7 @@ fn a_drill_lands_its_faults_and_cleans_up() {
     assert!(report["longest_gap_ms"].as_f64() > Some(1_000.0), "the range was sealed through the power cut");
     assert!(report["majorities_lost"][0]["until"].as_f64() > Some(6.0), "{report}");
     assert_eq!((&report["shards_peak"], &report["shards_end"]), (&json!(3), &json!(2)));
+    assert!(report["promises"].to_string().contains("stays_up"), "{report}");
     let in_use = report["series"].as_array().unwrap().iter().map(|second| second["nodes"].as_u64().unwrap());
     assert!(in_use.clone().all(|nodes| nodes >= 3) && report["node_seconds"] == in_use.sum::<u64>(), "{report}");
     assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 2, "only the scenario and the report are left");
@@ -115,6 +116,7 @@ fn two_parts_drive_a_secured_cluster_and_are_judged_together() {
     assert!(String::from_utf8_lossy(&alone.stderr).contains("the run had 2 parts"));
     let report = report_of(dir, drill(dir, "judge 1 2 --clock-error 5ms"), true);
     assert!((2_500..3_100).contains(&report["offered"].as_u64().unwrap()), "{report}");
+    assert!(!report["promises"].to_string().contains("stays_up"), "it did not watch the processes");
     cluster.destroy().unwrap();
 }
 
