@@ -6,7 +6,8 @@
 //! | `fleet` | the client processes |
 //! | `site`, `operator` | a cluster of the drill's own; setting up and reading back |
 //! | `watch`, `conduct`, `audits` | what the nodes say, the events, and the audits |
-//! | `play`, `judge`, `report` | a run, its check, and its figures |
+//! | `play`, `clock`, `view` | a run, its time line, and what a person sees meanwhile |
+//! | `judge`, `outside`, `report` | its check, the faults that others caused, and its figures |
 //! | `bench` | not a scenario: the most transfers that a cluster will take |
 
 mod audits;

@@ -90,7 +90,7 @@ impl Conductor<'_> {
         match blow.fault {
             Fault::Kill(_) => self.attempt(blow.nodes().try_for_each(|node| self.site()?.strike(node))),
             Fault::Pause => self.attempt(blow.nodes().try_for_each(|node| self.site()?.node(node).pause())),
-            _ => _ = self.watch.sync(),
+            _ => self.watch.sync(),
         }
         let (landed, end) = (self.watch.clock.elapsed(), self.scenario.end());
         let names: Vec<_> = blow.nodes().map(|node| self.watch.state().picture.name_of(node)).collect();

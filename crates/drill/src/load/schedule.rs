@@ -73,19 +73,21 @@ pub struct Schedule {
     part: Part,
     end: Duration,
     date: Timestamp,
-    sources: Vec<Source>,
+    feeds: Vec<Feed>,
     /// Each flow's next arrival, and this part's resends.
     due: BinaryHeap<Reverse<Due>>,
 }
 
-struct Source {
+/// One flow, as it is drawn.
+struct Feed {
     arrivals: Arrivals,
     random: SmallRng,
     from: Picker,
-    payment: Option<Payment>,
+    /// None for reads.
+    terms: Option<Terms>,
 }
 
-struct Payment {
+struct Terms {
     to: Picker,
     amount: Span<Amount>,
     settled: bool,
@@ -106,13 +108,13 @@ struct Due {
 impl Schedule {
     pub fn new(scenario: &Scenario, part: Part) -> Result<Schedule, ScenarioError> {
         let (book, end) = (Book::new(scenario), scenario.end());
-        let source = |(index, flow): (usize, &Flow)| {
-            Source::new(&book, index, flow, end)
+        let feed = |(index, flow): (usize, &Flow)| {
+            Feed::new(&book, index, flow, end)
                 .map_err(|reason| ScenarioError::Senseless(format!("flow {:?}: {reason}", flow.name)))
         };
-        let sources = scenario.flows.iter().enumerate().map(source).collect::<Result<_, _>>()?;
+        let feeds = scenario.flows.iter().enumerate().map(feed).collect::<Result<_, _>>()?;
         let (clients, date) = (scenario.clients.clone(), Timestamp::default());
-        let mut schedule = Schedule { book, clients, part, end, date, sources, due: BinaryHeap::new() };
+        let mut schedule = Schedule { book, clients, part, end, date, feeds, due: BinaryHeap::new() };
         (0..scenario.flows.len()).for_each(|flow| schedule.advance(flow));
         Ok(schedule)
     }
@@ -124,12 +126,12 @@ impl Schedule {
 
     /// Moves a flow on to its next arrival in this part, noting the resends that fall to this part on the way.
     fn advance(&mut self, flow: usize) {
-        let Source { arrivals, random, payment, .. } = &mut self.sources[flow];
+        let Feed { arrivals, random, terms, .. } = &mut self.feeds[flow];
         let Clients { count, resend, resend_after, .. } = self.clients;
         while let Some(at) = arrivals.next(random) {
             let client = random.random_range(0..count);
             let due = Due { at, client, flow, first_at: at, seed: random.random(), resend: false };
-            if payment.is_some() && random.random_bool(resend.0) {
+            if terms.is_some() && random.random_bool(resend.0) {
                 let at = at + random.random_range(resend_after.low.0..=resend_after.high.0);
                 let client =
                     ((u64::from(client) + random.random_range(1..count.max(2).into())) % u64::from(count)) as u32;
@@ -144,13 +146,13 @@ impl Schedule {
     }
 
     fn task(&self, due: Due) -> Task {
-        let (source, random) = (&self.sources[due.flow], &mut self.book.random(due.seed));
-        let Some(Payment { to, amount, settled }) = &source.payment else {
-            return Task::Read(self.book.id(source.from.draw(random)));
+        let (feed, random) = (&self.feeds[due.flow], &mut self.book.random(due.seed));
+        let Some(Terms { to, amount, settled }) = &feed.terms else {
+            return Task::Read(self.book.id(feed.from.draw(random)));
         };
         let accounts = match to.sole() {
-            Some(payee) => source.from.draw_other(payee, random).zip(Some(payee)),
-            None => Some(source.from.draw(random)).and_then(|payer| Some((payer, to.draw_other(payer, random)?))),
+            Some(payee) => feed.from.draw_other(payee, random).zip(Some(payee)),
+            None => Some(feed.from.draw(random)).and_then(|payer| Some((payer, to.draw_other(payer, random)?))),
         };
         let (payer, payee) = accounts.expect("a flow has two different accounts");
         let amount = random.random_range(amount.low.get()..=amount.high.get());
@@ -176,17 +178,17 @@ impl Iterator for Schedule {
     }
 }
 
-impl Source {
-    fn new(book: &Book, index: usize, flow: &Flow, end: Duration) -> Result<Source, String> {
+impl Feed {
+    fn new(book: &Book, index: usize, flow: &Flow, end: Duration) -> Result<Feed, String> {
         let from = Picker::new(book, flow.from)?;
-        let payment = match flow.work {
+        let terms = match flow.work {
             Work::Read => None,
-            Work::Transfer { to, amount, settled } => Some(Payment { to: Picker::new(book, to)?, amount, settled }),
+            Work::Transfer { to, amount, settled } => Some(Terms { to: Picker::new(book, to)?, amount, settled }),
         };
-        if from.sole().is_some() && payment.as_ref().is_some_and(|payment| payment.to.sole() == from.sole()) {
+        if from.sole().is_some() && terms.as_ref().is_some_and(|terms| terms.to.sole() == from.sole()) {
             return Err("`from` and `to` keep the same single account, which cannot pay itself".into());
         }
-        Ok(Source { arrivals: Arrivals::new(&flow.rate, end), random: book.random(("flow", index)), from, payment })
+        Ok(Feed { arrivals: Arrivals::new(&flow.rate, end), random: book.random(("flow", index)), from, terms })
     }
 }
 

@@ -76,12 +76,12 @@ impl Watch {
         }
     }
 
-    /// Waits until every node that is awake has its faults and holds in force, and says whether they have.
-    pub fn sync(&self) -> bool {
+    /// Waits until every node that is awake has its faults and holds in force.
+    pub fn sync(&self) {
         self.wait(OBEY_WITHIN, |state| {
             let mut awake = state.picture.nodes.iter().filter(|(_, node)| node.is_awake());
             awake.all(|(addr, _)| state.obeyed.get(addr) == Some(&state.controls(addr)))
-        })
+        });
     }
 
     /// Returns true as soon as `is_met`, or false after `patience`.
