@@ -58,7 +58,7 @@ pub enum Command {
     /// After a power cut that a node did not survive, let the remaining disks vote
     ///
     /// Be sure that none of them has been restored from an older copy: such a disk may undo committed transfers.
-    /// Stop any node that you doubt, or name only the shards that it has been given since.
+    /// Stop any node that you doubt, or give a prefix that leaves out the shards that it held at that copy's date.
     Trust(Remote<policy::Trust>),
 }
 

@@ -25,9 +25,10 @@ fn overview(status: &Status) -> String {
     let Status { nodes, shards, handoffs, accounts, ops, receipts, .. } = status;
     let up = nodes.iter().filter(|node| node.is_up()).count();
     let moving = handoffs.iter().filter(|handoff| !handoff.has_ended()).count();
+    let credits = if *receipts == 1 { "credit" } else { "credits" };
     format!(
         "nodes     {up} of {} up\nshards    {}, with {moving} splitting or merging\naccounts  {accounts}\n\
-         load      {ops} transfers and reads a second, {receipts} credits in flight",
+         load      {ops} transfers and reads a second, {receipts} {credits} in flight",
         nodes.len(),
         shards.len(),
     )
