@@ -1,6 +1,12 @@
 //! Where an archive is.
 
-use std::{fmt, path::PathBuf, str::FromStr, sync::Arc, time::Duration};
+use std::{
+    fmt, fs, io,
+    path::{self, Path, PathBuf},
+    str::FromStr,
+    sync::Arc,
+    time::Duration,
+};
 
 use ledger::Invalid;
 use object_store::{ObjectStore, RetryConfig, aws::AmazonS3Builder, local::LocalFileSystem, prefix::PrefixStore};
@@ -22,7 +28,7 @@ impl Location {
     ) -> Result<Arc<dyn ObjectStore>, Error> {
         Ok(match self {
             Location::Folder(folder) => {
-                std::fs::create_dir_all(folder)?;
+                make_folder(folder)?;
                 Arc::new(LocalFileSystem::new_with_prefix(folder)?.with_fsync(true))
             }
             Location::Bucket { endpoint, bucket, prefix } => {
@@ -42,6 +48,14 @@ impl Location {
             }
         })
     }
+}
+
+/// The store syncs what it makes inside the folder. A power cut could still take the folder's own name, and all with it.
+fn make_folder(folder: &Path) -> io::Result<()> {
+    let folder = path::absolute(folder)?;
+    let missing = folder.ancestors().take_while(|path| !path.exists()).count();
+    fs::create_dir_all(&folder)?;
+    folder.ancestors().skip(1).take(missing).try_for_each(|parent| fs::File::open(parent)?.sync_all())
 }
 
 impl FromStr for Location {
