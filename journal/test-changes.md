@@ -13,7 +13,6 @@ again, and three had hidden a fault in the ledger, which was then mended (the [f
 | A look-up that finds no row in an archive file is an answer, where it was an error | [the third](#the-third-check) |
 | The outside check allows 60 s, and not 30, to shape the shards before a flood | [the ninth](#the-ninth-check) |
 | On separate machines the outside check dates a kill 30 ms early | [the eleventh](#the-eleventh-check) |
-| The simulator counts the replicas that `trust` vouches for, and does not ask which they are | [the eleventh](#the-eleventh-check) |
 
 Runs that failed on overloaded machines are [among the known limits](../docs/promises.md#on-machines-with-no-time-to-spare).
 
@@ -408,3 +407,18 @@ The checker measured 304's nodes at 15 to 26 ms ahead, so 30 ms is a fair bound 
 **It is as strict but for those spare milliseconds.** Only the start moves, of a kill, a wipe, a corruption or a roll-back. The ends, the judge, its limits, the load and the seeds are unchanged, and no check of the money reads that start.
 It could hide a failed or slow call, audit or token check that ended in the 30 ms before a stamp, and for calls and audits on any node, not only the killed one. In return the other nodes must serve again 30 ms sooner.
 So both verdicts should be reported, with the calls on which they differ, and each of those should be silence from the node that was killed. Correcting each stamp by its node's recorded offset would be exact.
+
+## The simulator asks which replica was trusted
+
+`ce952c1` closes the gap that [the eleventh check](#the-eleventh-check) left. The simulator compares a node's replicas just before and just after it handles `trust`, and
+fails at that step if a harmed one has been vouched for. It needs no reply, and holds in scripts too. The comparison of counts stays, since it also sees a demoted replica that is unharmed.
+
+The planted bug `trust-in-the-wrong-one` trusts the old copy in place of its replacement, so the counts agree. Seed 3593063 fails on the new check. Before, it failed only because its shard then stayed without a leader.
+Seeds 4,000,000 to 4,010,000 pass on `c8afb0d`, and the 62 seeds that we compared have the fingerprints that they had.
+
+`49e6b86` makes scripts stricter: each ends with the seeds' check of the archive, and `await_decision` fails if no decision comes. **That new check failed in two scripts when it was first tried**,
+`credits-do-not-outrun-a-copy` and `flood-meets-a-merge`, with the 30 s that seeds have. Both shrink a step so far that a shard archives 1,000 records a second, and leave it over 30,000.
+We watched both backlogs fall to nothing within 80 s, and gave scripts 120. Seeds keep their 30 s.
+
+`e747ab6` mends two reports that claimed more than was seen. A drill on a running cluster printed "held: no node stops by itself", though it cannot see those processes, and now leaves that line out.
+**So no report of a drill on many machines has shown that promise.** And `pennyrail bench` took its peak of memory from one sample at each end. It now takes four a second.
