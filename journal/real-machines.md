@@ -64,5 +64,6 @@ read their logs, and the ledger was back at full rate within a second of that.
   in the first) and stated the largest. Two operations closer than that could be judged in either order.
 - A few transfers waited 15 s, the length of a partition, though every shard had a majority. That fits promise 9's
   payee whom no reachable node can confirm; we did not trace them one by one.
+- That no node stopped by itself. A drill on many machines cannot see their processes, though its reports [said so](test-changes.md#the-simulator-asks-which-replica-was-trusted) until `e747ab6`.
 - The waits are no measure of speed. The network ran through tunnels that took more of each node's CPU than the ledger
   did, most nodes were over 80% busy, and the clients started one operation in a hundred over 400 ms late.
