@@ -424,3 +424,21 @@ We watched both backlogs fall to nothing within 80 s, and gave scripts 120. Seed
 
 `e747ab6` mends two reports that claimed more than was seen. A drill on a running cluster printed "held: no node stops by itself", though it cannot see those processes, and now leaves that line out.
 **So no report of a drill on many machines has shown that promise.** And `pennyrail bench` took its peak of memory from one sample at each end. It now takes four a second.
+
+## The outside check lets the ledger scale, and measures clocks
+
+No run had failed. These were made before the last runs, and the faults, load and random draws of every older seed are as they were.
+
+**New faults, in sets of their own.** `tides` turns the ledger's policy on, and `mistakes` starts nodes wrongly. The judge changed for them in four ways:
+
+- A split or a merge that a node logs as `decided` opens the same 2 s as one that the operator asked for. A move opens nothing, and keeps the 1 s.
+- A list of shards may now be deeper than three bits, and must cover each key once at any depth. In a record with no decision, a deeper shard is still a breach.
+- Where a probe's prefix was ever split, its stalls are timed for each payer apart, so that one part cannot hide the other's.
+- A tide's sink must hold exactly what was acknowledged.
+
+While the operator leaves the ledger to itself, the record says so by the `still` line that separate machines already used. The handoff that each calm owes is then owed just after.
+
+**Faults on separate machines are dated by measurement, in place of [the flat 30 ms](#the-eleventh-check).** The rule was fixed before the run. Every stamp is by its machine's monotonic clock,
+which is compared with the recorder's just before and just after, by [`clock.py`](../outside-check/clock.py). That takes 20 ms, and delays a step by as much. A stamp lies anywhere within either measurement.
+The verdict is on each fault as long as those bounds allow, but a stamp whose bounds are over 5 ms apart gets no benefit of them. The same record is also judged with each fault as short as they allow.
+Every call on which the two differ is listed, and counts as a breach unless it is silence from the node that was failing. The records are kept until then.

@@ -15,17 +15,28 @@ from pathlib import Path
 
 import judge
 import record
-from faults import episodes, floods, network, strain, upkeep
+from faults import episodes, floods, mistakes, network, strain, tides, upkeep
 from faults.cluster import local_cluster
 from recorder.meetings import MEETINGS, meet
 from recorder.run import run
 
-SETS = {"round": episodes.ROUND, "upkeep": upkeep.UPKEEP, "strain": strain.STRAIN, "floods": floods.FLOODS}
-WHOLE = ["round", "upkeep", "strain"]  # together they try every promise
+SETS = {
+    "round": episodes.ROUND,
+    "upkeep": upkeep.UPKEEP,
+    "strain": strain.STRAIN,
+    "floods": floods.FLOODS,
+    "tides": tides.TIDES,
+    "mistakes": mistakes.MISTAKES,
+}
+WHOLE = ["round", "upkeep", "strain"]  # together they try all but scaling, which `tides` does
 FAULTS = sorted({*SETS, *sum(SETS.values(), []), "sabotage"})
 SHIMS = {"sync.c": upkeep.SYNC_FAULTS + strain.SYNC_FAULTS, "slow.c": ["flood_with_slow_archive"]}
 ON = {"action": argparse.BooleanOptionalAction, "default": True}
 STILL = 40  # seconds without handoffs, in which it is known which shards a fault leaves a majority
+
+
+class Faults(tides.Tides, mistakes.Mistakes):
+    """Every fault, as a method of its name."""
 
 
 async def run_locally(args):
@@ -38,7 +49,7 @@ async def run_locally(args):
 
             def break_things(steward):
                 rng = random.Random(f"{args.seed} faults")
-                return episodes.play(floods.Floods(nodes, steward, writer, rng), faults)
+                return episodes.play(Faults(nodes, steward, writer, rng), faults)
 
             await run(cluster, args.folder, args.seed, args.rate, args.guests, break_things)
 
@@ -53,10 +64,9 @@ async def record_remotely(args):
     async def stand_by(steward):
         print(f"the load begins at {time.time():.1f}", flush=True)
         await asyncio.sleep(args.seconds)
-        async with steward.hands_off:
-            print(f"handoffs pause at {(at := time.time()):.1f}", flush=True)
+        async with steward.still():
+            print(f"handoffs pause at {time.time():.1f}", flush=True)
             await asyncio.sleep(STILL)
-            steward.api.writer.write("still", at=at, until=time.time())
         await asyncio.sleep(episodes.MEND)
         with closing(record.Writer(args.folder, "overload")) as writer:
             await steward.overload(writer, processes=8)  # machines of their own take twice as much
@@ -75,6 +85,7 @@ def arguments():
     judging = commands.add_parser("judge", help="only judge a record")
     for command in (local, remote, judging):
         command.add_argument("folder", type=lambda path: Path(path).resolve(), help="where the record is")
+    judging.add_argument("--all", action="store_true", help="list every breach, and not only ten of each promise")
     for command in (local, remote):
         command.add_argument("--seed", type=int, default=1)
         command.add_argument("--rate", type=int, default=1600, help="client actions a second, each one or more requests")
@@ -102,9 +113,9 @@ def main():
         args.folder.mkdir(parents=True)
         asyncio.run(run_locally(args))
     verdicts = judge.judge(record.read(args.folder))
-    print(verdicts.report())
+    print(verdicts.report(most=None if args.command == "judge" and args.all else 10))
     whole = args.command == "run" and args.faults == WHOLE and args.guests
-    return 1 if verdicts.broken() or whole and verdicts.untested() else 0
+    return 1 if verdicts.broken() or whole and verdicts.untested() - {"scales"} else 0
 
 
 if __name__ == "__main__":

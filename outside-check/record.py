@@ -9,7 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 FINAL = (201, 400, 422)  # the only statuses that say what became of a transfer
-DEPTH = 3  # no shard is split further, so each prefix of this length has one owner
+DEPTH = 3  # the operator splits no shard further, though the ledger's own policy may
+EIGHTHS = [f"{n:0{DEPTH}b}" for n in range(2**DEPTH)]
 
 
 class Writer:

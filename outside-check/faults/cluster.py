@@ -15,6 +15,7 @@ from faults.node import Node
 
 NODES = 5
 BALLAST = 200_000  # idle accounts, so that a handoff lasts long enough to be hit
+IDLE_SUPPLY, IDLE_BALANCE = 10**12, 7
 
 
 @asynccontextmanager
@@ -48,7 +49,8 @@ def found(binary, folder, witnesses, writer):
         cluster = json.loads((folder / "cluster.json").read_text())
         os.environ["PENNYRAIL_TOKEN"] = cluster["token"]
         held = [witness_of(entry["pid"]) for entry in cluster["nodes"]]
-        for command in (["currency", "IDLE", str(10**12)], ["load", str(BALLAST), "IDLE", "--balance", "7"]):
+        load = ["load", str(BALLAST), "IDLE", "--balance", str(IDLE_BALANCE)]
+        for command in (["currency", "IDLE", str(IDLE_SUPPLY)], load):
             address = ["--node", cluster["nodes"][0]["addr"], "--timeout", "30s"]
             subprocess.run([binary, *command, *address], check=True, stdout=subprocess.DEVNULL)
     finally:

@@ -9,19 +9,16 @@ from bisect import bisect_left
 from collections import defaultdict
 from math import inf
 
-from judge.shards import views
+from ids import bits_of
+from judge.shards import finest, views
 
 LEADER, HANDOFF, POWER, RECOVERY = 1.0, 2.0, 5.0, 10.0
 
 
 def judge(history, verdicts):
     lines = history.lines
-    probes = defaultdict(list)
-    for line in lines["transfer"]:
-        if "probe" in line:
-            probes[line["probe"]].append(line)
     moves = list(handoffs(lines))
-    for prefix, sent in probes.items():
+    for prefix, sent in probes_by_range(lines).items():
         moving = [(start, end) for moved, start, end in moves if prefix.startswith(moved)]
         for start, end in stalls(sent, lines["fault"]):
             faults = [fault for fault in lines["fault"] if fault["at"] < end and start < wake(fault)]
@@ -36,6 +33,17 @@ def judge(history, verdicts):
                 for line in sent:
                     if fault["at"] + 0.1 < line["start"] and line["end"] < fault["until"] - 0.1:
                         verdicts.expect("majority", line["status"] != 201, "a minority committed", line)
+
+
+def probes_by_range(lines):
+    """If the ledger ever split a probe's prefix, one part must not hide a stall of another. Then it goes by the payer."""
+    ranges, probes = finest(lines), defaultdict(list)
+    for line in lines["transfer"]:
+        if prefix := line.get("probe"):
+            if prefix not in ranges:
+                prefix = next(filter(bits_of(line["payer"]).startswith, ranges))
+            probes[prefix].append(line)
+    return probes
 
 
 def wake(fault):
@@ -63,11 +71,12 @@ def handoffs(lines):
     """The range that each moved, and from when until a list of shards showed it done; 5 s at most."""
     listed = views(lines)
     times = [view["end"] for view in listed]
-    for line in lines["handoff"]:
-        if line["status"] == 409:
-            continue
-        start, moving = line["start"], line["moving"]
-        result = moving if line["verb"] == "split" else moving[:-1]
+    begun = [(line["start"], line["verb"], line["moving"]) for line in lines["handoff"] if line["status"] != 409]
+    for line in lines["decided"]:
+        if (verb := line["what"].split()[0]) in ("split", "merge"):
+            begun.append((line["at"], verb, line["shard"] + "1" * (verb == "split")))
+    for start, verb, moving in begun:
+        result = moving if verb == "split" else moving[:-1]
         after = listed[bisect_left(times, start) : bisect_left(times, start + 5)]
         done = (view["end"] for view in after if any(shard["prefix"] == result for shard in view["reply"]["shards"]))
         yield moving, start, next(done, start + 5)

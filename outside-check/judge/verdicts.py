@@ -32,10 +32,11 @@ PROMISES = {
     "gentle": "Upkeep: a drain or a SIGTERM fails no payment",
     "drain": "Upkeep: a drain empties its node, and lasts until it is undone",
     "policy": "Upkeep: a change of policy is durable",
+    "scales": "Scaling: shards split and merge by themselves",
     "disk": "Upkeep: a failed sync stops its node",
 }
 EXCHANGES = ("transfer", "read", "open", "page", "look_up", "audit", "shards", "handoff", "nonsense")
-EXTRAS = ("batch", "bad_batch", "mint", "revoke", "door", "without_tls", "future", "status", "flood")
+EXTRAS = ("batch", "bad_batch", "mint", "revoke", "door", "without_tls", "future", "status", "flood", "tide")
 FLOODED = ("sent", "paid", "put_off", "too_old")
 
 
@@ -58,7 +59,7 @@ class Verdicts:
     def untested(self):
         return {promise for promise in PROMISES if not self.checks[promise]}
 
-    def report(self):
+    def report(self, most=10):
         faults = Counter(f["do"] if f.get("landed", True) else f"{f['do']} (missed)" for f in self.lines["fault"])
         faults.update(f"{blow} (in a storm)" for fault in self.lines["fault"] for blow in fault.get("blows", ()))
         loads = [line["load"] for line in self.lines["machine"]] or [0]
@@ -66,6 +67,7 @@ class Verdicts:
             "requests: " + listed({kind: len(self.lines[kind]) for kind in EXCHANGES + EXTRAS}),
             "answers to transfers: " + listed(Counter(map(answer, self.lines["transfer"]))),
             "handoffs begun: " + listed(Counter(h["verb"] for h in self.lines["handoff"] if h["status"] == 202)),
+            "decided by the ledger: " + listed(Counter(map(decision, self.lines["decided"]))),
             "flooded: " + listed({n: sum(line[n] for line in self.lines["flood"]) for n in FLOODED}),
             "faults: " + listed(faults),
             f"load average: {min(loads):.0f} to {max(loads):.0f}\n",
@@ -75,7 +77,7 @@ class Verdicts:
             word = f"BROKEN x{len(breaches)}" if breaches else "held" if self.checks[promise] else "not tested"
             longest = f", longest {self.longest[promise]:.2f} s" if promise in self.longest else ""
             out.append(f"{word:12} {text} ({self.checks[promise]} checks{longest})")
-            for breach, evidence in breaches[:10]:
+            for breach, evidence in breaches[:most]:
                 out.append(f"    {breach}")
                 out.extend(f"        {str(item)[:700]}" for item in evidence)
         return "\n".join(out)
@@ -83,6 +85,12 @@ class Verdicts:
 
 def answer(line):
     return (line["reply"] or {}).get("code", line["status"] or "silence")
+
+
+def decision(line):
+    """A new replica is a repair, unless the log gives the load as the reason."""
+    verb = line["what"].split()[0]
+    return "move" if verb == "add" and "load" in line["why"] else verb
 
 
 def listed(counts):

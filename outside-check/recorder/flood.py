@@ -25,13 +25,13 @@ STEM = 32  # a batch's keys share this many of their characters
 class Flood:
     """Its accounts have a currency of their own, and are judged apart from the others."""
 
-    def __init__(self, api, prefix=None, paid_into=None):
+    def __init__(self, api, prefix=None, paid_into=None, payers=100):
         self.api = api
         self.prefix = prefix or f"{api.rng.getrandbits(3):03b}"
         spare = [new_account(api.rng) for _ in range(2000)]
-        self.sink, *self.payers = [account for account in spare if bits_of(account).startswith(self.prefix)][:101]
+        self.sink, *self.payers = [account for account in spare if bits_of(account).startswith(self.prefix)][: payers + 1]
         if paid_into:
-            self.sink = next(account for account in spare if bits_of(account).startswith(paid_into))
+            self.sink = next(a for a in spare if bits_of(a).startswith(paid_into))
         transfers = [("?" * STEM + f"{n:04x}", self.payers[n % len(self.payers)], self.sink, 1) for n in range(SIZE)]
         self.template = json.dumps({**batches.body(transfers), "wait": "committed"}).encode()
 
@@ -67,7 +67,7 @@ class Flood:
         async def work(_):
             nonlocal total
             while total < most:
-                line = await send(self.api, self.sink, self.template)
+                line = await send(self.api, self.sink, dated(self.template, self.api.rng))
                 self.api.writer.write("flood", **line)
                 total += line["paid"]
                 if not line["paid"]:
@@ -80,9 +80,13 @@ class Flood:
         await insist(lambda: self.api.call("sink", "GET", f"/v1/accounts/{self.sink}", sink=self.sink), (200,))
 
 
-async def send(api, sink, template):
+def dated(template, rng):
+    """A batch with new keys."""
+    return template.replace(b"?" * STEM, new_key(rng)[:STEM].encode())
+
+
+async def send(api, sink, body):
     """The reply is counted and not parsed, to keep up."""
-    body = template.replace(b"?" * STEM, new_key(api.rng)[:STEM].encode())
     node, start = api.rng.choice(list(api.nodes)), time.time()
     status, reply, _ = await api.nodes[node].exchange("POST", batches.PATH, body, {}, PATIENCE)
     paid, put_off, too_old = map(reply.count, (b'"status":201', b'"outcome_unknown"', b'"id_too_old"'))
@@ -95,7 +99,7 @@ def pour(cluster, sink, template, seed, begin):
     api, lines, stop = Api(cluster, None, random.Random(seed)), [], asyncio.Event()
 
     async def one():
-        lines.append(await send(api, sink, template))
+        lines.append(await send(api, sink, dated(template, api.rng)))
 
     async def share():
         await asyncio.sleep(begin - time.time())

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 from ids import bits_of, new_account, new_key
-from record import DEPTH
+from record import EIGHTHS
 from recorder.api import each, insist
 
 SUPPLY = 10**15
@@ -24,8 +24,7 @@ async def open_world(api):
     wallets = [new_account(rng) for _ in range(1500)]
     foreign = [new_account(rng) for _ in range(20)]
     spare = [new_account(rng) for _ in range(500)]
-    prefixes = [f"{n:0{DEPTH}b}" for n in range(2**DEPTH)]
-    probes = {prefix: [a for a in spare if bits_of(a).startswith(prefix)][:2] for prefix in prefixes}
+    probes = {prefix: [a for a in spare if bits_of(a).startswith(prefix)][:2] for prefix in EIGHTHS}
     ours, theirs = (f"{letter}{rng.randrange(10**5):05}" for letter in "AB")
     await fund(api, ours, wallets + sum(probes.values(), []))
     await fund(api, theirs, foreign)

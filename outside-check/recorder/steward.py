@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from contextlib import asynccontextmanager
 
 from record import DEPTH
 from recorder import nonsense
@@ -25,6 +26,14 @@ class Steward:
             open_loop(self.api.health, 2, stop),
             open_loop(lambda: nonsense.send_garbage(self.api, self.cluster), 2, stop),
         )
+
+    @asynccontextmanager
+    async def still(self):
+        """Asks for no handoff meanwhile, and says so in the record, since the judge expects one in every calm."""
+        async with self.hands_off:
+            at = time.time()
+            yield
+            self.api.writer.write("still", at=at, until=time.time())
 
     async def watch(self):
         status, reply = await self.api.shards()
@@ -67,5 +76,5 @@ class Steward:
         return self.owner(self.latest)
 
     def owner(self, prefix):
-        lowest = prefix.ljust(DEPTH, "0")
+        lowest = prefix.ljust(64, "0")
         return next(shard for shard in self.shards if lowest.startswith(shard["prefix"]))

@@ -1,0 +1,20 @@
+"""What the ledger did by its own policy, and the tides that made it do so. Every other promise is judged meanwhile as ever."""
+
+from collections import defaultdict
+
+from judge.shards import finest
+from record import EIGHTHS
+
+
+def judge(history, verdicts):
+    lines = history.lines
+    if not lines["decided"] and (ranges := finest(lines)) != EIGHTHS:
+        verdicts.expect("scales", False, "a shard was split unasked, with scaling off", ranges)
+    counted = {line["sink"]: line["reply"]["balance"] for line in lines["sink"] if line["status"] == 200}
+    paid = defaultdict(int)
+    for line in lines["tide"]:
+        paid[line["sink"]] += line["paid"]
+        known = line["paid"] + line["too_old"] == line["sent"]
+        verdicts.expect("mends", known, "a tide's batch never got all of its outcomes", line)
+    for sink, total in paid.items():
+        verdicts.expect("kept", counted.get(sink) == total, f"{sink} has {counted.get(sink)}, with {total} paid")
