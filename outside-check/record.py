@@ -1,6 +1,7 @@
 """A record is a folder of JSON-lines files. Each line has a `kind`; times are Unix seconds.
 
-An exchange also has `node`, `start`, `end`, `status` (0 for silence) and `reply`.
+An exchange also has `node`, `start`, `end`, `status` (0 for silence) and `reply`. A `fault` is as faults/episodes.py says,
+and a `claim` as faults/upkeep.py does.
 """
 
 import json

@@ -22,6 +22,7 @@ class Episodes:
 
     @contextmanager
     def fault(self, do, scope, nodes, **about):
+        """States a fault that lasts as long as the block, which may add to `about`."""
         at = time.time()
         print(time.strftime("%T"), do, *(node.name for node in nodes), flush=True)
         yield about
@@ -37,6 +38,7 @@ class Episodes:
         return leader if self.rng.random() < 0.7 else anyone
 
     async def crash(self, do, node, harm, rest):
+        """Kills the node, calls `harm()` while it is down, starts it, and rests for that many seconds."""
         with self.fault(do, "one", [node]) as about:
             await node.gone()
             about["file"] = harm()
@@ -60,6 +62,7 @@ class Episodes:
         await self.crash("corrupt", node, lambda: node.corrupt(self.rng), MEND)
 
     async def backed_up(self):
+        """A node whose folder was copied at least a handoff ago."""
         node = await self.aim()
         with self.fault("pause", "one", [node]):
             node.pause()
@@ -76,7 +79,12 @@ class Episodes:
 
     async def roll_back_and_reboot(self):
         node = await self.backed_up()
-        await self.crash("roll_back_and_reboot", node, lambda: (node.roll_back(), node.lose_witness())[0], MEND)
+
+        def harm():
+            node.roll_back()
+            node.lose_witness()
+
+        await self.crash("roll_back_and_reboot", node, harm, MEND)
 
     async def pause(self):
         node = await self.aim()

@@ -73,6 +73,7 @@ class Floods(Strain):
         await self.flood("flood_late_merge", harm)
 
 
+# Each meeting is also a fault by itself.
 for name in MEETINGS:
     setattr(Floods, name, partialmethod(Floods.flood, name))
 

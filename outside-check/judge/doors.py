@@ -7,7 +7,7 @@ The documents let a node that missed a change be behind "until it hears from a n
 from math import inf
 
 import rights
-from judge.service import is_shed
+from judge.floods import is_shed
 from judge.stalls import wake
 
 CATCH_UP = 2.0

@@ -1,7 +1,7 @@
 """Bad input is refused, no node stops by itself, and answers have the form in docs/api.md."""
 
 from ids import key_of
-from judge.service import is_shed
+from judge.floods import is_shed
 from judge.verdicts import EXCHANGES
 
 CODES = {

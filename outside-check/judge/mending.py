@@ -46,6 +46,7 @@ def handoffs_owed(start, end, lines):
 
 
 def calms(faults):
+    """The gaps between faults that are long enough to judge."""
     over = 0
     for fault, following in pairwise(sorted(faults, key=lambda fault: fault["at"])):
         over = max(over, fault["until"])

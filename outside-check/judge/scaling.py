@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 
+from judge.floods import sink_balances
 from judge.shards import finest
 from record import EIGHTHS
 
@@ -10,8 +11,7 @@ def judge(history, verdicts):
     lines = history.lines
     if not lines["decided"] and (ranges := finest(lines)) != EIGHTHS:
         verdicts.expect("scales", False, "a shard was split unasked, with scaling off", ranges)
-    counted = {line["sink"]: line["reply"]["balance"] for line in lines["sink"] if line["status"] == 200}
-    paid = defaultdict(int)
+    counted, paid = sink_balances(lines), defaultdict(int)
     for line in lines["tide"]:
         paid[line["sink"]] += line["paid"]
         known = line["paid"] + line["too_old"] == line["sent"]

@@ -47,6 +47,7 @@ def probes_by_range(lines):
 
 
 def wake(fault):
+    """When the promises stop making any allowance for it."""
     return fault["until"] + (RECOVERY if fault["scope"] == "load" else POWER)
 
 
@@ -63,6 +64,7 @@ def stalls(probes, faults):
 
 
 def hit(line, fault):
+    """Whether the call went to a node that was out at the time."""
     overlaps = fault["at"] < line["end"] and line["start"] < fault["until"]
     return overlaps and line["node"] in fault["nodes"]
 
@@ -88,7 +90,10 @@ def lost_majority(prefix, fault):
 
 
 def rule(prefix, start, faults, in_handoff):
-    """Which promise limits a stall, from when, and to how long."""
+    """Which promise limits a stall, from when, and to how long.
+
+    After a power cut or an overload, a stall must end with the fault's wake; but it has at least the time of a handoff.
+    """
     for fault in faults:
         if fault["scope"] == "all":
             return "power", max(start, fault["until"]), min(POWER, max(HANDOFF, fault["until"] + POWER - start))

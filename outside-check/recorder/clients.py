@@ -25,9 +25,9 @@ class Clients:
             self.pay_impossibly: 1,
             self.send_nonsense: 1,
             self.pay_from_the_future: 0.2,
+            self.look_up: 2,
+            self.read_statement: 1,
         }
-        if world.has_history:
-            self.mix.update({self.look_up: 2, self.read_statement: 1})
 
     async def act(self):
         await self.rng.choices(list(self.mix), self.mix.values())[0]()

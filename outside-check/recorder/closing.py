@@ -8,7 +8,7 @@ from recorder.api import each, insist
 SAMPLE = 20_000
 
 
-async def close_books(api, world, lines):
+async def close_books(api, lines):
     sent = {(t["key"], t["payer"], t["payee"], t["amount"]): False for t in lines["transfer"]}
     for t in lines["transfer"]:
         sent[t["key"], t["payer"], t["payee"], t["amount"]] |= t["status"] in record.FINAL
@@ -26,9 +26,8 @@ async def close_books(api, world, lines):
     await insist(lambda: api.audit(last=True), (200,))
     sample = api.rng.sample(sorted(sent), min(SAMPLE, len(sent)))
     await each(sample, lambda transfer: insist(lambda: api.transfer(*transfer, again=True)))
-    if world.has_history:
-        await each(sorted(accounts), lambda account: read_whole_statement(api, account))
-        await each(sample[:3000], lambda t: insist(lambda: api.look_up(t[1], t[0], last=True), (200, 404)))
+    await each(sorted(accounts), lambda account: read_whole_statement(api, account))
+    await each(sample[:3000], lambda t: insist(lambda: api.look_up(t[1], t[0], last=True), (200, 404)))
     await count_copies(api)
     await check_nothing_is_stuck(api)
     await count_copies(api)

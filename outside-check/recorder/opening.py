@@ -16,7 +16,6 @@ class World:
     wallets: list  # the first few are contended
     foreign: list  # in another currency
     probes: dict  # for each prefix, two accounts under it
-    has_history: bool  # whether the ledger offers statements and look-ups
 
 
 async def open_world(api):
@@ -28,9 +27,8 @@ async def open_world(api):
     ours, theirs = (f"{letter}{rng.randrange(10**5):05}" for letter in "AB")
     await fund(api, ours, wallets + sum(probes.values(), []))
     await fund(api, theirs, foreign)
-    described = await insist(lambda: api.call("openapi", "GET", "/openapi.json"), (200,))
-    has_history = any(path.endswith("/entries") for path in described["paths"])
-    return World(ours, wallets, foreign, probes, has_history)
+    await insist(lambda: api.call("openapi", "GET", "/openapi.json"), (200,))
+    return World(ours, wallets, foreign, probes)
 
 
 async def fund(api, code, accounts):

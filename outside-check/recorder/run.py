@@ -52,12 +52,13 @@ async def run(cluster, folder, seed, rate, guests, meanwhile):
     with closing(record.Writer(folder, "closing")) as writer:
         api, lines = Api(cluster, writer, random.Random(f"{seed} closing")), record.read(folder)
         try:
-            await asyncio.wait_for(close_books(api, world, lines), CLOSING)
+            await asyncio.wait_for(close_books(api, lines), CLOSING)
         except TimeoutError:
             writer.write("folded", prefixes=None)
 
 
 def play(name, cluster, folder, seed, rate, world, stop):
+    """One process of clients. Its name says what it does, and names its file and its random draws."""
     with closing(record.Writer(folder, name)) as writer:
         api = Api(cluster, writer, random.Random(f"{seed} {name}"))
         match name.split("-"):
