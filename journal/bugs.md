@@ -585,3 +585,5 @@ Each has a test that failed first.
 - **Found:** by reading.
 - **Cause:** a deadline counted only once its call had started, and none starts while the client is full.
 - **Fix:** the caller of a call that may have to queue watches the deadline too. `client/tests/scripted_node.rs` fails without that.
+- **That fix left two holes,** which review found. A call whose caller had been told "unknown" stayed queued, and was first sent when its turn came, however late. It is now dropped, and a second test fails without that.
+  And on several threads a large batch could slip in between a call's count of those ahead and its joining the queue. It now counts after it has joined. No test shows that race.

@@ -60,8 +60,11 @@ impl Handle {
     pub async fn call(&self, asks: Vec<Ask>, deadline: Instant) -> Result<Vec<Reply>, Unknown> {
         let place = timeout_at(deadline, self.jobs.reserve()).await.map_err(|_| NO_ROOM)?;
         let (place, (caller, replies)) = (place.map_err(|_| Unknown::Stopped)?, oneshot::channel());
-        let ahead = self.unanswered.fetch_add(asks.len(), Relaxed);
+        let count = asks.len();
+        self.unanswered.fetch_add(count, Relaxed);
         place.send(Job::Calls { asks, deadline, caller });
+        // Counted only now, since another caller may have slipped in before.
+        let ahead = self.unanswered().saturating_sub(count);
         // The task sees a deadline only once it starts the job, and those ahead may have all the time in the world.
         let replies = match ahead < MAX_OPEN_CALLS {
             true => replies.await,
@@ -160,6 +163,10 @@ impl Driver {
     fn start(&mut self, job: Job) {
         match job {
             Job::Map(caller) => _ = caller.send(self.session.routes().clone()),
+            // Its caller gave up while it queued, and may have done other things since.
+            Job::Calls { asks, deadline, caller } if caller.is_closed() && deadline <= Instant::now() => {
+                self.unanswered.fetch_sub(asks.len(), Relaxed);
+            }
             Job::Calls { asks, deadline, caller } => {
                 let (now, deadline) = (self.now(), deadline - self.started);
                 let batch = self.batches.insert(Batch { replies: vec![None; asks.len()], missing: asks.len(), caller });

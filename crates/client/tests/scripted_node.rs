@@ -2,7 +2,10 @@
 
 use std::{
     collections::HashSet,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -121,6 +124,27 @@ async fn a_call_behind_a_full_client_of_patient_ones_still_ends() {
         }
         () = tokio::time::sleep(Duration::from_secs(20)) => panic!("the call outlasted its timeout"),
     }
+}
+
+#[tokio::test]
+async fn a_call_that_was_given_up_in_the_queue_is_never_sent() {
+    let (stale, has_room) = (transfer(5), Arc::new(AtomicBool::new(false)));
+    let (sent, mut seen) = tokio::sync::mpsc::unbounded_channel();
+    let is_open = has_room.clone();
+    let node = node(move |op| {
+        if op == Op::Pay(stale) {
+            sent.send(()).unwrap();
+        }
+        if is_open.load(Relaxed) { committed(1, None) } else { Some(Answer::Retry(Unavailable::Crowded)) }
+    });
+    let patient = Client::new(vec![node.await], Credentials::default()).with_timeout(Duration::MAX);
+    let transfers: Vec<_> = (1..=60_000).map(transfer).collect();
+    tokio::join!(biased; patient.transfer_batch(&transfers, Wait::Committed), async {
+        patient.with_timeout(Duration::from_millis(100)).transfer(stale, Wait::Committed).await.unwrap_err();
+        has_room.store(true, Relaxed);
+    });
+    patient.transfer(transfer(6), Wait::Committed).await.unwrap();
+    assert!(seen.try_recv().is_err());
 }
 
 #[tokio::test]
