@@ -12,7 +12,7 @@ again, and three had hidden a fault in the ledger, which was then mended (the [f
 | A new test of a crowd of clients was eased before it was committed. The case that it dropped still fails | [the ninth check](#the-ninth-check) |
 | A look-up that finds no row in an archive file is an answer, where it was an error | [the third](#the-third-check) |
 | The outside check allows 60 s, and not 30, to shape the shards before a flood | [the ninth](#the-ninth-check) |
-| On separate machines the outside check dates a kill 30 ms early | [the eleventh](#the-eleventh-check) |
+| On separate machines the outside check gives a fault the benefit of its clock's doubt, of 5 ms at most. Earlier runs dated a kill 30 ms early | [the twelfth](#the-twelfth-check) |
 | A new check of the archive gives scripts 120 s, after two failed it at the 30 that seeds have | [the change](#the-simulator-asks-which-replica-was-trusted) |
 | `processes/overload.rs` is unchanged, and still sometimes misses its bound for memory on a crowded machine | [pacing.md](pacing.md#memory-under-overload) |
 
@@ -442,3 +442,20 @@ While the operator leaves the ledger to itself, the record says so by the `still
 which is compared with the recorder's just before and just after, by [`clock.py`](../outside-check/clock.py). That takes 20 ms, and delays a step by as much. A stamp lies anywhere within either measurement.
 The verdict is on each fault as long as those bounds allow, but a stamp whose bounds are over 5 ms apart gets no benefit of them. The same record is also judged with each fault as short as they allow.
 Every call on which the two differ is listed, and counts as a breach unless it is silence from the node that was failing. The records are kept until then.
+
+## The twelfth check
+
+It covers every change to a test, script, scenario or judge since `cd9290c`, and was made by somebody who wrote none of them. It was by reading, but for the outside judge's 109 unit tests and the planted bugs.
+**None is looser than what it replaced. One planted bug no longer compiled, and has been mended.**
+
+| change | after a failure? | is it as strict? |
+| --- | --- | --- |
+| `ce952c1`: the simulator asks which replica was trusted | No. | **Stricter**, and the [eleventh check's](#the-eleventh-check) gap is closed. The counts are still compared, and "harmed" means what it did to the operator. `trust-in-the-wrong-one` was planted again, and caught. |
+| `49e6b86`: scripts check the archive, within 120 s | Yes, its own draft, at 30 s. | **Stricter, as scripts had no such check.** Both that failed set `slice_records=16`, and no promise limits that time. But the other scripts got the 120 s too, so only the seeds would notice a slow archivist. The operator, the cluster and the faults moved unchanged. |
+| `e747ab6`: a drill on a running cluster leaves out `stays_up` | No. | **Yes.** It could not fail there. Where the drill owns the nodes it is judged as before, and a test now requires that. Elsewhere a node that dies late passes, as it always did. |
+| `f343687`: too many clients are refused at the start | No. | **Yes.** It only ends a run in an error sooner. |
+| `fa36e66`: the ledger's own handoffs get 2 s, and shards may be deeper | No. | **Yes.** Older seeds record no decision, so each stall keeps its limit, and a deeper shard is still a breach. Their draws come in the same order. In `tides` the ledger's own log opens the 2 s, so there a decision that is logged and never begun excuses a second more, as a request that got no answer always has. |
+| `fa36e66`: faults on separate machines are dated by measurement | It replaces the 30 ms, which came after one. | **Stricter.** The doubt is measured, and counts for 5 ms at most. Ends are now corrected too, where a node's fast clock used to lengthen them. The steps that apply the rule were read as well: a stamp with no measurement on both sides is an error. That each differing call is silence from the failing node is left to a person to see. |
+| `c4dfc8c`: floods are judged in a file of their own | No. | **Stricter.** Their rules moved unchanged, and a ledger that offered no statements can no longer skip those checks. |
+| `178ad26`, `7182762`, `3e0e0c2`, `afd6bfd`, `f615933` | They add tests and a failed seed. | **Stricter.** The scenarios changed in their comments only. |
+| `6aea5ce`: planted bugs follow their source | No. | **It broke one.** The text that `archive-rests-all-through-a-copy` looks for still matched, but its replacement called a method that had gone, so `plant` would have stopped there. Since `760ccef` it is the same bug again, and its script catches it. All 65 were then compiled. Only `plant` itself notices this kind of decay. |
