@@ -579,6 +579,12 @@ Each has a test that failed first.
 - **Cause:** the power cut had also undone the replacement's knowledge of the removal. It knew only of the demotion, on which the old replica may not leave.
 - **Fix:** `trust` passes over a replica that another on its node knows to be demoted. [The simulated operator](test-changes.md#the-tenth-check) now counts on that.
 
+## A power cut could have taken a new archive's folder
+
+- **Symptom:** none was seen. The store synced what it made inside the folder, but nothing synced the folder's own name.
+- **Found:** by reading.
+- **Fix:** the parents of a new folder are synced as it is made (`348bcf6`). No test shows it.
+
 ## A call in the library could outlast its timeout, for ever
 
 - **Symptom:** none was seen. With 50,000 calls open, a later call on any clone of that `Client` waited for as long as they did, whatever its own timeout.
