@@ -593,3 +593,10 @@ Each has a test that failed first.
 - **Fix:** the caller of a call that may have to queue watches the deadline too. `client/tests/scripted_node.rs` fails without that.
 - **That fix left two holes,** which review found. A call whose caller had been told "unknown" stayed queued, and was first sent when its turn came, however late. It is now dropped, and a second test fails without that.
   And on several threads a large batch could slip in between a call's count of those ahead and its joining the queue. It now counts after it has joined. No test shows that race.
+
+## Trust for one group also reached an ended one
+
+- **Symptom:** `trust` vouched for two replicas on a node where the operator meant one. Neither had lost anything, and no answer about money was wrong.
+- **Found:** by the simulator, seed 5200785, the one failure among 200,000 fresh seeds on `6aea5ce`.
+- **Cause:** a group that had ended lay beside a later one with the same anchor. With no leader anywhere, no route told it so, and `trust` goes by anchors.
+- **Fix:** `trust` passes over a replica when a later group with its anchor is on the node. The simulator's check is unchanged.
