@@ -2,7 +2,6 @@
 
 use std::{
     fs,
-    net::TcpListener,
     path::PathBuf,
     process::{Child, Command, Output, Stdio},
     thread,
@@ -11,7 +10,10 @@ use std::{
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
-use server::{DataFolder, WITNESS_DIR};
+use server::{
+    DataFolder, WITNESS_DIR,
+    local::{Reservation, reserve_any},
+};
 use tempfile::TempDir;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_pennyrail");
@@ -21,6 +23,7 @@ pub const SUPPLY: u64 = 1_000_000_000;
 pub struct Up {
     dir: TempDir,
     pub base_port: u16,
+    _ports: Reservation,
     settings: Vec<(&'static str, String)>,
     child: Child,
     /// From `cluster.json`.
@@ -75,13 +78,10 @@ impl Up {
     /// The settings are environment variables for the nodes.
     pub fn start_with(shards: usize, settings: Vec<(&'static str, String)>) -> Up {
         let dir = TempDir::new().unwrap();
-        let base_port = eventually("some ports are free", || {
-            let base = rand::random_range(1500..3200) * 10;
-            (base..base + 10).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok()).then_some(base)
-        });
+        let (base_port, _ports) = reserve_any(10).unwrap();
         let child = spawn(&dir, base_port, shards, &settings);
         let agent = ureq::Agent::config_builder().http_status_as_error(false).proxy(None).build().into();
-        let mut up = Up { dir, base_port, settings, child, nodes: Vec::new(), token: String::new(), agent };
+        let mut up = Up { dir, base_port, _ports, settings, child, nodes: Vec::new(), token: String::new(), agent };
         up.wait_until_serving();
         up
     }

@@ -9,7 +9,7 @@ use std::{
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
-use server::DataFolder;
+use server::{DataFolder, local::reserve_any};
 
 use crate::harness::{PROGRAM, Running, assert_fails, eventually, run};
 
@@ -43,15 +43,11 @@ fn is_listening(node: &Value) -> bool {
     TcpStream::connect(node["addr"].as_str().unwrap()).is_ok()
 }
 
-fn free_ports(count: u16) -> u16 {
-    let are_free = |base: &u16| (*base..base + count).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok());
-    eventually(|| Some(rand::random_range(30_100..32_700)).filter(are_free))
-}
-
 #[test]
 fn it_starts_stops_and_starts_again_without_its_first_folder() {
     let dir = tempfile::tempdir().unwrap();
-    let base_port = free_ports(8).to_string();
+    let (base_port, _ports) = reserve_any(8).unwrap();
+    let base_port = base_port.to_string();
     let (mut first, nodes) =
         up(dir.path(), &["--nodes", "4", "--shards", "3", "--no-autoscale", "--base-port", &base_port]);
     let issue = ["currency", "PNY", "500", "--json", "--node", nodes[1]["addr"].as_str().unwrap()];
@@ -86,7 +82,7 @@ fn it_starts_stops_and_starts_again_without_its_first_folder() {
 
 #[test]
 fn a_port_in_use_founds_nothing() {
-    let (dir, base_port) = (tempfile::tempdir().unwrap(), free_ports(6));
+    let (dir, (base_port, _ports)) = (tempfile::tempdir().unwrap(), reserve_any(6).unwrap());
     let _taken = TcpListener::bind(("127.0.0.1", base_port + 3)).unwrap();
     let output = run(["up", "--data", dir.path().to_str().unwrap(), "--base-port", &base_port.to_string()]);
     assert_fails(&output, "choose another --base-port");

@@ -17,7 +17,7 @@ use std::{
 use access::{Authority, Credentials, Membership};
 use anyhow::{Result, bail, ensure};
 use layout::Layout;
-use ports::Reservation;
+pub use ports::{Reservation, reserve_any};
 pub use process::Process;
 use serde_json::json;
 pub use survey::{Shard, ask};
