@@ -1,6 +1,6 @@
 //! The tokens as a node's two ports see them.
 //!
-//! **Invariant:** all connections with one token share one [`Pass`], and look at it for every request. So the token is
+//! **Invariant:** all connections with one token share one [`Badge`], and look at it for every request. So the token is
 //! hashed once for a connection, and yet a revocation reaches them all at once.
 
 use std::{
@@ -21,8 +21,8 @@ const SECOND_NANOS: u64 = 1_000_000_000;
 pub struct Keyring {
     /// The fingerprint of the nodes' secret. With none, anybody may do anything.
     nodes: Option<Fingerprint>,
-    unlimited: Arc<Pass>,
-    passes: RwLock<HashMap<Fingerprint, Arc<Pass>>>,
+    unlimited: Arc<Badge>,
+    badges: RwLock<HashMap<Fingerprint, Arc<Badge>>>,
     is_current: AtomicBool,
 }
 
@@ -37,21 +37,21 @@ impl Keyring {
     pub fn new(membership: &Membership) -> Keyring {
         Keyring {
             nodes: membership.secret().map(fingerprint),
-            unlimited: Pass::new(Grant::unlimited("nodes")),
-            passes: RwLock::default(),
+            unlimited: Badge::new(Grant::unlimited("nodes")),
+            badges: RwLock::default(),
             is_current: AtomicBool::new(false),
         }
     }
 
     /// `is_current`: these are all the tokens that the cluster has, as far as this node can tell.
     pub fn learn<'a>(&self, tokens: impl Iterator<Item = &'a Token>, is_current: bool) {
-        let mut passes = self.passes.write().expect("no holder panics");
+        let mut badges = self.badges.write().expect("no holder panics");
         for token in tokens {
-            if passes.get(&token.fingerprint).map(|pass| pass.is_revoked()) != Some(token.revoked) {
+            if badges.get(&token.fingerprint).map(|badge| badge.is_revoked()) != Some(token.revoked) {
                 let (id, Grant { name, scopes, .. }) = (format!("{:016x}", token.fingerprint.id()), &token.grant);
                 tracing::info!(id, name, ?scopes, "a token is {}", if token.revoked { "revoked" } else { "valid" });
-                let pass = passes.entry(token.fingerprint).or_insert_with(|| Pass::new(token.grant.clone()));
-                pass.revoked.fetch_or(token.revoked, SeqCst);
+                let badge = badges.entry(token.fingerprint).or_insert_with(|| Badge::new(token.grant.clone()));
+                badge.revoked.fetch_or(token.revoked, SeqCst);
             }
         }
         self.is_current.store(is_current, SeqCst);
@@ -64,18 +64,18 @@ impl Keyring {
 
     /// Lets one connection in.
     pub fn admit(&self, secret: &Secret) -> Result<Visit, Refusal> {
-        let passes = self.passes.read().expect("no holder panics");
-        let pass = match passes.get(&fingerprint(secret)) {
-            Some(pass) => pass,
+        let badges = self.badges.read().expect("no holder panics");
+        let badge = match badges.get(&fingerprint(secret)) {
+            Some(badge) => badge,
             None if self.is_nodes_secret(secret) => &self.unlimited,
             None if secret.reveal().is_empty() => return Err(Refusal::Denied(Denial::NoToken)),
             None if self.is_current.load(SeqCst) => return Err(Refusal::Denied(Denial::UnknownToken)),
             None => return Err(Refusal::CannotTell),
         };
-        let (others, visit) = (pass.connections.fetch_add(1, SeqCst), Visit(pass.clone()));
-        if pass.is_revoked() {
+        let (others, visit) = (badge.connections.fetch_add(1, SeqCst), Visit(badge.clone()));
+        if badge.is_revoked() {
             Err(Refusal::Denied(Denial::Revoked))
-        } else if others >= pass.grant.connections {
+        } else if others >= badge.grant.connections {
             Err(Refusal::Denied(Denial::TooManyConnections))
         } else {
             Ok(visit)
@@ -84,7 +84,7 @@ impl Keyring {
 }
 
 /// One token at one node.
-pub struct Pass {
+pub struct Badge {
     pub grant: Grant,
     revoked: AtomicBool,
     connections: AtomicU32,
@@ -93,10 +93,10 @@ pub struct Pass {
     paid_until: AtomicU64,
 }
 
-impl Pass {
-    fn new(grant: Grant) -> Arc<Pass> {
+impl Badge {
+    fn new(grant: Grant) -> Arc<Badge> {
         let (revoked, connections, paid_until) = Default::default();
-        Arc::new(Pass { grant, revoked, connections, made: Instant::now(), paid_until })
+        Arc::new(Badge { grant, revoked, connections, made: Instant::now(), paid_until })
     }
 
     pub fn is_revoked(&self) -> bool {
@@ -121,10 +121,10 @@ impl Pass {
 }
 
 /// Counts against a token's connections until it is dropped.
-pub struct Visit(Arc<Pass>);
+pub struct Visit(Arc<Badge>);
 
 impl Visit {
-    pub fn pass(&self) -> &Arc<Pass> {
+    pub fn badge(&self) -> &Arc<Badge> {
         &self.0
     }
 }

@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use access::{Keyring, Pass, Refusal, Visit};
+use access::{Badge, Keyring, Refusal, Visit};
 use axum::{
     Extension, Router,
     extract::{MatchedPath, Request},
@@ -31,7 +31,7 @@ const TOKENS_PATIENCE: Duration = Duration::from_millis(500);
 const TOKENS_POLL: Duration = Duration::from_millis(10);
 
 /// The token that a request came with.
-pub(crate) type Caller = Extension<Arc<Pass>>;
+pub(crate) type Caller = Extension<Arc<Badge>>;
 
 enum Need {
     Nothing,
@@ -106,12 +106,12 @@ async fn guard(mut request: Request, next: Next) -> Result<Response, Problem> {
     let need = path.map_or(Need::Nothing, |path| need(request.method(), path));
     if !matches!(need, Need::Nothing) {
         let visitor: &Arc<Visitor> = extensions.get().ok_or(Denial::NoToken)?;
-        let pass = visitor.admit(bearer(request.headers())).await?;
-        pass.spend(weight(&need, path))?;
-        if matches!(need, Need::Scope(scope) if !pass.grant.has(scope)) {
+        let badge = visitor.admit(bearer(request.headers())).await?;
+        badge.spend(weight(&need, path))?;
+        if matches!(need, Need::Scope(scope) if !badge.grant.has(scope)) {
             return Err(Denial::Forbidden.into());
         }
-        request.extensions_mut().insert(pass);
+        request.extensions_mut().insert(badge);
     }
     tokio::time::timeout(REQUEST_TIMEOUT, next.run(request)).await.map_err(|_| Problem::incomplete())
 }
@@ -137,14 +137,14 @@ impl Visitor {
     }
 
     pub fn is_revoked(&self) -> bool {
-        self.visit().as_ref().is_some_and(|(_, visit)| visit.pass().is_revoked())
+        self.visit().as_ref().is_some_and(|(_, visit)| visit.badge().is_revoked())
     }
 
-    async fn admit(&self, secret: Secret) -> Result<Arc<Pass>, Problem> {
+    async fn admit(&self, secret: Secret) -> Result<Arc<Badge>, Problem> {
         let began = Instant::now();
         loop {
             match self.show(&secret) {
-                Ok(pass) => return Ok(pass),
+                Ok(badge) => return Ok(badge),
                 Err(Refusal::Denied(denial)) => return Err(denial.into()),
                 Err(Refusal::CannotTell) if began.elapsed() < TOKENS_PATIENCE => tokio::time::sleep(TOKENS_POLL).await,
                 Err(Refusal::CannotTell) => {
@@ -155,14 +155,14 @@ impl Visitor {
         }
     }
 
-    fn show(&self, secret: &Secret) -> Result<Arc<Pass>, Refusal> {
+    fn show(&self, secret: &Secret) -> Result<Arc<Badge>, Refusal> {
         let (mut last, fingerprint) = (self.visit(), access::fingerprint(secret));
         if let Some((_, visit)) =
-            last.as_ref().filter(|(shown, visit)| *shown == fingerprint && !visit.pass().is_revoked())
+            last.as_ref().filter(|(shown, visit)| *shown == fingerprint && !visit.badge().is_revoked())
         {
-            return Ok(visit.pass().clone());
+            return Ok(visit.badge().clone());
         }
-        Ok(last.insert((fingerprint, self.keyring.admit(secret)?)).1.pass().clone())
+        Ok(last.insert((fingerprint, self.keyring.admit(secret)?)).1.badge().clone())
     }
 
     fn visit(&self) -> MutexGuard<'_, Option<(Fingerprint, Visit)>> {

@@ -112,7 +112,7 @@ impl Connection {
     /// Once a second. Returns whether it must be closed: it dawdles over a frame, or its token has been revoked.
     pub fn review(&mut self) -> bool {
         self.reviews = self.reviews.saturating_add(u8::from(!self.partial.is_empty()));
-        self.reviews > REVIEWS_PER_FRAME || matches!(&self.caller, Caller::Client(visit) if visit.pass().is_revoked())
+        self.reviews > REVIEWS_PER_FRAME || matches!(&self.caller, Caller::Client(visit) if visit.badge().is_revoked())
     }
 
     /// Delivers this connection's share of a pass. After an error it must be closed.
@@ -129,7 +129,7 @@ impl Connection {
         let answered = self.responses.len();
         for request in self.backlog.drain(..self.backlog.len().min(SHARE_REQUESTS)) {
             let id = request.id;
-            match visit.pass().permit(&request.op).and_then(|()| visit.pass().spend(request.op.weight())) {
+            match visit.badge().permit(&request.op).and_then(|()| visit.badge().spend(request.op.weight())) {
                 Ok(()) => deliver(Event::Request(self.id, request)),
                 Err(Denial::TooFast) => {
                     self.responses.push(Response { id, answer: Answer::Retry(Unavailable::TooFast) })
