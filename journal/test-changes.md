@@ -459,3 +459,10 @@ It covers every change to a test, script, scenario or judge since `cd9290c`, and
 | `c4dfc8c`: floods are judged in a file of their own | No. | **Stricter.** Their rules moved unchanged, and a ledger that offered no statements can no longer skip those checks. |
 | `178ad26`, `7182762`, `3e0e0c2`, `afd6bfd`, `f615933` | They add tests and a failed seed. | **Stricter.** The scenarios changed in their comments only. |
 | `6aea5ce`: planted bugs follow their source | No. | **It broke one.** The text that `archive-rests-all-through-a-copy` looks for still matched, but its replacement called a method that had gone, so `plant` would have stopped there. Since `760ccef` it is the same bug again, and its script catches it. All 65 were then compiled. Only `plant` itself notices this kind of decay. |
+
+Two later changes were read in the same way.
+
+| change | after a failure? | is it as strict? |
+| --- | --- | --- |
+| `0b018af`: seed 5200785 | Yes, and **the ledger was mended**, not the test. | **Stricter.** The simulator is unchanged, the seed is kept, and a planted bug is added. The fix cannot pass over a live group, since a group's successor is born in a later epoch than any that it had. |
+| `9bc8e52`: the tests of `up` reserve their ports | Yes. The test was wrong: it let go of a port that it had found free. | **Yes.** No assertion or limit changed, and the test of a port in use still listens on that port itself. |
