@@ -68,6 +68,7 @@ range, and after a power cut.
 | `e59c51f` | 100,000, and 10,000 lasting | | 952 | none |
 | `54b5f16` | 100,000 | | | **3593063**: [a stuck group](bugs.md#a-demoted-replica-would-have-been-trusted-with-its-replacement) |
 | `cf475b0` | the same 100,000, and 10,000 fresh lasting | 1.9 million | | none |
+| `6aea5ce` | 200,000 | | | **5200785**: [trust reached an ended group](bugs.md#trust-for-one-group-also-reached-an-ended-one) |
 
 The run on `66739ce` had 44.7 million calls and 3.4 million faults, and took 407 s on 24
 threads; the first row had 42.8 and 3.2 million. Before that row the simulator had found six bugs of progress, a panic, and an audit that
