@@ -1,17 +1,71 @@
 # The check from outside
 
-**The commit checked is `95b60f3`. In five runs, two of them on separate machines, every promise held as far as it was tried.** One of them passes only since
-[its kills were dated 30 ms earlier](#kills-dated-by-the-wrong-clock), which mended a mistake in how it was run. No run on any commit in the table lost or doubled money, or gave a stale balance.
-Earlier commits in it broke promises three times: in [a flood across shards](#the-flood-across-shards), [a flooded merge](#the-flooded-merge) and [a late revocation](#the-revocation-that-came-late). Each was mended, and its seed has passed since.
+**The commit checked is `4ada74d`. In five runs, two of them on separate machines, every promise held as far as it was tried**: 5.2 million attempts at a transfer and 1.9 million reads,
+through 3,601 splits and merges and 194 faults, with TLS and tokens. Each was run once, and judged by rules that were fixed beforehand. [Promise 17 is barely tested, and more was not tried](#not-tried).
+The same check [caught three planted bugs of three](#the-planted-bugs). Earlier commits broke promises, and [all of that is below](#what-failed).
 
 [`outside-check/`](../outside-check) was written, and later strengthened, from the documents alone, without reading the ledger's code or its checker. Its [README](../outside-check/README.md) has the commands.
 
+## Each promise
+
+Numbered as in [docs/promises.md](../docs/promises.md). Every operation was judged, but a flood's and a tide's only in sum. The counts are for [the five runs](#the-runs) together, and leave out the 75 blows of four storms.
+
+| | how it was attacked and judged | verdict |
+| --- | --- | --- |
+| 1 never lost | 5,249,368 attempts through 3,474 handoffs that were ordered and 127 that the ledger began, 20 disks lost, damaged or put back, and 11 power cuts of all. Every outcome is learnt. Each balance seen must be explained by real credits, and the last by exactly all | held |
+| 2 not negative | 8 contended accounts; 679,169 answers of `insufficient_funds`, each reason checked against the balance | held |
+| 3 one outcome | racing duplicates and rival contents through random nodes and within batches, hang-ups, keys borrowed by other payers; 109,788 conflicts | held |
+| 4 linearizable | 1,922,336 reads, at paused, cut-off and old nodes too, against real time and settled credits | held |
+| 5 constant | 5,408 audits asked for. Each answer must add up, and in the calm there must be one. The clients' own sum at the end | held |
+| 6 one owner | no two debits share a sequence number; 26,994 lists of shards asked for, each to cover each key once | held |
+| 7 handoff, 2 s | 40 writes a second inside each eighth of the keys, with faults aimed at a giver's leader | held: 0.32 s at most |
+| 8 leader, 1 s | the same writes, through 45 kills, 24 pauses, 16 cuts and 8 hung disks. Once a fault is 2 s old, every healthy node must answer every probe and read in 2 s: 1,630,524 calls | held: 0.49 s |
+| 9 majority | two of a shard's replicas paused 4 times, and their syncs hung 4 times. It may commit nothing | held: 0.57 s, for the others or after the fault |
+| 10 power cut, 5 s | those power cuts, and the storms. On separate machines they dropped whatever was not synced | held: 0.39 s |
+| 11 mends | a dead node leaves the rosters in 15 s, and a hung disk in 20. In every 10 s of calm the status must once be `ok`. At the end there are exactly three copies of each shard, before and after all merge into one | held, by the nodes' own count |
+| 12 overload | 16 floods of one shard for 12 s, at up to 400,000 transfers a second, or 800,000 on separate machines. 10 were aimed at a split or a merge, and [one missed](#a-merge-that-was-not-heard). With promise 16's, 133.6 million, of which 84.7 million were put off. Every batch is answered in 10 s, and every call 10 s after the load falls | held: a stall ended 1.11 s after the load at most. Memory was not judged |
+| 13 bad input | 45,728 bad transfers of 19 kinds, 9,144 keys from the future, and garbage at the nodes' own ports. Once each: a port or a folder in use, another cluster's folder, a second `init`, and bodies too large. No node may stop | held |
+| 14 history | 176,134 pages and 106,071 look-ups, under faults and at the end, when every account's whole statement is read | held |
+| 15 old keys | 315,142 checks of retries that were over 10 s old, with a window of 2 s; first attempts dated up to an hour back | held |
+| 16 no archive | taken away 3 times for some seconds, and twice until a budget of a million records was spent | held |
+| 17 only nodes | a node with another cluster's credentials asks to join, twice | held, but **barely tested**: no client sent a node's message |
+| 18 tokens | 96,500 tries of 9 actions with each scope, and with no token, a false one and another cluster's; the command line at a node's own port; logs and folders searched for tokens | held |
+| 19 revocation | 5,669 requests for a token and 4,230 to revoke one, under faults; each tried at once on every node, and for the rest of the run. No node may be `unconfirmed` without a reason | held |
+
+These are promised elsewhere in the documents, and held too: a batch's outcomes (26,708 batches, and 2,729 malformed); the form of answers and the truth of
+each rejection; TLS 1.3 alone (2,699 tries); and a token's rate. So did these, on one machine only: 20 SIGTERMs and 4 rounds of draining fail no payment; a failed sync stops its node;
+a change of policy outlasts a power cut; and a `load` that is interrupted pays each account once.
+
+### Scaling by itself
+
+In seed 510 the ledger's own policy was on. Four tides rose from 1,000 transfers a second to 30,000 and fell again, unevenly over the keys, with `split_above` at 4,000. Two floods met the default policy, which goes by heat.
+**It decided on 63 splits, 64 merges and 27 moves, and every promise above held meanwhile**, with no allowance for a tide's load. Of 33 faults that hit nodes, 13 began within half a second of its deciding to split, merge or add a replica.
+
+The three tides that no operator joined took it from 2 shards to 16 and back to 2, from 2 to 17 to 2, and from 3 to 16 to 2. Their sinks, and the fourth's, held exactly the 2,457,729 transfers that were acknowledged.
+A flood from one account was met with one split, where the check calls more than three a chase. Only 3 of the splits were for heat, so the default policy is thinly tried.
+
+### Not tried
+
+- **A crowded machine, on this commit.** The runs that were crowded on purpose are [of older ones](#earlier-rounds).
+- Scaling by itself on separate machines, or for memory or size; moves off a hot node; `min_nodes`; that the policy never flaps, and spreads leaders. More than 18 shards or 6 nodes, five replicas, and every figure of speed.
+- Of promise 12, that memory stays bounded. Of 17, any message that nodes send each other: their protocol is not documented. Of 9, an outage that outlasts 2 million receipts.
+- A full disk; a parcel that is damaged after the seal; a shard that loses two disks for good; `trust` with a prefix; a replica far behind.
+- The Parquet files, the bounds on reads of the archive, and a node that cannot find it when it starts.
+- A folder of another version or node; a node at a new address; the systemd unit; what each finding of `status` says.
+- The limits on connections, frames and slow senders; adding hosts to the certificate; metrics, alerts and the dashboard; the Rust library, and keys derived from an order.
+
 ## The runs
 
-A dash is a promise that the run did not try. Each was run once, on a release build, with TLS and tokens, to the end of its final reading. The check was at `acf1fa7` for `e59c51f` and later, and at `bc3ab06` for the rest.
+A dash is a promise that the run did not try. Each was run once, on a release build, with TLS and tokens, to the end of its final reading. The check was at `c4dfc8c` for `4ada74d`, at `acf1fa7` for `e59c51f` to `95b60f3`, and at `bc3ab06` for the rest.
+The handoffs are those that the check ordered. No run in the table lost or doubled money, or gave a stale balance.
 
 | ledger | seed | faults | transfer attempts | reads | handoffs | longest stall: 7, 8, 9, 10 | broken |
 | --- | --- | --- | --- | --- | --- | --- | --- |
+| **`4ada74d`** | 303 again, separate machines | 31 | 1,101,695 | 400,993 | 916 | 0.32, 0.31, 0.31, 0.34 s | nothing |
+| **`4ada74d`** | 304 again, separate machines | 27 | 1,037,715 | 371,998 | 479 | 0.28, 0.29, -, - | nothing |
+| **`4ada74d`** | 313 again | 50, and 21 in a storm | 1,071,494 | 391,132 | 904 | 0.29, 0.30, 0.34, 0.15 s | nothing |
+| **`4ada74d`** | 339 | 50, and 16 in a storm | 1,044,907 | 384,894 | 925 | 0.32, 0.43, 0.57, 0.39 s | nothing |
+| **`4ada74d`** | 510, `tides` and `mistakes` | 36, and 38 in two storms | 993,557 | 373,319 | 250 | 0.31, 0.49, -, 0.34 s | nothing |
 | `95b60f3` | 303 again, separate machines | 31 | 1,113,051 | 406,386 | 941 | 0.28, 0.29, 0.30, 0.26 s | nothing |
 | `95b60f3` | 304 again, separate machines | 27 | 1,027,776 | 386,451 | 476 | 0.06, 0.28, -, - | nothing, [once the kills were dated rightly](#kills-dated-by-the-wrong-clock) |
 | `95b60f3` | 336, `round` and two more `trust` | 25, and 19 in a storm | 670,885 | 238,898 | 571 | 0.31, 0.28, 0.29, 0.20 s | nothing |
@@ -39,9 +93,9 @@ A dash is a promise that the run did not try. Each was run once, on a release bu
 | `6dfb826` | 312 | 50, and 17 in a storm | 1,035,659 | 386,893 | 931 | 0.34, 0.47, 0.27, 0.31 s | nothing |
 | `6dfb826` | 313 | 50, and 20 in a storm | 1,096,291 | 396,390 | 920 | 0.38, 0.29, 0.31, 0.28 s | **19** |
 
-All have a retry window of 2 s, 200,000 idle accounts for the handoffs to carry, and a split or merge asked for twice a second.
+All have a retry window of 2 s, 200,000 idle accounts for the handoffs to carry, and a split or merge asked for twice a second, except while the ledger is left to scale.
 
-**On one machine** (`check.py run FOLDER --seed N`), a commit's runs, of five nodes each, shared 16 cores of 32. The load average was 21 to 63 for `95b60f3`, and 7 to 89 before. A whole run, as 336 and 337 are together, kills, pauses, isolates, half cuts off,
+**On one machine** (`check.py run FOLDER --seed N`), a commit's runs, of five nodes each, shared 16 cores of 32. The load average was 13 to 43 for `4ada74d`, 21 to 63 for `95b60f3`, and 7 to 89 before. A whole run, as 313 and 339 are, kills, pauses, isolates, half cuts off,
 reboots, wipes, corrupts and rolls back one node, mostly the leader of a handoff that has just begun. It leaves a node dead, hangs and fails syncs, drains, removes and restarts nodes,
 cuts the power of all four times (once with an old disk, once with a lost one and `trust`), and batters all nodes at once for 12 s.
 
@@ -50,73 +104,44 @@ one of them in silence. All six lost it twice, once with slow disks. There were 
 three; 2% of packets lost for 17 s; a clock an hour ahead, and one an hour behind; the archive cut off; two majorities paused; and an overload. Kills, pauses and harmed disks waited up to 4 s for their
 node to begin a handoff, and over half found one. While the cluster was halved or a clock behind, only safety and the recovery were judged.
 
+**On `4ada74d` each fault there was dated by measurement**, by [a rule](test-changes.md#the-outside-check-lets-the-ledger-scale-and-measures-clocks) that somebody else [checked](test-changes.md#the-twelfth-check) before the run.
+The bounds of the 142 stamps were 1.4 ms apart in the median, and 3.6 at most. Each record was judged with every fault as long as they allow, and again as short. Neither way found a breach, so there is no call to list.
+
 **Seed 303 was repeated from the times in its record**, as its scripts had not been kept. It had the same 31 faults in the same order: within 5 s of those times, but up to 15 s later on `e59c51f`, where the two pauses of a lost majority also began 0.3 s apart, and were stated so.
 The archive's 4 cores, the slow disks' 100 operations a second, and which links each cut spared were inferred. Its clients got a third more calls through than before.
 
 **The floods** (`--faults floods --rate 400` for seed 333) each meet a split or a merge of the flooded shard, early, late or to and fro. In seed 333 some also meet a killed, wiped or isolated leader, a power cut, or an archive that is slow or lost.
-Seed 304 had `--seconds 10`, each of the eight `--floods` and two again, and a node killed every 23 s, in turn, 16 times. Its late merge was accepted only just after the load fell, on the last two commits.
+Seed 304 had `--seconds 10`, each of the eight `--floods` and two again, and a node killed every 23 s, in turn, 16 times. Its late merge was accepted only just after the load fell, on `54b5f16` and `95b60f3`, and [not at all](#a-merge-that-was-not-heard) on `4ada74d`.
 
 A seed fixes neither the timing nor which prefix is flooded, so a repeat is the same attack and not the same run. Seed 313 was not repeated on `95b60f3`, whose one fix is to `trust`.
 Three runs on `afa5d9e` were stopped unjudged after 5 minutes, when that commit was replaced.
 
-## Each promise
-
-Numbered as in [docs/promises.md](../docs/promises.md). Every operation was judged, but a flood's only in sum. The counts are for the five runs on `95b60f3` together.
-
-| | how it was attacked and judged | verdict |
-| --- | --- | --- |
-| 1 never lost | 3,656,151 attempts through 2,745 handoffs, 10 disks lost, damaged or put back, and 9 power cuts of all. Every outcome is learnt. Each balance seen must be explained by real credits, and the last by exactly all | held |
-| 2 not negative | 8 contended accounts; 457,265 answers of `insufficient_funds`, each reason checked against the balance | held |
-| 3 one outcome | racing duplicates and rival contents through random nodes and within batches, hang-ups, keys borrowed by other payers; 74,490 conflicts | held |
-| 4 linearizable | 1,285,804 reads, at paused, cut-off and old nodes too, against real time and settled credits | held |
-| 5 constant | 4,053 audits asked for. Each answer must add up, and in the calm there must be one. The clients' own sum at the end | held |
-| 6 one owner | no two debits share a sequence number; 20,222 lists of shards asked for, each to cover each key once | held |
-| 7 handoff, 2 s | 40 writes a second inside each eighth of the keys, with faults aimed at a giver's leader | held: 0.32 s at most |
-| 8 leader, 1 s | the same writes, through 27 kills, 12 pauses, 5 cuts and 4 hung disks. Once a fault is 2 s old, every healthy node must answer every probe and read in 2 s: 1,042,669 calls | held: 0.31 s |
-| 9 majority | two of a shard's replicas paused 3 times, and their syncs hung 2 times. It may commit nothing | held: 0.38 s, for the others or after the fault |
-| 10 power cut, 5 s | those power cuts, and a storm. On separate machines they dropped whatever was not synced | held: 0.29 s |
-| 11 mends | a dead node leaves the rosters in 15 s, and a hung disk in 20. In every 10 s of calm the status must once be `ok`. At the end there are exactly three copies of each shard, before and after all merge into one | held, by the nodes' own count |
-| 12 overload | 21 floods of one shard for 12 s, 18 of them aimed at splits and merges, at up to 400,000 transfers a second, or 800,000 on separate machines. With promise 16's, 158.9 million, of which 86.4 million were put off. Every batch is answered in 10 s, and every call 10 s after the load falls | held: a stall ended 0.85 s after the load at most. Memory was not judged |
-| 13 bad input | 30,633 bad transfers of 19 kinds, 6,092 keys from the future, and garbage at the nodes' own ports; no node may stop | held |
-| 14 history | 121,095 pages and 76,173 look-ups, under faults and at the end, when every account's whole statement is read | held |
-| 15 old keys | 276,706 checks of retries that were over 10 s old, with a window of 2 s; first attempts dated up to an hour back | held |
-| 16 no archive | taken away 3 times for some seconds, and once until a budget of a million records was spent | held |
-| 17 only nodes | a node with another cluster's credentials asks to join, once | held, but **barely tested**: no client sent a node's message |
-| 18 tokens | 72,466 tries of 9 actions with each scope, and with no token, a false one and another cluster's; the command line at a node's own port; logs and folders searched for tokens | held |
-| 19 revocation | 4,243 requests for a token and 3,107 to revoke one, under faults; each tried at once on every node, and for the rest of the run. No node may be `unconfirmed` without a reason | held |
-
-These are promised elsewhere in the documents, and held too: a batch's outcomes (20,433 batches, and 2,007 malformed); the form of answers and the truth of
-each rejection; TLS 1.3 alone (2,020 tries); a token's rate; that 10 SIGTERMs and 2 rounds of draining fail no payment; that a failed sync stops its node;
-and that a change of policy outlasts a power cut. The last three were tried on one machine only.
-
-### Not tried
-
-- **A crowded machine, on this commit.** The runs that were crowded on purpose are [of older ones](#earlier-rounds).
-- Scaling, gathering and relief by itself: the check orders every split and merge. More than 8 shards or 6 nodes, five replicas, and every figure of speed.
-- Of promise 12, that memory stays bounded. Of 17, any message that nodes send each other: their protocol is not documented.
-- A full disk; a parcel that is damaged after the seal; a shard that loses two disks for good; `trust` with a prefix; a replica far behind.
-- The Parquet files, the bounds on reads of the archive, and a node that cannot find it when it starts.
-- A port or folder in use; a folder of another version, cluster or node; a node at a new address; resuming a `load`; the systemd unit.
-- The limits on connections, sizes and slow senders; adding hosts to the certificate; metrics, alerts and the dashboard; the Rust library.
-
 ## The planted bugs
 
-Somebody else built `2c0bccb` four times, and planted bugs in the ledger's code in some of the builds. The checker was not told which or what, ran the check
-once on each (`a5a8f99`, before it was strengthened: `--seed 21 --tls --guests --rate 800 --faults round`), and wrote down its verdicts before looking.
-**All three bugs were caught, and the sound build gave no wrong answer.**
+Somebody else built the ledger four times, and planted bugs in some of the builds. The check was run once on each (`--seed 21 --rate 800 --faults round`), and its verdicts were written down before the answers were read.
+That was done for `2c0bccb`, with the check at `a5a8f99`, and again for `4ada74d`. **Both times all three bugs were caught, and the sound build gave no wrong answer.**
+Only the first time was blind in earnest: the second had the same bugs under the same letters, and this table was there to read.
 
-| build | the verdict, as written down | what was planted |
-| --- | --- | --- |
-| A | a retried key is applied twice: 243 retries got another outcome, and 1, 2, 4, 14 and 15 broke with it | `ids-left-behind` |
-| B | no bug | nothing |
-| C | a few credits are lost: 2 accounts were short, and 257 sums were wrong | `cursors-merged-by-max` |
-| D | stale reads: 11 | `reads-without-a-quorum` |
+| build | what was planted | the verdict | on `2c0bccb` | on `4ada74d` |
+| --- | --- | --- | --- | --- |
+| A | `ids-left-behind` | a retried key is applied twice | 243 retries got another outcome, and 1, 2, 4, 14 and 15 broke with it | 272 breaches of promise 3, and the same others |
+| B | nothing | no bug | [a stall](#on-the-way-to-this-commit), as in A and D | every promise that it tried held |
+| C | `cursors-merged-by-max` | a few credits are lost | 2 accounts were short, and 257 sums were wrong | 2 accounts were short, and 11 sums were wrong |
+| D | `reads-without-a-quorum` | stale reads | 11 | 4 |
 
-C and D were caught by few operations, so a rarer bug could pass one run. The judge also [reported stalls](#on-the-way-to-this-commit) in A, D and the sound B.
-No bug was planted against the time promises, overload or tokens. There, only the unit tests' 84 small records, most of them doctored, show that the judge can object,
+C and D were caught by very few operations, so a rarer bug could pass one run.
+No bug was planted against the time promises, overload, scaling or tokens. There, only the unit tests' small records, most of them doctored, show that the judge can object,
 and the real failures below.
 
 ## What failed
+
+Nothing failed on `4ada74d`, though one attack missed. Before it, promises were broken by [a flood across shards](#the-flood-across-shards), [a flooded merge](#the-flooded-merge), [a late revocation](#the-revocation-that-came-late),
+[an overload over HTTP](#on-the-way-to-this-commit) and [crowded machines](#earlier-rounds).
+
+### A merge that was not heard
+
+In seed 304 on `4ada74d`, the merge that is asked for 8 s into a flood never began. It was asked for twice, at two healthy nodes, and neither answered in the 3 s that the check waits.
+No promise covers an operator's request in an overload. But it means that no merge late in a flood was tried on this commit.
 
 ### The flood across shards
 
@@ -131,11 +156,12 @@ and the real failures below.
 
 Writes and reads were otherwise served in time, and the money was right. The same two floods passed on one machine, which pays fewer.
 
-[Both were mended](bugs.md#after-a-flood-across-shards-audits-were-refused-for-19-s). Seed 304 has since been run once on `54b5f16` and once on `95b60f3`. Every audit that was owed was answered, the cluster
-was whole in every calm, and no moving range stalled for over 0.07 s outside a flood's allowance. The follower had lagged in one flood of eleven, so two clean runs say less about that fix than about the audits.
+[Both were mended](bugs.md#after-a-flood-across-shards-audits-were-refused-for-19-s). Seed 304 has since been run once each on `54b5f16`, `95b60f3` and `4ada74d`. Every audit that was owed was answered, the cluster
+was whole in every calm, and no moving range stalled for over 0.28 s outside a flood's allowance. The follower had lagged in one flood of eleven, so three clean runs say less about that fix than about the audits.
 
 ### Kills dated by the wrong clock
 
+This was before each stamp was [measured](#the-runs).
 The judge needs faults by the recorder's clock. On separate machines each kill was stamped by its own node's. Where that ran ahead, calls seemed to meet silence from a node that was still alive.
 After the two runs on `54b5f16` had failed so, and before those on `95b60f3` were judged, kills were dated 30 ms earlier. The same records were judged both ways, by the same judge. [Somebody else checked the change](test-changes.md#the-eleventh-check).
 
@@ -155,7 +181,7 @@ So it took no write until 21.5 s after the load fell, when the merge ended. The 
 The status called the range `serving`, so the stall is counted against 12 and not 7; its clients saw
 a moving range refuse writes for far longer than 2 s.
 
-[It was mended](bugs.md#a-shard-that-was-flooded-while-it-merged-stopped-for-215-s), and seed 303 has passed three times since. But that seed met its merge by chance, so the better evidence is seed 304. On `e59c51f` two merges were begun just as the
+[It was mended](bugs.md#a-shard-that-was-flooded-while-it-merged-stopped-for-215-s), and seed 303 has passed four times since. But that seed met its merge by chance, so the better evidence is seed 304. On `e59c51f` two merges were begun just as the
 same flood rose. One was done in 2.6 s, the other was given up within the flood, and no write stalled for over 1.1 s. On `95b60f3` they took 8.0 and 2.4 s. Those floods were never aimed at the old build on separate machines.
 
 ### The revocation that came late
@@ -173,6 +199,12 @@ On separate machines the judge objected twice to `30f9643`, and so that run exit
 
 - **11: no handoff began in 15 s of calm.** The recorder asked for none: it holds them back for 40 s, so that a majority can be paused, and that began 0.3 s into this calm. The requests before and after were accepted.
 - **19: a revoked token's idle connection stayed open.** It was last used just before all nodes lost power, which closes nothing, and the revocation was answered 8 s later. The restarted node refused the token.
+
+### The trials of scaling, and of the clocks
+
+These were on `95b60f3` and one machine, at loads of 8 to 58, and the judge found nothing in any. Seeds 501, 502 and 503 tried the tides, with 39 splits and 52 merges by the ledger itself.
+After the first two, `split_above` was lowered from 7,000 and `merge_below` from 3,000, for more handoffs. After the third, a tide's faults were taken in turn, since chance had given seed 502 three storms and no power cut.
+Seed 303's timetable and a short seed 304 were rehearsed in network namespaces, with each machine's monotonic clock set apart.
 
 ### The first trials of the floods
 
