@@ -30,7 +30,7 @@ pub(crate) struct Batch {
 
 /// What a log entry holds.
 pub(crate) enum Change {
-    /// A leader's first entry.
+    /// A leader's first entry, or one that only tries the followers' disks.
     Nothing,
     Batch(Batch),
     Roster(Roster),

@@ -4,14 +4,16 @@
 //! leaders hand over. Then its replicas fall silent, as in a pause: they take in nothing that could pile up, and are
 //! replaced in time. The first sync to finish ends all that.
 //!
-//! The short limits count only time in which a majority elsewhere has synced what this disk has not. So a volume that
-//! is slow for every node at once starts no election.
+//! The short limits count only time in which it is *outrun*: a majority elsewhere has synced an entry that came after
+//! this disk fell under suspicion. An earlier entry proves nothing, as the others may have hung just after it. So a
+//! volume that stops for every node at once starts no election.
 
 use crate::log::Log;
 
-const OUTRUN_TICKS_TO_HAND_OVER: u32 = 30;
+const TICKS_TO_SUSPECT: u32 = 10;
+const OUTRUN_TICKS_TO_HAND_OVER: u32 = 20;
 /// This leaves time for the handovers.
-const OUTRUN_TICKS_TO_SILENCE: u32 = 80;
+const OUTRUN_TICKS_TO_SILENCE: u32 = 70;
 /// A node that only receives a snapshot is outrun by nobody.
 const TICKS_TO_SILENCE: u32 = 500;
 
@@ -24,7 +26,7 @@ pub(crate) struct Stall {
 }
 
 impl Stall {
-    /// `is_outrun`: some replica here knows an entry to be committed that it has not synced.
+    /// `is_outrun` is of any replica here.
     pub fn tick(&mut self, log: &Log, is_outrun: bool) {
         if log.is_synced(log.latest()) || log.last_synced() != self.synced {
             *self = Stall { synced: log.last_synced(), ..Stall::default() };
@@ -32,6 +34,10 @@ impl Stall {
             self.ticks = self.ticks.saturating_add(1);
             self.outrun_ticks = self.outrun_ticks.saturating_add(is_outrun.into());
         }
+    }
+
+    pub fn is_suspected(&self) -> bool {
+        self.ticks >= TICKS_TO_SUSPECT
     }
 
     pub fn bars_leading(&self) -> bool {

@@ -67,6 +67,8 @@ pub(crate) struct Consensus {
     vote_write: u64,
     roster_write: u64,
     unsynced: VecDeque<Unsynced>,
+    /// Its last entry when the disk began to seem hung, for as long as it does.
+    suspected_at: Option<u64>,
     /// Who has written, from where and when. A lagging roster may not name them yet.
     heard: FxHashMap<ReplicaId, Heard>,
     /// When this replica last started, or won an election.
@@ -116,6 +118,7 @@ impl Consensus {
             vote_write: cx.log.latest(),
             roster_write: cx.log.latest(),
             unsynced: VecDeque::new(),
+            suspected_at: None,
             heard: FxHashMap::default(),
             since: cx.now,
             refused_at: None,

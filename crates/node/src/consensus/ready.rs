@@ -88,10 +88,18 @@ impl Consensus {
         self.raw.mut_store().trim(index, self.replicated, cx.config.limits.tail_bytes);
     }
 
-    /// Whether others have committed an entry that it has yet to sync.
+    /// A leader whose disk is suspected makes sure that there is a later entry, to see whether the others can sync it.
+    pub(super) fn watch_disk(&mut self, cx: &Context) {
+        let last = self.raw.raft.raft_log.last_index();
+        self.suspected_at = cx.stall.is_suspected().then(|| self.suspected_at.unwrap_or(last));
+        if self.suspected_at == Some(last) && self.can_propose() {
+            self.propose(Vec::new());
+        }
+    }
+
+    /// Whether others have committed an entry that came after its disk fell under suspicion.
     pub fn is_outrun(&self) -> bool {
-        let log = &self.raw.raft.raft_log;
-        log.committed > log.persisted
+        self.suspected_at.is_some_and(|last| self.raw.raft.raft_log.committed > last)
     }
 
     pub(super) fn write(&mut self, entries: Vec<RaftEntry>, cx: &mut Context) {

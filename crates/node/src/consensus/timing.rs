@@ -57,6 +57,7 @@ impl Consensus {
         if self.leads() {
             self.step_down_if_deserted(cx);
         }
+        self.watch_disk(cx);
         let raft = &mut self.raw.raft;
         if cx.stall.silences() || raft.election_elapsed >= LOYALTY_TICKS && !self.vouching.may_campaign(raft) {
             // Forgets its leader, and starts the timeout afresh before it can run out.
