@@ -4,9 +4,9 @@
 //! leaders hand over. Then its replicas fall silent, as in a pause: they take in nothing that could pile up, and are
 //! replaced in time. The first sync to finish ends all that.
 //!
-//! The short limits count only time in which it is *outrun*: a majority elsewhere has synced an entry that came after
+//! The short limits count only time in which it is *outrun*: a majority elsewhere has synced an entry that came here after
 //! this disk fell under suspicion. An earlier entry proves nothing, as the others may have hung just after it. So a
-//! volume that stops for every node at once starts no election.
+//! volume that stops for every node at once starts no election, unless a replica was far behind.
 
 use crate::log::Log;
 
@@ -14,7 +14,7 @@ const TICKS_TO_SUSPECT: u32 = 10;
 const OUTRUN_TICKS_TO_HAND_OVER: u32 = 20;
 /// This leaves time for the handovers.
 const OUTRUN_TICKS_TO_SILENCE: u32 = 70;
-/// A node that only receives a snapshot is outrun by nobody.
+/// A node that is sent no new entries, as when it only receives a snapshot, is outrun by nobody.
 const TICKS_TO_SILENCE: u32 = 500;
 
 #[derive(Default)]

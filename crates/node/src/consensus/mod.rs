@@ -15,7 +15,7 @@ mod tests;
 mod timing;
 mod vouching;
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use raft::{
     RaftState, RawNode, StateRole,
@@ -69,6 +69,8 @@ pub(crate) struct Consensus {
     unsynced: VecDeque<Unsynced>,
     /// Its last entry when the disk began to seem hung, for as long as it does.
     suspected_at: Option<u64>,
+    /// The latest run of empty entries with which it tried the others' disks.
+    trials: Range<u64>,
     /// Who has written, from where and when. A lagging roster may not name them yet.
     heard: FxHashMap<ReplicaId, Heard>,
     /// When this replica last started, or won an election.
@@ -119,6 +121,7 @@ impl Consensus {
             roster_write: cx.log.latest(),
             unsynced: VecDeque::new(),
             suspected_at: None,
+            trials: 0..0,
             heard: FxHashMap::default(),
             since: cx.now,
             refused_at: None,

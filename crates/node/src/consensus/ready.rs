@@ -89,11 +89,13 @@ impl Consensus {
     }
 
     /// A leader whose disk is suspected makes sure that there is a later entry, to see whether the others can sync it.
+    /// It does so only while another entry waits, or a slow disk would be kept busy with these for ever.
     pub(super) fn watch_disk(&mut self, cx: &Context) {
-        let last = self.raw.raft.raft_log.last_index();
+        let (last, synced) = (self.raw.raft.raft_log.last_index(), self.raw.raft.raft_log.persisted);
         self.suspected_at = cx.stall.is_suspected().then(|| self.suspected_at.unwrap_or(last));
-        if self.suspected_at == Some(last) && self.can_propose() {
-            self.propose(Vec::new());
+        let first_trial = if self.trials.end == last + 1 { self.trials.start } else { last + 1 };
+        if self.suspected_at == Some(last) && synced + 1 < first_trial && self.can_propose() {
+            self.trials = first_trial..self.propose(Vec::new()) + 1;
         }
     }
 
