@@ -599,4 +599,13 @@ Each has a test that failed first.
 - **Symptom:** `trust` vouched for two replicas on a node where the operator meant one. Neither had lost anything, and no answer about money was wrong.
 - **Found:** by the simulator, seed 5200785, the one failure among 200,000 fresh seeds on `6aea5ce`.
 - **Cause:** a group that had ended lay beside a later one with the same anchor. With no leader anywhere, no route told it so, and `trust` goes by anchors.
-- **Fix:** `trust` passes over a replica when a later group with its anchor is on the node. The simulator's check is unchanged.
+- **First fix** (`0b018af`): `trust` passed over such a replica. That was half of it. In seed 5659114 the ended replica had also lost data, so the simulated operator, who could not name one without the other, trusted neither, and the shard stayed without a leader.
+- **Fix:** the ended replica leaves as soon as a later group with its anchor is on its node. The simulator's operator and checks are unchanged.
+
+## Disks that all hung at once started elections
+
+- **Symptom:** `processes/overload.rs` failed in a fresh clone on 2 cores, with three elections where it allows two. It had failed its bound for memory now and then for longer, which we had [put down to the allocator](pacing.md#memory-under-overload).
+- **Found:** by that test, on `4ada74d`. Sixteen copies at once, on two cores each, failed 10 times, and every election followed a leader's giving way for its disk.
+- **Cause:** a node took an entry that a majority had synced, and it had not, to show that the others' disks were sound. Under load they had often synced it just before they hung too. The script `hung-everywhere` missed this because its disks hang while idle.
+- **Fix:** only an entry that came after the disk had been stuck for 100 ms counts, and a leader proposes an empty one to find out. The same sixteen then had no election, and grew by 14 to 39 MiB, against 18 to 91. The test is unchanged. `hung-everywhere-in-turn` is the new script.
+- **Review** found that the first version kept an idle, slow disk busy with those entries for ever. No test shows that. The cost that remains: a hung follower that is sent nothing new falls silent after 5 s, and not 0.8.

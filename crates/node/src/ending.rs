@@ -1,7 +1,7 @@
 //! When a replica leaves its node.
 //!
-//! **Invariant:** a replica leaves only when a committed fact shows that it will never be needed again: a later marker
-//! of another group over its anchor, or a roster of its own group without it. Its tombstone keeps it from coming back.
+//! **Invariant:** a replica leaves only when a committed fact shows that it will never be needed again: another group
+//! has its anchor in a later epoch, or a roster of its own group lacks it. Its tombstone keeps it from coming back.
 
 use wire::{Note, Roster, Stage};
 
@@ -14,7 +14,10 @@ use crate::{
 
 impl Node {
     pub(crate) fn drop_ended_replicas(&mut self) {
-        let ended = self.replicas.iter().filter(|(_, it)| it.has_ended(&self.cx) || self.is_replaced(it));
+        let ended = self
+            .replicas
+            .iter()
+            .filter(|(_, it)| it.has_ended(&self.cx) || self.is_replaced(it) || self.is_outlived(it));
         for id in Vec::from_iter(ended.map(|(id, _)| *id)) {
             let replica = self.replicas.remove(&id).expect("it was just seen");
             self.cx.log.append(&Record::Dropped(id));
@@ -27,6 +30,15 @@ impl Node {
     /// trusts the replacement must not be trusting this one too.
     fn is_replaced(&self, replica: &Replica) -> bool {
         self.twins(replica).any(|twin| twin.keeps_roster(&self.cx) && replica.is_removed_by(twin.roster()))
+    }
+
+    /// Whether a later group with its anchor is here too, which was made only after the anchor had left this one. `trust`
+    /// could not tell the two apart. A leader waits for the route, by which it reports the end of its merge.
+    fn is_outlived(&self, replica: &Replica) -> bool {
+        let (anchor, epoch) = replica.group.shard.anchor();
+        let others = self.replicas.values().filter(|other| other.group.id != replica.group.id);
+        replica.leader.is_none()
+            && others.map(|other| other.group.shard.anchor()).any(|(theirs, later)| theirs == anchor && later > epoch)
     }
 }
 

@@ -14,7 +14,6 @@ impl Node {
             prefix.contains(it.group.shard.anchor().0)
                 && it.group.consensus.is_stranded(&self.cx)
                 && !self.is_demoted(it)
-                && !self.is_outlived(it)
         };
         let trusted = Vec::from_iter(self.replicas.iter().filter(|(_, it)| needs_trust(it)).map(|(id, _)| *id));
         for id in &trusted {
@@ -29,13 +28,5 @@ impl Node {
         self.twins(replica).map(|twin| twin.roster()).any(|roster| {
             roster.version > own.roster().version && roster.voters.iter().all(|voter| voter.replica != own.id())
         })
-    }
-
-    /// Whether a later group with the same anchor is here too. No prefix can tell the two apart, but only one group has
-    /// an anchor at a time, so the earlier has ended. It stays only because no route has said so yet.
-    fn is_outlived(&self, replica: &Replica) -> bool {
-        let (anchor, epoch) = replica.group.shard.anchor();
-        let others = self.replicas.values().filter(|other| other.group.id != replica.group.id);
-        others.map(|other| other.group.shard.anchor()).any(|(theirs, later)| theirs == anchor && later > epoch)
     }
 }
