@@ -38,6 +38,7 @@ impl Node {
         let (anchor, epoch) = replica.group.shard.anchor();
         let others = self.replicas.values().filter(|other| other.group.id != replica.group.id);
         replica.leader.is_none()
+            && !replica.is_held(&self.cx)
             && others.map(|other| other.group.shard.anchor()).any(|(theirs, later)| theirs == anchor && later > epoch)
     }
 }
@@ -49,14 +50,18 @@ impl Replica {
     /// owns the anchor in a later epoch, this one was merged away, or was made for a split that was aborted.
     fn has_ended(&self, cx: &Context) -> bool {
         let Group { id, shard, .. } = &self.group;
-        let is_held = shard.giving().is_some_and(|giving| cx.is_held(giving.handoff(), Stage::Activated));
         cx.hints.routes().get(shard.anchor().0).is_some_and(|route| {
             if route.marker.group == *id {
                 self.is_removed_by(&route.roster)
             } else {
-                shard.is_superseded_by(route.marker) && !is_held
+                shard.is_superseded_by(route.marker) && !self.is_held(cx)
             }
         })
+    }
+
+    /// Whether a drill keeps it, as the giver of a merge.
+    fn is_held(&self, cx: &Context) -> bool {
+        self.group.shard.giving().is_some_and(|giving| cx.is_held(giving.handoff(), Stage::Activated))
     }
 
     fn is_removed_by(&self, roster: &Roster) -> bool {

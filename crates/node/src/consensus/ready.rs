@@ -93,6 +93,10 @@ impl Consensus {
     pub(super) fn watch_disk(&mut self, cx: &Context) {
         let (last, synced) = (self.raw.raft.raft_log.last_index(), self.raw.raft.raft_log.persisted);
         self.suspected_at = cx.stall.is_suspected().then(|| self.suspected_at.unwrap_or(last));
+        if !self.leads() {
+            // Another leader may put other entries in their places.
+            self.trials = 0..0;
+        }
         let first_trial = if self.trials.end == last + 1 { self.trials.start } else { last + 1 };
         if self.suspected_at == Some(last) && synced + 1 < first_trial && self.can_propose() {
             self.trials = first_trial..self.propose(Vec::new()) + 1;
