@@ -609,3 +609,10 @@ Each has a test that failed first.
 - **Cause:** a node took an entry that a majority had synced, and it had not, to show that the others' disks were sound. Under load they had often synced it just before they hung too. The script `hung-everywhere` missed this because its disks hang while idle.
 - **Fix:** only an entry that came after the disk had been stuck for 100 ms counts, and a leader proposes an empty one to find out. The same sixteen then had no election, and grew by 14 to 39 MiB, against 18 to 91. The test is unchanged. `hung-everywhere-in-turn` is the new script.
 - **Review** found that the first version kept an idle, slow disk busy with those entries for ever. No test shows that. The cost that remains: a hung follower that is sent nothing new falls silent after 5 s, and not 0.8.
+
+## Each new route made a call wait afresh on a paused node
+
+- **Symptom:** a payment waited 2.7 s, where 1 s is promised. Its answer was right.
+- **Found:** by the simulator, seed 5811678, the one failure among 100,000 fresh seeds on `d2fee58`. Older builds fail it too.
+- **Cause:** the caller had found the leader silent, and went by way of a follower that had just been paused. The shard split and merged meanwhile under the same leader. Each new route sent the call to that follower again, so its silence never lasted long enough to count.
+- **Fix:** a new route interrupts a wait only if it names another leader.

@@ -73,7 +73,11 @@ impl<T> Calls<T> {
                 call.search.move_on_from(&attempt.node);
             }
             Verdict::WaitUntil(due) => {
-                let has_moved = call.search.follow(routes) && call.search.leader() != Some(&attempt.node);
+                // A later route with the same leader is no reason to ask again, which would start this wait afresh.
+                let former = call.search.leader().cloned();
+                let has_moved = call.search.follow(routes)
+                    && call.search.leader() != Some(&attempt.node)
+                    && call.search.leader() != former.as_ref();
                 let is_back = call.search.leader().is_some_and(|leader| !self.contacts.is_silent(leader));
                 if !(has_moved || is_back && call.has_passed_leader) {
                     self.enquire(now, routes, &mut call);
