@@ -150,6 +150,9 @@ So the comparison that counts is the one above, on one machine.
 **It is still dear.** At the peak a machine sent 3,200 packets a second, which is 18 for each transfer, and a transfer cost 6 ms of CPU. Of that the nodes took 2.4, and the tunnels most of the rest.
 Nine passes took longer than an election timeout, and the longest 0.74 s. We have not run the 8 to 104 machines again.
 
+**`4ada74d` passed it too**, in one run on 72 other machines: 347 splits and 380 merges, 530 shards at most, and all 51 audits answered. `commit_ms` was 5.6 and 32, the p99 while moving 57 and to settle 87,
+and the longest wait again 0.55 s. It missed 124 taps a million, against 17, and 25 passes took longer than an election timeout, the longest 1.3 s. No node logged an error.
+
 ## On paper: what breaks first at 1,000 machines
 
 Take a shard for each machine, and 3,000 transfers a second on each. None of this is measured.

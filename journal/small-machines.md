@@ -1,7 +1,7 @@
 # Small machines
 
 **The aim** was the day of `evening-rush.toml` at full size, on machines of 1 or 2 cores, under the ledger's own policy and within the waits that it must reach.
-**32 machines carry that day, from a night on 6 or 7.** **They miss the commits' p99, 46 to 94 ms against 25, and the settling's, 151 to 289 against 100.** Two runs of three met the other four figures for waits; the last missed two of those as well.
+**32 machines carry that day, from a night on 6 or 7.** **They miss the commits' p99, 46 to 94 ms against 25, and the settling's, 151 to 303 against 100.** Two runs of four met the other four figures for waits; on noisier machines one missed two of those, and the last all four.
 A much slower machine among the night's [still costs minutes](#slow-machines-among-the-nights).
 
 The machines were virtual, with 2 cores and 8 GiB. Their network runs through a tunnel in user space, and their hosts took up to a whole core from
@@ -41,6 +41,10 @@ Two runs of `c0f0bbe` never began, because their clients took over 40 s to conne
 
 **A fourth run, of `e59c51f` on 32 other machines, passed and was much slower**: `commit_ms` 18, **94**, **171**; `handoff_ms.p99` **156**; a gap of 92; `settle_ms.p99` **289**; and 57 missed taps a million. It had 6 nodes at dusk,
 41 shards at the peak and 8,646 node-seconds. At the peak the hosts took 14 to 35% of a core from each server, and 51% from one. That may be the whole difference, but we ran no control.
+
+**A fifth, of `4ada74d` on yet others, passed and missed every figure for waits**: `commit_ms` 20, **81**, **169**; `handoff_ms.p99` **213**; a gap of **166**; `settle_ms.p99` **303**; and **219** missed taps a million. It had 7 nodes at dusk,
+37 shards at the peak and 8,847 node-seconds, and the clocks were within 34 ms. The hosts took 17 to 41% of a core from all servers but one. The gap and the worst seconds came with one split, 40 s into the ramp,
+which a fully loaded leader took 7.7 s over. The next longest gap was 70 ms.
 
 ## What mended it
 
