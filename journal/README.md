@@ -15,6 +15,7 @@ the simulator. [ARCHITECTURE.md](../ARCHITECTURE.md#words) has the other words, 
 - [idempotency.md](idempotency.md): at most once, for ever, in bounded memory.
 - [reads.md](reads.md): why a read rides on a log entry.
 - [vouching.md](vouching.md): why an old disk cannot vote.
+- [hung-disks.md](hung-disks.md): telling one hung disk from three, and a flaky test that was right.
 - [store.md](store.md): how a shard keeps its records, so that no step grows with it.
 - [log.md](log.md): the shared log, torn tails, and the threads around it.
 - [clients.md](clients.md): finding the leader, and loading forty million accounts.

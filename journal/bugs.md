@@ -607,7 +607,7 @@ Each has a test that failed first.
 - **Symptom:** `processes/overload.rs` failed in a fresh clone on 2 cores, with three elections where it allows two. It had failed its bound for memory now and then for longer, which we had [put down to the allocator](pacing.md#memory-under-overload).
 - **Found:** by that test, on `4ada74d`. Sixteen copies at once, on two cores each, failed 10 times, and every election followed a leader's giving way for its disk.
 - **Cause:** a node took an entry that a majority had synced, and it had not, to show that the others' disks were sound. Under load they had often synced it just before they hung too. The script `hung-everywhere` missed this because its disks hang while idle.
-- **Fix:** only an entry that came after the disk had been stuck for 100 ms counts, and a leader proposes an empty one to find out. The same sixteen then had no election, and grew by 14 to 39 MiB, against 18 to 91. The test is unchanged. `hung-everywhere-in-turn` is the new script.
+- **Fix:** only an entry that came after the disk had been stuck for 100 ms counts, and a leader [proposes an empty one to find out](hung-disks.md). The same sixteen then had no election, and grew by 14 to 39 MiB, against 18 to 91. The test is unchanged. `hung-everywhere-in-turn` is the new script.
 - **Review** found that the first version kept an idle, slow disk busy with those entries for ever. No test shows that. The cost that remains: a hung follower that is sent nothing new falls silent after 5 s, and not 0.8.
 
 ## Each new route made a call wait afresh on a paused node

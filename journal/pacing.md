@@ -74,6 +74,8 @@ What is left is the allocator's own, and all but one of those runs had two elect
 **It still fails so.** Of six more runs, three at a time on shared cores at a load average of 51, one went from 169 to 234 MiB. It was the only one with an election, and most of the growth came within 3 s.
 The rest grew by 12 to 34. We changed neither the test nor the node: giving memory back under load is what cost the day its p99, above.
 
+**That was the wrong place to look.** The elections were not the machine's doing, but [a fault of ours](hung-disks.md). Without them, sixteen runs of sixteen passed.
+
 ## The gap of 150 ms
 
 Two or three handoffs of a day had a gap of 120 to 160 ms, and the rest under 30. We put that down to imports touching fresh memory, and thought it the machine's fault.

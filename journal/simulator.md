@@ -68,7 +68,15 @@ range, and after a power cut.
 | `e59c51f` | 100,000, and 10,000 lasting | | 952 | none |
 | `54b5f16` | 100,000 | | | **3593063**: [a stuck group](bugs.md#a-demoted-replica-would-have-been-trusted-with-its-replacement) |
 | `cf475b0` | the same 100,000, and 10,000 fresh lasting | 1.9 million | | none |
+| `cf475b0` | 80,000 fresh | 1,540,216 | 856 | none |
 | `6aea5ce` | 200,000 | | | **5200785**: [trust reached an ended group](bugs.md#trust-for-one-group-also-reached-an-ended-one) |
+| `4ada74d` | 100,000, and 10,000 lasting | 1,923,427 | 950, 1,190, 1,787 | none |
+| `51c0c2e` | 100,000, and 10,000 lasting | 1,923,439 | 950, 969, 1,801 | **5659114**: [the other half of that bug](bugs.md#trust-for-one-group-also-reached-an-ended-one) |
+| `d2fee58` | 100,000, and 10,000 lasting | 1,926,460 | 957, 895, 1,709 | **5811678**: [a wait of 2.7 s](bugs.md#each-new-route-made-a-call-wait-afresh-on-a-paused-node) |
+| **`4726587`** | 6,000,000..6,100,000, and the next 10,000 lasting | 1,917,779 | 951, 959, 1,693 | none |
+
+Each of the last five rows had seeds of its own. Three of their 600,000 failed, all on faults that were old, and none on an answer about money.
+So a clean 100,000 is weak evidence that no stuck group or long wait is left.
 
 The run on `66739ce` had 44.7 million calls and 3.4 million faults, and took 407 s on 24
 threads; the first row had 42.8 and 3.2 million. Before that row the simulator had found six bugs of progress, a panic, and an audit that

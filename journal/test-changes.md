@@ -14,7 +14,6 @@ again, and three had hidden a fault in the ledger, which was then mended (the [f
 | The outside check allows 60 s, and not 30, to shape the shards before a flood | [the ninth](#the-ninth-check) |
 | On separate machines the outside check gives a fault the benefit of its clock's doubt, of 5 ms at most. Earlier runs dated a kill 30 ms early | [the twelfth](#the-twelfth-check) |
 | A new check of the archive gives scripts 120 s, after two failed it at the 30 that seeds have | [the change](#the-simulator-asks-which-replica-was-trusted) |
-| `processes/overload.rs` is unchanged, and still sometimes misses its bound for memory on a crowded machine | [pacing.md](pacing.md#memory-under-overload) |
 
 Runs that failed on overloaded machines are [among the known limits](../docs/promises.md#on-machines-with-no-time-to-spare).
 

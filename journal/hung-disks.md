@@ -1,0 +1,28 @@
+# Whose disk has hung?
+
+**Problem.** Heartbeats wait for no disk, so Raft keeps a leader whose disk has hung. It must give way. But when one volume
+stops under all three replicas, nobody would do better, and each election makes the recovery slower. A node sees only its own disk.
+
+| a leader gives way when | result |
+| --- | --- |
+| a majority has synced an entry that it has not, for 300 ms | It passed every script and seed, and stood until `4ada74d`. Under load it gave way in about one common hang of three. |
+| the followers have synced *all* that it has | Not built. A slow leader has its 32 entries in flight and can add none, so hung followers often have them all. |
+| a majority has synced an entry that came 100 ms into its stall; it proposes an empty one to see (`51c0c2e`) | No election in a common hang. But review found that each empty entry was itself a slow write, and called for the next. |
+| the same, but only while a real entry waits | **Kept.** |
+
+The first rule reads an old fact as a present one: the followers' disks worked *then*. Under load three disks are never at the same
+entry, so whichever sync was caught first looked like the only bad one. Our script hung all three while they were idle.
+
+`processes/overload.rs` hangs all three disks four times under a flood. Sixteen copies at once, on two cores each:
+
+| | failed | elections in each | growth of the three nodes, MiB, where 64 is allowed |
+| --- | --- | --- | --- |
+| `4ada74d` | 10 | 0 to 3, and 22 in all | 18 to 91 |
+| `51c0c2e` | 0 | 0 | 14 to 39 |
+
+**Our wrong guess.** That test had failed now and then for a long time, nearly always on memory. We saw that the failures had elections, and
+[blamed the crowded machine for those, and the allocator for the rest](pacing.md#memory-under-overload). Nobody read why the leaders had gone, which their logs said.
+It was a failure on two quiet cores, in a fresh clone, that left no such excuse.
+
+**What it costs.** A leader gives way one commit of its followers later than before. A hung follower that is sent nothing new has no evidence, and
+falls silent after 5 s and not 0.8. A replica that is far behind can still take old entries for new ones.
