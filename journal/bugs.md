@@ -616,3 +616,4 @@ Each has a test that failed first.
 - **Found:** by the simulator, seed 5811678, the one failure among 100,000 fresh seeds on `d2fee58`. Older builds fail it too.
 - **Cause:** the caller had found the leader silent, and went by way of a follower that had just been paused. The shard split and merged meanwhile under the same leader. Each new route sent the call to that follower again, so its silence never lasted long enough to count.
 - **Fix:** a new route interrupts a wait only if it names another leader.
+- **What that costs,** by review: a call that waits on a dead follower used to be freed by any new route, if its leader had come back meanwhile. It now waits for that follower's silence, as it always did when no route changed: up to 1.6 s if it is relayed, and longer after an overload. That takes two faults, and no seed has shown it.

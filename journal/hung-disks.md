@@ -5,7 +5,7 @@ stops under all three replicas, nobody would do better, and each election makes 
 
 | a leader gives way when | result |
 | --- | --- |
-| a majority has synced an entry that it has not, for 300 ms | It passed every script and seed, and stood until `4ada74d`. Under load it gave way in about one common hang of three. |
+| a majority has synced an entry that it has not, for 300 ms | It passed every script and seed, and stood until `4ada74d`. Under load it gave way in 15 common hangs of 64. |
 | the followers have synced *all* that it has | Not built. A slow leader has its 32 entries in flight and can add none, so hung followers often have them all. |
 | a majority has synced an entry that came 100 ms into its stall; it proposes an empty one to see (`51c0c2e`) | No election in a common hang. But review found that each empty entry was itself a slow write, and called for the next. |
 | the same, but only while a real entry waits | **Kept.** |
