@@ -24,7 +24,7 @@ All came from outside the program. A power loss kills the node without closing i
 writes; we removed the witness before starting it again. Each fault was stated to the judge from the moment that we
 began to cause it until the moment that we had undone it, which is at most 0.6 s longer than it lasted.
 
-| second | fault | stated as | worst p99 of a second, last run |
+| second | fault | stated as | worst p99 of a second, on `30b383b` |
 | --- | --- | --- | --- |
 | 18 | one node loses power for 4 s | `reboot` | 274 ms |
 | 43 | two nodes are cut from the other ten for 15 s; clients reach all | `cut` | 112 ms |
@@ -46,24 +46,29 @@ Each had the same scenario, seed and faults: 2,638,802 transfers and 660,274 rea
 | `2e4449c` | **failed**: replicas left behind | 168, 162 seen | 155 of 166 | 62 ms | 4 ms |
 | `5decaf5` with the fix `ddd4f2b` | passed | 215, 210 | 157 of 166 | 1,700 ms | 11 ms |
 | `30b383b` | passed | 217, 208 | 148 of 166 | 159 ms | 4 ms |
+| `4726587` | passed | 211, 210 | 155 of 166 | 7,812 ms, in the power cut of all | 27 ms |
 
 **The failure was the drill's.** It named three replicas of "a group that owns nothing", but `pennyrail shards` showed that
 group owning `100001*`. A machine that loses power closes nothing, so after the power cut the drill waited for ever on
 its dead streams of notes. Statuses, ten a second, missed a split that took 36 ms, and its picture of the shards stayed
 wrong. The stream now has TCP keepalive. No rule of the judge changed, and every promise about money held in that run too.
 
-In the passing runs only the power cut of all cost any shard its majority. In the last, the nodes took up to 3.4 s to
+In the passing runs only the power cut of all cost any shard its majority. On `30b383b` the nodes took up to 3.4 s to
 read their logs, and the ledger was back at full rate within a second of that.
+
+The run of `4726587` had three machines of clients, chose the faults' nodes afresh, and stated a fault for at most 0.8 s too long. Its power cut of all came 50 ms into a merge, which ended 10.7 s later.
+Payments waited up to 10 s for that cut, and the last shard had its majority again 3.9 s after the nodes were started. Under every other fault the worst p99 of a second was between 29 and 425 ms.
+The eleven nodes that were left were all running at the end.
 
 ## What this does not show
 
-- Faults were not aimed, and a handoff here takes 0.05 to 0.2 s. In the last run four faults began during one, and 105 handoffs
-  ran during a partition or while a node was down. The power cut of all fell between two handoffs in both passing
-  runs; `broken-machines.toml` aims one at a seal.
+- Faults were not aimed, and a handoff here takes 0.05 to 0.2 s. On `30b383b` four faults began during one, and 105 handoffs
+  ran during a partition or while a node was down. The power cut of all fell between two handoffs in the first two passing
+  runs, and before a seal in the third; `broken-machines.toml` aims one at a seal.
 - The clients' clocks drifted apart by about 1 ms a minute. We measured that (every 5 s in the passing runs, before and after
   in the first) and stated the largest. Two operations closer than that could be judged in either order.
 - A few transfers waited 15 s, the length of a partition, though every shard had a majority. That fits promise 9's
   payee whom no reachable node can confirm; we did not trace them one by one.
 - That no node stopped by itself. A drill on many machines cannot see their processes, though its reports [said so](test-changes.md#the-simulator-asks-which-replica-was-trusted) until `e747ab6`.
 - The waits are no measure of speed. The network ran through tunnels that took more of each node's CPU than the ledger
-  did, most nodes were over 80% busy, and the clients started one operation in a hundred over 400 ms late.
+  did, most nodes were over 80% busy, and the clients started one operation in a hundred over 400 ms late (256 on `4726587`).

@@ -35,6 +35,8 @@ change to `159de30`. All passed. All but those on 104 had another of our cluster
 **At 25 ms, 8 machines carry about 24,000 a second, and we showed no more on 32 or 104**: 17% and 8% of linear. We did not look for the limit between the
 two rates on 104. Throughput itself does grow: 104 machines carried 200,000, at 59 ms, and we offered them no more.
 
+A later run, of `4726587` on 8 other machines with the scenario as written at `--scale 2.4`, passed at 24,000 a second: `commit_ms` 6.4 and 23, and a p99 of 40 to settle.
+
 Two things stand in the way. The p99 is that of [the slowest machine](packets.md#the-tail-is-the-slowest-machine), and a larger cluster has a slower one. And batches thin out:
 among 128 shards nearly every transfer is a delivery and an entry of its own, so a machine with 250 transfers a second sent 3,100 packets, and was 45% busy.
 
@@ -148,7 +150,7 @@ That is one run, and the old build was not run again on these machines. The host
 So the comparison that counts is the one above, on one machine.
 
 **It is still dear.** At the peak a machine sent 3,200 packets a second, which is 18 for each transfer, and a transfer cost 6 ms of CPU. Of that the nodes took 2.4, and the tunnels most of the rest.
-Nine passes took longer than an election timeout, and the longest 0.74 s. We have not run the 8 to 104 machines again.
+Nine passes took longer than an election timeout, and the longest 0.74 s. We have not run the 32 and 104 machines again.
 
 **`4ada74d` passed it too**, in one run on 72 other machines: 347 splits and 380 merges, 530 shards at most, and all 51 audits answered. `commit_ms` was 5.6 and 32, the p99 while moving 57 and to settle 87,
 and the longest wait again 0.55 s. It missed 124 taps a million, against 17, and 25 passes took longer than an election timeout, the longest 1.3 s. No node logged an error.
