@@ -617,3 +617,18 @@ Each has a test that failed first.
 - **Cause:** the caller had found the leader silent, and went by way of a follower that had just been paused. The shard split and merged meanwhile under the same leader. Each new route sent the call to that follower again, so its silence never lasted long enough to count.
 - **Fix:** a new route interrupts a wait only if it names another leader.
 - **What that costs,** by review: a call that waits on a dead follower used to be freed by any new route, if its leader had come back meanwhile. It now waits for that follower's silence, as it always did when no route changed: up to 1.6 s if it is relayed, and longer after an overload. That takes two faults, and no seed has shown it.
+
+## A node that restarted in a flood took in more batches than it could answer
+
+- **Symptom:** it kept 201 batches for 10 to 14 s, and was slow for 13 s after the load fell, where promise 12 allows 10. No answer was wrong.
+- **Found:** by [the independent check](independent-check.md), seed 511, on `4726587`, on a crowded machine.
+- **Cause:** a batch was refused only if the cluster was behind. Here the HTTP thread was. Every caller had to connect again, and the door let in one between turns, so it served them singly while the rest queued at the port.
+- **Fix:** the door lets a crowd in together, and a batch is refused while the thread is a second behind. We gave that thread a seventh of a core, and sent a batch on each of 400 new connections:
+
+  | | batches taken in | longest wait, s |
+  | --- | --- | --- |
+  | before | 397 | 24 |
+  | a crowd comes in together | 143, 147 | 14, 22 |
+  | and a late thread refuses | 57, 64 | 7.9, 7.6 |
+
+  The first change alone was our guess at the whole cure. Only the independent check tests the two together.

@@ -3,21 +3,21 @@
 //! Invariant: each outcome means what the answer to that transfer alone would have meant. A problem with the request
 //! as a whole is no outcome: some of its transfers may have been made by an earlier one.
 
-use axum::{Json, extract::State};
+use axum::{Extension, Json, extract::State};
 use client::{Client, Commit, PayError, Unknown, Wait};
 use ledger::Transfer;
 use serde::Serialize;
 use utoipa::ToSchema;
 use wire::{Op, Unavailable};
 
-use crate::{Body, Problem, guard::Caller, money::is_replayed, parse, problem::MEDIA_TYPE, view};
+use crate::{Body, Problem, Pulse, guard::Caller, money::is_replayed, parse, problem::MEDIA_TYPE, view};
 
 pub(crate) const MAX_TRANSFERS: usize = 1000;
 
 /// Room for the most transfers, with the longest ids and any usual indentation.
 pub(crate) const MAX_BODY_BYTES: usize = MAX_TRANSFERS * 256;
 
-/// With this many calls unanswered, a batch is refused unread. It is less than a client keeps open, so single
+/// With this many calls unanswered, a batch is refused unparsed. It is less than a client keeps open, so single
 /// requests never queue behind batches.
 const MAX_UNANSWERED: usize = 32 * MAX_TRANSFERS;
 
@@ -71,9 +71,10 @@ impl Outcome {
 pub(crate) async fn post_batch(
     State(client): State<Client>,
     caller: Caller,
+    pulse: Option<Extension<Pulse>>,
     body: Body,
 ) -> Result<Json<Outcomes>, Problem> {
-    if client.unanswered() >= MAX_UNANSWERED {
+    if client.unanswered() >= MAX_UNANSWERED || pulse.is_some_and(|pulse| pulse.is_late()) {
         caller.spend(1)?;
         return Err(PayError::Unknown(Unknown::Unavailable(Unavailable::Overloaded)).into());
     }

@@ -13,6 +13,7 @@ pub mod nodes;
 pub mod parse;
 pub mod policy;
 mod problem;
+mod pulse;
 pub mod schema;
 mod shards;
 mod status;
@@ -36,6 +37,7 @@ use crate::guard::Description;
 pub use crate::{
     guard::{Visitor, guarded},
     problem::Problem,
+    pulse::Pulse,
 };
 
 const MAX_BODY_BYTES: usize = 16 << 10;

@@ -14,9 +14,9 @@ use std::{
 };
 
 use access::Credentials;
-use axum::{Router, extract::Request, serve::Listener};
+use axum::{Extension, Router, extract::Request, serve::Listener};
 use client::Client;
-use http::Visitor;
+use http::{Pulse, Visitor};
 use hyper::{
     header::{CONNECTION, HeaderValue},
     server::conn::http1,
@@ -71,11 +71,15 @@ pub fn open(
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let _inside = runtime.enter();
     let listener = TcpListener::from_std(listener)?;
-    let routes = http::guarded(http::router(Client::new(vec![node], credentials)).merge(controls));
+    let pulse = Pulse::default();
+    let routes = http::router(Client::new(vec![node], credentials)).layer(Extension(pulse.clone()));
+    let routes = http::guarded(routes.merge(controls));
     let run = move || {
         let lobby = RefCell::new(Lobby::new(guard.seats.for_strangers()));
         let door = Rc::new(Door { guard, routes, lobby, open: RefCell::default() });
-        LocalSet::new().block_on(&runtime, door.run(listener, closing));
+        let tasks = LocalSet::new();
+        tasks.spawn_local(pulse.beat());
+        tasks.block_on(&runtime, door.run(listener, closing));
     };
     thread::Builder::new().name("http".into()).spawn(run).map(|_| Latch(latch))
 }
@@ -90,6 +94,8 @@ struct Door {
 impl Door {
     async fn run(self: Rc<Door>, mut listener: TcpListener, mut closing: watch::Receiver<()>) {
         let mut reviews = tokio::time::interval(REVIEW_EVERY);
+        // A crowd that came in one at a time would be served so, and queue at the port, where nothing can refuse it.
+        let at_once = self.guard.seats.for_strangers().div_ceil(8) as u64;
         for id in 0.. {
             tokio::select! {
                 (socket, from) = Listener::accept(&mut listener) => {
@@ -100,8 +106,10 @@ impl Door {
                     self.open.borrow_mut().insert(id, (task.abort_handle(), visitor));
                     let displaced = self.lobby.borrow_mut().enter(id, from.ip(), Instant::now());
                     displaced.into_iter().for_each(|id| self.turn_away(id));
-                    // Those inside go first, and the newcomer has its say before the next one can displace it.
-                    tokio::task::yield_now().await;
+                    // Those inside get their turn, and a newcomer has its say before later ones can displace it.
+                    if id % at_once == 0 {
+                        tokio::task::yield_now().await;
+                    }
                 }
                 _ = reviews.tick() => self.review(),
                 _ = closing.changed() => break,

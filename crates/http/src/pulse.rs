@@ -1,0 +1,52 @@
+//! Tells whether the thread that serves HTTP is itself what is overloaded.
+//!
+//! Requests then queue for the thread and not for the cluster, so no count of calls shows them. A task that only
+//! beats waits in that same queue.
+
+use std::{
+    sync::{Arc, Mutex},
+    time::{Duration, Instant},
+};
+
+const INTERVAL: Duration = Duration::from_millis(250);
+/// A request needs several turns, and each would wait this long.
+const LATE: Duration = Duration::from_millis(750);
+
+/// When its last beat was.
+#[derive(Clone)]
+pub struct Pulse(Arc<Mutex<Instant>>);
+
+impl Default for Pulse {
+    fn default() -> Pulse {
+        Pulse(Arc::new(Mutex::new(Instant::now())))
+    }
+}
+
+impl Pulse {
+    /// It must be spawned as the connections are.
+    pub async fn beat(self) {
+        loop {
+            tokio::time::sleep(INTERVAL).await;
+            *self.0.lock().expect("no holder panics") = Instant::now();
+        }
+    }
+
+    pub(crate) fn is_late(&self) -> bool {
+        self.0.lock().expect("no holder panics").elapsed() > INTERVAL + LATE
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn it_is_late_only_while_the_thread_is_held() {
+        let pulse = Pulse::default();
+        tokio::spawn(pulse.clone().beat());
+        std::thread::sleep(INTERVAL + LATE + INTERVAL);
+        assert!(pulse.is_late());
+        tokio::time::sleep(2 * INTERVAL).await;
+        assert!(!pulse.is_late());
+    }
+}
