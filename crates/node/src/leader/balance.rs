@@ -23,6 +23,13 @@ pub(super) fn review(weight: u32, led_besides: u32, group: &mut Group, cx: &mut 
     if cx.now < cx.load.next_handover || !consensus.can_change_roster() || cx.rng.random_bool(0.5) {
         return;
     }
+    // A successor would count a lost voter's silence from nothing, and so replace it late.
+    let is_being_timed = |voter: &Member| {
+        !is_responsive(voter, group, cx) && consensus.silence(voter.replica, cx) < 2 * cx.config.limits.replace_after
+    };
+    if consensus.roster().voters.iter().any(is_being_timed) {
+        return;
+    }
     // A snapshot on its way to a learner would start again.
     let fit =
         successors(group, cx).filter(|voter| consensus.roster().learners.is_empty() && is_ready(voter, group, cx));
