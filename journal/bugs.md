@@ -632,6 +632,7 @@ Each has a test that failed first.
   | and a late thread refuses | 57, 64 | 7.9, 7.6 |
 
   The first change alone was our guess at the whole cure. Only the independent check tests the two together.
+- **Review** found that the first version (`e5cc4c9`) let a crowd in faster than the thread gave them turns, so that a large one displaced its own members unheard. The door now waits for a whole round.
 
 ## A handover for balance made a dead node's replacement late
 

@@ -107,8 +107,9 @@ impl Door {
                     let displaced = self.lobby.borrow_mut().enter(id, from.ip(), Instant::now());
                     displaced.into_iter().for_each(|id| self.turn_away(id));
                     // Those inside get their turn, and a newcomer has its say before later ones can displace it.
+                    // A mere yield would let only some of them run, where a new task queues behind them all.
                     if id % at_once == 0 {
-                        tokio::task::yield_now().await;
+                        _ = spawn_local(async {}).await;
                     }
                 }
                 _ = reviews.tick() => self.review(),
