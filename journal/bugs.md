@@ -630,9 +630,10 @@ Each has a test that failed first.
   | before | 397 | 24 |
   | a crowd comes in together | 143, 147 | 14, 22 |
   | and a late thread refuses | 57, 64 | 7.9, 7.6 |
+  | and the door waits for a whole round (below) | 113 | 6.3 |
 
   The first change alone was our guess at the whole cure. Only the independent check tests the two together.
-- **Review** found that the first version (`e5cc4c9`) let a crowd in faster than the thread gave them turns, so that a large one displaced its own members unheard. The door now waits for a whole round.
+- **Review** found that the first version (`e5cc4c9`) let a crowd in faster than the thread gave them turns, so that a large one displaced its own members unheard. Of 3,500 connections that waited with a valid request, it closed 1,928. The door now waits for a whole round, and closed none.
 
 ## A handover for balance made a dead node's replacement late
 
