@@ -32,6 +32,21 @@ The archive took 15 GB, or under 60 bytes a transfer with the opening of the acc
 - A compiler ran on the same cores in minutes 1 to 3, and single seconds then had a p99 of up to 1.3 s. So the whole run's p99 is 81 ms. After minute 5, none that the log shows was over 12.
 - Four splits had a gap of 140 to 177 ms, all when the new leader's node had lately been restarted. That [led to the cause](pacing.md#the-gap-of-150-ms) of the day's longest gap.
 
+## At a quarter of the size, on a late build
+
+`bench/long-run DIR --scale 0.25 --seed 9261` at `4726587`, on 8 cores of a machine whose other 24 ran fault tests. **Every promise held**, over 67,499,952 transfers, 45 splits, 45 merges, 90 kills and 901 audits.
+Commits had a p99 of 16 ms, and 15 while moving.
+
+| means, by minutes | 0-5 | **5-10** | 10-15 | 15-20 | 20-25 | 25-30 | last against 5-10 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| memory of all nodes, GB | 12.1 | 12.0 | 12.1 | 12.3 | 12.3 | 12.2 | +2% |
+| folders of all nodes, GB | 5.4 | 7.0 | 7.2 | 7.2 | 7.3 | 7.1 | +2% |
+| restart, s | 1.62 | 1.70 | 1.67 | **2.24** | 1.50 | 1.13 | -34% |
+| split, s | 1.13 | 0.83 | 0.81 | 0.73 | 0.75 | 0.76 | -8% |
+| merge, s | 1.89 | 1.68 | 1.62 | 1.65 | 1.53 | 1.51 | -10% |
+
+Nothing grew with age. Restarts again left the 20% in one stretch, at +32%, and came back.
+
 ## On one machine, at half the size
 
 ```sh
