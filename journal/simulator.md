@@ -83,7 +83,8 @@ threads; the first row had 42.8 and 3.2 million. Before that row the simulator h
 listed a currency from a garbled parcel ([bugs.md](bugs.md); review found two of them at the same time). Elections take under 400 ms. The rest of a
 failover's wait is a caller, or a node that relays for it, waiting on the old leader.
 
-**Planted bugs.** All 58 were caught with the runs on `07f3e18` and `eea9c16`, and all 59 on `2c0bccb` and `eb11a07`.
+**Planted bugs.** All 58 were caught with the runs on `07f3e18` and `eea9c16`, and all 59 on `2c0bccb` and `eb11a07`. Of the present 68, 62 were caught on `4ada74d`, and the other six on the last code.
+One of those, `trust-in-the-wrong-one`, **survived at first**: it was tried only on the seeds that had ever failed, and its seed had since taken another course. It is now tried on all seeds, and the 280th catches it.
 
 **Lasting faults.** With `--faults lasting`, the deaf voter's bug fails 17 seeds in 200. A node that lost the archive for good was tried too, and left 13 of
 2,000 seeds with a retry of a forgotten key waiting at its leader. We left that fault out, wrongly taking promise 15 to allow it. It is back, and the leader is [mended](bugs.md#a-leader-that-alone-had-lost-the-archive-kept-old-history-out-of-reach).
