@@ -1,52 +1,63 @@
 # The check from outside
 
-**The commit checked is `4ada74d`. In five runs, two of them on separate machines, every promise held as far as it was tried**: 5.2 million attempts at a transfer and 1.9 million reads,
-through 3,601 splits and merges and 194 faults, with TLS and tokens. Each was run once, and judged by rules that were fixed beforehand. [Promise 17 is barely tested, and more was not tried](#not-tried).
-The same check [caught three planted bugs of three](#the-planted-bugs). Earlier commits broke promises, and [all of that is below](#what-failed).
+**The commit checked is `905b9b6`. In two runs, both on one machine, every promise held as far as it was tried**: 2.0 million attempts at a transfer and 0.76 million reads,
+through 1,303 splits and merges and 86 faults, with TLS and tokens. They repeat the two seeds that broke promises [11](#a-dead-node-that-was-replaced-late) and [12](#a-node-that-restarted-in-a-flood) on `4726587`, and follow the fixes for both.
+Each was run once, and the check was not changed. [Promise 17 is barely tested, and more was not tried](#not-tried). No run in [the table](#the-runs) gave a wrong answer about money, and [every failure is below](#what-failed).
+
+**No fresh seed, and nothing on separate machines, was run on `905b9b6`.** The last commit for each attack was:
+
+| attack | last run on | verdict |
+| --- | --- | --- |
+| a whole run (seed 313), and scaling by itself (511) | `905b9b6` | held |
+| a whole run with a fresh seed (340) | `4726587` | held |
+| separate machines, with real power cuts (303) | `4726587` | held |
+| floods aimed at splits and merges, on separate machines (304) | `4ada74d` | held |
+| [three planted bugs](#the-planted-bugs) | `4ada74d` | all caught |
 
 [`outside-check/`](../outside-check) was written, and later strengthened, from the documents alone, without reading the ledger's code or its checker. Its [README](../outside-check/README.md) has the commands.
 
 ## Each promise
 
-Numbered as in [docs/promises.md](../docs/promises.md). Every operation was judged, but a flood's and a tide's only in sum. The counts are for [the five runs](#the-runs) together, and leave out the 75 blows of four storms.
+Numbered as in [docs/promises.md](../docs/promises.md). Every operation was judged, but a flood's and a tide's only in sum. The counts are for [the two runs](#the-runs) on `905b9b6` together, and leave out the 38 blows of two storms.
 
 | | how it was attacked and judged | verdict |
 | --- | --- | --- |
-| 1 never lost | 5,249,368 attempts through 3,474 handoffs that were ordered and 127 that the ledger began, 20 disks lost, damaged or put back, and 11 power cuts of all. Every outcome is learnt. Each balance seen must be explained by real credits, and the last by exactly all | held |
-| 2 not negative | 8 contended accounts; 679,169 answers of `insufficient_funds`, each reason checked against the balance | held |
-| 3 one outcome | racing duplicates and rival contents through random nodes and within batches, hang-ups, keys borrowed by other payers; 109,788 conflicts | held |
-| 4 linearizable | 1,922,336 reads, at paused, cut-off and old nodes too, against real time and settled credits | held |
-| 5 constant | 5,408 audits asked for. Each answer must add up, and in the calm there must be one. The clients' own sum at the end | held |
-| 6 one owner | no two debits share a sequence number; 26,994 lists of shards asked for, each to cover each key once | held |
-| 7 handoff, 2 s | 40 writes a second inside each eighth of the keys, with faults aimed at a giver's leader | held: 0.32 s at most |
-| 8 leader, 1 s | the same writes, through 45 kills, 24 pauses, 16 cuts and 8 hung disks. Once a fault is 2 s old, every healthy node must answer every probe and read in 2 s: 1,630,524 calls | held: 0.49 s |
-| 9 majority | two of a shard's replicas paused 4 times, and their syncs hung 4 times. It may commit nothing | held: 0.57 s, for the others or after the fault |
-| 10 power cut, 5 s | those power cuts, and the storms. On separate machines they dropped whatever was not synced | held: 0.39 s |
-| 11 mends | a dead node leaves the rosters in 15 s, and a hung disk in 20. In every 10 s of calm the status must once be `ok`. At the end there are exactly three copies of each shard, before and after all merge into one | held, by the nodes' own count |
-| 12 overload | 16 floods of one shard for 12 s, at up to 400,000 transfers a second, or 800,000 on separate machines. 10 were aimed at a split or a merge, and [one missed](#a-merge-that-was-not-heard). With promise 16's, 133.6 million, of which 84.7 million were put off. Every batch is answered in 10 s, and every call 10 s after the load falls | held: a stall ended 1.11 s after the load at most. Memory was not judged |
-| 13 bad input | 45,728 bad transfers of 19 kinds, 9,144 keys from the future, and garbage at the nodes' own ports. Once each: a port or a folder in use, another cluster's folder, a second `init`, and bodies too large. No node may stop | held |
-| 14 history | 176,134 pages and 106,071 look-ups, under faults and at the end, when every account's whole statement is read | held |
-| 15 old keys | 315,142 checks of retries that were over 10 s old, with a window of 2 s; first attempts dated up to an hour back | held |
-| 16 no archive | taken away 3 times for some seconds, and twice until a budget of a million records was spent | held |
-| 17 only nodes | a node with another cluster's credentials asks to join, twice | held, but **barely tested**: no client sent a node's message |
-| 18 tokens | 96,500 tries of 9 actions with each scope, and with no token, a false one and another cluster's; the command line at a node's own port; logs and folders searched for tokens | held |
-| 19 revocation | 5,669 requests for a token and 4,230 to revoke one, under faults; each tried at once on every node, and for the rest of the run. No node may be `unconfirmed` without a reason | held |
+| 1 never lost | 2,043,343 attempts through 1,170 handoffs that were ordered and 133 that the ledger began, 7 disks lost, damaged or put back, and 6 power cuts of all. Every outcome is learnt. Each balance seen must be explained by real credits, and the last by exactly all | held |
+| 2 not negative | 8 contended accounts; 272,886 answers of `insufficient_funds`, each reason checked against the balance | held |
+| 3 one outcome | racing duplicates and rival contents through random nodes and within batches, hang-ups, keys borrowed by other payers; 43,537 conflicts | held |
+| 4 linearizable | 755,418 reads, at paused, cut-off and old nodes too, against real time and settled credits | held |
+| 5 constant | 2,157 audits asked for. Each answer must add up, and in the calm there must be one. The clients' own sum at the end | held |
+| 6 one owner | no two debits share a sequence number; 10,772 lists of shards asked for, each to cover each key once | held |
+| 7 handoff, 2 s | 40 writes a second inside each eighth of the keys, with faults aimed at a giver's leader | held: 0.48 s at most |
+| 8 leader, 1 s | the same writes, through 15 kills, 13 pauses, 10 cuts and 4 hung disks. Once a fault is 2 s old, every healthy node must answer every probe and read in 2 s: 699,757 calls | held: 0.52 s |
+| 9 majority | two of a shard's replicas paused once, and their syncs hung twice. It may commit nothing | held: 0.68 s, for the others or after the fault |
+| 10 power cut, 5 s | those power cuts, and the storms. On one machine they keep what was not synced | held: 0.45 s |
+| 11 mends | a dead node leaves the rosters in 15 s, and a hung disk in 20. In every 10 s of calm the status must once be `ok`. At the end there are exactly three copies of each shard, before and after all merge into one | held, by the nodes' own count. [Broken on `4726587`](#a-dead-node-that-was-replaced-late) |
+| 12 overload | 3 floods of one shard for 12 s, at up to 400,000 transfers a second, two of them with a node killed and restarted. With promise 16's, 14.3 million, of which 9.6 million were put off. Every batch is answered in 10 s, and every call 10 s after the load falls | held: a stall ended 2.00 s after the load at most. [Broken on `4726587`](#a-node-that-restarted-in-a-flood). Memory was not judged |
+| 13 bad input | 17,895 bad transfers of 19 kinds, 3,506 keys from the future, and garbage at the nodes' own ports. Once each: a port or a folder in use, another cluster's folder, a second `init`, and bodies too large. No node may stop | held |
+| 14 history | 69,989 pages and 41,957 look-ups, under faults and at the end, when every account's whole statement is read | held |
+| 15 old keys | 125,476 checks of retries that were over 10 s old, with a window of 2 s; first attempts dated up to an hour back | held |
+| 16 no archive | taken away once for some seconds, and once until a budget of a million records was spent | held |
+| 17 only nodes | a node with another cluster's credentials asks to join, once | held, but **barely tested**: no client sent a node's message |
+| 18 tokens | 37,578 tries of 9 actions with each scope, and with no token, a false one and another cluster's; the command line at a node's own port; logs and folders searched for tokens | held |
+| 19 revocation | 2,260 requests for a token and 1,676 to revoke one, under faults; each tried at once on every node, and for the rest of the run. No node may be `unconfirmed` without a reason | held |
 
-These are promised elsewhere in the documents, and held too: a batch's outcomes (26,708 batches, and 2,729 malformed); the form of answers and the truth of
-each rejection; TLS 1.3 alone (2,699 tries); and a token's rate. So did these, on one machine only: 20 SIGTERMs and 4 rounds of draining fail no payment; a failed sync stops its node;
-a change of policy outlasts a power cut; and a `load` that is interrupted pays each account once.
+These are promised elsewhere in the documents, and held too: a batch's outcomes (10,337 batches, and 1,097 malformed); the form of answers and the truth of
+each rejection; TLS 1.3 alone (1,077 tries); a token's rate; that 10 SIGTERMs and 2 rounds of draining fail no payment; that a failed sync stops its node;
+that a change of policy outlasts a power cut; and that a `load` which is interrupted pays each account once.
 
 ### Scaling by itself
 
-In seed 510 the ledger's own policy was on. Four tides rose from 1,000 transfers a second to 30,000 and fell again, unevenly over the keys, with `split_above` at 4,000. Two floods met the default policy, which goes by heat.
-**It decided on 63 splits, 64 merges and 27 moves, and every promise above held meanwhile**, with no allowance for a tide's load. Of 33 faults that hit nodes, 13 began within half a second of its deciding to split, merge or add a replica.
+In seed 511 the ledger's own policy was on. Four tides rose from 1,000 transfers a second to 30,000 and fell again, unevenly over the keys, with `split_above` at 4,000. Two floods met the default policy, which goes by heat.
+**On `905b9b6` it decided on 61 splits, 72 merges and 15 moves, and every promise that the run tries held meanwhile**, with no allowance for a tide's load. Of 33 faults that hit nodes, 10 began within half a second of its deciding to split, merge or add a replica.
 
-The three tides that no operator joined took it from 2 shards to 16 and back to 2, from 2 to 17 to 2, and from 3 to 16 to 2. Their sinks, and the fourth's, held exactly the 2,457,729 transfers that were acknowledged.
-A flood from one account was met with one split, where the check calls more than three a chase. Only 3 of the splits were for heat, so the default policy is thinly tried.
+The three tides that no operator joined each took it from 2 shards to 17 and back to 2. Their sinks, and the fourth's, held exactly the 2,452,735 transfers that were acknowledged.
+A flood from one account was met with no split, where the check calls more than three a chase. Only one split was for heat, so the default policy is thinly tried.
 
 ### Not tried
 
-- **A crowded machine, on this commit.** The runs that were crowded on purpose are [of older ones](#earlier-rounds).
+- **Separate machines, on this commit**, and so lost packets, skewed clocks and the loss of unsynced writes. Nor floods aimed at an operator's split or merge.
+- A machine that is crowded on purpose. Those runs are [of older commits](#earlier-rounds).
 - Scaling by itself on separate machines, or for memory or size; moves off a hot node; `min_nodes`; that the policy never flaps, and spreads leaders. More than 18 shards or 6 nodes, five replicas, and every figure of speed.
 - Of promise 12, that memory stays bounded. Of 17, any message that nodes send each other: their protocol is not documented. Of 9, an outage that outlasts 2 million receipts.
 - A full disk; a parcel that is damaged after the seal; a shard that loses two disks for good; `trust` with a prefix; a replica far behind.
@@ -56,16 +67,22 @@ A flood from one account was met with one split, where the check calls more than
 
 ## The runs
 
-A dash is a promise that the run did not try. Each was run once, on a release build, with TLS and tokens, to the end of its final reading. The check was at `c4dfc8c` for `4ada74d`, at `acf1fa7` for `e59c51f` to `95b60f3`, and at `bc3ab06` for the rest.
+A dash is a promise that the run did not try. Each was run once, on a release build, with TLS and tokens, to the end of its final reading. The check was at `c4dfc8c` for `4ada74d` and later, at `acf1fa7` for `e59c51f` to `95b60f3`, and at `bc3ab06` for the rest.
 The handoffs are those that the check ordered. No run in the table lost or doubled money, or gave a stale balance.
 
 | ledger | seed | faults | transfer attempts | reads | handoffs | longest stall: 7, 8, 9, 10 | broken |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| **`4ada74d`** | 303 again, separate machines | 31 | 1,101,695 | 400,993 | 916 | 0.32, 0.31, 0.31, 0.34 s | nothing |
-| **`4ada74d`** | 304 again, separate machines | 27 | 1,037,715 | 371,998 | 479 | 0.28, 0.29, -, - | nothing |
-| **`4ada74d`** | 313 again | 50, and 21 in a storm | 1,071,494 | 391,132 | 904 | 0.29, 0.30, 0.34, 0.15 s | nothing |
-| **`4ada74d`** | 339 | 50, and 16 in a storm | 1,044,907 | 384,894 | 925 | 0.32, 0.43, 0.57, 0.39 s | nothing |
-| **`4ada74d`** | 510, `tides` and `mistakes` | 36, and 38 in two storms | 993,557 | 373,319 | 250 | 0.31, 0.49, -, 0.34 s | nothing |
+| **`905b9b6`** | 313 again | 50, and 19 in a storm | 1,054,791 | 386,187 | 914 | 0.43, 0.32, 0.68, 0.45 s | nothing |
+| **`905b9b6`** | 511 again | 36, and 19 in a storm | 988,552 | 369,231 | 256 | 0.48, 0.52, -, 0.45 s | nothing |
+| `4726587` | 303 again, separate machines | 31 | 1,103,578 | 405,785 | 948 | 0.31, 0.28, 0.30, 0.19 s | nothing |
+| `4726587` | 313 again | 50, and 19 in a storm | 1,045,199 | 386,714 | 920 | 0.30, 0.32, 0.30, 0.49 s | [**11**](#a-dead-node-that-was-replaced-late) |
+| `4726587` | 340 | 50, and 18 in a storm | 1,056,766 | 382,022 | 928 | 0.47, 0.48, 0.27, 0.40 s | nothing |
+| `4726587` | 511, `tides` and `mistakes` | 36, and 23 in a storm | 986,424 | 365,317 | 242 | 0.55, 0.57, -, 0.27 s | [**12**](#a-node-that-restarted-in-a-flood) |
+| `4ada74d` | 303 again, separate machines | 31 | 1,101,695 | 400,993 | 916 | 0.32, 0.31, 0.31, 0.34 s | nothing |
+| `4ada74d` | 304 again, separate machines | 27 | 1,037,715 | 371,998 | 479 | 0.28, 0.29, -, - | nothing |
+| `4ada74d` | 313 again | 50, and 21 in a storm | 1,071,494 | 391,132 | 904 | 0.29, 0.30, 0.34, 0.15 s | nothing |
+| `4ada74d` | 339 | 50, and 16 in a storm | 1,044,907 | 384,894 | 925 | 0.32, 0.43, 0.57, 0.39 s | nothing |
+| `4ada74d` | 510, `tides` and `mistakes` | 36, and 38 in two storms | 993,557 | 373,319 | 250 | 0.31, 0.49, -, 0.34 s | nothing |
 | `95b60f3` | 303 again, separate machines | 31 | 1,113,051 | 406,386 | 941 | 0.28, 0.29, 0.30, 0.26 s | nothing |
 | `95b60f3` | 304 again, separate machines | 27 | 1,027,776 | 386,451 | 476 | 0.06, 0.28, -, - | nothing, [once the kills were dated rightly](#kills-dated-by-the-wrong-clock) |
 | `95b60f3` | 336, `round` and two more `trust` | 25, and 19 in a storm | 670,885 | 238,898 | 571 | 0.31, 0.28, 0.29, 0.20 s | nothing |
@@ -95,7 +112,7 @@ The handoffs are those that the check ordered. No run in the table lost or doubl
 
 All have a retry window of 2 s, 200,000 idle accounts for the handoffs to carry, and a split or merge asked for twice a second, except while the ledger is left to scale.
 
-**On one machine** (`check.py run FOLDER --seed N`), a commit's runs, of five nodes each, shared 16 cores of 32. The load average was 13 to 43 for `4ada74d`, 21 to 63 for `95b60f3`, and 7 to 89 before. A whole run, as 313 and 339 are, kills, pauses, isolates, half cuts off,
+**On one machine** (`check.py run FOLDER --seed N`), a commit's runs, of five nodes each, shared 16 cores of 32; but from `4726587` on, two at a time shared 8. The load average was 24 to 45 for `905b9b6`, 31 to 71 for `4726587`, 13 to 43 for `4ada74d`, 21 to 63 for `95b60f3`, and 7 to 89 before. A whole run, as 313, 339 and 340 are, kills, pauses, isolates, half cuts off,
 reboots, wipes, corrupts and rolls back one node, mostly the leader of a handoff that has just begun. It leaves a node dead, hangs and fails syncs, drains, removes and restarts nodes,
 cuts the power of all four times (once with an old disk, once with a lost one and `trust`), and batters all nodes at once for 12 s.
 
@@ -104,8 +121,8 @@ one of them in silence. All six lost it twice, once with slow disks. There were 
 three; 2% of packets lost for 17 s; a clock an hour ahead, and one an hour behind; the archive cut off; two majorities paused; and an overload. Kills, pauses and harmed disks waited up to 4 s for their
 node to begin a handoff, and over half found one. While the cluster was halved or a clock behind, only safety and the recovery were judged.
 
-**On `4ada74d` each fault there was dated by measurement**, by [a rule](test-changes.md#the-outside-check-lets-the-ledger-scale-and-measures-clocks) that somebody else [checked](test-changes.md#the-twelfth-check) before the run.
-The bounds of the 142 stamps were 1.4 ms apart in the median, and 3.6 at most. Each record was judged with every fault as long as they allow, and again as short. Neither way found a breach, so there is no call to list.
+**On `4ada74d` and `4726587` each fault there was dated by measurement**, by [a rule](test-changes.md#the-outside-check-lets-the-ledger-scale-and-measures-clocks) that somebody else [checked](test-changes.md#the-twelfth-check) before the run.
+The bounds of a stamp were 3.6 ms apart at most on the first, and 1.2 on the second. Each record was judged with every fault as long as they allow, and again as short. Neither way found a breach, so there is no call to list.
 
 **Seed 303 was repeated from the times in its record**, as its scripts had not been kept. It had the same 31 faults in the same order: within 5 s of those times, but up to 15 s later on `e59c51f`, where the two pauses of a lost majority also began 0.3 s apart, and were stated so.
 The archive's 4 cores, the slow disks' 100 operations a second, and which links each cut spared were inferred. Its clients got a third more calls through than before.
@@ -114,7 +131,7 @@ The archive's 4 cores, the slow disks' 100 operations a second, and which links 
 Seed 304 had `--seconds 10`, each of the eight `--floods` and two again, and a node killed every 23 s, in turn, 16 times. Its late merge was accepted only just after the load fell, on `54b5f16` and `95b60f3`, and [not at all](#a-merge-that-was-not-heard) on `4ada74d`.
 
 A seed fixes neither the timing nor which prefix is flooded, so a repeat is the same attack and not the same run. Seed 313 was not repeated on `95b60f3`, whose one fix is to `trust`.
-Three runs on `afa5d9e` were stopped unjudged after 5 minutes, when that commit was replaced.
+Three runs on `afa5d9e`, and seeds 511 and 341 on `e5cc4c9`, were stopped unjudged after 5 or 6 minutes, when those commits were replaced.
 
 ## The planted bugs
 
@@ -135,13 +152,40 @@ and the real failures below.
 
 ## What failed
 
-Nothing failed on `4ada74d`, though one attack missed. Before it, promises were broken by [a flood across shards](#the-flood-across-shards), [a flooded merge](#the-flooded-merge), [a late revocation](#the-revocation-that-came-late),
+Nothing failed on `905b9b6`. Before it, promises were broken by [a node that restarted in a flood](#a-node-that-restarted-in-a-flood), [a dead node that was replaced late](#a-dead-node-that-was-replaced-late),
+[a flood across shards](#the-flood-across-shards), [a flooded merge](#the-flooded-merge), [a late revocation](#the-revocation-that-came-late),
 [an overload over HTTP](#on-the-way-to-this-commit) and [crowded machines](#earlier-rounds).
+
+### A node that restarted in a flood
+
+**Seed 511 broke promise 12 on `4726587`.** A node was killed 2.9 s into a flood of 12 s, just after it had decided on a split, and was back 2.6 s later. It then refused only 94 of 463 batches at once, where each of the others refused over four in five.
+
+- 201 of those that it took in waited 10.1 to 14.2 s, where the check allows 10. It was still paying them 12.4 s after the load fell.
+- 47 probes that were sent to it over 10 s after the load fell waited 2.0 to 2.7 s. It was normal after 13 s, and the other four after 5.
+
+The load average was 63 to 71, but the probes ran at most 0.09 s late in those last seconds, so the wait was the node's. The money was right.
+
+[It was mended](bugs.md#a-node-that-restarted-in-a-flood-took-in-more-batches-than-it-could-answer). On `905b9b6` the two nodes that restarted in a flood refused four batches in five, as the others did, and kept none for over 6.2 s.
+**That repeat was probably the easier run.** It shared the same 8 cores with one other, but the machine's load was 29 and 41 in its two floods, and those nodes were down for 0.3 and 3.8 s. `4ada74d` had passed the same attack without the fix, in seed 510.
+
+### A dead node that was replaced late
+
+**Seed 313 broke promise 11 on `4726587`.** A dead node stayed in one shard's roster for 16.3 s. The promise is to replace it after 10 s of silence, and the check allows 15. Six seconds after the death that shard's lead was handed over for balance.
+The new leader acted 10.1 s after that, and logged that the node had been silent for 10.1 s. A shard that kept its leader had acted after 10.2 s. Both served meanwhile.
+
+[It was mended for such handovers](bugs.md#a-handover-for-balance-made-a-dead-nodes-replacement-late). Any other change of leader still starts the count again, which is now a [known limit](../docs/promises.md#others) that this check does not attack.
+On `905b9b6` both dead nodes were replaced in time. **That says little about the fix**: the handover came by chance, and every earlier run of this seed had held promise 11 without the fix.
+
+### Three faults that this check missed
+
+`4ada74d` passed five runs here. Other tests then found three faults, which were mended for `4726587`: [disks that all hung at once started elections](bugs.md#disks-that-all-hung-at-once-started-elections),
+[an ended group's replica stood in the way of `trust`](bugs.md#trust-for-one-group-also-reached-an-ended-one), and [each new route made a call wait afresh](bugs.md#each-new-route-made-a-call-wait-afresh-on-a-paused-node).
+The first was found by a test of overload, and the others by the simulator. So the later passes here do not show that they are mended.
 
 ### A merge that was not heard
 
 In seed 304 on `4ada74d`, the merge that is asked for 8 s into a flood never began. It was asked for twice, at two healthy nodes, and neither answered in the 3 s that the check waits.
-No promise covers an operator's request in an overload. But it means that no merge late in a flood was tried on this commit.
+No promise covers an operator's request in an overload. But it means that no merge late in a flood was tried on that commit, and seed 304 has not been run since.
 
 ### The flood across shards
 
@@ -181,7 +225,7 @@ So it took no write until 21.5 s after the load fell, when the merge ended. The 
 The status called the range `serving`, so the stall is counted against 12 and not 7; its clients saw
 a moving range refuse writes for far longer than 2 s.
 
-[It was mended](bugs.md#a-shard-that-was-flooded-while-it-merged-stopped-for-215-s), and seed 303 has passed four times since. But that seed met its merge by chance, so the better evidence is seed 304. On `e59c51f` two merges were begun just as the
+[It was mended](bugs.md#a-shard-that-was-flooded-while-it-merged-stopped-for-215-s), and seed 303 has passed five times since. But that seed met its merge by chance, so the better evidence is seed 304. On `e59c51f` two merges were begun just as the
 same flood rose. One was done in 2.6 s, the other was given up within the flood, and no write stalled for over 1.1 s. On `95b60f3` they took 8.0 and 2.4 s. Those floods were never aimed at the old build on separate machines.
 
 ### The revocation that came late
