@@ -641,3 +641,10 @@ Each has a test that failed first.
 - **Found:** by [the independent check](independent-check.md), seed 313, on `4726587`. That seed had passed on earlier builds, by the luck of when leaders were balanced.
 - **Cause:** six seconds after the death the lead was handed over for balance, and a new leader counts a member's silence from its own election.
 - **Fix:** a leader does not hand over for balance while it is timing a silent voter. The script `balance-while-a-voter-is-lost` fails without that. Any other change of leader still starts the count again, which [the promises](../docs/promises.md#others) now say.
+
+## Not mended: a call relied on a relay that could not send
+
+- **Symptom:** a payment waited 1.14 s, where 1 s is promised. Its answer was right. `sim trace 6377769 --messages` shows it.
+- **Found:** by the simulator, the one failure among 100,000 fresh seeds on `905b9b6`. `4ada74d` fails it too. It joins `failed-seeds.txt` once it passes.
+- **Cause, as far as the trace shows:** the leader could hear the others, but not write to them. It named its successor at once, but the caller still took that node for silent, and so asked the old leader to relay, twice. It sent the successor nothing for 0.95 s.
+  We have not found why no probe went. Seed 7101231 and its like were of this kind.
