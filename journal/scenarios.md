@@ -45,6 +45,29 @@ All passed. The rush and `peak-failover` had the machine to themselves. The othe
 
 So did `broken-machines`, `forgetful`, `odd-faults`, `old-keys` and `overload`. Not played on it: `long-run`, `short-rush`, and those for many machines.
 
+## On `905b9b6`
+
+All passed. The rush and `hot-account` had the machine to themselves, the next three had 30 cores, and the last two had 14 beside other work.
+
+| | splits, merges | `commit_ms` p99 | `handoff_ms` p99 | longest gap |
+| --- | --- | --- | --- | --- |
+| `evening-rush` | 15, 13 | 33 | 178 | 162 |
+| `sleeping-leader` | 5, 0 | 55 | 321 | 375 |
+| `surge` | 3, 2 | 46 | 66 | 72 |
+| `peak-failover` | 0, 0 | 65 | | |
+| `lagging-merge` | 0, 4 | 81 | 209 | 273 |
+| `hot-prefix` | 21, 18 | 6.6 | 153 | 33 |
+
+So did `broken-machines`, `forgetful`, `odd-faults`, `old-keys`, `overload`, and `short-rush` as it is cut for [the comparison](../docs/performance.md#against-the-baseline-in-turn). **The rest were last played a few fixes earlier:**
+
+| | on | where | |
+| --- | --- | --- | --- |
+| `long-run` | `4726587` | one machine, at a quarter of the size | [passed](long-run.md) |
+| `real-machines`, `scale-out` | `4726587` | 12 and 8 machines | passed |
+| `quiet-hours` | `4726587` | one machine, whose fast cores needed no split | passed |
+| `small-machines` | `4726587` | one machine, at half the size | **failed**: it expects four splits and four merges, and fast cores needed none. It broke no promise, but tried nothing that it is for |
+| `long-night`, `thousand-nodes` | `4ada74d` | 32 and 72 small machines | passed |
+
 ## At the baseline
 
 | scenario | commit | transfers | splits, merges | `commit_ms` p99 | `handoff_ms` p99 | longest gap |
