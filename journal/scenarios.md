@@ -52,6 +52,7 @@ All passed. The rush and `hot-account` had the machine to themselves, the next t
 | | splits, merges | `commit_ms` p99 | `handoff_ms` p99 | longest gap |
 | --- | --- | --- | --- | --- |
 | `evening-rush` | 15, 13 | 33 | 178 | 162 |
+| `hot-account` | 0, 2 | 3.3 | 4.0 | 7 |
 | `sleeping-leader` | 5, 0 | 55 | 321 | 375 |
 | `surge` | 3, 2 | 46 | 66 | 72 |
 | `peak-failover` | 0, 0 | 65 | | |
