@@ -21,7 +21,7 @@ entry, so whichever sync was caught first looked like the only bad one. Our scri
 | `51c0c2e` | 0 | 0 | 14 to 39 |
 
 **Our wrong guess.** That test had failed now and then for a long time, nearly always on memory. We saw that the failures had elections, and
-[blamed the crowded machine for those, and the allocator for the rest](pacing.md#memory-under-overload). Nobody read why the leaders had gone, which their logs said.
+[blamed the crowded machine for those, and the allocator for the rest](../measurements/pacing.md#memory-under-overload). Nobody read why the leaders had gone, which their logs said.
 It was a failure on two quiet cores, in a fresh clone, that left no such excuse.
 
 **What it costs.** A leader gives way one commit of its followers later than before. A hung follower that is sent nothing new has no evidence, and

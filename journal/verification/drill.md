@@ -14,7 +14,7 @@ Figures here are from a 32-core virtual machine with a load average of 40 to 60 
   test checks that any division gives the same operations.
 - **One process costs about 47 µs an operation,** 70% of it in the kernel and half of that in waking and being woken. At
   19,000 a second it was 89% busy and its own lag showed in the waits, so a process was given 10,000 at most. Once its
-  turns were 200 µs apart and batched their requests it got 17,000, but [that showed too](speed.md#the-plateau-on-a-machine-that-is-nearly-full), and it is back at 10,000.
+  turns were 200 µs apart and batched their requests it got 17,000, but [that showed too](../measurements/speed.md#the-plateau-on-a-machine-that-is-nearly-full), and it is back at 10,000.
 - **Tried and dropped:** setting the timer only when its deadline changed. CPU for 4 seconds at 9,500 a second was 178 and
   182 ticks without, 186 and 186 with.
 - When a shard stalls, its retries are the generator's work too, and `generator_lag_ms` rises with them (p99.9 of 34 to
@@ -47,4 +47,4 @@ would test only rejections. So each distinct pick starts at its own place in the
 - Setting most clocks back stopped all transfers ([bugs.md](bugs.md#setting-most-clocks-back-stopped-every-transfer)), found by `scenarios/odd-faults.toml`.
 - Funding left one remembered id for each rider under the reserve's key. In `evening-rush` at a tenth of its size,
   handoffs that moved the reserve took 10 to 16 seconds, and most others 1 to 4. It now goes through
-  cashiers ([clients.md](clients.md)).
+  cashiers ([clients.md](../decisions/clients.md)).

@@ -1,7 +1,7 @@
 # Real machines
 
 **The problem.** On one machine a killed process still closes its sockets, the page cache survives it, and all clocks
-agree. So we ran [`real-machines.toml`](../scenarios/real-machines.toml) on separate virtual machines: 12 nodes of 2 cores,
+agree. So we ran [`real-machines.toml`](../../scenarios/real-machines.toml) on separate virtual machines: 12 nodes of 2 cores,
 two machines of clients, and one with `s3s-fs` 0.14.1 as the archive. The load is 8,000 transfers and 2,000 reads a second on
 a million accounts, 64 of them contended, for 330 seconds. A split or a merge is asked for every 0.75 seconds.
 

@@ -51,7 +51,7 @@ request and answered it gave these figures, with 10,000 connections and one requ
 
 Batches grow by themselves with the load. At light load most of the CPU goes to waking and syncing. A least gap between
 syncs (0.5 or 1 ms) ought to save some; a first try, on a busy machine, showed no difference. Syncs are now at least
-0.5 ms apart, and a shard's entries 1 ms unless they are full ([speed.md](speed.md)).
+0.5 ms apart, and a shard's entries 1 ms unless they are full ([speed.md](../measurements/speed.md)).
 
 Links give up on bytes that go unacknowledged for 2 s. With every packet dropped for 7 s and for 14 s, three nodes took a
 write 0.53 s and 0.23 s after the network came back.

@@ -59,7 +59,7 @@ range, and after a power cut.
 | `07f3e18`, once disks could hang and a failed sync dropped its writes | 100,000..130,000 | 572,444 | 767, 752, 2,089 | none, after [the fixes that this led to](bugs.md#a-write-whose-sync-had-failed-was-taken-for-synced) |
 | `1568dde` | 200,000..300,000 | 1,934,108 | 819, 779, 3,491 | **218689**: [vouched for too soon](bugs.md#a-replica-said-that-it-was-vouched-for-too-soon) |
 | `eea9c16` | 15,000 | | | **309541**, through [a fault of the simulated operator](test-changes.md#the-simulated-operator-after-seed-309541) |
-| several, after the [retries](retries.md) changed | | | | three stalls, each mended: **[420000](bugs.md#an-idle-node-said-that-it-was-overloaded), 513686 and [642418](bugs.md#one-failover-made-the-next-too-slow)**. Which fix was 513686's was not written down |
+| several, after the [retries](../decisions/retries.md) changed | | | | three stalls, each mended: **[420000](bugs.md#an-idle-node-said-that-it-was-overloaded), 513686 and [642418](bugs.md#one-failover-made-the-next-too-slow)**. Which fix was 513686's was not written down |
 | `52a90b8` | 80,000 | | | none |
 | `6dfb826` | 100,000, and 5,000 lasting | 1.9 million | 923 | none |
 | `30f9643` | 100,000, and 5,000 lasting | 1.9 million | | none |
@@ -119,7 +119,7 @@ is a message, a timeout or a crash. A run costs a quarter of a millisecond.
 
 The last two rules now have a script each, which stops the world at the very ballot: `election-that-straddles-a-rollback` and
 `term-won-twice`. The search also runs with a fourth replica that keeps changing places with a voter; 200,000 such runs found
-nothing. But it also missed, in a million runs, a [planted bug](vouching.md) that a script catches. There may be other faults that deep.
+nothing. But it also missed, in a million runs, a [planted bug](../decisions/vouching.md) that a script catches. There may be other faults that deep.
 
 The scripts were tried on 15 planted bugs as well (`plant --tests "-p sim --test scripts"`). They caught all 15, but three
 scripts passed with the very bug that they describe, and were sharpened until they did not.

@@ -19,7 +19,7 @@ A look-up reads and decodes one group, so we took the smallest that meets the ai
 saved 2.3 bytes, but DuckDB 2.0.1 cannot read it on 16-byte values.
 
 Since then a column has gone, and groups are of 4,096 rows at 97 bytes, forks included ([old-keys.md](old-keys.md)). Level 2, with
-only the ids compressed, then made that [98.6 and a third faster](peers.md#a-second-round).
+only the ids compressed, then made that [98.6 and a third faster](../measurements/peers.md#a-second-round).
 
 **No column of keys.** Rows are sorted by the hash of their account, and the footer lists each group's first and last.
 A read is the object's size, its tail, the rest of the footer if that is long, and one span: four requests at most, and only the last

@@ -1,6 +1,6 @@
 # Finding an old key
 
-**The problem.** The [outside check](independent-check.md) had old keys answered at about 100 a second, with one node on 4 to 9
+**The problem.** The [outside check](../verification/independent-check.md) had old keys answered at about 100 a second, with one node on 4 to 9
 cores, and never finished its final reading. A look-up walked its payer's files from the newest, so its reads grew with the key's
 age, and each read decoded 8,192 whole rows. Anybody who may pay could cause that work. And a first page could be empty, since
 files with only rejections were on the account's chain too.
@@ -35,11 +35,11 @@ and footers are cached. We took that for enough, and measured **16 ms** a look-u
 look-ups take 0.3 to 0.7 ms. [history.md](history.md) has the figures for 100 million entries.
 
 Searches run on their own threads, one for every four cores. At first those had a lower priority than all others, which
-[probably stalled the core thread](bugs.md#a-starved-search-held-up-the-core-thread).
+[probably stalled the core thread](../verification/bugs.md#a-starved-search-held-up-the-core-thread).
 
 ## A flood of them
 
-[`old-keys.toml`](../scenarios/old-keys.toml) has 5,000 old retries a second beside 10,000 payments, with three nodes and the clients
+[`old-keys.toml`](../../scenarios/old-keys.toml) has 5,000 old retries a second beside 10,000 payments, with three nodes and the clients
 on one virtual machine of 8 cores. Every promise held, a second's commit p99 went from 3.0 to 5.0 ms with those retries counted
 in, and the reads' from 3.0 to 3.5. Then we asked for more than the machine has: 20,000 payments a second, each sent again. The reads
 beside them show what bystanders felt. The middle rows are from a machine of 7 cores that had other work too.
@@ -55,7 +55,7 @@ We had blamed the log, and sparing it made things worse: refusals came sooner, a
 them again. In the last row about 7,000 old retries a second were answered, and every first attempt. The other 333,000 were still
 queued at the end, so that drill fails, as it must.
 
-A node also has at most 16 reads at the store. Without that, searches [once kept it from taking writes](long-run.md#the-breakdown). On a
+A node also has at most 16 reads at the store. Without that, searches [once kept it from taking writes](../measurements/long-run.md#the-breakdown). On a
 store 30 ms away it limits a node to about 500 reads a second.
 
 ## The outside check again

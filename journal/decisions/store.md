@@ -45,4 +45,4 @@ transfer, where it gave 202 to 229. Ids that are UUIDs should add about 55; that
 The price is that finding one record takes a walk over its page, which only retries and statements do. A fixed record of 64 bytes would have needed
 a second form for large numbers. Dropping credits once they are archived would save nearly half again, but a bucket's positions would then have gaps.
 
-Mutations now go through an editor (`f71cdb1`), which builds the `Change` only while a copy is running. [peers.md](peers.md#a-second-round) has the times.
+Mutations now go through an editor (`f71cdb1`), which builds the `Change` only while a copy is running. [peers.md](../measurements/peers.md#a-second-round) has the times.

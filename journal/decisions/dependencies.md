@@ -11,7 +11,7 @@ the project began, on the same kind of machine.
 | account table | `hashbrown`, one small table a bucket | One big table stalled 2 s when it grew†. See [store.md](store.md). |
 | log | our own | `raft-engine` and `fjall` both kept half a log without a word when its middle was damaged†, and neither runs on a fake disk. See [log.md](log.md). |
 | gossip | our own, in one file | See below. |
-| history check | our own | A general linearizability search gave no verdict at 20 concurrent operations on one account†. Sequence numbers remove the search. See [checker.md](checker.md). |
+| history check | our own | A general linearizability search gave no verdict at 20 concurrent operations on one account†. Sequence numbers remove the search. See [checker.md](../verification/checker.md). |
 
 ## Living with `raft` 0.7
 

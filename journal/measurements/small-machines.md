@@ -16,7 +16,7 @@ pennyrail drill judge *.history --clock-error 60ms --report rush.json
 
 ## The day after a long night
 
-[`long-night.toml`](../scenarios/long-night.toml): 40 million accounts, 10,000 clients, 140 s of night, and then in one minute up to 150,000 transfers and 50,000 reads a second.
+[`long-night.toml`](../../scenarios/long-night.toml): 40 million accounts, 10,000 clients, 140 s of night, and then in one minute up to 150,000 transfers and 50,000 reads a second.
 All three runs were on the same 32 machines, with none left out, and **passed**: 19 million transfers were answered and checked in each.
 
 | | before | mended | mended, with the [crest](#what-mended-it) | must reach |
@@ -124,7 +124,7 @@ Every transfer was answered in the end, and none wrongly. That run is now `long-
 
 ## Midday and night
 
-[`quiet-hours.toml`](../scenarios/quiet-hours.toml): 40,000 transfers a second, and then night. All three runs passed. The last had a midday of 220 s, and the others of 160.
+[`quiet-hours.toml`](../../scenarios/quiet-hours.toml): 40,000 transfers a second, and then night. All three runs passed. The last had a midday of 220 s, and the others of 160.
 
 | build, and machines | shards | nodes at midday, once gathered | at night | commit p99, p99.9 | `handoff_ms.p99` | gap | `settle_ms.p99` |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -142,7 +142,7 @@ These are sums of runs. 32 is the fewest that we tried at the peak, and they car
 
 ## The first attempts
 
-Before the clients' [retries](retries.md) and the [policy](placement.md#what-small-machines-taught-it) were mended, no run carried the rush, and none was judged.
+Before the clients' [retries](../decisions/retries.md) and the [policy](../decisions/placement.md#what-small-machines-taught-it) were mended, no run carried the rush, and none was judged.
 
 | | servers | what happened |
 | --- | --- | --- |

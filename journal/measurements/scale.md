@@ -6,7 +6,7 @@ cluster as in a small one? And does anything grow with the square of the cluster
 The machines below are virtual, with 2 cores each. Their network runs through tunnels that use those same cores, and
 their processors differ by up to a factor of two. So the rates say more about packets than about the ledger, and only
 their ratios carry over. Clients and the archive (`s3s-fs` 0.14.1) had machines of their own. Every run had fsync and the
-archive on, no TLS and a fresh seed, and had every answer checked. [real-machines.md](real-machines.md) shows how to start the nodes.
+archive on, no TLS and a fresh seed, and had every answer checked. [real-machines.md](../verification/real-machines.md) shows how to start the nodes.
 
 ```sh
 sed -E "s/^shards = .*/shards = $MACHINES/; s/^duration = .*/duration = 25/" scenarios/scale-out.toml > load.toml
@@ -76,7 +76,7 @@ while the links made for joining were still open. CPU and traffic are flat. Memo
 **`thousand-nodes.toml` at `--scale 0.7` failed twice, and [now passes](#the-same-run-mended).** It begins with 256 shards, and rises to 12,700 transfers a second.
 
 The first run collapsed, and was not judged. Retries counted as load, so shards split without end, to 917, and a minute after the load had fallen the p99 was 105 s.
-With that [mended](placement.md#what-small-machines-taught-it), and [the retries](retries.md) too, we ran it again on 72 machines, with `37ef30c`'s change.
+With that [mended](../decisions/placement.md#what-small-machines-taught-it), and [the retries](../decisions/retries.md) too, we ran it again on 72 machines, with `37ef30c`'s change.
 
 | | |
 | --- | --- |
@@ -112,7 +112,7 @@ packets between nodes by their first message. Every run is here. In the first tw
 | with gathered news and shared entries | 13 | 12,900 | 20.8 | |
 | `fa03599`, clients first | 73 | 4,510 | 23.6 | |
 | the second, and no huge pages | 0 | 84 | 8.5 | |
-| `7b451e1`, on 4 cores | 0 | 21 | 6.2 | failed: [no shard split](bugs.md#a-lightly-loaded-shard-never-split-once-one-account-had-been-hot), nor in two short runs made to find out why |
+| `7b451e1`, on 4 cores | 0 | 21 | 6.2 | failed: [no shard split](../verification/bugs.md#a-lightly-loaded-shard-never-split-once-one-account-had-been-hot), nor in two short runs made to find out why |
 | with `59ef96d`'s change, on 4 cores | 0 | 62 | 7.4 | |
 
 The third and the fourth differ in three things, and we did not take them apart.

@@ -1,6 +1,6 @@
 # Against PostgreSQL, and the cost of a batched transfer
 
-**The problem.** Our figures had no peer beside them. [`bench/`](../bench/README.md) now runs the same work on PostgreSQL 15.18
+**The problem.** Our figures had no peer beside them. [`bench/`](../../bench/README.md) now runs the same work on PostgreSQL 15.18
 and on Pennyrail: 14 cores shared with the load, a million accounts, 20 s, fsync on, and every answer checked.
 
 | aim | measured | |
@@ -103,7 +103,7 @@ shards at its limit of history, doing all that its leader's would, encoding incl
 
 | change | |
 | --- | --- |
-| [records in the bytes that they need](store.md#smaller-records), and prefetching for a span (`870cbb9`) | the ledger went from 1.99 to 1.79 µs a transfer, and from 578 to 292 MB |
+| [records in the bytes that they need](../decisions/store.md#smaller-records), and prefetching for a span (`870cbb9`) | the ledger went from 1.99 to 1.79 µs a transfer, and from 578 to 292 MB |
 | an editor, which finds an account once and builds a `Change` only for a copy (`f71cdb1`) | from 11,400 to 9,400 instructions, and about 1.7 to 1.5 µs |
 | fetch a page of history before walking it (`2f3e855`) | marking as archived went from 0.23 to 0.20 µs |
 | the archive's ids as whole pages, at zstd's level 2, and nothing else compressed (`2b5a85b`) | from 1.28 to 0.84 µs a transfer, and from 97.6 to 98.6 bytes. Level 1 took 100.7 |

@@ -15,7 +15,7 @@ shard is a split, and the overload stopped the split.
 | A node that was quiet for 150 ms was taken for dead. | Each call then went to a follower, and again by relay: three times the load. | The limit follows the node's latest answer, up to 500 ms. |
 | A merge, once begun, ran to its end. | Neither sibling could split meanwhile. | A merge that the shards chose is aborted if the load returns before the seal. |
 
-Two of those cures were later refined: [pacing.md](pacing.md) has the parcels, and [retries.md](retries.md) the limit on silence.
+Two of those cures were later refined: [pacing.md](pacing.md) has the parcels, and [retries.md](../decisions/retries.md) the limit on silence.
 
 ## What it bought
 
@@ -27,7 +27,7 @@ It drained its backlog and answered everything. The rest was cost, not control: 
 - We thought that bounding every queue was the same as handling overload. The bound must be in *time*, and shorter than the
   callers' patience.
 - The simulator did not find any of this. Its nodes work in no time, so a long queue costs nothing there.
-- The throttle's first version could lose a call, which the simulator did find ([bugs.md](bugs.md#a-call-that-queued-behind-an-overloaded-node-was-never-sent-again)).
+- The throttle's first version could lose a call, which the simulator did find ([bugs.md](../verification/bugs.md#a-call-that-queued-behind-an-overloaded-node-was-never-sent-again)).
 
 ## Two scenarios that keep watch
 
@@ -51,4 +51,4 @@ split took 50 s, and nothing merged afterwards. Three things were wrong.
 - At 1,000 operations a second a node's time goes on entries, not on payments, so such shards never looked cold.
 
 It then passed, but that first split still took 25 s, and waits reached 10 s meanwhile. A shard must split well before it is
-saturated, or split in four at once. It [now does the first](placement.md#dusk), and [performance.md](../docs/performance.md) has the later runs.
+saturated, or split in four at once. It [now does the first](../decisions/placement.md#dusk), and [performance.md](../../docs/performance.md) has the later runs.

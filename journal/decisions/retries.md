@@ -1,6 +1,6 @@
 # Retries: a crowd that kept a slow cluster down
 
-**The problem.** Every run of the rush on [small machines](small-machines.md) collapsed the same way. One leader fell 150 ms behind, its clients took that for a
+**The problem.** Every run of the rush on [small machines](../measurements/small-machines.md) collapsed the same way. One leader fell 150 ms behind, its clients took that for a
 failure and asked its followers, and the cluster never caught up again. The simulator could not show it, since its nodes work in no time.
 
 So we wrote the smallest model that could: `routing/tests/calls/crowd.rs`. It has 32 nodes, each a queue that is 50 to 70% busy, and callers that run the

@@ -1,7 +1,7 @@
 # Keeping strangers out
 
 **The problem.** At first, whoever reached a node's port could say "I am a node" and send Raft messages. That had to end
-without adding to what a payment costs. [docs/security.md](../docs/security.md) describes the result.
+without adding to what a payment costs. [docs/security.md](../../docs/security.md) describes the result.
 
 ## Where tokens live
 
@@ -38,7 +38,7 @@ the peak memory of a drill with 30,000 connections, which gave 284 MB more with 
 after the change. The second figure is too good to be true, since the connections alone are 110 MB: a peak hides too much.
 The unbuffered interface leaves room for a change of keys to its caller, which happens only after 2^24 records, so one
 connection was once run through 17.5 million each way, and another through 35 million in one direction.
-That interface also cost a [bug](bugs.md#a-bad-certificate-stopped-the-node) that let a stranger stop a node.
+That interface also cost a [bug](../verification/bugs.md#a-bad-certificate-stopped-the-node) that let a stranger stop a node.
 
 ## Smaller choices
 

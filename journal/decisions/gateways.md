@@ -15,7 +15,7 @@ forwards would hide a handoff's redirects from clients, and so shorten `handoff_
 
 Both had the traffic of `evening-rush.toml` at its full rate: 150,000 transfers and 50,000 reads a second, 10,000
 clients, one operation a request, and 12 nodes on one virtual machine of 32 cores that ran nothing else. The two commits
-ran in turn, each run on a fresh seed, and all twelve runs passed. `flat.toml` is the fixed layout of [speed.md](speed.md).
+ran in turn, each run on a fresh seed, and all twelve runs passed. `flat.toml` is the fixed layout of [speed.md](../measurements/speed.md).
 `day.toml` is the day in 60 seconds on 4 million accounts, which made 15 to 17 splits and 14 to 17 merges:
 
 ```sh

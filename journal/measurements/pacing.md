@@ -6,9 +6,9 @@ herds of splits. It was neither: the seal is a few milliseconds, and the copy be
 **How we knew.** We logged every pass of the core thread and every sync over 6 ms, sampled the machine with `perf`, and looked only at the
 samples that fell inside slow passes. For syncs we traced the block device.
 
-The runs below are half of [`short-rush.toml`](../scenarios/short-rush.toml): 6 nodes, 20 million accounts, 75,000 transfers a second, on 14
+The runs below are half of [`short-rush.toml`](../../scenarios/short-rush.toml): 6 nodes, 20 million accounts, 75,000 transfers a second, on 14
 cores. **Each is one run, on a machine whose other cores were busy**, so they show causes, and prove no figure.
-[performance.md](../docs/performance.md) has the comparisons.
+[performance.md](../../docs/performance.md) has the comparisons.
 
 | after | p99 of moving payers, ms | of three splits at once | of merges at night | of all commits |
 | --- | --- | --- | --- | --- |
@@ -58,7 +58,7 @@ time spent on making segments. The log and snapshots now bypass the cache.
 
 ## Memory under overload
 
-`processes/overload.rs` [failed once](test-changes.md#the-seventh-check) on its bound for memory. Three copies of it and six busy loops on four cores fail it often, so we counted every allocation.
+`processes/overload.rs` [failed once](../verification/test-changes.md#the-seventh-check) on its bound for memory. Three copies of it and six busy loops on four cores fail it often, so we counted every allocation.
 **No queue grew.** A node held 27 MiB at most, its links had nothing unsent, and yet it had touched up to 260 MiB. Each time the allocator started on the reserve, for however little, the heap's thread touched a whole new
 one, of 20 to 45 MiB. Now a node takes no reserve while it refuses load.
 
@@ -74,7 +74,7 @@ What is left is the allocator's own, and all but one of those runs had two elect
 **It still fails so.** Of six more runs, three at a time on shared cores at a load average of 51, one went from 169 to 234 MiB. It was the only one with an election, and most of the growth came within 3 s.
 The rest grew by 12 to 34. We changed neither the test nor the node: giving memory back under load is what cost the day its p99, above.
 
-**That was the wrong place to look.** The elections were not the machine's doing, but [a fault of ours](hung-disks.md). Without them, sixteen runs of sixteen passed.
+**That was the wrong place to look.** The elections were not the machine's doing, but [a fault of ours](../decisions/hung-disks.md). Without them, sixteen runs of sixteen passed.
 
 ## The gap of 150 ms
 
@@ -104,7 +104,7 @@ protocol, and a merge in place cannot pass a lagging replica.
 
 ## A flood that outruns the copy
 
-The [independent check](independent-check.md#the-flooded-merge) flooded a shard as its merge began, and the shard took no write for 21.5 s afterwards. We first suspected the archive's store. It was
+The [independent check](../verification/independent-check.md#the-flooded-merge) flooded a shard as its merge began, and the shard took no write for 21.5 s afterwards. We first suspected the archive's store. It was
 two assumptions of ours. One was that each round of a copy is shorter than the last. But a shard applies 400,000 batched payments a second, and its receiver imported the changes of 150,000 to
 400,000. The other was that the rounds are soon over, so archiving could rest for them. A limit of 100 rounds is no limit when each is longer than the one before.
 

@@ -26,6 +26,6 @@ stall, and report one slow payment where a station had thousands.
   in bounded steps ([store.md](store.md)).
 - **The sealed window is two commits and one hop** ([handoff.md](handoff.md)).
 - **A right answer comes first.** A run with a violation has no figures, so every benchmark is a drill, and checks
-  every operation ([checker.md](checker.md)).
+  every operation ([checker.md](../verification/checker.md)).
 - **The logic does no I/O**, so that the orders of events that a real cluster meets once a year can be met every
-  second ([simulator.md](simulator.md)).
+  second ([simulator.md](../verification/simulator.md)).

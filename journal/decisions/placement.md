@@ -2,7 +2,7 @@
 
 **The problem.** Replicas moved only when a repair replaced a lost one. So a node could be emptied only by killing it, and
 merging saved nothing: each split went to the emptiest nodes, and the four shards left at night could hold twelve machines.
-[docs/nodes.md](../docs/nodes.md) says how it behaves now.
+[docs/nodes.md](../../docs/nodes.md) says how it behaves now.
 
 ## A move is a repair
 
@@ -32,7 +32,7 @@ in the simulator, where four would do.
 
 ## What a node can carry
 
-The first policy went by the share of time that a node's threads work. On [small machines](small-machines.md) that says too
+The first policy went by the share of time that a node's threads work. On [small machines](../measurements/small-machines.md) that says too
 little, and the machine's own CPU says less. This is one leader on 2 cores, with its followers elsewhere, in single seconds
 of one run:
 
@@ -53,13 +53,13 @@ node across that gap; it would then go back and forth no more often than `merge_
 
 ## What small machines taught it
 
-The first policy failed at the rush on [small machines](small-machines.md), and on [a thousand nodes](scale.md). Each row has a
+The first policy failed at the rush on [small machines](../measurements/small-machines.md), and on [a thousand nodes](../measurements/scale.md). Each row has a
 script in `crates/sim/scripts` that fails when its cure is taken out.
 
 | what went wrong | cure | script |
 | --- | --- | --- |
 | Retries counted as load, so a slow cluster split without end. | A transfer counts when it is first applied. A read counts unless its caller and id were lately seen, or it was relayed. | `retries-are-no-load` |
-| Hot shards "never stayed hot for 3 s". | [A bug](bugs.md#a-level-load-never-split-its-shard). Besides, "lately" is now three samples of five, and not two of two. | `level-heat` |
+| Hot shards "never stayed hot for 3 s". | [A bug](../verification/bugs.md#a-level-load-never-split-its-shard). Besides, "lately" is now three samples of five, and not two of two. | `level-heat` |
 | Waits that came from elsewhere counted as heat. | They count only if the node was not cool under the same load before. | `slow-for-another-reason` |
 | A half could go to a node that was no better off. | That node must lead less, with the half, than this one does now. | `no-better-node` |
 | Heat stays level up to the limit, so some shards reached twice their neighbours' load. | Such a shard splits at a heat of 0.45, if its load is rising. | `outlier` |
@@ -102,10 +102,10 @@ took 2.5 s, at about 700,000 records a second, and the moving payers' p99 was 26
 shard that has just been loaded takes several times longer than one that has had a night.
 
 **On 64 machines of 2 cores the rush was then carried**, in one run that also had the cure for [retries](retries.md) and fewer packets, so the credit is shared
-([small-machines.md](small-machines.md)). Three shards raced 3 to 4 s into the ramp. The fourth, on a faster machine, began 3 s later. There were 8 shards 15 s into the
+([small-machines.md](../measurements/small-machines.md)). Three shards raced 3 to 4 s into the ramp. The fourth, on a faster machine, began 3 s later. There were 8 shards 15 s into the
 ramp, which is later than we had reckoned, and 32 after 40 s. But there were 65 at the peak, where 32 might have done: on those machines payments are slow at
 any load over 4,000 a second, so shards split until every machine leads one. We do not know which number gives the shorter waits.
-That run began on twelve nodes. [From three, the race was lost](small-machines.md#what-did-not-dusk-from-three-nodes), so the night now keeps six, and [a race runs faster](small-machines.md#what-mended-it).
+That run began on twelve nodes. [From three, the race was lost](../measurements/small-machines.md#what-did-not-dusk-from-three-nodes), so the night now keeps six, and [a race runs faster](../measurements/small-machines.md#what-mended-it).
 
 We built neither of these:
 

@@ -60,7 +60,7 @@ We took it out (`6dfb826`). A better rule would compare nodes at the same load, 
 
 ## A link full of repeats
 
-In the [independent check](independent-check.md#the-flood-across-shards), one node led a merge's giver, and another both led its receiver and needed the giver's snapshot. For 20 s each listed the other as
+In the [independent check](../verification/independent-check.md#the-flood-across-shards), one node led a merge's giver, and another both led its receiver and needed the giver's snapshot. For 20 s each listed the other as
 missing, with no slow pass on either and long after the load had fallen. A new term ended it in 3 s.
 
 We did not capture that link, so the cause is inferred. A link kept up to 16 MB unsent, which there was over half a second; and parcels and slices, of up to 2 MB, are sent again after 400 and 500 ms. So once it was

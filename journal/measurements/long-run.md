@@ -28,7 +28,7 @@ The archive took 15 GB, or under 60 bytes a transfer with the opening of the acc
 | p99 of a typical second, ms | 9.6 | 6.6 | 6.0 | 6.7 | 6.1 | 5.7 | |
 
 - **Memory is level at the bulk load's peak**, since a busy node [gives none back](pacing.md#memory). That could hide a slow creep underneath, such as the half-size run had.
-  It is 340 bytes an account a replica, of which the accounts take [62 to 65](store.md).
+  It is 340 bytes an account a replica, of which the accounts take [62 to 65](../decisions/store.md).
 - A compiler ran on the same cores in minutes 1 to 3, and single seconds then had a p99 of up to 1.3 s. So the whole run's p99 is 81 ms. After minute 5, none that the log shows was over 12.
 - Four splits had a gap of 140 to 177 ms, all when the new leader's node had lately been restarted. That [led to the cause](pacing.md#the-gap-of-150-ms) of the day's longest gap.
 
@@ -76,8 +76,8 @@ Since this run a busy node [no longer gives memory back](pacing.md#memory), so i
 
 ## On separate machines, at full size
 
-[`long-run.toml`](../scenarios/long-run.toml) at `2240b52`, on virtual machines: 32 nodes of 5 cores, their core threads a third
-busy, six machines of clients, and `s3s-fs`. The commands are those of [real-machines.md](real-machines.md). The network ran
+[`long-run.toml`](../../scenarios/long-run.toml) at `2240b52`, on virtual machines: 32 nodes of 5 cores, their core threads a third
+busy, six machines of clients, and `s3s-fs`. The commands are those of [real-machines.md](../verification/real-machines.md). The network ran
 through tunnels, and these machines' speeds differ by up to a factor of two.
 
 Every 40 seconds the same 628,000 accounts were split off and merged back: 45 times each. Every 20 seconds one of five nodes was
@@ -101,7 +101,7 @@ killed, started at once, and timed until it answered: 90 times. The other 27 ran
 
 - **Memory** rose with the breakdown's backlog, did not all come back, and was level for the last 12 minutes. The node that
   led the reserve's shard kept a third more. In all it is 272 to 290 bytes an account a replica, with a minute of history, the logs'
-  tails and the allocator's reserve. The accounts alone take [62 to 65](store.md).
+  tails and the allocator's reserve. The accounts alone take [62 to 65](../decisions/store.md).
 - **A restart** took 1.0 to 7.3 s, mostly by where in the cycle of checkpoints the kill fell. The mean of minutes 20 to 25 was +32%.
   We cannot tell a trend from chance with such a spread.
 - **Handoffs** slowed, and we do not know why. What moves did not grow, but for a few links a bucket. The core threads were 12%
@@ -117,8 +117,8 @@ machines. A run with a part missing cannot be judged.
 
 It did find a fault in the ledger. Those retries came to outlive the retry window, so they searched the archive. The nodes then
 had 8,000 connections open at the store, writes timed out, and the unarchived records rose from 5 to 35 million. They were
-caught up within a minute or two of the clients' end. [old-keys.md](old-keys.md#a-flood-of-them) has the mending, which has not
-been tried against a store in that state. [retries.md](retries.md) has why the clients never recovered.
+caught up within a minute or two of the clients' end. [old-keys.md](../decisions/old-keys.md#a-flood-of-them) has the mending, which has not
+been tried against a store in that state. [retries.md](../decisions/retries.md) has why the clients never recovered.
 
 ## Six minutes, judged
 
@@ -127,7 +127,7 @@ watcher had half a share. **Every promise held**, over 53,988,765 transfers, 2,7
 The clients' clocks may have been 55 ms apart, so operations closer than that were allowed either order.
 
 Commits took 10 ms at the median and 37 at p99; 33 at p99 while moving. The histories were 41 bytes an operation. The judge took
-110 s and 6.9 GB on 8 cores, in [6 slices](checker.md). The whole half hour would be 18 slices, which we have not run.
+110 s and 6.9 GB on 8 cores, in [6 slices](../verification/checker.md). The whole half hour would be 18 slices, which we have not run.
 
 ## What archiving costs the commit path
 

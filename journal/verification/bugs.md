@@ -186,7 +186,7 @@ A *seed* is one run of the [simulator](simulator.md), and its *calm* is the end,
 ## A restart took so long that the node was replaced
 
 - **Symptom:** at 40,000 transfers a second a killed node took 10 to 38 s to serve again, and lost its replicas meanwhile.
-- **Found:** by the first attempt at [the long run](long-run.md).
+- **Found:** by the first attempt at [the long run](../measurements/long-run.md).
 - **Cause:** up to 1 GB of log was applied on one thread, one shard after another.
 - **Fix:** each shard is replayed on a thread of its own, which about halves the time on 4 cores.
 
@@ -285,14 +285,14 @@ A *seed* is one run of the [simulator](simulator.md), and its *calm* is the end,
 - **Symptom:** with a 2 s retry window, retries of forgotten keys took 4 to 9 cores, and an idle account's statement began with no entry.
 - **Found:** by the [outside check](independent-check.md), which could not finish its final reading.
 - **Cause:** both walked an account's files one by one, those with only rejections too, and decoded 8,192 rows in each.
-- **Fix:** [a catalogue of files for each bucket](old-keys.md), reads that decode only their rows, and threads that give way.
+- **Fix:** [a catalogue of files for each bucket](../decisions/old-keys.md), reads that decode only their rows, and threads that give way.
 
 ## A flood of old keys starved the archive's writes, and its callers' payments
 
 - **Symptom:** 8,000 connections at the store, writes timing out and the backlog rising; and reads that waited seconds beside old retries.
-- **Found:** by [the long run](long-run.md#the-breakdown), and by raising the load of `old-keys.toml`.
+- **Found:** by [the long run](../measurements/long-run.md#the-breakdown), and by raising the load of `old-keys.toml`.
 - **Cause:** a node could have 1,024 reads at the store, and each refused search was sent again by itself, every second.
-- **Fix:** [16 reads at a time, and a queue in the client](old-keys.md#a-flood-of-them).
+- **Fix:** [16 reads at a time, and a queue in the client](../decisions/old-keys.md#a-flood-of-them).
 
 ## A sealed range was copied again at the gentle pace
 
@@ -320,7 +320,7 @@ A *seed* is one run of the [simulator](simulator.md), and its *calm* is the end,
 
 - **Symptom:** none in a payment. But a restart of every node in turn waits on `status`, and would have stopped the next node
   while the last was still catching up, or had been rebooted and could not vote.
-- **Found:** by rehearsing [operations.md](../docs/operations.md): all was well 0.4 s after a node had lost its witness. We then read why.
+- **Found:** by rehearsing [operations.md](../../docs/operations.md): all was well 0.4 s after a node had lost its witness. We then read why.
 - **Cause:** a voter was missing only once its leader had not heard from it for a second.
 - **Fix:** so is one that is unvouched, needs a snapshot, or is 512 entries behind.
 
@@ -362,7 +362,7 @@ A *seed* is one run of the [simulator](simulator.md), and its *calm* is the end,
 ## The fare gate lost a fare that had waited too long
 
 - **Symptom:** a tap that could not be sent for over a minute was never charged, if its rider had paid elsewhere meanwhile.
-- **Found:** by reading the example beside [history.md](../docs/history.md#old-keys).
+- **Found:** by reading the example beside [history.md](../../docs/history.md#old-keys).
 - **Cause:** it took `id_too_old` as the end of the tap. That is the end only of the key.
 - **Fix:** it stores a new date, which gives a new key, and goes on.
 
@@ -428,7 +428,7 @@ Each has a test that failed first.
 - **Symptom:** on small machines the rush collapsed once one leader was 150 ms behind, and did not recover.
 - **Found:** there, and then in a model of a crowd.
 - **Cause:** callers learned how slow a node was only from answers that were not late.
-- **Fix:** [retries.md](retries.md).
+- **Fix:** [retries.md](../decisions/retries.md).
 
 ## An idle node said that it was overloaded
 
@@ -442,7 +442,7 @@ Each has a test that failed first.
 - **Symptom:** after a client was paused for 4 s with a call open, its next call stayed with a silent leader until its deadline, 5 s later.
   A node's calls go by the same code.
 - **Found:** by review, and shown in `routing/tests/calls`.
-- **Cause:** the answer had lain in its socket, and the caller took its own pause for the time that nodes need. Since [the cure for retries](retries.md),
+- **Cause:** the answer had lain in its socket, and the caller took its own pause for the time that nodes need. Since [the cure for retries](../decisions/retries.md),
   that time has no upper limit.
 - **Fix:** a caller whose timers are 250 ms overdue learns nothing from the calls that were open then.
 
@@ -489,7 +489,7 @@ Each has a test that failed first.
 - **Symptom:** payments waited up to 206 s, and two ranges stalled, while most of 64 machines had time to spare.
 - **Found:** by `small-machines.toml` with a longer night. Earlier runs had begun before the shards could gather.
 - **Cause:** the first copies took 19 to 42 s. Each node packed all four, a race waited for voters that were a few entries behind, and an overloaded node never raced.
-- **Fix:** the night keeps six nodes, and [the races run at full speed](small-machines.md#what-mended-it) (`cf92103`). A much slower machine [still costs minutes](small-machines.md#slow-machines-among-the-nights).
+- **Fix:** the night keeps six nodes, and [the races run at full speed](../measurements/small-machines.md#what-mended-it) (`cf92103`). A much slower machine [still costs minutes](../measurements/small-machines.md#slow-machines-among-the-nights).
 
 ## A leader that alone had lost the archive kept old history out of reach
 
@@ -510,7 +510,7 @@ Each has a test that failed first.
 - **Symptom:** it took no write for that long after the load fell. That broke promise 12.
 - **Found:** by the [independent check](independent-check.md#the-flooded-merge), seed 303 on `6804a45`, on separate machines.
 - **Cause:** the flood made changes faster than the receiver imported them, so each round of the copy was longer than the last. And the archive rested for all of those rounds, so the shard spent its budget.
-- **Fix:** [a brake on the payments, and a limit to that rest](pacing.md#a-flood-that-outruns-the-copy).
+- **Fix:** [a brake on the payments, and a limit to that rest](../measurements/pacing.md#a-flood-that-outruns-the-copy).
 
 ## A node's restart could hide a newcomer from a revocation
 
@@ -523,18 +523,18 @@ Each has a test that failed first.
 
 - **Symptom:** that broke promise 8 for about 15 s. And in the model of a crowd, one slow node could stay overloaded for good.
 - **Found:** the first was a known cost. The second showed when the model was run with other draws.
-- **Cause and fix:** [retries.md](retries.md#asking-who-leads) (`6e6e341`).
+- **Cause and fix:** [retries.md](../decisions/retries.md#asking-who-leads) (`6e6e341`).
 
 ## An overloaded node's memory grew in steps
 
 - **Symptom:** by 20 to 45 MiB at a time, with no more in its queues.
 - **Found:** by `processes/overload.rs`, on a crowded machine.
-- **Cause and fix:** [the heap's reserve](pacing.md#memory-under-overload) (`eb46fe0`).
+- **Cause and fix:** [the heap's reserve](../measurements/pacing.md#memory-under-overload) (`eb46fe0`).
 
 ## A thousand nodes spent their machines on news, and ranges stalled for 9 s
 
 - **Symptom:** 12,700 transfers a second filled 144 cores, and 26 ranges stalled for over 2 s.
-- **Found:** by `thousand-nodes.toml` on 72 small machines, and explained by counting packets in [a quarter of it](scale.md#why-it-stalled).
+- **Found:** by `thousand-nodes.toml` on 72 small machines, and explained by counting packets in [a quarter of it](../measurements/scale.md#why-it-stalled).
 - **Cause:** every node passed on every change of a route at once. Any split made every shard repeat its open deliveries. And huge pages made small nodes touch over twice the memory.
 - **Fix:** news is gathered (`a7b68f1`), deliveries keep their lanes and share entries (`570090c`), and a small process has no huge pages (`b5abedf`).
 
@@ -564,13 +564,13 @@ Each has a test that failed first.
 - **Symptom:** two million credits were still owed when the load fell. That broke promise 12.
 - **Found:** by the [independent check](independent-check.md#the-flood-across-shards), seed 304 on `e59c51f`, on separate machines.
 - **Cause:** nothing slowed a payer's shard to the pace at which its payee's took credits, short of the whole outbox.
-- **Fix:** [a ration for long lanes](receipts.md#a-flood-across-shards).
+- **Fix:** [a ration for long lanes](../decisions/receipts.md#a-flood-across-shards).
 
 ## One link stayed full for 20 s
 
 - **Symptom:** in the run of the flood above, a sound follower counted in no quorum, so that losing another stalled its shard for 1.98 s.
 - **Cause:** as far as we can tell, parcels and slices were sent again while they still waited to leave.
-- **Fix:** [a congested link drops copies](packets.md#a-link-full-of-repeats).
+- **Fix:** [a congested link drops copies](../measurements/packets.md#a-link-full-of-repeats).
 
 ## A demoted replica would have been trusted with its replacement
 
@@ -604,10 +604,10 @@ Each has a test that failed first.
 
 ## Disks that all hung at once started elections
 
-- **Symptom:** `processes/overload.rs` failed in a fresh clone on 2 cores, with three elections where it allows two. It had failed its bound for memory now and then for longer, which we had [put down to the allocator](pacing.md#memory-under-overload).
+- **Symptom:** `processes/overload.rs` failed in a fresh clone on 2 cores, with three elections where it allows two. It had failed its bound for memory now and then for longer, which we had [put down to the allocator](../measurements/pacing.md#memory-under-overload).
 - **Found:** by that test, on `4ada74d`. Sixteen copies at once, on two cores each, failed 10 times, and every election followed a leader's giving way for its disk.
 - **Cause:** a node took an entry that a majority had synced, and it had not, to show that the others' disks were sound. Under load they had often synced it just before they hung too. The script `hung-everywhere` missed this because its disks hang while idle.
-- **Fix:** only an entry that came after the disk had been stuck for 100 ms counts, and a leader [proposes an empty one to find out](hung-disks.md). The same sixteen then had no election, and grew by 14 to 39 MiB, against 18 to 91. The test is unchanged. `hung-everywhere-in-turn` is the new script.
+- **Fix:** only an entry that came after the disk had been stuck for 100 ms counts, and a leader [proposes an empty one to find out](../decisions/hung-disks.md). The same sixteen then had no election, and grew by 14 to 39 MiB, against 18 to 91. The test is unchanged. `hung-everywhere-in-turn` is the new script.
 - **Review** found that the first version kept an idle, slow disk busy with those entries for ever. No test shows that. The cost that remains: a hung follower that is sent nothing new falls silent after 5 s, and not 0.8.
 
 ## Each new route made a call wait afresh on a paused node
@@ -640,7 +640,7 @@ Each has a test that failed first.
 - **Symptom:** a dead node kept its place in one shard for 16 s, where promise 11 says 10.
 - **Found:** by [the independent check](independent-check.md), seed 313, on `4726587`. That seed had passed on earlier builds, by the luck of when leaders were balanced.
 - **Cause:** six seconds after the death the lead was handed over for balance, and a new leader counts a member's silence from its own election.
-- **Fix:** a leader does not hand over for balance while it is timing a silent voter. The script `balance-while-a-voter-is-lost` fails without that. Any other change of leader still starts the count again, which [the promises](../docs/promises.md#others) now say.
+- **Fix:** a leader does not hand over for balance while it is timing a silent voter. The script `balance-while-a-voter-is-lost` fails without that. Any other change of leader still starts the count again, which [the promises](../../docs/promises.md#others) now say.
 
 ## Not mended: a call relied on a relay that could not send
 

@@ -15,13 +15,13 @@ would have to share a millisecond and those bits to collide.
 
 | it found | we |
 | --- | --- |
-| a made-up cursor got a 503, and raised a false alarm | gave cursors check digits ([bugs.md](bugs.md#a-made-up-cursor-looked-like-a-damaged-archive)) |
+| a made-up cursor got a 503, and raised a false alarm | gave cursors check digits ([bugs.md](../verification/bugs.md#a-made-up-cursor-looked-like-a-damaged-archive)) |
 | a made-up cursor gets a 400 | left it: only the ledger makes cursors |
 | `250.0` gets a 400, though JSON Schema calls it an integer | left it: that caller may mean pounds |
 | a payer who is the payee gets a 400 | left it: JSON Schema cannot compare two fields |
 | a well-formed request can get a 422 | left it: that is what "insufficient funds" is |
 
-What we left is excused case by case, in [`hooks.py`](../crates/pennyrail/tests/clients/openapi/hooks.py), and not by allowing
+What we left is excused case by case, in [`hooks.py`](../../crates/pennyrail/tests/clients/openapi/hooks.py), and not by allowing
 every 400. So a run without that file and its settings does report these.
 
 Preparing for it showed one more fault. A key dated in the future was retried for five seconds and then got a 503, though it

@@ -15,7 +15,7 @@ again, and three had hidden a fault in the ledger, which was then mended (the [f
 | On separate machines the outside check gives a fault the benefit of its clock's doubt, of 5 ms at most. Earlier runs dated a kill 30 ms early | [the twelfth](#the-twelfth-check) |
 | A new check of the archive gives scripts 120 s, after two failed it at the 30 that seeds have | [the change](#the-simulator-asks-which-replica-was-trusted) |
 
-Runs that failed on overloaded machines are [among the known limits](../docs/promises.md#on-machines-with-no-time-to-spare).
+Runs that failed on overloaded machines are [among the known limits](../../docs/promises.md#on-machines-with-no-time-to-spare).
 
 ## The first check
 
@@ -37,7 +37,7 @@ It was made by reading the code and its history up to `0d26e16`. Nothing was run
 
 The harm in such a seed is within the promises, and the group can never serve again without a risk to committed
 transfers. That is a gap in the ledger: a voter that never returns was to cost one safe command. It is now a stated
-[limit](../docs/promises.md#known-limits), which is honest, but is no fix. Trust for a named replica would be one.
+[limit](../../docs/promises.md#known-limits), which is honest, but is no fix. Trust for a named replica would be one.
 
 The excuse is also wider than the gap. It covers any `Stuck`, whichever group is stuck. The clients' history of such a
 seed is never checked, though these are among the worst runs that there are. And the seed is counted as passed, with no
@@ -78,7 +78,7 @@ none was made, since no release had written a snapshot. That reason ends with th
 - Its nodes could not write to the archive, so nothing was ever forgotten. Mending that, with a 2-second retry window and
   late first attempts, made it harder.
 - `id_too_old` now needs a newer key that could have raised the floor. Before, any answer that took over a second could say so.
-- An empty page with a `next` was in [the documents](../docs/history.md) before the judge accepted it. The page after it must
+- An empty page with a `next` was in [the documents](../../docs/history.md) before the judge accepted it. The page after it must
   still follow on, and each whole statement must still equal the committed transfers.
 - Its limits on stalls were not touched. **Seeds 3 and 4 broke promises 7, 8 and 9 on an overloaded machine, and that
   stands.** Seed 5 had fewer faults and a quieter machine, so it does not clear them. The limit about CPU and disk was
@@ -89,7 +89,7 @@ none was made, since no release had written a snapshot. That reason ends with th
 The first three came after the judge had objected to an answer. The limits, timing, workload and faults of seeds 3, 4 and 6 are as they were.
 
 - **A floor is a date.** Seed 4 on `c952119` flagged one `id_too_old`, for a key in the same millisecond as one that its payer
-  had used. [history.md](../docs/history.md#old-keys) said then, as now, that only a key dated *after* the floor is new, so the
+  had used. [history.md](../../docs/history.md#old-keys) said then, as now, that only a key dated *after* the floor is new, so the
   ledger was right. `judge/outcomes.py` compared whole keys, and now compares their milliseconds. That admits this case
   alone: two unit tests pin the same millisecond and the next.
 - **A node that has just started may answer 503 before it looks at a token.** The first trial of the new `judge/doors.py`
@@ -191,7 +191,7 @@ It covers the outside judge's two changes as they were committed, and was made b
 **Both are right, and neither excuses anything that the documents forbid.**
 
 - **`b4412b3`, an unconfirmed node by its address.** The rule is the same, and so are its 2 s. The old code could never find a node in
-  the list, so it failed what [security.md](../docs/security.md#how-fast-a-revocation-takes-effect) allows. The three refusals came from `n2`
+  the list, so it failed what [security.md](../../docs/security.md#how-fast-a-revocation-takes-effect) allows. The three refusals came from `n2`
   while it was isolated, within 40 ms of an answer that listed its address.
   - When seed 8 ran, the documents did not say in what form a node is listed: "addresses" was added afterwards. The allowance itself was there.
   - In the records of seeds 7 and 8, those three are the only answers that it turns from a breach into none. It lets off no revoked token that
@@ -233,7 +233,7 @@ It has since been closed: the simulator notes that replica when it founds the cl
 ## `nodes/strain` and `nodes/night-and-dusk` are as they first were
 
 Since `5797eec` both files are byte for byte those of `fa43526`, and say what each node holds. For `strain` to pass so, [the ledger was
-changed](placement.md#relief), and not the script. Its even spread is still partly chance: under ten seeds of the simulator it came
+changed](../decisions/placement.md#relief), and not the script. Its even spread is still partly chance: under ten seeds of the simulator it came
 in eight, the script's own among them. `night-and-dusk` gave the same output under all ten.
 
 ## The digest was pinned twice more
@@ -279,7 +279,7 @@ and with the judge's unit tests. **None excuses a wrong answer. One fault was dr
 | `a40f148`, `159de30`, `bc3ab06` | They add to it. | **Stricter.** Every healthy node must answer, a lost disk no longer excuses a revoked token, and a promise that was never tried fails a whole run. Newly allowed: `id_in_future` under a clock that is stated to be behind, and in an overload a stall of any shard, or `id_too_old` for an unpaid key that outwaited the retry window, as promise 15 says. |
 | `ca9547e`: `doors.rs` reads to the end | **Yes.** A node's name passed for a refusal, so an impostor that was let in could have passed too. | **Yes.** Only a closed stream is a refusal, and a true node must still be obeyed. |
 | `846b505`: unreadable entries | It asked `replay`, which no longer decodes entries. | **Yes.** The same four entries go through a whole start, committed and not. |
-| `6dfb826`: `nodes/laggard` is gone | It tested a rule that was taken out, and that no promise needs. | **Yes.** The node and the simulator are as before `37ef30c`, but for an unrelated fix. A slow leader now [keeps its lead](packets.md#what-lost-taking-the-lead-from-a-slow-machine). |
+| `6dfb826`: `nodes/laggard` is gone | It tested a rule that was taken out, and that no promise needs. | **Yes.** The node and the simulator are as before `37ef30c`, but for an unrelated fix. A slow leader now [keeps its lead](../measurements/packets.md#what-lost-taking-the-lead-from-a-slow-machine). |
 | `7da2f98`, `113dcd2`: `min_nodes` in `small-machines` | No. | **Yes**, only its comment differs. But its night is too short to gather, so it passes: **no scenario holds the run that failed**, which had 120 s more. |
 | the lasting seeds no longer cut one node from the archive | **Not shown.** | **No.** See below. |
 
@@ -343,7 +343,7 @@ try each condition below. The record of seed 302 is gone, so it was not judged a
 
 ## The script `swamped` names two other shards
 
-It shows that the node which leads two shards splits both. Which two it leads is left to chance, and the changes for [a thousand nodes](scale.md) changed the draws.
+It shows that the node which leads two shards splits both. Which two it leads is left to chance, and the changes for [a thousand nodes](../measurements/scale.md) changed the draws.
 It now leads `01` and `10`, as we saw by showing each leader, and those two split. Only that line of the expected output changed. It was [checked since](#the-ninth-check).
 
 ## The ninth check
@@ -362,7 +362,7 @@ It covers every change to a test, script, scenario or judge since `fa03599`, and
 | `58351c7`: `nodes/swamped` counts its splits | Yes, by the same chance. | **It was looser.** `expect` gives only a least number, so splitting without end would have passed. The script now says that there are exactly six shards. |
 | `9fd13f0`: the level load of `quiet-hours` lasts 60 s longer, and its night 20 s less | No. The policy now waits that much longer before it gathers. | **Yes.** Rates and limits are unchanged. Earlier figures for that scenario are of the shorter day. |
 | `6e6e341`: the [second test of the crowd](#a-new-test-of-the-crowd-was-loosened-before-it-was-committed) | Yes, and **the draft was not wrong**: the code missed it. | **No.** A limit went from 12 s to 15, and a case that never recovered gave way to an easier one. It guards a gain, and does not show promise 12, which allows 10 s. **That failure stands**, as a known limit. The older test is as it was. |
-| `e59c51f`: `nodes/outclassed` is gone | No. The rule that it tested [did harm](small-machines.md#slow-machines-among-the-nights), and was taken out with it. | **Yes**, as before `c0f0bbe` added both. No promise needs that rule. |
+| `e59c51f`: `nodes/outclassed` is gone | No. The rule that it tested [did harm](../measurements/small-machines.md#slow-machines-among-the-nights), and was taken out with it. | **Yes**, as before `c0f0bbe` added both. No promise needs that rule. |
 | `3143675`: `long-night` | Yes: it is the run that failed on small machines. | **Stricter.** It closes the gap that the seventh check found. |
 | `1b05cec`, `1a304de`, `cf92103`, `fd6c1bf`, `bd59298`, `59ef96d`, `1fd5264`, `c0f0bbe`, `93e414d` | They add floods, scripts, tests, planted bugs and failed seeds. | **Stricter.** One more drawn limit gives old seeds another course. |
 
@@ -374,8 +374,8 @@ operator asked for three. Load and timing are unchanged, and it still fails when
 ## A new test of the crowd was loosened before it was committed
 
 The second test in `routing/tests/calls/crowd.rs` (`6e6e341`) was drafted for a longer wait on relays. It allowed the busiest node 12 s, and one slow node under a thin crowd 20 s. That wait was
-[taken out](retries.md#sparing-a-slow-leader) for promise 8's sake, and the two cases then took 13 s and over 40. The test now allows 15 s for the first, and slows half of the nodes in the second. The code before fails both.
-**The dropped case still fails**, and is among the [known limits](../docs/promises.md#known-limits). No older test changed.
+[taken out](../decisions/retries.md#sparing-a-slow-leader) for promise 8's sake, and the two cases then took 13 s and over 40. The test now allows 15 s for the first, and slows half of the nodes in the second. The code before fails both.
+**The dropped case still fails**, and is among the [known limits](../../docs/promises.md#known-limits). No older test changed.
 
 ## The tenth check
 
@@ -438,7 +438,7 @@ No run had failed. These were made before the last runs, and the faults, load an
 While the operator leaves the ledger to itself, the record says so by the `still` line that separate machines already used. The handoff that each calm owes is then owed just after.
 
 **Faults on separate machines are dated by measurement, in place of [the flat 30 ms](#the-eleventh-check).** The rule was fixed before the run. Every stamp is by its machine's monotonic clock,
-which is compared with the recorder's just before and just after, by [`clock.py`](../outside-check/clock.py). That takes 20 ms, and delays a step by as much. A stamp lies anywhere within either measurement.
+which is compared with the recorder's just before and just after, by [`clock.py`](../../outside-check/clock.py). That takes 20 ms, and delays a step by as much. A stamp lies anywhere within either measurement.
 The verdict is on each fault as long as those bounds allow, but a stamp whose bounds are over 5 ms apart gets no benefit of them. The same record is also judged with each fault as short as they allow.
 Every call on which the two differ is listed, and counts as a breach unless it is silence from the node that was failing. The records are kept until then.
 

@@ -26,7 +26,7 @@ doubles it; and an empty outbox does not mean that a transfer is settled, since 
 
 ## A flood across shards
 
-The outbox holds 2 million receipts, so that payments outlive an outage of their payee's shard. The [independent check](independent-check.md#the-flood-across-shards) filled it with no outage at all: a shard
+The outbox holds 2 million receipts, so that payments outlive an outage of their payee's shard. The [independent check](../verification/independent-check.md#the-flood-across-shards) filled it with no outage at all: a shard
 commits 400,000 batched transfers a second, and one lane, with one delivery on its way at a time, carried 115,000 to 160,000. Settling and audits were then 13 to 15 s behind.
 
 - **A smaller outbox** would drain in time, but would cut the outage that it bridges by as much.
