@@ -60,7 +60,7 @@ impl Books<'_> {
             return Ok(Applied::Paid { outcome, replayed });
         }
         let payer = self.store.find(transfer.from);
-        if transfer.id.date() <= self.store.floor(key, payer.map(|payer| payer.account)) {
+        if self.store.may_have_forgotten(key, payer.map(|payer| payer.account), transfer.id) {
             return Err(Refusal::Forgotten);
         }
         let verdict = match payer {

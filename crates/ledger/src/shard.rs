@@ -210,13 +210,15 @@ impl Shard {
 
     /// Whether a transfer with this payer and id would add to the history.
     pub fn is_new(&self, payer: AccountId, id: TransferId) -> bool {
-        self.store.outcome(payer, id).is_none() && id.date() > self.store.floor(payer.key(), self.store.account(payer))
+        self.store.outcome(payer, id).is_none()
+            && !self.store.may_have_forgotten(payer.key(), self.store.account(payer), id)
     }
 
     /// Whether this served payer's id can never be applied, and only the archive knows if it was. Floors never fall,
     /// so that stays true however stale this replica.
     pub fn has_forgotten(&self, payer: AccountId, id: TransferId) -> bool {
-        id.date() <= self.store.floor(payer.key(), self.store.account(payer)) && self.store.outcome(payer, id).is_none()
+        self.store.may_have_forgotten(payer.key(), self.store.account(payer), id)
+            && self.store.outcome(payer, id).is_none()
     }
 
     pub fn is_credited(&self, payee: AccountId, receipt: ReceiptId) -> bool {

@@ -151,7 +151,7 @@ impl Shard {
 
     fn outcome(&self, payer: AccountId, id: TransferId) -> Progress {
         let (key, remembered) = (payer.key(), self.store.outcome(payer, id));
-        if remembered.is_some() || id.date() > self.store.floor(key, self.store.account(payer)) {
+        if remembered.is_some() || !self.store.may_have_forgotten(key, self.store.account(payer), id) {
             return Progress::Found(Finding::Outcome(remembered.map(Box::new)));
         }
         let (question, bucket) = (Question::Outcome { payer, id }, self.store.prefix_of(key).first());

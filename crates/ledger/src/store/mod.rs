@@ -31,7 +31,7 @@ pub(crate) use self::{
     record::StoredRecord,
 };
 use self::{bucket::Part, change::Change};
-use crate::{AccountId, Key, Link, Outbox, Prefix, Record, Stream, Timestamp, TransferId};
+use crate::{AccountId, Key, Link, Outbox, Prefix, Record, Stream, TransferId};
 
 /// Allocations that one sweep frees.
 const SWEEP: usize = 512;
@@ -134,9 +134,10 @@ impl Store {
         self.bucket(payer.key())?.history.outcome(payer, id)
     }
 
-    /// No id of the payer at this key that is dated later has been forgotten.
-    pub fn floor(&self, key: Key, payer: Option<StoredAccount>) -> Timestamp {
-        payer.map_or_else(|| self.header(key).floor, |payer| payer.floor)
+    /// Whether the payer at this key may have used this id in a transfer that has since been forgotten. It is true of
+    /// every forgotten id, and once it is true of an id it stays true. `payer` is None if the account does not exist.
+    pub fn may_have_forgotten(&self, key: Key, payer: Option<StoredAccount>, id: TransferId) -> bool {
+        id.date() <= payer.map_or_else(|| self.header(key).floor, |payer| payer.floor)
     }
 
     pub fn outbox(&self, stream: Stream) -> Option<&Outbox> {
