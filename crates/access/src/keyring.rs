@@ -1,6 +1,6 @@
 //! The tokens as a node's two ports see them.
 //!
-//! **Invariant:** all connections with one token share one [`Badge`], and look at it for every request. So the token is
+//! **Invariant:** all connections with one token share one [`TokenState`], and look at it for every request. So the token is
 //! hashed once for a connection, and yet a revocation reaches them all at once.
 
 use std::{
@@ -21,8 +21,8 @@ const SECOND_NANOS: u64 = 1_000_000_000;
 pub struct Keyring {
     /// The fingerprint of the nodes' secret. With none, anybody may do anything.
     nodes: Option<Fingerprint>,
-    unlimited: Arc<Badge>,
-    badges: RwLock<HashMap<Fingerprint, Arc<Badge>>>,
+    unlimited: Arc<TokenState>,
+    states: RwLock<HashMap<Fingerprint, Arc<TokenState>>>,
     is_current: AtomicBool,
 }
 
@@ -37,21 +37,21 @@ impl Keyring {
     pub fn new(membership: &Membership) -> Keyring {
         Keyring {
             nodes: membership.secret().map(fingerprint),
-            unlimited: Badge::new(Grant::unlimited("nodes")),
-            badges: RwLock::default(),
+            unlimited: TokenState::new(Grant::unlimited("nodes")),
+            states: RwLock::default(),
             is_current: AtomicBool::new(false),
         }
     }
 
     /// `is_current`: these are all the tokens that the cluster has, as far as this node can tell.
     pub fn learn<'a>(&self, tokens: impl Iterator<Item = &'a Token>, is_current: bool) {
-        let mut badges = self.badges.write().expect("no holder panics");
+        let mut states = self.states.write().expect("no holder panics");
         for token in tokens {
-            if badges.get(&token.fingerprint).map(|badge| badge.is_revoked()) != Some(token.revoked) {
+            if states.get(&token.fingerprint).map(|state| state.is_revoked()) != Some(token.revoked) {
                 let (id, Grant { name, scopes, .. }) = (format!("{:016x}", token.fingerprint.id()), &token.grant);
                 tracing::info!(id, name, ?scopes, "a token is {}", if token.revoked { "revoked" } else { "valid" });
-                let badge = badges.entry(token.fingerprint).or_insert_with(|| Badge::new(token.grant.clone()));
-                badge.revoked.fetch_or(token.revoked, SeqCst);
+                let state = states.entry(token.fingerprint).or_insert_with(|| TokenState::new(token.grant.clone()));
+                state.revoked.fetch_or(token.revoked, SeqCst);
             }
         }
         self.is_current.store(is_current, SeqCst);
@@ -63,28 +63,28 @@ impl Keyring {
     }
 
     /// Lets one connection in.
-    pub fn admit(&self, secret: &Secret) -> Result<Visit, Refusal> {
-        let badges = self.badges.read().expect("no holder panics");
-        let badge = match badges.get(&fingerprint(secret)) {
-            Some(badge) => badge,
+    pub fn admit(&self, secret: &Secret) -> Result<ConnectionPermit, Refusal> {
+        let states = self.states.read().expect("no holder panics");
+        let state = match states.get(&fingerprint(secret)) {
+            Some(state) => state,
             None if self.is_nodes_secret(secret) => &self.unlimited,
             None if secret.reveal().is_empty() => return Err(Refusal::Denied(Denial::NoToken)),
             None if self.is_current.load(SeqCst) => return Err(Refusal::Denied(Denial::UnknownToken)),
             None => return Err(Refusal::CannotTell),
         };
-        let (others, visit) = (badge.connections.fetch_add(1, SeqCst), Visit(badge.clone()));
-        if badge.is_revoked() {
+        let (others, permit) = (state.connections.fetch_add(1, SeqCst), ConnectionPermit(state.clone()));
+        if state.is_revoked() {
             Err(Refusal::Denied(Denial::Revoked))
-        } else if others >= badge.grant.connections {
+        } else if others >= state.grant.connections {
             Err(Refusal::Denied(Denial::TooManyConnections))
         } else {
-            Ok(visit)
+            Ok(permit)
         }
     }
 }
 
 /// One token at one node.
-pub struct Badge {
+pub struct TokenState {
     pub grant: Grant,
     revoked: AtomicBool,
     connections: AtomicU32,
@@ -93,10 +93,10 @@ pub struct Badge {
     paid_until: AtomicU64,
 }
 
-impl Badge {
-    fn new(grant: Grant) -> Arc<Badge> {
+impl TokenState {
+    fn new(grant: Grant) -> Arc<TokenState> {
         let (revoked, connections, paid_until) = Default::default();
-        Arc::new(Badge { grant, revoked, connections, made: Instant::now(), paid_until })
+        Arc::new(TokenState { grant, revoked, connections, made: Instant::now(), paid_until })
     }
 
     pub fn is_revoked(&self) -> bool {
@@ -121,15 +121,15 @@ impl Badge {
 }
 
 /// Counts against a token's connections until it is dropped.
-pub struct Visit(Arc<Badge>);
+pub struct ConnectionPermit(Arc<TokenState>);
 
-impl Visit {
-    pub fn badge(&self) -> &Arc<Badge> {
+impl ConnectionPermit {
+    pub fn token(&self) -> &Arc<TokenState> {
         &self.0
     }
 }
 
-impl Drop for Visit {
+impl Drop for ConnectionPermit {
     fn drop(&mut self) {
         self.0.connections.fetch_sub(1, SeqCst);
     }

@@ -17,7 +17,7 @@ mod tls;
 
 pub use authority::Authority;
 pub use credentials::{Credentials, Stream};
-pub use keyring::{Badge, Keyring, Refusal, Visit};
+pub use keyring::{ConnectionPermit, Keyring, Refusal, TokenState};
 pub use membership::{Membership, ServerConfigs};
 pub use secret::{fingerprint, new_secret};
 pub use tls::{Tls, node_name};

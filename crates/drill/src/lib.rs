@@ -130,7 +130,7 @@ fn run_with(program: &Path, source: &Source, keep: Option<&Path>, tls: bool, vie
 
 /// An interrupt closes it, and ends the process.
 fn start_site(program: &Path, scenario: &Scenario, keep: Option<&Path>, tls: bool) -> Result<Arc<Site>> {
-    site::check_seats(scenario)?;
+    site::check_open_files(scenario)?;
     let interrupted = catch_interrupts()?;
     eprintln!("Starting {} nodes", scenario.cluster.nodes);
     let site = Arc::new(Site::start(program, &scenario.cluster, keep, tls)?);

@@ -52,7 +52,7 @@ pub fn find_nodes(urls: &[String], credentials: &Credentials) -> Result<BTreeMap
     urls.iter().map(find).collect()
 }
 
-/// A node that has no seat left closes the connection without a word.
+/// A node that has no file descriptor left closes the connection without a word.
 pub fn turned_away(node: &Addr) -> String {
     format!(
         "cannot reach {node}; if it is up, it may be short of open files: raise its `ulimit -Hn`, or run fewer clients"

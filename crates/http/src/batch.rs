@@ -10,7 +10,7 @@ use serde::Serialize;
 use utoipa::ToSchema;
 use wire::{Op, Unavailable};
 
-use crate::{Body, Problem, Pulse, guard::Caller, money::is_replayed, parse, problem::MEDIA_TYPE, view};
+use crate::{Body, LagMonitor, Problem, guard::Caller, money::is_replayed, parse, problem::MEDIA_TYPE, view};
 
 pub(crate) const MAX_TRANSFERS: usize = 1000;
 
@@ -71,10 +71,10 @@ impl Outcome {
 pub(crate) async fn post_batch(
     State(client): State<Client>,
     caller: Caller,
-    pulse: Option<Extension<Pulse>>,
+    lag: Option<Extension<LagMonitor>>,
     body: Body,
 ) -> Result<Json<Outcomes>, Problem> {
-    if client.unanswered() >= MAX_UNANSWERED || pulse.is_some_and(|pulse| pulse.is_late()) {
+    if client.unanswered() >= MAX_UNANSWERED || lag.is_some_and(|lag| lag.is_late()) {
         caller.spend(1)?;
         return Err(PayError::Unknown(Unknown::Unavailable(Unavailable::Overloaded)).into());
     }

@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use access::{Badge, Keyring, Refusal, Visit};
+use access::{ConnectionPermit, Keyring, Refusal, TokenState};
 use axum::{
     Extension, Router,
     extract::{MatchedPath, Request},
@@ -31,7 +31,7 @@ const TOKENS_PATIENCE: Duration = Duration::from_millis(500);
 const TOKENS_POLL: Duration = Duration::from_millis(10);
 
 /// The token that a request came with.
-pub(crate) type Caller = Extension<Arc<Badge>>;
+pub(crate) type Caller = Extension<Arc<TokenState>>;
 
 enum Need {
     Nothing,
@@ -94,7 +94,7 @@ impl utoipa::Modify for Description {
     }
 }
 
-/// Every request must come with its connection's [`Visitor`], in an `Arc`, as an extension.
+/// Every request must come with its connection's [`ConnectionAuth`], in an `Arc`, as an extension.
 pub fn guarded(routes: Router) -> Router {
     routes.layer(middleware::from_fn(guard))
 }
@@ -105,13 +105,13 @@ async fn guard(mut request: Request, next: Next) -> Result<Response, Problem> {
     let path = extensions.get().map(MatchedPath::as_str);
     let need = path.map_or(Need::Nothing, |path| need(request.method(), path));
     if !matches!(need, Need::Nothing) {
-        let visitor: &Arc<Visitor> = extensions.get().ok_or(Denial::NoToken)?;
-        let badge = visitor.admit(bearer(request.headers())).await?;
-        badge.spend(weight(&need, path))?;
-        if matches!(need, Need::Scope(scope) if !badge.grant.has(scope)) {
+        let caller: &Arc<ConnectionAuth> = extensions.get().ok_or(Denial::NoToken)?;
+        let token = caller.admit(bearer(request.headers())).await?;
+        token.spend(weight(&need, path))?;
+        if matches!(need, Need::Scope(scope) if !token.grant.has(scope)) {
             return Err(Denial::Forbidden.into());
         }
-        request.extensions_mut().insert(badge);
+        request.extensions_mut().insert(token);
     }
     tokio::time::timeout(REQUEST_TIMEOUT, next.run(request)).await.map_err(|_| Problem::incomplete())
 }
@@ -122,29 +122,29 @@ fn bearer(headers: &HeaderMap) -> Secret {
 }
 
 /// One connection, which counts against the last valid token that it showed.
-pub struct Visitor {
+pub struct ConnectionAuth {
     keyring: Arc<Keyring>,
-    visit: Mutex<Option<(Fingerprint, Visit)>>,
+    permit: Mutex<Option<(Fingerprint, ConnectionPermit)>>,
 }
 
-impl Visitor {
-    pub fn new(keyring: Arc<Keyring>) -> Visitor {
-        Visitor { keyring, visit: Mutex::default() }
+impl ConnectionAuth {
+    pub fn new(keyring: Arc<Keyring>) -> ConnectionAuth {
+        ConnectionAuth { keyring, permit: Mutex::default() }
     }
 
     pub fn is_known(&self) -> bool {
-        self.visit().is_some()
+        self.permit().is_some()
     }
 
     pub fn is_revoked(&self) -> bool {
-        self.visit().as_ref().is_some_and(|(_, visit)| visit.badge().is_revoked())
+        self.permit().as_ref().is_some_and(|(_, permit)| permit.token().is_revoked())
     }
 
-    async fn admit(&self, secret: Secret) -> Result<Arc<Badge>, Problem> {
+    async fn admit(&self, secret: Secret) -> Result<Arc<TokenState>, Problem> {
         let began = Instant::now();
         loop {
             match self.show(&secret) {
-                Ok(badge) => return Ok(badge),
+                Ok(token) => return Ok(token),
                 Err(Refusal::Denied(denial)) => return Err(denial.into()),
                 Err(Refusal::CannotTell) if began.elapsed() < TOKENS_PATIENCE => tokio::time::sleep(TOKENS_POLL).await,
                 Err(Refusal::CannotTell) => {
@@ -155,17 +155,17 @@ impl Visitor {
         }
     }
 
-    fn show(&self, secret: &Secret) -> Result<Arc<Badge>, Refusal> {
-        let (mut last, fingerprint) = (self.visit(), access::fingerprint(secret));
-        if let Some((_, visit)) =
-            last.as_ref().filter(|(shown, visit)| *shown == fingerprint && !visit.badge().is_revoked())
+    fn show(&self, secret: &Secret) -> Result<Arc<TokenState>, Refusal> {
+        let (mut last, fingerprint) = (self.permit(), access::fingerprint(secret));
+        if let Some((_, permit)) =
+            last.as_ref().filter(|(shown, permit)| *shown == fingerprint && !permit.token().is_revoked())
         {
-            return Ok(visit.badge().clone());
+            return Ok(permit.token().clone());
         }
-        Ok(last.insert((fingerprint, self.keyring.admit(secret)?)).1.badge().clone())
+        Ok(last.insert((fingerprint, self.keyring.admit(secret)?)).1.token().clone())
     }
 
-    fn visit(&self) -> MutexGuard<'_, Option<(Fingerprint, Visit)>> {
-        self.visit.lock().expect("no holder panics")
+    fn permit(&self) -> MutexGuard<'_, Option<(Fingerprint, ConnectionPermit)>> {
+        self.permit.lock().expect("no holder panics")
     }
 }

@@ -14,15 +14,15 @@ const LATE: Duration = Duration::from_millis(750);
 
 /// When its last beat was.
 #[derive(Clone)]
-pub struct Pulse(Arc<Mutex<Instant>>);
+pub struct LagMonitor(Arc<Mutex<Instant>>);
 
-impl Default for Pulse {
-    fn default() -> Pulse {
-        Pulse(Arc::new(Mutex::new(Instant::now())))
+impl Default for LagMonitor {
+    fn default() -> LagMonitor {
+        LagMonitor(Arc::new(Mutex::new(Instant::now())))
     }
 }
 
-impl Pulse {
+impl LagMonitor {
     /// It must be spawned as the connections are.
     pub async fn beat(self) {
         loop {
@@ -42,11 +42,11 @@ mod tests {
 
     #[tokio::test]
     async fn it_is_late_only_while_the_thread_is_held() {
-        let pulse = Pulse::default();
-        tokio::spawn(pulse.clone().beat());
+        let lag = LagMonitor::default();
+        tokio::spawn(lag.clone().beat());
         std::thread::sleep(INTERVAL + LATE + INTERVAL);
-        assert!(pulse.is_late());
+        assert!(lag.is_late());
         tokio::time::sleep(2 * INTERVAL).await;
-        assert!(!pulse.is_late());
+        assert!(!lag.is_late());
     }
 }

@@ -8,12 +8,12 @@ mod batch;
 mod dashboard;
 mod guard;
 mod history;
+mod lag;
 mod money;
 pub mod nodes;
 pub mod parse;
 pub mod policy;
 mod problem;
-mod pulse;
 pub mod schema;
 mod shards;
 mod status;
@@ -35,9 +35,9 @@ use utoipa::OpenApi;
 
 use crate::guard::Description;
 pub use crate::{
-    guard::{Visitor, guarded},
+    guard::{ConnectionAuth, guarded},
+    lag::LagMonitor,
     problem::Problem,
-    pulse::Pulse,
 };
 
 const MAX_BODY_BYTES: usize = 16 << 10;

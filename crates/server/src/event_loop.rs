@@ -1,5 +1,5 @@
-//! The core thread. It owns the node and its sockets to other nodes. Each pass waits, feeds the node all that has
-//! come, turns it once, and carries out its effects. The busier the node, the more each pass batches.
+//! The event loop, which owns the node and its sockets to other nodes. Each pass waits, feeds the node all that has come,
+//! turns it once, and carries out its effects. The busier the node, the more each pass batches.
 
 use std::{
     sync::{
@@ -14,53 +14,54 @@ use node::{Effect, Event, Node, Now};
 use tokio::sync::broadcast;
 
 use crate::{
-    archiver::Archiver,
+    clients::auth::Auth,
+    clients::http::Shutdown,
+    clients::thread::ClientThread,
     clock,
-    door::Latch,
-    drill::{Control, Gate, Noted},
-    guard::Guard,
+    control::Control,
+    drill::{Gate, Noted},
     inbox::Message,
     links::Links,
-    pacer::Pacer,
-    porter::Porter,
-    source::Source,
-    writers::{LogTask, Writers},
+    net::poller::Poller,
+    net::source::Source,
+    storage::archive::Archiver,
+    storage::writers::{LogTask, Writers},
 };
 
 /// Links retry and signals are noticed at least this often.
-const LONGEST_WAIT: Duration = Duration::from_millis(20);
+const MAX_SLEEP: Duration = Duration::from_millis(20);
 
-pub struct Core {
+pub struct EventLoop {
     pub node: Node,
-    pub pacer: Pacer,
+    pub poller: Poller,
     pub inbox: Receiver<Message>,
-    pub porter: Porter,
+    pub clients: ClientThread,
     pub links: Links,
     pub writers: Writers,
     pub archiver: Archiver,
-    pub door: Latch,
-    pub guard: Guard,
+    pub http: Shutdown,
+    pub auth: Auth,
     pub gate: Gate,
     pub notes: broadcast::Sender<Noted>,
     pub is_overloaded: &'static AtomicBool,
 }
 
-impl Core {
+impl EventLoop {
     /// Serves until `stop` is set and every lead is handed over. Nothing needs to be saved then:
     /// all that anyone was told is on the disk.
     pub fn run(mut self, stop: &AtomicBool) -> Result<()> {
         let (start, cores) = (Instant::now(), std::thread::available_parallelism().map_or(1, usize::from));
-        while !(self.node.may_stop() && self.door.is_closed()) {
-            let busy = self.pacer.wait(self.wait(start, Instant::now())).context("cannot poll sockets")?;
+        while !(self.node.may_stop() && self.http.is_closed()) {
+            let busy = self.poller.wait(self.wait(start, Instant::now())).context("cannot poll sockets")?;
             let instant = Instant::now();
             let now = clock::now(instant - start, self.gate.skew_ms());
             if let Some(own) = busy {
                 // Either thread can be the limit, and on one core they both are.
-                let share = if cores == 1 { own + self.porter.busy() } else { own.max(self.porter.busy()) };
+                let share = if cores == 1 { own + self.clients.busy() } else { own.max(self.clients.busy()) };
                 self.node.handle(now, Event::Busy(share.min(1.0)));
             }
             if stop.swap(false, Ordering::Relaxed) {
-                self.door.close();
+                self.http.close();
                 self.node.handle(now, Event::Stop);
             }
             self.wake_links();
@@ -68,7 +69,7 @@ impl Core {
             self.read_sockets(instant, now);
             self.turn(instant, now)?;
             self.is_overloaded.store(self.node.is_overloaded(), Ordering::Relaxed);
-            clock::report_if_slow("a pass of the core thread", instant);
+            clock::report_if_slow("a pass of the event loop", instant);
         }
         Ok(())
     }
@@ -77,12 +78,12 @@ impl Core {
         if self.links.has_input() || self.gate.has_released() {
             return Duration::ZERO;
         }
-        let for_gate = self.gate.next_due().map_or(LONGEST_WAIT, |due| due.saturating_duration_since(now));
-        self.node.next_turn().saturating_sub(now - start).min(for_gate).min(LONGEST_WAIT)
+        let for_gate = self.gate.next_due().map_or(MAX_SLEEP, |due| due.saturating_duration_since(now));
+        self.node.next_turn().saturating_sub(now - start).min(for_gate).min(MAX_SLEEP)
     }
 
     fn wake_links(&mut self) {
-        for event in self.pacer.events() {
+        for event in self.poller.events() {
             if let Source::Link(slot) = event.token().into() {
                 self.links.wake(slot, event);
             }
@@ -96,7 +97,7 @@ impl Core {
                     self.gate.admit(event).into_iter().for_each(|event| self.node.handle(now, event))
                 }
                 Message::Resolved(addr, found) => self.links.resolved(instant, &addr, &found),
-                Message::Peer(channel) => self.links.adopt(instant, *channel),
+                Message::Peer(connection) => self.links.adopt(instant, *connection),
                 Message::DiskFailed(error) => bail!(
                     "stopping, because a write to the data folder failed: {error}. Nothing that was acknowledged is \
                      lost; free some space or replace the disk, and start the node again"
@@ -116,7 +117,7 @@ impl Core {
         self.gate.released().for_each(|event| self.node.handle(now, event));
         let mut deliver = |event| self.gate.admit(event).into_iter().for_each(|event| self.node.handle(now, event));
         self.links.receive(instant, &mut deliver);
-        self.porter.requests().for_each(deliver);
+        self.clients.requests().for_each(deliver);
     }
 
     fn turn(&mut self, instant: Instant, now: Now) -> Result<()> {
@@ -125,7 +126,7 @@ impl Core {
         }
         for effect in self.node.turn(now) {
             match self.gate.emit(instant, effect) {
-                Some(Effect::Respond(client, response)) => self.porter.respond(client, response),
+                Some(Effect::Respond(client, response)) => self.clients.respond(client, response),
                 Some(Effect::Send(to, packet)) => self.links.send(instant, &to, packet),
                 Some(Effect::Log(write)) => self.writers.log(LogTask::Write(write)),
                 Some(Effect::TrimLog) => self.writers.log(LogTask::Trim),
@@ -133,15 +134,15 @@ impl Core {
                 Some(Effect::Free(shard)) => self.writers.free(shard),
                 Some(Effect::Archive(cluster, task)) => self.archiver.start(cluster, task),
                 Some(Effect::Note(note)) => {
-                    crate::notes::log(&note);
+                    crate::logging::log(&note);
                     let _ = self.notes.send(Noted { micros: clock::since_1970().as_micros() as u64, note });
                 }
                 Some(Effect::Stop(reason)) => bail!(reason),
                 None => {}
             }
         }
-        self.guard.follow(&self.node);
-        self.porter.flush()?;
+        self.auth.follow(&self.node);
+        self.clients.flush()?;
         self.links.flush(instant);
         Ok(())
     }

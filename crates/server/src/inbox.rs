@@ -1,5 +1,5 @@
-//! How the other threads speak to the core thread. Each message answers something that is bounded elsewhere: a write,
-//! a look-up, a seat or a drill's request.
+//! How the other threads report to the event loop. The queue needs no bound of its own, since each message answers
+//! something that is bounded elsewhere: a write, a look-up, a connection or a drill's request.
 
 use std::{
     io,
@@ -11,27 +11,27 @@ use mio::{Registry, Waker};
 use node::Event;
 use wire::Addr;
 
-use crate::{channel::Channel, drill::Control, source::Source};
+use crate::{control::Control, net::peer_connection::PeerConnection, net::source::Source};
 
 pub enum Message {
     Event(Event),
     /// Another node has connected.
-    Peer(Box<Channel>),
+    Peer(Box<PeerConnection>),
     DiskFailed(io::Error),
     Resolved(Addr, Vec<SocketAddr>),
     Drill(Control),
 }
 
 #[derive(Clone)]
-pub struct Postbox {
+pub struct InboxSender {
     sender: mpsc::Sender<Message>,
     waker: Arc<Waker>,
 }
 
-impl Postbox {
-    pub fn new(registry: &Registry) -> io::Result<(Postbox, mpsc::Receiver<Message>)> {
+impl InboxSender {
+    pub fn new(registry: &Registry) -> io::Result<(InboxSender, mpsc::Receiver<Message>)> {
         let (sender, inbox) = mpsc::channel();
-        Ok((Postbox { sender, waker: Arc::new(Waker::new(registry, Source::Inbox.into())?) }, inbox))
+        Ok((InboxSender { sender, waker: Arc::new(Waker::new(registry, Source::Inbox.into())?) }, inbox))
     }
 
     pub fn post(&self, message: Message) {
@@ -41,7 +41,7 @@ impl Postbox {
         }
     }
 
-    /// If this fails, the next tick wakes the core thread anyway.
+    /// If this fails, the next tick wakes the event loop anyway.
     pub fn wake(&self) {
         let _ = self.waker.wake();
     }

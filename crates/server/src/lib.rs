@@ -2,10 +2,10 @@
 //!
 //! | thread | does |
 //! | --- | --- |
-//! | core | the node, and its sockets to other nodes |
-//! | porter | the sockets of clients |
+//! | main | the event loop: the node, and its sockets to other nodes |
+//! | clients | the sockets of clients |
 //! | log | group commit |
-//! | log-chores | makes segments ready, and retires them |
+//! | log-chores | prepares log segments, and retires them |
 //! | snapshots | writes snapshot files |
 //! | shredder | gives back the space of deleted files |
 //! | free | frees the memory of shards that have gone |
@@ -14,41 +14,41 @@
 //! | look-up | resolves one node's name |
 //! | http | the HTTP API, and a drill's controls |
 //!
-//! A payment comes by `clients` and its `connection` on the `porter`'s thread, or first by the HTTP `door`. The `core`
-//! hands it to the node, whose effects go to `writers` for the disk, to `links` and their `channel`s for other nodes,
-//! back to the porter for the answer, and later to the `archiver`. Other threads reply through the `inbox`.
+//! A payment arrives through `clients`. The `event_loop` hands it to the node, whose effects go to `storage` for the
+//! disk and the archive, to `links` for other nodes, and back to `clients` for the answer. Other threads report to the
+//! event loop through the `inbox`.
+//!
+//! Each module imports only from the rows below its own:
+//!
+//! | layer | modules |
+//! | --- | --- |
+//! | assembly | `start`, `local` |
+//! | the loop | `event_loop` |
+//! | I/O | `clients`, `links`, `storage`, `drill` |
+//! | messages to the loop | `inbox` |
+//! | leaves | `net`, `control`, `clock`, `logging`, `machine` |
 
-mod archiver;
-mod channel;
 mod clients;
 mod clock;
-mod connection;
-mod copies;
-mod core;
-mod door;
+mod control;
 pub mod drill;
-mod folder;
-mod guard;
+mod event_loop;
 mod inbox;
 mod links;
-mod lobby;
 pub mod local;
+mod logging;
 mod machine;
-mod notes;
-mod pacer;
-mod porter;
-mod seats;
-mod socket;
-mod source;
+mod net;
 mod start;
-mod writers;
+mod storage;
 
-pub use archiver::ArchivePlace;
-pub use folder::{DataFolder, WITNESS_DIR};
 pub use machine::{host_name, memory_bytes};
-pub use seats::seats_for_clients;
-pub use socket::send_unpaced;
+pub use net::{fd_budget::max_client_connections, socket::send_unpaced};
 pub use start::{Options, found, serve, stop_signal};
+pub use storage::{
+    archive::ArchivePlace,
+    data_folder::{DataFolder, WITNESS_DIR},
+};
 
 /// The longest prefix, so there can be 16,384 shards.
 pub const MAX_DEPTH: u8 = 14;

@@ -1,8 +1,8 @@
-//! Links: how this node reaches others. The core thread reads and writes them itself, so that no number of clients can
+//! Links: how this node reaches others. The event loop reads and writes them itself, so that no number of clients can
 //! delay a heartbeat. Packets are dropped whenever keeping them would be costly, since the protocol allows for loss.
 //!
-//! Two nodes share one channel, so that TCP's acknowledgements ride on answers. Whoever first has a packet dials, and
-//! closes the channel when it is idle. Every channel is read, so nothing but that saving depends on their choosing alike.
+//! Two nodes share one connection, so that TCP's acknowledgements ride on answers. Whoever first has a packet dials, and
+//! closes the connection when it is idle. Every connection is read, so nothing but that saving depends on their choosing alike.
 
 use std::{
     io::{self, ErrorKind},
@@ -19,22 +19,22 @@ use slab::Slab;
 use wire::{Addr, Hello, Packet};
 
 use crate::{
-    channel::{CONNECT_TIMEOUT, Channel, Origin},
-    inbox::{Message, Postbox},
-    source::Source,
+    inbox::{InboxSender, Message},
+    net::peer_connection::{CONNECT_TIMEOUT, Origin, PeerConnection},
+    net::source::Source,
 };
 
-const IDLE: Duration = Duration::from_secs(30);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A link that has this much waiting takes no more.
-const UNSENT_BYTES: usize = 16 << 20;
-/// What one channel may bring to one pass.
+const MAX_UNSENT_BYTES: usize = 16 << 20;
+/// What one connection may bring to one pass.
 const READ_BYTES: usize = 1 << 20;
 
 /// The pause after a failure. A node that comes back must hear its leader before its own election timer runs out.
 const BACKOFF: Duration = Duration::from_millis(50);
 
-const COMPLAIN_EVERY: Duration = Duration::from_secs(60);
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Each look-up of a name has a thread, because one that hangs must not hold up the others.
 const MAX_LOOKUPS: usize = 16;
@@ -42,12 +42,12 @@ const MAX_LOOKUPS: usize = 16;
 pub struct Links {
     own: Addr,
     membership: Membership,
-    postbox: Postbox,
+    to_loop: InboxSender,
     registry: Registry,
     links: FxHashMap<Addr, Link>,
-    channels: Slab<Channel>,
-    /// Beyond this many links, or dialled channels, the one that has been idle longest goes.
-    most: usize,
+    connections: Slab<PeerConnection>,
+    /// Beyond this many links, or dialled connections, the one that has been idle longest goes.
+    max_links: usize,
     /// Channels that have input, each once, and those that may have output.
     ready: Vec<usize>,
     fed: Vec<usize>,
@@ -58,11 +58,11 @@ pub struct Links {
 
 struct Link {
     state: State,
-    /// Frames that wait for a channel.
+    /// Frames that wait for a connection.
     waiting: Vec<u8>,
     last_used: Instant,
     failures: usize,
-    complained: Option<Instant>,
+    last_warning: Option<Instant>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -73,28 +73,41 @@ enum State {
 }
 
 impl Links {
-    pub fn new(own: Addr, membership: Membership, postbox: Postbox, registry: Registry) -> Links {
-        let (links, channels, ready, fed) = Default::default();
-        let (most, buffer, next_sweep) = (crate::seats::most_links(), vec![0; READ_BYTES], Instant::now());
-        Links { own, membership, postbox, registry, links, channels, most, ready, fed, buffer, lookups: 0, next_sweep }
+    pub fn new(own: Addr, membership: Membership, to_loop: InboxSender, registry: Registry) -> Links {
+        let (links, connections, ready, fed) = Default::default();
+        let (max_links, buffer, next_sweep) = (crate::net::fd_budget::max_links(), vec![0; READ_BYTES], Instant::now());
+        Links {
+            own,
+            membership,
+            to_loop,
+            registry,
+            links,
+            connections,
+            max_links,
+            ready,
+            fed,
+            buffer,
+            lookups: 0,
+            next_sweep,
+        }
     }
 
     /// Holds a packet until [`Links::flush`].
     pub fn send(&mut self, now: Instant, to: &Addr, packet: Packet) {
         let link = self.link(now, to);
         let State::Through(slot) = link.state else {
-            if link.waiting.len() < UNSENT_BYTES {
+            if link.waiting.len() < MAX_UNSENT_BYTES {
                 wire::encode(&packet, &mut link.waiting);
             }
             return self.reach(now, to);
         };
-        let channel = &mut self.channels[slot];
-        channel.last_used = now;
-        if channel.frames.len() == 0 {
+        let connection = &mut self.connections[slot];
+        connection.last_used = now;
+        if connection.frames.len() == 0 {
             self.fed.push(slot);
         }
-        if channel.frames.len() < UNSENT_BYTES {
-            channel.queue(now, packet);
+        if connection.frames.len() < MAX_UNSENT_BYTES {
+            connection.queue(now, packet);
         }
     }
 
@@ -104,17 +117,17 @@ impl Links {
             self.sweep(now);
         }
         while let Some(slot) = self.fed.pop() {
-            if let Some(Err(error)) = self.channels.get_mut(slot).map(Channel::flush) {
+            if let Some(Err(error)) = self.connections.get_mut(slot).map(PeerConnection::flush) {
                 self.close(now, slot, &error);
             }
         }
     }
 
     pub fn wake(&mut self, slot: usize, event: &mio::event::Event) {
-        let Some(channel) = self.channels.get_mut(slot) else { return };
-        let was_ready = channel.has_input();
-        channel.wake(event);
-        if channel.has_input() && !was_ready {
+        let Some(connection) = self.connections.get_mut(slot) else { return };
+        let was_ready = connection.has_input();
+        connection.wake(event);
+        if connection.has_input() && !was_ready {
             self.ready.push(slot);
         }
         self.fed.push(slot);
@@ -126,9 +139,9 @@ impl Links {
 
     pub fn receive(&mut self, now: Instant, mut deliver: impl FnMut(Event)) {
         for slot in std::mem::take(&mut self.ready) {
-            let channel = &mut self.channels[slot];
-            match channel.receive(now, &mut self.buffer, &mut deliver) {
-                Ok(()) if channel.has_input() => self.ready.push(slot),
+            let connection = &mut self.connections[slot];
+            match connection.receive(now, &mut self.buffer, &mut deliver) {
+                Ok(()) if connection.has_input() => self.ready.push(slot),
                 Ok(()) => {}
                 Err(error) => self.close(now, slot, &error),
             }
@@ -136,29 +149,29 @@ impl Links {
         }
     }
 
-    /// Takes over a channel that another node opened. It would not have done so if an older one still worked, unless
+    /// Takes over a connection that another node opened. It would not have done so if an older one still worked, unless
     /// both dialled at once. Then the lower address keeps its own.
-    pub fn adopt(&mut self, now: Instant, mut channel: Channel) {
-        wire::encode(&self.own, &mut channel.frames.bytes);
-        let (to, state) = (channel.to.clone(), self.link(now, &channel.to).state);
-        let Ok(slot) = self.add(channel) else { return };
+    pub fn adopt(&mut self, now: Instant, mut connection: PeerConnection) {
+        wire::encode(&self.own, &mut connection.frames.bytes);
+        let (to, state) = (connection.to.clone(), self.link(now, &connection.to).state);
+        let Ok(slot) = self.add(connection) else { return };
         let has_crossed = matches!(state, State::Through(own)
-            if matches!(self.channels[own].origin, Origin::Dialled(at) if now < at + CONNECT_TIMEOUT));
+            if matches!(self.connections[own].origin, Origin::Dialled(at) if now < at + CONNECT_TIMEOUT));
         if !has_crossed || to < self.own {
             if let State::Through(old) = state {
-                self.channels[old].displaced = Some(now);
+                self.connections[old].displaced = Some(now);
             }
             self.switch(now, &to, slot);
         }
     }
 
-    /// If a displaced channel goes on speaking, two processes may have one name, as when a machine comes back after its
+    /// If a displaced connection goes on speaking, two processes may have one name, as when a machine comes back after its
     /// address went to another. Only dialling shows which of them has the address.
     fn look_for_twin(&mut self, now: Instant, slot: usize) {
-        if let Some(channel) = self.channels.get_mut(slot)
-            && channel.displaced.take_if(|at| now >= *at + CONNECT_TIMEOUT).is_some()
-            && let Some(link) = self.links.get_mut(&channel.to)
-            && matches!(link.state, State::Through(other) if !self.channels[other].is_dialled())
+        if let Some(connection) = self.connections.get_mut(slot)
+            && connection.displaced.take_if(|at| now >= *at + CONNECT_TIMEOUT).is_some()
+            && let Some(link) = self.links.get_mut(&connection.to)
+            && matches!(link.state, State::Through(other) if !self.connections[other].is_dialled())
         {
             link.state = State::Down { retry_at: now };
         }
@@ -175,12 +188,12 @@ impl Links {
     }
 
     fn link(&mut self, now: Instant, addr: &Addr) -> &mut Link {
-        if self.links.len() == self.most && !self.links.contains_key(addr) {
+        if self.links.len() == self.max_links && !self.links.contains_key(addr) {
             let (idlest, _) = self.links.iter().min_by_key(|(_, link)| link.last_used).expect("there are links");
             self.links.remove(&idlest.clone());
         }
         let state = State::Down { retry_at: now };
-        let new = Link { state, waiting: Vec::new(), last_used: now, failures: 0, complained: None };
+        let new = Link { state, waiting: Vec::new(), last_used: now, failures: 0, last_warning: None };
         let link = self.links.entry(addr.clone()).or_insert(new);
         link.last_used = now;
         link
@@ -195,60 +208,63 @@ impl Links {
         match addr.as_str().parse() {
             Ok(target) => self.dial(now, addr, target),
             Err(_) if self.lookups == MAX_LOOKUPS => {}
-            Err(_) if look_up(addr.clone(), self.postbox.clone()).is_err() => link.fail(now),
+            Err(_) if look_up(addr.clone(), self.to_loop.clone()).is_err() => link.fail(now),
             Err(_) => (link.state, self.lookups) = (State::Resolving, self.lookups + 1),
         }
     }
 
     fn dial(&mut self, now: Instant, addr: &Addr, target: SocketAddr) {
-        let dialled = self.channels.iter().filter(|(_, channel)| channel.is_dialled());
-        if self.channels.len() >= self.most && dialled.clone().count() >= self.most {
-            let (idlest, _) = dialled.min_by_key(|(_, channel)| channel.last_used).expect("they were just counted");
+        let dialled = self.connections.iter().filter(|(_, connection)| connection.is_dialled());
+        if self.connections.len() >= self.max_links && dialled.clone().count() >= self.max_links {
+            let (idlest, _) =
+                dialled.min_by_key(|(_, connection)| connection.last_used).expect("they were just counted");
             self.close(now, idlest, &ErrorKind::TimedOut.into());
         }
         let tls = self.membership.links.as_ref().map(Tls::client).transpose();
-        let slot = tls.and_then(|tls| Channel::dial(now, addr.clone(), target, tls)).and_then(|mut channel| {
-            let hello = Hello::Node(self.own.clone(), self.membership.credentials.secret().clone());
-            wire::encode(&hello, &mut channel.frames.bytes);
-            self.add(channel)
-        });
+        let slot =
+            tls.and_then(|tls| PeerConnection::dial(now, addr.clone(), target, tls)).and_then(|mut connection| {
+                let hello = Hello::Node(self.own.clone(), self.membership.credentials.secret().clone());
+                wire::encode(&hello, &mut connection.frames.bytes);
+                self.add(connection)
+            });
         match slot {
             Ok(slot) => self.switch(now, addr, slot),
             Err(_) => self.link(now, addr).fail(now),
         }
     }
 
-    fn add(&mut self, mut channel: Channel) -> io::Result<usize> {
-        let slot = self.channels.vacant_key();
-        channel.register(&self.registry, Source::Link(slot))?;
+    fn add(&mut self, mut connection: PeerConnection) -> io::Result<usize> {
+        let slot = self.connections.vacant_key();
+        connection.register(&self.registry, Source::Link(slot))?;
         self.ready.push(slot);
         self.fed.push(slot);
-        Ok(self.channels.insert(channel))
+        Ok(self.connections.insert(connection))
     }
 
     fn switch(&mut self, now: Instant, addr: &Addr, slot: usize) {
         let link = self.link(now, addr);
         link.state = State::Through(slot);
         let waiting = std::mem::take(&mut link.waiting);
-        self.channels[slot].frames.bytes.extend(waiting);
+        self.connections[slot].frames.bytes.extend(waiting);
     }
 
     fn close(&mut self, now: Instant, slot: usize, error: &io::Error) {
-        let Channel { to, .. } = self.channels.remove(slot);
+        let PeerConnection { to, .. } = self.connections.remove(slot);
         self.ready.retain(|&ready| ready != slot);
         let Some(link) = self.links.get_mut(&to).filter(|link| link.state == State::Through(slot)) else { return };
-        if error.kind() == ErrorKind::InvalidData && link.complained.is_none_or(|at| now > at + COMPLAIN_EVERY) {
-            link.complained = Some(now);
+        if error.kind() == ErrorKind::InvalidData && link.last_warning.is_none_or(|at| now > at + WARNING_INTERVAL) {
+            link.last_warning = Some(now);
             tracing::warn!("cannot link to {to}: {error}; give every node the same --credentials");
         }
         link.fail(now);
     }
 
     fn sweep(&mut self, now: Instant) {
-        let is_spent = |it: &Channel| it.is_overdue(now) || it.is_dialled() && now >= it.last_used + IDLE;
-        let spent = Vec::from_iter(self.channels.iter().filter(|(_, it)| is_spent(it)).map(|(slot, _)| slot));
+        let is_spent =
+            |it: &PeerConnection| it.is_overdue(now) || it.is_dialled() && now >= it.last_used + IDLE_TIMEOUT;
+        let spent = Vec::from_iter(self.connections.iter().filter(|(_, it)| is_spent(it)).map(|(slot, _)| slot));
         spent.into_iter().for_each(|slot| self.close(now, slot, &ErrorKind::TimedOut.into()));
-        self.links.retain(|_, link| matches!(link.state, State::Through(_)) || now < link.last_used + IDLE);
+        self.links.retain(|_, link| matches!(link.state, State::Through(_)) || now < link.last_used + IDLE_TIMEOUT);
         let waiting = self.links.iter().filter(|(_, link)| !link.waiting.is_empty());
         Vec::from_iter(waiting.map(|(addr, _)| addr.clone())).iter().for_each(|addr| self.reach(now, addr));
     }
@@ -261,10 +277,72 @@ impl Link {
     }
 }
 
-fn look_up(addr: Addr, postbox: Postbox) -> io::Result<()> {
+fn look_up(addr: Addr, to_loop: InboxSender) -> io::Result<()> {
     let work = move || {
         let found = addr.as_str().to_socket_addrs().map_or(Vec::new(), Iterator::collect);
-        postbox.post(Message::Resolved(addr, found));
+        to_loop.post(Message::Resolved(addr, found));
     };
     thread::Builder::new().name("look-up".into()).spawn(work).map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{io::Read, net::TcpListener};
+
+    use ledger::Timestamp;
+    use mio::{Events, Poll};
+    use wire::{MAX_FRAME_BYTES, PeerMessage, ReplicaId, SnapshotSlice};
+
+    use super::*;
+
+    const MB: u64 = 1 << 20;
+
+    /// A slice of 512 KB, and a small numbered message that stands for a heartbeat.
+    fn repeat(number: u64) -> Packet {
+        let (to, contents) = (ReplicaId(1), vec![0; 512 << 10].into());
+        let slice = SnapshotSlice { from: ReplicaId(2), to, term: 1, copy: 1, number: 0, contents, end: None };
+        let messages =
+            vec![PeerMessage::SnapshotAck { to, copy: 2, next: number }, PeerMessage::Snapshot(slice.into())];
+        let (clock, condition, tokens) = (Timestamp(0), <_>::default(), <_>::default());
+        Packet { cluster: None, clock, led: 0, reaches_archive: true, cut: 0, condition, tokens, messages }
+    }
+
+    #[test]
+    fn a_link_that_is_sent_copies_faster_than_it_carries_them_loses_nothing_else_and_still_carries_copies() {
+        let (mut poll, mut events) = (Poll::new().unwrap(), Events::with_capacity(8));
+        let (to_loop, _inbox) = InboxSender::new(poll.registry()).unwrap();
+        let mut links =
+            Links::new("here:1".into(), Membership::default(), to_loop, poll.registry().try_clone().unwrap());
+        let (listener, began) = (TcpListener::bind("127.0.0.1:0").unwrap(), Instant::now());
+        let to = listener.local_addr().unwrap().to_string().as_str().into();
+        links.send(began, &to, repeat(0));
+        let (mut peer, _) = listener.accept().unwrap();
+        peer.set_read_timeout(Some(Duration::from_millis(1))).unwrap();
+
+        // In each pass the peer reads a quarter of a slice, until it has had far more than a link and its socket hold.
+        let (mut heard, mut buffer, mut pass) = (Vec::new(), vec![0; 128 << 10], 0);
+        while (heard.len() as u64) < 64 * MB {
+            assert!(began.elapsed() < Duration::from_secs(60), "the copies have stopped");
+            pass += 1;
+            poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
+            for event in &events {
+                let Source::Link(slot) = event.token().into() else { continue };
+                links.wake(slot, event);
+            }
+            let now = began + Duration::from_micros(pass);
+            links.send(now, &to, repeat(pass));
+            links.flush(now);
+            let count = peer.read(&mut buffer).unwrap_or(0);
+            heard.extend_from_slice(&buffer[..count]);
+        }
+
+        let mut heard = &heard[..];
+        wire::decode::<Hello>(&mut heard, MAX_FRAME_BYTES).unwrap();
+        let packets = std::iter::from_fn(|| wire::decode::<Packet>(&mut heard, MAX_FRAME_BYTES).unwrap());
+        let copies = packets.zip(0..).filter(|(Packet { messages, .. }, number)| {
+            assert!(messages[0] == repeat(*number).messages[0], "heartbeat {number} was lost");
+            messages.len() == 2
+        });
+        assert!(copies.count() > 100);
+    }
 }

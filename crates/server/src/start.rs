@@ -18,26 +18,26 @@ use wire::{Charter, ClusterId, Policy};
 
 use crate::{
     ArchivePlace, DataFolder, MAX_DEPTH,
-    archiver::Archiver,
+    clients::auth::Auth,
+    clients::http,
+    clients::thread::ClientThread,
     clock,
-    core::Core,
-    door,
     drill::{self, Gate},
-    folder::once_released,
-    guard::Guard,
-    inbox::Postbox,
+    event_loop::EventLoop,
+    inbox::InboxSender,
     links::Links,
-    pacer::Pacer,
-    porter::Porter,
-    socket::{give_up_after, send_unpaced},
-    writers::Writers,
+    net::poller::Poller,
+    net::socket::{give_up_after, send_unpaced},
+    storage::archive::Archiver,
+    storage::data_folder::once_released,
+    storage::writers::Writers,
 };
 
 /// Notes that wait for a drill to read them.
 const NOTES: usize = 4096;
 
 /// A client that reads nothing of what it is sent for this long is closed.
-const PATIENCE: Duration = Duration::from_secs(10);
+const SEND_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Options {
     /// For clients and other nodes, as `host:port`.
@@ -71,8 +71,8 @@ pub fn found(
 /// Runs a node on this thread, until SIGINT or SIGTERM or until it cannot go on.
 pub fn serve(folder: &DataFolder, config: &Config, options: &Options) -> Result<()> {
     // Ports come first, so that a mistake in them leaves the disk untouched. They listen only once the node can answer.
-    let (frames, http) = (bind(&options.listen, "--listen")?, bind(&options.http, "--http")?);
-    check_exposure(options, [&frames, &http])?;
+    let (frames, http_socket) = (bind(&options.listen, "--listen")?, bind(&options.http, "--http")?);
+    check_exposure(options, [&frames, &http_socket])?;
     // Without a handler, a write beyond the limit on file size would kill the process instead of failing.
     signal_hook::flag::register(SIGXFSZ, Arc::default())?;
     let opened = folder.disk().open(config, options.cluster, clock::now(Duration::ZERO, 0));
@@ -80,26 +80,27 @@ pub fn serve(folder: &DataFolder, config: &Config, options: &Options) -> Result<
     report(&standing);
 
     let poll = Poll::new()?;
-    let (postbox, inbox) = Postbox::new(poll.registry())?;
-    let (membership, mut guard) = (&options.membership, Guard::new(&options.membership));
+    let (to_loop, inbox) = InboxSender::new(poll.registry())?;
+    let (membership, mut auth) = (&options.membership, Auth::new(&options.membership));
     // A newcomer waits to hear of the first token from the others, who know whether it has been revoked.
     if let Some(token) = membership.first_token.as_ref().filter(|_| node.status().charter.is_some()) {
         node.learn_token(token.clone());
     }
-    guard.follow(&node);
-    let porter = Porter::spawn(listen(frames, "--listen")?, guard.clone(), postbox.clone())?;
-    let links = Links::new(config.addr.clone(), membership.clone(), postbox.clone(), poll.registry().try_clone()?);
-    let writers = Writers::spawn(log, snapshots, &postbox)?;
-    let archiver = Archiver::spawn(options.archive.clone(), postbox.clone())?;
+    auth.follow(&node);
+    let clients = ClientThread::spawn(listen(frames, "--listen")?, auth.clone(), to_loop.clone())?;
+    let links = Links::new(config.addr.clone(), membership.clone(), to_loop.clone(), poll.registry().try_clone()?);
+    let writers = Writers::spawn(log, snapshots, &to_loop)?;
+    let archiver = Archiver::spawn(options.archive.clone(), to_loop.clone())?;
     let notes = tokio::sync::broadcast::Sender::new(if options.drill { NOTES } else { 1 });
-    let controls = options.drill.then(|| drill::router(postbox, notes.subscribe()));
+    let controls = options.drill.then(|| drill::router(to_loop, notes.subscribe()));
     let own = (config.addr.clone(), membership.credentials.clone());
-    let door = door::open(listen(http, "--http")?, guard.clone(), own, controls.unwrap_or_default())?;
+    let http = http::start(listen(http_socket, "--http")?, auth.clone(), own, controls.unwrap_or_default())?;
 
     let stop = stop_signal()?;
     tracing::info!("{} serves on {}, and HTTP on {}", config.name, config.addr, options.http);
-    let (pacer, gate, is_overloaded) = (Pacer::new(poll), Gate::default(), options.is_overloaded);
-    Core { node, pacer, inbox, porter, links, writers, archiver, door, guard, gate, notes, is_overloaded }.run(&stop)
+    let (poller, gate, is_overloaded) = (Poller::new(poll), Gate::default(), options.is_overloaded);
+    EventLoop { node, poller, inbox, clients, links, writers, archiver, http, auth, gate, notes, is_overloaded }
+        .run(&stop)
 }
 
 /// Set by SIGINT or SIGTERM.
@@ -119,7 +120,7 @@ fn bind(addr: &str, flag: &str) -> Result<Socket> {
         socket.set_nonblocking(true)?;
         // Each connection inherits these.
         send_unpaced((&socket).into());
-        give_up_after((&socket).into(), PATIENCE)?;
+        give_up_after((&socket).into(), SEND_TIMEOUT)?;
         socket.bind(&addr.into())?;
         Ok(socket)
     };

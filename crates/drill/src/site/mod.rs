@@ -31,9 +31,9 @@ const KEPT_BYTES: u64 = 1 << 30;
 const OWN_SEATS: usize = 3;
 
 /// Every client connects to every node, as does every other node. The nodes inherit this process's limit on open files.
-pub fn check_seats(scenario: &Scenario) -> Result<()> {
+pub fn check_open_files(scenario: &Scenario) -> Result<()> {
     let (clients, others) = (scenario.clients.count as usize, usize::from(scenario.cluster.nodes) - 1 + OWN_SEATS);
-    let room = server::seats_for_clients().saturating_sub(others);
+    let room = server::max_client_connections().saturating_sub(others);
     ensure!(
         clients <= room,
         "a node here may open enough files for {room} clients, not {clients}; raise `ulimit -Hn`, or run fewer clients"

@@ -1,4 +1,4 @@
-//! What both ports need in order to decide who comes in.
+//! What both ports need in order to authenticate a connection.
 
 use std::sync::Arc;
 
@@ -6,21 +6,21 @@ use access::{Keyring, Membership, ServerConfigs};
 use node::Node;
 use wire::TokensVersion;
 
-use crate::seats::Seats;
+use crate::net::fd_budget::FdBudget;
 
 #[derive(Clone)]
-pub struct Guard {
-    pub seats: Seats,
+pub struct Auth {
+    pub fds: FdBudget,
     pub keyring: Arc<Keyring>,
     pub tls: Option<ServerConfigs>,
     /// What the keyring was last told, and whether that was current.
     told: Option<(TokensVersion, bool)>,
 }
 
-impl Guard {
-    pub fn new(membership: &Membership) -> Guard {
+impl Auth {
+    pub fn new(membership: &Membership) -> Auth {
         let keyring = Arc::new(Keyring::new(membership));
-        Guard { seats: Seats::new(), keyring, tls: membership.servers.clone(), told: None }
+        Auth { fds: FdBudget::new(), keyring, tls: membership.servers.clone(), told: None }
     }
 
     /// Brings the keyring up to date. It must run before a turn's responses leave, so that whoever hears that a token

@@ -1,7 +1,7 @@
-//! One connection that somebody opened: bytes in, requests out, and responses back. A node's becomes a `Channel`.
+//! One connection that somebody opened: bytes in, requests out, and responses back. A node's becomes a `PeerConnection`.
 //!
 //! **Invariant:** nothing reaches the node from a caller that has not shown who it is. Only a node's connection becomes a
-//! channel, and a client's yields only the requests that its token allows at that moment.
+//! connection, and a client's yields only the requests that its token allows at that moment.
 
 use std::{
     collections::VecDeque,
@@ -9,17 +9,17 @@ use std::{
     sync::Arc,
 };
 
-use access::{Keyring, Refusal, Tls, Visit};
+use access::{ConnectionPermit, Keyring, Refusal, Tls};
 use mio::{Interest, Registry, net::TcpStream};
 use node::{ClientId, Event};
 use wire::{Addr, Answer, Denial, FrameError, Hello, Request, Response, Unavailable};
 
 use crate::{
-    channel::Channel,
-    guard::Guard,
-    seats::Seat,
-    socket::{Unread, Unsent},
-    source::Source,
+    clients::auth::Auth,
+    net::fd_budget::FdPermit,
+    net::peer_connection::PeerConnection,
+    net::socket::{Unread, Unsent},
+    net::source::Source,
 };
 
 const HELLO_BYTES: usize = 1 << 10;
@@ -35,7 +35,7 @@ const REVIEWS_PER_FRAME: u8 = 10;
 
 pub enum Caller {
     Unknown(Arc<Keyring>),
-    Client(Visit),
+    Client(ConnectionPermit),
     Node(Addr),
 }
 
@@ -44,7 +44,7 @@ pub struct Connection {
     pub caller: Caller,
     socket: TcpStream,
     tls: Option<Tls>,
-    seat: Seat,
+    fd: FdPermit,
     unread: Unread,
     /// The start of a frame, and the reviews that have found it unfinished.
     partial: Vec<u8>,
@@ -56,23 +56,23 @@ pub struct Connection {
 }
 
 /// Why a connection must close, as its caller is told.
-struct Farewell(Answer);
+struct CloseReason(Answer);
 
-impl From<FrameError> for Farewell {
-    fn from(error: FrameError) -> Farewell {
-        Farewell(Answer::Invalid(error.to_string()))
+impl From<FrameError> for CloseReason {
+    fn from(error: FrameError) -> CloseReason {
+        CloseReason(Answer::Invalid(error.to_string()))
     }
 }
 
 impl Connection {
-    pub fn new(id: ClientId, socket: TcpStream, seat: Seat, guard: &Guard) -> io::Result<Connection> {
+    pub fn new(id: ClientId, socket: TcpStream, fd: FdPermit, auth: &Auth) -> io::Result<Connection> {
         socket.set_nodelay(true)?;
         Ok(Connection {
             id,
-            caller: Caller::Unknown(guard.keyring.clone()),
+            caller: Caller::Unknown(auth.keyring.clone()),
             socket,
-            tls: guard.tls.as_ref().map(|tls| Tls::server(&tls.frames)).transpose()?,
-            seat,
+            tls: auth.tls.as_ref().map(|tls| Tls::server(&tls.frames)).transpose()?,
+            fd,
             unread: Unread::default(),
             partial: Vec::new(),
             reviews: 0,
@@ -87,10 +87,10 @@ impl Connection {
     }
 
     /// None unless it is another node's. If it fails it closes, and that node dials again.
-    pub fn into_channel(mut self, registry: &Registry) -> Option<Channel> {
+    pub fn into_peer_connection(mut self, registry: &Registry) -> Option<PeerConnection> {
         let Caller::Node(from) = self.caller else { return None };
         let is_free = self.unsent.len() == 0 && registry.deregister(&mut self.socket).is_ok();
-        is_free.then(|| Channel::accepted(from, self.socket, self.tls, self.seat, self.partial))
+        is_free.then(|| PeerConnection::accepted(from, self.socket, self.tls, self.fd, self.partial))
     }
 
     pub fn wake(&mut self, event: &mio::event::Event) {
@@ -109,10 +109,11 @@ impl Connection {
         self.unsent.len() + self.partial.len() + self.backlog.len() * size_of::<Request>()
     }
 
-    /// Once a second. Returns whether it must be closed: it dawdles over a frame, or its token has been revoked.
+    /// Once a second. Returns whether it must be closed: it is too slow to send a frame, or its token has been revoked.
     pub fn review(&mut self) -> bool {
         self.reviews = self.reviews.saturating_add(u8::from(!self.partial.is_empty()));
-        self.reviews > REVIEWS_PER_FRAME || matches!(&self.caller, Caller::Client(visit) if visit.badge().is_revoked())
+        self.reviews > REVIEWS_PER_FRAME
+            || matches!(&self.caller, Caller::Client(permit) if permit.token().is_revoked())
     }
 
     /// Delivers this connection's share of a pass. After an error it must be closed.
@@ -120,16 +121,16 @@ impl Connection {
         if self.backlog.is_empty() {
             let bytes = self.unread.read(&self.socket, buffer)?;
             let bytes = self.decrypt(bytes)?;
-            if let Err(Farewell(answer)) = self.absorb(bytes) {
+            if let Err(CloseReason(answer)) = self.absorb(bytes) {
                 self.responses.push(Response { id: 0, answer });
                 return self.send(&mut Vec::new()).and(Err(ErrorKind::InvalidData.into()));
             }
         }
-        let Caller::Client(visit) = &self.caller else { return Ok(()) };
+        let Caller::Client(permit) = &self.caller else { return Ok(()) };
         let answered = self.responses.len();
         for request in self.backlog.drain(..self.backlog.len().min(SHARE_REQUESTS)) {
             let id = request.id;
-            match visit.badge().permit(&request.op).and_then(|()| visit.badge().spend(request.op.weight())) {
+            match permit.token().permit(&request.op).and_then(|()| permit.token().spend(request.op.weight())) {
                 Ok(()) => deliver(Event::Request(self.id, request)),
                 Err(Denial::TooFast) => {
                     self.responses.push(Response { id, answer: Answer::Retry(Unavailable::TooFast) })
@@ -168,7 +169,7 @@ impl Connection {
     }
 
     /// Takes whole frames straight from the shared buffer, and keeps only what is left over.
-    fn absorb(&mut self, bytes: &[u8]) -> Result<(), Farewell> {
+    fn absorb(&mut self, bytes: &[u8]) -> Result<(), CloseReason> {
         if self.partial.is_empty() {
             self.partial = self.take_frames(bytes)?.to_vec();
         } else {
@@ -181,11 +182,11 @@ impl Connection {
         Ok(())
     }
 
-    fn take_frames<'a>(&mut self, mut bytes: &'a [u8]) -> Result<&'a [u8], Farewell> {
+    fn take_frames<'a>(&mut self, mut bytes: &'a [u8]) -> Result<&'a [u8], CloseReason> {
         loop {
             match &self.caller {
                 Caller::Unknown(keyring) => match wire::decode(&mut bytes, HELLO_BYTES)? {
-                    Some(hello) => self.caller = identify(hello, keyring, self.tls.as_ref()).map_err(Farewell)?,
+                    Some(hello) => self.caller = identify(hello, keyring, self.tls.as_ref()).map_err(CloseReason)?,
                     None => return Ok(bytes),
                 },
                 Caller::Client(_) => match wire::decode::<Vec<Request>>(&mut bytes, CLIENT_FRAME_BYTES)? {

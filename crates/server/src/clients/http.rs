@@ -1,5 +1,5 @@
-//! The HTTP door. It has a thread of its own, and reaches the node through the frame port like any other client.
-//! It does so with the nodes' secret, so it is the HTTP API that holds each caller to its token.
+//! The HTTP server. It has a thread of its own, and reaches the node through the binary protocol like any other client.
+//! It authenticates there with the nodes' secret, so the HTTP API itself must check each caller's token.
 
 use std::{
     cell::RefCell,
@@ -16,7 +16,7 @@ use std::{
 use access::Credentials;
 use axum::{Extension, Router, extract::Request, serve::Listener};
 use client::Client;
-use http::{Pulse, Visitor};
+use http::{ConnectionAuth, LagMonitor};
 use hyper::{
     header::{CONNECTION, HeaderValue},
     server::conn::http1,
@@ -35,20 +35,20 @@ use tokio::{
 use tokio_rustls::TlsAcceptor;
 use wire::Addr;
 
-use crate::{guard::Guard, lobby::Lobby, seats::Seat};
+use crate::{clients::auth::Auth, clients::unauthenticated::Unauthenticated, net::fd_budget::FdPermit};
 
 /// From the end of one request to the end of the next one's head.
-const IDLE: Duration = Duration::from_secs(120);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const HEAD_BYTES: usize = 32 << 10;
-const REVIEW_EVERY: Duration = Duration::from_secs(1);
+const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 
 /// For the requests that are under way when the node stops. A transfer waits a second at most to settle.
-const LAST_CALL: Duration = Duration::from_secs(2);
+const SHUTDOWN_GRACE: Duration = Duration::from_secs(2);
 
-/// The door and each of its connections watch this for as long as they are open.
-pub struct Latch(watch::Sender<()>);
+/// Signals a graceful shutdown to the HTTP server and its connections, and tells when all of them have ended.
+pub struct Shutdown(watch::Sender<()>);
 
-impl Latch {
+impl Shutdown {
     /// No more requests are taken.
     pub fn close(&self) {
         self.0.send_replace(());
@@ -61,50 +61,50 @@ impl Latch {
 }
 
 /// `controls` is served beside the API.
-pub fn open(
+pub fn start(
     listener: std::net::TcpListener,
-    guard: Guard,
+    auth: Auth,
     (node, credentials): (Addr, Credentials),
     controls: Router,
-) -> io::Result<Latch> {
-    let (latch, closing) = watch::channel(());
+) -> io::Result<Shutdown> {
+    let (shutdown, closing) = watch::channel(());
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let _inside = runtime.enter();
     let listener = TcpListener::from_std(listener)?;
-    let pulse = Pulse::default();
-    let routes = http::router(Client::new(vec![node], credentials)).layer(Extension(pulse.clone()));
+    let lag = LagMonitor::default();
+    let routes = http::router(Client::new(vec![node], credentials)).layer(Extension(lag.clone()));
     let routes = http::guarded(routes.merge(controls));
     let run = move || {
-        let lobby = RefCell::new(Lobby::new(guard.seats.for_strangers()));
-        let door = Rc::new(Door { guard, routes, lobby, open: RefCell::default() });
+        let unauthenticated = RefCell::new(Unauthenticated::new(auth.fds.max_unauthenticated()));
+        let server = Rc::new(HttpServer { auth, routes, unauthenticated, open: RefCell::default() });
         let tasks = LocalSet::new();
-        tasks.spawn_local(pulse.beat());
-        tasks.block_on(&runtime, door.run(listener, closing));
+        tasks.spawn_local(lag.beat());
+        tasks.block_on(&runtime, server.run(listener, closing));
     };
-    thread::Builder::new().name("http".into()).spawn(run).map(|_| Latch(latch))
+    thread::Builder::new().name("http".into()).spawn(run).map(|_| Shutdown(shutdown))
 }
 
-struct Door {
-    guard: Guard,
+struct HttpServer {
+    auth: Auth,
     routes: Router,
-    lobby: RefCell<Lobby>,
-    open: RefCell<HashMap<u64, (AbortHandle, Arc<Visitor>)>>,
+    unauthenticated: RefCell<Unauthenticated>,
+    open: RefCell<HashMap<u64, (AbortHandle, Arc<ConnectionAuth>)>>,
 }
 
-impl Door {
-    async fn run(self: Rc<Door>, mut listener: TcpListener, mut closing: watch::Receiver<()>) {
-        let mut reviews = tokio::time::interval(REVIEW_EVERY);
+impl HttpServer {
+    async fn run(self: Rc<HttpServer>, mut listener: TcpListener, mut closing: watch::Receiver<()>) {
+        let mut reviews = tokio::time::interval(REVIEW_INTERVAL);
         // A crowd that came in one at a time would be served so, and queue at the port, where nothing can refuse it.
-        let at_once = self.guard.seats.for_strangers().div_ceil(8) as u64;
+        let at_once = self.auth.fds.max_unauthenticated().div_ceil(8) as u64;
         for id in 0.. {
             tokio::select! {
                 (socket, from) = Listener::accept(&mut listener) => {
-                    let seats = &self.guard.seats;
-                    let Some(seat) = seats.take().filter(|_| !seats.are_scarce()) else { continue };
-                    let visitor = Arc::new(Visitor::new(self.guard.keyring.clone()));
-                    let task = spawn_local(self.clone().host(id, socket, seat, visitor.clone(), closing.clone()));
-                    self.open.borrow_mut().insert(id, (task.abort_handle(), visitor));
-                    let displaced = self.lobby.borrow_mut().enter(id, from.ip(), Instant::now());
+                    let fds = &self.auth.fds;
+                    let Some(fd) = fds.take().filter(|_| !fds.are_scarce()) else { continue };
+                    let caller = Arc::new(ConnectionAuth::new(self.auth.keyring.clone()));
+                    let task = spawn_local(self.clone().serve_connection(id, socket, fd, caller.clone(), closing.clone()));
+                    self.open.borrow_mut().insert(id, (task.abort_handle(), caller));
+                    let displaced = self.unauthenticated.borrow_mut().enter(id, from.ip(), Instant::now());
                     displaced.into_iter().for_each(|id| self.turn_away(id));
                     // Those inside get their turn, and a newcomer has its say before later ones can displace it.
                     // A mere yield would let only some of them run, where a new task queues behind them all.
@@ -117,68 +117,68 @@ impl Door {
             }
         }
         drop((listener, closing));
-        tokio::time::sleep(LAST_CALL).await;
+        tokio::time::sleep(SHUTDOWN_GRACE).await;
     }
 
     fn review(&self) {
-        while let Some(id) = self.lobby.borrow_mut().overdue(Instant::now()) {
+        while let Some(id) = self.unauthenticated.borrow_mut().overdue(Instant::now()) {
             self.turn_away(id);
         }
         // The next request would be refused anyway. This is for a response that streams.
         let mut open = self.open.borrow_mut();
-        open.extract_if(|_, (_, visitor)| visitor.is_revoked()).for_each(|(_, (task, _))| task.abort());
+        open.extract_if(|_, (_, caller)| caller.is_revoked()).for_each(|(_, (task, _))| task.abort());
     }
 
-    /// Closes a connection that has left the lobby, unless it has shown a token.
+    /// Closes a connection that is no longer tracked as unauthenticated, unless it has shown a token.
     fn turn_away(&self, id: u64) {
         let mut open = self.open.borrow_mut();
-        if open.get(&id).is_some_and(|(_, visitor)| !visitor.is_known()) {
+        if open.get(&id).is_some_and(|(_, caller)| !caller.is_known()) {
             open.remove(&id).into_iter().for_each(|(task, _)| task.abort());
         }
     }
 
-    async fn host(
-        self: Rc<Door>,
+    async fn serve_connection(
+        self: Rc<HttpServer>,
         id: u64,
         socket: TcpStream,
-        _seat: Seat,
-        visitor: Arc<Visitor>,
+        _fd: FdPermit,
+        caller: Arc<ConnectionAuth>,
         closing: watch::Receiver<()>,
     ) {
         let _ = socket.set_nodelay(true);
-        match &self.guard.tls {
-            None => self.converse(socket, visitor, closing).await,
+        match &self.auth.tls {
+            None => self.serve_requests(socket, caller, closing).await,
             Some(tls) => {
                 if let Ok(stream) = TlsAcceptor::from(tls.http.clone()).accept(socket).await {
-                    self.converse(stream, visitor, closing).await;
+                    self.serve_requests(stream, caller, closing).await;
                 }
             }
         }
-        self.lobby.borrow_mut().leave(id);
+        self.unauthenticated.borrow_mut().leave(id);
         self.open.borrow_mut().remove(&id);
     }
 
-    async fn converse(
+    async fn serve_requests(
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin,
-        visitor: Arc<Visitor>,
+        caller: Arc<ConnectionAuth>,
         mut closing: watch::Receiver<()>,
     ) {
         let routes = TowerToHyperService::new(self.routes.clone());
         let service = hyper::service::service_fn(|mut request: Request<_>| {
-            request.extensions_mut().insert(visitor.clone());
+            request.extensions_mut().insert(caller.clone());
             let answer = routes.call(request);
             async {
                 let mut response = answer.await?;
                 // Otherwise a caller with no token could keep this thread busy from one connection.
-                if !visitor.is_known() {
+                if !caller.is_known() {
                     response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
                 }
                 Ok::<_, Infallible>(response)
             }
         });
         let mut http = http1::Builder::new();
-        http.timer(TokioTimer::new()).header_read_timeout(IDLE).max_buf_size(HEAD_BYTES);
+        http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(HEAD_BYTES);
         let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
         // However it ends, there is nobody left to tell.
         tokio::select! {

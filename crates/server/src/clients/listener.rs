@@ -1,6 +1,7 @@
-//! The listener and its connections, which are read in rotation, up to a budget a pass. A connection that turns out
-//! to be another node's is handed on. Strangers have a small budget of their own, since a handshake costs as much as a
-//! hundred requests.
+//! The binary protocol's listener and its connections, which are read round-robin, up to a budget for each pass.
+//!
+//! A connection that turns out to be another node's is handed to the event loop. Unauthenticated connections have a small
+//! budget of their own, since a TLS handshake costs as much as a hundred requests.
 
 use std::{
     collections::VecDeque,
@@ -18,44 +19,44 @@ use slab::Slab;
 use wire::Response;
 
 use crate::{
-    channel::Channel,
-    connection::{Caller, Connection, SHARE_BYTES},
-    guard::Guard,
-    lobby::Lobby,
-    seats::MAX_SEATS,
-    source::Source,
+    clients::auth::Auth,
+    clients::connection::{Caller, Connection, SHARE_BYTES},
+    clients::unauthenticated::Unauthenticated,
+    net::fd_budget::MAX_FDS,
+    net::peer_connection::PeerConnection,
+    net::source::Source,
 };
 
-/// For one pass. At a few microseconds for each system call, each of these is a millisecond or two.
+/// The budgets of one pass. At a few microseconds for each system call, each takes a millisecond or two.
 const ACCEPTS: usize = 64;
 const HANDSHAKES: usize = 8;
 const CLIENT_READS: usize = 512;
 const CLIENT_REQUESTS: usize = 8192;
 
-const REVIEW_EVERY: Duration = Duration::from_secs(1);
+const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A client that leaves this much unread is closed.
-const UNSENT_BYTES: usize = 16 << 20;
+const MAX_UNSENT_BYTES: usize = 16 << 20;
 
-/// Over all clients. Beyond it, those that hold more than a little are closed.
-const HELD_BYTES: usize = 256 << 20;
-const A_LITTLE_BYTES: usize = 16 << 10;
+/// The limit on all clients' buffers together. Beyond it, any that holds more than `SMALL_BUFFER_BYTES` is closed.
+const MAX_BUFFERED_BYTES: usize = 256 << 20;
+const SMALL_BUFFER_BYTES: usize = 16 << 10;
 
 /// A [`ClientId`] is a serial number and then this many bits of slot.
-const SLOT_BITS: u32 = MAX_SEATS.ilog2();
+const SLOT_BITS: u32 = MAX_FDS.ilog2();
 
 pub struct Clients {
     listener: TcpListener,
     accepting: bool,
     accepted: u64,
-    guard: Guard,
-    lobby: Lobby,
+    auth: Auth,
+    unauthenticated: Unauthenticated,
     next_review: Instant,
     connections: Slab<Connection>,
     held_bytes: usize,
     /// The connections that have input, each once.
     ready: VecDeque<ClientId>,
-    ready_strangers: VecDeque<ClientId>,
+    ready_unauthenticated: VecDeque<ClientId>,
     /// Those that have responses.
     answered: Vec<ClientId>,
     read_buffer: Vec<u8>,
@@ -63,20 +64,20 @@ pub struct Clients {
 }
 
 impl Clients {
-    pub fn new(listener: std::net::TcpListener, registry: &Registry, guard: Guard) -> io::Result<Clients> {
+    pub fn new(listener: std::net::TcpListener, registry: &Registry, auth: Auth) -> io::Result<Clients> {
         let mut listener = TcpListener::from_std(listener);
         registry.register(&mut listener, Source::Listener.into(), Interest::READABLE)?;
         Ok(Clients {
             listener,
             accepting: false,
             accepted: 0,
-            lobby: Lobby::new(guard.seats.for_strangers()),
-            guard,
+            unauthenticated: Unauthenticated::new(auth.fds.max_unauthenticated()),
+            auth,
             next_review: Instant::now(),
             connections: Slab::new(),
             held_bytes: 0,
             ready: VecDeque::new(),
-            ready_strangers: VecDeque::new(),
+            ready_unauthenticated: VecDeque::new(),
             answered: Vec::new(),
             read_buffer: vec![0; SHARE_BYTES],
             write_buffer: Vec::new(),
@@ -84,7 +85,7 @@ impl Clients {
     }
 
     pub fn has_input(&self) -> bool {
-        self.accepting || !self.ready.is_empty() || !self.ready_strangers.is_empty()
+        self.accepting || !self.ready.is_empty() || !self.ready_unauthenticated.is_empty()
     }
 
     pub fn wake_listener(&mut self) {
@@ -104,14 +105,14 @@ impl Clients {
     }
 
     /// Adds one pass's requests to `events`, and returns the connections that are other nodes'.
-    pub fn receive(&mut self, registry: &Registry, events: &mut Vec<Event>) -> Vec<Channel> {
+    pub fn receive(&mut self, registry: &Registry, events: &mut Vec<Event>) -> Vec<PeerConnection> {
         let now = Instant::now();
         self.review(now);
         self.accept(registry, now);
         let mut peers = Vec::new();
-        for _ in 0..self.ready_strangers.len().min(if self.guard.tls.is_some() { HANDSHAKES } else { ACCEPTS }) {
-            let id = self.ready_strangers.pop_front().expect("counted");
-            peers.extend(self.greet(registry, id, events));
+        for _ in 0..self.ready_unauthenticated.len().min(if self.auth.tls.is_some() { HANDSHAKES } else { ACCEPTS }) {
+            let id = self.ready_unauthenticated.pop_front().expect("counted");
+            peers.extend(self.authenticate(registry, id, events));
             if events.len() >= CLIENT_REQUESTS {
                 break;
             }
@@ -141,15 +142,15 @@ impl Clients {
         self.answered = answered;
     }
 
-    /// No faster than strangers are heard: the rest wait in the system's queue, where they cost nothing.
+    /// Accepts no faster than connections are authenticated. The rest wait in the kernel's backlog, at no cost.
     fn accept(&mut self, registry: &Registry, now: Instant) {
-        let room = ACCEPTS.min(self.guard.seats.for_strangers() / 2);
-        for _ in self.ready_strangers.len()..room {
+        let room = ACCEPTS.min(self.auth.fds.max_unauthenticated() / 2);
+        for _ in self.ready_unauthenticated.len()..room {
             if !self.accepting {
                 return;
             }
             match self.listener.accept() {
-                Ok((socket, from)) => self.seat(registry, socket, from.ip(), now),
+                Ok((socket, from)) => self.add(registry, socket, from.ip(), now),
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
                 // Either nobody waits or the system is short of something. The next caller wakes the listener again.
                 Err(_) => self.accepting = false,
@@ -158,15 +159,15 @@ impl Clients {
     }
 
     /// Closes the socket if there is no room for it.
-    fn seat(&mut self, registry: &Registry, socket: TcpStream, from: IpAddr, now: Instant) {
-        let Some(seat) = self.guard.seats.take() else { return };
+    fn add(&mut self, registry: &Registry, socket: TcpStream, from: IpAddr, now: Instant) {
+        let Some(fd) = self.auth.fds.take() else { return };
         let entry = self.connections.vacant_entry();
         self.accepted += 1;
         let (slot, id) = (entry.key(), ClientId(self.accepted << SLOT_BITS | entry.key() as u64));
-        let Ok(mut connection) = Connection::new(id, socket, seat, &self.guard) else { return };
+        let Ok(mut connection) = Connection::new(id, socket, fd, &self.auth) else { return };
         if connection.register(registry, Source::Connection(slot)).is_ok() {
             entry.insert(connection);
-            self.lobby.enter(id.0, from, now).and_then(|displaced| self.remove(ClientId(displaced)));
+            self.unauthenticated.enter(id.0, from, now).and_then(|displaced| self.remove(ClientId(displaced)));
         }
     }
 
@@ -175,22 +176,22 @@ impl Clients {
         self.enqueue(id);
     }
 
-    /// Hears a stranger. Returns its connection if it proves to be another node.
-    fn greet(&mut self, registry: &Registry, id: ClientId, events: &mut Vec<Event>) -> Option<Channel> {
+    /// Reads an unauthenticated connection. Returns it if it proves to be another node's.
+    fn authenticate(&mut self, registry: &Registry, id: ClientId, events: &mut Vec<Event>) -> Option<PeerConnection> {
         self.read(id, events);
         match find(&mut self.connections, id)?.caller {
             Caller::Unknown(_) => {}
-            Caller::Client(_) if self.guard.seats.are_scarce() => drop(self.remove(id)),
-            Caller::Client(_) => self.lobby.leave(id.0),
-            Caller::Node(_) => return self.remove(id)?.into_channel(registry),
+            Caller::Client(_) if self.auth.fds.are_scarce() => drop(self.remove(id)),
+            Caller::Client(_) => self.unauthenticated.leave(id.0),
+            Caller::Node(_) => return self.remove(id)?.into_peer_connection(registry),
         }
         None
     }
 
     fn review(&mut self, now: Instant) {
         if now >= self.next_review {
-            self.next_review = now + REVIEW_EVERY;
-            let mut unwanted = Vec::from_iter(std::iter::from_fn(|| self.lobby.overdue(now)).map(ClientId));
+            self.next_review = now + REVIEW_INTERVAL;
+            let mut unwanted = Vec::from_iter(std::iter::from_fn(|| self.unauthenticated.overdue(now)).map(ClientId));
             unwanted.extend(self.connections.iter_mut().filter_map(|(_, it)| it.review().then_some(it.id)));
             unwanted.into_iter().for_each(|id| drop(self.remove(id)));
         }
@@ -198,7 +199,7 @@ impl Clients {
 
     fn enqueue(&mut self, id: ClientId) {
         match find(&mut self.connections, id).filter(|connection| connection.has_input()) {
-            Some(Connection { caller: Caller::Unknown(_), .. }) => self.ready_strangers.push_back(id),
+            Some(Connection { caller: Caller::Unknown(_), .. }) => self.ready_unauthenticated.push_back(id),
             Some(_) => self.ready.push_back(id),
             None => {}
         }
@@ -210,9 +211,9 @@ impl Clients {
         self.held_bytes -= connection.held_bytes();
         let result = work(connection, &mut self.read_buffer, &mut self.write_buffer);
         let held = connection.held_bytes();
-        let crowding = held > A_LITTLE_BYTES && self.held_bytes + held > HELD_BYTES;
+        let crowding = held > SMALL_BUFFER_BYTES && self.held_bytes + held > MAX_BUFFERED_BYTES;
         let greedy =
-            connection.unsent_bytes() > UNSENT_BYTES || (crowding && !matches!(connection.caller, Caller::Node(_)));
+            connection.unsent_bytes() > MAX_UNSENT_BYTES || (crowding && !matches!(connection.caller, Caller::Node(_)));
         self.held_bytes += held;
         if result.is_err() || greedy {
             self.remove(id);
@@ -221,7 +222,7 @@ impl Clients {
 
     fn remove(&mut self, id: ClientId) -> Option<Connection> {
         self.held_bytes -= find(&mut self.connections, id)?.held_bytes();
-        self.lobby.leave(id.0);
+        self.unauthenticated.leave(id.0);
         Some(self.connections.remove(slot(id)))
     }
 }

@@ -1,4 +1,4 @@
-//! The thread that talks to clients. A request costs more in system calls than in the ledger, so on the core thread
+//! The thread that talks to clients. A request costs more in system calls than in the ledger, so on the event loop
 //! they would halve what a node can carry. Requests and responses cross between the two in batches.
 
 use std::{
@@ -17,21 +17,21 @@ use node::{ClientId, Event};
 use wire::Response;
 
 use crate::{
-    clients::Clients,
-    guard::Guard,
-    inbox::{Message, Postbox},
-    pacer::Pacer,
-    source::Source,
+    clients::auth::Auth,
+    clients::listener::Clients,
+    inbox::{InboxSender, Message},
+    net::poller::Poller,
+    net::source::Source,
 };
 
-/// Batches of requests that may wait for the core thread. Beyond this, requests wait in their sockets.
+/// Batches of requests that may wait for the event loop. Beyond this, requests wait in their sockets.
 const QUEUED_BATCHES: usize = 4;
 
-/// So that an idle porter still says so.
-const LONGEST_WAIT: Duration = Duration::from_millis(500);
+/// An idle thread wakes this often, to report its utilization.
+const MAX_SLEEP: Duration = Duration::from_millis(500);
 
-/// The core thread's end.
-pub struct Porter {
+/// The event loop's end.
+pub struct ClientThread {
     requests: Receiver<Vec<Event>>,
     responses: Sender<Vec<(ClientId, Response)>>,
     unsent: Vec<(ClientId, Response)>,
@@ -40,23 +40,31 @@ pub struct Porter {
     busy: Arc<AtomicU32>,
 }
 
-impl Porter {
-    pub fn spawn(listener: std::net::TcpListener, guard: Guard, postbox: Postbox) -> io::Result<Porter> {
+impl ClientThread {
+    pub fn spawn(listener: std::net::TcpListener, auth: Auth, to_loop: InboxSender) -> io::Result<ClientThread> {
         let poll = Poll::new()?;
         let waker = Waker::new(poll.registry(), Source::Inbox.into())?;
-        let clients = Clients::new(listener, poll.registry(), guard)?;
-        let ((to_core, requests), (responses, from_core)) = (mpsc::sync_channel(QUEUED_BATCHES), mpsc::channel());
+        let clients = Clients::new(listener, poll.registry(), auth)?;
+        let (request_sender, requests) = mpsc::sync_channel(QUEUED_BATCHES);
+        let (responses, response_receiver) = mpsc::channel();
         let busy = Arc::new(AtomicU32::new(0));
-        let work = Work { pacer: Pacer::new(poll), clients, to_core, from_core, postbox, busy: busy.clone() };
-        thread::Builder::new().name("porter".into()).spawn(|| work.run())?;
-        Ok(Porter { requests, responses, unsent: Vec::new(), waker, busy })
+        let work = Work {
+            poller: Poller::new(poll),
+            clients,
+            requests: request_sender,
+            responses: response_receiver,
+            to_loop,
+            busy: busy.clone(),
+        };
+        thread::Builder::new().name("clients".into()).spawn(|| work.run())?;
+        Ok(ClientThread { requests, responses, unsent: Vec::new(), waker, busy })
     }
 
     pub fn requests(&self) -> impl Iterator<Item = Event> {
         self.requests.try_iter().take(QUEUED_BATCHES).flatten()
     }
 
-    /// Holds a response until [`Porter::flush`].
+    /// Holds a response until [`ClientThread::flush`].
     pub fn respond(&mut self, client: ClientId, response: Response) {
         self.unsent.push((client, response));
     }
@@ -75,23 +83,23 @@ impl Porter {
 }
 
 struct Work {
-    pacer: Pacer,
+    poller: Poller,
     clients: Clients,
-    to_core: SyncSender<Vec<Event>>,
-    from_core: Receiver<Vec<(ClientId, Response)>>,
-    postbox: Postbox,
+    requests: SyncSender<Vec<Event>>,
+    responses: Receiver<Vec<(ClientId, Response)>>,
+    to_loop: InboxSender,
     busy: Arc<AtomicU32>,
 }
 
 impl Work {
-    /// Until the core thread has gone.
+    /// Until the event loop has gone.
     fn run(mut self) {
         loop {
-            let wait = if self.clients.has_input() { Duration::ZERO } else { LONGEST_WAIT };
-            if let Some(share) = self.pacer.wait(wait).expect("a thread can wait on its own poll") {
+            let wait = if self.clients.has_input() { Duration::ZERO } else { MAX_SLEEP };
+            if let Some(share) = self.poller.wait(wait).expect("a thread can wait on its own poll") {
                 self.busy.store(share.to_bits(), Ordering::Relaxed);
             }
-            for event in self.pacer.events() {
+            for event in self.poller.events() {
                 match event.token().into() {
                     Source::Listener => self.clients.wake_listener(),
                     Source::Connection(slot) => self.clients.wake(slot, event),
@@ -99,13 +107,13 @@ impl Work {
                 }
             }
             let mut requests = Vec::new();
-            let peers = self.clients.receive(self.pacer.registry(), &mut requests);
-            peers.into_iter().for_each(|peer| self.postbox.post(Message::Peer(Box::new(peer))));
+            let peers = self.clients.receive(self.poller.registry(), &mut requests);
+            peers.into_iter().for_each(|peer| self.to_loop.post(Message::Peer(Box::new(peer))));
             if !requests.is_empty() {
-                let Ok(()) = self.to_core.send(requests) else { return };
-                self.postbox.wake();
+                let Ok(()) = self.requests.send(requests) else { return };
+                self.to_loop.wake();
             }
-            self.from_core.try_iter().flatten().for_each(|(client, response)| self.clients.respond(client, response));
+            self.responses.try_iter().flatten().for_each(|(client, response)| self.clients.respond(client, response));
             self.clients.flush();
         }
     }

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, time::Instant};
 use node::{ArchiveResult, Effect, Event};
 use wire::{Addr, Packet, PeerMessage};
 
-use super::{Faults, routes::Order};
+use crate::control::{Faults, Order};
 
 /// Packets that are held or delayed. More are lost, as they would be on a network.
 const MAX_WAITING: usize = 16 << 10;

@@ -11,42 +11,34 @@ use axum::{
 };
 use tokio::sync::{broadcast, oneshot};
 use tokio_stream::{StreamExt, wrappers::BroadcastStream};
-use wire::{Hold, NodeStatus};
+use wire::NodeStatus;
 
-use super::{Faults, Noted};
-use crate::inbox::{Message, Postbox};
-
-pub enum Order {
-    Faults(Faults),
-    Holds(Vec<Hold>),
-    Report,
-}
-
-pub struct Control {
-    pub order: Order,
-    pub reply: oneshot::Sender<NodeStatus>,
-}
+use super::Noted;
+use crate::{
+    control::{Control, Order},
+    inbox::{InboxSender, Message},
+};
 
 struct Controls {
-    postbox: Postbox,
+    to_loop: InboxSender,
     /// For the next reader. The first has been listening since the node started.
     notes: Mutex<broadcast::Receiver<Noted>>,
 }
 
 type Shared = State<Arc<Controls>>;
 
-pub fn router(postbox: Postbox, notes: broadcast::Receiver<Noted>) -> Router {
+pub fn router(to_loop: InboxSender, notes: broadcast::Receiver<Noted>) -> Router {
     Router::new()
         .route("/drill/faults", put(|controls, Json(faults)| order(controls, Order::Faults(faults))))
         .route("/drill/holds", put(|controls, Json(holds)| order(controls, Order::Holds(holds))))
         .route("/drill/status", get(|controls| order(controls, Order::Report)))
         .route("/drill/notes", get(stream_notes))
-        .with_state(Arc::new(Controls { postbox, notes: Mutex::new(notes) }))
+        .with_state(Arc::new(Controls { to_loop, notes: Mutex::new(notes) }))
 }
 
 async fn order(controls: Shared, order: Order) -> Result<Json<NodeStatus>, StatusCode> {
     let (reply, status) = oneshot::channel();
-    controls.postbox.post(Message::Drill(Control { order, reply }));
+    controls.to_loop.post(Message::Drill(Control { order, reply }));
     status.await.map(Json).map_err(|_| StatusCode::SERVICE_UNAVAILABLE)
 }
 

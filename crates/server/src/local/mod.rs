@@ -25,7 +25,7 @@ use wire::{Answer, NodeStatus, Op, Policy};
 
 use crate::{
     MAX_DEPTH,
-    folder::{self, if_there},
+    storage::data_folder::{self, if_there},
 };
 
 /// Tells scripts where the nodes are.
@@ -88,7 +88,7 @@ pub struct NotReady(String);
 impl Cluster {
     /// Starts the nodes. If `plan.dir` has held a cluster, it is that one again, with the nodes and ports that it had.
     pub fn start(plan: &Plan) -> Result<Cluster> {
-        let (dir, lock) = folder::lock(&plan.dir)?;
+        let (dir, lock) = data_folder::lock(&plan.dir)?;
         // It is there only while the cluster serves.
         if_there(fs::remove_file(dir.join(ANNOUNCEMENT)))?;
         let earlier = Layout::read(&dir)?;

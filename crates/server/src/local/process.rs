@@ -15,7 +15,7 @@ use wire::Addr;
 use crate::{
     DataFolder, WITNESS_DIR,
     drill::Remote,
-    folder::{if_there, witness_path},
+    storage::data_folder::{if_there, witness_path},
 };
 
 pub struct Process {

@@ -15,10 +15,10 @@ use node::Event;
 use wire::{Addr, Answer, MAX_FRAME_BYTES, Packet, PeerMessage, Response};
 
 use crate::{
-    copies::Copies,
-    seats::Seat,
-    socket::{self, Unread, Unsent},
-    source::Source,
+    net::bulk_limit::BulkLimit,
+    net::fd_budget::FdPermit,
+    net::socket::{self, Unread, Unsent},
+    net::source::Source,
 };
 
 /// Frames are encrypted only as the socket takes them, so that a link's bound on waiting frames still holds.
@@ -26,9 +26,9 @@ const SEALED_BYTES: usize = 128 << 10;
 const NAME_BYTES: usize = 1 << 10;
 
 pub const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
-const PATIENCE: Duration = Duration::from_secs(2);
+const SEND_TIMEOUT: Duration = Duration::from_secs(2);
 
-pub struct Channel {
+pub struct PeerConnection {
     /// The address that was dialled, or else the caller's name.
     pub to: Addr,
     pub origin: Origin,
@@ -36,7 +36,7 @@ pub struct Channel {
     /// When a later caller with the same name took its link.
     pub displaced: Option<Instant>,
     pub frames: Unsent,
-    copies: Copies,
+    bulk: BulkLimit,
     socket: TcpStream,
     tls: Option<Tls>,
     sealed: Unsent,
@@ -50,35 +50,35 @@ pub struct Channel {
 
 pub enum Origin {
     Dialled(Instant),
-    Accepted { _seat: Seat },
+    Accepted { _fd: FdPermit },
 }
 
-impl Channel {
-    pub fn dial(now: Instant, to: Addr, target: SocketAddr, tls: Option<Tls>) -> io::Result<Channel> {
+impl PeerConnection {
+    pub fn dial(now: Instant, to: Addr, target: SocketAddr, tls: Option<Tls>) -> io::Result<PeerConnection> {
         let socket = TcpStream::connect(target)?;
         socket.set_nodelay(true)?;
         socket::send_unpaced((&socket).into());
         let opening = Some(now + CONNECT_TIMEOUT * (1 + u32::from(tls.is_some())));
-        Ok(Channel { opening, ..Channel::new(to, Origin::Dialled(now), socket, tls) })
+        Ok(PeerConnection { opening, ..PeerConnection::new(to, Origin::Dialled(now), socket, tls) })
     }
 
     /// For a caller that has shown itself to be a node. `partial` is what it has said since.
-    pub fn accepted(from: Addr, socket: TcpStream, tls: Option<Tls>, seat: Seat, partial: Vec<u8>) -> Channel {
-        Channel {
+    pub fn accepted(from: Addr, socket: TcpStream, tls: Option<Tls>, fd: FdPermit, partial: Vec<u8>) -> PeerConnection {
+        PeerConnection {
             sender: Some(from.clone()),
             partial,
-            ..Channel::new(from, Origin::Accepted { _seat: seat }, socket, tls)
+            ..PeerConnection::new(from, Origin::Accepted { _fd: fd }, socket, tls)
         }
     }
 
-    fn new(to: Addr, origin: Origin, socket: TcpStream, tls: Option<Tls>) -> Channel {
-        Channel {
+    fn new(to: Addr, origin: Origin, socket: TcpStream, tls: Option<Tls>) -> PeerConnection {
+        PeerConnection {
             to,
             origin,
             last_used: Instant::now(),
             displaced: None,
             frames: Unsent::default(),
-            copies: Copies::default(),
+            bulk: BulkLimit::default(),
             socket,
             tls,
             sealed: Unsent::default(),
@@ -90,7 +90,7 @@ impl Channel {
     }
 
     pub fn register(&mut self, registry: &Registry, source: Source) -> io::Result<()> {
-        socket::give_up_after((&self.socket).into(), PATIENCE)?;
+        socket::give_up_after((&self.socket).into(), SEND_TIMEOUT)?;
         registry.register(&mut self.socket, source.into(), Interest::READABLE | Interest::WRITABLE)
     }
 
@@ -134,15 +134,15 @@ impl Channel {
         Ok(())
     }
 
-    /// Holds a packet until [`Channel::flush`], less its copies if too many wait already.
+    /// Holds a packet until [`PeerConnection::flush`], less its copies if too many wait already.
     pub fn queue(&mut self, pass: Instant, mut packet: Packet) {
-        if !self.copies.have_room(self.frames.place().start, pass) {
+        if !self.bulk.have_room(self.frames.place().start, pass) {
             packet.messages.retain(|message| !message.can_wait());
         }
         let start = self.frames.place().end;
         wire::encode(&packet, &mut self.frames.bytes);
         if packet.messages.iter().any(PeerMessage::can_wait) {
-            self.copies.add(start..self.frames.place().end, pass);
+            self.bulk.add(start..self.frames.place().end, pass);
         }
     }
 

@@ -1,4 +1,4 @@
-//! How a thread waits for its sockets, and how much of its time it does not.
+//! Waits for a thread's sockets, and measures the thread's utilization.
 
 use std::{
     io::{self, ErrorKind},
@@ -13,7 +13,7 @@ const PASS_INTERVAL: Duration = Duration::from_micros(200);
 
 const BUSY_WINDOW: Duration = Duration::from_millis(500);
 
-pub struct Pacer {
+pub struct Poller {
     poll: Poll,
     events: Events,
     pass_began: Instant,
@@ -21,10 +21,10 @@ pub struct Pacer {
     idle: Duration,
 }
 
-impl Pacer {
-    pub fn new(poll: Poll) -> Pacer {
+impl Poller {
+    pub fn new(poll: Poll) -> Poller {
         let now = Instant::now();
-        Pacer { poll, events: Events::with_capacity(4096), pass_began: now, window_began: now, idle: Duration::ZERO }
+        Poller { poll, events: Events::with_capacity(4096), pass_began: now, window_began: now, idle: Duration::ZERO }
     }
 
     pub fn registry(&self) -> &Registry {

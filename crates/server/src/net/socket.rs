@@ -106,11 +106,11 @@ fn write(mut socket: &TcpStream, bytes: &[u8]) -> io::Result<usize> {
     Ok(taken)
 }
 
-/// Makes the connection fail once sent bytes have gone unacknowledged, or unread, for `patience`. TCP alone would back
+/// Makes the connection fail once sent bytes have gone unacknowledged, or unread, for `timeout`. TCP alone would back
 /// off for minutes, and so stay silent long after a partition had healed.
-pub fn give_up_after(socket: socket2::SockRef, patience: Duration) -> io::Result<()> {
-    socket.set_tcp_user_timeout(Some(patience))?;
-    socket.set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(patience))
+pub fn give_up_after(socket: socket2::SockRef, timeout: Duration) -> io::Result<()> {
+    socket.set_tcp_user_timeout(Some(timeout))?;
+    socket.set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(timeout))
 }
 
 /// Some systems default to BBR, which spends a timer and a model of the path on every packet. Ours are a few bytes

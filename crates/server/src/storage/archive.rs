@@ -2,7 +2,7 @@
 //! few open at a time.
 //!
 //! Anybody who may pay can cause searches. So they have a few threads of their own, and only a few reads at a time,
-//! which leaves the store room for writes. Their priority is not lowered: they share queues with the core thread, which
+//! which leaves the store room for writes. Their priority is not lowered: they share queues with the event loop, which
 //! would wait for any that a crowded machine starved.
 
 use std::{
@@ -21,17 +21,17 @@ use tokio::{
 };
 use wire::ClusterId;
 
-use crate::inbox::{Message, Postbox};
+use crate::inbox::{InboxSender, Message};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Other reads wait their turn. With no such limit a slow store was sent thousands, and could then take no write.
-const READS_AT_ONCE: usize = 16;
-const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
+const MAX_CONCURRENT_READS: usize = 16;
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// For compression and local files.
 const BLOCKING_THREADS: usize = 8;
 /// Searches decode on one thread for this many cores, and on four at most.
-const CORES_A_SEARCHER: usize = 4;
+const CORES_PER_SEARCH_THREAD: usize = 4;
 
 /// Where a node keeps its cluster's history.
 #[derive(Clone, Debug)]
@@ -60,63 +60,63 @@ impl ArchivePlace {
 }
 
 pub struct Archiver {
-    writing: Crew,
-    searching: Crew,
+    writing: WorkerPool,
+    searching: WorkerPool,
 }
 
 /// Threads with their own connections to the archive.
-struct Crew {
+struct WorkerPool {
     /// Never shut down: that would wait for a folder that hangs.
     runtime: &'static Runtime,
     store: Arc<Store>,
 }
 
-/// The archive as one crew reaches it.
+/// The archive as one pool reaches it.
 struct Store {
     place: ArchivePlace,
     archive: OnceLock<Archive>,
-    postbox: Postbox,
+    to_loop: InboxSender,
     /// When it last logged a failure, unless it has written a file since.
-    complained: Mutex<Option<Instant>>,
+    last_warning: Mutex<Option<Instant>>,
     reads: Semaphore,
 }
 
 impl Archiver {
-    pub fn spawn(place: ArchivePlace, postbox: Postbox) -> io::Result<Archiver> {
+    pub fn spawn(place: ArchivePlace, to_loop: InboxSender) -> io::Result<Archiver> {
         let [mut writing, mut searching] = [(); 2].map(|()| Builder::new_multi_thread());
-        let searchers = (std::thread::available_parallelism()?.get() / CORES_A_SEARCHER).clamp(1, 4);
+        let searchers = (std::thread::available_parallelism()?.get() / CORES_PER_SEARCH_THREAD).clamp(1, 4);
         writing.thread_name("archive").worker_threads(1);
         searching.thread_name("search").worker_threads(searchers);
         Ok(Archiver {
-            writing: Crew::spawn(writing, place.clone(), postbox.clone())?,
-            searching: Crew::spawn(searching, place, postbox)?,
+            writing: WorkerPool::spawn(writing, place.clone(), to_loop.clone())?,
+            searching: WorkerPool::spawn(searching, place, to_loop)?,
         })
     }
 
     pub fn start(&self, cluster: ClusterId, task: ArchiveTask) {
-        let crew = if matches!(task, ArchiveTask::Read { .. }) { &self.searching } else { &self.writing };
-        crew.start(cluster, task);
+        let pool = if matches!(task, ArchiveTask::Read { .. }) { &self.searching } else { &self.writing };
+        pool.start(cluster, task);
     }
 }
 
-impl Crew {
-    fn spawn(mut threads: Builder, place: ArchivePlace, postbox: Postbox) -> io::Result<Crew> {
+impl WorkerPool {
+    fn spawn(mut threads: Builder, place: ArchivePlace, to_loop: InboxSender) -> io::Result<WorkerPool> {
         let runtime = threads.max_blocking_threads(BLOCKING_THREADS).enable_all().build()?;
         let store = Arc::new(Store {
             place,
             archive: OnceLock::new(),
-            postbox,
-            complained: Mutex::default(),
-            reads: Semaphore::new(READS_AT_ONCE),
+            to_loop,
+            last_warning: Mutex::default(),
+            reads: Semaphore::new(MAX_CONCURRENT_READS),
         });
-        Ok(Crew { runtime: Box::leak(Box::new(runtime)), store })
+        Ok(WorkerPool { runtime: Box::leak(Box::new(runtime)), store })
     }
 
     fn start(&self, cluster: ClusterId, task: ArchiveTask) {
         let store = self.store.clone();
         self.runtime.spawn(async move {
             let result = store.run(cluster, task).await;
-            store.postbox.post(Message::Event(Event::Archive(result)));
+            store.to_loop.post(Message::Event(Event::Archive(result)));
         });
     }
 }
@@ -159,19 +159,19 @@ impl Store {
             Err(_) => Err(format!("the archive did not answer within {limit:?}")),
         };
         // An outage fails every retry alike, and must not flood the log.
-        let mut complained = self.complained.lock().expect("no holder panics");
+        let mut last_warning = self.last_warning.lock().expect("no holder panics");
         if let Err(reason) = &result
-            && complained.is_none_or(|at| at.elapsed() >= COMPLAIN_EVERY)
+            && last_warning.is_none_or(|at| at.elapsed() >= WARNING_INTERVAL)
         {
             tracing::warn!(event = "archive_failed", "{reason}");
-            *complained = Some(Instant::now());
+            *last_warning = Some(Instant::now());
         }
         result
     }
 
     /// Only a write shows it: a store that is full or read-only passes every check.
     fn note_working(&self) {
-        if self.complained.lock().expect("no holder panics").take().is_some() {
+        if self.last_warning.lock().expect("no holder panics").take().is_some() {
             tracing::info!(event = "archive_works", "the archive takes files again");
         }
     }

@@ -1,4 +1,4 @@
-//! The threads that wait for the disk or free a shard's memory, so that the core thread never does.
+//! The threads that wait for the disk or free a shard's memory, so that the event loop never does.
 //!
 //! **Invariant:** the node hears `Logged` only after the sync, and nothing more once one has failed. That stops it.
 //!
@@ -17,7 +17,7 @@ use node::{Event, LogWrite, SnapshotId, SnapshotWrite};
 
 use crate::{
     clock::report_if_slow,
-    inbox::{Message, Postbox},
+    inbox::{InboxSender, Message},
 };
 
 /// Syncs are at least this far apart. Each costs about 50 µs of CPU, and nodes may share a disk.
@@ -35,12 +35,12 @@ pub struct Writers {
 }
 
 impl Writers {
-    pub fn spawn(log: Log<Directory>, snapshots: Snapshots<Directory>, postbox: &Postbox) -> io::Result<Writers> {
-        let chores = spawn("log-chores", postbox, |chores, _| chores.into_iter().try_for_each(Chore::run))?;
+    pub fn spawn(log: Log<Directory>, snapshots: Snapshots<Directory>, to_loop: &InboxSender) -> io::Result<Writers> {
+        let chores = spawn("log-chores", to_loop, |chores, _| chores.into_iter().try_for_each(Chore::run))?;
         Ok(Writers {
-            log: spawn("log", postbox, move |tasks, postbox| commit_groups(log, &tasks, &chores, postbox))?,
-            snapshots: spawn("snapshots", postbox, |writes, postbox| write_snapshots(snapshots, writes, postbox))?,
-            garbage: spawn("free", postbox, |shards, _| {
+            log: spawn("log", to_loop, move |tasks, to_loop| commit_groups(log, &tasks, &chores, to_loop))?,
+            snapshots: spawn("snapshots", to_loop, |writes, to_loop| write_snapshots(snapshots, writes, to_loop))?,
+            garbage: spawn("free", to_loop, |shards, _| {
                 shards.into_iter().for_each(drop);
                 Ok(())
             })?,
@@ -63,13 +63,13 @@ impl Writers {
 
 fn spawn<T: Send + 'static>(
     name: &str,
-    postbox: &Postbox,
-    work: impl FnOnce(Receiver<T>, &Postbox) -> io::Result<()> + Send + 'static,
+    to_loop: &InboxSender,
+    work: impl FnOnce(Receiver<T>, &InboxSender) -> io::Result<()> + Send + 'static,
 ) -> io::Result<Sender<T>> {
-    let ((sender, tasks), postbox) = (mpsc::channel(), postbox.clone());
+    let ((sender, tasks), to_loop) = (mpsc::channel(), to_loop.clone());
     thread::Builder::new().name(name.into()).spawn(move || {
-        if let Err(error) = work(tasks, &postbox) {
-            postbox.post(Message::DiskFailed(error));
+        if let Err(error) = work(tasks, &to_loop) {
+            to_loop.post(Message::DiskFailed(error));
         }
     })?;
     Ok(sender)
@@ -80,7 +80,7 @@ fn commit_groups(
     mut log: Log<Directory>,
     tasks: &Receiver<LogTask>,
     chores: &Sender<Chore<Directory>>,
-    postbox: &Postbox,
+    to_loop: &InboxSender,
 ) -> io::Result<()> {
     loop {
         if let Some(chore) = log.chore() {
@@ -95,7 +95,7 @@ fn commit_groups(
             }
         }
         if let Some(number) = log.sync()? {
-            postbox.post(Message::Event(Event::Logged(number)));
+            to_loop.post(Message::Event(Event::Logged(number)));
         }
         report_if_slow("a sync of the log", began);
         thread::sleep(SYNC_INTERVAL.saturating_sub(began.elapsed()));
@@ -105,11 +105,11 @@ fn commit_groups(
 fn write_snapshots(
     mut snapshots: Snapshots<Directory>,
     writes: Receiver<(SnapshotId, SnapshotWrite)>,
-    postbox: &Postbox,
+    to_loop: &InboxSender,
 ) -> io::Result<()> {
     for (id, write) in writes {
         if let Some(event) = snapshots.write(id, write)? {
-            postbox.post(Message::Event(event));
+            to_loop.post(Message::Event(event));
         }
     }
     Ok(())
