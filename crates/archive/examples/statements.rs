@@ -115,8 +115,8 @@ impl Ledger {
             let mut from = None;
             for _ in 0..pages {
                 let start = Instant::now();
-                let (found, reads) = self.find(Question::Statement { account, limit: 20, from }).await;
-                let Finding::Statement(Some(page)) = found else { panic!("{found:?}") };
+                let (found, reads) = self.find(Query::Statement { account, limit: 20, from }).await;
+                let QueryResult::Statement(Some(page)) = found else { panic!("{found:?}") };
                 waits.push(start.elapsed());
                 (most_reads, from) = (reads.max(most_reads), page.next);
                 if from.is_none() {
@@ -137,15 +137,15 @@ impl Ledger {
         let (start, mut most_reads) = (Instant::now(), 0);
         for _ in 0..COUNT {
             let Transfer { id, from: payer, .. } = self.samples[self.rng.random_range(0..self.samples.len())];
-            let (found, reads) = self.find(Question::Outcome { payer, id: (u128::from(id) ^ spoil).into() }).await;
-            assert_eq!(found == Finding::Outcome(None), spoil != 0);
+            let (found, reads) = self.find(Query::Outcome { payer, id: (u128::from(id) ^ spoil).into() }).await;
+            assert_eq!(found == QueryResult::Outcome(None), spoil != 0);
             most_reads = most_reads.max(reads);
         }
         println!("  {what}: at most {most_reads} reads each, {:.0?} on average", start.elapsed() / COUNT);
     }
 
-    async fn find(&self, question: Question) -> (Finding, u32) {
-        let (mut progress, mut reads) = (self.shard.search(question).unwrap(), 0);
+    async fn find(&self, query: Query) -> (QueryResult, u32) {
+        let (mut progress, mut reads) = (self.shard.search(query).unwrap(), 0);
         loop {
             match progress.unwrap() {
                 Progress::Found(finding) => return (finding, reads),

@@ -102,8 +102,8 @@ impl Client {
 
         // No shard is narrower than a bucket, and a shard credits each stream in order. So when a bucket's last
         // receipt has been credited, they all have.
-        let charter = clients[0].status(None).await.ok().and_then(|status| status.charter);
-        let bucket_depth = charter.map_or(64, |charter| charter.max_depth.min(64));
+        let cluster_config = clients[0].status(None).await.ok().and_then(|status| status.cluster_config);
+        let bucket_depth = cluster_config.map_or(64, |cluster_config| cluster_config.max_depth.min(64));
         let mut last_credits: HashMap<(Stream, Prefix), Credit> = HashMap::new();
         let brake = Brake::new(self);
         let fund = |client, chunk| fund_chunk(client, chunk, cashiers.clone(), brake.clone(), balance.clone());

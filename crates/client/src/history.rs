@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledger::{AccountId, Bookmark, Fact, Page, Question, Record, TransferId};
+use ledger::{AccountId, Bookmark, Fact, Page, Query, Record, TransferId};
 
 use crate::{
     Ask, Client, Error, Reply,
@@ -30,12 +30,12 @@ impl Client {
         limit: u16,
         from: Option<Bookmark>,
     ) -> Result<Option<Page>, Error> {
-        ask!(self, Ask::Search(Question::Statement { account, limit, from }), Reply::Statement)
+        ask!(self, Ask::Search(Query::Statement { account, limit, from }), Reply::Statement)
     }
 
     /// What became of a transfer. None is not final, as an attempt may still be on its way.
     pub async fn look_up(&self, payer: AccountId, id: TransferId) -> Result<Option<PastTransfer>, Error> {
-        let Some(record) = ask!(self, Ask::Search(Question::Outcome { payer, id }), Reply::LookedUp)? else {
+        let Some(record) = ask!(self, Ask::Search(Query::Outcome { payer, id }), Reply::LookedUp)? else {
             return Ok(None);
         };
         let settled = match record.fact {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use routing::Routes;
-use wire::{Addr, Card, Intent, NodeStatus};
+use wire::{Addr, Intent, NodeRecord, NodeStatus};
 
 use crate::{
     Ask, Client, Error, Reply,
@@ -15,7 +15,7 @@ const DEAD_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Node {
-    pub card: Card,
+    pub node_record: NodeRecord,
     /// None if it did not answer.
     pub status: Option<NodeStatus>,
     /// Those that it holds, or that the shards still count on it for.
@@ -34,15 +34,15 @@ pub enum NodeState {
 }
 
 impl Node {
-    fn new(card: Card, status: Option<NodeStatus>, routes: &Routes) -> Node {
+    fn new(node_record: NodeRecord, status: Option<NodeStatus>, routes: &Routes) -> Node {
         let members = routes.spans().flat_map(|(_, route)| route.roster.members());
-        let counted_on = members.filter(|member| member.addr == card.addr).count();
+        let counted_on = members.filter(|member| member.addr == node_record.addr).count();
         let replicas = status.as_ref().map_or(0, |status| status.replicas.len()).max(counted_on);
-        Node { card, status, replicas }
+        Node { node_record, status, replicas }
     }
 
     pub fn state(&self) -> NodeState {
-        match (&self.status, self.replicas, self.card.intent) {
+        match (&self.status, self.replicas, self.node_record.intent) {
             (None, ..) => NodeState::Dead,
             (_, 0, _) => NodeState::Idle,
             (.., Intent::Drain) => NodeState::Draining,
@@ -53,45 +53,50 @@ impl Node {
 
 impl Client {
     /// What one node knows of every node that has not been removed. No other is asked.
-    pub async fn cards(&self) -> Result<Vec<Card>, Error> {
-        ask!(self, Ask::Cards, Reply::Cards)
+    pub async fn node_records(&self) -> Result<Vec<NodeRecord>, Error> {
+        ask!(self, Ask::NodeRecords, Reply::NodeRecords)
     }
 
     pub(crate) async fn addresses(&self) -> Result<Vec<Addr>, Error> {
-        Ok(self.cards().await?.into_iter().map(|card| card.addr).collect())
+        Ok(self.node_records().await?.into_iter().map(|node_record| node_record.addr).collect())
     }
 
     /// Every node that has not been removed, by name. A dead one makes it take a second.
     pub async fn nodes(&self) -> Result<Vec<Node>, Error> {
-        let mut cards = self.cards().await?;
-        cards.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
-        self.visit(cards).await
+        let mut node_records = self.node_records().await?;
+        node_records.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
+        self.visit(node_records).await
     }
 
     /// The node with this name or address, if there is one.
     pub async fn node(&self, name: &str) -> Result<Option<Node>, Error> {
-        let mut cards = self.cards().await?;
-        cards.retain(|card| *card.name == *name || card.addr.as_str() == name);
-        if let [first, second, ..] = &cards[..] {
+        let mut node_records = self.node_records().await?;
+        node_records.retain(|node_record| *node_record.name == *name || node_record.addr.as_str() == name);
+        if let [first, second, ..] = &node_records[..] {
             let (first, second) = (&first.addr, &second.addr);
             return Err(Error::Conflict(format!("{first} and {second} are both called {name}; give the address")));
         }
-        Ok(self.visit(cards).await?.pop())
+        Ok(self.visit(node_records).await?.pop())
     }
 
     /// Drains a node, lets it serve again, or forgets it. A drain has only begun when this returns.
     pub async fn assign(&self, node: Node, intent: Intent) -> Result<Node, Error> {
         if intent == Intent::Removed && node.status.is_some() {
-            return Err(Error::Conflict(format!("{} is running; drain it and stop it first", node.card.name)));
+            return Err(Error::Conflict(format!("{} is running; drain it and stop it first", node.node_record.name)));
         }
-        ask!(self, Ask::Assign(node.card.addr.clone(), intent), Reply::Done)?;
-        Ok(Node { card: Card { intent, ..node.card }, ..node })
+        ask!(self, Ask::Assign(node.node_record.addr.clone(), intent), Reply::Done)?;
+        Ok(Node { node_record: NodeRecord { intent, ..node.node_record }, ..node })
     }
 
-    async fn visit(&self, cards: Vec<Card>) -> Result<Vec<Node>, Error> {
-        let (hasty, asks) = (self.with_timeout(DEAD_AFTER), cards.iter().map(|it| Ask::Status(Some(it.addr.clone()))));
+    async fn visit(&self, node_records: Vec<NodeRecord>) -> Result<Vec<Node>, Error> {
+        let (hasty, asks) =
+            (self.with_timeout(DEAD_AFTER), node_records.iter().map(|it| Ask::Status(Some(it.addr.clone()))));
         let statuses: Vec<_> = ask_all!(hasty, asks, Reply::Status).map(|status| status.ok().map(|it| *it)).collect();
         let routes = self.shards().await?;
-        Ok(cards.into_iter().zip(statuses).map(|(card, status)| Node::new(card, status, &routes)).collect())
+        Ok(node_records
+            .into_iter()
+            .zip(statuses)
+            .map(|(node_record, status)| Node::new(node_record, status, &routes))
+            .collect())
     }
 }

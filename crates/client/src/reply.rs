@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use ledger::{Account, Finding, Handoff, Outcome, Page, Prefix, ReceiptId, Record, Rejection, Total};
-use wire::{Addr, Answer, Card, Denial, NodeStatus, Route, Token, Unavailable};
+use ledger::{Account, Handoff, Outcome, Page, Prefix, QueryResult, ReceiptId, Record, Rejection, Total};
+use wire::{Addr, Answer, Denial, NodeRecord, NodeStatus, Route, Token, Unavailable};
 
 /// What a [`Session`](crate::Session) reports. Each [`Ask`](crate::Ask) names its own.
 #[derive(Clone, Debug, PartialEq)]
@@ -18,7 +18,7 @@ pub enum Reply {
     Begun(Result<Handoff, Error>),
     Routes(Result<Vec<Arc<Route>>, Error>),
     Status(Result<Box<NodeStatus>, Error>),
-    Cards(Result<Vec<Card>, Error>),
+    NodeRecords(Result<Vec<NodeRecord>, Error>),
     Done(Result<(), Error>),
     /// How many replicas may now vote.
     Trusted(Result<u32, Error>),
@@ -112,7 +112,7 @@ pub(crate) enum Kind {
     Begun,
     Routes,
     Status,
-    Cards,
+    NodeRecords,
     Done,
     Trusted,
     Audited,
@@ -131,14 +131,14 @@ impl Kind {
             }),
             (Kind::Settled, Answer::Done) => Reply::Settled(Ok(())),
             (Kind::Read, Answer::Account(account)) => Reply::Read(Ok(account)),
-            (Kind::Statement, Answer::Found(Finding::Statement(page))) => Reply::Statement(Ok(page)),
-            (Kind::LookedUp, Answer::Found(Finding::Outcome(record))) => Reply::LookedUp(Ok(record)),
+            (Kind::Statement, Answer::Found(QueryResult::Statement(page))) => Reply::Statement(Ok(page)),
+            (Kind::LookedUp, Answer::Found(QueryResult::Outcome(record))) => Reply::LookedUp(Ok(record)),
             (Kind::Opened, Answer::Opened { account, created }) => Reply::Opened(Ok(Opened { account, created })),
             (Kind::Opened, Answer::UnknownCurrency) => self.failed(Error::UnknownCurrency),
             (Kind::Begun, Answer::Begun(handoff)) => Reply::Begun(Ok(*handoff)),
             (Kind::Routes, Answer::Routes(routes)) => Reply::Routes(Ok(routes)),
             (Kind::Status, Answer::Status(status)) => Reply::Status(Ok(status)),
-            (Kind::Cards, Answer::Cards(cards)) => Reply::Cards(Ok(cards)),
+            (Kind::NodeRecords, Answer::NodeRecords(node_records)) => Reply::NodeRecords(Ok(node_records)),
             (Kind::Done, Answer::Done) => Reply::Done(Ok(())),
             (Kind::Trusted, Answer::Trusted(replicas)) => Reply::Trusted(Ok(replicas)),
             (Kind::Audited, Answer::Audited(totals)) => Reply::Audited(Ok(totals)),
@@ -171,7 +171,7 @@ impl Kind {
             Kind::Begun => Reply::Begun(Err(error)),
             Kind::Routes => Reply::Routes(Err(error)),
             Kind::Status => Reply::Status(Err(error)),
-            Kind::Cards => Reply::Cards(Err(error)),
+            Kind::NodeRecords => Reply::NodeRecords(Err(error)),
             Kind::Done => Reply::Done(Err(error)),
             Kind::Trusted => Reply::Trusted(Err(error)),
             Kind::Audited => Reply::Audited(Err(error)),

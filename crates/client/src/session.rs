@@ -5,7 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use ledger::{AccountId, Amount, Currency, Prefix, Question, ReceiptId, Transfer};
+use ledger::{AccountId, Amount, Currency, Prefix, Query, ReceiptId, Transfer};
 use routing::{Calls, Routes, Target};
 use wire::{Addr, Intent, Op, Policy, Request, Response, Token};
 
@@ -30,7 +30,7 @@ pub enum Ask {
     /// `Read`.
     Read(AccountId),
     /// `Statement` or `LookedUp`.
-    Search(Question),
+    Search(Query),
     /// `Opened`.
     Open(AccountId, Currency),
     /// `Opened`, with the currency's reserve.
@@ -45,8 +45,8 @@ pub enum Ask {
     Status(Option<Addr>),
     /// `Done`.
     SetPolicy(Policy),
-    /// `Cards`.
-    Cards,
+    /// `NodeRecords`.
+    NodeRecords,
     /// `Done`.
     Assign(Addr, Intent),
     /// `Trusted`.
@@ -65,14 +65,14 @@ impl Ask {
             Ask::Pay(..) => Kind::Paid,
             Ask::Settle { .. } => Kind::Settled,
             Ask::Read(_) => Kind::Read,
-            Ask::Search(Question::Statement { .. }) => Kind::Statement,
-            Ask::Search(Question::Outcome { .. }) => Kind::LookedUp,
+            Ask::Search(Query::Statement { .. }) => Kind::Statement,
+            Ask::Search(Query::Outcome { .. }) => Kind::LookedUp,
             Ask::Open(..) | Ask::Issue(..) => Kind::Opened,
             Ask::Split(_) | Ask::Merge(_) => Kind::Begun,
             Ask::Routes(_) => Kind::Routes,
             Ask::Status(_) => Kind::Status,
             Ask::SetPolicy(_) | Ask::Assign(..) => Kind::Done,
-            Ask::Cards => Kind::Cards,
+            Ask::NodeRecords => Kind::NodeRecords,
             Ask::Trust(..) => Kind::Trusted,
             Ask::Audit => Kind::Audited,
             Ask::Tokens => Kind::Tokens,
@@ -86,7 +86,7 @@ impl Ask {
             Ask::Pay(transfer, _) => (Op::Pay(transfer), None),
             Ask::Settle { payee, receipt } => (Op::AwaitCredit { payee, receipt }, None),
             Ask::Read(account) => (Op::Read(account), None),
-            Ask::Search(question) => (Op::Search(question), None),
+            Ask::Search(query) => (Op::Search(query), None),
             Ask::Open(account, currency) => (Op::Open { account, currency }, None),
             Ask::Issue(currency, supply) => (Op::Issue { currency, supply }, None),
             Ask::Split(prefix) => (Op::Split(prefix), None),
@@ -94,7 +94,7 @@ impl Ask {
             Ask::Routes(node) => (Op::Routes, node),
             Ask::Status(node) => (Op::Status, node),
             Ask::SetPolicy(policy) => (Op::SetPolicy(policy), None),
-            Ask::Cards => (Op::Cards, None),
+            Ask::NodeRecords => (Op::NodeRecords, None),
             Ask::Assign(node, intent) => (Op::Assign(node, intent), None),
             Ask::Trust(node, prefix) => (Op::Trust(prefix), Some(node)),
             Ask::Audit => (Op::Audit, None),

@@ -2,8 +2,8 @@
 
 use std::thread;
 
-use node::{Backlog, CaughtUp, Config, Damaged, Identity, Node, Now, Recovery, SnapshotId};
-use wire::{Charter, ClusterId, Policy};
+use node::{CaughtUp, Config, Damaged, Identity, Node, Now, Recovery, Replay, SnapshotId};
+use wire::{ClusterConfig, ClusterId, Policy};
 
 use crate::{Disk, Error, Fault, Folder, Opened, Reader};
 
@@ -12,8 +12,8 @@ const WORTH_A_THREAD: usize = 256;
 
 impl<F: Folder> Disk<F> {
     /// Makes a folder that was never used into the first node of a new cluster.
-    pub fn found(self, config: &Config, charter: Charter, policy: Policy) -> Result<(), Error> {
-        self.found_with(config.entropy, |identity| node::found(config, identity, charter, policy))
+    pub fn found(self, config: &Config, cluster_config: ClusterConfig, policy: Policy) -> Result<(), Error> {
+        self.found_with(config.entropy, |identity| node::found(config, identity, cluster_config, policy))
     }
 
     /// Starts the node that the folder holds, or a new one. With `cluster`, a folder of any other is an error.
@@ -34,8 +34,8 @@ impl Reader for Start<'_> {
 
     fn replay(&mut self, write: &[u8]) -> Result<(), Fault> {
         self.recovery.replay(write)?;
-        match (self.recovery.charter(), self.cluster) {
-            (Some(Charter { cluster: found, .. }), Some(expected)) if found != expected => {
+        match (self.recovery.cluster_config(), self.cluster) {
+            (Some(ClusterConfig { cluster: found, .. }), Some(expected)) if found != expected => {
                 Err(Fault::Stop(Error::Foreign { found, expected }))
             }
             _ => Ok(()),
@@ -55,12 +55,12 @@ impl Reader for Start<'_> {
     }
 }
 
-fn apply_side_by_side(backlogs: Vec<Backlog>) -> Result<Vec<CaughtUp>, Damaged> {
+fn apply_side_by_side(backlogs: Vec<Replay>) -> Result<Vec<CaughtUp>, Damaged> {
     let (long, short): (Vec<_>, Vec<_>) = backlogs.into_iter().partition(|it| it.entries() >= WORTH_A_THREAD);
     thread::scope(|scope| {
         let threads = Vec::from_iter(long.into_iter().map(|backlog| scope.spawn(|| backlog.apply())));
         let long = threads.into_iter().map(|thread| thread.join().expect("no thread panics"));
-        short.into_iter().map(Backlog::apply).chain(long).collect()
+        short.into_iter().map(Replay::apply).chain(long).collect()
     })
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use disk::{Disk, Memory, Opened, Sizes};
 use ledger::Timestamp;
 use node::{ClientId, Config, Effect, Event, Limits, Node, Now};
-use wire::{Charter, ClusterId, Op, Policy, Request};
+use wire::{ClusterConfig, ClusterId, Op, Policy, Request};
 
 pub const MAX_DEPTH: u8 = 3;
 pub const EPOCH: Timestamp = Timestamp(1_800_000_000_000);
@@ -39,8 +39,8 @@ impl Rig {
         let start = |index| {
             let (folder, ram, config) = (Memory::default(), Memory::default(), config(index));
             if index == 0 {
-                let charter = Charter { cluster: ClusterId(1), replicas: nodes, max_depth: MAX_DEPTH };
-                disk(&folder, &ram).found(&config, charter, Policy::default()).unwrap();
+                let cluster_config = ClusterConfig { cluster: ClusterId(1), replicas: nodes, max_depth: MAX_DEPTH };
+                disk(&folder, &ram).found(&config, cluster_config, Policy::default()).unwrap();
             }
             let opened = disk(&folder, &ram).open(&config, None, now).unwrap();
             (folder, opened)

@@ -5,7 +5,7 @@ use axum::{
     extract::{Path, RawQuery, State, rejection::PathRejection},
 };
 use client::Client;
-use ledger::Question;
+use ledger::Query;
 use wire::Op;
 
 use crate::{Problem, Segment, guard::Caller, parse, problem::MEDIA_TYPE, schema, view};
@@ -58,7 +58,7 @@ pub async fn get_transfer(
 ) -> Result<Json<view::PastTransfer>, Problem> {
     let Path((payer, id)) = segments?;
     let (payer, id) = (parse::text("id", &payer)?, parse::text("key", &id)?);
-    caller.permit(&Op::Search(Question::Outcome { payer, id }))?;
+    caller.permit(&Op::Search(Query::Outcome { payer, id }))?;
     let past = client.look_up(payer, id).await?.ok_or_else(|| Problem::no_such_transfer(payer, id))?;
     Ok(Json(past.into()))
 }

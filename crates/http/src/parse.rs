@@ -5,7 +5,7 @@
 use std::str::FromStr;
 
 use client::Wait;
-use ledger::{Amount, Bookmark, Currency, Invalid, Prefix, Question, Transfer, TransferId};
+use ledger::{Amount, Bookmark, Currency, Invalid, Prefix, Query, Transfer, TransferId};
 use serde::Deserialize;
 use serde_json::{Value, value::RawValue};
 use utoipa::ToSchema;
@@ -137,7 +137,7 @@ pub fn page(query: &str) -> Result<(u16, Option<Bookmark>), Problem> {
         }
     }
     let [limit, cursor] = [limit, cursor].map(|value| value.filter(|value| !value.is_empty()));
-    let Ok(limit @ 1..=Question::MAX_LIMIT) = limit.map_or(Ok(20), str::parse) else { return Err(refusal()) };
+    let Ok(limit @ 1..=Query::MAX_LIMIT) = limit.map_or(Ok(20), str::parse) else { return Err(refusal()) };
     Ok((limit, cursor.map(|cursor| text("cursor", cursor)).transpose()?))
 }
 

@@ -40,7 +40,7 @@ impl PartialSchema for Limit {
     fn schema() -> RefOr<Schema> {
         let number = ObjectBuilder::new().schema_type(Type::Integer).minimum(Some(1));
         let empty = ObjectBuilder::new().schema_type(Type::String).max_length(Some(0));
-        OneOfBuilder::new().item(number.maximum(Some(ledger::Question::MAX_LIMIT))).item(empty).into()
+        OneOfBuilder::new().item(number.maximum(Some(ledger::Query::MAX_LIMIT))).item(empty).into()
     }
 }
 

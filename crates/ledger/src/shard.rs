@@ -12,13 +12,13 @@ use crate::{
     cursors::Cursors,
     cut::Cuts,
     digest::digest,
-    handoff::Duty,
+    handoff::HandoffRole,
     snapshot::Copies,
     store::{PREFETCHED, Store},
 };
 
 pub struct Shard {
-    pub(crate) life: Life,
+    pub(crate) state: ShardState,
     pub(crate) cursors: Cursors,
     pub(crate) store: Store,
     pub(crate) cuts: Cuts,
@@ -28,7 +28,7 @@ pub struct Shard {
 }
 
 #[derive(Clone, Debug, Hash, Serialize, Deserialize)]
-pub(crate) enum Life {
+pub(crate) enum ShardState {
     /// A replica that has yet to be sent its group's state.
     Blank {
         group: GroupId,
@@ -37,26 +37,30 @@ pub(crate) enum Life {
     },
     /// Made for a split, and not yet activated.
     Waiting(Taking),
-    Serving(Marker, Duty),
+    Serving(Marker, HandoffRole),
     /// It has given all of its keys to its sibling, and will never serve again.
     Sealed(Giving),
 }
 
-impl Life {
+impl ShardState {
     pub fn giving_of(&mut self, handoff: Handoff) -> Result<&mut Giving, Refusal> {
         self.giving_mut().filter(|giving| giving.handoff() == handoff).ok_or(Refusal::Stale)
     }
 
     pub fn taking_of(&mut self, handoff: Handoff) -> Result<&mut Taking, Refusal> {
         match self {
-            Life::Waiting(taking) | Life::Serving(_, Duty::Taking(taking)) if taking.handoff() == handoff => Ok(taking),
+            ShardState::Waiting(taking) | ShardState::Serving(_, HandoffRole::Taking(taking))
+                if taking.handoff() == handoff =>
+            {
+                Ok(taking)
+            }
             _ => Err(Refusal::Stale),
         }
     }
 
     fn giving_mut(&mut self) -> Option<&mut Giving> {
         match self {
-            Life::Serving(_, Duty::Giving(giving)) | Life::Sealed(giving) => Some(giving),
+            ShardState::Serving(_, HandoffRole::Giving(giving)) | ShardState::Sealed(giving) => Some(giving),
             _ => None,
         }
     }
@@ -65,23 +69,26 @@ impl Life {
 impl Shard {
     /// A cluster's first shard, which owns every key. No prefix will be longer than `max_depth`.
     pub fn root(group: GroupId, max_depth: u8) -> Shard {
-        Shard::empty(Life::Serving(Marker { prefix: Prefix::ROOT, epoch: Epoch(1), group }, Duty::Free), max_depth)
+        Shard::empty(
+            ShardState::Serving(Marker { prefix: Prefix::ROOT, epoch: Epoch(1), group }, HandoffRole::Free),
+            max_depth,
+        )
     }
 
     /// The receiver of a split.
     pub fn waiting(handoff: Handoff, max_depth: u8) -> Shard {
         assert!(handoff.is_split(), "the receiver of a merge exists already");
-        Shard::empty(Life::Waiting(Taking::new(handoff)), max_depth)
+        Shard::empty(ShardState::Waiting(Taking::new(handoff)), max_depth)
     }
 
     /// It refuses everything, until a [`Restore`](crate::Restore) replaces it.
     pub fn blank(group: GroupId, anchor: Key, epoch: Epoch, max_depth: u8) -> Shard {
-        Shard::empty(Life::Blank { group, anchor, epoch }, max_depth)
+        Shard::empty(ShardState::Blank { group, anchor, epoch }, max_depth)
     }
 
-    fn empty(life: Life, max_depth: u8) -> Shard {
+    fn empty(state: ShardState, max_depth: u8) -> Shard {
         Shard {
-            life,
+            state,
             cursors: Cursors::default(),
             store: Store::new(max_depth),
             cuts: Cuts::default(),
@@ -110,7 +117,7 @@ impl Shard {
             }
         };
         self.is_broken |= matches!(result, Err(Refusal::Impossible));
-        let handoff = self.life.giving_mut().and_then(|giving| giving.copier.as_mut());
+        let handoff = self.state.giving_mut().and_then(|giving| giving.copier.as_mut());
         self.store.publish(handoff.into_iter().chain(self.copies.copiers()));
         result
     }
@@ -145,17 +152,17 @@ impl Shard {
 
     /// The last marker committed here. The sealed giver of a merge keeps its old one.
     pub fn marker(&self) -> Option<Marker> {
-        match &self.life {
-            Life::Serving(marker, _) => Some(*marker),
-            Life::Sealed(giving) => Some(giving.handoff().giver),
-            Life::Blank { .. } | Life::Waiting(_) => None,
+        match &self.state {
+            ShardState::Serving(marker, _) => Some(*marker),
+            ShardState::Sealed(giving) => Some(giving.handoff().giver),
+            ShardState::Blank { .. } | ShardState::Waiting(_) => None,
         }
     }
 
     pub fn served(&self) -> Option<Prefix> {
-        match &self.life {
-            Life::Serving(marker, _) => Some(marker.prefix),
-            Life::Blank { .. } | Life::Waiting(_) | Life::Sealed(_) => None,
+        match &self.state {
+            ShardState::Serving(marker, _) => Some(marker.prefix),
+            ShardState::Blank { .. } | ShardState::Waiting(_) | ShardState::Sealed(_) => None,
         }
     }
 
@@ -177,14 +184,14 @@ impl Shard {
 
     fn identity(&self) -> (GroupId, Key, Epoch) {
         let of = |marker: Marker| (marker.group, marker.prefix.first(), marker.epoch);
-        match &self.life {
-            Life::Blank { group, anchor, epoch } => (*group, *anchor, *epoch),
-            Life::Waiting(taking) => {
+        match &self.state {
+            ShardState::Blank { group, anchor, epoch } => (*group, *anchor, *epoch),
+            ShardState::Waiting(taking) => {
                 let handoff = taking.handoff();
                 (handoff.receiving_group(), handoff.moving().first(), handoff.giver.epoch)
             }
-            Life::Serving(marker, _) => of(*marker),
-            Life::Sealed(giving) => of(giving.handoff().giver),
+            ShardState::Serving(marker, _) => of(*marker),
+            ShardState::Sealed(giving) => of(giving.handoff().giver),
         }
     }
 
@@ -256,22 +263,22 @@ impl Shard {
     }
 
     pub fn giving(&self) -> Option<&Giving> {
-        match &self.life {
-            Life::Serving(_, Duty::Giving(giving)) | Life::Sealed(giving) => Some(giving),
+        match &self.state {
+            ShardState::Serving(_, HandoffRole::Giving(giving)) | ShardState::Sealed(giving) => Some(giving),
             _ => None,
         }
     }
 
     pub fn taking(&self) -> Option<&Taking> {
-        match &self.life {
-            Life::Serving(_, Duty::Taking(taking)) | Life::Waiting(taking) => Some(taking),
+        match &self.state {
+            ShardState::Serving(_, HandoffRole::Taking(taking)) | ShardState::Waiting(taking) => Some(taking),
             _ => None,
         }
     }
 
     /// Of all replicated state: equal on replicas that have applied the same commands.
     pub fn digest(&self) -> u64 {
-        digest(&(&self.life, &self.cursors, self.cuts.number, self.store.depth(), self.store.digest()))
+        digest(&(&self.state, &self.cursors, self.cuts.number, self.store.depth(), self.store.digest()))
     }
 
     /// Frees a little of what was dropped, and says whether there is more.

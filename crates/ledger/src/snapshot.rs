@@ -12,7 +12,7 @@ use crate::{
     Invalid, Prefix, Shard,
     cursors::Cursors,
     cut::Cuts,
-    shard::Life,
+    shard::ShardState,
     store::{Batch, Copier, Store},
 };
 
@@ -34,7 +34,7 @@ struct Contents {
 
 #[derive(Serialize, Deserialize)]
 struct Ending {
-    life: Life,
+    state: ShardState,
     cursors: Cursors,
     cut: u64,
     digest: u64,
@@ -79,7 +79,7 @@ impl Shard {
         let ending = last.then(|| {
             self.cancel_copy(copy);
             Ending {
-                life: self.life.clone(),
+                state: self.state.clone(),
                 cursors: self.cursors.clone(),
                 cut: self.cuts.number,
                 digest: self.digest(),
@@ -108,9 +108,10 @@ impl Restore {
         let contents: Contents = postcard::from_bytes(contents).map_err(|_| Invalid("a snapshot's slice decodes"))?;
         self.store.absorb(Prefix::ROOT, &contents.batch)?;
         self.store.sweep();
-        let Some(Ending { life, cursors, cut, digest }) = contents.ending else { return Ok(None) };
+        let Some(Ending { state, cursors, cut, digest }) = contents.ending else { return Ok(None) };
         let store = std::mem::replace(&mut self.store, Store::new(0));
-        let shard = Shard { life, cursors, store, cuts: Cuts::after(cut), copies: Copies::default(), is_broken: false };
+        let shard =
+            Shard { state, cursors, store, cuts: Cuts::after(cut), copies: Copies::default(), is_broken: false };
         if shard.digest() != digest {
             return Err(Invalid("a restored shard has the same digest as its source"));
         }

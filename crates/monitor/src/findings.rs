@@ -7,7 +7,7 @@ use std::{
 
 use serde::Serialize;
 use utoipa::ToSchema;
-use wire::{Charter, Stage};
+use wire::{ClusterConfig, Stage};
 
 use crate::{Node, NodeState, Shard, ShardState, Status, Survey};
 
@@ -41,14 +41,14 @@ pub enum Severity {
 }
 
 pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
-    let Some(charter) = survey.charter() else {
+    let Some(cluster_config) = survey.cluster_config() else {
         let summary = "The node that answered has not joined a cluster yet.";
         let advice = "Ask another. If this lasts, check that its --join names a node that is up, and that both have \
                       the same credentials. Only if there has never been a cluster, found one with `pennyrail init`.";
         return Vec::from_iter(finding(Severity::Critical, "not_joined", summary, advice));
     };
     let findings = [
-        forming(status, charter),
+        forming(status, cluster_config),
         disks_lost(status),
         no_majority(status),
         stranded(status),
@@ -68,10 +68,12 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
     findings
 }
 
-fn forming(status: &Status, charter: Charter) -> Option<Finding> {
+fn forming(status: &Status, cluster_config: ClusterConfig) -> Option<Finding> {
     shards(status, |shard| shard.state == ShardState::Forming)?;
-    let summary = format!("The cluster does not serve until it has {} copies of its first shard.", charter.replicas);
-    let advice = format!("Start nodes with --join until {} machines, by their --machine, have one.", charter.replicas);
+    let summary =
+        format!("The cluster does not serve until it has {} copies of its first shard.", cluster_config.replicas);
+    let advice =
+        format!("Start nodes with --join until {} machines, by their --machine, have one.", cluster_config.replicas);
     finding(Severity::Critical, "too_few_nodes", summary, advice)
 }
 
@@ -130,7 +132,7 @@ fn short(status: &Status, survey: &Survey) -> Option<Finding> {
     let is_short = |shard: &Shard| shard.state == ShardState::Short;
     let (short, missing) = (shards(status, is_short)?, names(status, is_short, |shard| shard.missing.clone())?);
     let machines: HashSet<_> = survey.up().map(|node| &node.machine).collect();
-    let advice = if machines.len() < survey.charter()?.replicas.into() {
+    let advice = if machines.len() < survey.cluster_config()?.replicas.into() {
         format!("No machine is left to take a new copy. Bring back {missing}, or add a machine.")
     } else {
         format!("New copies are made by themselves. If this lasts, check the network to {missing}, or add a machine.")

@@ -36,7 +36,7 @@ pub struct Handoff {
 pub(crate) fn handoffs(survey: &Survey) -> Vec<Handoff> {
     let live: BTreeSet<_> = survey.replicas().filter_map(|replica| Some(replica.handoff?.0)).collect();
     let mut reports = BTreeMap::<_, Vec<_>>::new();
-    for report in survey.up().flat_map(|node| &node.tally.handoffs) {
+    for report in survey.up().flat_map(|node| &node.counters.handoffs) {
         reports.entry(report.handoff).or_default().push(report);
     }
     let handoffs = reports.iter().filter_map(|(handoff, reports)| Handoff::new(reports, live.contains(handoff)));

@@ -35,22 +35,27 @@ impl Collector for Metrics {
 
 impl Metrics {
     fn work(&self, page: &mut Page) -> fmt::Result {
-        let tally = &self.0.tally;
-        let outcomes = [("committed", tally.committed), ("rejected", tally.rejected), ("replayed", tally.replayed)];
+        let counters = &self.0.counters;
+        let outcomes =
+            [("committed", counters.committed), ("rejected", counters.rejected), ("replayed", counters.replayed)];
         page.counters("transfers", "Transfers that this node's leaders answered.", "outcome", outcomes)?;
         page.histogram(
             "transfer_wait_seconds",
             "From a transfer's arrival at its leader to its answer.",
-            &tally.waits,
+            &counters.waits,
         )?;
-        let refused = |reason: &Unavailable| (reason.into(), tally.refusals.get(reason).copied().unwrap_or(0));
+        let refused = |reason: &Unavailable| (reason.into(), counters.refusals.get(reason).copied().unwrap_or(0));
         let refusals = Unavailable::VARIANTS.iter().map(refused);
         page.counters("refusals", "Times that a client was told to try again.", "reason", refusals)?;
-        let ends = [("split", tally.splits), ("merged", tally.merges), ("aborted", tally.aborts)];
+        let ends = [("split", counters.splits), ("merged", counters.merges), ("aborted", counters.aborts)];
         page.counters("handoffs", "Handoffs that this node's leaders saw to their end.", "outcome", ends)?;
-        page.histogram("handoff_gap_seconds", "How long nobody served the moving keys.", &tally.gaps)?;
-        page.one("elections_won", "Times that a replica here began to lead.", ConstCounter::new(tally.elections_won))?;
-        page.one("roster_changes", "Steps of repairs and moves.", ConstCounter::new(tally.roster_changes))
+        page.histogram("handoff_gap_seconds", "How long nobody served the moving keys.", &counters.gaps)?;
+        page.one(
+            "elections_won",
+            "Times that a replica here began to lead.",
+            ConstCounter::new(counters.elections_won),
+        )?;
+        page.one("roster_changes", "Steps of repairs and moves.", ConstCounter::new(counters.roster_changes))
     }
 
     fn node(&self, page: &mut Page) -> fmt::Result {
@@ -83,7 +88,7 @@ impl Metrics {
         gauge("shard_missing_voters", "Voters that are silent or far behind.", &|leader| leader.missing.len() as f64)?;
         gauge("shard_handoff_age_seconds", "How long it has been giving keys away, or 0.", &|leader| {
             let is_its = |handoff| leader.handoff.is_some_and(|(own, _)| own == handoff);
-            let report = self.0.tally.handoffs.iter().find(|report| is_its(report.handoff));
+            let report = self.0.counters.handoffs.iter().find(|report| is_its(report.handoff));
             report.map_or(0.0, |report| report.age.as_secs_f64())
         })
     }

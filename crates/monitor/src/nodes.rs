@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use serde::Serialize;
 use utoipa::ToSchema;
-use wire::{Card, Condition, Intent, NodeStatus, Role};
+use wire::{Condition, Intent, NodeRecord, NodeStatus, Role};
 
 use crate::{Shard, Survey};
 
@@ -45,19 +45,21 @@ pub enum NodeState {
 pub(crate) fn nodes(survey: &Survey, shards: &[Shard]) -> Vec<Node> {
     let mut votes = HashMap::<&str, usize>::new();
     shards.iter().flat_map(|shard| &shard.replicas).for_each(|name| *votes.entry(name).or_default() += 1);
-    let node = |card: &Card| Node::new(card, survey.statuses.get(&card.addr), *votes.get(&*card.name).unwrap_or(&0));
-    let mut nodes: Vec<_> = survey.cards.iter().map(node).collect();
+    let node = |node_record: &NodeRecord| {
+        Node::new(node_record, survey.statuses.get(&node_record.addr), *votes.get(&*node_record.name).unwrap_or(&0))
+    };
+    let mut nodes: Vec<_> = survey.node_records.iter().map(node).collect();
     nodes.sort_by(|one, other| (one.name.len(), &one.name).cmp(&(other.name.len(), &other.name)));
     nodes
 }
 
 impl Node {
-    fn new(card: &Card, status: Option<&NodeStatus>, votes: usize) -> Node {
+    fn new(node_record: &NodeRecord, status: Option<&NodeStatus>, votes: usize) -> Node {
         let held = status.map_or(&[][..], |status| &status.replicas);
-        let (replicas, drained) = (held.len().max(votes), card.intent == Intent::Drain);
+        let (replicas, drained) = (held.len().max(votes), node_record.intent == Intent::Drain);
         Node {
-            name: card.name.to_string(),
-            address: card.addr.to_string(),
+            name: node_record.name.to_string(),
+            address: node_record.addr.to_string(),
             state: match (status, replicas) {
                 (None, 0) => NodeState::Off,
                 (None, _) => NodeState::Dead,

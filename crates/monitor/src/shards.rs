@@ -64,7 +64,7 @@ pub(crate) fn shards(survey: &Survey) -> Vec<Shard> {
         replica.marker.into_iter().for_each(|marker| _ = routes.learn(Arc::new(route(marker))));
     }
 
-    let wanted = survey.charter().map_or(0, |charter| charter.replicas.into());
+    let wanted = survey.cluster_config().map_or(0, |cluster_config| cluster_config.replicas.into());
     let shard = |prefix: Prefix, route: &Route| {
         let replicas = groups.get(&route.marker.group).map_or(&[][..], Vec::as_slice);
         Shard::new(prefix, route, replicas, wanted, survey)

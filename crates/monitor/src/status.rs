@@ -43,7 +43,7 @@ impl Status {
             shards,
             handoffs: handoffs::handoffs(survey),
             trend: Vec::new(),
-            fresh_for_ms: shared::rest(survey.cards.len()).as_millis() as u64,
+            fresh_for_ms: shared::rest(survey.node_records.len()).as_millis() as u64,
         };
         status.findings = findings::findings(&status, survey);
         status.health = status.findings.first().map_or(Severity::Ok, |worst| worst.severity);

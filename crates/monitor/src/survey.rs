@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use client::{Client, Error};
 use tokio::task::JoinSet;
-use wire::{Addr, Card, Charter, Member, NodeStatus, ReplicaStatus, Route};
+use wire::{Addr, ClusterConfig, Member, NodeRecord, NodeStatus, ReplicaStatus, Route};
 
 /// A node that takes longer than this to speak of itself is taken to be dead.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -12,7 +12,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const AT_ONCE: usize = 128;
 
 pub struct Survey {
-    pub cards: Vec<Card>,
+    pub node_records: Vec<NodeRecord>,
     /// Of the nodes that answered.
     pub statuses: BTreeMap<Addr, NodeStatus>,
     /// One node's hints. They place the shards of which no replica answered.
@@ -22,17 +22,17 @@ pub struct Survey {
 impl Survey {
     /// Fails only if no node at all answers.
     pub async fn take(client: &Client) -> Result<Survey, Error> {
-        let (cards, routes) = tokio::try_join!(client.cards(), client.routes(None))?;
-        let (mut unasked, mut asking, mut statuses) = (cards.iter(), JoinSet::new(), BTreeMap::new());
+        let (node_records, routes) = tokio::try_join!(client.node_records(), client.routes(None))?;
+        let (mut unasked, mut asking, mut statuses) = (node_records.iter(), JoinSet::new(), BTreeMap::new());
         loop {
-            for card in unasked.by_ref().take(AT_ONCE - asking.len()) {
-                let (client, addr) = (client.with_timeout(PATIENCE), card.addr.clone());
+            for node_record in unasked.by_ref().take(AT_ONCE - asking.len()) {
+                let (client, addr) = (client.with_timeout(PATIENCE), node_record.addr.clone());
                 asking.spawn(async move { client.status(Some(addr)).await });
             }
             match asking.join_next().await {
                 Some(Ok(Ok(status))) => _ = statuses.insert(status.addr.clone(), status),
                 Some(_dead) => {}
-                None => return Ok(Survey { cards, statuses, routes }),
+                None => return Ok(Survey { node_records, statuses, routes }),
             }
         }
     }
@@ -45,8 +45,8 @@ impl Survey {
         self.up().flat_map(|node| &node.replicas)
     }
 
-    pub(crate) fn charter(&self) -> Option<Charter> {
-        self.up().find_map(|node| node.charter)
+    pub(crate) fn cluster_config(&self) -> Option<ClusterConfig> {
+        self.up().find_map(|node| node.cluster_config)
     }
 
     /// Whether the member's node still has the disk that the replica was put on. None if it did not answer.

@@ -36,7 +36,7 @@ pub(crate) struct Trend {
 impl Trend {
     /// A node counts only if it answered both surveys, and did not start again between them.
     pub fn add(&mut self, survey: &Survey, receipts: u64, at: Duration) {
-        let waits: HashMap<_, _> = survey.up().map(|node| (node.addr.clone(), node.tally.waits.clone())).collect();
+        let waits: HashMap<_, _> = survey.up().map(|node| (node.addr.clone(), node.counters.waits.clone())).collect();
         if let Some((then, earlier)) = &self.last {
             let mut growth = Histogram::default();
             for (earlier, later) in waits.iter().filter_map(|(node, later)| Some((earlier.get(node)?, later))) {

@@ -14,7 +14,7 @@ use tokio::{
     task::JoinSet,
     time::{Instant, sleep, timeout},
 };
-use wire::{Answer, Card, Charter, ClusterId, DiskId, Intent, NodeStatus, Op, Request, Response, Tally};
+use wire::{Answer, ClusterConfig, ClusterId, Counters, DiskId, Intent, NodeRecord, NodeStatus, Op, Request, Response};
 
 const NODES: usize = 200;
 
@@ -22,11 +22,11 @@ const NODES: usize = 200;
 type Asked = Arc<Mutex<HashSet<u64>>>;
 
 async fn cluster() -> (Client, Asked) {
-    let (mut listeners, mut cards, asked) = (Vec::new(), Vec::new(), Asked::default());
+    let (mut listeners, mut node_records, asked) = (Vec::new(), Vec::new(), Asked::default());
     for node in 0..NODES {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (addr, name) = (listener.local_addr().unwrap().to_string(), Arc::<str>::from(format!("n{node}")));
-        cards.push(Card {
+        node_records.push(NodeRecord {
             addr: addr.as_str().into(),
             version: 1,
             intent: Intent::Serve,
@@ -35,29 +35,29 @@ async fn cluster() -> (Client, Asked) {
         });
         listeners.push(listener);
     }
-    let cards = Arc::new(cards);
+    let node_records = Arc::new(node_records);
     for (node, listener) in listeners.into_iter().enumerate() {
-        let (cards, asked) = (cards.clone(), asked.clone());
+        let (node_records, asked) = (node_records.clone(), asked.clone());
         tokio::spawn(async move {
             while let Ok((stream, _)) = listener.accept().await {
-                tokio::spawn(serve(stream, node, cards.clone(), asked.clone()));
+                tokio::spawn(serve(stream, node, node_records.clone(), asked.clone()));
             }
         });
     }
-    (Client::new(vec![cards[0].addr.clone()], Credentials::default()), asked)
+    (Client::new(vec![node_records[0].addr.clone()], Credentials::default()), asked)
 }
 
-async fn serve(mut stream: TcpStream, node: usize, cards: Arc<Vec<Card>>, asked: Asked) -> Option<()> {
+async fn serve(mut stream: TcpStream, node: usize, node_records: Arc<Vec<NodeRecord>>, asked: Asked) -> Option<()> {
     let _hello = frame(&mut stream).await?;
     loop {
         let requests: Vec<Request> = wire::decode(&mut &frame(&mut stream).await?[..], 1 << 20).unwrap().unwrap();
         let respond = |Request { id, op, .. }| {
             let answer = match op {
-                Op::Cards => Answer::Cards(cards.to_vec()),
+                Op::NodeRecords => Answer::NodeRecords(node_records.to_vec()),
                 Op::Routes => Answer::Routes(Vec::new()),
                 _ => {
                     asked.lock().unwrap().insert(id);
-                    Answer::Status(Box::new(status(&cards[node])))
+                    Answer::Status(Box::new(status(&node_records[node])))
                 }
             };
             Response { id, answer }
@@ -75,13 +75,13 @@ async fn frame(stream: &mut TcpStream) -> Option<Vec<u8>> {
     stream.read_exact(&mut frame[4..]).await.ok().map(|_| frame)
 }
 
-fn status(card: &Card) -> NodeStatus {
+fn status(node_record: &NodeRecord) -> NodeStatus {
     NodeStatus {
-        name: card.name.clone(),
-        addr: card.addr.clone(),
-        machine: card.machine.clone(),
+        name: node_record.name.clone(),
+        addr: node_record.addr.clone(),
+        machine: node_record.machine.clone(),
         disk: DiskId(1),
-        charter: Some(Charter { cluster: ClusterId(1), replicas: 3, max_depth: 14 }),
+        cluster_config: Some(ClusterConfig { cluster: ClusterId(1), replicas: 3, max_depth: 14 }),
         policy: Default::default(),
         condition: Default::default(),
         busy: 0.0,
@@ -89,7 +89,7 @@ fn status(card: &Card) -> NodeStatus {
         archive_budget: 1,
         known_nodes: 0,
         replicas: Vec::new(),
-        tally: Tally::default(),
+        counters: Counters::default(),
     }
 }
 

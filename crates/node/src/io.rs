@@ -3,9 +3,9 @@
 use std::{any::Any, time::Duration};
 
 use bytes::Bytes;
-use ledger::{Contents, Excerpt, FileId, Question, Timestamp, Wanted};
+use ledger::{Contents, Excerpt, FileId, Query, Timestamp, Wanted};
 use serde::{Deserialize, Serialize};
-use wire::{Addr, ClusterId, Hold, Note, Packet, Request, Response};
+use wire::{Addr, ClusterId, Failpoint, Note, Packet, Request, Response};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Now {
@@ -39,7 +39,7 @@ pub enum Event {
     /// Hand over every lead. The driver goes on until [`Node::may_stop`](crate::Node::may_stop).
     Stop,
     /// Replaces the holds. Only a drill or a test sends it.
-    Holds(Vec<Hold>),
+    Failpoints(Vec<Failpoint>),
 }
 
 #[derive(Debug)]
@@ -89,7 +89,7 @@ pub enum ArchiveTask {
     },
     /// A part of the file, for the search with this question.
     Read {
-        question: Question,
+        query: Query,
         file: FileId,
         wanted: Wanted,
     },
@@ -102,5 +102,5 @@ pub enum ArchiveResult {
     /// `Ok` only once the file is durable. After an error it may or may not exist.
     Written(FileId, Result<(), String>),
     /// None if the file could not be read.
-    Read(Question, Option<Excerpt>),
+    Read(Query, Option<Excerpt>),
 }

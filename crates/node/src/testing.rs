@@ -2,7 +2,7 @@
 
 use wire::{Boot, DiskId};
 
-use crate::{Backlog, Config, Damaged, Identity, Limits, Node, Now, Recovery};
+use crate::{Config, Damaged, Identity, Limits, Node, Now, Recovery, Replay};
 
 pub const IDENTITY: Identity = Identity { disk: DiskId(0), boot: Boot(0) };
 
@@ -12,6 +12,6 @@ pub fn config(name: &str) -> Config {
 }
 
 pub fn start(config: Config, recovery: Recovery) -> Result<Node, Damaged> {
-    let in_turn = |backlogs: Vec<_>| backlogs.into_iter().map(Backlog::apply).collect();
+    let in_turn = |replays: Vec<_>| replays.into_iter().map(Replay::apply).collect();
     Node::start(config, IDENTITY, recovery, Now::default(), in_turn)
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use wire::Addr;
 
-use crate::contacts::{Contacts, Lag};
+use crate::peer_health::{Lag, PeerHealth};
 
 /// A node that owes an answer and says nothing at all for this long is silent. Nodes hold a request for less.
 pub(crate) const SILENCE: Duration = Duration::from_millis(150);
@@ -45,13 +45,13 @@ pub(crate) enum Verdict {
 }
 
 impl Attempt {
-    pub fn quiet_since(&self, contacts: &Contacts) -> Duration {
-        contacts.last_heard(&self.node).unwrap_or_default().max(self.sent)
+    pub fn quiet_since(&self, health: &PeerHealth) -> Duration {
+        health.last_heard(&self.node).unwrap_or_default().max(self.sent)
     }
 
     /// `timeouts` counts the call's earlier attempts that were given up.
-    pub fn judge(&self, now: Duration, timeouts: u8, contacts: &Contacts) -> Verdict {
-        let is_silent = contacts.is_silent(&self.node);
+    pub fn judge(&self, now: Duration, timeouts: u8, health: &PeerHealth) -> Verdict {
+        let is_silent = health.is_silent(&self.node);
         let queueing = if is_silent { 0 } else { self.behind };
         let queueing = (QUEUEING_PER_CALL * queueing).min(MOST_ALLOWED);
         let least = match self.is_held {
@@ -60,7 +60,7 @@ impl Attempt {
             // It stays short for as long as two elections take.
             false => SILENCE * (1 << (timeouts / 8).min(2)),
         };
-        let (lag, when_overloaded) = match contacts.lag(now, self.sent, &self.node) {
+        let (lag, when_overloaded) = match health.lag(now, self.sent, &self.node) {
             Lag::Feared(lag) if !is_silent => (lag, lag.saturating_sub(HICCUP) * 5 / 2),
             Lag::Feared(lag) | Lag::Known(lag) => (lag, Duration::ZERO),
         };
@@ -70,7 +70,7 @@ impl Attempt {
         let patience = (PATIENCE * (1 << timeouts.min(2))).max(2 * lag);
 
         // A call is not lost sooner than its node could be silent: sending it again would start that wait afresh.
-        let (silent_at, lost_at) = (self.quiet_since(contacts) + silence, self.sent + silence.max(queueing + patience));
+        let (silent_at, lost_at) = (self.quiet_since(health) + silence, self.sent + silence.max(queueing + patience));
         if silent_at <= now {
             Verdict::Silent
         } else if lost_at <= now {

@@ -3,13 +3,13 @@
 //! Nothing here bears on safety: every request may be sent again, to any node, and only an owner answers it.
 //! A wrong guess costs time. There is no I/O and no clock; times are durations since any fixed moment.
 
-mod agenda;
 mod attempt;
 mod calls;
-mod contacts;
+mod peer_health;
 mod routes;
 mod search;
 mod throttle;
+mod timer_queue;
 
 pub use calls::Calls;
 pub use routes::Routes;

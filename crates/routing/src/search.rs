@@ -9,7 +9,7 @@ use std::sync::Arc;
 use ledger::Key;
 use wire::{Addr, Route};
 
-use crate::{Routes, contacts::Contacts};
+use crate::{Routes, peer_health::PeerHealth};
 
 /// Who must answer a call.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -68,12 +68,12 @@ impl Search {
     }
 
     /// Everybody else worth asking, best first.
-    pub fn other_choices<'a>(&'a self, routes: &'a Routes, seeds: &'a [Addr], contacts: &Contacts) -> Vec<&'a Addr> {
+    pub fn other_choices<'a>(&'a self, routes: &'a Routes, seeds: &'a [Addr], health: &PeerHealth) -> Vec<&'a Addr> {
         let (salt, detours) = (usize::from(self.salt), usize::from(self.detours));
         match &self.target {
             Target::Node(_) => Vec::new(),
             Target::Group(members) => {
-                let latest = (0..members.len()).rev().max_by_key(|&index| contacts.last_served(&members[index]));
+                let latest = (0..members.len()).rev().max_by_key(|&index| health.last_served(&members[index]));
                 rotated(members.iter().collect(), latest.unwrap_or(0) + detours)
             }
             Target::Owner => {

@@ -14,7 +14,7 @@ use mio::Poll;
 use node::Config;
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 use socket2::{Domain, Socket, Type};
-use wire::{Charter, ClusterId, Policy};
+use wire::{ClusterConfig, ClusterId, Policy};
 
 use crate::{
     ArchivePlace, DataFolder, MAX_DEPTH,
@@ -63,9 +63,9 @@ pub fn found(
     replicas: u8,
     policy: Policy,
 ) -> Result<()> {
-    let charter = Charter { cluster, replicas, max_depth: MAX_DEPTH };
+    let cluster_config = ClusterConfig { cluster, replicas, max_depth: MAX_DEPTH };
     archive.claim(cluster)?;
-    folder.disk().found(config, charter, policy).with_context(|| folder.unusable())
+    folder.disk().found(config, cluster_config, policy).with_context(|| folder.unusable())
 }
 
 /// Runs a node on this thread, until SIGINT or SIGTERM or until it cannot go on.
@@ -83,7 +83,7 @@ pub fn serve(folder: &DataFolder, config: &Config, options: &Options) -> Result<
     let (to_loop, inbox) = InboxSender::new(poll.registry())?;
     let (membership, mut auth) = (&options.membership, Auth::new(&options.membership));
     // A newcomer waits to hear of the first token from the others, who know whether it has been revoked.
-    if let Some(token) = membership.first_token.as_ref().filter(|_| node.status().charter.is_some()) {
+    if let Some(token) = membership.first_token.as_ref().filter(|_| node.status().cluster_config.is_some()) {
         node.learn_token(token.clone());
     }
     auth.follow(&node);

@@ -6,7 +6,7 @@ use std::{
 };
 
 use client::{Ask, Reply};
-use ledger::{AccountId, Fact, Outcome, Page, Question, Record, Rejection, TransferId};
+use ledger::{AccountId, Fact, Outcome, Page, Query, Record, Rejection, TransferId};
 
 use crate::{Call, Failure, World};
 
@@ -75,7 +75,7 @@ impl Records {
             (Ask::Read(_), Some(Reply::Read(Ok(Some(account))))) => {
                 account.sequence == 0 || self.balance(account.id, account.sequence) == Some(account.balance)
             }
-            (&Ask::Search(Question::Outcome { payer, id }), Some(Reply::LookedUp(Ok(found)))) => {
+            (&Ask::Search(Query::Outcome { payer, id }), Some(Reply::LookedUp(Ok(found)))) => {
                 let first = self.outcomes.get(&(payer, id));
                 let has_ended = |other: &Call| {
                     matches!(other.ask, Ask::Pay(transfer, _) if (transfer.from, transfer.id) == (payer, id))
@@ -83,7 +83,7 @@ impl Records {
                 };
                 found.as_deref() == first || found.is_none() && !calls.iter().any(has_ended)
             }
-            (&Ask::Search(Question::Statement { account, from, .. }), Some(Reply::Statement(Ok(Some(page))))) => {
+            (&Ask::Search(Query::Statement { account, from, .. }), Some(Reply::Statement(Ok(Some(page))))) => {
                 let first = from.map_or_else(|| newest(page), |bookmark| bookmark.sequence());
                 let sequences = (1..=first).rev().take(page.entries.len());
                 sequences.map(|sequence| self.entries.get(&(account, sequence))).eq(page.entries.iter().map(Some))

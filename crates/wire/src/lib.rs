@@ -3,24 +3,24 @@
 //! Any request may be sent again, to any node. The few rules here are those that both ends must agree on: whose key
 //! a request is for, who may ask it, which of two routes is later, and what makes a quorum.
 
-mod card;
+mod counters;
 mod frame;
 mod member;
+mod node_record;
 mod note;
 mod peer;
 mod request;
 mod settings;
 mod status;
-mod tally;
 mod token;
 
-pub use card::{Card, Condition, Intent};
+pub use counters::{Counters, HandoffReport, Histogram};
 pub use frame::{FrameError, Hello, MAX_FRAME_BYTES, VERSION, decode, encode};
 pub use member::{Addr, Boot, ClusterId, DiskId, Member, ReplicaId, Roster, Route};
-pub use note::{Hold, Note, Stage};
+pub use node_record::{Condition, Intent, NodeRecord};
+pub use note::{Failpoint, Note, Stage};
 pub use peer::{Birth, Create, Gossip, Packet, PeerMessage, RaftEntry, RaftMessage, SnapshotEnd, SnapshotSlice};
 pub use request::{Answer, Op, PeerOp, Request, Response, Room, Unavailable};
-pub use settings::{Charter, Policy};
+pub use settings::{ClusterConfig, Policy};
 pub use status::{NodeStatus, ReplicaStatus, Role};
-pub use tally::{HandoffReport, Histogram, Tally};
 pub use token::{Denial, Fingerprint, Grant, Scope, Secret, Token, TokensVersion};

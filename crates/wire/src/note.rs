@@ -72,7 +72,7 @@ pub enum Stage {
 
 /// For drills: keeps any handoff that touches `prefix` from going past `stage` (`Copying`, `Sealed` or `Activated`).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Hold {
+pub struct Failpoint {
     pub prefix: Prefix,
     pub stage: Stage,
 }

@@ -7,8 +7,8 @@ use ledger::{AccountId, Currency, Epoch, GroupId, Handoff, Key, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Addr, Card, Charter, ClusterId, Condition, Member, Op, PeerOp, Policy, ReplicaId, Request, Response, Roster, Route,
-    Token, TokensVersion,
+    Addr, ClusterConfig, ClusterId, Condition, Member, NodeRecord, Op, PeerOp, Policy, ReplicaId, Request, Response,
+    Roster, Route, Token, TokensVersion,
 };
 
 /// What one node has for another in one turn.
@@ -49,7 +49,7 @@ pub enum PeerMessage {
     Response(Response),
     /// "Which cluster is this?"
     Join,
-    Welcome(Charter),
+    Welcome(ClusterConfig),
     Gossip(Box<Gossip>),
     WhichTokens,
     /// All that the sender knows.
@@ -161,7 +161,7 @@ pub struct SnapshotEnd {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Gossip {
     pub nodes: Vec<Addr>,
-    pub cards: Vec<Card>,
+    pub node_records: Vec<NodeRecord>,
     pub routes: Vec<Arc<Route>>,
     /// The policy, and how many times it has been set.
     pub policy: Option<(u64, Policy)>,

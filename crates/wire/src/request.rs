@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use ledger::{
-    Account, AccountId, Amount, Currency, Cut, Delivery, Finding, Handoff, Key, Marker, Outcome, Parcel, Prefix,
-    Question, ReceiptId, Total, Transfer,
+    Account, AccountId, Amount, Currency, Cut, Delivery, Handoff, Key, Marker, Outcome, Parcel, Prefix, Query,
+    QueryResult, ReceiptId, Total, Transfer,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Addr, Boot, Card, Condition, Denial, DiskId, Intent, NodeStatus, Policy, Route, Token};
+use crate::{Addr, Boot, Condition, Denial, DiskId, Intent, NodeRecord, NodeStatus, Policy, Route, Token};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Request {
@@ -36,7 +36,7 @@ pub enum Op {
     /// `Account`: a linearizable read.
     Read(AccountId),
     /// `Found`: a page of a statement, or what became of a transfer. It is linearizable too.
-    Search(Question),
+    Search(Query),
     /// `Opened`, `UnknownCurrency`, or `Conflict` if it exists with another currency.
     Open { account: AccountId, currency: Currency },
     /// `Opened` with the reserve, or `Conflict` if the currency exists with another supply.
@@ -51,8 +51,8 @@ pub enum Op {
     Status,
     /// `Done`, once it is on this node's disk. Gossip spreads it.
     SetPolicy(Policy),
-    /// `Cards` of every node that has not been removed.
-    Cards,
+    /// `NodeRecords` of every node that has not been removed.
+    NodeRecords,
     /// `Done` like `SetPolicy`, or `Conflict`.
     Assign(Addr, Intent),
     /// `Trusted`: this node's leaderless replicas may vote again, though nothing vouches for its disk.
@@ -103,14 +103,14 @@ impl Op {
             | Op::Open { account, .. }
             | Op::Peer(PeerOp::CurrencyOf(account)) => Some(account.key()),
             Op::Peer(PeerOp::CurrenciesOf(accounts)) => accounts.first().map(|account| account.key()),
-            Op::Search(question) => Some(question.account().key()),
+            Op::Search(query) => Some(query.account().key()),
             Op::Issue { currency, .. } => Some(AccountId::reserve(*currency).key()),
             Op::Split(prefix) => Some(prefix.first()),
             // The 1-sibling gives, so it decides.
             Op::Merge(prefix) => Some(prefix.parent().unwrap_or(*prefix).last()),
             Op::Peer(PeerOp::Deliver(delivery)) => Some(delivery.prefix.first()),
             Op::Peer(PeerOp::Load(key) | PeerOp::Cut { key, .. }) => Some(*key),
-            Op::Routes | Op::Status | Op::Cards | Op::Audit | Op::Tokens => None,
+            Op::Routes | Op::Status | Op::NodeRecords | Op::Audit | Op::Tokens => None,
             Op::SetPolicy(_) | Op::Assign(..) | Op::Trust(_) | Op::PutToken(_) => None,
             Op::Peer(PeerOp::Expect(_) | PeerOp::Import { .. } | PeerOp::Room) => None,
         }
@@ -134,7 +134,7 @@ pub enum Answer {
         replayed: bool,
     },
     Account(Option<Account>),
-    Found(Finding),
+    Found(QueryResult),
     Opened {
         account: Account,
         created: bool,
@@ -144,7 +144,7 @@ pub enum Answer {
     Begun(Box<Handoff>),
     Routes(Vec<Arc<Route>>),
     Status(Box<NodeStatus>),
-    Cards(Vec<Card>),
+    NodeRecords(Vec<NodeRecord>),
     /// How many replicas.
     Trusted(u32),
     Audited(Vec<Total>),

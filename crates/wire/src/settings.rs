@@ -8,7 +8,7 @@ use crate::ClusterId;
 
 /// Fixed when the cluster is founded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Charter {
+pub struct ClusterConfig {
     pub cluster: ClusterId,
     /// Voters in each group.
     pub replicas: u8,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ledger::{GroupId, Handoff, Key, Marker};
 use serde::{Deserialize, Serialize};
 
-use crate::{Addr, Charter, Condition, DiskId, Policy, ReplicaId, Roster, Stage, Tally};
+use crate::{Addr, ClusterConfig, Condition, Counters, DiskId, Policy, ReplicaId, Roster, Stage};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -14,7 +14,7 @@ pub struct NodeStatus {
     pub machine: Arc<str>,
     pub disk: DiskId,
     /// None until it has joined.
-    pub charter: Option<Charter>,
+    pub cluster_config: Option<ClusterConfig>,
     pub policy: Policy,
     pub condition: Condition,
     /// The share of its time that it works.
@@ -26,7 +26,7 @@ pub struct NodeStatus {
     /// How many nodes it has a card of, itself included. Were they listed, asking every node would cost their square.
     pub known_nodes: u32,
     pub replicas: Vec<ReplicaStatus>,
-    pub tally: Tally,
+    pub counters: Counters,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

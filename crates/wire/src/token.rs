@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fmt, sync::Arc};
 
-use ledger::{AccountId, Question};
+use ledger::{AccountId, Query};
 use serde::{Deserialize, Serialize};
 
 use crate::Op;
@@ -140,9 +140,9 @@ impl Grant {
             Op::Open { account, .. } => self.may_pay_from(*account),
             // It is part of paying, and of looking up an outcome.
             Op::AwaitCredit { .. } => self.has(Scope::Pay) || self.has(Scope::Reserve) || self.has(Scope::Read),
-            Op::Search(Question::Outcome { payer, .. }) => self.has(Scope::Read) || self.may_pay_from(*payer),
-            Op::Read(_) | Op::Search(Question::Statement { .. }) => self.has(Scope::Read),
-            Op::Status | Op::Cards | Op::Audit => self.has(Scope::Read),
+            Op::Search(Query::Outcome { payer, .. }) => self.has(Scope::Read) || self.may_pay_from(*payer),
+            Op::Read(_) | Op::Search(Query::Statement { .. }) => self.has(Scope::Read),
+            Op::Status | Op::NodeRecords | Op::Audit => self.has(Scope::Read),
             Op::Issue { .. } | Op::Split(_) | Op::Merge(_) | Op::SetPolicy(_) | Op::Trust(_) => self.has(Scope::Admin),
             Op::Assign(..) | Op::Tokens | Op::PutToken(_) => self.has(Scope::Admin),
             Op::Peer(_) => false,
@@ -157,7 +157,7 @@ impl Op {
     /// How many requests it counts as.
     pub fn weight(&self) -> u32 {
         let is_heavy =
-            matches!(self, Op::Routes | Op::Cards | Op::Status | Op::Audit | Op::Search(Question::Statement { .. }));
+            matches!(self, Op::Routes | Op::NodeRecords | Op::Status | Op::Audit | Op::Search(Query::Statement { .. }));
         if is_heavy { Op::HEAVY } else { 1 }
     }
 }

@@ -16,7 +16,7 @@ use check::Time;
 use ledger::{Handoff, Prefix};
 use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
-use wire::{Hold, Stage};
+use wire::{Failpoint, Stage};
 
 use self::faults::Blow;
 use crate::{
@@ -230,9 +230,9 @@ impl<'a> Conductor<'a> {
     }
 }
 
-fn holds(cues: &[Cue]) -> Vec<Hold> {
+fn holds(cues: &[Cue]) -> Vec<Failpoint> {
     let armed = cues.iter().filter(|cue| cue.armed.is_some());
-    armed.filter_map(|cue| Some(Hold { prefix: cue.event.prefix(), stage: cue.event.when? })).collect()
+    armed.filter_map(|cue| Some(Failpoint { prefix: cue.event.prefix(), stage: cue.event.when? })).collect()
 }
 
 impl Cue<'_> {

@@ -16,7 +16,7 @@ use std::{
 
 use ledger::Marker;
 use server::drill::Remote;
-use wire::{Addr, Hold};
+use wire::{Addr, Failpoint};
 
 pub use majority::outages;
 pub use picture::{Ailment, Entry, Fact, Loss, Picture, Progress};
@@ -39,7 +39,7 @@ pub struct State {
     pub picture: Picture,
     /// Enough to draw the picture again.
     log: Vec<Entry>,
-    holds: Vec<Hold>,
+    holds: Vec<Failpoint>,
     /// What each node is known to have in force.
     obeyed: BTreeMap<Addr, Controls>,
     /// Wakes the thread that tends a node. Dropping it ends that thread.
@@ -68,7 +68,7 @@ impl Watch {
     }
 
     /// Replaces the holds on every node, those that are started again later included.
-    pub fn hold(&self, holds: Vec<Hold>) {
+    pub fn hold(&self, holds: Vec<Failpoint>) {
         let mut state = self.state();
         if state.holds != holds {
             state.holds = holds;

@@ -28,7 +28,7 @@ pub fn status(node: u64, disk: u64) -> Fact {
         addr: addr(node),
         machine: format!("n{node}").into(),
         disk: DiskId(disk),
-        charter: None,
+        cluster_config: None,
         policy: Policy::default(),
         condition: wire::Condition::Fit,
         busy: 0.0,

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::Result;
 use server::drill::{Faults, Nodes, Noted, Remote};
-use wire::{Addr, Hold, NodeStatus, Note};
+use wire::{Addr, Failpoint, NodeStatus, Note};
 
 use super::{Ailment, Entry, Fact, State, Watch};
 
@@ -26,7 +26,7 @@ const LOG_EVERY: Duration = Duration::from_secs(1);
 #[derive(Clone, Default, PartialEq)]
 pub struct Controls {
     faults: Faults,
-    holds: Vec<Hold>,
+    holds: Vec<Failpoint>,
 }
 
 impl State {

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{giving::Giving, taking::Taking};
 use crate::{
-    Applied, Handoff, Marker, Parcel, Receiver, Refusal, Shard, Step, cursors::Cursors, shard::Life, store::Batch,
+    Applied, Handoff, Marker, Parcel, Receiver, Refusal, Shard, Step, cursors::Cursors, shard::ShardState, store::Batch,
 };
 
 /// What a parcel holds.
@@ -29,7 +29,7 @@ struct Contents {
 
 /// A serving shard takes part in one handoff at most, which is why a split cannot start in the middle of a merge.
 #[derive(Clone, Debug, Hash, Serialize, Deserialize)]
-pub(crate) enum Duty {
+pub(crate) enum HandoffRole {
     Free,
     /// Sealed only in a split, when the shard's marker is already the half that it keeps.
     Giving(Giving),
@@ -42,11 +42,11 @@ impl Shard {
             Step::Begin { handoff, address } => self.begin(handoff, address)?,
             Step::Expect(handoff) => return self.expect(handoff),
             Step::Pack { handoff, imported, records } => {
-                self.life.giving_of(handoff)?.pack(&self.store, &self.cursors, imported, records)
+                self.state.giving_of(handoff)?.pack(&self.store, &self.cursors, imported, records)
             }
             Step::Import { handoff, parcel } => return self.import(handoff, &parcel),
             Step::Seal(handoff) => self.seal(handoff)?,
-            Step::Repack { handoff, spoiled } => self.life.giving_of(handoff)?.repack(&self.store, spoiled)?,
+            Step::Repack { handoff, spoiled } => self.state.giving_of(handoff)?.repack(&self.store, spoiled)?,
             Step::Abort(handoff) => self.abort(handoff)?,
             Step::Release(marker) => self.release(marker)?,
         }
@@ -54,16 +54,18 @@ impl Shard {
     }
 
     fn begin(&mut self, handoff: Handoff, address: Bytes) -> Result<(), Refusal> {
-        if self.life.giving_of(handoff).is_ok() {
+        if self.state.giving_of(handoff).is_ok() {
             return Ok(());
         }
-        let Life::Serving(marker, duty) = &mut self.life else { return Err(Refusal::Stale) };
-        match duty {
-            Duty::Giving(_) | Duty::Taking(_) => Err(Refusal::Busy),
-            Duty::Free if handoff.giver != *marker || !is_well_formed(handoff) => Err(Refusal::Stale),
-            Duty::Free if handoff.is_split() && marker.prefix.depth() >= self.store.depth() => Err(Refusal::TooDeep),
-            Duty::Free => {
-                *duty = Duty::Giving(Giving::new(&self.store, handoff, address));
+        let ShardState::Serving(marker, role) = &mut self.state else { return Err(Refusal::Stale) };
+        match role {
+            HandoffRole::Giving(_) | HandoffRole::Taking(_) => Err(Refusal::Busy),
+            HandoffRole::Free if handoff.giver != *marker || !is_well_formed(handoff) => Err(Refusal::Stale),
+            HandoffRole::Free if handoff.is_split() && marker.prefix.depth() >= self.store.depth() => {
+                Err(Refusal::TooDeep)
+            }
+            HandoffRole::Free => {
+                *role = HandoffRole::Giving(Giving::new(&self.store, handoff, address));
                 Ok(())
             }
         }
@@ -71,21 +73,21 @@ impl Shard {
 
     fn expect(&mut self, handoff: Handoff) -> Result<Applied, Refusal> {
         // A group made for a split is taking from birth, and only a merge can make it take again.
-        if let Life::Serving(marker, duty) = &mut self.life
+        if let ShardState::Serving(marker, role) = &mut self.state
             && handoff.receiver == Receiver::Sibling(*marker)
             && is_well_formed(handoff)
         {
-            match duty {
-                Duty::Free => *duty = Duty::Taking(Taking::new(handoff)),
-                Duty::Taking(taking) if taking.handoff() == handoff => {}
-                Duty::Giving(_) | Duty::Taking(_) => return Err(Refusal::Busy),
+            match role {
+                HandoffRole::Free => *role = HandoffRole::Taking(Taking::new(handoff)),
+                HandoffRole::Taking(taking) if taking.handoff() == handoff => {}
+                HandoffRole::Giving(_) | HandoffRole::Taking(_) => return Err(Refusal::Busy),
             }
         }
-        Ok(Applied::Staged { next: self.life.taking_of(handoff)?.next() })
+        Ok(Applied::Staged { next: self.state.taking_of(handoff)?.next() })
     }
 
     fn import(&mut self, handoff: Handoff, parcel: &Parcel) -> Result<Applied, Refusal> {
-        let taking = self.life.taking_of(handoff)?;
+        let taking = self.state.taking_of(handoff)?;
         let Some(cursors) = taking.import(&mut self.store, parcel)? else {
             return Ok(Applied::Staged { next: taking.next() });
         };
@@ -98,49 +100,50 @@ impl Shard {
                 group: mine.group,
             },
         };
-        self.life = Life::Serving(marker, Duty::Free);
+        self.state = ShardState::Serving(marker, HandoffRole::Free);
         Ok(Applied::Done)
     }
 
     fn seal(&mut self, handoff: Handoff) -> Result<(), Refusal> {
-        let giving = self.life.giving_of(handoff)?;
+        let giving = self.state.giving_of(handoff)?;
         if giving.is_sealed() {
             return Ok(());
         }
         giving.seal(&self.store, &self.cursors)?;
         let giving = giving.clone();
-        self.life = match handoff.receiver {
+        self.state = match handoff.receiver {
             Receiver::New(_) => {
                 let prefix = handoff.moving().sibling().expect("a half has a sibling");
                 let kept = Marker { prefix, epoch: handoff.giver.epoch.next(), ..handoff.giver };
-                Life::Serving(kept, Duty::Giving(giving))
+                ShardState::Serving(kept, HandoffRole::Giving(giving))
             }
-            Receiver::Sibling(_) => Life::Sealed(giving),
+            Receiver::Sibling(_) => ShardState::Sealed(giving),
         };
         Ok(())
     }
 
     fn abort(&mut self, handoff: Handoff) -> Result<(), Refusal> {
-        if self.life.giving_of(handoff)?.is_sealed() {
+        if self.state.giving_of(handoff)?.is_sealed() {
             return Err(Refusal::Stale);
         }
-        self.life = Life::Serving(Marker { epoch: handoff.giver.epoch.next(), ..handoff.giver }, Duty::Free);
+        self.state =
+            ShardState::Serving(Marker { epoch: handoff.giver.epoch.next(), ..handoff.giver }, HandoffRole::Free);
         Ok(())
     }
 
     /// A group that serves nothing needs no release: its replicas are dropped once it is superseded.
     fn release(&mut self, proof: Marker) -> Result<(), Refusal> {
-        let Life::Serving(marker, duty) = &mut self.life else { return Err(Refusal::Stale) };
-        let handoff = match duty {
-            Duty::Giving(giving) if giving.is_sealed() => giving.handoff(),
-            Duty::Taking(taking) => taking.handoff(),
-            Duty::Giving(_) | Duty::Free => return Err(Refusal::Stale),
+        let ShardState::Serving(marker, role) = &mut self.state else { return Err(Refusal::Stale) };
+        let handoff = match role {
+            HandoffRole::Giving(giving) if giving.is_sealed() => giving.handoff(),
+            HandoffRole::Taking(taking) => taking.handoff(),
+            HandoffRole::Giving(_) | HandoffRole::Free => return Err(Refusal::Stale),
         };
         if !handoff.is_ended_by(proof) {
             return Err(Refusal::Stale);
         }
         assert!(!handoff.moving().overlaps(marker.prefix), "served records are never dropped");
-        *duty = Duty::Free;
+        *role = HandoffRole::Free;
         self.store.clear(handoff.moving());
         self.cursors = self.cursors.clipped(marker.prefix);
         Ok(())

@@ -22,7 +22,7 @@ pub use self::{
     catalogue::{Fold, Link},
     file::{Contents, Excerpt, FileId, Row, Rows, Wanted},
     record::{Entry, Fact, Record},
-    search::{Bookmark, Finding, Page, Progress, Question, Search},
+    search::{Bookmark, Page, Progress, Query, QueryResult, Search},
     walks::{Collecting, Forgetting},
 };
 use crate::{

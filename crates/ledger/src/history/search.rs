@@ -14,7 +14,7 @@ use crate::{AccountId, Invalid, Key, Refusal, Shard, TransferId, account::mix};
 const MAX_READS: u32 = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Question {
+pub enum Query {
     /// An account's entries, newest first.
     Statement { account: AccountId, limit: u16, from: Option<Bookmark> },
     /// What became of this payer's transfer.
@@ -22,7 +22,7 @@ pub enum Question {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Finding {
+pub enum QueryResult {
     /// None if there is no such account.
     Statement(Option<Page>),
     /// The debit or the rejection, if there has been one.
@@ -52,14 +52,14 @@ enum Place {
 }
 
 pub enum Progress {
-    Found(Finding),
+    Found(QueryResult),
     Unfinished(Search),
 }
 
 /// A search that needs the archive.
 #[derive(Debug)]
 pub struct Search {
-    question: Question,
+    query: Query,
     /// The lowest key of the account's bucket.
     bucket: Key,
     goal: Goal,
@@ -87,32 +87,32 @@ struct Draft {
 
 const BROKEN: Invalid = Invalid("the cursor is not one that this account's statement gave, or the archive is damaged");
 
-impl Question {
+impl Query {
     /// The most entries on a page.
     pub const MAX_LIMIT: u16 = 1000;
 
     pub fn account(&self) -> AccountId {
         match *self {
-            Question::Statement { account, .. } | Question::Outcome { payer: account, .. } => account,
+            Query::Statement { account, .. } | Query::Outcome { payer: account, .. } => account,
         }
     }
 }
 
 impl Shard {
     /// Answers as of now, as far as the shard alone can.
-    pub fn search(&self, question: Question) -> Result<Result<Progress, Invalid>, Refusal> {
-        if !self.serves(question.account().key()) {
+    pub fn search(&self, query: Query) -> Result<Result<Progress, Invalid>, Refusal> {
+        if !self.serves(query.account().key()) {
             return Err(Refusal::NotOwner);
         }
-        Ok(match question {
-            Question::Statement { account, limit, from } => self.statement(account, limit, from),
-            Question::Outcome { payer, id } => Ok(self.outcome(payer, id)),
+        Ok(match query {
+            Query::Statement { account, limit, from } => self.statement(account, limit, from),
+            Query::Outcome { payer, id } => Ok(self.outcome(payer, id)),
         })
     }
 
     fn statement(&self, id: AccountId, limit: u16, from: Option<Bookmark>) -> Result<Progress, Invalid> {
         let (Some(account), Some(bucket)) = (self.store.account(id), self.store.bucket(id.key())) else {
-            return Ok(Progress::Found(Finding::Statement(None)));
+            return Ok(Progress::Found(QueryResult::Statement(None)));
         };
         let held = |low_bits: u32, sequence: u64| {
             let near = bucket.history.near(low_bits);
@@ -122,13 +122,13 @@ impl Shard {
         let place = held(account.latest, latest).map(|(position, _)| Place::Bucket(position));
         let newest = place.or(account.file.map(Place::Archive)).map(|place| Bookmark { sequence: latest, place });
         let Some(first) = from.or(newest) else {
-            return Ok(Progress::Found(Finding::Statement(Some(Page { entries: Vec::new(), next: None }))));
+            return Ok(Progress::Found(QueryResult::Statement(Some(Page { entries: Vec::new(), next: None }))));
         };
         if first.sequence > latest {
             return Err(BROKEN);
         }
 
-        let limit = limit.clamp(1, Question::MAX_LIMIT);
+        let limit = limit.clamp(1, Query::MAX_LIMIT);
         let mut draft = Draft { found: Vec::new(), sequence: first.sequence, limit: limit.into(), reads: 0 };
         let mut place = first.place;
         while let (Place::Bucket(position), false) = (place, draft.is_done()) {
@@ -145,29 +145,29 @@ impl Shard {
             }
             Place::Bucket(_) => Goal::Entries(draft, account.file.ok_or(BROKEN)?),
         };
-        let question = Question::Statement { account: id, limit, from: Some(first) };
-        Ok(Progress::Unfinished(Search { question, bucket: self.store.prefix_of(id.key()).first(), goal }))
+        let query = Query::Statement { account: id, limit, from: Some(first) };
+        Ok(Progress::Unfinished(Search { query, bucket: self.store.prefix_of(id.key()).first(), goal }))
     }
 
     fn outcome(&self, payer: AccountId, id: TransferId) -> Progress {
         let (key, remembered) = (payer.key(), self.store.outcome(payer, id));
         if remembered.is_some() || !self.store.may_have_forgotten(key, self.store.account(payer), id) {
-            return Progress::Found(Finding::Outcome(remembered.map(Box::new)));
+            return Progress::Found(QueryResult::Outcome(remembered.map(Box::new)));
         }
-        let (question, bucket) = (Question::Outcome { payer, id }, self.store.prefix_of(key).first());
-        look_up(question, bucket, id, self.store.catalogue(key), Vec::new())
+        let (query, bucket) = (Query::Outcome { payer, id }, self.store.prefix_of(key).first());
+        look_up(query, bucket, id, self.store.catalogue(key), Vec::new())
     }
 }
 
 impl Search {
     /// The question, put so that its answer can never change.
-    pub fn question(&self) -> Question {
-        self.question
+    pub fn query(&self) -> Query {
+        self.query
     }
 
     /// What it needs next.
     pub fn wants(&self) -> (FileId, Wanted) {
-        let rows = |which| Wanted::Rows(self.question.account(), which);
+        let rows = |which| Wanted::Rows(self.query.account(), which);
         match &self.goal {
             Goal::Outcome(id, Link { file, level: 0, .. }, _) => (*file, rows(Rows::Outcome(*id))),
             Goal::Outcome(_, link, _) | Goal::Position(_, _, link) => (link.file, Wanted::Fork(self.bucket)),
@@ -181,7 +181,7 @@ impl Search {
 
     /// Fails if the excerpt is not what the link promised.
     pub fn absorb(self, excerpt: Excerpt) -> Result<Progress, Invalid> {
-        let Search { question, bucket, goal } = self;
+        let Search { query, bucket, goal } = self;
         let goal = match (goal, excerpt) {
             (Goal::Position(draft, position, _), Excerpt::Fork(fork)) => draft.towards(position, &fork)?,
             (Goal::Entries(mut draft, file), Excerpt::Rows(rows)) => {
@@ -197,26 +197,26 @@ impl Search {
                 Goal::Entries(draft, previous.ok_or(BROKEN)?)
             }
             (Goal::Outcome(id, _, others), Excerpt::Fork(fork)) if !fork.is_empty() => {
-                return Ok(look_up(question, bucket, id, &fork, others));
+                return Ok(look_up(query, bucket, id, &fork, others));
             }
             (Goal::Outcome(id, _, others), Excerpt::Rows(rows)) => {
                 return Ok(match rows.first() {
-                    Some(row) => Progress::Found(Finding::Outcome(Some(Box::new(row.record)))),
-                    None => look_up(question, bucket, id, &[], others),
+                    Some(row) => Progress::Found(QueryResult::Outcome(Some(Box::new(row.record)))),
+                    None => look_up(query, bucket, id, &[], others),
                 });
             }
             _ => return Err(BROKEN),
         };
-        Ok(Progress::Unfinished(Search { question, bucket, goal }))
+        Ok(Progress::Unfinished(Search { query, bucket, goal }))
     }
 }
 
 /// Goes on with the oldest link that may lead to the id. Later ones cover its date only because of late first attempts.
-fn look_up(question: Question, bucket: Key, id: TransferId, links: &[Link], mut others: Vec<Link>) -> Progress {
+fn look_up(query: Query, bucket: Key, id: TransferId, links: &[Link], mut others: Vec<Link>) -> Progress {
     others.extend(links.iter().rev().filter(|link| link.may_hold(id.date())));
     match others.pop() {
-        Some(link) => Progress::Unfinished(Search { question, bucket, goal: Goal::Outcome(id, link, others) }),
-        None => Progress::Found(Finding::Outcome(None)),
+        Some(link) => Progress::Unfinished(Search { query, bucket, goal: Goal::Outcome(id, link, others) }),
+        None => Progress::Found(QueryResult::Outcome(None)),
     }
 }
 
@@ -241,7 +241,7 @@ impl Draft {
 
     fn finish(self, place: Place) -> Progress {
         let next = (self.sequence > 0).then_some(Bookmark { sequence: self.sequence, place });
-        Progress::Found(Finding::Statement(Some(Page { entries: self.found, next })))
+        Progress::Found(QueryResult::Statement(Some(Page { entries: self.found, next })))
     }
 }
 

@@ -12,8 +12,8 @@ impl Archive {
     }
 
     pub fn outcome(&self, shard: &Shard, transfer: Transfer) -> Option<Record> {
-        let (finding, _) = self.answer(shard, Question::Outcome { payer: transfer.from, id: transfer.id });
-        let Finding::Outcome(record) = finding else { panic!("{finding:?}") };
+        let (result, _) = self.answer(shard, Query::Outcome { payer: transfer.from, id: transfer.id });
+        let QueryResult::Outcome(record) = result else { panic!("{result:?}") };
         record.map(|record| *record)
     }
 
@@ -22,8 +22,8 @@ impl Archive {
         let Account { mut sequence, mut balance, currency, .. } = shard.account(account).unwrap().unwrap();
         let mut from = None;
         loop {
-            let (finding, reads) = self.answer(shard, Question::Statement { account, limit, from });
-            let Finding::Statement(Some(page)) = finding else { panic!("{finding:?}") };
+            let (result, reads) = self.answer(shard, Query::Statement { account, limit, from });
+            let QueryResult::Statement(Some(page)) = result else { panic!("{result:?}") };
             assert_eq!(page.entries.len() as u64, sequence.min(limit.into()));
             assert!(u32::from(reads) <= u32::from(limit) + 1 + self.0.len().max(1).ilog(8));
             for record in page.entries {
@@ -37,11 +37,11 @@ impl Archive {
     }
 
     /// With the number of reads that it took.
-    fn answer(&self, shard: &Shard, question: Question) -> (Finding, u16) {
-        let (mut progress, mut reads) = (shard.search(question).unwrap(), 0);
+    fn answer(&self, shard: &Shard, query: Query) -> (QueryResult, u16) {
+        let (mut progress, mut reads) = (shard.search(query).unwrap(), 0);
         loop {
             let search = match progress.unwrap() {
-                Progress::Found(finding) => return (finding, reads),
+                Progress::Found(result) => return (result, reads),
                 Progress::Unfinished(search) => search,
             };
             let (file, wanted) = search.wants();

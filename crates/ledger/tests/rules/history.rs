@@ -33,17 +33,17 @@ fn forget_all(shard: &mut Shard) {
     forget(shard, NOW, 0);
 }
 
-fn start(shard: &Shard, question: Question) -> Search {
-    let Ok(Ok(Progress::Unfinished(search))) = shard.search(question) else { panic!("it needs no file") };
+fn start(shard: &Shard, query: Query) -> Search {
+    let Ok(Ok(Progress::Unfinished(search))) = shard.search(query) else { panic!("it needs no file") };
     search
 }
 
 /// With the number of reads that it took. The files are numbered from 1.
-fn find(shard: &Shard, files: &[Contents], question: Question) -> (Finding, u32) {
-    let (mut progress, mut reads) = (shard.search(question).unwrap().unwrap(), 0);
+fn find(shard: &Shard, files: &[Contents], query: Query) -> (QueryResult, u32) {
+    let (mut progress, mut reads) = (shard.search(query).unwrap().unwrap(), 0);
     loop {
         let search = match progress {
-            Progress::Found(finding) => return (finding, reads),
+            Progress::Found(result) => return (result, reads),
             Progress::Unfinished(search) => search,
         };
         let (file, wanted) = search.wants();
@@ -52,8 +52,8 @@ fn find(shard: &Shard, files: &[Contents], question: Question) -> (Finding, u32)
 }
 
 fn page(shard: &Shard, files: &[Contents], account: AccountId, from: Option<Bookmark>) -> (Page, u32) {
-    match find(shard, files, Question::Statement { account, limit: 20, from }) {
-        (Finding::Statement(Some(page)), reads) => (page, reads),
+    match find(shard, files, Query::Statement { account, limit: 20, from }) {
+        (QueryResult::Statement(Some(page)), reads) => (page, reads),
         other => panic!("{other:?}"),
     }
 }
@@ -109,8 +109,8 @@ fn a_payer_that_did_not_exist_keeps_its_rejection_whenever_it_is_opened() {
     for payer in [early, late] {
         let retry = transfer(5, payer, payee, 1);
         assert_eq!(shard.pay(retry), Err(Refusal::Forgotten));
-        let (found, _) = find(&shard, &files, Question::Outcome { payer, id: retry.id });
-        let Finding::Outcome(Some(first)) = found else { panic!("it is in the file") };
+        let (found, _) = find(&shard, &files, Query::Outcome { payer, id: retry.id });
+        let QueryResult::Outcome(Some(first)) = found else { panic!("it is in the file") };
         assert_eq!(first.answer(&retry), (Outcome::Rejected(Rejection::UnknownPayer), true));
     }
 }
@@ -125,13 +125,13 @@ fn a_file_without_what_its_link_promised_is_an_error_and_not_an_answer() {
         last = archive(&mut shard, number);
     }
     forget_all(&mut shard);
-    let fails = |question, contents: &Contents| {
-        let search = start(&shard, question);
+    let fails = |query, contents: &Contents| {
+        let search = start(&shard, query);
         let (_, wanted) = search.wants();
         search.absorb(contents.excerpt(wanted)).is_err()
     };
-    let outcome = Question::Outcome { payer: a, id: transfer(5, a, b, 1).id };
-    let statement = Question::Statement { account: a, limit: 20, from: None };
+    let outcome = Query::Outcome { payer: a, id: transfer(5, a, b, 1).id };
+    let statement = Query::Statement { account: a, limit: 20, from: None };
     assert!(!fails(outcome, &last) && !fails(statement, &last));
     assert!(fails(outcome, &Contents::default()) && fails(statement, &Contents::default()));
     last.pieces.iter_mut().for_each(|rows| rows.retain(|row| row.record.transfer.id != transfer(19, a, b, 1).id));
@@ -173,8 +173,8 @@ fn reads_grow_with_the_logarithm_of_the_ledgers_age() {
     forget_all(&mut shard);
 
     for id in 1..10 * FILES {
-        let (found, reads) = find(&shard, &files, Question::Outcome { payer: a, id: transfer(id, a, b, 1).id });
-        assert_eq!(found != Finding::Outcome(None), id >= 10 && [0, 2].contains(&(id % 10)), "{id}");
+        let (found, reads) = find(&shard, &files, Query::Outcome { payer: a, id: transfer(id, a, b, 1).id });
+        assert_eq!(found != QueryResult::Outcome(None), id >= 10 && [0, 2].contains(&(id % 10)), "{id}");
         assert!(reads <= DEPTH + 1, "{reads}");
     }
     let (page, reads) = page(&shard, &files, a, early_cursor);

@@ -41,7 +41,7 @@ impl Consensus {
 
     /// Whether this replica is in its roster, and would still know that roster after a power cut.
     pub fn keeps_roster(&self, cx: &Context) -> bool {
-        self.roster.member(self.id()).is_some() && cx.log.is_synced(self.roster_write)
+        self.roster.member(self.id()).is_some() && cx.wal.is_synced(self.roster_write)
     }
 
     pub fn addr_of(&self, replica: ReplicaId) -> Option<&Addr> {
@@ -84,8 +84,8 @@ impl Consensus {
         assert!(roster.voters.iter().any(|voter| voter.replica == self.id()));
         // Raft looks only at whether the change ends a joint configuration. The roster says the rest.
         let proposed = match self.roster.leaving {
-            Some(_) => self.raw.propose_conf_change(crate::log::encode(roster), ConfChangeV2::default()),
-            None => self.raw.propose_conf_change(crate::log::encode(roster), ConfChange::default()),
+            Some(_) => self.raw.propose_conf_change(crate::env::wal::encode(roster), ConfChangeV2::default()),
+            None => self.raw.propose_conf_change(crate::env::wal::encode(roster), ConfChange::default()),
         };
         proposed.expect("the caller checked can_change_roster");
     }

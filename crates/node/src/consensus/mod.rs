@@ -19,7 +19,7 @@ use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use raft::{
     RaftState, RawNode, StateRole,
-    eraftpb::{HardState, Message, MessageType},
+    eraftpb::{self, Message, MessageType},
 };
 use rand::Rng;
 use rustc_hash::FxHashMap;
@@ -35,7 +35,7 @@ use self::{
 };
 use crate::{
     context::Context,
-    log::{Promise, Record},
+    env::wal::{HardState, Record},
 };
 
 type Raft = raft::Raft<Tail>;
@@ -50,7 +50,7 @@ pub(crate) struct Start {
     /// The place before `entries`, which `roster` is of. At index 0 it is blank: it has no state, and never campaigns.
     pub base: Position,
     pub roster: Roster,
-    pub promise: Promise,
+    pub hard_state: HardState,
     pub entries: Vec<RaftEntry>,
     /// The index at which its shard stands.
     pub applied: u64,
@@ -83,15 +83,15 @@ pub(crate) struct Consensus {
 
 impl Consensus {
     pub fn new(id: ReplicaId, start: Start, cx: &mut Context) -> Consensus {
-        let Start { base, roster, promise, entries, applied, vouched } = start;
-        let hard_state = HardState {
-            term: promise.term.max(base.term),
-            vote: if promise.term < base.term { raft::INVALID_ID } else { promise.vote },
-            commit: promise.commit.max(base.index),
-            ..HardState::default()
+        let Start { base, roster, hard_state, entries, applied, vouched } = start;
+        let initial = eraftpb::HardState {
+            term: hard_state.term.max(base.term),
+            vote: if hard_state.term < base.term { raft::INVALID_ID } else { hard_state.vote },
+            commit: hard_state.commit.max(base.index),
+            ..Default::default()
         };
         let members = if base.index == 0 { Default::default() } else { codec::conf_state(&roster) };
-        let mut tail = Tail::new(RaftState::new(hard_state, members), base);
+        let mut tail = Tail::new(RaftState::new(initial, members), base);
         entries.into_iter().for_each(|entry| tail.push(codec::decode_entry(entry)));
         tail.trim(applied, 0, cx.config.limits.tail_bytes);
         let config = raft::Config {
@@ -114,11 +114,11 @@ impl Consensus {
             timing: Timing::new(raw.raft.term),
             raw,
             roster,
-            vouching: Vouching::new(vouched, cx.rng.random(), cx.charter().replicas.into()),
+            vouching: Vouching::new(vouched, cx.rng.random(), cx.cluster_config().replicas.into()),
             // Whatever made this replica is in the log by now, though perhaps not synced.
-            last_write: cx.log.latest(),
-            vote_write: cx.log.latest(),
-            roster_write: cx.log.latest(),
+            last_write: cx.wal.latest(),
+            vote_write: cx.wal.latest(),
+            roster_write: cx.wal.latest(),
             unsynced: VecDeque::new(),
             suspected_at: None,
             trials: 0..0,
@@ -173,9 +173,9 @@ impl Consensus {
         self.vouching.won_unanimously(self.term())
     }
 
-    pub fn promise(&self) -> Promise {
+    pub fn hard_state(&self) -> HardState {
         let raft = &self.raw.raft;
-        Promise { term: raft.term, vote: raft.vote, commit: raft.raft_log.committed }
+        HardState { term: raft.term, vote: raft.vote, commit: raft.raft_log.committed }
     }
 
     pub fn entries_after(&self, index: u64) -> Vec<RaftEntry> {
@@ -252,7 +252,7 @@ impl Consensus {
     }
 
     pub fn vouch(&mut self, cx: &mut Context) {
-        self.last_write = cx.log.append(&Record::Vouched { replica: self.id(), boot: cx.identity.boot });
+        self.last_write = cx.wal.append(&Record::Vouched { replica: self.id(), boot: cx.identity.boot });
         self.vouching.vouch();
     }
 

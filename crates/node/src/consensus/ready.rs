@@ -8,7 +8,7 @@ use raft::eraftpb::MessageType;
 use wire::{PeerMessage, RaftEntry, RaftMessage};
 
 use super::{Consensus, codec};
-use crate::{context::Context, log::Record};
+use crate::{context::Context, env::wal::Record};
 
 /// Messages behind one write. Only a hung disk gathers so many, and Raft repeats what is lost.
 const MAX_WAITING: usize = 256;
@@ -52,7 +52,7 @@ impl Consensus {
         }
 
         // A sole voter wins without waiting for anybody, so even a leader's term may not be synced yet.
-        let leader_may_send = self.leads() && cx.log.is_synced(self.vote_write);
+        let leader_may_send = self.leads() && cx.wal.is_synced(self.vote_write);
         let mut waiting = Vec::new();
         for message in ready.take_messages().into_iter().chain(ready.take_persisted_messages()) {
             let mut envelope = RaftMessage { replicated: self.replicated, unapplied, ..codec::encode(&message) };
@@ -92,7 +92,7 @@ impl Consensus {
     /// It does so only while another entry waits, or a slow disk would be kept busy with these for ever.
     pub(super) fn watch_disk(&mut self, cx: &Context) {
         let (last, synced) = (self.raw.raft.raft_log.last_index(), self.raw.raft.raft_log.persisted);
-        self.suspected_at = cx.stall.is_suspected().then(|| self.suspected_at.unwrap_or(last));
+        self.suspected_at = cx.disk_stall.is_suspected().then(|| self.suspected_at.unwrap_or(last));
         if !self.leads() {
             // Another leader may put other entries in their places.
             self.trials = 0..0;
@@ -109,11 +109,12 @@ impl Consensus {
     }
 
     pub(super) fn write(&mut self, entries: Vec<RaftEntry>, cx: &mut Context) {
-        self.last_write = cx.log.append(&Record::Appended { replica: self.id(), promise: self.promise(), entries });
+        self.last_write =
+            cx.wal.append(&Record::Appended { replica: self.id(), hard_state: self.hard_state(), entries });
     }
 
     fn release_synced(&mut self, cx: &mut Context) {
-        while let Some(synced) = self.unsynced.pop_front_if(|first| cx.log.is_synced(first.write)) {
+        while let Some(synced) = self.unsynced.pop_front_if(|first| cx.wal.is_synced(first.write)) {
             self.raw.on_persist_ready(synced.ready);
             synced.messages.into_iter().for_each(|message| self.send(message, cx));
         }

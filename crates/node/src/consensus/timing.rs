@@ -59,7 +59,7 @@ impl Consensus {
         }
         self.watch_disk(cx);
         let raft = &mut self.raw.raft;
-        if cx.stall.silences() || raft.election_elapsed >= LOYALTY_TICKS && !self.vouching.may_campaign(raft) {
+        if cx.disk_stall.silences() || raft.election_elapsed >= LOYALTY_TICKS && !self.vouching.may_campaign(raft) {
             // Forgets its leader, and starts the timeout afresh before it can run out.
             raft.become_follower(raft.term, raft::INVALID_ID);
         }

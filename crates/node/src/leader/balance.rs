@@ -33,15 +33,15 @@ pub(super) fn review(weight: u32, led_besides: u32, group: &mut Group, cx: &mut 
     // A snapshot on its way to a learner would start again.
     let fit =
         successors(group, cx).filter(|voter| consensus.roster().learners.is_empty() && is_ready(voter, group, cx));
-    let fit = fit.filter(|voter| cx.neighbours.reaches_archive(&voter.addr) || !cx.archive.is_reached());
+    let fit = fit.filter(|voter| cx.peers.reaches_archive(&voter.addr) || !cx.archive.is_reached());
     let Some((led, successor)) =
-        fit.filter_map(|voter| Some((cx.neighbours.led(&voter.addr)?, voter))).min_by_key(|(led, _)| *led)
+        fit.filter_map(|voter| Some((cx.peers.led(&voter.addr)?, voter))).min_by_key(|(led, _)| *led)
     else {
         return;
     };
     // With less of a gap, the move would only swap which node is the busier. What a strained node gets done wavers, and
     // says too little of its load.
-    let is_strained = cx.neighbours.condition(&successor.addr) == Some(Condition::Strained);
+    let is_strained = cx.peers.condition(&successor.addr) == Some(Condition::Strained);
     if led_besides.saturating_sub(led) > weight / 2 + if is_strained { led } else { 0 } {
         cx.load.next_handover = cx.now + HANDOVER_INTERVAL;
         let reason = format!("its node leads a weight of {led} against {} here", cx.load.led);
@@ -55,7 +55,7 @@ pub(super) fn leave(group: &mut Group, cx: &mut Context) {
         return;
     }
     let ready = successors(group, cx).filter(|voter| is_ready(voter, group, cx));
-    if let Some(successor) = ready.min_by_key(|voter| cx.neighbours.led(&voter.addr)) {
+    if let Some(successor) = ready.min_by_key(|voter| cx.peers.led(&voter.addr)) {
         hand_over(successor.clone(), "this node is leaving", group, cx);
     }
 }
@@ -68,7 +68,7 @@ pub(super) fn seek_archive(group: &mut Group, cx: &mut Context) {
     if !is_pressing || cx.archive.is_reached() || cx.now < cx.load.next_handover {
         return;
     }
-    let can_archive = |voter: &&Member| is_ready(voter, group, cx) && cx.neighbours.reaches_archive(&voter.addr);
+    let can_archive = |voter: &&Member| is_ready(voter, group, cx) && cx.peers.reaches_archive(&voter.addr);
     let Some(successor) = successors(group, cx).find(can_archive) else { return };
     cx.load.next_handover = cx.now + HANDOVER_INTERVAL;
     hand_over(successor.clone(), "this node cannot reach the archive", group, cx);
@@ -100,5 +100,5 @@ fn is_ready(voter: &Member, group: &Group, cx: &Context) -> bool {
 }
 
 fn is_leaving(voter: &Member, cx: &Context) -> bool {
-    cx.neighbours.condition(&voter.addr) == Some(Condition::Leaving)
+    cx.peers.condition(&voter.addr) == Some(Condition::Leaving)
 }

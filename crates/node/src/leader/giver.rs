@@ -13,14 +13,15 @@ use ledger::{Giving, Handoff, Receiver, Step};
 use routing::Target;
 use wire::{Addr, Answer, Birth, Create, Note, PeerMessage, PeerOp, Roster, Stage};
 
-use super::{
-    Errand,
-    brake::Arrears,
-    pace::{Pace, Pressure, keeps_up},
-    proposals::Proposals,
-    urge,
+use super::{LeaderRpc, proposals::Proposals, urge};
+use crate::{
+    context::Context,
+    flow::{
+        backpressure::CopyBacklog,
+        pacer::{CopyPacer, Pressure, keeps_up},
+    },
+    replica::Group,
 };
-use crate::{context::Context, replica::Group};
 
 /// The pause after a call that came to nothing, and between parcels while a drill holds the handoff.
 const IDLE_INTERVAL: Duration = Duration::from_millis(20);
@@ -51,7 +52,7 @@ pub(super) struct Giver {
     rounds: u32,
     /// Since when only changes have been left to send.
     packed_at: Option<Duration>,
-    pace: Pace,
+    pacer: CopyPacer,
     heard_at: Duration,
     next_call: Duration,
 }
@@ -85,10 +86,10 @@ impl Giver {
         // Nothing is packed until the receiver has agreed.
         let receiver =
             if stage == Stage::Begun { ReceiverState::Unasked } else { ReceiverState::Staging { ready: false } };
-        let (now, mut pace) = (cx.now, Pace::new(handoff, group, cx));
+        let (now, mut pacer) = (cx.now, CopyPacer::new(handoff, group, cx));
         // A new leader knows nothing of the load yet, and the last one may have been losing a race.
         if stage == Stage::Copying && handoff.is_split() && cx.hints.policy().autoscale && urge::goes_by_heat(cx) {
-            pace.hurry();
+            pacer.hurry();
         }
         Giver {
             handoff,
@@ -100,7 +101,7 @@ impl Giver {
             calls: 0,
             rounds: 0,
             packed_at: None,
-            pace,
+            pacer,
             heard_at: now,
             next_call: now,
         }
@@ -125,7 +126,7 @@ impl Giver {
     /// Only a split is a race.
     pub fn hurry(&mut self) {
         if self.handoff.is_split() {
-            self.pace.hurry();
+            self.pacer.hurry();
         }
     }
 
@@ -143,8 +144,8 @@ impl Giver {
     }
 
     pub fn needs_the_brake(&self, group: &Group, cx: &Context) -> bool {
-        let arrears = group.shard.giving().map(|giving| Arrears::of(giving, &cx.config.limits));
-        arrears.is_some_and(|arrears| arrears.need_the_brake(cx.now - self.heard_at))
+        let backlog = group.shard.giving().map(|giving| CopyBacklog::of(giving, &cx.config.limits));
+        backlog.is_some_and(|backlog| backlog.need_the_brake(cx.now - self.heard_at))
     }
 
     /// Sends the receiver what it lacks.
@@ -174,7 +175,7 @@ impl Giver {
         let members = receiver_members(giving, cx);
         if !members.is_empty() {
             self.calls += 1;
-            group.call(op, Target::Group(members), Errand::Give(self.handoff), cx);
+            group.call(op, Target::Group(members), LeaderRpc::Give(self.handoff), cx);
         }
     }
 
@@ -204,7 +205,7 @@ impl Giver {
         }
         if let Some(reason) = self.reason_to_abort(giving, cx) {
             cx.decided(group.id, format!("abort the handoff of {:?}: {reason}", handoff.moving()));
-            cx.observer.explain(handoff, &reason, cx.now);
+            cx.metrics.explain(handoff, &reason, cx.now);
             return Some(Step::Abort(handoff));
         }
         let ready = match self.receiver {
@@ -226,15 +227,15 @@ impl Giver {
         if giving.is_sealed() || self.oldest_parcel(giving) < giving.next_parcel() {
             return None;
         }
-        let arrears = Arrears::of(giving, &cx.config.limits);
+        let backlog = CopyBacklog::of(giving, &cx.config.limits);
         let is_fresh = self.imported > 0 && cx.now - self.heard_at < IDLE_INTERVAL;
         let has_waited = self.rounds >= MAX_ROUNDS || !self.is_about_to_seal(cx);
-        if !is_held && is_fresh && (ready && arrears.are_slight() || has_waited && arrears.allow_a_seal()) {
+        if !is_held && is_fresh && (ready && backlog.are_slight() || has_waited && backlog.allow_a_seal()) {
             return Some(Step::Seal(handoff));
         }
         let round = self.pack(proposals, group, cx)?;
         if is_held {
-            self.pace.rest(cx.now + IDLE_INTERVAL);
+            self.pacer.rest(cx.now + IDLE_INTERVAL);
         } else {
             self.rounds += 1;
         }
@@ -256,7 +257,7 @@ impl Giver {
             open_requests: proposals.len(),
             credits: proposals.credits(),
         };
-        Some(Step::Pack { handoff: self.handoff, imported, records: self.pace.next(pressure, group, cx)? })
+        Some(Step::Pack { handoff: self.handoff, imported, records: self.pacer.next(pressure, group, cx)? })
     }
 
     /// The first that is not known to be imported.
@@ -270,7 +271,7 @@ impl Giver {
             _ if giving.is_sealed() => None,
             ReceiverState::Refused(reason) => Some(reason.clone()),
             _ if cx.now - self.heard_at > cx.config.limits.abort_after => Some("the receiver does not answer".into()),
-            _ if Arrears::of(giving, &cx.config.limits).are_hopeless() => Some("the copy is too far behind".into()),
+            _ if CopyBacklog::of(giving, &cx.config.limits).are_hopeless() => Some("the copy is too far behind".into()),
             _ => self.withdrawn.map(String::from),
         }
     }

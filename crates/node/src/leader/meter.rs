@@ -11,7 +11,7 @@ use rustc_hash::FxBuildHasher;
 use wire::Op;
 
 use super::{balance::weight, crest::Crest};
-use crate::{context::Context, dispatch::Ask, output::Caller, replica::Group};
+use crate::{context::Context, env::output::Caller, node::dispatch::PendingRequest, replica::Group};
 
 const PERIOD: Duration = Duration::from_millis(500);
 /// The samples that make up "lately". A stall and its backlog are seldom most of them.
@@ -86,7 +86,7 @@ impl Meter {
 
     /// For a transfer, when it is applied for the first time. Slow commits apply them in bursts, which are no peak, so
     /// one that has waited long is put down to the time at which it came.
-    pub fn count_transfer(&mut self, key: Key, ask: &Ask) {
+    pub fn count_transfer(&mut self, key: Key, ask: &PendingRequest) {
         let due = ask.arrival() + PERIOD / 4;
         match self.samples.iter_mut().rev().take_while(|sample| due < sample.end).last() {
             Some(sample) => sample.ops += Duration::from_secs(1).div_duration_f32(PERIOD) as u32,
@@ -103,7 +103,7 @@ impl Meter {
     }
 
     /// Every attempt at a read carries the same id, unless it was relayed, and a first attempt seldom is.
-    pub fn count_read(&mut self, key: Key, ask: &Ask) {
+    pub fn count_read(&mut self, key: Key, ask: &PendingRequest) {
         if matches!(ask.caller, Caller::Node(..)) && !matches!(ask.op, Op::Peer(_)) {
             return;
         }

@@ -3,20 +3,18 @@
 //! **Invariant:** nothing here is needed after a crash. Open requests are safe to repeat, and all else (handoffs,
 //! deliveries, repairs) is worked out afresh from committed state by whoever leads next.
 
-mod archivist;
+mod archiving;
 mod balance;
-mod brake;
-mod courier;
 mod crest;
 mod gathering;
 mod giver;
-mod intake;
 mod meter;
 mod mover;
-mod pace;
+mod parcel_dedup;
 mod placement;
 mod planner;
 mod proposals;
+mod receipts;
 mod repair;
 mod requests;
 mod scaler;
@@ -31,14 +29,14 @@ use routing::Target;
 use wire::{Answer, Note, PeerOp, ReplicaId, Unavailable};
 
 use self::{
-    archivist::Archivist,
-    courier::Courier,
+    archiving::Archiving,
     giver::Giver,
-    intake::Intake,
     meter::Meter,
     mover::Mover,
+    parcel_dedup::ParcelDedup,
     planner::Planner,
     proposals::{Proposals, Waiter},
+    receipts::ReceiptSender,
     repair::Repair,
     scaler::Scaler,
 };
@@ -47,26 +45,30 @@ pub(crate) use self::{
     giver::stage,
     repair::{invite, is_responsive},
 };
-use crate::{calls::Purpose, context::Context, dispatch::Ask, replica::Group};
+use crate::{
+    context::Context,
+    node::{dispatch::PendingRequest, rpc::RpcTag},
+    replica::Group,
+};
 
 pub(crate) struct Leader {
     term: u64,
     proposals: Proposals,
     /// Requests that wait for a credit to arrive.
-    awaiting_credit: Vec<Ask>,
-    courier: Courier,
-    archivist: Archivist,
+    awaiting_credit: Vec<PendingRequest>,
+    receipts: ReceiptSender,
+    archiving: Archiving,
     meter: Meter,
     scaler: Scaler,
     planner: Planner,
     giver: Option<Giver>,
-    intake: Intake,
+    parcel_dedup: ParcelDedup,
     repair: Repair,
     mover: Mover,
 }
 
 /// What a leader's call was for.
-pub(crate) enum Errand {
+pub(crate) enum LeaderRpc {
     Deliver(Arc<Delivery>),
     Give(Handoff),
     SiblingLoad,
@@ -75,8 +77,8 @@ pub(crate) enum Errand {
 }
 
 impl Group {
-    fn call(&self, op: PeerOp, target: Target, errand: Errand, cx: &mut Context) {
-        cx.call(op, target, Purpose::Leader { replica: self.consensus.id(), term: self.consensus.term(), errand });
+    fn call(&self, op: PeerOp, target: Target, rpc: LeaderRpc, cx: &mut Context) {
+        cx.call(op, target, RpcTag::Leader { replica: self.consensus.id(), term: self.consensus.term(), rpc });
     }
 }
 
@@ -88,13 +90,13 @@ impl Leader {
             term,
             proposals: Proposals::default(),
             awaiting_credit: Vec::new(),
-            courier: Courier::default(),
-            archivist: Archivist::new(cx.now),
+            receipts: ReceiptSender::default(),
+            archiving: Archiving::new(cx.now),
             meter: Meter::new(group, cx),
             scaler: Scaler::default(),
             planner: Planner::default(),
             giver: None,
-            intake: Intake::default(),
+            parcel_dedup: ParcelDedup::default(),
             repair: Repair::default(),
             mover: Mover::default(),
         }
@@ -102,7 +104,8 @@ impl Leader {
 
     /// Its open requests may yet be committed. Each is safe to repeat, so all go to whoever leads next.
     pub fn resign(self, cx: &mut Context) {
-        cx.returned.extend(self.proposals.into_asks().chain(self.awaiting_credit).chain(self.planner.into_asks()));
+        cx.returned
+            .extend(self.proposals.into_requests().chain(self.awaiting_credit).chain(self.planner.into_requests()));
         cx.wake_by(cx.now);
     }
 
@@ -126,16 +129,16 @@ impl Leader {
         self.proposals.len() + self.awaiting_credit.len() + self.planner.open_requests()
     }
 
-    pub fn answered(&mut self, errand: Errand, answer: Answer, group: &Group, cx: &mut Context) {
-        match errand {
-            Errand::Deliver(delivery) => self.courier.answered(&delivery, answer, cx),
-            Errand::Give(handoff) => self
+    pub fn answered(&mut self, rpc: LeaderRpc, answer: Answer, group: &Group, cx: &mut Context) {
+        match rpc {
+            LeaderRpc::Deliver(delivery) => self.receipts.answered(&delivery, answer, cx),
+            LeaderRpc::Give(handoff) => self
                 .giver
                 .iter_mut()
                 .filter(|giver| giver.handoff() == handoff)
                 .for_each(|giver| giver.answered(&answer, cx)),
-            Errand::SiblingLoad => self.scaler.sibling_answered(answer, &self.meter, &mut self.planner, group, cx),
-            Errand::Survey(name) => {
+            LeaderRpc::SiblingLoad => self.scaler.sibling_answered(answer, &self.meter, &mut self.planner, group, cx),
+            LeaderRpc::Survey(name) => {
                 let surveys = [self.planner.survey(), self.repair.survey(), self.mover.survey()];
                 surveys.into_iter().flatten().for_each(|survey| survey.answered(name, &answer));
             }
@@ -143,7 +146,7 @@ impl Leader {
     }
 
     pub fn file_written(&mut self, file: FileId, is_durable: bool) {
-        self.archivist.written(file, is_durable);
+        self.archiving.written(file, is_durable);
     }
 
     pub fn refused_by(&mut self, member: ReplicaId, cx: &Context) {
@@ -151,8 +154,8 @@ impl Leader {
     }
 
     pub fn tick(&mut self, group: &mut Group, cx: &mut Context) {
-        for ask in self.awaiting_credit.extract_if(.., |ask| ask.patience_ends <= cx.now) {
-            cx.output.answer(ask.caller, Answer::Retry(Unavailable::NotCredited));
+        for request in self.awaiting_credit.extract_if(.., |request| request.deadline <= cx.now) {
+            cx.output.answer(request.caller, Answer::Retry(Unavailable::NotCredited));
         }
         self.repair.tick(group, cx);
         self.review_moves(group, cx);
@@ -196,9 +199,9 @@ impl Leader {
         if let Some(step) = self.advance_handoff(group, cx) {
             self.proposals.push(step.into(), Waiter::Step);
         }
-        self.courier.advance(&mut self.proposals, group, cx);
+        self.receipts.advance(&mut self.proposals, group, cx);
         if !self.giver.as_ref().is_some_and(|giver| giver.is_about_to_seal(cx)) {
-            self.archivist.advance(&mut self.proposals, group, cx);
+            self.archiving.advance(&mut self.proposals, group, cx);
         }
         let is_braking = self.giver.as_ref().is_some_and(|giver| giver.needs_the_brake(group, cx));
         self.proposals.propose(is_braking, group, cx);

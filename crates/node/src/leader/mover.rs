@@ -131,7 +131,7 @@ fn is_strained(voter: &Member, cx: &Context) -> bool {
     if voter.addr == cx.config.addr {
         cx.is_full()
     } else {
-        cx.neighbours.condition(&voter.addr) == Some(Condition::Strained)
+        cx.peers.condition(&voter.addr) == Some(Condition::Strained)
     }
 }
 

@@ -10,7 +10,7 @@ use super::{
     placement::{Need, member},
     survey::Survey,
 };
-use crate::{context::Context, dispatch::Ask, log::encode, replica::Group};
+use crate::{context::Context, env::wal::encode, node::dispatch::PendingRequest, replica::Group};
 
 #[derive(Clone, Copy)]
 pub(super) enum Wish {
@@ -55,7 +55,7 @@ impl Tolerance {
 pub(super) struct Planner {
     plan: Option<Plan>,
     /// Operators hear once both groups are busy with their handoff, or it has failed.
-    operators: Vec<Ask>,
+    operators: Vec<PendingRequest>,
 }
 
 struct Plan {
@@ -94,12 +94,12 @@ impl Planner {
         self.operators.len()
     }
 
-    pub fn into_asks(self) -> Vec<Ask> {
+    pub fn into_requests(self) -> Vec<PendingRequest> {
         self.operators
     }
 
     /// Asking again for the handoff under way is no error: the first answer may have been lost.
-    pub fn request(&mut self, ask: Ask, group: &Group, cx: &mut Context) {
+    pub fn request(&mut self, ask: PendingRequest, group: &Group, cx: &mut Context) {
         let giving = group.shard.giving().map(|giving| giving.handoff());
         let marker = giving.map(|handoff| handoff.giver).or(group.shard.marker());
         let prefix = marker.expect("a request reaches a shard by its marker").prefix;
@@ -124,7 +124,7 @@ impl Planner {
                 return self.operators.push(ask);
             }
             _ if !self.is_idle(group) => Err(Refusal::Busy.to_string()),
-            Op::Split(_) if prefix.depth() >= cx.charter().max_depth => Err(Refusal::TooDeep.to_string()),
+            Op::Split(_) if prefix.depth() >= cx.cluster_config().max_depth => Err(Refusal::TooDeep.to_string()),
             Op::Split(_) => Ok(Wish::Split),
             // After a restart it may not have heard of its sibling yet, which is no sign that that is split.
             _ if beside.is_none_or(|route| route.marker.prefix.depth() < prefix.depth()) => {
@@ -169,8 +169,11 @@ impl Planner {
         cx: &mut Context,
     ) -> Option<Step> {
         let plan = self.plan.as_mut()?;
-        let need =
-            Need { replicas: cx.charter().replicas.into(), accounts: group.shard.accounts() / 2, avoid: Vec::new() };
+        let need = Need {
+            replicas: cx.cluster_config().replicas.into(),
+            accounts: group.shard.accounts() / 2,
+            avoid: Vec::new(),
+        };
         let outcome = match &mut plan.state {
             &mut State::Placing { wish, tolerance, ref survey } => {
                 let receivers = survey.conclude(cx, |rooms| match wish {
@@ -192,7 +195,7 @@ impl Planner {
                 let (handoff, address) = (Handoff { giver: plan.giver, receiver: *receiver }, address.clone());
                 let action = if handoff.is_split() { "split" } else { "merge" };
                 cx.decided(group.id, format!("{action} {:?}: {}", plan.giver.prefix, plan.reason));
-                cx.observer.explain(handoff, &plan.reason, cx.now);
+                cx.metrics.explain(handoff, &plan.reason, cx.now);
                 plan.state = State::Proposed(handoff);
                 return Some(Step::Begin { handoff, address });
             }

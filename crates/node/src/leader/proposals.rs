@@ -8,18 +8,18 @@ use std::{collections::VecDeque, time::Duration};
 
 use ledger::{AccountId, Collected, Command};
 
-use super::brake::{TRICKLE_INTERVAL, trickle};
 use crate::{
     context::Context,
-    dispatch::Ask,
-    log::encode,
+    env::wal::encode,
+    flow::backpressure::{TRICKLE_INTERVAL, trickle},
+    node::dispatch::PendingRequest,
     replica::{Batch, Group},
 };
 
 const MAX_IN_FLIGHT: usize = 32;
 
 pub(super) enum Waiter {
-    Caller(Ask),
+    Caller(PendingRequest),
     /// This leader's own step of a handoff. It looks at the shard to see what came of it.
     Step,
     /// The archivist counts these.
@@ -33,7 +33,7 @@ pub(super) struct Proposal {
     proposed: Duration,
     /// One for each command.
     pub waiters: Vec<Waiter>,
-    pub reads: Vec<(AccountId, Ask)>,
+    pub reads: Vec<(AccountId, PendingRequest)>,
 }
 
 #[derive(Default)]
@@ -41,7 +41,7 @@ pub(super) struct Proposals {
     /// The steps of a handoff go first: a split is how an overloaded shard gets out of it.
     steps: VecDeque<(Command, Waiter)>,
     commands: VecDeque<(Command, Waiter)>,
-    reads: Vec<(AccountId, Ask)>,
+    reads: Vec<(AccountId, PendingRequest)>,
     /// When the first of those must go. None if there are none.
     due: Option<Duration>,
     in_flight: VecDeque<Proposal>,
@@ -70,8 +70,8 @@ impl Proposals {
         self.len += 1;
     }
 
-    pub fn read(&mut self, account: AccountId, ask: Ask) {
-        self.reads.push((account, ask));
+    pub fn read(&mut self, account: AccountId, request: PendingRequest) {
+        self.reads.push((account, request));
         self.due = Some(Duration::ZERO);
         self.len += 1;
     }
@@ -101,7 +101,7 @@ impl Proposals {
         }
         let most = if is_braking { trickle(&cx.config.limits) } else { cx.config.limits.batch_commands };
         let may_linger = self.steps.is_empty() && self.commands.len() < most;
-        if may_linger && !cx.is_due(cx.beat.next(cx.now).max(due)) {
+        if may_linger && !cx.is_due(cx.batch_timer.next(cx.now).max(due)) {
             return;
         }
 
@@ -129,10 +129,10 @@ impl Proposals {
             commands.push(command);
             waiters.push(waiter);
         }
-        let index = group.consensus.propose(encode(&Batch { at: cx.neighbours.time(cx.now), commands }));
+        let index = group.consensus.propose(encode(&Batch { at: cx.peers.time(cx.now), commands }));
         self.in_flight.push_back(Proposal { index, proposed: cx.now, waiters, reads: std::mem::take(&mut self.reads) });
         self.last_entry = cx.now;
-        cx.beat.strike(cx.now);
+        cx.batch_timer.strike(cx.now);
         if self.commands.is_empty() && self.steps.is_empty() {
             self.due = None;
         } else {
@@ -144,13 +144,13 @@ impl Proposals {
     pub fn applied(&mut self, index: u64, cx: &mut Context) -> Proposal {
         let proposal = self.in_flight.pop_front().filter(|proposal| proposal.index == index);
         let proposal = proposal.expect("a leader's entries are applied in the order proposed");
-        cx.beat.committed(cx.now - proposal.proposed);
+        cx.batch_timer.committed(cx.now - proposal.proposed);
         self.own_steps -= proposal.waiters.iter().filter(|waiter| matches!(waiter, Waiter::Step)).count() as u64;
         self.len -= proposal.waiters.len() + proposal.reads.len();
         proposal
     }
 
-    pub fn into_asks(self) -> impl Iterator<Item = Ask> {
+    pub fn into_requests(self) -> impl Iterator<Item = PendingRequest> {
         let queued = Proposal {
             index: 0,
             proposed: Duration::ZERO,
@@ -160,8 +160,8 @@ impl Proposals {
         self.in_flight.into_iter().chain([queued]).flat_map(|Proposal { waiters, reads, .. }| {
             let callers = waiters
                 .into_iter()
-                .filter_map(|waiter| if let Waiter::Caller(ask) = waiter { Some(ask) } else { None });
-            callers.chain(reads.into_iter().map(|(_, ask)| ask))
+                .filter_map(|waiter| if let Waiter::Caller(request) = waiter { Some(request) } else { None });
+            callers.chain(reads.into_iter().map(|(_, request)| request))
         })
     }
 }

@@ -58,7 +58,7 @@ impl Repair {
     /// Whether the group has just the voters that it should, and all of them answer.
     pub fn is_idle(&self, group: &Group, cx: &Context) -> bool {
         let roster = group.consensus.roster();
-        roster.members().count() == cx.charter().replicas.into()
+        roster.members().count() == cx.cluster_config().replicas.into()
             && roster.learners.is_empty()
             && group.consensus.can_change_roster()
             && group.shard.marker().is_some()
@@ -119,7 +119,7 @@ impl Repair {
     fn next_roster(&mut self, may_place: bool, group: &Group, cx: &mut Context) -> Option<(Roster, String)> {
         let consensus = &group.consensus;
         let roster = consensus.roster();
-        let wanted = usize::from(cx.charter().replicas);
+        let wanted = usize::from(cx.cluster_config().replicas);
         let sound = || roster.voters.iter().filter(|voter| !self.is_lost(voter, group, cx));
         let is_short = sound().count() < wanted;
         // While the first group grows, a newcomer takes nobody's place, and so not a lost voter's machine either.
@@ -181,7 +181,7 @@ impl Repair {
     fn shortfall(&self, group: &Group, cx: &Context) -> String {
         let voters = &group.consensus.roster().voters;
         let Some(lost) = voters.iter().find(|voter| self.is_lost(voter, group, cx)) else {
-            return format!("it has {} of {} voters", voters.len(), cx.charter().replicas);
+            return format!("it has {} of {} voters", voters.len(), cx.cluster_config().replicas);
         };
         match group.consensus.silence(lost.replica, cx) {
             silence if silence > cx.config.limits.replace_after => {

@@ -6,55 +6,56 @@
 
 use std::time::Duration;
 
-use ledger::{Applied, Command, Giving, Payee, Question, Refusal, Shard, Step, Transfer};
+use ledger::{Applied, Command, Giving, Payee, Query, Refusal, Shard, Step, Transfer};
 use wire::{Answer, Note, Op, PeerOp, Stage, Unavailable};
 
-use super::{Leader, courier, pace, proposals::Waiter, scaler};
-use crate::{context::Context, dispatch::Ask, replica::Group};
+use super::{Leader, proposals::Waiter, receipts, scaler};
+use crate::{context::Context, flow::pacer, node::dispatch::PendingRequest, replica::Group};
 
 /// An id dated later than this would, once forgotten, make every honest id of its payer look old.
 const FUTURE_TOLERANCE: Duration = Duration::from_secs(10);
 
 impl Leader {
     /// Takes a request that this shard seems to own.
-    pub fn take(&mut self, ask: Ask, group: &Group, cx: &mut Context) {
+    pub fn take(&mut self, request: PendingRequest, group: &Group, cx: &mut Context) {
         let shard = &group.shard;
         // An `Err` is an answer that needs no entry.
-        let command = match &ask.op {
+        let command = match &request.op {
             // Only the cluster's first group is ever short of voters: a replacement is promoted before any leaves.
-            _ if group.consensus.roster().voters.len() < cx.charter().replicas.into() => {
+            _ if group.consensus.roster().voters.len() < cx.cluster_config().replicas.into() => {
                 Err(Answer::Retry(Unavailable::TooFewNodes))
             }
             &Op::Pay(transfer) => match self.reason_to_defer(transfer, shard, cx) {
                 Some(reason) => Err(Answer::Retry(reason)),
-                None => Ok(Command::Pay { transfer, payee: ask.checked.unwrap_or(Payee::Unchecked) }),
+                None => Ok(Command::Pay { transfer, payee: request.checked.unwrap_or(Payee::Unchecked) }),
             },
-            &Op::Open { account, currency } => match ask.checked {
+            &Op::Open { account, currency } => match request.checked {
                 Some(Payee::Holds(_)) => Ok(Command::Open { account, currency }),
                 Some(Payee::Missing) => Err(Answer::UnknownCurrency),
                 Some(Payee::Unchecked) | None => Err(Answer::Retry(Unavailable::Unreachable)),
             },
             &Op::Issue { currency, supply } => Ok(Command::Issue { currency, supply }),
             Op::Read(account) | Op::Peer(PeerOp::CurrencyOf(account)) => {
-                self.meter.count_read(account.key(), &ask);
-                return self.proposals.read(*account, ask);
+                self.meter.count_read(account.key(), &request);
+                return self.proposals.read(*account, request);
             }
-            Op::Search(question) => {
-                self.meter.count_read(question.account().key(), &ask);
-                return self.proposals.read(question.account(), ask);
+            Op::Search(query) => {
+                self.meter.count_read(query.account().key(), &request);
+                return self.proposals.read(query.account(), request);
             }
             &Op::AwaitCredit { payee, receipt } if shard.is_credited(payee, receipt) => Err(Answer::Done),
-            Op::AwaitCredit { .. } => return self.awaiting_credit.push(ask),
-            Op::Split(_) | Op::Merge(_) => return self.planner.request(ask, group, cx),
+            Op::AwaitCredit { .. } => return self.awaiting_credit.push(request),
+            Op::Split(_) | Op::Merge(_) => return self.planner.request(request, group, cx),
             Op::Peer(PeerOp::Deliver(delivery)) => {
-                let (command, due) = (Command::Deliver((**delivery).clone()), cx.now + courier::linger(delivery));
-                return self.proposals.push_by(due, command, Waiter::Caller(ask));
+                let (command, due) = (Command::Deliver((**delivery).clone()), cx.now + receipts::linger(delivery));
+                return self.proposals.push_by(due, command, Waiter::Caller(request));
             }
             Op::Peer(PeerOp::Expect(handoff)) => Ok(Step::Expect(**handoff).into()),
             Op::Peer(PeerOp::Import { handoff, parcel, .. }) => {
                 let handoff = **handoff;
                 let taking = shard.taking().filter(|taking| taking.handoff() == handoff);
-                let parcel = taking.map_or_else(|| parcel.clone(), |it| self.intake.admit(handoff, it.next(), parcel));
+                let parcel =
+                    taking.map_or_else(|| parcel.clone(), |it| self.parcel_dedup.admit(handoff, it.next(), parcel));
                 Ok(Step::Import { handoff, parcel }.into())
             }
             Op::Peer(PeerOp::Load(_)) => Err(scaler::report_load(&self.meter, group, cx)),
@@ -65,7 +66,7 @@ impl Leader {
             | Op::PutToken(_)
             | Op::Status
             | Op::SetPolicy(_)
-            | Op::Cards
+            | Op::NodeRecords
             | Op::Assign(..)
             | Op::Trust(_)
             | Op::Peer(PeerOp::Room | PeerOp::CurrenciesOf(_)) => {
@@ -73,8 +74,8 @@ impl Leader {
             }
         };
         match command {
-            Ok(command) => self.proposals.push(command, Waiter::Caller(ask)),
-            Err(answer) => cx.output.answer(ask.caller, answer),
+            Ok(command) => self.proposals.push(command, Waiter::Caller(request)),
+            Err(answer) => cx.output.answer(request.caller, answer),
         }
     }
 
@@ -83,8 +84,8 @@ impl Leader {
         let (limits, payee) = (&cx.config.limits, transfer.to.key());
         let is_new = || shard.is_new(transfer.from, transfer.id);
         let mut has_no_room_for_receipt =
-            || shard.receipts() >= limits.outbox_receipts || !self.courier.admits(payee, cx) && is_new();
-        if transfer.id.date() > cx.neighbours.latest_time(cx.now).plus(FUTURE_TOLERANCE) {
+            || shard.receipts() >= limits.outbox_receipts || !self.receipts.admits(payee, cx) && is_new();
+        if transfer.id.date() > cx.peers.latest_time(cx.now).plus(FUTURE_TOLERANCE) {
             Some(Unavailable::FutureId)
         } else if !shard.serves(payee) && has_no_room_for_receipt() {
             Some(Unavailable::Crowded)
@@ -99,63 +100,66 @@ impl Leader {
         let proposal = self.proposals.applied(group.applied.index, cx);
         assert_eq!(proposal.waiters.len(), results.len());
         for (waiter, result) in proposal.waiters.into_iter().zip(results) {
-            self.archivist.applied(&waiter);
-            if let Waiter::Caller(ask) = waiter {
-                if let (Op::Pay(transfer), Ok(Applied::Paid { replayed: false, .. })) = (&ask.op, &result) {
-                    self.meter.count_transfer(transfer.from.key(), &ask);
+            self.archiving.applied(&waiter);
+            if let Waiter::Caller(request) = waiter {
+                if let (Op::Pay(transfer), Ok(Applied::Paid { replayed: false, .. })) = (&request.op, &result) {
+                    self.meter.count_transfer(transfer.from.key(), &request);
                 }
-                answer(ask, result, group, cx);
+                answer(request, result, group, cx);
             }
         }
-        for (account, ask) in proposal.reads {
+        for (account, request) in proposal.reads {
             match group.shard.account(account) {
-                Ok(_) if let Op::Search(question) = ask.op => cx.search(question, ask, &group.shard),
-                Ok(account) => cx.output.answer(ask.caller, Answer::Account(account)),
-                Err(_) => cx.returned.push(ask),
+                Ok(_) if let Op::Search(query) = request.op => cx.search(query, request, &group.shard),
+                Ok(account) => cx.output.answer(request.caller, Answer::Account(account)),
+                Err(_) => cx.returned.push(request),
             }
         }
         if group.shard.giving().is_some_and(Giving::is_sealed) {
-            let has_moved = |ask: &mut Ask| ask.op.key().is_some_and(|payee| !group.shard.serves(payee));
+            let has_moved =
+                |request: &mut PendingRequest| request.op.key().is_some_and(|payee| !group.shard.serves(payee));
             cx.returned.extend(self.awaiting_credit.extract_if(.., has_moved));
         }
         if has_credited {
-            let is_credited = |ask: &mut Ask| match ask.op {
+            let is_credited = |request: &mut PendingRequest| match request.op {
                 Op::AwaitCredit { payee, receipt } => group.shard.is_credited(payee, receipt),
                 _ => false,
             };
-            self.awaiting_credit.extract_if(.., is_credited).for_each(|ask| cx.output.answer(ask.caller, Answer::Done));
+            self.awaiting_credit
+                .extract_if(.., is_credited)
+                .for_each(|request| cx.output.answer(request.caller, Answer::Done));
         }
     }
 }
 
 /// Turns the result of a command into its caller's answer.
-fn answer(ask: Ask, result: Result<Applied, Refusal>, group: &Group, cx: &mut Context) {
-    let answer = match (result, &ask.op) {
+fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Group, cx: &mut Context) {
+    let answer = match (result, &request.op) {
         (Ok(Applied::Paid { outcome, replayed }), _) => {
-            cx.load.paid(cx.now - ask.arrival());
-            cx.observer.paid(outcome, replayed, cx.now - ask.arrival());
+            cx.load.paid(cx.now - request.arrival());
+            cx.metrics.paid(outcome, replayed, cx.now - request.arrival());
             Answer::Paid { outcome, replayed }
         }
         (Ok(Applied::Opened { account, created }), _) => Answer::Opened { account, created },
         (Ok(Applied::Delivered(prefix)), _) => Answer::Delivered(prefix),
-        (Ok(Applied::Staged { next }), _) => Answer::Staged { next, ready: pace::keeps_up(group, cx) },
+        (Ok(Applied::Staged { next }), _) => Answer::Staged { next, ready: pacer::keeps_up(group, cx) },
         (Ok(Applied::Done), Op::Peer(PeerOp::Import { handoff, .. })) => {
             cx.output.note(Note::Handoff { handoff: **handoff, stage: Stage::Activated });
             Answer::Routes(group.route().into_iter().collect())
         }
         (Ok(Applied::Done), &Op::Peer(PeerOp::Cut { key, number })) => match group.shard.served() {
             Some(serves) if serves.contains(key) => Answer::Cut { serves, cut: group.shard.cut(number).cloned() },
-            _ => return cx.returned.push(ask),
+            _ => return cx.returned.push(request),
         },
         (Ok(Applied::Done), _) => Answer::Done,
         (Err(Refusal::Forgotten), &Op::Pay(Transfer { from, id, .. })) => {
-            return cx.search(Question::Outcome { payer: from, id }, ask, &group.shard);
+            return cx.search(Query::Outcome { payer: from, id }, request, &group.shard);
         }
         (Err(Refusal::Spoiled { parcel }), _) => Answer::Spoiled { parcel },
-        (Err(Refusal::PayeeUnchecked), _) if ask.checked.is_some() => Answer::Retry(Unavailable::Unreachable),
+        (Err(Refusal::PayeeUnchecked), _) if request.checked.is_some() => Answer::Retry(Unavailable::Unreachable),
         // A seal came first, and took the payer or the payee with it.
-        (Err(Refusal::NotOwner | Refusal::PayeeUnchecked), _) => return cx.returned.push(ask),
+        (Err(Refusal::NotOwner | Refusal::PayeeUnchecked), _) => return cx.returned.push(request),
         (Err(refusal), _) => Answer::Conflict(refusal.to_string()),
     };
-    cx.output.answer(ask.caller, answer);
+    cx.output.answer(request.caller, answer);
 }

@@ -10,7 +10,7 @@ use routing::Target;
 use wire::{Answer, PeerOp};
 
 use super::{
-    Errand,
+    LeaderRpc,
     meter::{Meter, Sample},
     planner::{Planner, Tolerance, Wish},
     urge::{MIN_HOT_OPS, PATIENCE, Urge, max_accounts},
@@ -60,7 +60,7 @@ impl Scaler {
         if !is_one_shard || !is_at_rest || !is_cold(ops, heat, cx) {
             self.cold_since = None;
         } else if !std::mem::replace(&mut self.asking_sibling, true) {
-            group.call(PeerOp::Load(sibling.first()), Target::Owner, Errand::SiblingLoad, cx);
+            group.call(PeerOp::Load(sibling.first()), Target::Owner, LeaderRpc::SiblingLoad, cx);
         }
     }
 

@@ -6,7 +6,7 @@ use rand::{Rng, seq::IteratorRandom};
 use routing::Target;
 use wire::{Addr, Answer, Intent, PeerOp, Room};
 
-use super::Errand;
+use super::LeaderRpc;
 use crate::{context::Context, replica::Group};
 
 /// How many of each kind of node are asked.
@@ -26,7 +26,7 @@ impl Survey {
     pub fn of_cluster(group: &Group, cx: &mut Context) -> Survey {
         // At night most nodes may be switched off, so some are drawn from those that have lately been heard.
         let nodes = cx.hints.nodes().iter();
-        let heard = nodes.clone().filter(|node| cx.neighbours.condition(node).is_some());
+        let heard = nodes.clone().filter(|node| cx.peers.condition(node).is_some());
         let mut sample = heard.cloned().choose_multiple(&mut cx.rng, NODES_ASKED / 2);
         sample.extend(nodes.cloned().choose_multiple(&mut cx.rng, NODES_ASKED));
         sample.retain(|node| cx.intent(node) == Intent::Serve);
@@ -38,7 +38,7 @@ impl Survey {
         let own = group.consensus.roster().voters.iter().map(|voter| voter.addr.clone());
         let (name, nodes) = (cx.rng.random(), own.chain(others).collect::<BTreeSet<_>>());
         let unanswered = nodes.len();
-        nodes.into_iter().for_each(|node| group.call(PeerOp::Room, Target::Node(node), Errand::Survey(name), cx));
+        nodes.into_iter().for_each(|node| group.call(PeerOp::Room, Target::Node(node), LeaderRpc::Survey(name), cx));
         Survey { name, started: cx.now, unanswered, rooms: Vec::new() }
     }
 

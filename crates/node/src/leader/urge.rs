@@ -82,7 +82,7 @@ pub(super) enum Urge {
 
 impl Urge {
     pub fn of(meter: &Meter, group: &Group, cx: &Context) -> Option<Urge> {
-        let max_depth = cx.charter().max_depth;
+        let max_depth = cx.cluster_config().max_depth;
         group.shard.marker().filter(|marker| marker.prefix.depth() < max_depth)?;
         if group.shard.accounts() > max_accounts(&cx.config) {
             return Some(Urge::Size);
@@ -157,5 +157,5 @@ impl Urge {
 
 /// What most other leading nodes lead. With none, it is what this one does.
 fn typical_weight(cx: &Context) -> f32 {
-    cx.neighbours.median_led().unwrap_or(cx.load.led) as f32
+    cx.peers.median_led().unwrap_or(cx.load.led) as f32
 }

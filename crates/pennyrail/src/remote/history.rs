@@ -3,7 +3,7 @@
 use clap::Args;
 use client::Client;
 use http::{Problem, view};
-use ledger::{AccountId, Bookmark, Question, TransferId};
+use ledger::{AccountId, Bookmark, Query, TransferId};
 
 use super::{Action, Report, money::account};
 
@@ -13,7 +13,7 @@ pub struct Statement {
     #[arg(value_parser = account)]
     account: AccountId,
     /// At most this many entries
-    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u16).range(1..=Question::MAX_LIMIT.into()))]
+    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u16).range(1..=Query::MAX_LIMIT.into()))]
     limit: u16,
     /// Go on where an earlier page ended
     #[arg(long)]

@@ -7,7 +7,7 @@ use server::{
     drill::{Faults, Nodes},
     local::ask,
 };
-use wire::{Hold, Note, Op, Stage};
+use wire::{Failpoint, Note, Op, Stage};
 
 use crate::harness::{Bench, PATIENCE, eventually};
 
@@ -58,7 +58,7 @@ fn a_node_whose_replication_is_held_falls_behind_and_then_catches_up() {
 fn notes_tell_where_a_held_handoff_stands() {
     let mut bench = Bench::start(1);
     let (remote, addr) = (bench.cluster.nodes[0].remote(), bench.cluster.nodes[0].addr.clone());
-    remote.set_holds(&[Hold { prefix: Prefix::ROOT, stage: Stage::Sealed }]).unwrap();
+    remote.set_holds(&[Failpoint { prefix: Prefix::ROOT, stage: Stage::Sealed }]).unwrap();
     ask(&addr, &bench.cluster.admin, Op::Split(Prefix::ROOT)).unwrap();
     let mut notes = remote.notes().unwrap();
     assert!(notes.any(|noted| matches!(noted.note, Note::Handoff { stage: Stage::Sealed, .. })));

@@ -6,7 +6,7 @@ use client::{Wait, new_transfer_id};
 use ledger::{AccountId, Transfer};
 use rand::random_range;
 use serde_json::Value;
-use wire::{Hold, Policy, Stage};
+use wire::{Failpoint, Policy, Stage};
 
 use crate::{
     browser::Browser,
@@ -84,8 +84,9 @@ fn an_admin_splits_merges_and_drains_under_load_and_sees_a_node_die() {
         (heat[2].as_str() > heat[0].as_str() && points.as_u64() > Some(10)).then_some(())
     });
 
-    let hold = |holds: &[Hold]| bench.cluster.nodes.iter().for_each(|node| node.remote().set_holds(holds).unwrap());
-    hold(&[Hold { prefix: "100".parse().unwrap(), stage: Stage::Copying }]);
+    let hold =
+        |holds: &[Failpoint]| bench.cluster.nodes.iter().for_each(|node| node.remote().set_holds(holds).unwrap());
+    hold(&[Failpoint { prefix: "100".parse().unwrap(), stage: Stage::Copying }]);
     ask(&browser, "split", "100");
     browser.wait_for(".handoffs tr", &["split 100*", "copying"]);
     assert_eq!(browser.each(".moving", "[it.style.left, it.style.width].join()"), ["56.25%,6.25%"]);

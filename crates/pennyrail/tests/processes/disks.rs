@@ -70,7 +70,7 @@ fn the_wiped_founder_waits_for_the_others_and_joins_them() {
     bench.cluster.nodes[0].start().unwrap();
     assert!(!bench.is_readable());
     let alone = eventually(|| bench.cluster.nodes[0].remote().status().ok());
-    assert_eq!((alone.charter, alone.replicas.len()), (None, 0));
+    assert_eq!((alone.cluster_config, alone.replicas.len()), (None, 0));
 
     bench.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
     wait_for_new_voter(&bench, 0, old);

@@ -79,7 +79,7 @@ fn pose_as_node(bench: &Bench, shown: &Membership, secret: &Secret, mark: u32) -
     let status = || bench.cluster.nodes[0].remote().status().unwrap();
     let op = Op::SetPolicy(Policy { split_above: Some(mark), ..status().policy });
     let request = PeerMessage::Request(Request { id: 1, relay: false, op });
-    let packet = crate::links::packet(status().charter.map(|charter| charter.cluster), request);
+    let packet = crate::links::packet(status().cluster_config.map(|cluster_config| cluster_config.cluster), request);
     let mut bytes = Vec::new();
     wire::encode(&Hello::Node("127.0.0.1:1".into(), secret.clone()), &mut bytes);
     wire::encode(&packet, &mut bytes);
@@ -134,7 +134,10 @@ fn a_node_with_another_clusters_credentials_is_told_so_and_never_joins() {
         stranger.command.extend(["--join".into(), ours.cluster.nodes[0].addr.to_string()]);
         stranger.start().unwrap();
         eventually(|| fs::read_to_string(&stranger.log).unwrap().contains("the same --credentials").then_some(()));
-        assert_eq!((stranger.remote().status().unwrap().charter, ours.cluster.statuses()[0].known_nodes), (None, 1));
+        assert_eq!(
+            (stranger.remote().status().unwrap().cluster_config, ours.cluster.statuses()[0].known_nodes),
+            (None, 1)
+        );
     }
 }
 

@@ -102,7 +102,8 @@ fn a_second_process_with_the_same_name_does_not_keep_the_answers_from_the_first(
 fn a_revocation_names_a_node_that_has_the_tokens_though_no_list_has_it_yet() {
     let (bench, name) = (Bench::start(1), TcpListener::bind("127.0.0.1:0").unwrap());
     let (_, id) = bench.token(Grant::unlimited("thief"));
-    let cluster = bench.cluster.nodes[0].remote().status().unwrap().charter.map(|charter| charter.cluster);
+    let cluster =
+        bench.cluster.nodes[0].remote().status().unwrap().cluster_config.map(|cluster_config| cluster_config.cluster);
     let mut newcomer = Peer::dial(&bench, &name);
     newcomer.say(&packet(cluster, PeerMessage::WhichTokens));
     while !newcomer.hear::<Packet>().messages.iter().any(|message| matches!(message, PeerMessage::Tokens(_))) {}

@@ -10,7 +10,7 @@ use client::{Wait, new_transfer_id};
 use ledger::{AccountId, Prefix, Transfer};
 use serde_json::{Value, json};
 use server::drill::{Faults, Nodes};
-use wire::{Hold, Stage};
+use wire::{Failpoint, Stage};
 
 use crate::harness::{Bench, PATIENCE, PROGRAM, Running, currency, eventually, run};
 
@@ -51,7 +51,7 @@ fn total(bench: &Bench, series: &str) -> f64 {
     lines.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).sum()
 }
 
-fn set_holds(bench: &Bench, holds: &[Hold]) {
+fn set_holds(bench: &Bench, holds: &[Failpoint]) {
     bench.cluster.nodes.iter().for_each(|node| node.remote().set_holds(holds).unwrap());
 }
 
@@ -173,7 +173,7 @@ fn it_sees_a_stuck_seal_and_the_receipts_behind_it_and_then_the_gap() {
     });
     bench.cluster.split_to(2, PATIENCE).unwrap();
 
-    set_holds(&bench, &[Hold { prefix: upper, stage: Stage::Sealed }]);
+    set_holds(&bench, &[Failpoint { prefix: upper, stage: Stage::Sealed }]);
     eventually(|| bench.runtime.block_on(bench.client.merge(upper)).ok());
     let stuck = expect(&bench, &["handoff_stuck"]);
     assert_eq!((&stuck["health"], &stuck["shards"][1]["state"]), (&json!("critical"), &json!("sealed")));

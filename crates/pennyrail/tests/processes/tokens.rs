@@ -3,7 +3,7 @@
 use std::{fs, path::Path, process::Command, thread, time::Duration};
 
 use client::{Credentials, Error, PayError, Unknown, Wait, new_transfer_id};
-use ledger::{AccountId, Prefix, Question, Transfer};
+use ledger::{AccountId, Prefix, Query, Transfer};
 use serde_json::json;
 use server::local::ask;
 use wire::{Answer, Denial, Fingerprint, Grant, Op, Token};
@@ -26,15 +26,11 @@ fn requests() -> Vec<(&'static str, Op, String, String)> {
     let pay = |name, from| (name, Op::Pay(transfer(from)), "POST /v1/transfers".into(), body(from).to_string());
     let get = |name, op, path: &str| (name, op, format!("GET /v1/{path}"), String::new());
     let outcome = |name, payer: u128| {
-        get(
-            name,
-            Op::Search(Question::Outcome { payer: payer.into(), id }),
-            &format!("accounts/{payer}/transfers/{id}"),
-        )
+        get(name, Op::Search(Query::Outcome { payer: payer.into(), id }), &format!("accounts/{payer}/transfers/{id}"))
     };
     let mut both = [body(1001.into()), body(2002.into())];
     both.iter_mut().for_each(|body| body["id"] = json!(id.to_string()));
-    let statement = Op::Search(Question::Statement { account: 1001.into(), limit: 1, from: None });
+    let statement = Op::Search(Query::Statement { account: 1001.into(), limit: 1, from: None });
     let (open, issue) = (Op::Open { account: 9.into(), currency: currency() }, 5.try_into().unwrap());
     vec![
         get("read", Op::Read(1001.into()), "accounts/1001"),

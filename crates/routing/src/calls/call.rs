@@ -22,7 +22,7 @@ pub(super) struct Call<T> {
     /// Whether it went elsewhere only because another call had found the leader silent.
     pub has_passed_leader: bool,
     /// Who has been asked whether the node of this attempt still leads.
-    pub enquiry: Option<Addr>,
+    pub leader_probe: Option<Addr>,
     pub pauses: u8,
     /// Attempts that were given up unanswered.
     pub timeouts: u8,
@@ -45,7 +45,7 @@ impl<T> Call<T> {
             attempt: None,
             first_overdue: None,
             has_passed_leader: false,
-            enquiry: None,
+            leader_probe: None,
             pauses: 0,
             timeouts: 0,
             reason: None,

@@ -5,10 +5,10 @@
 //!
 //! It holds because a call has one owner. It is in `open`, under its timer, or else a step has taken it out, and each
 //! step either ends it or hands it to `park`. `send` chooses a node, `retry` deals with all that is not an answer,
-//! `throttled` with an overloaded node, and `enquiry` with a leader that may have failed.
+//! `throttled` with an overloaded node, and `leader_probe` with a leader that may have failed.
 
 mod call;
-mod enquiry;
+mod leader_probe;
 mod retry;
 mod send;
 mod throttled;
@@ -21,18 +21,18 @@ use wire::{Addr, Answer, Op, Request, Response, Unavailable};
 use self::call::Call;
 use crate::{
     Routes, Target,
-    agenda::Agenda,
     attempt::HICCUP,
-    contacts::Contacts,
+    peer_health::PeerHealth,
     search::Search,
     throttle::{Queue, Throttle, is_full},
+    timer_queue::TimerQueue,
 };
 
 /// Calls under way. `T` is the caller's tag for each.
 pub struct Calls<T> {
     /// Boxed, because calls are large and move often.
-    open: Agenda<Box<Call<T>>>,
-    contacts: Contacts,
+    open: TimerQueue<Box<Call<T>>>,
+    health: PeerHealth,
     throttles: BTreeMap<(Addr, Queue), Throttle>,
     seeds: Vec<Addr>,
     outgoing: Vec<(Addr, Request)>,
@@ -47,8 +47,8 @@ impl<T> Calls<T> {
     pub fn new(entropy: u64) -> Self {
         let mut rng = SmallRng::seed_from_u64(entropy);
         Calls {
-            open: Agenda::new(),
-            contacts: Contacts::default(),
+            open: TimerQueue::new(),
+            health: PeerHealth::default(),
             throttles: BTreeMap::new(),
             seeds: Vec::new(),
             outgoing: Vec::new(),
@@ -85,15 +85,15 @@ impl<T> Calls<T> {
         response: Response,
     ) -> Option<(T, Answer)> {
         self.notice_stall(now);
-        self.contacts.hear(now, from);
+        self.health.hear(now, from);
         if let Answer::Redirect(route) = &response.answer {
             routes.learn(route.clone());
         }
         let mut call = self.open.remove(response.id)?;
         self.measure_lag(now, from, &call, &response.answer);
         let is_first_overdue = call.first_overdue.take_if(|attempt| attempt.node == *from).is_some();
-        if call.enquiry.take_if(|asked| asked == from).is_some() {
-            self.end_enquiry(&call, &response.answer);
+        if call.leader_probe.take_if(|asked| asked == from).is_some() {
+            self.end_leader_probe(&call, &response.answer);
         }
         let queue = call.queue_at(from);
         let has_room = !matches!(response.answer, Answer::Retry(reason) if is_full(reason));
@@ -103,10 +103,10 @@ impl<T> Calls<T> {
             Answer::Retry(reason) => self.refused(now, routes, from, reason, call),
             answer => {
                 if matches!(call.search.target, Target::Group(_)) {
-                    self.contacts.note_served(now, from);
+                    self.health.note_served(now, from);
                 }
                 if call.timeouts > 0 && !is_first_overdue {
-                    self.contacts.note_overtaken(now);
+                    self.health.note_overtaken(now);
                 }
                 ended = Some((call.tag, answer));
             }
@@ -120,7 +120,7 @@ impl<T> Calls<T> {
 
     /// The connection to `node` broke, so calls that wait on it move on at once.
     pub fn unreachable(&mut self, now: Duration, routes: &Routes, node: &Addr) {
-        if !self.contacts.note_silent(node) {
+        if !self.health.note_silent(node) {
             return;
         }
         let stranded: Vec<u64> = self.open.items().filter(|call| call.is_asking(node)).map(|call| call.id).collect();
@@ -166,7 +166,7 @@ impl<T> Calls<T> {
 
     /// The longest that an answer has lately taken.
     pub fn feared_lag(&self, now: Duration) -> Duration {
-        self.contacts.feared_lag(now)
+        self.health.feared_lag(now)
     }
 
     pub fn len(&self) -> usize {
@@ -187,7 +187,7 @@ impl<T> Calls<T> {
             _ => true,
         };
         if let Some(sent) = call.sent_to(from).filter(|&sent| is_telling && sent >= self.woke) {
-            self.contacts.note_lag(now, from, now.saturating_sub(sent));
+            self.health.note_lag(now, from, now.saturating_sub(sent));
         }
     }
 

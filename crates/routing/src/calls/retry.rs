@@ -24,7 +24,7 @@ pub(super) const OVERLOAD_BACKOFF: [Duration; 2] = [Duration::from_millis(50), D
 impl<T> Calls<T> {
     pub(super) fn redirected(&mut self, now: Duration, routes: &Routes, from: &Addr, mut call: Box<Call<T>>) {
         let has_moved = call.search.follow(routes);
-        let is_cut_off = call.search.leader().is_some_and(|leader| self.contacts.note_named(now, leader));
+        let is_cut_off = call.search.leader().is_some_and(|leader| self.health.note_named(now, leader));
         let is_relayed = call.attempt.as_ref().is_some_and(|attempt| attempt.relay);
         let is_back = !is_cut_off && std::mem::take(&mut call.has_passed_leader);
         if has_moved || is_back {
@@ -67,9 +67,9 @@ impl<T> Calls<T> {
     /// The call's timer has fired.
     pub(super) fn wake(&mut self, now: Duration, routes: &Routes, mut call: Box<Call<T>>) {
         let Some(attempt) = &call.attempt else { return self.send(now, routes, call) };
-        match attempt.judge(now, call.timeouts, &self.contacts) {
+        match attempt.judge(now, call.timeouts, &self.health) {
             Verdict::Silent => {
-                self.contacts.note_overdue(now, &attempt.node);
+                self.health.note_overdue(now, &attempt.node);
                 call.search.move_on_from(&attempt.node);
             }
             Verdict::WaitUntil(due) => {
@@ -78,9 +78,9 @@ impl<T> Calls<T> {
                 let has_moved = call.search.follow(routes)
                     && call.search.leader() != Some(&attempt.node)
                     && call.search.leader() != former.as_ref();
-                let is_back = call.search.leader().is_some_and(|leader| !self.contacts.is_silent(leader));
+                let is_back = call.search.leader().is_some_and(|leader| !self.health.is_silent(leader));
                 if !(has_moved || is_back && call.has_passed_leader) {
-                    self.enquire(now, routes, &mut call);
+                    self.probe_leader(now, routes, &mut call);
                     // Looks again soon, in case another call learns something.
                     return self.park(due.min(now + SILENCE), call);
                 }

@@ -16,32 +16,32 @@ impl<T> Calls<T> {
         call.search.follow(routes);
         let search = &call.search;
         let is_for_group = call.may_relay && matches!(search.target, Target::Group(_));
-        if let Some(node) = search.first_choice().filter(|node| !self.contacts.is_silent(node)) {
+        if let Some(node) = search.first_choice().filter(|node| !self.health.is_silent(node)) {
             call.has_passed_leader = false;
             return self.send_to(now, node.clone(), false, call);
         }
 
-        let others = search.other_choices(routes, &self.seeds, &self.contacts);
+        let others = search.other_choices(routes, &self.seeds, &self.health);
         let last_resort = search.first_choice().or(search.leader());
         let choices = || others.iter().copied().chain(last_resort);
-        let Some(node) = choices().find(|node| !self.contacts.is_silent(node)).or(choices().next()) else {
+        let Some(node) = choices().find(|node| !self.health.is_silent(node)).or(choices().next()) else {
             return self.pause(now, BACKOFF, call);
         };
         let has_other_way = call.may_relay && search.leader().is_some();
         for passed in last_resort.into_iter().chain(choices().take_while(|choice| *choice != node)) {
             let has_it = call.first_overdue.as_ref().is_some_and(|attempt| attempt.node == *passed);
-            let is_spared = has_other_way && self.contacts.is_spared(now, passed);
-            if passed != node && !has_it && !is_spared && self.contacts.take_probe(now, passed) {
+            let is_spared = has_other_way && self.health.is_spared(now, passed);
+            if passed != node && !has_it && !is_spared && self.health.take_probe(now, passed) {
                 self.outgoing.push((passed.clone(), Request { id: call.id, relay: is_for_group, op: call.op.clone() }));
             }
         }
-        let is_cut_off = search.leader().is_some_and(|leader| self.contacts.needs_relay(now, leader));
+        let is_cut_off = search.leader().is_some_and(|leader| self.health.needs_relay(now, leader));
         call.has_passed_leader |= call.timeouts == 0 && search.first_choice().is_some();
         self.send_to(now, node.clone(), is_for_group || call.may_relay && is_cut_off, call);
     }
 
     pub(super) fn send_to(&mut self, now: Duration, node: Addr, relay: bool, mut call: Box<Call<T>>) {
-        call.enquiry = None;
+        call.leader_probe = None;
         if !self.admit(&node, &call) {
             call.attempt = None;
             return self.park(call.deadline, call);

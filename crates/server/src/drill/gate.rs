@@ -23,7 +23,7 @@ impl Gate {
     pub fn obey(&mut self, order: Order) -> Option<Event> {
         match order {
             Order::Faults(faults) => self.faults = faults,
-            Order::Holds(holds) => return Some(Event::Holds(holds)),
+            Order::Holds(holds) => return Some(Event::Failpoints(holds)),
             Order::Report => {}
         }
         None
@@ -50,7 +50,7 @@ impl Gate {
                 Some(Event::Archive(match result {
                     ArchiveResult::Checked(_) => ArchiveResult::Checked(cut),
                     ArchiveResult::Written(file, _) => ArchiveResult::Written(file, cut),
-                    ArchiveResult::Read(question, _) => ArchiveResult::Read(question, None),
+                    ArchiveResult::Read(query, _) => ArchiveResult::Read(query, None),
                 }))
             }
             event => Some(event),

@@ -6,7 +6,7 @@
 //! | request | |
 //! | --- | --- |
 //! | `PUT /drill/faults` | replaces the [`Faults`], and answers once they are in force |
-//! | `PUT /drill/holds` | replaces the [`Hold`](wire::Hold)s, likewise |
+//! | `PUT /drill/holds` | replaces the [`Failpoint`](wire::Failpoint)s, likewise |
 //! | `GET /drill/status` | the node's [`NodeStatus`](wire::NodeStatus) |
 //! | `GET /drill/notes` | a [`Noted`] on each line, as it happens. Each reader also gets those since the last one came |
 

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::Deserializer;
 use socket2::{SockRef, TcpKeepalive};
-use wire::{Hold, NodeStatus};
+use wire::{Failpoint, NodeStatus};
 
 use super::{Faults, Noted};
 
@@ -39,7 +39,7 @@ impl Remote {
         self.put("faults", faults)
     }
 
-    pub fn set_holds(&self, holds: &[Hold]) -> Result<()> {
+    pub fn set_holds(&self, holds: &[Failpoint]) -> Result<()> {
         self.put("holds", holds)
     }
 

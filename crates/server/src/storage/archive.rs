@@ -132,11 +132,11 @@ impl Store {
                 let write = async { self.archive(cluster)?.write(file, contents).await.map(drop) };
                 ArchiveResult::Written(file, self.within(WRITE_TIMEOUT, write).await.inspect(|()| self.note_working()))
             }
-            ArchiveTask::Read { question, file, wanted } => {
+            ArchiveTask::Read { query, file, wanted } => {
                 // Its time starts with its turn, or under a long queue every read would be given up half done.
                 let _turn = self.reads.acquire().await;
                 let read = async { self.archive(cluster)?.read(file, wanted).await };
-                ArchiveResult::Read(question, self.within(READ_TIMEOUT, read).await.ok())
+                ArchiveResult::Read(query, self.within(READ_TIMEOUT, read).await.ok())
             }
         }
     }

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use client::{Ask, Reply, Wait};
-use ledger::{AccountId, Amount, Currency, Key, Prefix, Question, Transfer, TransferId};
+use ledger::{AccountId, Amount, Currency, Key, Prefix, Query, Transfer, TransferId};
 use rand::{Rng, rngs::SmallRng, seq::IteratorRandom};
 
 use super::{pick, span};
@@ -102,7 +102,7 @@ impl Load {
             }
             (44..47, Some(_)) => {
                 let Transfer { from: payer, id, .. } = pick(&mut self.rng, &self.sent);
-                Ask::Search(Question::Outcome { payer, id })
+                Ask::Search(Query::Outcome { payer, id })
             }
             (47..52, _) => Ask::Search(self.statement(world)),
             _ => Ask::Pay(self.transfer(world), wait),
@@ -110,16 +110,16 @@ impl Load {
     }
 
     /// A first page, or the one after any page that has been read.
-    fn statement(&mut self, world: &World) -> Question {
+    fn statement(&mut self, world: &World) -> Query {
         let bookmarks = world.calls().iter().filter_map(|call| match (&call.ask, &call.reply) {
-            (Ask::Search(question), Some((_, Reply::Statement(Ok(Some(page)))))) => {
-                Some((question.account(), Some(page.next?)))
+            (Ask::Search(query), Some((_, Reply::Statement(Ok(Some(page)))))) => {
+                Some((query.account(), Some(page.next?)))
             }
             _ => None,
         });
         let later = bookmarks.choose(&mut self.rng).filter(|_| self.rng.random());
         let (account, from) = later.unwrap_or_else(|| (self.account().0, None));
-        Question::Statement { account, limit: pick(&mut self.rng, &[1, 3, 20]), from }
+        Query::Statement { account, limit: pick(&mut self.rng, &[1, 3, 20]), from }
     }
 
     /// Usually one that has been opened.

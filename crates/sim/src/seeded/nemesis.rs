@@ -9,7 +9,7 @@ use client::Ask;
 use ledger::{GroupId, Prefix};
 use rand::{Rng, rngs::SmallRng, seq::IteratorRandom};
 use strum::{EnumCount, EnumIter, IntoEnumIterator};
-use wire::{Hold, Intent, Note, Stage};
+use wire::{Failpoint, Intent, Note, Stage};
 
 use super::{Adversary, pick, span};
 use crate::{Damage, Failure, Fault, FaultId, Parties, Party, Weather, World};
@@ -182,7 +182,7 @@ impl Nemesis {
             },
             Kind::Hold => {
                 let stage = pick(rng, &[Stage::Copying, Stage::Sealed, Stage::Activated]);
-                Fault::Hold(Hold { prefix: Prefix::ROOT, stage })
+                Fault::Hold(Failpoint { prefix: Prefix::ROOT, stage })
             }
         };
         match fault {

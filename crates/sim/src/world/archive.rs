@@ -37,11 +37,11 @@ impl World {
                 }
                 ArchiveResult::Written(file, result)
             }
-            ArchiveTask::Read { question, file, wanted } => {
+            ArchiveTask::Read { query, file, wanted } => {
                 self.coverage.count_if(result.is_ok(), Path::FileRead);
                 let contents =
                     self.archive.get(&file).unwrap_or_else(|| panic!("a link names the missing file {file}"));
-                ArchiveResult::Read(question, result.is_ok().then(|| contents.excerpt(wanted)))
+                ArchiveResult::Read(query, result.is_ok().then(|| contents.excerpt(wanted)))
             }
         };
         self.hosts[node].tell(self.now, Event::Archive(result));

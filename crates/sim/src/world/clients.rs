@@ -4,7 +4,7 @@ use std::{hash::Hash, time::Duration};
 
 use check::{Audit, History, Open, Paid, Payment, Read, Settlement};
 use client::{Ask, Commit, Error, PayError, Reply, Session, Wait};
-use ledger::{Account, Currency, Entry, Outcome, Question, Record, Rejection, Total};
+use ledger::{Account, Currency, Entry, Outcome, Query, Record, Rejection, Total};
 
 use super::{Party, World, network::Message};
 use crate::{Failure, Path};
@@ -103,7 +103,7 @@ impl World {
             Reply::Audited(Ok(_)) => Path::AuditedAtRest,
             Reply::Audited(Err(Error::Unaudited(_) | Error::Unknown(_))) => Path::Unaudited,
             Reply::Statement(Ok(_))
-                if matches!(self.calls[call].ask, Ask::Search(Question::Statement { from: Some(_), .. })) =>
+                if matches!(self.calls[call].ask, Ask::Search(Query::Statement { from: Some(_), .. })) =>
             {
                 Path::LaterPage
             }
@@ -145,7 +145,7 @@ impl World {
                     history.reads.push(Read { account, start, answer });
                 }
                 // A statement starts with the latest entry, so it is a read too.
-                Ask::Search(Question::Statement { account: id, from: None, .. }) => {
+                Ask::Search(Query::Statement { account: id, from: None, .. }) => {
                     let Some((at, Reply::Statement(Ok(Some(page))))) = reply else { continue };
                     let Some(Entry { currency, sequence, balance }) = page.entries.first().and_then(Record::entry)
                     else {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use node::Event;
-use wire::Hold;
+use wire::Failpoint;
 
 use super::{Parties, Party, World};
 use crate::Failure;
@@ -71,7 +71,7 @@ pub enum Fault {
     },
     /// The process is asked to stop, does so in its own time, and starts again once healed.
     Stop(usize),
-    Hold(Hold),
+    Hold(Failpoint),
     /// For these nodes, the archive takes up to `delay` for each task, and fails this share of them.
     Archive {
         nodes: Parties,

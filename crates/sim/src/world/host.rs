@@ -5,7 +5,7 @@ use std::{hash::Hash, time::Duration};
 use disk::{Disk, Memory, Standing};
 use node::{Config, Effect, Event};
 use rand::Rng;
-use wire::{Hold, Op, ReplicaStatus, Request};
+use wire::{Failpoint, Op, ReplicaStatus, Request};
 
 use super::{
     Damage, Fault, Party, World,
@@ -35,7 +35,7 @@ pub struct Host {
     clock: Clock,
     disk_delay: Duration,
     cpu_factor: u32,
-    holds: Vec<Hold>,
+    holds: Vec<Failpoint>,
     /// Until then the node's thread is at work on its last turn.
     free_at: Duration,
     /// Since when its work has been added up, and the sum.
@@ -115,7 +115,7 @@ impl World {
     /// Puts every machine in the state that the faults in force ask for.
     pub(super) fn obey_faults(&mut self) -> Result<(), Failure> {
         let holds = self.faults().filter_map(|fault| if let Fault::Hold(hold) = fault { Some(hold) } else { None });
-        let holds: Vec<Hold> = holds.collect();
+        let holds: Vec<Failpoint> = holds.collect();
         for me in 0..self.hosts.len() {
             let (mut is_down, mut is_paused, mut is_suspended) = (false, false, false);
             let (mut disk_delay, mut cpu_factor, mut clock) = (Duration::ZERO, 1, (100, 0));
@@ -140,7 +140,7 @@ impl World {
             host.clock.set(self.now, if is_suspended { 0 } else { clock.0 }, clock.1);
             if host.holds != holds {
                 host.holds = holds.clone();
-                host.tell(self.now, Event::Holds(holds.clone()));
+                host.tell(self.now, Event::Failpoints(holds.clone()));
             }
         }
         Ok(())

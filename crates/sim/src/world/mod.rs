@@ -21,7 +21,7 @@ use ledger::{GroupId, Timestamp};
 use node::{ClientId, Event, Limits};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHasher;
-use wire::{Addr, Charter, ClusterId, Condition, Note, PeerMessage, Policy, ReplicaStatus};
+use wire::{Addr, ClusterConfig, ClusterId, Condition, Note, PeerMessage, Policy, ReplicaStatus};
 
 pub use self::{
     clients::Call,
@@ -106,8 +106,9 @@ impl World {
             verbosity,
         };
         let Shape { replicas, max_depth, policy, .. } = world.shape;
-        let (config, charter) = (world.config(0), Charter { cluster: ClusterId(seed), replicas, max_depth });
-        world.disk(0).found(&config, charter, policy).map_err(|error| Failure::Stopped(error.to_string()))?;
+        let (config, cluster_config) =
+            (world.config(0), ClusterConfig { cluster: ClusterId(seed), replicas, max_depth });
+        world.disk(0).found(&config, cluster_config, policy).map_err(|error| Failure::Stopped(error.to_string()))?;
         world.obey_faults()?;
         // The founder's first replica is made with its disk, so no node notes it.
         world.replicas(0).iter().for_each(|root| world.harm.note_created(0, root.replica));

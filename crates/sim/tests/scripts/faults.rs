@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ledger::Prefix;
 use sim::{Damage, Fault, Parties};
-use wire::Hold;
+use wire::Failpoint;
 
 use crate::{Result, cast::Cast, command::Command};
 
@@ -14,7 +14,7 @@ pub fn of(command: &Command, cast: &Cast) -> Result<(&'static str, Vec<Fault>)> 
     let link = |from, to, fault: fn(Parties, Parties) -> Fault| cast.ends(from, to).map(|(a, b)| vec![fault(a, b)]);
     let crash = |name, loses_power, damage| each(name, &|node| Fault::Crash { node, loses_power, damage });
     Ok(match command {
-        Command::Hold(stage) => ("hold", vec![Fault::Hold(Hold { prefix: Prefix::ROOT, stage: stage.0 })]),
+        Command::Hold(stage) => ("hold", vec![Fault::Hold(Failpoint { prefix: Prefix::ROOT, stage: stage.0 })]),
         Command::Cut(from, to) => ("cut", link(from, to, |from, to| Fault::Cut { from, to, both_ways: false })?),
         Command::Stall(from, to) => ("stall", link(from, to, |from, to| Fault::Stall { from, to })?),
         Command::Echo(from, to) => ("echo", link(from, to, |from, to| Fault::Echo { from, to })?),

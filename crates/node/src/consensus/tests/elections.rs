@@ -22,8 +22,8 @@ struct Voter {
 
 impl Voter {
     fn new(id: u64, voters: &[u64], vouched: bool, run: u64) -> Voter {
-        let promise = HardState { term: 1, commit: 1, ..HardState::default() };
-        let state = RaftState::new(promise, (voters.to_vec(), Vec::new()).into());
+        let hard_state = HardState { term: 1, commit: 1, ..HardState::default() };
+        let state = RaftState::new(hard_state, (voters.to_vec(), Vec::new()).into());
         let config = raft::Config { id, applied: 1, pre_vote: true, ..raft::Config::default() };
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         let raft = Raft::new(&config, Tail::new(state, Position { index: 1, term: 1 }), &logger).unwrap();

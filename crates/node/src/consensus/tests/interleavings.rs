@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
-use wire::{Boot, Charter, ClusterId, DiskId, Member, Packet};
+use wire::{Boot, ClusterConfig, ClusterId, DiskId, Member, Packet};
 
 use crate::{Config, Effect, Recovery, consensus::*, testing};
 
@@ -20,7 +20,7 @@ const GENESIS: Position = Position { index: 1, term: 1 };
 /// All that a replica has synced.
 #[derive(Clone)]
 struct Disk {
-    promise: Promise,
+    hard_state: HardState,
     entries: Vec<RaftEntry>,
     vouched: bool,
 }
@@ -44,7 +44,7 @@ enum Upset {
     /// A leader takes the next step in replacing a voter with the learner.
     Swap,
     /// One link stalls, or recovers.
-    Stall,
+    DiskStall,
     /// So do all that lead to one voter.
     Deafen,
     /// Delayed messages reach a voter.
@@ -82,12 +82,12 @@ fn place(replica: ReplicaId) -> usize {
 
 fn start(voter: usize, replicas: usize, disk: Disk, entropy: u64) -> (Consensus, Context) {
     let config = Config { entropy, ..testing::config(&voter.to_string()) };
-    let charter = Some(Charter { cluster: ClusterId(0), replicas: VOTERS as u8, max_depth: 0 });
-    let mut cx = testing::start(config, Recovery { charter, ..Recovery::default() }).unwrap().cx;
+    let cluster_config = Some(ClusterConfig { cluster: ClusterId(0), replicas: VOTERS as u8, max_depth: 0 });
+    let mut cx = testing::start(config, Recovery { cluster_config, ..Recovery::default() }).unwrap().cx;
     let roster =
         Roster { learners: (VOTERS..replicas).map(member).collect(), ..Roster::of((0..VOTERS).map(member).collect()) };
-    let Disk { promise, entries, vouched } = disk;
-    let start = Start { base: GENESIS, roster, promise, entries, applied: GENESIS.index, vouched };
+    let Disk { hard_state, entries, vouched } = disk;
+    let start = Start { base: GENESIS, roster, hard_state, entries, applied: GENESIS.index, vouched };
     (Consensus::new(member(voter).replica, start, &mut cx), cx)
 }
 
@@ -107,7 +107,7 @@ impl Group {
     fn new(seed: u64, replicas: usize) -> Group {
         let mut rng = SmallRng::seed_from_u64(seed);
         let voter = |voter| {
-            let disk = Disk { promise: Promise::default(), entries: Vec::new(), vouched: true };
+            let disk = Disk { hard_state: HardState::default(), entries: Vec::new(), vouched: true };
             let (consensus, cx) = start(voter, replicas, disk.clone(), rng.random());
             Voter { consensus, cx, disks: vec![disk], is_harmed: false }
         };
@@ -119,8 +119,16 @@ impl Group {
     fn run(&mut self) -> Result<(), String> {
         use Upset::*;
         // Each run has its own mix, and leaves some kinds of upset out.
-        let usual =
-            [(Lapse, 8), (Propose, 6), (Stall, 4), (Deafen, 4), (Release, 6), (Echo, 4), (Restart, 2), (RollBack, 4)];
+        let usual = [
+            (Lapse, 8),
+            (Propose, 6),
+            (DiskStall, 4),
+            (Deafen, 4),
+            (Release, 6),
+            (Echo, 4),
+            (Restart, 2),
+            (RollBack, 4),
+        ];
         let mut mix =
             usual.map(|(upset, weight)| (upset, weight * [0, 1, 1, 3].choose(&mut self.rng).unwrap())).to_vec();
         mix.push((Timeout, 10));
@@ -169,7 +177,7 @@ impl Group {
                     .into_iter()
                     .for_each(|roster| consensus.propose_roster(&roster));
             }
-            Upset::Stall => self.stalled[me][other] ^= true,
+            Upset::DiskStall => self.stalled[me][other] ^= true,
             Upset::Deafen => {
                 let is_stalled = self.rng.random();
                 (0..REPLICAS).for_each(|other| self.stalled[other][me] = is_stalled);
@@ -253,11 +261,11 @@ impl Group {
 
     fn sync(&mut self, me: usize) {
         let Voter { consensus, cx, disks, is_harmed } = &mut self.voters[me];
-        if !cx.log.is_synced(cx.log.latest()) {
-            cx.log.flush(false, &mut Vec::new());
-            cx.log.synced(cx.log.latest());
-            let (promise, vouched) = (consensus.promise(), consensus.is_vouched());
-            disks.push(Disk { promise, entries: consensus.entries_after(GENESIS.index), vouched });
+        if !cx.wal.is_synced(cx.wal.latest()) {
+            cx.wal.flush(false, &mut Vec::new());
+            cx.wal.synced(cx.wal.latest());
+            let (hard_state, vouched) = (consensus.hard_state(), consensus.is_vouched());
+            disks.push(Disk { hard_state, entries: consensus.entries_after(GENESIS.index), vouched });
             *is_harmed &= !vouched;
         }
     }

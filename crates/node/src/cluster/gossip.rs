@@ -1,0 +1,277 @@
+//! Hints: which nodes exist, where each shard is, and the policy.
+//!
+//! **Invariant:** every hint was once true, and hints only move forward: nodes are added, and a card, route or
+//! policy gives way only to a later one. So they can be merged in any order, and may be arbitrarily stale. No answer
+//! about money depends on one.
+//!
+//! News is pushed to the nodes 1, 2, 4, ... places on in address order, which reaches everybody in log n hops over
+//! log n connections each. Whatever that misses is pulled: a node regularly sends another a summary of what it
+//! knows, and gets back the parts that differ.
+//!
+//! Every node passes on every change, and a larger cluster has more changes. So the larger it is, the longer a node
+//! gathers news between pushes. Those whom a change concerns do not wait for that: they are told, or redirected.
+
+use std::{
+    cell::OnceCell,
+    collections::{BTreeMap, BTreeSet},
+    hash::{BuildHasher, Hash},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
+
+use ledger::{Handoff, Prefix};
+use rand::{Rng, seq::IndexedRandom};
+use routing::Routes;
+use rustc_hash::FxBuildHasher;
+use wire::{Addr, Gossip, Intent, NodeRecord, PeerMessage, Policy, Route};
+
+use crate::{context::Context, env::wal::Record};
+
+/// Routes change far more often than nodes do, so each kind has its own slots in a summary.
+const NODE_SLOTS: Range<usize> = 0..16;
+const ROUTE_SLOTS: Range<usize> = 16..64;
+
+/// However much changes, the whole cluster pushes this many packets a second at most. But a node may always push, and
+/// never pushes more than, so many.
+const CLUSTER_PUSHES: usize = 20_000;
+const NODE_PUSHES: [usize; 2] = [20, 1_000];
+/// While news is being held back, summaries differ whether or not any was lost. So only one pull in so many is made.
+const PULLS_SKIPPED: u32 = 10;
+
+pub(crate) struct Hints {
+    /// All but those that have been removed.
+    nodes: BTreeSet<Addr>,
+    node_records: BTreeMap<Addr, NodeRecord>,
+    routes: Routes,
+    policy: (u64, Policy),
+    /// Rises whenever the prefixes or owners in `routes` may have changed.
+    layout: u64,
+    /// Learned, and not yet passed on.
+    news: Gossip,
+    next_push: Duration,
+    /// Kept until the next news, so that an idle node does no work in proportion to the cluster.
+    summary: OnceCell<Vec<u32>>,
+    fingers: OnceCell<Vec<Addr>>,
+}
+
+impl Hints {
+    pub fn new(nodes: impl IntoIterator<Item = Addr>, policy: Option<(u64, Policy)>) -> Hints {
+        let (nodes, policy) = (nodes.into_iter().collect(), policy.unwrap_or_default());
+        Hints {
+            nodes,
+            node_records: BTreeMap::new(),
+            routes: Routes::default(),
+            policy,
+            layout: 0,
+            news: Gossip::default(),
+            next_push: Duration::ZERO,
+            summary: OnceCell::new(),
+            fingers: OnceCell::new(),
+        }
+    }
+
+    pub fn nodes(&self) -> &BTreeSet<Addr> {
+        &self.nodes
+    }
+
+    pub fn node_records(&self) -> &BTreeMap<Addr, NodeRecord> {
+        &self.node_records
+    }
+
+    /// The card must be the latest for its address.
+    pub fn file(&mut self, node_record: NodeRecord, own: &Addr) {
+        if node_record.intent == Intent::Removed && node_record.addr != *own {
+            self.nodes.remove(&node_record.addr);
+        } else {
+            self.nodes.insert(node_record.addr.clone());
+        }
+        self.node_records.insert(node_record.addr.clone(), node_record);
+    }
+
+    /// How many replicas each node has, if it has any.
+    pub fn replicas_by_node(&self) -> BTreeMap<&Addr, u32> {
+        let mut counts = BTreeMap::new();
+        let members = self.routes.spans().flat_map(|(_, route)| route.roster.members());
+        members.for_each(|member| *counts.entry(&member.addr).or_default() += 1);
+        counts
+    }
+
+    pub fn routes(&self) -> &Routes {
+        &self.routes
+    }
+
+    /// For `Calls`, which learns from redirects. Pass each to `Context::learn` first, so that it counts as news.
+    pub fn routes_mut(&mut self) -> &mut Routes {
+        &mut self.routes
+    }
+
+    pub fn policy(&self) -> Policy {
+        self.policy.1
+    }
+
+    pub fn layout(&self) -> u64 {
+        self.layout
+    }
+
+    /// The route that shows a handoff to have been activated or aborted.
+    pub fn ending(&self, handoff: Handoff) -> Option<&Arc<Route>> {
+        self.routes.get(handoff.moving().first()).filter(|route| handoff.is_ended_by(route.marker))
+    }
+
+    /// Routes are not logged: every replica publishes its own when it starts.
+    pub fn restate(&self) -> impl Iterator<Item = Record> + use<> {
+        let node_records: Vec<_> = self.node_records.values().cloned().map(Record::Node).collect();
+        [Record::Met(self.nodes.iter().cloned().collect()), Record::Policy(self.policy.0, self.policy.1)]
+            .into_iter()
+            .chain(node_records)
+    }
+
+    fn fingers(&self, own: &Addr) -> &[Addr] {
+        self.fingers.get_or_init(|| {
+            let ring: Vec<&Addr> = self.nodes.range(own..).chain(self.nodes.range(..own)).collect();
+            (0..).map_while(|hop| ring.get(1 << hop)).map(|&addr| addr.clone()).collect()
+        })
+    }
+
+    fn summary(&self) -> &[u32] {
+        self.summary.get_or_init(|| self.summarize())
+    }
+
+    fn summarize(&self) -> Vec<u32> {
+        let mut summary = vec![0; ROUTE_SLOTS.end];
+        summary[0] = hash(self.policy.0);
+        self.nodes.iter().for_each(|node| summary[slot(node, NODE_SLOTS)] ^= hash(node));
+        self.node_records
+            .values()
+            .for_each(|node_record| summary[slot(&node_record.addr, NODE_SLOTS)] ^= hash(node_record));
+        for (prefix, route) in self.routes.spans() {
+            summary[slot(prefix, ROUTE_SLOTS)] ^= hash((prefix, route.marker, route.term, route.roster.version));
+        }
+        summary
+    }
+
+    /// What this node knows in the slots where `theirs` differs.
+    fn differences(&self, theirs: &[u32]) -> Gossip {
+        let ours = self.summary();
+        let differs = |slot: usize| theirs.get(slot) != Some(&ours[slot]);
+        let routes = self.routes.spans().filter(|(prefix, _)| differs(slot(prefix, ROUTE_SLOTS)));
+        Gossip {
+            nodes: self.nodes.iter().filter(|node| differs(slot(node, NODE_SLOTS))).cloned().collect(),
+            node_records: self
+                .node_records
+                .values()
+                .filter(|node_record| differs(slot(&node_record.addr, NODE_SLOTS)))
+                .cloned()
+                .collect(),
+            routes: routes.map(|(_, route)| route.clone()).collect(),
+            // Two policies may be set at once, with one version.
+            policy: Some(self.policy),
+            summary: Vec::new(),
+        }
+    }
+}
+
+fn hash(value: impl Hash) -> u32 {
+    FxBuildHasher.hash_one(value) as u32
+}
+
+fn slot(value: impl Hash, slots: Range<usize>) -> usize {
+    slots.start + hash(value) as usize % slots.len()
+}
+
+impl Context {
+    pub fn learn(&mut self, route: Arc<Route>) {
+        let hints = &mut self.hints;
+        let prefix: Prefix = route.marker.prefix;
+        let is_known = |key| hints.routes.get(key).is_some_and(|known| known.marker == route.marker);
+        let same_layout = is_known(prefix.first()) && is_known(prefix.last());
+        if hints.routes.learn(route.clone()) {
+            hints.layout += u64::from(!same_layout);
+            hints.news.routes.push(route);
+            self.owners_changed = true;
+            self.wake_by(self.now);
+        }
+    }
+
+    pub fn meet(&mut self, node: &Addr) {
+        if !self.hints.nodes.contains(node) && self.intent(node) != Intent::Removed {
+            self.hints.nodes.insert(node.clone());
+            self.hints.news.nodes.push(node.clone());
+            self.wal.append(&Record::Met(vec![node.clone()]));
+        }
+    }
+
+    pub fn adopt_node_record(&mut self, node_record: NodeRecord) {
+        if self.hints.node_records.get(&node_record.addr).is_none_or(|known| *known < node_record) {
+            self.wal.append(&Record::Node(node_record.clone()));
+            self.hints.news.node_records.push(node_record.clone());
+            self.hints.file(node_record, &self.config.addr);
+        }
+    }
+
+    pub fn set_policy(&mut self, policy: Policy) {
+        if policy != self.hints.policy() {
+            self.adopt((self.hints.policy.0 + 1, policy));
+        }
+    }
+
+    fn adopt(&mut self, policy: (u64, Policy)) {
+        if policy > self.hints.policy {
+            (self.hints.policy, self.hints.news.policy) = (policy, Some(policy));
+            self.wal.append(&Record::Policy(policy.0, policy.1));
+        }
+    }
+
+    pub fn hear_gossip(&mut self, from: &Addr, gossip: Gossip) {
+        gossip.node_records.into_iter().for_each(|node_record| self.adopt_node_record(node_record));
+        gossip.nodes.iter().chain([from]).for_each(|node| self.meet(node));
+        gossip.routes.into_iter().for_each(|route| self.learn(route));
+        gossip.policy.into_iter().for_each(|policy| self.adopt(policy));
+        if !gossip.summary.is_empty() && gossip.summary != self.hints.summary() {
+            self.output.send(from, PeerMessage::Gossip(Box::new(self.hints.differences(&gossip.summary))));
+        }
+    }
+
+    pub fn push_news(&mut self) {
+        if self.hints.news == Gossip::default() || !self.is_due(self.hints.next_push) {
+            return;
+        }
+        let news = std::mem::take(&mut self.hints.news);
+        self.hints.summary.take();
+        if !news.nodes.is_empty() || !news.node_records.is_empty() {
+            self.hints.fingers.take();
+        }
+        let fingers = self.hints.fingers(&self.config.addr);
+        fingers.iter().for_each(|finger| self.output.send(finger, PeerMessage::Gossip(Box::new(news.clone()))));
+        let rate = (CLUSTER_PUSHES / self.hints.nodes.len()).clamp(NODE_PUSHES[0], NODE_PUSHES[1]);
+        self.hints.next_push = self.now + Duration::from_secs(fingers.len() as u64) / rate as u32;
+    }
+
+    /// For a node that should not wait for the news to come round.
+    pub fn tell(&mut self, node: &Addr, route: Arc<Route>) {
+        self.output.send(node, PeerMessage::Gossip(Box::new(Gossip { routes: vec![route], ..Gossip::default() })));
+    }
+
+    /// Mostly from a finger, to which a connection is open. Sometimes from anybody, in case the fingers are dead.
+    pub fn pull_from_somebody(&mut self) {
+        if self.now < self.hints.next_push && !self.rng.random_ratio(1, PULLS_SKIPPED) {
+            return;
+        }
+        let partner = if self.rng.random_ratio(1, 4) {
+            let (nodes, seeds) = (&self.hints.nodes, &self.config.seeds);
+            nodes.iter().chain(seeds).nth(self.rng.random_range(0..nodes.len() + seeds.len()))
+        } else {
+            self.hints.fingers(&self.config.addr).choose(&mut self.rng)
+        };
+        if let Some(partner) = partner.cloned() {
+            self.pull(&partner);
+        }
+    }
+
+    pub fn pull(&mut self, from: &Addr) {
+        let request =
+            Gossip { summary: self.hints.summary().to_vec(), policy: Some(self.hints.policy), ..Gossip::default() };
+        self.output.send(from, PeerMessage::Gossip(Box::new(request)));
+    }
+}

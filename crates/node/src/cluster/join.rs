@@ -1,0 +1,59 @@
+//! Finding the cluster.
+//!
+//! **Invariant:** a disk belongs to one cluster for life. An empty one takes the charter of a node that it was told
+//! to join, and never founds one. Packets from any other cluster are ignored.
+
+use std::time::Duration;
+
+use wire::{Addr, ClusterConfig, PeerMessage};
+
+use crate::{Effect, context::Context, env::wal::Record};
+
+/// How long the other seeds have to outvote one that belongs to another cluster.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+pub(crate) enum Joining {
+    /// No seed has answered.
+    Asking,
+    /// Only this seed has, and it is in another cluster than this disk.
+    Stranger {
+        seed: Addr,
+        since: Duration,
+    },
+    Done,
+}
+
+impl Joining {
+    pub fn poll(&mut self, cx: &mut Context) {
+        let seeds: Vec<Addr> = cx.config.seeds.iter().filter(|seed| **seed != cx.config.addr).cloned().collect();
+        let problem = match self {
+            Joining::Done => return,
+            Joining::Asking if seeds.is_empty() && cx.cluster_config.is_none() => {
+                "this data folder is empty: name a node of the cluster with --join, or found a new cluster with `pennyrail init`".into()
+            }
+            Joining::Stranger { seed, since } if cx.now - *since > PATIENCE => format!(
+                "this data folder is from another cluster than the node at {seed}: join a node of its own cluster, or use an empty folder"
+            ),
+            _ => return seeds.iter().for_each(|seed| cx.output.send(seed, PeerMessage::Join)),
+        };
+        cx.output.effects.push(Effect::Stop(problem));
+    }
+
+    pub fn welcomed(&mut self, from: &Addr, cluster_config: ClusterConfig, cx: &mut Context) {
+        if matches!(self, Joining::Done) {
+            return;
+        }
+        if cx.cluster_config.is_none() {
+            cx.cluster_config = Some(cluster_config);
+            cx.wal.append(&Record::Joined(cluster_config));
+        }
+        if cx.cluster_config == Some(cluster_config) {
+            *self = Joining::Done;
+            cx.introduce();
+            cx.meet(from);
+            cx.pull(from);
+        } else if matches!(self, Joining::Asking) {
+            *self = Joining::Stranger { seed: from.clone(), since: cx.now };
+        }
+    }
+}

@@ -1,0 +1,223 @@
+//! The cluster's tokens. Every node keeps them all, in its log.
+//!
+//! **Invariant:** a token only moves forward, from unknown to valid to revoked. So what two nodes know can be merged
+//! in any order, and neither an old disk nor a late packet can bring a revoked token back.
+//!
+//! Every packet carries its sender's version, and a node that hears a greater one than its own asks for the sender's
+//! tokens. So a change travels with any traffic at all, and needs no leader and no majority.
+//!
+//! A node tells its tokens only to nodes that it has on disk, and names all of those to whoever changes a token. So by
+//! asking each node that is named, that caller finds every node that has the token, or one that does not answer.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use wire::{Addr, Answer, Fingerprint, PeerMessage, Response, Token, TokensVersion, Unavailable};
+
+use crate::{
+    Effect,
+    context::Context,
+    env::{output::Caller, wal::Record},
+};
+
+/// Revoked ones count: they must be remembered for ever.
+const MAX_TOKENS: usize = 10_000;
+const ASK_EVERY: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct Tokens {
+    known: BTreeMap<Fingerprint, Arc<Token>>,
+    version: TokensVersion,
+    /// Whether it has, since it started, known as much as a node that it heard from.
+    has_caught_up: bool,
+    next_ask: Duration,
+    /// Nodes that have asked for the tokens, each with the write that puts it on record.
+    pupils: BTreeMap<Addr, u64>,
+}
+
+impl Tokens {
+    pub fn all(&self) -> impl Iterator<Item = &Arc<Token>> {
+        self.known.values()
+    }
+
+    pub fn version(&self) -> TokensVersion {
+        self.version
+    }
+
+    fn with_id(&self, id: u64) -> impl Iterator<Item = &Arc<Token>> {
+        let mut lowest = Fingerprint([0; 32]);
+        lowest.0[..8].copy_from_slice(&id.to_be_bytes());
+        self.known.range(lowest..).map(|(_, token)| token).take_while(move |token| token.fingerprint.id() == id)
+    }
+
+    /// Returns whether it was news.
+    pub(crate) fn merge(&mut self, token: &Arc<Token>) -> bool {
+        let stage = |token: &Arc<Token>| 1 + u32::from(token.revoked);
+        let (old, new) = (self.known.get(&token.fingerprint).map_or(0, stage), stage(token));
+        if new > old {
+            let digest = |stage: u32| if stage == 0 { 0 } else { token.fingerprint.id().rotate_left(stage) };
+            self.version.changes += new - old;
+            self.version.digest ^= digest(old) ^ digest(new);
+            self.known.insert(token.fingerprint, token.clone());
+        }
+        new > old
+    }
+}
+
+impl Context {
+    /// False while a token that it does not know may well be valid, or one that it does know revoked.
+    pub fn tokens_are_current(&self) -> bool {
+        self.tokens.has_caught_up || self.cluster_config.is_some() && self.hints.nodes().len() == 1
+    }
+
+    /// Tokens with one id are revoked together. People revoke by id, and an admin can make up a fingerprint: otherwise
+    /// a stolen token could hide behind a decoy.
+    pub fn learn_token(&mut self, token: Arc<Token>) {
+        let id = token.fingerprint.id();
+        let was_revoked = self.tokens.with_id(id).next().is_some_and(|known| known.revoked);
+        let revoke = |token: &Arc<Token>| Arc::new(Token { revoked: true, ..Token::clone(token) });
+        if token.revoked && !was_revoked {
+            Vec::from_iter(self.tokens.with_id(id).map(revoke)).into_iter().for_each(|other| self.keep_token(other));
+        }
+        self.keep_token(if was_revoked { revoke(&token) } else { token });
+    }
+
+    fn keep_token(&mut self, token: Arc<Token>) {
+        if self.tokens.merge(&token) {
+            self.wal.append(&Record::Token(token));
+        }
+    }
+
+    pub fn compare_tokens(&mut self, with: &Addr, theirs: TokensVersion) {
+        if theirs <= self.tokens.version {
+            self.tokens.has_caught_up = true;
+        } else if self.now >= self.tokens.next_ask {
+            self.tokens.next_ask = self.now + ASK_EVERY;
+            self.output.send(with, PeerMessage::WhichTokens);
+        }
+    }
+
+    /// A node at a removed address must first be met again, by its new card.
+    pub fn enrol(&mut self, pupil: &Addr) {
+        self.meet(pupil);
+        if self.hints.nodes().contains(pupil) {
+            self.tokens.pupils.entry(pupil.clone()).or_insert(self.wal.latest());
+        }
+    }
+
+    pub fn tell_tokens(&mut self) {
+        for (pupil, _) in self.tokens.pupils.extract_if(.., |_, write| self.wal.is_synced(*write)) {
+            self.output.send(&pupil, PeerMessage::Tokens(self.tokens.known.values().cloned().collect()));
+        }
+    }
+
+    pub fn hear_tokens(&mut self, tokens: Vec<Arc<Token>>) {
+        tokens.into_iter().for_each(|token| self.learn_token(token));
+        self.tokens.has_caught_up = true;
+    }
+
+    /// Answers once the token is on the disk. A node that may have missed a revocation makes no new token, or the
+    /// revoked holder could come back under another.
+    pub fn put_token(&mut self, caller: Caller, token: Arc<Token>) {
+        let is_new = !self.tokens.known.contains_key(&token.fingerprint) && !token.revoked;
+        let refusal = match (token.grant.validate(), &caller) {
+            (Err(problem), _) => Answer::Invalid(problem.into()),
+            (_, Caller::Node(..)) => Answer::Invalid("a token cannot be relayed".into()),
+            _ if is_new && !self.tokens_are_current() => Answer::Retry(Unavailable::NoOwner),
+            _ if is_new && self.tokens.known.len() >= MAX_TOKENS => {
+                Answer::Conflict(format!("a cluster can make {MAX_TOKENS} tokens in its life, and this one has"))
+            }
+            (_, &Caller::Client(client, id)) => {
+                self.learn_token(token);
+                let answer = Answer::TokenPut(self.hints.nodes().iter().cloned().collect());
+                return self.wal.after_sync(Effect::Respond(client, Response { id, answer }));
+            }
+        };
+        self.output.answer(caller, refusal);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::{Grant, Op, Packet, Request};
+
+    use super::*;
+    use crate::{ClientId, Config, Event, Limits, LogWrite, Node, Now, Recovery, testing};
+
+    fn token(byte: u8, revoked: bool) -> Token {
+        Token { fingerprint: Fingerprint([byte; 32]), grant: Grant::unlimited("a"), revoked }
+    }
+
+    fn version_after(changes: &[(u8, bool)]) -> TokensVersion {
+        let mut tokens = Tokens::default();
+        for &(byte, revoked) in changes {
+            tokens.merge(&token(byte, revoked).into());
+        }
+        tokens.version()
+    }
+
+    #[test]
+    fn a_version_depends_on_what_is_known_and_not_on_the_order_of_learning_it() {
+        let both = version_after(&[(1, false), (2, false), (1, true)]);
+        assert_eq!(both, version_after(&[(1, true), (2, false), (1, false)]));
+        assert_ne!(both, version_after(&[(1, false), (2, true)]));
+        assert!(both > version_after(&[(1, false), (2, false)]) && both > version_after(&[(1, true)]));
+    }
+
+    /// One turn, whose write is then synced to `disk`.
+    fn turn(node: &mut Node, disk: &mut Recovery) -> Vec<Effect> {
+        let effects = Vec::from_iter(node.turn(Now::default()));
+        for effect in &effects {
+            if let Effect::Log(write) = effect {
+                disk.replay(&write.bytes).unwrap();
+                node.handle(Now::default(), Event::Logged(write.number));
+            }
+        }
+        effects
+    }
+
+    #[test]
+    fn a_node_that_restarts_still_names_the_newcomer_that_had_its_tokens() {
+        let cluster_config = wire::ClusterConfig { cluster: wire::ClusterId(1), replicas: 3, max_depth: 8 };
+        let (mut disk, config) = (Recovery::default(), Config { seeds: vec!["n2".into()], ..testing::config("n1") });
+        let mut node = testing::start(config.clone(), Recovery::default()).unwrap();
+        let packet = |message| Packet {
+            cluster: Some(cluster_config.cluster),
+            clock: Now::default().wall,
+            led: 0,
+            condition: wire::Condition::Fit,
+            reaches_archive: true,
+            cut: 0,
+            tokens: TokensVersion::default(),
+            messages: vec![message],
+        };
+        node.handle(Now::default(), Event::Packet("n2".into(), packet(PeerMessage::Welcome(cluster_config))));
+        turn(&mut node, &mut disk);
+
+        node.handle(Now::default(), Event::Packet("new".into(), packet(PeerMessage::WhichTokens)));
+        let tells = |effect: &Effect| matches!(effect, Effect::Send(_, it) if it.messages.iter().any(|it| matches!(it, PeerMessage::Tokens(_))));
+        let unsynced = turn(&mut node, &mut disk);
+        assert!(!unsynced.iter().any(tells) && turn(&mut node, &mut disk).iter().any(tells));
+
+        let mut node = testing::start(config, disk).unwrap();
+        let revoke = Request { id: 1, relay: false, op: Op::PutToken(token(1, true).into()) };
+        node.handle(Now::default(), Event::Request(ClientId(1), revoke));
+        let names_it = |effect: &Effect| matches!(effect, Effect::Respond(_, Response { answer: Answer::TokenPut(nodes), .. }) if nodes.contains(&"new".into()));
+        assert!((0..2).any(|_| turn(&mut node, &mut Recovery::default()).iter().any(names_it)));
+    }
+
+    #[test]
+    fn a_checkpoint_alone_has_every_token_and_revocation() {
+        let limits = Limits { log_bytes: 0, ..Limits::default() };
+        let config = Config { seeds: vec!["n2".into()], limits, ..testing::config("n1") };
+        let mut node = testing::start(config, Recovery::default()).unwrap();
+        [token(1, false), token(2, false), token(1, true)].into_iter().for_each(|token| node.learn_token(token));
+
+        let mut recovery = Recovery::default();
+        for effect in [(); 2].iter().flat_map(|()| Vec::from_iter(node.turn(Now::default()))) {
+            if let Effect::Log(LogWrite { restates: true, bytes, .. }) = effect {
+                recovery.replay(&bytes).unwrap();
+            }
+        }
+        assert_eq!(recovery.tokens.version(), version_after(&[(1, true), (2, false)]));
+    }
+}

@@ -1,0 +1,101 @@
+//! Counts what the node does, and remembers its latest handoffs, for its status.
+//!
+//! **Invariant:** nothing in the node reads what is kept here, so it cannot change what the node does.
+
+use std::{collections::VecDeque, time::Duration};
+
+use ledger::{Handoff, Outcome};
+use wire::{Answer, Counters, HandoffReport, Note, Response, Stage};
+
+use crate::Effect;
+
+const HANDOFFS_KEPT: usize = 32;
+
+#[derive(Default)]
+pub(crate) struct Metrics {
+    counters: Counters,
+    handoffs: VecDeque<Seen>,
+}
+
+/// Times are the node's `elapsed`.
+struct Seen {
+    handoff: Handoff,
+    stage: Stage,
+    reason: Option<String>,
+    first: Duration,
+    stage_reached: Duration,
+    gap: Option<Duration>,
+}
+
+impl Metrics {
+    pub fn paid(&mut self, outcome: Outcome, replayed: bool, wait: Duration) {
+        *match outcome {
+            _ if replayed => &mut self.counters.replayed,
+            Outcome::Committed { .. } => &mut self.counters.committed,
+            Outcome::Rejected(_) => &mut self.counters.rejected,
+        } += 1;
+        self.counters.waits.record(wait);
+    }
+
+    /// Takes each turn's effects, once.
+    pub fn observe(&mut self, effects: &[Effect], now: Duration) {
+        for effect in effects {
+            match *effect {
+                Effect::Respond(_, Response { answer: Answer::Retry(reason), .. }) => {
+                    *self.counters.refusals.entry(reason).or_default() += 1
+                }
+                Effect::Note(Note::Handoff { handoff, stage }) => self.reach(handoff, stage, now),
+                Effect::Note(Note::Leads { .. }) => self.counters.elections_won += 1,
+                Effect::Note(Note::Roster { .. }) => self.counters.roster_changes += 1,
+                _ => {}
+            }
+        }
+    }
+
+    pub fn explain(&mut self, handoff: Handoff, reason: &str, now: Duration) {
+        find(&mut self.handoffs, handoff, now).reason = Some(reason.into());
+    }
+
+    /// Followers call it too, so that one who comes to lead after the seal still knows how long the gap was.
+    pub fn reach(&mut self, handoff: Handoff, stage: Stage, now: Duration) {
+        let seen = find(&mut self.handoffs, handoff, now);
+        if stage <= seen.stage {
+            return;
+        }
+        if seen.stage == Stage::Sealed {
+            seen.gap = Some(now - seen.stage_reached);
+        }
+        (seen.stage, seen.stage_reached) = (stage, now);
+        // Only the giver's leader reports an end.
+        match stage {
+            Stage::Released => {
+                *if handoff.is_split() { &mut self.counters.splits } else { &mut self.counters.merges } += 1;
+                seen.gap.into_iter().for_each(|gap| self.counters.gaps.record(gap));
+            }
+            Stage::Aborted => self.counters.aborts += 1,
+            _ => {}
+        }
+    }
+
+    pub fn counters(&self, now: Duration) -> Counters {
+        let report = |seen: &Seen| HandoffReport {
+            handoff: seen.handoff,
+            stage: seen.stage,
+            reason: seen.reason.clone(),
+            age: now - seen.first,
+            in_stage: now - seen.stage_reached,
+            gap: seen.gap,
+        };
+        Counters { handoffs: self.handoffs.iter().map(report).collect(), ..self.counters.clone() }
+    }
+}
+
+/// It moves the handoff to the back, so that those still under way are the last to be forgotten.
+fn find(handoffs: &mut VecDeque<Seen>, handoff: Handoff, now: Duration) -> &mut Seen {
+    let known = handoffs.iter().rposition(|seen| seen.handoff == handoff).and_then(|place| handoffs.remove(place));
+    if handoffs.len() == HANDOFFS_KEPT {
+        handoffs.pop_front();
+    }
+    let new = Seen { handoff, stage: Stage::Begun, reason: None, first: now, stage_reached: now, gap: None };
+    handoffs.push_back_mut(known.unwrap_or(new))
+}

@@ -1,0 +1,127 @@
+//! The node's one write-ahead log: what it holds, and the batching that lets every replica share a sync.
+//!
+//! **Invariant:** a turn's records are one write, which a crash keeps whole or not at all, and writes are synced in
+//! order. So one number says how much is durable, and whatever must wait for a record waits for that number.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use wire::{Addr, Boot, ClusterConfig, Create, NodeRecord, Policy, RaftEntry, ReplicaId, SnapshotEnd, Token};
+
+use crate::{Effect, LogWrite, SnapshotId};
+
+/// Every record can be written again without changing its meaning, which is how a checkpoint restates the log.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Record {
+    Joined(ClusterConfig),
+    /// Nodes heard of, so that a restart needs no seed.
+    Met(Vec<Addr>),
+    Policy(u64, Policy),
+    Created(Create),
+    Vouched {
+        replica: ReplicaId,
+        boot: Boot,
+    },
+    /// The entries replace any from the same index on.
+    Appended {
+        replica: ReplicaId,
+        hard_state: HardState,
+        entries: Vec<RaftEntry>,
+    },
+    /// The file is complete. One from the leader `replaces_log`: the entries so far do not lead up to it.
+    Saved {
+        replica: ReplicaId,
+        snapshot: Saved,
+        replaces_log: bool,
+    },
+    /// A tombstone: this replica is never made again.
+    Dropped(ReplicaId),
+    Token(Arc<Token>),
+    Node(NodeRecord),
+}
+
+/// Raft's hard state.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct HardState {
+    pub term: u64,
+    pub vote: u64,
+    pub commit: u64,
+}
+
+/// A finished snapshot file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Saved {
+    pub file: SnapshotId,
+    pub end: SnapshotEnd,
+}
+
+pub(crate) fn encode<T: Serialize>(value: &T) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("a value can be written to memory")
+}
+
+pub(crate) struct Wal {
+    /// This turn's records.
+    open: Vec<u8>,
+    issued: u64,
+    synced: u64,
+    /// Since the last checkpoint began.
+    bytes: u64,
+    after_sync: VecDeque<(u64, Effect)>,
+}
+
+impl Wal {
+    pub fn new(bytes: u64) -> Wal {
+        Wal { open: Vec::new(), issued: 0, synced: 0, bytes, after_sync: VecDeque::new() }
+    }
+
+    /// Returns the number of the write that will hold the record.
+    pub fn append(&mut self, record: &Record) -> u64 {
+        self.open = postcard::to_extend(record, std::mem::take(&mut self.open)).expect("memory takes any record");
+        self.latest()
+    }
+
+    /// The write that holds the latest record.
+    pub fn latest(&self) -> u64 {
+        self.issued + u64::from(!self.open.is_empty())
+    }
+
+    pub fn is_synced(&self, write: u64) -> bool {
+        write <= self.synced
+    }
+
+    pub fn last_synced(&self) -> u64 {
+        self.synced
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// Holds back an effect until every record so far is synced.
+    pub fn after_sync(&mut self, effect: Effect) {
+        self.after_sync.push_back((self.latest(), effect));
+    }
+
+    pub fn holds_effects(&self) -> bool {
+        !self.after_sync.is_empty()
+    }
+
+    pub fn synced(&mut self, write: u64) {
+        self.synced = self.synced.max(write);
+    }
+
+    pub fn flush(&mut self, restates: bool, effects: &mut Vec<Effect>) {
+        if !self.open.is_empty() {
+            self.issued += 1;
+            self.bytes = if restates { 0 } else { self.bytes + self.open.len() as u64 };
+            effects.push(Effect::Log(LogWrite {
+                number: self.issued,
+                restates,
+                bytes: std::mem::take(&mut self.open),
+            }));
+        }
+        while let Some((_, effect)) = self.after_sync.pop_front_if(|(write, _)| *write <= self.synced) {
+            effects.push(effect);
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! How fast a handoff copies. No answer depends on it, and every wait does.
+//!
+//! A parcel holds the thread of each replica that packs or imports it, and the payments of all of that node's shards
+//! wait behind it. A parcel's round trip goes through both logs, and so meets the same queues as those payments do.
+//! The copy takes only what time the nodes can spare, by shrinking its parcels whenever that trip grows. But it always
+//! does so much for each of the giver's payments and credits that it gains on them. A copy that races a steep rise of
+//! the load does not yield, since the waits would be far longer if it lost. And a sealed range that must be copied
+//! again is not paced at all, since nobody serves it meanwhile.
+
+use std::{ops::Range, time::Duration};
+
+use ledger::{Giving, Handoff};
+
+use crate::{context::Context, leader::is_responsive, replica::Group};
+
+/// The pause between parcels. A split races the load; a merge only saves machines.
+const SPLIT_INTERVAL: Duration = Duration::from_millis(1);
+const MERGE_INTERVAL: Duration = Duration::from_millis(3);
+/// Parcels that may be asked for before the oldest is imported.
+const WINDOW: u64 = 8;
+const SHARES: u64 = 32;
+const MIN_SHARES: u64 = 8;
+/// A hurried copy has large parcels, as on a slow network it is the window that limits it. On a fast one, this pause
+/// keeps it to about a sixth of the giver's thread.
+const HURRIED_SHARES: u64 = 64;
+const HURRIED_INTERVAL: Duration = Duration::from_millis(3);
+/// How much longer a trip may take than half again the shortest.
+const QUEUEING: Duration = Duration::from_millis(5);
+/// A payment adds about six to what is left to copy, and a credit three. The larger of these two covers both.
+const RECORDS_PER_COMMAND: u64 = 24;
+const RECORDS_PER_CREDIT: u64 = 6;
+/// With this share of its open requests in one shard, a node is overloaded. Its waits are lost until the shard has
+/// split, so the copy then gets half of its time. A smaller share would turn any short stall into an overload.
+const OVERLOADED_SHARE: usize = 2;
+const RECORDS_PER_COMMAND_OVERLOADED: u64 = 96;
+const MAX_PARCEL_SLICES: u64 = 32;
+/// A window of these keeps both groups busy, and yet leaves their nodes time for heartbeats.
+const SEALED_PARCEL_SLICES: u32 = 8;
+
+/// A voter that is this many entries behind is catching up. One that is further behind is not waited for.
+const CATCHING_UP: Range<u64> = 8..512;
+
+pub(crate) struct CopyPacer {
+    interval: Duration,
+    next_parcel: Duration,
+    commands_at_parcel: u64,
+    credits_at_parcel: Option<u64>,
+    is_hurried: bool,
+    /// The size of a parcel, in [`SHARES`] of a slice.
+    shares: u64,
+    /// The parcel that is being timed, and when it was asked for.
+    timed: Option<(u64, Duration)>,
+    shortest_trip: Duration,
+}
+
+/// What holds a copy back.
+pub(crate) struct Pressure {
+    /// The numbers of the parcels that were asked for, and are not known to be imported.
+    pub parcels: Range<u64>,
+    /// Whether both groups [keep up](keeps_up).
+    pub keep_up: bool,
+    /// The giver's commands and reads that are not applied yet.
+    pub open_requests: usize,
+    /// A count of the receipts that the giver has been sent.
+    pub credits: u64,
+}
+
+impl CopyPacer {
+    pub fn new(handoff: Handoff, group: &Group, cx: &Context) -> CopyPacer {
+        CopyPacer {
+            interval: if handoff.is_split() { SPLIT_INTERVAL } else { MERGE_INTERVAL },
+            next_parcel: cx.now,
+            commands_at_parcel: group.commands,
+            credits_at_parcel: None,
+            is_hurried: false,
+            shares: MIN_SHARES,
+            timed: None,
+            shortest_trip: Duration::MAX,
+        }
+    }
+
+    /// The number of records for the next parcel, if it is time for one.
+    pub fn next(&mut self, pressure: Pressure, group: &Group, cx: &mut Context) -> Option<u32> {
+        if group.shard.giving().is_some_and(Giving::is_sealed) {
+            let has_room = pressure.parcels.end < pressure.parcels.start + WINDOW;
+            return has_room.then_some(cx.config.limits.slice_records * SEALED_PARCEL_SLICES);
+        }
+        if let Some((_, asked)) = self.timed.take_if(|(number, _)| *number < pressure.parcels.start) {
+            self.adjust(cx.now - asked);
+        }
+        // On a slow network a voter is always some entries behind, and a race that waited for it lost half its speed.
+        let window = if pressure.keep_up || self.is_hurried { WINDOW } else { 1 };
+        if pressure.parcels.end >= pressure.parcels.start + window || !cx.is_due(self.next_parcel) {
+            return None;
+        }
+        self.timed.get_or_insert((pressure.parcels.end, cx.now));
+        let (shares, interval) =
+            if self.is_hurried { (HURRIED_SHARES, HURRIED_INTERVAL) } else { (self.shares, self.interval) };
+        self.next_parcel = cx.now + interval;
+        cx.wake_by(self.next_parcel);
+
+        let limits = &cx.config.limits;
+        let is_overloaded = pressure.open_requests > limits.open_requests / OVERLOADED_SHARE;
+        let per_command = if is_overloaded { RECORDS_PER_COMMAND_OVERLOADED } else { RECORDS_PER_COMMAND };
+        let commands = group.commands - std::mem::replace(&mut self.commands_at_parcel, group.commands);
+        let slice = u64::from(limits.slice_records);
+        let credits = pressure.credits - self.credits_at_parcel.replace(pressure.credits).unwrap_or(pressure.credits);
+        let records = (slice * shares).div_ceil(SHARES).max(commands * per_command).max(credits * RECORDS_PER_CREDIT);
+        Some(records.min(slice * MAX_PARCEL_SLICES) as u32)
+    }
+
+    fn adjust(&mut self, trip: Duration) {
+        self.shortest_trip = self.shortest_trip.min(trip);
+        let is_queueing = trip > self.shortest_trip * 3 / 2 + QUEUEING;
+        self.shares = if is_queueing { self.shares * 3 / 4 } else { self.shares + 1 }.clamp(MIN_SHARES, SHARES);
+    }
+
+    pub fn hurry(&mut self) {
+        self.is_hurried = true;
+    }
+
+    pub fn rest(&mut self, until: Duration) {
+        self.next_parcel = until;
+    }
+}
+
+/// Whether every voter that can has applied all but the last few entries, so that losing one would cost no wait.
+pub(crate) fn keeps_up(group: &Group, cx: &Context) -> bool {
+    let consensus = &group.consensus;
+    !consensus.roster().voters.iter().any(|voter| {
+        let progress = consensus.progress(voter.replica);
+        is_responsive(voter, group, cx) && CATCHING_UP.contains(&(progress.entries_behind + progress.entries_unapplied))
+    })
+}

@@ -1,0 +1,167 @@
+//! Moves a shard's history to the archive, and then out of memory, in small steps beside the payments.
+//!
+//! **Invariant:** `Archived` is proposed only for a file that the store has said is durable, and the ledger forgets
+//! only what is archived. A leader that fails at any point loses only its work: the next collects the same records.
+
+use std::{collections::VecDeque, time::Duration};
+
+use ledger::{Collected, Collecting, Command, FileId, Forgetting};
+use rand::Rng;
+
+use super::proposals::{Proposals, Waiter};
+use crate::{ArchiveTask, context::Context, replica::Group};
+
+/// Between steps, so that payments never queue behind more than one.
+const PAUSE: Duration = Duration::from_millis(2);
+/// Commands of each kind that may be in the log and not yet applied.
+const WINDOW: usize = 4;
+/// A burst of load counts for about this many steps after it, since its records are still to be done.
+const INFLOW_FADES: u64 = 128;
+/// In each retry window there are at least this many files, and this many passes to forget.
+const FILES_A_WINDOW: u32 = 6;
+const PASSES_A_WINDOW: u32 = 30;
+
+pub(super) struct Archiving {
+    state: State,
+    /// The file that is being collected, or else the next.
+    collecting: Collecting,
+    forgetting: Option<Forgetting>,
+    /// `Archived` and `Forget` commands not yet applied.
+    marks: usize,
+    forgets: usize,
+    /// The shard's count of records at the last step, and the most that it has lately risen between two.
+    appended: u64,
+    inflow: u64,
+    next_step: Duration,
+    next_file: Duration,
+    next_pass: Duration,
+}
+
+/// One file at a time, since each file's rows link to the one before.
+enum State {
+    Resting,
+    Collecting,
+    Writing(FileId, Vec<Collected>),
+    Marking(FileId, VecDeque<Collected>),
+}
+
+impl Archiving {
+    pub fn new(now: Duration) -> Archiving {
+        Archiving {
+            state: State::Resting,
+            collecting: Collecting::default(),
+            forgetting: None,
+            marks: 0,
+            forgets: 0,
+            appended: 0,
+            inflow: 0,
+            next_step: now,
+            next_file: now,
+            next_pass: now,
+        }
+    }
+
+    pub fn advance(&mut self, proposals: &mut Proposals, group: &Group, cx: &mut Context) {
+        if group.shard.served().is_none() || !cx.is_due(self.next_step) {
+            return;
+        }
+        let appended = group.shard.appended() - std::mem::replace(&mut self.appended, group.shard.appended());
+        self.inflow = appended.max(self.inflow - self.inflow.div_ceil(INFLOW_FADES));
+        let has_worked = [self.archive(proposals, group, cx), self.forget(proposals, group, cx)].contains(&true);
+        if has_worked {
+            self.next_step = cx.now + PAUSE;
+            cx.wake_by(self.next_step);
+        }
+    }
+
+    pub fn written(&mut self, written: FileId, is_durable: bool) {
+        if let State::Writing(file, steps) = &mut self.state
+            && *file == written
+        {
+            self.state =
+                if is_durable { State::Marking(written, std::mem::take(steps).into()) } else { State::Resting };
+        }
+    }
+
+    pub fn applied(&mut self, waiter: &Waiter) {
+        self.marks -= usize::from(matches!(waiter, Waiter::Archived));
+        self.forgets -= usize::from(matches!(waiter, Waiter::Forget));
+    }
+
+    fn archive(&mut self, proposals: &mut Proposals, group: &Group, cx: &mut Context) -> bool {
+        let (shard, limits) = (&group.shard, &cx.config.limits);
+        match &mut self.state {
+            State::Resting => {
+                let is_due = cx.now >= self.next_file
+                    || shard.unarchived() >= limits.file_rows.min(limits.unarchived_records / 4);
+                if !is_due || shard.unarchived() == 0 || self.marks > 0 || !is_archive_shared(group, cx) {
+                    return false;
+                }
+                (self.state, self.next_file) = (State::Collecting, cx.now + limits.retry_window / FILES_A_WINDOW);
+            }
+            State::Collecting => {
+                let has_more = self.collecting.step(shard, step_size(shard.unarchived(), self.inflow, cx));
+                if !has_more || self.collecting.rows >= limits.file_rows {
+                    self.write(group, cx);
+                }
+            }
+            State::Writing(..) => return false,
+            State::Marking(..) if self.marks >= WINDOW => return false,
+            State::Marking(file, steps) => match steps.pop_front() {
+                Some(step) => {
+                    proposals.push(Command::Archived(*file, step), Waiter::Archived);
+                    self.marks += 1;
+                }
+                None => self.state = State::Resting,
+            },
+        }
+        true
+    }
+
+    fn write(&mut self, group: &Group, cx: &mut Context) {
+        let next = self.collecting.successor(&group.shard);
+        let Collecting { contents, steps, .. } = std::mem::replace(&mut self.collecting, next);
+        self.state = State::Resting;
+        if !steps.is_empty() {
+            let file = FileId(cx.rng.random());
+            cx.use_archive(ArchiveTask::Write { file, contents });
+            self.state = State::Writing(file, steps);
+        }
+    }
+
+    fn forget(&mut self, proposals: &mut Proposals, group: &Group, cx: &mut Context) -> bool {
+        let (shard, limits) = (&group.shard, &cx.config.limits);
+        let excess = shard.records().saturating_sub(limits.remembered_records);
+        let is_due = cx.now >= self.next_pass || excess >= limits.file_rows;
+        if self.forgetting.is_none() && is_due && self.forgets == 0 && shard.records() > shard.unarchived() {
+            self.forgetting = Some(Forgetting::new(shard, limits.retry_window, limits.remembered_records));
+            self.next_pass = cx.now + limits.retry_window / PASSES_A_WINDOW;
+        }
+        let Some(forgetting) = self.forgetting.as_mut().filter(|_| self.forgets < WINDOW) else { return false };
+        match forgetting.step(shard, cx.peers.time(cx.now), step_size(excess, self.inflow, cx)) {
+            Some(spans) if spans.is_empty() => {}
+            Some(spans) => {
+                proposals.push(Command::Forget(spans), Waiter::Forget);
+                self.forgets += 1;
+            }
+            None => self.forgetting = None,
+        }
+        true
+    }
+}
+
+/// Steps are short while the work keeps up, and grow with the backlog until they outrun the load. A backlog that
+/// nothing adds to is no reason to make payments wait.
+fn step_size(backlog: u64, inflow: u64, cx: &Context) -> u32 {
+    let limits = &cx.config.limits;
+    let short = u64::from(limits.slice_records.div_ceil(8));
+    let files = backlog / limits.file_rows;
+    (short * (1 + files.min(8).pow(2)).min(32)).min(3 * short + 16 * inflow) as u32
+}
+
+/// A folder that only this machine sees would hold the only copy, where no other leader could read it.
+fn is_archive_shared(group: &Group, cx: &Context) -> bool {
+    let voters = &group.consensus.roster().voters;
+    let others = voters.iter().filter(|voter| cx.peers.reaches_archive(&voter.addr)).count();
+    cx.archive.is_reached() && 2 * (1 + others) > voters.len()
+}

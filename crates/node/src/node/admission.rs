@@ -1,0 +1,77 @@
+//! A request's first stop. It is refused here, answered from what the node itself knows, or passed to `dispatch`.
+//!
+//! **Invariant:** a node holds a bounded number of requests, and one that it refuses has changed nothing.
+
+use std::time::Duration;
+
+use wire::{Answer, Op, PeerOp, Request, Response, Unavailable};
+
+use crate::{Effect, Node, env::output::Caller};
+
+/// A node counts as overloaded for this long after it has had to refuse a request.
+const OVERLOAD_LASTS: Duration = Duration::from_secs(2);
+
+impl Node {
+    pub fn is_overloaded(&self) -> bool {
+        self.cx.now < self.overloaded_until
+    }
+
+    pub(crate) fn admit(&mut self, caller: Caller, Request { relay, op, .. }: Request) {
+        // Handoffs and deliveries are how an overloaded node gets out of it, so they are refused last.
+        let limit = self.cx.config.limits.open_requests
+            * match op {
+                Op::Peer(PeerOp::CurrencyOf(_)) => 2,
+                Op::Peer(_) => 4,
+                _ => 1,
+            };
+        let invalid = match &op {
+            Op::Pay(transfer) => transfer.validate().err().map(|invalid| invalid.0),
+            Op::Open { account, .. } if account.is_reserve() => Some("that id is kept for a reserve; choose another"),
+            Op::SetPolicy(policy) => policy.problem(),
+            Op::Peer(_) if matches!(caller, Caller::Client(..)) => Some("only a node may ask that"),
+            _ => None,
+        };
+        let answer = match (invalid, &op) {
+            (Some(problem), _) => Answer::Invalid(problem.into()),
+            (_, Op::Status) => Answer::Status(Box::new(self.status())),
+            (_, Op::Routes) => Answer::Routes(self.cx.hints.routes().spans().map(|(_, route)| route.clone()).collect()),
+            (_, Op::NodeRecords) => Answer::NodeRecords(self.cx.current_node_records().cloned().collect()),
+            (_, &Op::Trust(prefix)) => Answer::Trusted(self.trust(prefix)),
+            (_, Op::Peer(PeerOp::Room)) => Answer::Room(Box::new(self.room())),
+            _ if self.cx.cluster_config.is_none() => Answer::Retry(Unavailable::NoOwner),
+            (_, Op::SetPolicy(policy)) => {
+                self.cx.set_policy(*policy);
+                return self.answer_once_synced(caller, Answer::Done);
+            }
+            (_, Op::Assign(node, intent)) => {
+                let answer = self.cx.assign(node, *intent);
+                return self.answer_once_synced(caller, answer);
+            }
+            (_, Op::Tokens) => Answer::Tokens(self.cx.tokens.all().cloned().collect()),
+            (_, Op::PutToken(token)) => return self.cx.put_token(caller, token.clone()),
+            (_, Op::Audit) => return self.auditor.request(caller, &mut self.cx),
+            (_, &Op::Peer(PeerOp::CurrencyOf(account)))
+                if let Some(currency) = self.tell_currencies(&caller, &[account])[0] =>
+            {
+                Answer::Holds(currency)
+            }
+            (_, Op::Peer(PeerOp::CurrenciesOf(accounts))) => {
+                Answer::Currencies(self.tell_currencies(&caller, accounts))
+            }
+            _ if self.waiting.open() >= limit => {
+                self.overloaded_until = self.cx.now + OVERLOAD_LASTS;
+                Answer::Retry(Unavailable::Overloaded)
+            }
+            _ => return self.dispatch_new(caller, op, relay),
+        };
+        self.cx.output.answer(caller, answer);
+    }
+
+    /// An operator who has heard "done" may cut the power.
+    fn answer_once_synced(&mut self, caller: Caller, answer: Answer) {
+        match caller {
+            Caller::Client(client, id) => self.cx.wal.after_sync(Effect::Respond(client, Response { id, answer })),
+            Caller::Node(..) => self.cx.output.answer(caller, answer),
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! Runs audits: picks a cut's number, and gathers every shard's cut.
+//!
+//! **Invariant:** a shard takes cut n before it applies anything that was caused after another shard took it. The
+//! number spreads as a logical clock does. A node's number is at least that of each of its shards, and of each packet
+//! that it has heard; every packet carries it; and a leader puts a `Cut` of it ahead of whatever else it proposes.
+//! So nothing pauses, and deliveries, acknowledgements and parcels need no rules of their own.
+//!
+//! An audit goes in rounds, and each asks the owner of every key. The first asks for cut 0, which nobody has. That
+//! brings this node's number up to every shard's, so the next cut is a new one, and it finds a shard that cannot be
+//! reached before any other has been put to work. Rounds follow until one's cuts cover every key.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use ledger::{Cut, GroupId, Prefix};
+use routing::Target;
+use wire::{Answer, PeerOp, Unavailable};
+
+use super::rpc::RpcTag;
+use crate::{context::Context, env::output::Caller};
+
+/// A round fails only if it meets a sealed range, a merge's end, a restored replica or a long backlog.
+const MOST_ROUNDS: u32 = 8;
+const MOST_CALLERS: usize = 1024;
+
+/// One audit at a time.
+#[derive(Default)]
+pub(crate) struct Auditor {
+    running: Option<Audit>,
+    /// They came after the running audit began, so it may be too old for them.
+    next: Vec<Caller>,
+}
+
+struct Audit {
+    callers: Vec<Caller>,
+    rounds: u32,
+    round: Round,
+}
+
+#[derive(Default)]
+struct Round {
+    number: u64,
+    open_calls: usize,
+    has_failed: bool,
+    /// What the shards that answered serve now.
+    heard: Vec<Prefix>,
+    cuts: BTreeMap<GroupId, Arc<Cut>>,
+}
+
+impl Auditor {
+    pub fn request(&mut self, caller: Caller, cx: &mut Context) {
+        if self.next.len() >= MOST_CALLERS {
+            return cx.output.answer(caller, Answer::Retry(Unavailable::Crowded));
+        }
+        self.next.push(caller);
+        self.start_next(cx);
+    }
+
+    pub fn answered(&mut self, answer: Answer, cx: &mut Context) {
+        let audit = self.running.as_mut().expect("an audit outlasts its calls");
+        audit.round.record(answer);
+        if let Some(result) = audit.advance(cx) {
+            audit.callers.drain(..).for_each(|caller| cx.output.answer(caller, result.clone()));
+            self.running = None;
+            self.start_next(cx);
+        }
+    }
+
+    fn start_next(&mut self, cx: &mut Context) {
+        if self.running.is_none() && !self.next.is_empty() {
+            let audit = Audit { callers: std::mem::take(&mut self.next), rounds: 1, round: Round::default() };
+            self.running.insert(audit).round.ask(Prefix::ROOT, cx);
+        }
+    }
+}
+
+impl Audit {
+    /// Gives the result, once there is one.
+    fn advance(&mut self, cx: &mut Context) -> Option<Answer> {
+        let round = &mut self.round;
+        if round.open_calls > 0 {
+            return None;
+        }
+        let uncut = gaps(Prefix::ROOT, &Vec::from_iter(round.cuts.values().map(|cut| cut.marker.prefix)));
+        let unheard = gaps(Prefix::ROOT, &round.heard);
+        if uncut.is_empty() {
+            return Some(Answer::Audited(ledger::audit(round.cuts.values().map(Arc::as_ref))));
+        } else if !unheard.is_empty() && round.has_failed {
+            return Some(Answer::Unaudited(unheard.into_iter().flat_map(|gap| shards_in(gap, cx)).collect()));
+        } else if !unheard.is_empty() {
+            unheard.into_iter().for_each(|gap| round.ask(gap, cx));
+        } else if self.rounds == MOST_ROUNDS {
+            return Some(Answer::Unaudited(uncut.into_iter().flat_map(|gap| shards_in(gap, cx)).collect()));
+        } else {
+            (self.rounds, cx.cut) = (self.rounds + 1, cx.cut + 1);
+            *round = Round { number: cx.cut, ..Round::default() };
+            round.ask(Prefix::ROOT, cx);
+        }
+        None
+    }
+}
+
+impl Round {
+    fn ask(&mut self, prefix: Prefix, cx: &mut Context) {
+        for shard in shards_in(prefix, cx) {
+            cx.call(PeerOp::Cut { key: shard.first(), number: self.number }, Target::Owner, RpcTag::Audit);
+            self.open_calls += 1;
+        }
+    }
+
+    fn record(&mut self, answer: Answer) {
+        self.open_calls -= 1;
+        let Answer::Cut { serves, cut } = answer else { return self.has_failed = true };
+        self.heard.push(serves);
+        self.cuts.extend(cut.map(|cut| (cut.marker.group, cut)));
+    }
+}
+
+/// How the hints divide `prefix`.
+fn shards_in(prefix: Prefix, cx: &Context) -> Vec<Prefix> {
+    let mut shards: Vec<_> = cx.hints.routes().spans().filter_map(|(span, _)| span.intersection(prefix)).collect();
+    shards.extend(gaps(prefix, &shards));
+    shards
+}
+
+/// The parts of `prefix` that none of `covered` reaches.
+fn gaps(prefix: Prefix, covered: &[Prefix]) -> Vec<Prefix> {
+    let inside: Vec<_> = covered.iter().filter_map(|other| other.intersection(prefix)).collect();
+    if inside.is_empty() {
+        vec![prefix]
+    } else if inside.contains(&prefix) {
+        Vec::new()
+    } else {
+        prefix.halves().into_iter().flatten().flat_map(|half| gaps(half, &inside)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn gaps_are_the_fewest_prefixes_that_complete_the_key_space() {
+        let prefixes = |bits: &[&str]| bits.iter().map(|bits| bits.parse().unwrap()).collect::<Vec<Prefix>>();
+        assert_eq!(gaps(Prefix::ROOT, &[]), [Prefix::ROOT]);
+        assert_eq!(gaps(Prefix::ROOT, &prefixes(&["010", "1", "11"])), prefixes(&["00", "011"]));
+        assert_eq!(gaps(Prefix::ROOT, &prefixes(&["1", "00", "01"])), []);
+    }
+}

@@ -1,0 +1,57 @@
+//! Keeps the log bounded.
+//!
+//! **Invariant:** the log is trimmed only when nothing before the trim is needed. A checkpoint first *restates*
+//! all that the node knows, except applied entries, in one write. It then snapshots each replica in turn, at or
+//! after the entry that it had applied at that moment. Once those snapshots are in the log, the older log can go.
+
+use std::collections::BTreeMap;
+
+use wire::{Note, ReplicaId};
+
+use crate::{Effect, Node, env::wal::Record};
+
+/// The replicas that still need a snapshot, and the index that each must reach.
+pub(crate) struct Checkpoint(BTreeMap<ReplicaId, u64>);
+
+impl Node {
+    /// Runs last in a turn, when everything that the replicas have is in the log.
+    pub(crate) fn advance_checkpoint(&mut self) {
+        let Some(Checkpoint(needed)) = &mut self.checkpoint else {
+            // This spends about as many bytes on snapshots as on the log. The last snapshots' size would mislead:
+            // a shard shrinks to a third once it has forgotten the opening of its accounts.
+            let snapshot_bytes = self.replicas.values().map(|replica| replica.group.shard.copy_bytes()).sum();
+            if self.cx.wal.bytes() > self.cx.config.limits.log_bytes.max(snapshot_bytes) {
+                self.restate();
+            }
+            return;
+        };
+        needed.retain(|id, index| self.replicas.get(id).is_some_and(|replica| replica.snapshot_index() < *index));
+        if let Some(replica) = needed.keys().next().and_then(|id| self.replicas.get_mut(id)) {
+            replica.save(&mut self.cx);
+        } else {
+            self.checkpoint = None;
+            self.cx.wal.after_sync(Effect::TrimLog);
+            self.cx.wal.after_sync(Effect::Note(Note::Checkpointed));
+        }
+    }
+
+    fn restate(&mut self) {
+        let cx = &mut self.cx;
+        // A trim still waiting for its sync would take this write for the one that it is meant to stop at.
+        if cx.wal.holds_effects() {
+            return;
+        }
+        cx.wal.flush(false, &mut cx.output.effects);
+        let joined = cx.cluster_config.map(Record::Joined);
+        let tokens = cx.tokens.all().cloned().map(Record::Token);
+        let tombstones = self.tombstones.iter().copied().map(Record::Dropped);
+        let replicas = self.replicas.values().flat_map(|replica| replica.restate(cx.identity.boot));
+        for record in joined.into_iter().chain(cx.hints.restate()).chain(tokens).chain(tombstones).chain(replicas) {
+            cx.wal.append(&record);
+        }
+        cx.wal.flush(true, &mut cx.output.effects);
+        let needed = self.replicas.iter().map(|(&id, replica)| (id, replica.group.applied.index));
+        self.checkpoint = Some(Checkpoint(needed.collect()));
+        cx.wake_by(cx.now);
+    }
+}

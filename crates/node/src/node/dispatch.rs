@@ -1,0 +1,182 @@
+//! Takes each request to the leader that can answer it, here or elsewhere.
+//!
+//! **Invariant:** nothing decided here is final. Dispatch goes by hints, and can only pass a request on, redirect
+//! it, or say "try again". The owner checks for itself when it applies the entry. The one exception is a fact
+//! that stays true once it is: that an id is forgotten, so that the archive must answer for it.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use ledger::{AccountId, GroupId, Handoff, Key, Payee, Query, Shard, Transfer};
+use routing::Target;
+use wire::{Answer, Op, PeerOp, ReplicaId, Unavailable};
+
+use super::rpc::{CALL_DEADLINE, RpcTag};
+use crate::{Node, env::output::Caller, replica::Replica};
+
+/// How long a request may wait for an owner or a credit. A seal or a handover is over well within it.
+const PATIENCE: Duration = Duration::from_millis(100);
+
+/// A request, and what has been found out for it.
+pub(crate) struct PendingRequest {
+    pub caller: Caller,
+    pub op: Op,
+    pub relay: bool,
+    pub deadline: Duration,
+    /// The result of asking after its payee or currency. `Unchecked`: nobody answered.
+    pub checked: Option<Payee>,
+}
+
+impl PendingRequest {
+    pub fn arrival(&self) -> Duration {
+        self.deadline - PATIENCE
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Waiting {
+    /// Requests that have nowhere to go just now.
+    requests: Vec<PendingRequest>,
+    /// Requests that have been passed on to another node.
+    relayed: usize,
+    /// About how many requests the whole node holds. Its own errands do not count.
+    open: usize,
+}
+
+impl Waiting {
+    pub fn open(&self) -> usize {
+        self.open
+    }
+}
+
+impl Node {
+    pub(crate) fn dispatch_new(&mut self, caller: Caller, op: Op, relay: bool) {
+        self.waiting.open += 1;
+        self.dispatch(PendingRequest { caller, op, relay, deadline: self.cx.now + PATIENCE, checked: None });
+    }
+
+    pub(crate) fn dispatch(&mut self, request: PendingRequest) {
+        match request.op {
+            Op::Peer(PeerOp::Expect(ref handoff) | PeerOp::Import { ref handoff, .. }) => {
+                self.dispatch_to_receiver(**handoff, request)
+            }
+            _ => self.dispatch_to_owner(request.op.key().expect("admission answers every other request"), request),
+        }
+    }
+
+    fn dispatch_to_owner(&mut self, key: Key, request: PendingRequest) {
+        let Some(route) = self.cx.hints.routes().get(key) else { return self.waiting.requests.push(request) };
+        let group = route.marker.group;
+        let local = replica_of(&self.replicas, group);
+        // An operator gets a refusal from a sealed shard. Everybody else waits for the new owner.
+        let is_for_operator = matches!(request.op, Op::Split(_) | Op::Merge(_));
+        let can_answer = |shard: &Shard| shard.serves(key) || is_for_operator && shard.marker().is_some();
+        if let Some(replica) = local.filter(|replica| replica.leader.is_some() && can_answer(&replica.group.shard)) {
+            // Such a retry needs neither its payee nor the log, so a flood of them costs payments little.
+            if let Op::Pay(Transfer { from: payer, id, .. }) = request.op
+                && id.date() < self.cx.peers.time(self.cx.now).minus(self.cx.config.limits.retry_window)
+                && replica.group.shard.has_forgotten(payer, id)
+            {
+                return self.cx.search(Query::Outcome { payer, id }, request, &replica.group.shard);
+            }
+            return match must_check(&request, &replica.group.shard) {
+                Some(account) => self.payees.unchecked.push((account, request)),
+                None => self.hand_to_leader(group, request),
+            };
+        }
+
+        let is_electing = local.is_some_and(|replica| {
+            let consensus = &replica.group.consensus;
+            consensus.is_vouched() && consensus.role() == wire::Role::Candidate
+        });
+        if is_electing || route.leader().is_none_or(|leader| leader.addr == self.cx.config.addr) {
+            self.waiting.requests.push(request);
+        } else if request.relay {
+            self.relay(request, Target::Owner);
+        } else {
+            self.cx.output.answer(request.caller, Answer::Redirect(Arc::clone(route)));
+        }
+    }
+
+    /// A new group has no marker to be found by, so the giver writes to its members.
+    fn dispatch_to_receiver(&mut self, handoff: Handoff, request: PendingRequest) {
+        if let Some(route) = self.cx.hints.ending(handoff) {
+            return self.cx.output.answer(request.caller, Answer::Routes(vec![route.clone()]));
+        }
+        let Some(replica) = replica_of(&self.replicas, handoff.receiving_group()) else {
+            return self.waiting.requests.push(request);
+        };
+        let consensus = &replica.group.consensus;
+        // A relay to a dead leader would outlast the election, and the range may be sealed all that time.
+        let leader = consensus.leader().filter(|&leader| consensus.silence(leader, &self.cx) < PATIENCE);
+        let leader = leader.and_then(|leader| consensus.addr_of(leader));
+        match leader.filter(|&addr| request.relay && *addr != self.cx.config.addr) {
+            _ if replica.leader.is_some() => self.hand_to_leader(handoff.receiving_group(), request),
+            Some(addr) => self.relay(request, Target::Node(addr.clone())),
+            None => self.waiting.requests.push(request),
+        }
+    }
+
+    fn hand_to_leader(&mut self, group: GroupId, request: PendingRequest) {
+        let replica = self.replicas.values_mut().find(|replica| replica.group.id == group && replica.leader.is_some());
+        let Some(Replica { leader: Some(leader), group, .. }) = replica else {
+            unreachable!("the caller found this leader")
+        };
+        leader.take(request, group, &mut self.cx);
+    }
+
+    fn relay(&mut self, request: PendingRequest, target: Target) {
+        self.waiting.relayed += 1;
+        let cx = &mut self.cx;
+        cx.calls.start_direct(
+            cx.now,
+            cx.hints.routes(),
+            request.op,
+            target,
+            cx.now + CALL_DEADLINE,
+            RpcTag::Relay(request.caller),
+        );
+    }
+
+    pub(crate) fn end_relay(&mut self, caller: Caller, answer: Answer) {
+        self.waiting.relayed -= 1;
+        self.cx.output.answer(caller, answer);
+    }
+
+    pub(crate) fn retry_waiting(&mut self) {
+        std::mem::take(&mut self.waiting.requests).into_iter().for_each(|request| self.dispatch(request));
+    }
+
+    /// Runs at the end of each turn, so it also recounts what is open.
+    pub(crate) fn dispatch_returned(&mut self) {
+        for request in std::mem::take(&mut self.cx.returned) {
+            self.dispatch(request);
+            self.cx.wake_by(self.cx.now);
+        }
+        let leaders = self.replicas.values().filter_map(|replica| replica.leader.as_ref());
+        let with_leaders: usize = leaders.map(|leader| leader.open_requests()).sum();
+        let with_payees = self.payees.open_requests();
+        self.waiting.open = with_leaders + with_payees + self.waiting.requests.len() + self.waiting.relayed;
+    }
+
+    pub(crate) fn expire_waiting(&mut self) {
+        for request in self.waiting.requests.extract_if(.., |request| request.deadline <= self.cx.now) {
+            self.cx.output.answer(request.caller, Answer::Retry(Unavailable::NoOwner));
+        }
+    }
+}
+
+/// Of twins, the one that knows a leader counts.
+fn replica_of(replicas: &BTreeMap<ReplicaId, Replica>, group: GroupId) -> Option<&Replica> {
+    let replicas = replicas.values().filter(|replica| replica.group.id == group);
+    replicas.max_by_key(|replica| (replica.leader.is_some(), replica.group.consensus.leader().is_some()))
+}
+
+/// The account that must be known to exist before the request is proposed, if the shard cannot see to that itself.
+fn must_check(request: &PendingRequest, shard: &Shard) -> Option<AccountId> {
+    match request.op {
+        _ if request.checked.is_some() => None,
+        Op::Pay(transfer) if !shard.serves(transfer.to.key()) => Some(transfer.to),
+        Op::Open { currency, .. } => Some(AccountId::reserve(currency)),
+        _ => None,
+    }
+}

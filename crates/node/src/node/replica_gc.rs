@@ -1,0 +1,94 @@
+//! When a replica leaves its node.
+//!
+//! **Invariant:** a replica leaves only when a committed fact shows that it will never be needed again: another group
+//! has its anchor in a later epoch, or a roster of its own group lacks it. Its tombstone keeps it from coming back.
+
+use wire::{Note, Roster, Stage};
+
+use crate::{
+    Effect, Node, SnapshotWrite,
+    context::Context,
+    env::wal::Record,
+    replica::{Group, Replica},
+};
+
+impl Node {
+    pub(crate) fn drop_ended_replicas(&mut self) {
+        let ended = self
+            .replicas
+            .iter()
+            .filter(|(_, it)| it.has_ended(&self.cx) || self.is_replaced(it) || self.is_outlived(it));
+        for id in Vec::from_iter(ended.map(|(id, _)| *id)) {
+            let replica = self.replicas.remove(&id).expect("it was just seen");
+            self.cx.wal.append(&Record::Dropped(id));
+            self.tombstones.insert(id);
+            replica.discard(&mut self.cx);
+        }
+    }
+
+    /// Whether a twin knows of its removal. A group with no leader has no route to say so, and an operator who then
+    /// trusts the replacement must not be trusting this one too.
+    fn is_replaced(&self, replica: &Replica) -> bool {
+        self.twins(replica).any(|twin| twin.keeps_roster(&self.cx) && replica.is_removed_by(twin.roster()))
+    }
+
+    /// Whether a later group with its anchor is here too, which was made only after the anchor had left this one. `trust`
+    /// could not tell the two apart. A leader waits for the route, by which it reports the end of its merge.
+    fn is_outlived(&self, replica: &Replica) -> bool {
+        let (anchor, epoch) = replica.group.shard.anchor();
+        let others = self.replicas.values().filter(|other| other.group.id != replica.group.id);
+        replica.leader.is_none()
+            && !replica.is_held(&self.cx)
+            && others.map(|other| other.group.shard.anchor()).any(|(theirs, later)| theirs == anchor && later > epoch)
+    }
+}
+
+impl Replica {
+    /// Whether its group has ended, or has removed it.
+    ///
+    /// A group owns its lowest key, its anchor, from its activation until it is merged away. So if another group
+    /// owns the anchor in a later epoch, this one was merged away, or was made for a split that was aborted.
+    fn has_ended(&self, cx: &Context) -> bool {
+        let Group { id, shard, .. } = &self.group;
+        cx.hints.routes().get(shard.anchor().0).is_some_and(|route| {
+            if route.marker.group == *id {
+                self.is_removed_by(&route.roster)
+            } else {
+                shard.is_superseded_by(route.marker) && !self.is_held(cx)
+            }
+        })
+    }
+
+    /// Whether a drill keeps it, as the giver of a merge.
+    fn is_held(&self, cx: &Context) -> bool {
+        self.group.shard.giving().is_some_and(|giving| cx.is_held(giving.handoff(), Stage::Activated))
+    }
+
+    fn is_removed_by(&self, roster: &Roster) -> bool {
+        let consensus = &self.group.consensus;
+        roster.version >= consensus.roster().version && roster.member(consensus.id()).is_none()
+    }
+
+    /// Its tombstone must be in the log already.
+    fn discard(mut self, cx: &mut Context) {
+        if let Some(leader) = self.leader.take() {
+            let merged = self.group.shard.giving().map(|giving| giving.handoff());
+            // The giver of a merge is released by being dropped.
+            if let Some(handoff) = merged.filter(|&handoff| cx.hints.ending(handoff).is_some()) {
+                cx.output.note(Note::Handoff { handoff, stage: Stage::Activated });
+                cx.output.note(Note::Handoff { handoff, stage: Stage::Released });
+            }
+            // Its followers would otherwise elect another.
+            if let Some(route) = cx.hints.routes().get(self.group.shard.anchor().0).cloned() {
+                self.group.consensus.roster().members().for_each(|member| cx.tell(&member.addr, route.clone()));
+            }
+            leader.resign(cx);
+        }
+        self.abandon_snapshots(cx);
+        if let Some(saved) = self.snapshot {
+            cx.wal.after_sync(Effect::Snapshot(saved.file, SnapshotWrite::Delete));
+        }
+        cx.output.note(Note::Dropped { group: self.group.id, replica: self.group.consensus.id() });
+        cx.output.effects.push(Effect::Free(Box::new(self.group.shard)));
+    }
+}

@@ -1,0 +1,71 @@
+//! What a node shows of itself, to operators and to the simulator. Looking changes nothing.
+
+use ledger::{GroupId, Shard};
+use wire::{NodeStatus, ReplicaId, ReplicaStatus, Stage};
+
+use crate::{
+    Node,
+    context::Context,
+    leader::{self, Leader},
+    replica::{Group, Replica},
+};
+
+impl Node {
+    pub fn status(&self) -> NodeStatus {
+        let cx = &self.cx;
+        NodeStatus {
+            name: cx.config.name.clone(),
+            addr: cx.config.addr.clone(),
+            machine: cx.config.machine.clone(),
+            disk: cx.identity.disk,
+            cluster_config: cx.cluster_config,
+            policy: cx.hints.policy(),
+            condition: cx.condition(),
+            busy: cx.load.busy,
+            archive_trouble: cx.archive.trouble(),
+            archive_budget: cx.config.limits.unarchived_records,
+            known_nodes: cx.current_node_records().count() as u32,
+            replicas: self.replicas.values().map(|replica| replica.status(cx)).collect(),
+            counters: cx.metrics.counters(cx.now),
+        }
+    }
+
+    /// Each replica's state, and the index of the last entry applied to it.
+    pub fn shards(&self) -> impl Iterator<Item = (ReplicaId, u64, &Shard)> {
+        self.replicas.iter().map(|(&id, replica)| (id, replica.group.applied.index, &replica.group.shard))
+    }
+
+    /// The groups in which a replica here has won an election against others, with the term. It may not serve yet.
+    pub fn victories(&self) -> impl Iterator<Item = (GroupId, u64)> {
+        let groups = self.replicas.values().map(|replica| &replica.group);
+        let led = groups.filter(|group| group.consensus.leads() && group.consensus.roster().voters.len() > 1);
+        led.map(|group| (group.id, group.consensus.term()))
+    }
+}
+
+impl Replica {
+    fn status(&self, cx: &Context) -> ReplicaStatus {
+        let Group { id, consensus, shard, applied, commands } = &self.group;
+        let giving = shard.giving().map(|giving| (giving.handoff(), leader::stage(giving)));
+        let voters = consensus.roster().voters.iter().map(|voter| voter.replica);
+        ReplicaStatus {
+            replica: consensus.id(),
+            group: *id,
+            anchor: shard.anchor().0,
+            marker: shard.marker(),
+            roster: consensus.roster().clone(),
+            role: consensus.role(),
+            missing: voters.filter(|&voter| consensus.misses(voter, cx)).collect(),
+            vouched: consensus.is_vouched(),
+            term: consensus.term(),
+            applied: applied.index,
+            commands: *commands,
+            accounts: if shard.taking().is_some() { self.own_accounts } else { shard.accounts() },
+            receipts: shard.receipts(),
+            records: shard.records(),
+            unarchived: shard.unarchived(),
+            ops: self.leader.as_ref().map_or(0, Leader::ops),
+            handoff: giving.or(shard.taking().map(|taking| (taking.handoff(), Stage::Copying))),
+        }
+    }
+}

@@ -1,0 +1,279 @@
+//! One replica: a shard, kept in step with its group's log.
+//!
+//! **Invariant:** the shard changes only by applying committed entries in order, or by taking a snapshot of a
+//! replica that did.
+
+pub(crate) mod recovery;
+pub(crate) mod replay;
+mod snapshot;
+
+use std::sync::Arc;
+
+use ledger::{Command, GroupId, Shard, Timestamp};
+use serde::{Deserialize, Serialize};
+use wire::{Birth, Boot, Create, Note, RaftEntry, ReplicaId, Roster, Route, SnapshotEnd};
+
+use self::snapshot::{Receiving, Saving, Sending};
+use crate::{
+    CaughtUp, Effect,
+    consensus::{Consensus, Position, Start},
+    context::Context,
+    env::wal::{Record, Saved},
+    leader::Leader,
+};
+
+/// Where a new group's log starts. A blank replica is before even this, so it always needs a snapshot.
+const GENESIS: Position = Position { index: 1, term: 1 };
+
+/// The contents of an ordinary log entry.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Batch {
+    pub at: Timestamp,
+    pub commands: Vec<Command>,
+}
+
+/// What a log entry holds.
+pub(crate) enum Change {
+    /// A leader's first entry, or one that only tries the followers' disks.
+    Nothing,
+    Batch(Batch),
+    Roster(Roster),
+}
+
+impl Change {
+    pub fn of(entry: &RaftEntry) -> postcard::Result<Change> {
+        match &entry.data[..] {
+            data if entry.changes_roster => postcard::from_bytes(data).map(Change::Roster),
+            [] => Ok(Change::Nothing),
+            data => postcard::from_bytes(data).map(Change::Batch),
+        }
+    }
+}
+
+/// The group, as far as this replica has followed it.
+pub(crate) struct Group {
+    pub id: GroupId,
+    pub consensus: Consensus,
+    pub shard: Shard,
+    pub applied: Position,
+    /// Commands applied since the group began.
+    pub commands: u64,
+}
+
+pub(crate) struct Replica {
+    origin: Create,
+    pub group: Group,
+    /// Present while it leads and has applied an entry of its own term, so that its shard is up to date.
+    pub leader: Option<Leader>,
+    pub snapshot: Option<Saved>,
+    pub saving: Option<Saving>,
+    pub sending: Vec<Sending>,
+    pub receiving: Option<Receiving>,
+    /// What the hints were last told: the term and leader, and the epoch and roster.
+    published: Option<(u64, ReplicaId, ledger::Epoch, u64)>,
+    /// As last counted with no copy staged among them, so that a merge does not seem to add any.
+    pub own_accounts: u64,
+}
+
+impl Group {
+    /// None until the group has a marker and this replica knows who leads it.
+    pub fn route(&self) -> Option<Arc<Route>> {
+        let (marker, leader) = (self.shard.marker()?, self.consensus.leader()?);
+        Some(Arc::new(Route { marker, roster: self.consensus.roster().clone(), term: self.consensus.term(), leader }))
+    }
+
+    fn change_roster(&mut self, roster: Roster, cx: &mut Context) {
+        if let Err(invalid) = self.consensus.apply_roster(roster, cx) {
+            return self.stop(invalid.0, cx);
+        }
+        if self.consensus.leads() {
+            cx.output.note(Note::Roster { group: self.id, roster: self.consensus.roster().clone() });
+        }
+        cx.owners_changed = true;
+    }
+
+    /// For a log that is well formed and false. Every replica may hold the same one, so no disk is set aside.
+    fn stop(&self, problem: &str, cx: &mut Context) {
+        cx.output.effects.push(Effect::Stop(format!(
+            "stopping, because the log of group {:?} makes no sense: {problem}. Its files are untouched. If the other \
+             replicas serve, move this node's data folder away and start it again; if not, keep every folder as it is",
+            self.id
+        )));
+    }
+
+    pub fn snapshot_end(&self) -> SnapshotEnd {
+        let Position { index, term } = self.applied;
+        SnapshotEnd { index, term, commands: self.commands, roster: self.consensus.roster().clone() }
+    }
+}
+
+impl Replica {
+    pub fn start(caught_up: CaughtUp, cx: &mut Context) -> Replica {
+        let CaughtUp { origin, vouched_in, hard_state, base, roster, entries, shard, applied, commands, .. } =
+            caught_up;
+        let start = Start {
+            base,
+            roster,
+            hard_state,
+            entries,
+            applied: applied.index,
+            vouched: vouched_in == cx.identity.boot,
+        };
+        let consensus = Consensus::new(origin.member.replica, start, cx);
+        let mut group = Group { id: origin.group, consensus, shard, applied, commands };
+        caught_up.later_rosters.into_iter().for_each(|roster| group.change_roster(roster, cx));
+        let mut replica = Replica {
+            origin,
+            own_accounts: group.shard.accounts(),
+            group,
+            leader: None,
+            snapshot: caught_up.snapshot,
+            saving: None,
+            sending: Vec::new(),
+            receiving: None,
+            published: None,
+        };
+        // If its backlog broke the shard, the node stops before it says anything.
+        replica.follow_log(cx);
+        replica
+    }
+
+    /// The first member of a new group was chosen to lead it, and need not wait out an election timeout.
+    pub fn campaign_if_first(&mut self) {
+        if matches!(self.origin.birth, Birth::Split(_))
+            && self.origin.roster.voters.first() == Some(&self.origin.member)
+        {
+            self.group.consensus.campaign();
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        // A new group may lose its leader before every member has been created, and then needs their votes.
+        if self.group.consensus.tick(cx) {
+            crate::leader::invite(&self.group, cx);
+        }
+        if let Some(giving) = self.group.shard.giving() {
+            cx.metrics.reach(giving.handoff(), crate::leader::stage(giving), cx.now);
+        }
+        if cx.disk_stall.bars_leading() {
+            crate::leader::abdicate("its own disk is stalling what the others have committed", &mut self.group, cx);
+        }
+        if self.group.shard.taking().is_none() {
+            self.own_accounts = self.group.shard.accounts();
+        }
+        self.abandon_silent_snapshot(cx);
+        self.review_laggards(cx);
+        self.review_leadership(cx);
+        if let Some(leader) = &mut self.leader {
+            leader.tick(&mut self.group, cx);
+        }
+    }
+
+    pub fn advance(&mut self, cx: &mut Context) {
+        self.follow_log(cx);
+        if let Some(leader) = &mut self.leader {
+            leader.advance(&mut self.group, cx);
+            self.follow_log(cx);
+        }
+        let is_move = self.leader.as_ref().is_some_and(Leader::is_moving);
+        self.sending.iter_mut().for_each(|sending| sending.advance(is_move, &mut self.group, cx));
+        if self.group.shard.sweep() || self.group.consensus.has_work() {
+            cx.wake_by(cx.now);
+        }
+    }
+
+    fn follow_log(&mut self, cx: &mut Context) {
+        // A deposed leader must let go of its callers before another leader's entries take their places.
+        self.review_leadership(cx);
+        let committed = self.group.consensus.advance(cx);
+        if self.group.consensus.is_due_vouching() {
+            self.vouch(cx);
+        }
+        if !committed.is_empty() {
+            committed.into_iter().for_each(|entry| self.apply(entry, cx));
+            self.group.consensus.applied(self.group.applied.index, cx);
+            self.review_leadership(cx);
+        }
+        if self.group.shard.is_broken() {
+            self.group.stop("an entry contradicts the accounts", cx);
+        }
+        cx.cut = cx.cut.max(self.group.shard.cut_number());
+        self.publish(cx);
+    }
+
+    fn apply(&mut self, entry: RaftEntry, cx: &mut Context) {
+        let group = &mut self.group;
+        assert_eq!(entry.index, group.applied.index + 1);
+        group.applied = Position { index: entry.index, term: entry.term };
+        let batch = match Change::of(&entry).expect("a committed entry is readable") {
+            Change::Nothing => return,
+            Change::Roster(roster) => return group.change_roster(roster, cx),
+            Change::Batch(batch) => batch,
+        };
+        group.commands += batch.commands.len() as u64;
+        let Some(leader) = &mut self.leader else { return group.shard.apply_all(batch.at, batch.commands, drop) };
+        let mut results = Vec::with_capacity(batch.commands.len());
+        group.shard.apply_all(batch.at, batch.commands, |result| results.push(result));
+        leader.applied(results, group, cx);
+    }
+
+    fn review_leadership(&mut self, cx: &mut Context) {
+        let group = &mut self.group;
+        let term = group.consensus.term();
+        let leads = group.consensus.leads() && group.applied.term == term;
+        if let Some(deposed) = self.leader.take_if(|leader| !leads || leader.term() != term) {
+            deposed.resign(cx);
+        }
+        if leads && self.leader.is_none() {
+            self.leader = Some(Leader::new(group, cx));
+            cx.owners_changed = true;
+        }
+    }
+
+    /// Any replica may publish what it has applied: it is committed in the group that the marker names.
+    fn publish(&mut self, cx: &mut Context) {
+        let Group { consensus, shard, .. } = &self.group;
+        // A removed voter leaves on this news. If a power cut made all who stay forget it, they would wait for its vote.
+        if !consensus.keeps_roster(cx) {
+            return;
+        }
+        let epoch = shard.anchor().1;
+        let view = consensus.leader().map(|leader| (consensus.term(), leader, epoch, consensus.roster().version));
+        if std::mem::replace(&mut self.published, view) != view {
+            cx.owners_changed = true;
+            self.group.route().into_iter().for_each(|route| cx.learn(route));
+        }
+    }
+
+    pub fn vouch(&mut self, cx: &mut Context) {
+        self.group.consensus.vouch(cx);
+        // Whoever hears this may take another disk away, so a crash must not undo it.
+        cx.wal.after_sync(Effect::Note(Note::Vouched { group: self.group.id, replica: self.group.consensus.id() }));
+    }
+
+    pub fn snapshot_index(&self) -> u64 {
+        self.snapshot.as_ref().map_or(birth_position(self.origin.birth).index, |saved| saved.end.index)
+    }
+
+    /// All that the log holds of this replica, except the entries that it has applied.
+    pub fn restate(&self, boot: Boot) -> impl Iterator<Item = Record> + use<> {
+        let Group { consensus, applied, .. } = &self.group;
+        let replica = consensus.id();
+        [
+            Some(Record::Created(self.origin.clone())),
+            consensus.is_vouched().then_some(Record::Vouched { replica, boot }),
+            self.snapshot.clone().map(|snapshot| Record::Saved { replica, snapshot, replaces_log: false }),
+            Some(Record::Appended {
+                replica,
+                hard_state: consensus.hard_state(),
+                entries: consensus.entries_after(applied.index),
+            }),
+        ]
+        .into_iter()
+        .flatten()
+    }
+}
+
+pub(crate) fn birth_position(birth: Birth) -> Position {
+    if matches!(birth, Birth::Blank { .. }) { Position::default() } else { GENESIS }
+}

@@ -1,0 +1,234 @@
+//! Rebuilds a node's state from its log and snapshots.
+//!
+//! **Invariant:** a node starts with everything that it ever acknowledged, or not at all. Whatever does not add
+//! up is [`Damaged`], and the caller starts again as a new, empty node.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use ledger::{GroupId, MAX_DEPTH, Restore, Shard};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use wire::{Addr, Birth, Boot, ClusterConfig, Create, Member, NodeRecord, Policy, RaftEntry, ReplicaId, Roster};
+
+use crate::{
+    Config, Identity, Replay, SnapshotId, Tokens,
+    env::wal::{HardState, Record, Saved, encode},
+};
+
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Damaged(pub String);
+
+/// The first write to the log of the node that founds a cluster: one group, whose only voter owns every key.
+pub fn found(config: &Config, identity: Identity, cluster_config: ClusterConfig, policy: Policy) -> Vec<u8> {
+    // The same entropy may go on to start the node, which must not draw these ids again.
+    let mut rng = SmallRng::seed_from_u64(!config.entropy);
+    let member = Member {
+        replica: ReplicaId(rng.random_range(1..=u64::MAX)),
+        name: config.name.clone(),
+        addr: config.addr.clone(),
+        machine: config.machine.clone(),
+        disk: identity.disk,
+        boot: identity.boot,
+    };
+    let roster = Roster::of(vec![member.clone()]);
+    let root = Create { member, group: GroupId(rng.random()), roster, birth: Birth::Root };
+    [Record::Joined(cluster_config), Record::Policy(1, policy), Record::Created(root)].iter().flat_map(encode).collect()
+}
+
+#[derive(Default)]
+pub struct Recovery {
+    pub(crate) cluster_config: Option<ClusterConfig>,
+    pub(crate) nodes: Vec<Addr>,
+    /// Oldest first.
+    pub(crate) node_records: Vec<NodeRecord>,
+    pub(crate) policy: Option<(u64, Policy)>,
+    pub(crate) tokens: Tokens,
+    pub(crate) replicas: BTreeMap<ReplicaId, Recovered>,
+    pub(crate) tombstones: BTreeSet<ReplicaId>,
+    pub(crate) log_bytes: u64,
+}
+
+/// One replica, as the log left it.
+pub(crate) struct Recovered {
+    pub origin: Create,
+    pub vouched_in: Boot,
+    pub hard_state: HardState,
+    pub entries: VecDeque<RaftEntry>,
+    pub snapshot: Option<Saved>,
+    pub loading: Loading,
+}
+
+/// How much of its snapshot has been read.
+pub(crate) enum Loading {
+    Unread,
+    Partial(Box<Restore>),
+    Whole(Box<Shard>),
+}
+
+impl Recovered {
+    pub fn new(origin: Create) -> Recovered {
+        let (vouched_in, hard_state, entries) = (origin.member.boot, HardState::default(), VecDeque::new());
+        Recovered { origin, vouched_in, hard_state, entries, snapshot: None, loading: Loading::Unread }
+    }
+}
+
+impl Recovery {
+    pub fn cluster_config(&self) -> Option<ClusterConfig> {
+        self.cluster_config
+    }
+
+    /// Takes each write of the log, oldest first.
+    pub fn replay(&mut self, mut write: &[u8]) -> Result<(), Damaged> {
+        self.log_bytes += write.len() as u64;
+        while !write.is_empty() {
+            let (record, rest) = postcard::take_from_bytes(write)
+                .map_err(|error| Damaged(format!("a log record is unreadable: {error}")))?;
+            check(&record)?;
+            self.apply(record);
+            write = rest;
+        }
+        Ok(())
+    }
+
+    /// A crash while trimming can leave records of a replica without its `Created`. They are skipped: the
+    /// checkpoint that allowed the trim restates all that still matters.
+    fn apply(&mut self, record: Record) {
+        match record {
+            Record::Joined(cluster_config) => self.cluster_config = Some(cluster_config),
+            Record::Met(nodes) => self.nodes.extend(nodes),
+            Record::Node(node_record) => self.node_records.push(node_record),
+            Record::Policy(version, policy) => self.policy = Some((version, policy)),
+            Record::Token(token) => _ = self.tokens.merge(&token),
+            Record::Created(origin) => {
+                self.replicas.entry(origin.member.replica).or_insert_with(|| Recovered::new(origin));
+            }
+            Record::Dropped(replica) => {
+                self.replicas.remove(&replica);
+                self.tombstones.insert(replica);
+            }
+            Record::Vouched { replica, boot } => {
+                let Some(replica) = self.replicas.get_mut(&replica) else { return };
+                replica.vouched_in = boot;
+            }
+            Record::Appended { replica, hard_state, entries } => {
+                let Some(replica) = self.replicas.get_mut(&replica) else { return };
+                replica.hard_state = hard_state;
+                for entry in entries {
+                    while replica.entries.pop_back_if(|last| last.index >= entry.index).is_some() {}
+                    replica.entries.push_back(entry);
+                }
+            }
+            Record::Saved { replica, snapshot, replaces_log } => {
+                let Some(replica) = self.replicas.get_mut(&replica) else { return };
+                replica.entries.retain(|entry| !replaces_log && entry.index > snapshot.end.index);
+                replica.snapshot = Some(snapshot);
+            }
+        }
+    }
+
+    /// The files that the log relies on. Any other is left over from a crash.
+    pub fn snapshots(&self) -> Vec<SnapshotId> {
+        self.replicas.values().filter_map(|replica| Some(replica.snapshot.as_ref()?.file)).collect()
+    }
+
+    /// Takes each slice of each of those files, in order.
+    pub fn load(&mut self, file: SnapshotId, slice: &[u8]) -> Result<(), Damaged> {
+        let damaged = |problem: &str| Damaged(format!("snapshot {:016x}: {problem}", file.0));
+        let max_depth = self.cluster_config.ok_or_else(|| damaged("the log names no cluster"))?.max_depth;
+        let uses_file = |replica: &&mut Recovered| replica.snapshot.as_ref().is_some_and(|saved| saved.file == file);
+        let replica = self.replicas.values_mut().find(uses_file).ok_or_else(|| damaged("no replica uses it"))?;
+        let mut restore = match std::mem::replace(&mut replica.loading, Loading::Unread) {
+            Loading::Unread => Box::new(Restore::new(max_depth)),
+            Loading::Partial(restore) => restore,
+            Loading::Whole(_) => return Err(damaged("it goes on after its end")),
+        };
+        replica.loading = match restore.absorb(slice).map_err(|invalid| damaged(invalid.0))? {
+            Some(shard) => Loading::Whole(Box::new(shard)),
+            None => Loading::Partial(restore),
+        };
+        Ok(())
+    }
+
+    pub(crate) fn take_replays(&mut self) -> Result<Vec<Replay>, Damaged> {
+        let replay = |recovered| match self.cluster_config {
+            Some(ClusterConfig { max_depth, .. }) => Ok(Replay { recovered, max_depth }),
+            None => Err(Damaged("the log has replicas but names no cluster".into())),
+        };
+        std::mem::take(&mut self.replicas).into_values().map(replay).collect()
+    }
+}
+
+/// Finds now what could not be used later, when there is no way left to refuse it.
+fn check(record: &Record) -> Result<(), Damaged> {
+    match record {
+        Record::Joined(cluster_config) if cluster_config.max_depth > MAX_DEPTH => {
+            Err(Damaged("the charter makes no sense".into()))
+        }
+        Record::Created(origin) if !is_possible(origin) => Err(Damaged("the birth of a replica makes no sense".into())),
+        Record::Saved { snapshot, .. } if !snapshot.end.roster.is_well_formed() => {
+            Err(Damaged("the roster of a snapshot makes no sense".into()))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn is_possible(Create { member, roster, birth, .. }: &Create) -> bool {
+    let is_born_in_a_merge = matches!(birth, Birth::Split(handoff) if !handoff.is_split());
+    roster.is_well_formed() && roster.member(member.replica).is_some() && !is_born_in_a_merge
+}
+
+#[cfg(test)]
+mod tests {
+    use ledger::{Command, Delivery, Key, Prefix, Receipt, Stream, Timestamp};
+    use wire::ClusterId;
+
+    use super::*;
+    use crate::{
+        Effect, Node, Now,
+        replica::Batch,
+        testing::{self, IDENTITY},
+    };
+
+    /// Starts a founder whose log ends in this entry.
+    fn start(data: Vec<u8>, changes_roster: bool, is_committed: bool) -> Result<Node, Damaged> {
+        let (config, cluster_config) =
+            (testing::config("n"), ClusterConfig { cluster: ClusterId(1), replicas: 1, max_depth: 0 });
+        let mut recovery = Recovery::default();
+        recovery.replay(&found(&config, IDENTITY, cluster_config, Policy::default()))?;
+        let replica = *recovery.replicas.keys().next().unwrap();
+        let hard_state = HardState { term: 1, vote: 0, commit: 1 + u64::from(is_committed) };
+        let entries = vec![RaftEntry { term: 1, index: 2, data: data.into(), changes_roster }];
+        recovery.replay(&encode(&Record::Appended { replica, hard_state, entries }))?;
+        testing::start(config, recovery)
+    }
+
+    fn first_effect(data: Vec<u8>, changes_roster: bool) -> Option<Effect> {
+        start(data, changes_roster, true).unwrap().turn(Now::default()).next()
+    }
+
+    #[test]
+    fn a_log_that_is_well_formed_and_false_stops_the_node_before_it_says_anything() {
+        let (currency, amount) = ("PNY".parse().unwrap(), 1.try_into().unwrap());
+        let receipts = vec![Receipt { number: 1, transfer: 1.into(), from: 1.into(), to: 2.into(), amount, currency }];
+        let delivery = Delivery { stream: Stream(Key(0)), prefix: Prefix::ROOT, through: 1, receipts };
+        let credit_to_nobody = Batch { at: Timestamp(0), commands: vec![Command::Deliver(delivery)] };
+        assert!(matches!(first_effect(encode(&credit_to_nobody), false), Some(Effect::Stop(_))));
+        assert!(matches!(first_effect(encode(&Roster::default()), true), Some(Effect::Stop(_))));
+        assert!(!matches!(first_effect(Vec::new(), false), Some(Effect::Stop(_))));
+    }
+
+    #[test]
+    fn what_could_not_be_used_later_is_damage_now() {
+        for is_committed in [false, true] {
+            assert!(start(Vec::new(), false, is_committed).is_ok());
+            assert!(start(encode(&Roster::default()), true, is_committed).is_ok());
+            assert!(start(vec![0xff], false, is_committed).is_err());
+            assert!(start(vec![0xff], true, is_committed).is_err());
+        }
+
+        let is_damage = |record| Recovery::default().replay(&encode(&record)).is_err();
+        let joined = |max_depth| Record::Joined(ClusterConfig { cluster: ClusterId(1), replicas: 3, max_depth });
+        assert!(!is_damage(joined(14)));
+        assert!(is_damage(joined(255)));
+    }
+}

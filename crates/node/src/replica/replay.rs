@@ -1,0 +1,105 @@
+//! The step between reading a node's files and starting it: each shard applies what its log says was committed.
+//!
+//! **Invariant:** a replica starts with every entry that it knew to be committed applied, and every other readable.
+//!
+//! This is most of a restart, and a node that is silent for long is replaced. Shards share nothing, so the driver may
+//! apply their backlogs side by side, and the result does not depend on how it does.
+
+use ledger::Shard;
+use wire::{Birth, Boot, Create, RaftEntry, Roster};
+
+use super::{
+    Change, birth_position,
+    recovery::{Loading, Recovered},
+};
+use crate::{
+    Damaged,
+    consensus::Position,
+    env::wal::{HardState, Saved},
+};
+
+/// One replica's snapshot, and the entries after it.
+pub struct Replay {
+    pub(crate) recovered: Recovered,
+    pub(crate) max_depth: u8,
+}
+
+/// A replica that is ready to start.
+pub struct CaughtUp {
+    pub(crate) origin: Create,
+    pub(crate) vouched_in: Boot,
+    pub(crate) snapshot: Option<Saved>,
+    pub(crate) hard_state: HardState,
+    /// Where its snapshot or its birth left it, and the roster there.
+    pub(crate) base: Position,
+    pub(crate) roster: Roster,
+    /// All that follow `base`. Those applied are kept for members that lag.
+    pub(crate) entries: Vec<RaftEntry>,
+    pub(crate) shard: Shard,
+    pub(crate) applied: Position,
+    pub(crate) commands: u64,
+    /// Those among the applied entries, in order. Raft has yet to hear of them.
+    pub(crate) later_rosters: Vec<Roster>,
+}
+
+impl Replay {
+    pub fn entries(&self) -> usize {
+        self.recovered.entries.len()
+    }
+
+    pub fn apply(self) -> Result<CaughtUp, Damaged> {
+        let Recovered { origin, vouched_in, hard_state, entries, snapshot, loading } = self.recovered;
+        let damaged = |problem| Damaged(format!("replica {:?} has {problem}", origin.member.replica));
+        let (mut shard, base, mut commands, roster) = match (&snapshot, loading) {
+            (Some(Saved { end, .. }), Loading::Whole(shard)) => {
+                (*shard, Position { index: end.index, term: end.term }, end.commands, end.roster.clone())
+            }
+            (Some(_), _) => return Err(damaged("an incomplete snapshot")),
+            (None, _) => (newborn(&origin, self.max_depth), birth_position(origin.birth), 0, origin.roster.clone()),
+        };
+        let follows_on = entries.iter().zip(1..).all(|(entry, n)| entry.index.checked_sub(n) == Some(base.index));
+        if !follows_on || hard_state.commit.saturating_sub(base.index) > entries.len() as u64 {
+            return Err(damaged("a gap in its log"));
+        }
+
+        let (mut applied, mut later_rosters) = (base, Vec::new());
+        for entry in &entries {
+            // One that is not committed yet is read too: later there would be no way left to refuse it.
+            let change = Change::of(entry).map_err(|_| damaged("an unreadable entry"))?;
+            if entry.index > hard_state.commit {
+                continue;
+            }
+            applied = Position { index: entry.index, term: entry.term };
+            match change {
+                Change::Nothing => {}
+                Change::Roster(roster) => later_rosters.push(roster),
+                Change::Batch(batch) => {
+                    commands += batch.commands.len() as u64;
+                    shard.apply_all(batch.at, batch.commands, drop);
+                }
+            }
+        }
+        let entries = entries.into();
+        Ok(CaughtUp {
+            origin,
+            vouched_in,
+            snapshot,
+            hard_state,
+            base,
+            roster,
+            entries,
+            shard,
+            applied,
+            commands,
+            later_rosters,
+        })
+    }
+}
+
+fn newborn(origin: &Create, max_depth: u8) -> Shard {
+    match origin.birth {
+        Birth::Root => Shard::root(origin.group, max_depth),
+        Birth::Split(handoff) => Shard::waiting(handoff, max_depth),
+        Birth::Blank { anchor, epoch } => Shard::blank(origin.group, anchor, epoch, max_depth),
+    }
+}

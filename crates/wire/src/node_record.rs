@@ -1,0 +1,39 @@
+//! What the cluster knows of each node, whether or not that node is up.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Addr;
+
+/// Of two cards for one address, the greater is the later.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeRecord {
+    pub addr: Addr,
+    /// Rises with every change.
+    pub version: u64,
+    pub intent: Intent,
+    pub name: Arc<str>,
+    pub machine: Arc<str>,
+}
+
+/// What the operator wants of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Intent {
+    Serve,
+    /// Its replicas move away, and it is given no more.
+    Drain,
+    /// It is gone for good, and nobody writes to it. A node that starts at its address joins afresh.
+    Removed,
+}
+
+/// What a node says of itself, in every packet.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Condition {
+    #[default]
+    Fit,
+    /// It has had too much work for some seconds, or holds more than its memory should.
+    Strained,
+    /// It is drained or about to stop, and takes no lead and no replica.
+    Leaving,
+}
