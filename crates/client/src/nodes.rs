@@ -15,7 +15,7 @@ const DEAD_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Node {
-    pub node_record: NodeRecord,
+    pub record: NodeRecord,
     /// None if it did not answer.
     pub status: Option<NodeStatus>,
     /// Those that it holds, or that the shards still count on it for.
@@ -34,15 +34,15 @@ pub enum NodeState {
 }
 
 impl Node {
-    fn new(node_record: NodeRecord, status: Option<NodeStatus>, routes: &Routes) -> Node {
+    fn new(record: NodeRecord, status: Option<NodeStatus>, routes: &Routes) -> Node {
         let members = routes.spans().flat_map(|(_, route)| route.roster.members());
-        let counted_on = members.filter(|member| member.addr == node_record.addr).count();
+        let counted_on = members.filter(|member| member.addr == record.addr).count();
         let replicas = status.as_ref().map_or(0, |status| status.replicas.len()).max(counted_on);
-        Node { node_record, status, replicas }
+        Node { record, status, replicas }
     }
 
     pub fn state(&self) -> NodeState {
-        match (&self.status, self.replicas, self.node_record.intent) {
+        match (&self.status, self.replicas, self.record.intent) {
             (None, ..) => NodeState::Dead,
             (_, 0, _) => NodeState::Idle,
             (.., Intent::Drain) => NodeState::Draining,
@@ -58,7 +58,7 @@ impl Client {
     }
 
     pub(crate) async fn addresses(&self) -> Result<Vec<Addr>, Error> {
-        Ok(self.node_records().await?.into_iter().map(|node_record| node_record.addr).collect())
+        Ok(self.node_records().await?.into_iter().map(|record| record.addr).collect())
     }
 
     /// Every node that has not been removed, by name. A dead one makes it take a second.
@@ -71,7 +71,7 @@ impl Client {
     /// The node with this name or address, if there is one.
     pub async fn node(&self, name: &str) -> Result<Option<Node>, Error> {
         let mut node_records = self.node_records().await?;
-        node_records.retain(|node_record| *node_record.name == *name || node_record.addr.as_str() == name);
+        node_records.retain(|record| *record.name == *name || record.addr.as_str() == name);
         if let [first, second, ..] = &node_records[..] {
             let (first, second) = (&first.addr, &second.addr);
             return Err(Error::Conflict(format!("{first} and {second} are both called {name}; give the address")));
@@ -82,10 +82,10 @@ impl Client {
     /// Drains a node, lets it serve again, or forgets it. A drain has only begun when this returns.
     pub async fn assign(&self, node: Node, intent: Intent) -> Result<Node, Error> {
         if intent == Intent::Removed && node.status.is_some() {
-            return Err(Error::Conflict(format!("{} is running; drain it and stop it first", node.node_record.name)));
+            return Err(Error::Conflict(format!("{} is running; drain it and stop it first", node.record.name)));
         }
-        ask!(self, Ask::Assign(node.node_record.addr.clone(), intent), Reply::Done)?;
-        Ok(Node { node_record: NodeRecord { intent, ..node.node_record }, ..node })
+        ask!(self, Ask::Assign(node.record.addr.clone(), intent), Reply::Done)?;
+        Ok(Node { record: NodeRecord { intent, ..node.record }, ..node })
     }
 
     async fn visit(&self, node_records: Vec<NodeRecord>) -> Result<Vec<Node>, Error> {
@@ -93,10 +93,6 @@ impl Client {
             (self.with_timeout(DEAD_AFTER), node_records.iter().map(|it| Ask::Status(Some(it.addr.clone()))));
         let statuses: Vec<_> = ask_all!(hasty, asks, Reply::Status).map(|status| status.ok().map(|it| *it)).collect();
         let routes = self.shards().await?;
-        Ok(node_records
-            .into_iter()
-            .zip(statuses)
-            .map(|(node_record, status)| Node::new(node_record, status, &routes))
-            .collect())
+        Ok(node_records.into_iter().zip(statuses).map(|(record, status)| Node::new(record, status, &routes)).collect())
     }
 }

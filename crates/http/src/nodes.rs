@@ -35,16 +35,16 @@ impl From<client::Node> for Node {
     fn from(node: client::Node) -> Node {
         let replicas = node.status.iter().flat_map(|status| &status.replicas);
         Node {
-            name: node.node_record.name.to_string(),
-            address: node.node_record.addr.to_string(),
-            machine: node.node_record.machine.to_string(),
+            name: node.record.name.to_string(),
+            address: node.record.addr.to_string(),
+            machine: node.record.machine.to_string(),
             state: match node.state() {
                 NodeState::Serving => "serving",
                 NodeState::Idle => "idle",
                 NodeState::Draining => "draining",
                 NodeState::Dead => "dead",
             },
-            drained: node.node_record.intent == Intent::Drain,
+            drained: node.record.intent == Intent::Drain,
             replicas: node.replicas,
             leads: replicas.filter(|replica| replica.role == Role::Leader).count(),
             busy: node.status.as_ref().map(|status| status.busy),

@@ -36,7 +36,7 @@ pub fn status(node: u64, disk: u64) -> Fact {
         archive_budget: 0,
         known_nodes: 6,
         replicas: Vec::new(),
-        tally: Default::default(),
+        counters: Default::default(),
     }))
 }
 

@@ -195,8 +195,10 @@ impl Cluster {
     fn shards_at_rest(&self) -> Result<Vec<Shard>, NotReady> {
         let statuses = self.statuses();
         let running = self.nodes.iter().filter(|node| node.pid().is_some()).count();
-        let joined =
-            statuses.iter().filter(|status| status.cluster_config.is_some() && status.known_nodes as usize >= running).count();
+        let joined = statuses
+            .iter()
+            .filter(|status| status.cluster_config.is_some() && status.known_nodes as usize >= running)
+            .count();
         if joined < running {
             return Err(NotReady(format!("{joined} of {running} nodes have joined and met the others")));
         }

@@ -139,7 +139,7 @@ pub enum Command {
     /// Prints the shards, or what one node believes.
     Show(Option<String>),
     /// Prints whether more writes wait for the node's disk than when this was last asked.
-    Replay(String),
+    Backlog(String),
     /// Prints how many replicas each node holds, and whether none has moved since it last did. Where the exact placement
     /// is chance, it prints these bounds instead, or the true figures if they are higher.
     Nodes {

@@ -126,7 +126,7 @@ impl Theatre {
                     return Err("no leader decided anything".into());
                 }
             }
-            Command::Replay(name) => {
+            Command::Backlog(name) => {
                 let backlog = self.world.backlog(self.cast.nodes(name)?[0]);
                 let has_grown = std::mem::replace(&mut self.backlog, backlog) < backlog;
                 said = format!("{name}: {} writes wait\n", if has_grown { "more" } else { "no more" });

@@ -1,0 +1,55 @@
+//! The orders that a drill can give a node: which faults to inject, and where to hold handoffs.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+use wire::{Addr, Failpoint, NodeStatus};
+
+pub enum Order {
+    Faults(Faults),
+    Holds(Vec<Failpoint>),
+    Report,
+}
+
+pub struct Control {
+    pub order: Order,
+    pub reply: oneshot::Sender<NodeStatus>,
+}
+
+/// The default is a healthy node.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Faults {
+    /// What it sends to these nodes is lost.
+    pub mute_to: Nodes,
+    /// What these nodes send to it is lost.
+    pub deaf_to: Nodes,
+    pub mute_to_clients: bool,
+    pub deaf_to_clients: bool,
+    /// Whatever it asks of the archive fails.
+    pub without_archive: bool,
+    /// Added to all that it sends to other nodes.
+    pub delay: Duration,
+    /// Entries and snapshots that arrive wait until this is unset. Heartbeats still pass.
+    pub hold_replication: bool,
+    /// Added to its wall clock.
+    pub skew_ms: i64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Nodes {
+    #[default]
+    None,
+    These(BTreeSet<Addr>),
+    All,
+}
+
+impl Nodes {
+    pub fn contains(&self, node: &Addr) -> bool {
+        match self {
+            Nodes::None => false,
+            Nodes::These(nodes) => nodes.contains(node),
+            Nodes::All => true,
+        }
+    }
+}

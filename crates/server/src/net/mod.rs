@@ -1,0 +1,8 @@
+//! Non-blocking sockets, and the limits on them. Nothing here knows which thread uses it.
+
+mod bulk_limit;
+pub mod fd_budget;
+pub mod peer_connection;
+pub mod poller;
+pub mod socket;
+pub mod source;

@@ -1,0 +1,5 @@
+//! The data folder, and the threads that wait for it and for the archive so that the event loop never does.
+
+pub mod archive;
+pub mod data_folder;
+pub mod writers;
