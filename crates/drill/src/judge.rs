@@ -119,7 +119,8 @@ fn history(batches: &[Packed], slice: Slice, run: &Run, expected: usize) -> Resu
     let history = Mutex::new(History { payments: Vec::with_capacity(expected), ..History::default() });
     batches.par_iter().try_for_each(|batch| {
         let batch = batch.unpack()?;
-        let payments = batch.payments.into_iter().chain(batch.resends).filter(|it| slice.needs(it, run)).collect();
+        let payments =
+            batch.payments.into_iter().map(|(payment, _)| payment).filter(|it| slice.needs(it, run)).collect();
         let reads = batch.reads.into_iter().filter(|read| slice.has_account(read.account)).collect();
         history.lock().expect("no holder panics").append(History { payments, reads, ..History::default() });
         anyhow::Ok(())

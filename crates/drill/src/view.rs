@@ -38,7 +38,8 @@ impl<'a> Glimpse<'a> {
         occurrences: &'a [Occurrence],
     ) -> Self {
         let mut waits = Waits::default();
-        for payment in batches[*seen..].iter().flat_map(Packed::unpack).flat_map(|batch| batch.payments) {
+        let payments = batches[*seen..].iter().flat_map(Packed::unpack).flat_map(|batch| batch.payments);
+        for (payment, _) in payments.filter(|(_, attempt)| attempt.is_first()) {
             payment.answer.into_iter().for_each(|paid| waits.record(paid.at.since(payment.start)));
         }
         *seen = batches.len();

@@ -80,7 +80,7 @@ impl Default for Limits {
             slice_records: 2560,
             tail_bytes: 64 << 20,
             log_bytes: 256 << 20,
-            retry_window: Duration::from_secs(60),
+            retry_window: wire::DEFAULT_RETRY_WINDOW,
             remembered_records: 4_000_000,
             unarchived_records: 8_000_000,
             file_rows: 1 << 18,

@@ -21,6 +21,6 @@ pub use node_record::{Condition, Intent, NodeRecord};
 pub use note::{Failpoint, Note, Stage};
 pub use peer::{Birth, Create, Gossip, Packet, PeerMessage, RaftEntry, RaftMessage, SnapshotEnd, SnapshotSlice};
 pub use request::{Answer, Op, PeerOp, Request, Response, Room, Unavailable};
-pub use settings::{ClusterConfig, Policy};
+pub use settings::{ClusterConfig, DEFAULT_RETRY_WINDOW, Policy};
 pub use status::{NodeStatus, ReplicaStatus, Role};
 pub use token::{Denial, Fingerprint, Grant, Scope, Secret, Token, TokensVersion};

@@ -16,6 +16,9 @@ pub struct ClusterConfig {
     pub max_depth: u8,
 }
 
+/// How long a shard remembers an idempotency key, unless its node is configured otherwise.
+pub const DEFAULT_RETRY_WINDOW: Duration = Duration::from_secs(60);
+
 /// When shards split, merge and move by themselves. It can be changed while the cluster runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Policy {

@@ -9,6 +9,7 @@ use std::{
 use anyhow::{Context, Result};
 use ledger::{GroupId, Handoff, Prefix};
 use rand::Rng;
+use server::local::Process;
 use wire::{Addr, ReplicaStatus};
 
 use super::Conductor;
@@ -18,6 +19,9 @@ use crate::{
     site::{self, Backups, Site},
     watch::{Ailment, Fact, Loss, Picture},
 };
+
+/// A stuttering node is stopped once in each period of this length.
+const STUTTER_PERIOD: Duration = Duration::from_millis(100);
 
 /// A fault whose nodes have been named.
 pub struct Blow {
@@ -49,6 +53,7 @@ impl Blow {
             Fault::Kill(Comeback::Rebooted) => vec![Ailment::Down(Loss::Witness)],
             Fault::Kill(_) => vec![Ailment::Down(Loss::Disk)],
             Fault::Pause => vec![Ailment::Paused],
+            Fault::Stutter { .. } => vec![Ailment::Stuttering],
             Fault::Cut { from: Other::Clients, one_way } => vec![Ailment::Unreachable { one_way }],
             Fault::Cut { from: Other::Archive, .. } => vec![Ailment::WithoutArchive],
             Fault::Cut { from: Other::Nodes(from), one_way } => {
@@ -89,7 +94,7 @@ impl Conductor<'_> {
         }
         match blow.fault {
             Fault::Kill(_) => self.attempt(blow.nodes().try_for_each(|node| self.site()?.strike(node))),
-            Fault::Pause => self.attempt(blow.nodes().try_for_each(|node| self.site()?.node(node).pause())),
+            Fault::Pause | Fault::Stutter { .. } => self.attempt(self.pause(&blow)),
             _ => self.watch.sync(),
         }
         let (landed, end) = (self.watch.clock.elapsed(), self.scenario.end());
@@ -106,7 +111,11 @@ impl Conductor<'_> {
                     };
                     self.record(number, fired, format!("{names}, {entries} operations behind {news}"));
                 }
-                thread::sleep(blow.lasts.unwrap_or(end).min(self.watch.clock.until(end)));
+                let until = blow.lasts.map_or(end, |lasts| end.min(self.watch.clock.elapsed() + lasts));
+                if let Fault::Stutter { share } = blow.fault {
+                    self.attempt(self.stutter(&blow, share, landed, until));
+                }
+                thread::sleep(self.watch.clock.until(until));
                 blow.ailments.iter().for_each(|(node, ailment)| self.attempt(self.heal(node, ailment)));
             });
             return;
@@ -121,6 +130,32 @@ impl Conductor<'_> {
                 }
             });
         }
+    }
+
+    fn pause(&self, blow: &Blow) -> Result<()> {
+        blow.nodes().try_for_each(|node| self.site()?.node(node).pause())
+    }
+
+    /// Stops the nodes at the start of each period, and lets them run for the rest of it. They were stopped at `from`.
+    fn stutter(&self, blow: &Blow, share: f64, from: Duration, until: Duration) -> Result<()> {
+        let sleep_until = |time: Duration| thread::sleep(self.watch.clock.until(time.min(until)));
+        let mut period_start = from;
+        loop {
+            sleep_until(period_start + STUTTER_PERIOD.mul_f64(share));
+            blow.nodes().try_for_each(|node| self.resume_unless_paused(node, &self.site()?.node(node)))?;
+            period_start += STUTTER_PERIOD;
+            if period_start >= until {
+                return Ok(());
+            }
+            sleep_until(period_start);
+            self.pause(blow)?;
+        }
+    }
+
+    /// A `pause` that is still in force outlasts any other fault on the same node.
+    fn resume_unless_paused(&self, node: &Addr, process: &Process) -> Result<()> {
+        let is_paused = self.watch.state().picture.nodes[node].ailments.contains(&Ailment::Paused);
+        if is_paused { process.pause() } else { process.resume() }
     }
 
     /// Copies the disks `age` before `due`. For an event that then waits for its moment, it keeps copying.
@@ -175,11 +210,10 @@ impl Conductor<'_> {
         }
         let mut process = self.site()?.node(node);
         self.watch.tell(node, Fact::Heals(ailment.clone()));
-        let now = self.watch.state().picture.nodes[node].clone();
-        if matches!(ailment, Ailment::Down(_)) && !now.is_down() {
+        if matches!(ailment, Ailment::Down(_)) && !self.watch.state().picture.nodes[node].is_down() {
             process.start()?;
         }
-        if now.ailments.contains(&Ailment::Paused) { process.pause() } else { process.resume() }
+        self.resume_unless_paused(node, &process)
     }
 
     /// Whether each node fell that far behind before the end: in the group that named it while it is a member,

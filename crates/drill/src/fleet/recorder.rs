@@ -8,13 +8,12 @@ use ledger::Outcome;
 use serde::{Deserialize, Serialize};
 use slab::Slab;
 
-use crate::load::{Planned, Task};
+use crate::load::{Attempt, Planned, Task};
 
 /// The operations that ended in a short stretch of one process's time.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Batch {
-    pub payments: Vec<Payment>,
-    pub resends: Vec<Payment>,
+    pub payments: Vec<(Payment, Attempt)>,
     pub reads: Vec<Read>,
     /// How late each operation that began in it was started, in microseconds.
     pub lags: Vec<u32>,
@@ -27,7 +26,7 @@ pub struct Recorder {
 }
 
 enum Open {
-    Payment { payment: Payment, resend: bool },
+    Payment { payment: Payment, attempt: Attempt },
     Read(Read),
 }
 
@@ -41,14 +40,14 @@ impl Recorder {
         let start = Time::from(planned.at);
         let (ask, open) = match planned.task {
             Task::Read(account) => (Ask::Read(account), Open::Read(Read { account, start, answer: None })),
-            Task::Pay { transfer, settled, resend } => {
+            Task::Pay { transfer, settled, attempt } => {
                 let (wait, settlement) = if settled {
                     (Wait::Settled, Settlement::Awaited)
                 } else {
                     (Wait::Committed, Settlement::NotAsked)
                 };
                 let payment = Payment { transfer, start, answer: None, settlement };
-                (Ask::Pay(transfer, wait), Open::Payment { payment, resend })
+                (Ask::Pay(transfer, wait), Open::Payment { payment, attempt })
             }
         };
         (ask, Ticket(self.open.insert(open)))
@@ -72,8 +71,7 @@ impl Recorder {
             _ => {}
         }
         match self.open.remove(key) {
-            Open::Payment { payment, resend: false } => self.batch.payments.push(payment),
-            Open::Payment { payment, resend: true } => self.batch.resends.push(payment),
+            Open::Payment { payment, attempt } => self.batch.payments.push((payment, attempt)),
             Open::Read(read) => self.batch.reads.push(read),
         }
     }

@@ -5,4 +5,4 @@ mod arrivals;
 mod schedule;
 
 pub use accounts::{Book, Picker, SUPPLY};
-pub use schedule::{Part, Planned, Schedule, Task};
+pub use schedule::{Attempt, Part, Planned, Schedule, Task};

@@ -10,7 +10,7 @@ use rand::{Rng, rngs::SmallRng};
 use serde::{Deserialize, Serialize};
 
 use super::{Book, accounts::Picker, arrivals::Arrivals};
-use crate::scenario::{Clients, Flow, Scenario, ScenarioError, Span, Work};
+use crate::scenario::{Clients, Flow, Scenario, ScenarioError, Seconds, Span, Work};
 
 /// One of `count` equal shares of the clients.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,7 +63,26 @@ pub struct Planned {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Task {
     Read(AccountId),
-    Pay { transfer: Transfer, settled: bool, resend: bool },
+    Pay { transfer: Transfer, settled: bool, attempt: Attempt },
+}
+
+/// How an attempt at a transfer relates to its key. The report gives separate latencies by this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Attempt {
+    /// A first attempt, with a key that is dated now.
+    Fresh,
+    /// A first attempt in a flow that has an `age`.
+    Aged,
+    /// The same transfer from another client, within the retry window.
+    Resend,
+    /// The same transfer from another client, after the retry window.
+    LateResend,
+}
+
+impl Attempt {
+    pub fn is_first(self) -> bool {
+        matches!(self, Attempt::Fresh | Attempt::Aged)
+    }
 }
 
 /// Yields a part's operations in order of time.
@@ -72,6 +91,7 @@ pub struct Schedule {
     clients: Clients,
     part: Part,
     end: Duration,
+    retry_window: Duration,
     date: Timestamp,
     feeds: Vec<Feed>,
     /// Each flow's next arrival, and this part's resends.
@@ -91,6 +111,7 @@ struct Terms {
     to: Picker,
     amount: Span<Amount>,
     settled: bool,
+    age: Option<Span<Seconds>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -113,8 +134,8 @@ impl Schedule {
                 .map_err(|reason| ScenarioError::Senseless(format!("flow {:?}: {reason}", flow.name)))
         };
         let feeds = scenario.flows.iter().enumerate().map(feed).collect::<Result<_, _>>()?;
-        let (clients, date) = (scenario.clients.clone(), Timestamp::default());
-        let mut schedule = Schedule { book, clients, part, end, date, feeds, due: BinaryHeap::new() };
+        let (clients, retry_window, date) = (scenario.clients.clone(), scenario.retry_window(), Timestamp::default());
+        let mut schedule = Schedule { book, clients, part, end, retry_window, date, feeds, due: BinaryHeap::new() };
         (0..scenario.flows.len()).for_each(|flow| schedule.advance(flow));
         Ok(schedule)
     }
@@ -147,7 +168,7 @@ impl Schedule {
 
     fn task(&self, due: Due) -> Task {
         let (feed, random) = (&self.feeds[due.flow], &mut self.book.random(due.seed));
-        let Some(Terms { to, amount, settled }) = &feed.terms else {
+        let Some(Terms { to, amount, settled, age }) = &feed.terms else {
             return Task::Read(self.book.id(feed.from.draw(random)));
         };
         let accounts = match to.sole() {
@@ -156,13 +177,21 @@ impl Schedule {
         };
         let (payer, payee) = accounts.expect("a flow has two different accounts");
         let amount = random.random_range(amount.low.get()..=amount.high.get());
+        let id_bits = random.random();
+        let key_age = age.map_or(Duration::ZERO, |age| random.random_range(age.low.0..=age.high.0));
         let transfer = Transfer {
-            id: TransferId::new(self.date.plus(due.first_at), random.random()),
+            id: TransferId::new(self.date.plus(due.first_at).minus(key_age), id_bits),
             from: self.book.id(payer),
             to: self.book.id(payee),
             amount: amount.try_into().expect("it lies between two amounts"),
         };
-        Task::Pay { transfer, settled: *settled, resend: due.resend }
+        let attempt = match due.resend {
+            true if due.at - due.first_at > self.retry_window => Attempt::LateResend,
+            true => Attempt::Resend,
+            false if age.is_some() => Attempt::Aged,
+            false => Attempt::Fresh,
+        };
+        Task::Pay { transfer, settled: *settled, attempt }
     }
 }
 
@@ -183,7 +212,9 @@ impl Feed {
         let from = Picker::new(book, flow.from)?;
         let terms = match flow.work {
             Work::Read => None,
-            Work::Transfer { to, amount, settled } => Some(Terms { to: Picker::new(book, to)?, amount, settled }),
+            Work::Transfer { to, amount, settled, age } => {
+                Some(Terms { to: Picker::new(book, to)?, amount, settled, age })
+            }
         };
         if from.sole().is_some() && terms.as_ref().is_some_and(|terms| terms.to.sole() == from.sole()) {
             return Err("`from` and `to` keep the same single account, which cannot pay itself".into());
@@ -228,12 +259,45 @@ mod tests {
     }
 
     #[test]
+    fn an_aged_key_is_dated_before_its_first_attempt_and_a_resend_is_late_after_the_retry_window() {
+        let mut scenario = scenario(
+            r#"
+            [[flow]]
+            name = "offline-bus"
+            op = "transfer"
+            rate = [[0, 100]]
+            from = { pool = "riders" }
+            to = { pool = "merchants" }
+            amount = [1, 9]
+            age = [600, 3_600]
+            "#,
+        );
+        scenario.cluster.retry_window = Some(Seconds(Duration::from_secs(2)));
+        let (mut schedule, start) = (Schedule::new(&scenario, Part::WHOLE).unwrap(), Timestamp(1_800_000_000_000));
+        schedule.set_date(start);
+        let (mut firsts, mut late_resends) = (HashMap::new(), 0);
+        for Planned { at, task, .. } in schedule {
+            let Task::Pay { transfer, attempt, .. } = task else { unreachable!("the flow has no reads") };
+            let first_at = *firsts.entry(transfer).or_insert(at);
+            assert!((600_000..=3_600_000).contains(&(start.plus(first_at).0 - transfer.id.date().0)));
+            let expected = match at - first_at {
+                Duration::ZERO => Attempt::Aged,
+                delay if delay > Duration::from_secs(2) => Attempt::LateResend,
+                _ => Attempt::Resend,
+            };
+            assert_eq!(attempt, expected);
+            late_resends += usize::from(attempt == Attempt::LateResend);
+        }
+        assert!(late_resends > 100, "{late_resends}");
+    }
+
+    #[test]
     fn a_resend_is_the_same_transfer_from_another_client_a_little_later() {
         let (mut firsts, mut resends) = (HashMap::new(), 0);
         for planned in plan(Part::WHOLE) {
-            let Task::Pay { transfer, resend, .. } = planned.task else { continue };
+            let Task::Pay { transfer, attempt, .. } = planned.task else { continue };
             assert_ne!(transfer.from, transfer.to);
-            if resend {
+            if attempt == Attempt::Resend {
                 let first: &Planned = &firsts[&transfer];
                 assert_ne!(first.client, planned.client);
                 assert!((1.0..=2.5).contains(&(planned.at - first.at).as_secs_f64()));

@@ -54,6 +54,8 @@ pub struct Report {
     pub audits: usize,
     pub audits_unanswered: usize,
     pub commit_ms: Percentiles,
+    pub fresh_ms: Percentiles,
+    pub late_ms: Percentiles,
     pub settle_ms: Percentiles,
     pub read_ms: Percentiles,
     pub handoff_ms: Percentiles,
@@ -133,6 +135,7 @@ pub struct Point {
     pub committed: u64,
     pub p50_ms: f64,
     pub p99_ms: f64,
+    pub fresh_ms: Percentiles,
     pub shards: usize,
     pub nodes: usize,
 }
@@ -167,7 +170,7 @@ impl Report {
         };
         let handoffs = picture.handoffs.iter().zip(&mut tally.handoffs).map(moved).collect();
         let nodes = occupancy::nodes_in_use(&watched.log, tally.seconds.len());
-        let point = |(second, waits::Second { offered, committed, commit }): (usize, &waits::Second)| {
+        let point = |(second, waits::Second { offered, committed, commit, fresh }): (usize, &waits::Second)| {
             let (Percentiles { p50, p99, .. }, shards) =
                 (commit.in_ms(), shards(Time((second as u64 + 1) * 1_000_000)));
             Point {
@@ -176,6 +179,7 @@ impl Report {
                 committed: *committed,
                 p50_ms: p50,
                 p99_ms: p99,
+                fresh_ms: fresh.in_ms(),
                 shards,
                 nodes: nodes[second],
             }
@@ -197,6 +201,8 @@ impl Report {
             audits,
             audits_unanswered: watched.audits.unanswered,
             commit_ms: tally.commit(),
+            fresh_ms: tally.fresh(),
+            late_ms: tally.late.in_ms(),
             settle_ms: tally.settle.in_ms(),
             read_ms: tally.read.in_ms(),
             handoff_ms: tally.handoff(),

@@ -50,6 +50,8 @@ impl Report {
         writeln!(f, "\n{:<22}{:>9}{:>9}{:>9}{:>9}{:>13}", "Waits, in ms", "p50", "p99", "p99.9", "max", "count")?;
         for (name, Percentiles { p50, p99, p999, max, count }) in [
             ("commit", self.commit_ms),
+            ("commit, fresh keys", self.fresh_ms),
+            ("commit, late keys", self.late_ms),
             ("commit, while moving", self.handoff_ms),
             ("settle", self.settle_ms),
             ("read", self.read_ms),

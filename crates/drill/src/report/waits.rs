@@ -9,7 +9,7 @@ use serde::Serialize;
 use wire::Stage;
 
 use super::failovers::Failover;
-use crate::{conduct::Occurrence, fleet::Batch, watch::Progress};
+use crate::{conduct::Occurrence, fleet::Batch, load::Attempt, watch::Progress};
 
 /// A gate that has waited this long has missed the tap.
 const TAP: Duration = Duration::from_millis(300);
@@ -64,6 +64,8 @@ pub struct Tally {
     pub seconds: Vec<Second>,
     pub handoffs: Vec<Moving>,
     pub failovers: Vec<Failover>,
+    /// The part of `commit` that was late resends, and first attempts with aged keys.
+    pub late: Waits,
     pub settle: Waits,
     pub read: Waits,
     pub lag: Waits,
@@ -81,6 +83,8 @@ pub struct Second {
     pub committed: u64,
     /// Of those due in it that asked for `committed`.
     pub commit: Waits,
+    /// The part of `commit` that was first attempts with keys dated now.
+    pub fresh: Waits,
 }
 
 /// One handoff's part.
@@ -111,14 +115,18 @@ impl Tally {
         let mut tally = Tally { seconds, handoffs, failovers, end, ..Tally::default() };
         for batch in batches {
             // A batch is short, so few handoffs concern it.
-            let payments = || batch.payments.iter().chain(&batch.resends);
+            let payments = || batch.payments.iter().map(|(payment, _)| payment);
             let first = payments().map(|payment| payment.start).min().unwrap_or_default();
             let last = payments().map(|payment| tally.answered(payment)).max().unwrap_or_default();
             let near: Vec<_> =
                 (0..tally.handoffs.len()).filter(|it| tally.handoffs[*it].is_near(first, last)).collect();
 
-            payments().for_each(|payment| tally.time(payment, &near));
-            batch.payments.iter().for_each(|payment| tally.count(payment));
+            for (payment, attempt) in &batch.payments {
+                tally.time(payment, *attempt, &near);
+                if attempt.is_first() {
+                    tally.count(payment);
+                }
+            }
             for read in &batch.reads {
                 tally.read.record(read.answer.map_or(end, |(at, _)| at).since(read.start));
             }
@@ -129,6 +137,10 @@ impl Tally {
 
     pub fn commit(&self) -> Percentiles {
         Waits::sum(self.seconds.iter().map(|second| &second.commit)).in_ms()
+    }
+
+    pub fn fresh(&self) -> Percentiles {
+        Waits::sum(self.seconds.iter().map(|second| &second.fresh)).in_ms()
     }
 
     /// The worse of the two windows, figure by figure.
@@ -169,7 +181,7 @@ impl Tally {
         }
     }
 
-    fn time(&mut self, payment: &Payment, near: &[usize]) {
+    fn time(&mut self, payment: &Payment, attempt: Attempt, near: &[usize]) {
         let (start, answered, key) = (payment.start, self.answered(payment), payment.transfer.from.key());
         let (wait, is_commit) = (answered.since(start), payment.settlement == Settlement::NotAsked);
         let is_rejected = payment.answer.is_some_and(|paid| matches!(paid.outcome, Outcome::Rejected(_)));
@@ -178,6 +190,11 @@ impl Tally {
             Settlement::Known(at) => self.settle.record(at.since(start)),
             Settlement::Awaited if is_rejected => self.settle.record(wait),
             Settlement::Awaited => self.settle.record(self.end.since(start)),
+        }
+        match attempt {
+            Attempt::Fresh if is_commit => self.second(start).fresh.record(wait),
+            Attempt::Aged | Attempt::LateResend if is_commit => self.late.record(wait),
+            _ => {}
         }
         self.missed_taps += u64::from(is_commit && wait > TAP);
         self.failovers.iter_mut().for_each(|failover| failover.time(payment, wait));
@@ -261,7 +278,7 @@ mod tests {
             let transfer = Transfer { id: 1.into(), from, to: 99.into(), amount: 1.try_into().unwrap() };
             let outcome = Outcome::Rejected(Rejection::UnknownPayee);
             let answer = wait.map(|wait| Paid { at: ms(start + wait), outcome, replayed: false });
-            Payment { transfer, start: ms(start), answer, settlement: Settlement::NotAsked }
+            (Payment { transfer, start: ms(start), answer, settlement: Settlement::NotAsked }, Attempt::Fresh)
         };
         let batch = Batch { payments: writes.into_iter().map(payment).collect(), ..Batch::default() };
         Tally::of([batch], &[Progress { handoff, stages, accounts: 0 }], &[], Duration::from_secs(40), ms(70_000))
@@ -275,6 +292,30 @@ mod tests {
         assert_eq!((tally.whole.in_ms().p99, tally.handoff().p99.floor()), (1.0, 81.0));
         assert_eq!(tally.handoff().max.floor(), 101.0);
         assert_eq!(tally.handoffs[0].gap(), Duration::from_millis(101));
+    }
+
+    #[test]
+    fn fresh_and_late_attempts_are_timed_apart() {
+        let payment = |(attempt, start, wait): (Attempt, u64, u64)| {
+            let transfer = Transfer { id: 1.into(), from: 1.into(), to: 2.into(), amount: 1.try_into().unwrap() };
+            let outcome = Outcome::Rejected(Rejection::UnknownPayee);
+            let answer = Some(Paid { at: ms(start + wait), outcome, replayed: false });
+            (Payment { transfer, start: ms(start), answer, settlement: Settlement::NotAsked }, attempt)
+        };
+        let attempts = [
+            (Attempt::Fresh, 0, 1),
+            (Attempt::Fresh, 1_000, 2),
+            (Attempt::Aged, 0, 10),
+            (Attempt::LateResend, 0, 20),
+            (Attempt::Resend, 0, 30),
+        ];
+        let batch = Batch { payments: attempts.map(payment).into(), ..Batch::default() };
+        let tally = Tally::of([batch], &[], &[], Duration::from_secs(2), ms(30_000));
+        let count_and_max = |figures: Percentiles| (figures.count, figures.max.floor());
+        assert_eq!(count_and_max(tally.commit()), (5, 30.0));
+        assert_eq!(count_and_max(tally.fresh()), (2, 2.0));
+        assert_eq!(count_and_max(tally.late.in_ms()), (2, 20.0));
+        assert_eq!((count_and_max(tally.seconds[0].fresh.in_ms()), tally.seconds[0].offered), ((1, 1.0), 2));
     }
 
     #[test]

@@ -6,7 +6,7 @@ use ledger::Prefix;
 use serde::Deserialize;
 use wire::Stage;
 
-use super::{Seconds, require};
+use super::{Seconds, Share, require};
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(try_from = "Written")]
@@ -38,6 +38,10 @@ pub enum Action {
 pub enum Fault {
     Kill(Comeback),
     Pause,
+    /// The node is stopped for this share of every 100 ms, like a machine that is starved of CPU.
+    Stutter {
+        share: f64,
+    },
     /// With `one_way`, only what the node sends is lost.
     Cut {
         from: Other,
@@ -157,6 +161,7 @@ struct Written {
     entries: Option<u32>,
     delay_ms: Option<f64>,
     skew: Option<f64>,
+    share: Option<Share>,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -183,6 +188,11 @@ impl Written {
             "rollback" => Fault::Kill(Comeback::RolledBack { age: self.age.take().ok_or(needs("age"))?.0 }),
             "corrupt" => Fault::Kill(Comeback::Corrupted),
             "pause" => Fault::Pause,
+            "stutter" => {
+                let Share(share) = self.share.take().ok_or(needs("share"))?;
+                require(share < 1.0, "a `share` of 1 would never let the node run; use `pause`")?;
+                Fault::Stutter { share }
+            }
             "isolate" => Fault::Cut { from: Other::Nodes(Nodes::All), one_way: self.one_way.take() == Some(true) },
             "cut" => {
                 let from = self.from.take().ok_or(needs("from"))?;
@@ -205,8 +215,8 @@ impl Written {
             }
             other => {
                 return Err(format!(
-                    "`do` is split, merge, kill, reboot, pause, isolate, cut, wipe, rollback, corrupt, lag, slow or \
-                     clock, not {other:?}"
+                    "`do` is split, merge, kill, reboot, pause, stutter, isolate, cut, wipe, rollback, corrupt, lag, \
+                     slow or clock, not {other:?}"
                 ));
             }
         };
@@ -231,6 +241,7 @@ impl TryFrom<Written> for Event {
             ("entries", written.entries.is_some()),
             ("delay_ms", written.delay_ms.is_some()),
             ("skew", written.skew.is_some()),
+            ("share", written.share.is_some()),
         ] {
             require(!unused, &format!("`{field}` means nothing to `{}`", written.verb))?;
         }

@@ -20,7 +20,13 @@ pub struct Flow {
 #[derive(Clone, Debug)]
 pub enum Work {
     Read,
-    Transfer { to: Pick, amount: Span<Amount>, settled: bool },
+    /// With an `age`, each key is dated that long before its first attempt.
+    Transfer {
+        to: Pick,
+        amount: Span<Amount>,
+        settled: bool,
+        age: Option<Span<Seconds>>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -60,6 +66,7 @@ struct Written {
     to: Option<Pick>,
     amount: Option<Span<Amount>>,
     wait: Option<Wait>,
+    age: Option<Span<Seconds>>,
 }
 
 #[derive(Deserialize)]
@@ -79,7 +86,7 @@ enum Wait {
 impl TryFrom<Written> for Flow {
     type Error = String;
 
-    fn try_from(Written { name, op, rate, from, to, amount, wait }: Written) -> Result<Self, String> {
+    fn try_from(Written { name, op, rate, from, to, amount, wait, age }: Written) -> Result<Self, String> {
         require(!rate.is_empty(), "`rate` needs at least one [time, rate]")?;
         require(rate.is_sorted_by_key(|(time, _)| time.0), "the points of `rate` must be in order of time")?;
         require(rate.iter().all(|(_, rate)| (0.0..=1e9).contains(rate)), "a rate is from 0 to a billion a second")?;
@@ -87,11 +94,11 @@ impl TryFrom<Written> for Flow {
             require(pick.count != Some(0), "`count` must keep at least 1 account")?;
             require((0.0..=100.0).contains(&pick.zipf), "`zipf` is from 0 (uniform) to 100")?;
         }
-        let work = match (op, to, amount, wait) {
-            (Op::Read, None, None, None) => Work::Read,
-            (Op::Read, ..) => return Err("a read has no `to`, `amount` or `wait`".into()),
-            (Op::Transfer, Some(to), Some(amount), wait) => {
-                Work::Transfer { to, amount, settled: wait == Some(Wait::Settled) }
+        let work = match (op, to, amount, wait, age) {
+            (Op::Read, None, None, None, None) => Work::Read,
+            (Op::Read, ..) => return Err("a read has no `to`, `amount`, `wait` or `age`".into()),
+            (Op::Transfer, Some(to), Some(amount), wait, age) => {
+                Work::Transfer { to, amount, settled: wait == Some(Wait::Settled), age }
             }
             (Op::Transfer, ..) => return Err("a transfer needs `to` and `amount`".into()),
         };

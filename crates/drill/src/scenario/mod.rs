@@ -114,6 +114,11 @@ impl Scenario {
         }
     }
 
+    /// How long a shard remembers a key: what the scenario says, or else the nodes' default.
+    pub fn retry_window(&self) -> Duration {
+        self.cluster.retry_window.map_or(wire::DEFAULT_RETRY_WINDOW, |window| window.0)
+    }
+
     /// When the load stops.
     pub fn end(&self) -> Duration {
         self.duration.0
@@ -229,6 +234,10 @@ pub(crate) mod tests {
             (event(r#"do = "kill", on = "leader:2""#), "string of up to 64 bits"),
             (event(r#"do = "kill", on = "any", skew = 3"#), "`skew` means nothing"),
             (event(r#"do = "slow", on = "any", for = 1"#), "needs `delay_ms`"),
+            (flow(r#"op = "read", rate = [[0, 1]], age = [1, 2]"#), "a read has no"),
+            (event(r#"do = "stutter", on = "any""#), "needs `share`"),
+            (event(r#"do = "stutter", on = "any", share = 1"#), "use `pause`"),
+            (event(r#"do = "pause", on = "any", share = 0.5"#), "`share` means nothing"),
             (event(r#"do = "kill", on = "any", until = 9"#), "`until` needs `every`"),
             (event(r#"do = "kill", on = "any", when = "later""#), "unknown variant `later`"),
         ] {

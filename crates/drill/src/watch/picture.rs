@@ -30,6 +30,8 @@ pub enum Fact {
 pub enum Ailment {
     Down(Loss),
     Paused,
+    /// It is stopped for a part of every 100 ms. That excuses no stall.
+    Stuttering,
     /// What it sends to these nodes is lost.
     Mute(Vec<Addr>),
     /// What these nodes send to it is lost.

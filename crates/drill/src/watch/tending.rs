@@ -39,7 +39,7 @@ impl State {
         let (mut faults, mut mute, mut deaf) = (Faults::default(), Vec::new(), Vec::new());
         for ailment in &self.picture.nodes[node].ailments {
             match ailment {
-                Ailment::Down(_) | Ailment::Paused => {}
+                Ailment::Down(_) | Ailment::Paused | Ailment::Stuttering => {}
                 Ailment::Mute(nodes) => mute.extend_from_slice(nodes),
                 Ailment::Deaf(nodes) => deaf.extend_from_slice(nodes),
                 Ailment::Unreachable { one_way } => {

@@ -63,6 +63,22 @@ fn a_drill_holds_over_tls_through_a_power_cut() {
 }
 
 #[test]
+fn a_stutter_delays_payments_for_as_long_as_it_lasts() {
+    let dir = tempfile::tempdir().unwrap();
+    let (load, _) = SHORT.split_once("[[event]]").unwrap();
+    let load = load.replace("duration = 12", "duration = 6").replace("splits = 1\nmerges = 1", "");
+    let stutter = "[[event]]\nat = 1\ndo = 'stutter'\non = 'all'\nshare = 0.8\nfor = 2";
+    fs::write(dir.path().join("stutter.toml"), format!("{load}{stutter}")).unwrap();
+    let report = report(dir.path(), "stutter.toml", true);
+
+    // Half of all payments arrive with over 30 ms of a stop still to come.
+    let median = |second: usize| report["series"][second]["fresh_ms"]["p50"].as_f64().unwrap();
+    assert!(median(2) > 25.0 && median(5) < median(2), "{}", report["series"]);
+    assert!(report["series"][2]["committed"].as_u64() > Some(0), "the nodes ran between their stops");
+    assert_eq!(report["majorities_lost"], json!([]), "a stutter excuses no stall");
+}
+
+#[test]
 fn a_missed_event_or_an_unmet_expectation_fails_the_drill() {
     let dir = tempfile::tempdir().unwrap();
     let idle = SHORT.replace("duration = 12", "duration = 2").replace("shard:0\"", "shard:1\"");
