@@ -10,6 +10,7 @@ mod consensus;
 mod context;
 mod env;
 mod flow;
+mod group;
 mod io;
 mod leader;
 mod load;

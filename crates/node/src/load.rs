@@ -7,7 +7,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use wire::{Condition, Intent, Room};
 
-use crate::{Config, Node, context::Context, replica::Replica};
+use crate::{Config, Node, context::Context, env::Env, replica::Replica};
 
 /// Reports of how busy the node is, about two a second, that make a steady figure: at least, and at most.
 const STEADY_REPORTS: [usize; 2] = [3, 8];
@@ -119,11 +119,11 @@ fn is_copying(Replica { group, leader, .. }: &Replica) -> bool {
 
 impl Context {
     pub fn is_full(&self) -> bool {
-        self.load.accounts > accounts_that_fit(&self.config)
+        self.load.accounts > accounts_that_fit(&self.env.config)
     }
 
     pub fn condition(&self) -> Condition {
-        if self.load.stopping.is_some() || self.intent(&self.config.addr) == Intent::Drain {
+        if self.load.stopping.is_some() || self.hints.intent(&self.env.config.addr) == Intent::Drain {
             Condition::Leaving
         } else if self.load.is_overworked() || self.is_full() {
             Condition::Strained
@@ -135,7 +135,7 @@ impl Context {
 
 impl Node {
     pub(crate) fn room(&self) -> Room {
-        let Context { config, identity, load, .. } = &self.cx;
+        let Context { env: Env { config, identity, .. }, load, .. } = &self.cx;
         Room {
             name: config.name.clone(),
             addr: config.addr.clone(),

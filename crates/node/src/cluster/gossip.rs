@@ -26,7 +26,7 @@ use routing::Routes;
 use rustc_hash::FxBuildHasher;
 use wire::{Addr, Gossip, Intent, NodeRecord, PeerMessage, Policy, Route};
 
-use crate::{context::Context, env::wal::Record};
+use crate::env::{Env, wal::Record};
 
 /// Routes change far more often than nodes do, so each kind has its own slots in a summary.
 const NODE_SLOTS: Range<usize> = 0..16;
@@ -47,6 +47,8 @@ pub(crate) struct Hints {
     policy: (u64, Policy),
     /// Rises whenever the prefixes or owners in `routes` may have changed.
     layout: u64,
+    /// Set when a route, leader or roster changes. The node then retries requests that had nowhere to go.
+    pub owners_changed: bool,
     /// Learned, and not yet passed on.
     news: Gossip,
     next_push: Duration,
@@ -64,6 +66,7 @@ impl Hints {
             routes: Routes::default(),
             policy,
             layout: 0,
+            owners_changed: false,
             news: Gossip::default(),
             next_push: Duration::ZERO,
             summary: OnceCell::new(),
@@ -101,7 +104,7 @@ impl Hints {
         &self.routes
     }
 
-    /// For `Calls`, which learns from redirects. Pass each to `Context::learn` first, so that it counts as news.
+    /// For `Calls`, which learns from redirects. Pass each to `learn` first, so that it counts as news.
     pub fn routes_mut(&mut self) -> &mut Routes {
         &mut self.routes
     }
@@ -170,6 +173,98 @@ impl Hints {
             summary: Vec::new(),
         }
     }
+
+    pub fn learn(&mut self, route: Arc<Route>, env: &mut Env) {
+        let prefix: Prefix = route.marker.prefix;
+        let is_known = |key| self.routes.get(key).is_some_and(|known| known.marker == route.marker);
+        let same_layout = is_known(prefix.first()) && is_known(prefix.last());
+        if self.routes.learn(route.clone()) {
+            self.layout += u64::from(!same_layout);
+            self.news.routes.push(route);
+            self.owners_changed = true;
+            env.wake_by(env.now);
+        }
+    }
+
+    pub fn meet(&mut self, node: &Addr, env: &mut Env) {
+        if !self.nodes.contains(node) && self.intent(node) != Intent::Removed {
+            self.nodes.insert(node.clone());
+            self.news.nodes.push(node.clone());
+            env.wal.append(&Record::Met(vec![node.clone()]));
+        }
+    }
+
+    pub fn adopt_node_record(&mut self, node_record: NodeRecord, env: &mut Env) {
+        if self.node_records.get(&node_record.addr).is_none_or(|known| *known < node_record) {
+            env.wal.append(&Record::Node(node_record.clone()));
+            self.news.node_records.push(node_record.clone());
+            self.file(node_record, &env.config.addr);
+        }
+    }
+
+    pub fn set_policy(&mut self, policy: Policy, env: &mut Env) {
+        if policy != self.policy() {
+            self.adopt((self.policy.0 + 1, policy), env);
+        }
+    }
+
+    fn adopt(&mut self, policy: (u64, Policy), env: &mut Env) {
+        if policy > self.policy {
+            (self.policy, self.news.policy) = (policy, Some(policy));
+            env.wal.append(&Record::Policy(policy.0, policy.1));
+        }
+    }
+
+    pub fn hear_gossip(&mut self, from: &Addr, gossip: Gossip, env: &mut Env) {
+        gossip.node_records.into_iter().for_each(|node_record| self.adopt_node_record(node_record, env));
+        gossip.nodes.iter().chain([from]).for_each(|node| self.meet(node, env));
+        gossip.routes.into_iter().for_each(|route| self.learn(route, env));
+        gossip.policy.into_iter().for_each(|policy| self.adopt(policy, env));
+        if !gossip.summary.is_empty() && gossip.summary != self.summary() {
+            env.output.send(from, PeerMessage::Gossip(Box::new(self.differences(&gossip.summary))));
+        }
+    }
+
+    pub fn push_news(&mut self, env: &mut Env) {
+        if self.news == Gossip::default() || !env.is_due(self.next_push) {
+            return;
+        }
+        let news = std::mem::take(&mut self.news);
+        self.summary.take();
+        if !news.nodes.is_empty() || !news.node_records.is_empty() {
+            self.fingers.take();
+        }
+        let fingers = self.fingers(&env.config.addr);
+        fingers.iter().for_each(|finger| env.output.send(finger, PeerMessage::Gossip(Box::new(news.clone()))));
+        let rate = (CLUSTER_PUSHES / self.nodes.len()).clamp(NODE_PUSHES[0], NODE_PUSHES[1]);
+        self.next_push = env.now + Duration::from_secs(fingers.len() as u64) / rate as u32;
+    }
+
+    /// Mostly from a finger, to which a connection is open. Sometimes from anybody, in case the fingers are dead.
+    pub fn pull_from_somebody(&mut self, env: &mut Env) {
+        if env.now < self.next_push && !env.rng.random_ratio(1, PULLS_SKIPPED) {
+            return;
+        }
+        let partner = if env.rng.random_ratio(1, 4) {
+            let (nodes, seeds) = (&self.nodes, &env.config.seeds);
+            nodes.iter().chain(seeds).nth(env.rng.random_range(0..nodes.len() + seeds.len()))
+        } else {
+            self.fingers(&env.config.addr).choose(&mut env.rng)
+        };
+        if let Some(partner) = partner.cloned() {
+            self.pull(&partner, env);
+        }
+    }
+
+    pub fn pull(&mut self, from: &Addr, env: &mut Env) {
+        let request = Gossip { summary: self.summary().to_vec(), policy: Some(self.policy), ..Gossip::default() };
+        env.output.send(from, PeerMessage::Gossip(Box::new(request)));
+    }
+}
+
+/// Sends a route straight to a node that it concerns, which should not have to wait for gossip.
+pub(crate) fn send_route(to: &Addr, route: Arc<Route>, env: &mut Env) {
+    env.output.send(to, PeerMessage::Gossip(Box::new(Gossip { routes: vec![route], ..Gossip::default() })));
 }
 
 fn hash(value: impl Hash) -> u32 {
@@ -178,100 +273,4 @@ fn hash(value: impl Hash) -> u32 {
 
 fn slot(value: impl Hash, slots: Range<usize>) -> usize {
     slots.start + hash(value) as usize % slots.len()
-}
-
-impl Context {
-    pub fn learn(&mut self, route: Arc<Route>) {
-        let hints = &mut self.hints;
-        let prefix: Prefix = route.marker.prefix;
-        let is_known = |key| hints.routes.get(key).is_some_and(|known| known.marker == route.marker);
-        let same_layout = is_known(prefix.first()) && is_known(prefix.last());
-        if hints.routes.learn(route.clone()) {
-            hints.layout += u64::from(!same_layout);
-            hints.news.routes.push(route);
-            self.owners_changed = true;
-            self.wake_by(self.now);
-        }
-    }
-
-    pub fn meet(&mut self, node: &Addr) {
-        if !self.hints.nodes.contains(node) && self.intent(node) != Intent::Removed {
-            self.hints.nodes.insert(node.clone());
-            self.hints.news.nodes.push(node.clone());
-            self.wal.append(&Record::Met(vec![node.clone()]));
-        }
-    }
-
-    pub fn adopt_node_record(&mut self, node_record: NodeRecord) {
-        if self.hints.node_records.get(&node_record.addr).is_none_or(|known| *known < node_record) {
-            self.wal.append(&Record::Node(node_record.clone()));
-            self.hints.news.node_records.push(node_record.clone());
-            self.hints.file(node_record, &self.config.addr);
-        }
-    }
-
-    pub fn set_policy(&mut self, policy: Policy) {
-        if policy != self.hints.policy() {
-            self.adopt((self.hints.policy.0 + 1, policy));
-        }
-    }
-
-    fn adopt(&mut self, policy: (u64, Policy)) {
-        if policy > self.hints.policy {
-            (self.hints.policy, self.hints.news.policy) = (policy, Some(policy));
-            self.wal.append(&Record::Policy(policy.0, policy.1));
-        }
-    }
-
-    pub fn hear_gossip(&mut self, from: &Addr, gossip: Gossip) {
-        gossip.node_records.into_iter().for_each(|node_record| self.adopt_node_record(node_record));
-        gossip.nodes.iter().chain([from]).for_each(|node| self.meet(node));
-        gossip.routes.into_iter().for_each(|route| self.learn(route));
-        gossip.policy.into_iter().for_each(|policy| self.adopt(policy));
-        if !gossip.summary.is_empty() && gossip.summary != self.hints.summary() {
-            self.output.send(from, PeerMessage::Gossip(Box::new(self.hints.differences(&gossip.summary))));
-        }
-    }
-
-    pub fn push_news(&mut self) {
-        if self.hints.news == Gossip::default() || !self.is_due(self.hints.next_push) {
-            return;
-        }
-        let news = std::mem::take(&mut self.hints.news);
-        self.hints.summary.take();
-        if !news.nodes.is_empty() || !news.node_records.is_empty() {
-            self.hints.fingers.take();
-        }
-        let fingers = self.hints.fingers(&self.config.addr);
-        fingers.iter().for_each(|finger| self.output.send(finger, PeerMessage::Gossip(Box::new(news.clone()))));
-        let rate = (CLUSTER_PUSHES / self.hints.nodes.len()).clamp(NODE_PUSHES[0], NODE_PUSHES[1]);
-        self.hints.next_push = self.now + Duration::from_secs(fingers.len() as u64) / rate as u32;
-    }
-
-    /// For a node that should not wait for the news to come round.
-    pub fn tell(&mut self, node: &Addr, route: Arc<Route>) {
-        self.output.send(node, PeerMessage::Gossip(Box::new(Gossip { routes: vec![route], ..Gossip::default() })));
-    }
-
-    /// Mostly from a finger, to which a connection is open. Sometimes from anybody, in case the fingers are dead.
-    pub fn pull_from_somebody(&mut self) {
-        if self.now < self.hints.next_push && !self.rng.random_ratio(1, PULLS_SKIPPED) {
-            return;
-        }
-        let partner = if self.rng.random_ratio(1, 4) {
-            let (nodes, seeds) = (&self.hints.nodes, &self.config.seeds);
-            nodes.iter().chain(seeds).nth(self.rng.random_range(0..nodes.len() + seeds.len()))
-        } else {
-            self.hints.fingers(&self.config.addr).choose(&mut self.rng)
-        };
-        if let Some(partner) = partner.cloned() {
-            self.pull(&partner);
-        }
-    }
-
-    pub fn pull(&mut self, from: &Addr) {
-        let request =
-            Gossip { summary: self.hints.summary().to_vec(), policy: Some(self.hints.policy), ..Gossip::default() };
-        self.output.send(from, PeerMessage::Gossip(Box::new(request)));
-    }
 }

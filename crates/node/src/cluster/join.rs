@@ -7,7 +7,11 @@ use std::time::Duration;
 
 use wire::{Addr, ClusterConfig, PeerMessage};
 
-use crate::{Effect, context::Context, env::wal::Record};
+use super::gossip::Hints;
+use crate::{
+    Effect,
+    env::{Env, wal::Record},
+};
 
 /// How long the other seeds have to outvote one that belongs to another cluster.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -24,36 +28,36 @@ pub(crate) enum Joining {
 }
 
 impl Joining {
-    pub fn poll(&mut self, cx: &mut Context) {
-        let seeds: Vec<Addr> = cx.config.seeds.iter().filter(|seed| **seed != cx.config.addr).cloned().collect();
+    pub fn poll(&mut self, env: &mut Env) {
+        let seeds: Vec<Addr> = env.config.seeds.iter().filter(|seed| **seed != env.config.addr).cloned().collect();
         let problem = match self {
             Joining::Done => return,
-            Joining::Asking if seeds.is_empty() && cx.cluster_config.is_none() => {
+            Joining::Asking if seeds.is_empty() && env.cluster_config.is_none() => {
                 "this data folder is empty: name a node of the cluster with --join, or found a new cluster with `pennyrail init`".into()
             }
-            Joining::Stranger { seed, since } if cx.now - *since > PATIENCE => format!(
+            Joining::Stranger { seed, since } if env.now - *since > PATIENCE => format!(
                 "this data folder is from another cluster than the node at {seed}: join a node of its own cluster, or use an empty folder"
             ),
-            _ => return seeds.iter().for_each(|seed| cx.output.send(seed, PeerMessage::Join)),
+            _ => return seeds.iter().for_each(|seed| env.output.send(seed, PeerMessage::Join)),
         };
-        cx.output.effects.push(Effect::Stop(problem));
+        env.output.effects.push(Effect::Stop(problem));
     }
 
-    pub fn welcomed(&mut self, from: &Addr, cluster_config: ClusterConfig, cx: &mut Context) {
+    pub fn welcomed(&mut self, from: &Addr, cluster_config: ClusterConfig, hints: &mut Hints, env: &mut Env) {
         if matches!(self, Joining::Done) {
             return;
         }
-        if cx.cluster_config.is_none() {
-            cx.cluster_config = Some(cluster_config);
-            cx.wal.append(&Record::Joined(cluster_config));
+        if env.cluster_config.is_none() {
+            env.cluster_config = Some(cluster_config);
+            env.wal.append(&Record::Joined(cluster_config));
         }
-        if cx.cluster_config == Some(cluster_config) {
+        if env.cluster_config == Some(cluster_config) {
             *self = Joining::Done;
-            cx.introduce();
-            cx.meet(from);
-            cx.pull(from);
+            hints.introduce(env);
+            hints.meet(from, env);
+            hints.pull(from, env);
         } else if matches!(self, Joining::Asking) {
-            *self = Joining::Stranger { seed: from.clone(), since: cx.now };
+            *self = Joining::Stranger { seed: from.clone(), since: env.now };
         }
     }
 }

@@ -7,20 +7,21 @@ use std::collections::BTreeSet;
 
 use wire::{Addr, Answer, Intent, NodeRecord, Unavailable};
 
-use crate::context::Context;
+use super::gossip::Hints;
+use crate::env::Env;
 
-impl Context {
+impl Hints {
     pub fn intent(&self, node: &Addr) -> Intent {
-        self.hints.node_records().get(node).map_or(Intent::Serve, |node_record| node_record.intent)
+        self.node_records().get(node).map_or(Intent::Serve, |node_record| node_record.intent)
     }
 
     pub fn current_node_records(&self) -> impl Iterator<Item = &NodeRecord> {
-        self.hints.node_records().values().filter(|node_record| node_record.intent != Intent::Removed)
+        self.node_records().values().filter(|node_record| node_record.intent != Intent::Removed)
     }
 
     /// Keeps this node's own card true. A node that runs has not been removed.
-    pub fn introduce(&mut self) {
-        let (config, known) = (&self.config, self.hints.node_records().get(&self.config.addr));
+    pub fn introduce(&mut self, env: &mut Env) {
+        let (config, known) = (&env.config, self.node_records().get(&env.config.addr));
         let node_record = NodeRecord {
             addr: config.addr.clone(),
             version: known.map_or(0, |node_record| node_record.version),
@@ -32,14 +33,14 @@ impl Context {
             machine: config.machine.clone(),
         };
         if known != Some(&node_record) {
-            self.adopt_node_record(NodeRecord { version: node_record.version.saturating_add(1), ..node_record });
+            self.adopt_node_record(NodeRecord { version: node_record.version.saturating_add(1), ..node_record }, env);
         }
     }
 
     /// Carries out an operator's order. Asking again changes nothing.
-    pub fn assign(&mut self, node: &Addr, intent: Intent) -> Answer {
+    pub fn assign(&mut self, node: &Addr, intent: Intent, env: &mut Env) -> Answer {
         // The caller saw the card on some node, so it is on its way here.
-        let Some(node_record) = self.hints.node_records().get(node).cloned() else {
+        let Some(node_record) = self.node_records().get(node).cloned() else {
             return Answer::Retry(Unavailable::NoOwner);
         };
         let objection = match intent {
@@ -48,37 +49,35 @@ impl Context {
                 Some(format!("{} has been removed; start it to bring it back", node_record.name))
             }
             Intent::Serve => None,
-            Intent::Drain => self.objection_to_drain(&node_record),
+            Intent::Drain => self.objection_to_drain(&node_record, env),
             Intent::Removed => self.objection_to_removal(&node_record),
         };
         objection.map_or_else(
             || {
-                self.adopt_node_record(NodeRecord {
-                    version: node_record.version.saturating_add(1),
-                    intent,
-                    ..node_record
-                });
+                self.adopt_node_record(
+                    NodeRecord { version: node_record.version.saturating_add(1), intent, ..node_record },
+                    env,
+                );
                 Answer::Done
             },
             Answer::Conflict,
         )
     }
 
-    fn objection_to_drain(&self, node_record: &NodeRecord) -> Option<String> {
+    fn objection_to_drain(&self, node_record: &NodeRecord, env: &Env) -> Option<String> {
         let others = self
-            .hints
             .node_records()
             .values()
             .filter(|other| other.intent == Intent::Serve && other.addr != node_record.addr);
         let machines = others.map(|other| &other.machine).collect::<BTreeSet<_>>().len();
-        let (name, replicas) = (&node_record.name, self.cluster_config().replicas);
+        let (name, replicas) = (&node_record.name, env.cluster_config().replicas);
         (machines < replicas.into()).then(|| {
             format!("each shard needs {replicas} machines, and without {name} there are {machines}; add one first")
         })
     }
 
     fn objection_to_removal(&self, node_record: &NodeRecord) -> Option<String> {
-        let has_replicas = self.hints.replicas_by_node().contains_key(&node_record.addr);
+        let has_replicas = self.replicas_by_node().contains_key(&node_record.addr);
         has_replicas
             .then(|| format!("{} still has replicas; drain it, or wait until they are replaced", node_record.name))
     }

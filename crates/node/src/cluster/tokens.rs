@@ -13,10 +13,10 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use wire::{Addr, Answer, Fingerprint, PeerMessage, Response, Token, TokensVersion, Unavailable};
 
+use super::gossip::Hints;
 use crate::{
     Effect,
-    context::Context,
-    env::{output::Caller, wal::Record},
+    env::{Env, output::Caller, wal::Record},
 };
 
 /// Revoked ones count: they must be remembered for ever.
@@ -61,78 +61,76 @@ impl Tokens {
         }
         new > old
     }
-}
 
-impl Context {
     /// False while a token that it does not know may well be valid, or one that it does know revoked.
-    pub fn tokens_are_current(&self) -> bool {
-        self.tokens.has_caught_up || self.cluster_config.is_some() && self.hints.nodes().len() == 1
+    pub(crate) fn are_current(&self, hints: &Hints, env: &Env) -> bool {
+        self.has_caught_up || env.cluster_config.is_some() && hints.nodes().len() == 1
     }
 
     /// Tokens with one id are revoked together. People revoke by id, and an admin can make up a fingerprint: otherwise
     /// a stolen token could hide behind a decoy.
-    pub fn learn_token(&mut self, token: Arc<Token>) {
+    pub(crate) fn learn(&mut self, token: Arc<Token>, env: &mut Env) {
         let id = token.fingerprint.id();
-        let was_revoked = self.tokens.with_id(id).next().is_some_and(|known| known.revoked);
+        let was_revoked = self.with_id(id).next().is_some_and(|known| known.revoked);
         let revoke = |token: &Arc<Token>| Arc::new(Token { revoked: true, ..Token::clone(token) });
         if token.revoked && !was_revoked {
-            Vec::from_iter(self.tokens.with_id(id).map(revoke)).into_iter().for_each(|other| self.keep_token(other));
+            Vec::from_iter(self.with_id(id).map(revoke)).into_iter().for_each(|other| self.keep(other, env));
         }
-        self.keep_token(if was_revoked { revoke(&token) } else { token });
+        self.keep(if was_revoked { revoke(&token) } else { token }, env);
     }
 
-    fn keep_token(&mut self, token: Arc<Token>) {
-        if self.tokens.merge(&token) {
-            self.wal.append(&Record::Token(token));
+    fn keep(&mut self, token: Arc<Token>, env: &mut Env) {
+        if self.merge(&token) {
+            env.wal.append(&Record::Token(token));
         }
     }
 
-    pub fn compare_tokens(&mut self, with: &Addr, theirs: TokensVersion) {
-        if theirs <= self.tokens.version {
-            self.tokens.has_caught_up = true;
-        } else if self.now >= self.tokens.next_ask {
-            self.tokens.next_ask = self.now + ASK_EVERY;
-            self.output.send(with, PeerMessage::WhichTokens);
+    pub(crate) fn compare(&mut self, with: &Addr, theirs: TokensVersion, env: &mut Env) {
+        if theirs <= self.version {
+            self.has_caught_up = true;
+        } else if env.now >= self.next_ask {
+            self.next_ask = env.now + ASK_EVERY;
+            env.output.send(with, PeerMessage::WhichTokens);
         }
     }
 
     /// A node at a removed address must first be met again, by its new card.
-    pub fn enrol(&mut self, pupil: &Addr) {
-        self.meet(pupil);
-        if self.hints.nodes().contains(pupil) {
-            self.tokens.pupils.entry(pupil.clone()).or_insert(self.wal.latest());
+    pub(crate) fn enrol(&mut self, pupil: &Addr, hints: &mut Hints, env: &mut Env) {
+        hints.meet(pupil, env);
+        if hints.nodes().contains(pupil) {
+            self.pupils.entry(pupil.clone()).or_insert(env.wal.latest());
         }
     }
 
-    pub fn tell_tokens(&mut self) {
-        for (pupil, _) in self.tokens.pupils.extract_if(.., |_, write| self.wal.is_synced(*write)) {
-            self.output.send(&pupil, PeerMessage::Tokens(self.tokens.known.values().cloned().collect()));
+    pub(crate) fn tell(&mut self, env: &mut Env) {
+        for (pupil, _) in self.pupils.extract_if(.., |_, write| env.wal.is_synced(*write)) {
+            env.output.send(&pupil, PeerMessage::Tokens(self.known.values().cloned().collect()));
         }
     }
 
-    pub fn hear_tokens(&mut self, tokens: Vec<Arc<Token>>) {
-        tokens.into_iter().for_each(|token| self.learn_token(token));
-        self.tokens.has_caught_up = true;
+    pub(crate) fn hear(&mut self, tokens: Vec<Arc<Token>>, env: &mut Env) {
+        tokens.into_iter().for_each(|token| self.learn(token, env));
+        self.has_caught_up = true;
     }
 
     /// Answers once the token is on the disk. A node that may have missed a revocation makes no new token, or the
     /// revoked holder could come back under another.
-    pub fn put_token(&mut self, caller: Caller, token: Arc<Token>) {
-        let is_new = !self.tokens.known.contains_key(&token.fingerprint) && !token.revoked;
+    pub(crate) fn put(&mut self, caller: Caller, token: Arc<Token>, hints: &Hints, env: &mut Env) {
+        let is_new = !self.known.contains_key(&token.fingerprint) && !token.revoked;
         let refusal = match (token.grant.validate(), &caller) {
             (Err(problem), _) => Answer::Invalid(problem.into()),
             (_, Caller::Node(..)) => Answer::Invalid("a token cannot be relayed".into()),
-            _ if is_new && !self.tokens_are_current() => Answer::Retry(Unavailable::NoOwner),
-            _ if is_new && self.tokens.known.len() >= MAX_TOKENS => {
+            _ if is_new && !self.are_current(hints, env) => Answer::Retry(Unavailable::NoOwner),
+            _ if is_new && self.known.len() >= MAX_TOKENS => {
                 Answer::Conflict(format!("a cluster can make {MAX_TOKENS} tokens in its life, and this one has"))
             }
             (_, &Caller::Client(client, id)) => {
-                self.learn_token(token);
-                let answer = Answer::TokenPut(self.hints.nodes().iter().cloned().collect());
-                return self.wal.after_sync(Effect::Respond(client, Response { id, answer }));
+                self.learn(token, env);
+                let answer = Answer::TokenPut(hints.nodes().iter().cloned().collect());
+                return env.wal.after_sync(Effect::Respond(client, Response { id, answer }));
             }
         };
-        self.output.answer(caller, refusal);
+        env.output.answer(caller, refusal);
     }
 }
 

@@ -9,7 +9,7 @@ use raft::eraftpb::{ConfChange, ConfChangeV2};
 use wire::{Addr, ReplicaId, Roster};
 
 use super::{Consensus, codec};
-use crate::context::Context;
+use crate::env::Env;
 
 /// Entries: about a second's worth, under load.
 const FAR_BEHIND: u64 = 512;
@@ -40,8 +40,8 @@ impl Consensus {
     }
 
     /// Whether this replica is in its roster, and would still know that roster after a power cut.
-    pub fn keeps_roster(&self, cx: &Context) -> bool {
-        self.roster.member(self.id()).is_some() && cx.wal.is_synced(self.roster_write)
+    pub fn keeps_roster(&self, env: &Env) -> bool {
+        self.roster.member(self.id()).is_some() && env.wal.is_synced(self.roster_write)
     }
 
     pub fn addr_of(&self, replica: ReplicaId) -> Option<&Addr> {
@@ -50,9 +50,9 @@ impl Consensus {
     }
 
     /// How long a member has said nothing, counted from no earlier than `since`.
-    pub fn silence(&self, replica: ReplicaId, cx: &Context) -> Duration {
+    pub fn silence(&self, replica: ReplicaId, env: &Env) -> Duration {
         let heard = self.heard.get(&replica).map_or(self.since, |heard| heard.at.max(self.since));
-        if replica == self.id() { Duration::ZERO } else { cx.now - heard }
+        if replica == self.id() { Duration::ZERO } else { env.now - heard }
     }
 
     pub fn progress(&self, replica: ReplicaId) -> Progress {
@@ -68,10 +68,10 @@ impl Consensus {
     }
 
     /// Whether commits would have to wait for this voter, were another to stop. Only a leader can tell.
-    pub fn misses(&self, voter: ReplicaId, cx: &Context) -> bool {
+    pub fn misses(&self, voter: ReplicaId, env: &Env) -> bool {
         self.leads() && voter != self.id() && {
             let Progress { has_started, entries_behind, needs_snapshot, .. } = self.progress(voter);
-            self.silence(voter, cx).as_secs() >= 1 || needs_snapshot || has_started && entries_behind > FAR_BEHIND
+            self.silence(voter, env).as_secs() >= 1 || needs_snapshot || has_started && entries_behind > FAR_BEHIND
         }
     }
 
@@ -91,7 +91,7 @@ impl Consensus {
     }
 
     /// Fails on a roster that no leader would propose after the present one.
-    pub fn apply_roster(&mut self, roster: Roster, cx: &mut Context) -> Result<(), Invalid> {
+    pub fn apply_roster(&mut self, roster: Roster, env: &mut Env) -> Result<(), Invalid> {
         let follows = self.roster.version.checked_add(1) == Some(roster.version) && roster.is_well_formed();
         if !follows || self.raw.apply_conf_change(&codec::conf_change(&self.roster, &roster)).is_err() {
             return Err(Invalid("a roster does not follow from the one before"));
@@ -101,7 +101,7 @@ impl Consensus {
         let added = new.learners.iter().filter(|learner| !old.learners.contains(learner));
         self.heard.retain(|&replica, _| new.member(replica).is_some());
         self.heard.extend(
-            added.map(|member| (member.replica, Heard { from: member.addr.clone(), at: cx.now, unapplied: 0 })),
+            added.map(|member| (member.replica, Heard { from: member.addr.clone(), at: env.now, unapplied: 0 })),
         );
 
         // Its predecessor proposed this. A demoted leader would go on leading, and panic at the next commit.
@@ -110,7 +110,7 @@ impl Consensus {
             self.raw.raft.become_follower(term, raft::INVALID_ID);
         }
         // Otherwise a power cut could bring back a voter that is gone, and every election would wait for it.
-        self.write(Vec::new(), cx);
+        self.write(Vec::new(), env);
         self.roster_write = self.last_write;
         Ok(())
     }

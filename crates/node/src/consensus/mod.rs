@@ -33,9 +33,9 @@ use self::{
     timing::Timing,
     vouching::{Verdict, Vouching},
 };
-use crate::{
-    context::Context,
-    env::wal::{HardState, Record},
+use crate::env::{
+    Env,
+    wal::{HardState, Record},
 };
 
 type Raft = raft::Raft<Tail>;
@@ -82,7 +82,7 @@ pub(crate) struct Consensus {
 }
 
 impl Consensus {
-    pub fn new(id: ReplicaId, start: Start, cx: &mut Context) -> Consensus {
+    pub fn new(id: ReplicaId, start: Start, env: &mut Env) -> Consensus {
         let Start { base, roster, hard_state, entries, applied, vouched } = start;
         let initial = eraftpb::HardState {
             term: hard_state.term.max(base.term),
@@ -93,7 +93,7 @@ impl Consensus {
         let members = if base.index == 0 { Default::default() } else { codec::conf_state(&roster) };
         let mut tail = Tail::new(RaftState::new(initial, members), base);
         entries.into_iter().for_each(|entry| tail.push(codec::decode_entry(entry)));
-        tail.trim(applied, 0, cx.config.limits.tail_bytes);
+        tail.trim(applied, 0, env.config.limits.tail_bytes);
         let config = raft::Config {
             id: id.0,
             applied,
@@ -114,24 +114,24 @@ impl Consensus {
             timing: Timing::new(raw.raft.term),
             raw,
             roster,
-            vouching: Vouching::new(vouched, cx.rng.random(), cx.cluster_config().replicas.into()),
+            vouching: Vouching::new(vouched, env.rng.random(), env.cluster_config().replicas.into()),
             // Whatever made this replica is in the log by now, though perhaps not synced.
-            last_write: cx.wal.latest(),
-            vote_write: cx.wal.latest(),
-            roster_write: cx.wal.latest(),
+            last_write: env.wal.latest(),
+            vote_write: env.wal.latest(),
+            roster_write: env.wal.latest(),
             unsynced: VecDeque::new(),
             suspected_at: None,
             trials: 0..0,
             heard: FxHashMap::default(),
-            since: cx.now,
+            since: env.now,
             refused_at: None,
             replicated: 0,
         }
     }
 
     /// Starts again from a snapshot. Nothing has been forgotten, so it stays the run that its leader knows.
-    pub fn restart(&mut self, start: Start, cx: &mut Context) {
-        let old = std::mem::replace(self, Consensus::new(self.id(), start, cx));
+    pub fn restart(&mut self, start: Start, env: &mut Env) {
+        let old = std::mem::replace(self, Consensus::new(self.id(), start, env));
         self.vouching = old.vouching;
     }
 
@@ -165,8 +165,8 @@ impl Consensus {
     }
 
     /// Whether it is unvouched, and has listened for a second without hearing of a leader that would replace it.
-    pub fn is_stranded(&self, cx: &Context) -> bool {
-        !self.is_vouched() && cx.now - self.refused_at.unwrap_or(self.since) > Duration::from_secs(1)
+    pub fn is_stranded(&self, env: &Env) -> bool {
+        !self.is_vouched() && env.now - self.refused_at.unwrap_or(self.since) > Duration::from_secs(1)
     }
 
     pub fn won_unanimously(&self) -> bool {
@@ -188,7 +188,7 @@ impl Consensus {
         position.index <= log.committed || log.match_term(position.index, position.term)
     }
 
-    pub fn receive(&mut self, from: &Addr, envelope: RaftMessage, cx: &mut Context) {
+    pub fn receive(&mut self, from: &Addr, envelope: RaftMessage, env: &mut Env) {
         let Some(message) = codec::decode(&envelope) else { return };
         // While the disk hangs, writes would pile up here. Raft repeats what is lost.
         if self.unsynced.len() >= MAX_UNSYNCED {
@@ -201,7 +201,7 @@ impl Consensus {
             && message.commit > raft.raft_log.last_index();
         // A replica that is unvouched, or cannot hear its leader, campaigns for ever. That is no sign of health.
         if !self.leads() || message.msg_type != MessageType::MsgRequestPreVote {
-            self.heard.insert(envelope.from, Heard { from: from.clone(), at: cx.now, unapplied: envelope.unapplied });
+            self.heard.insert(envelope.from, Heard { from: from.clone(), at: env.now, unapplied: envelope.unapplied });
         }
         self.replicated = self.replicated.max(envelope.replicated);
         if message.msg_type == MessageType::MsgHeartbeatResponse {
@@ -212,12 +212,12 @@ impl Consensus {
         }
         let raft = &self.raw.raft;
         match if lost_entries { Verdict::Refuse } else { self.vouching.admit(raft, &envelope, message) } {
-            Verdict::Step(message) => self.step(message, cx),
-            Verdict::StepAll(messages) => messages.into_iter().for_each(|message| self.step(message, cx)),
+            Verdict::Step(message) => self.step(message, env),
+            Verdict::StepAll(messages) => messages.into_iter().for_each(|message| self.step(message, env)),
             Verdict::Ignore => {}
             Verdict::Refuse => {
-                self.refused_at = Some(cx.now);
-                cx.output.send(from, PeerMessage::Unvouched { from: envelope.to, to: envelope.from });
+                self.refused_at = Some(env.now);
+                env.output.send(from, PeerMessage::Unvouched { from: envelope.to, to: envelope.from });
             }
         }
     }
@@ -231,28 +231,28 @@ impl Consensus {
         }
     }
 
-    fn step(&mut self, message: Message, cx: &Context) {
+    fn step(&mut self, message: Message, env: &Env) {
         let led = self.leads();
         // The only error is an answer from a replica that is no longer a member.
         let _ = self.raw.step(message);
         if self.leads() && !led {
-            self.since = cx.now;
+            self.since = env.now;
         }
     }
 
     /// Tells the leader that this log reaches `position`, as Raft would after a snapshot of its own.
-    pub fn report_snapshot(&mut self, leader: ReplicaId, term: u64, position: Position, cx: &Context) {
+    pub fn report_snapshot(&mut self, leader: ReplicaId, term: u64, position: Position, env: &Env) {
         let Position { index, term: log_term } = position;
         let (from, to, msg_type) = (leader.0, self.id().0, MessageType::MsgAppend);
-        self.step(Message { msg_type, from, to, term, index, log_term, commit: index, ..Message::default() }, cx);
+        self.step(Message { msg_type, from, to, term, index, log_term, commit: index, ..Message::default() }, env);
     }
 
     pub fn campaign(&mut self) {
         self.raw.campaign().expect("any replica may be asked to campaign");
     }
 
-    pub fn vouch(&mut self, cx: &mut Context) {
-        self.last_write = cx.wal.append(&Record::Vouched { replica: self.id(), boot: cx.identity.boot });
+    pub fn vouch(&mut self, env: &mut Env) {
+        self.last_write = env.wal.append(&Record::Vouched { replica: self.id(), boot: env.identity.boot });
         self.vouching.vouch();
     }
 

@@ -8,7 +8,7 @@ use raft::eraftpb::MessageType;
 use wire::{PeerMessage, RaftEntry, RaftMessage};
 
 use super::{Consensus, codec};
-use crate::{context::Context, env::wal::Record};
+use crate::env::{Env, wal::Record};
 
 /// Messages behind one write. Only a hung disk gathers so many, and Raft repeats what is lost.
 const MAX_WAITING: usize = 256;
@@ -28,8 +28,8 @@ pub(super) struct Unsynced {
 
 impl Consensus {
     /// Writes and sends what Raft has ready, and returns the entries to apply. Follow it with `applied`.
-    pub fn advance(&mut self, cx: &mut Context) -> Vec<RaftEntry> {
-        self.release_synced(cx);
+    pub fn advance(&mut self, env: &mut Env) -> Vec<RaftEntry> {
+        self.release_synced(env);
         if !self.raw.has_ready() {
             return Vec::new();
         }
@@ -40,7 +40,7 @@ impl Consensus {
         let mut ready = self.raw.ready();
         if ready.must_sync() {
             let entries = ready.take_entries();
-            self.write(entries.iter().map(codec::encode_entry).collect(), cx);
+            self.write(entries.iter().map(codec::encode_entry).collect(), env);
             entries.into_iter().for_each(|entry| self.raw.mut_store().push(entry));
             if ready.ss().is_some() && ready.hs().is_some() {
                 self.vote_write = self.last_write;
@@ -52,7 +52,7 @@ impl Consensus {
         }
 
         // A sole voter wins without waiting for anybody, so even a leader's term may not be synced yet.
-        let leader_may_send = self.leads() && cx.wal.is_synced(self.vote_write);
+        let leader_may_send = self.leads() && env.wal.is_synced(self.vote_write);
         let mut waiting = Vec::new();
         for message in ready.take_messages().into_iter().chain(ready.take_persisted_messages()) {
             let mut envelope = RaftMessage { replicated: self.replicated, unapplied, ..codec::encode(&message) };
@@ -63,7 +63,7 @@ impl Consensus {
                 MessageType::MsgAppend | MessageType::MsgHeartbeat | MessageType::MsgTimeoutNow
             );
             if message.msg_type == MessageType::MsgHeartbeatResponse || from_leader && leader_may_send {
-                self.send(envelope, cx);
+                self.send(envelope, env);
             } else {
                 waiting.push(envelope);
             }
@@ -74,7 +74,7 @@ impl Consensus {
         messages.extend(waiting.into_iter().take(MAX_WAITING - messages.len()));
         self.unsynced.push_back(Unsynced { write: self.last_write, ready: ready.number(), messages });
         self.raw.advance_append_async(ready);
-        self.release_synced(cx);
+        self.release_synced(env);
         committed
     }
 
@@ -83,16 +83,16 @@ impl Consensus {
         self.raw.has_ready()
     }
 
-    pub fn applied(&mut self, index: u64, cx: &Context) {
+    pub fn applied(&mut self, index: u64, env: &Env) {
         self.raw.advance_apply_to(index);
-        self.raw.mut_store().trim(index, self.replicated, cx.config.limits.tail_bytes);
+        self.raw.mut_store().trim(index, self.replicated, env.config.limits.tail_bytes);
     }
 
     /// A leader whose disk is suspected makes sure that there is a later entry, to see whether the others can sync it.
     /// It does so only while another entry waits, or a slow disk would be kept busy with these for ever.
-    pub(super) fn watch_disk(&mut self, cx: &Context) {
+    pub(super) fn watch_disk(&mut self, env: &Env) {
         let (last, synced) = (self.raw.raft.raft_log.last_index(), self.raw.raft.raft_log.persisted);
-        self.suspected_at = cx.disk_stall.is_suspected().then(|| self.suspected_at.unwrap_or(last));
+        self.suspected_at = env.disk_stall.is_suspected().then(|| self.suspected_at.unwrap_or(last));
         if !self.leads() {
             // Another leader may put other entries in their places.
             self.trials = 0..0;
@@ -108,21 +108,21 @@ impl Consensus {
         self.suspected_at.is_some_and(|last| self.raw.raft.raft_log.committed > last)
     }
 
-    pub(super) fn write(&mut self, entries: Vec<RaftEntry>, cx: &mut Context) {
+    pub(super) fn write(&mut self, entries: Vec<RaftEntry>, env: &mut Env) {
         self.last_write =
-            cx.wal.append(&Record::Appended { replica: self.id(), hard_state: self.hard_state(), entries });
+            env.wal.append(&Record::Appended { replica: self.id(), hard_state: self.hard_state(), entries });
     }
 
-    fn release_synced(&mut self, cx: &mut Context) {
-        while let Some(synced) = self.unsynced.pop_front_if(|first| cx.wal.is_synced(first.write)) {
+    fn release_synced(&mut self, env: &mut Env) {
+        while let Some(synced) = self.unsynced.pop_front_if(|first| env.wal.is_synced(first.write)) {
             self.raw.on_persist_ready(synced.ready);
-            synced.messages.into_iter().for_each(|message| self.send(message, cx));
+            synced.messages.into_iter().for_each(|message| self.send(message, env));
         }
     }
 
-    fn send(&self, message: RaftMessage, cx: &mut Context) {
+    fn send(&self, message: RaftMessage, env: &mut Env) {
         if let Some(addr) = self.addr_of(message.to) {
-            cx.output.send(addr, PeerMessage::Raft(message));
+            env.output.send(addr, PeerMessage::Raft(message));
         }
     }
 }

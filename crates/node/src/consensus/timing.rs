@@ -8,7 +8,7 @@ use rand::Rng;
 use wire::{Role, Roster};
 
 use super::{Consensus, Raft};
-use crate::context::Context;
+use crate::env::Env;
 
 pub(super) const HEARTBEAT_TICKS: usize = 5;
 /// A follower that heard its leader this recently votes for nobody else.
@@ -35,7 +35,7 @@ impl Timing {
     }
 
     /// Raft would draw its own timeout from the thread's generator, which no seed can replay.
-    fn set_election_timeout(&mut self, raft: &mut Raft, roster: &Roster, cx: &mut Context) {
+    fn set_election_timeout(&mut self, raft: &mut Raft, roster: &Roster, env: &mut Env) {
         if raft.leader_id != raft::INVALID_ID {
             self.last_term_with_leader = raft.term;
         }
@@ -44,7 +44,7 @@ impl Timing {
             let mut followers = roster.voters.iter().filter(|voter| voter.replica.0 != raft.leader_id);
             self.election_ticks = match followers.position(|voter| voter.replica.0 == raft.id) {
                 Some(place) if raft.leader_id != raft::INVALID_ID => ELECTION_TICKS.start + place * TURN_TICKS,
-                _ => cx.rng.random_range(ELECTION_TICKS) * backoff,
+                _ => env.rng.random_range(ELECTION_TICKS) * backoff,
             };
         }
         raft.set_randomized_election_timeout(self.election_ticks);
@@ -53,17 +53,17 @@ impl Timing {
 
 impl Consensus {
     /// Returns whether it began to campaign.
-    pub fn tick(&mut self, cx: &mut Context) -> bool {
+    pub fn tick(&mut self, env: &mut Env) -> bool {
         if self.leads() {
-            self.step_down_if_deserted(cx);
+            self.step_down_if_deserted(env);
         }
-        self.watch_disk(cx);
+        self.watch_disk(env);
         let raft = &mut self.raw.raft;
-        if cx.disk_stall.silences() || raft.election_elapsed >= LOYALTY_TICKS && !self.vouching.may_campaign(raft) {
+        if env.disk_stall.silences() || raft.election_elapsed >= LOYALTY_TICKS && !self.vouching.may_campaign(raft) {
             // Forgets its leader, and starts the timeout afresh before it can run out.
             raft.become_follower(raft.term, raft::INVALID_ID);
         }
-        self.timing.set_election_timeout(raft, &self.roster, cx);
+        self.timing.set_election_timeout(raft, &self.roster, env);
         self.raw.tick() && self.role() == Role::Candidate
     }
 
@@ -80,8 +80,8 @@ impl Consensus {
 
     /// Replaces Raft's own check, whose period is tied to `LOYALTY_TICKS` and would depose every new leader on a
     /// link slower than that.
-    fn step_down_if_deserted(&mut self, cx: &Context) {
-        let is_near = |replica| self.silence(replica, cx) < cx.config.limits.tick * DESERTED_TICKS;
+    fn step_down_if_deserted(&mut self, env: &Env) {
+        let is_near = |replica| self.silence(replica, env) < env.config.limits.tick * DESERTED_TICKS;
         let near = self.roster.voters.iter().filter(|voter| is_near(voter.replica));
         let near = near.map(|voter| voter.replica.0).collect();
         let raft = &mut self.raw.raft;

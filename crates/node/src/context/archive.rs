@@ -8,11 +8,11 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use ledger::{Excerpt, Invalid, Outcome, Progress, Query, QueryResult, Rejection, Search, Shard};
+use ledger::{Excerpt, Invalid, Outcome, Progress, Query, QueryResult, Rejection, Search};
 use wire::{Answer, Op, Unavailable};
 
-use super::Context;
-use crate::{ArchiveTask, Effect, node::dispatch::PendingRequest};
+use super::PendingRequest;
+use crate::{ArchiveTask, env::Env};
 
 /// Searches that are under way, or whose findings are kept.
 const MOST_SEARCHES: usize = 1024;
@@ -73,96 +73,87 @@ impl Archive {
     pub fn trouble(&self) -> Option<String> {
         self.health.last.clone()?.err()
     }
-}
 
-impl Context {
-    pub fn use_archive(&mut self, task: ArchiveTask) {
-        let cluster = self.cluster_config().cluster;
-        self.output.effects.push(Effect::Archive(cluster, task));
-    }
-
-    pub fn tick_archive(&mut self) {
-        let now = self.now;
-        let is_in_doubt = !self.archive.is_reached() || self.archive.is_missed(now);
-        let health = &mut self.archive.health;
-        if self.cluster_config.is_some() && is_in_doubt && !health.is_checking && now >= health.next_check {
+    pub fn tick(&mut self, env: &mut Env) {
+        let now = env.now;
+        let is_in_doubt = !self.is_reached() || self.is_missed(now);
+        let health = &mut self.health;
+        if env.cluster_config.is_some() && is_in_doubt && !health.is_checking && now >= health.next_check {
             health.is_checking = true;
-            self.use_archive(ArchiveTask::Check);
+            env.use_archive(ArchiveTask::Check);
         }
-        self.archive.searches.retain(|_, job| match job {
+        self.searches.retain(|_, job| match job {
             Job::Reading { requests, .. } => {
                 let impatient = requests.extract_if(.., |request| request.deadline <= now);
-                impatient.for_each(|request| self.output.answer(request.caller, Answer::Retry(Unavailable::Searching)));
+                impatient.for_each(|request| env.output.answer(request.caller, Answer::Retry(Unavailable::Searching)));
                 true
             }
             Job::Ended { at, .. } => now - *at < KEEP,
         });
     }
 
-    pub fn archive_checked(&mut self, result: Result<(), String>) {
-        let health = &mut self.archive.health;
-        (health.last, health.is_checking, health.next_check) = (Some(result), false, self.now + RECHECK);
+    pub fn checked(&mut self, result: Result<(), String>, env: &Env) {
+        let health = &mut self.health;
+        (health.last, health.is_checking, health.next_check) = (Some(result), false, env.now + RECHECK);
     }
 
-    pub fn archive_write_failed(&mut self, reason: String) {
-        let health = &mut self.archive.health;
-        (health.last, health.next_check) = (Some(Err(reason)), self.now + RECHECK);
+    pub fn write_failed(&mut self, reason: String, env: &Env) {
+        let health = &mut self.health;
+        (health.last, health.next_check) = (Some(Err(reason)), env.now + RECHECK);
     }
 
-    /// Answers a question, or a transfer whose id may have been forgotten. `shard` must be up to date, unless it has
-    /// forgotten that id.
-    pub fn search(&mut self, query: Query, request: PendingRequest, shard: &Shard) {
-        let search = match shard.search(query) {
-            Err(_not_owner) => return self.returned.push(request),
-            Ok(Err(invalid)) => return self.conclude_search(request, Err(Failure::Broken(invalid))),
-            Ok(Ok(Progress::Found(result))) => return self.conclude_search(request, Ok(result)),
-            Ok(Ok(Progress::Unfinished(search))) => search,
+    /// Finishes a search that a shard has begun in memory, and answers `request` with its result.
+    pub fn search(&mut self, progress: Result<Progress, Invalid>, request: PendingRequest, env: &mut Env) {
+        let search = match progress {
+            Err(invalid) => return self.conclude_search(request, Err(Failure::Broken(invalid)), env),
+            Ok(Progress::Found(result)) => return self.conclude_search(request, Ok(result), env),
+            Ok(Progress::Unfinished(search)) => search,
         };
-        let is_full = self.archive.searches.len() >= MOST_SEARCHES;
-        match self.archive.searches.get_mut(&search.query()) {
+        let is_full = self.searches.len() >= MOST_SEARCHES;
+        match self.searches.get_mut(&search.query()) {
             Some(Job::Reading { requests, asked, .. }) => {
-                *asked = self.now;
+                *asked = env.now;
                 requests.push(request);
             }
             Some(Job::Ended { result, .. }) => {
                 let result = result.clone();
                 // A finding that has been fetched makes room for another search.
                 if result.is_ok() {
-                    self.archive.searches.remove(&search.query());
+                    self.searches.remove(&search.query());
                 }
-                self.conclude_search(request, result);
+                self.conclude_search(request, result, env);
             }
-            None if is_full => self.output.answer(request.caller, Answer::Retry(Unavailable::SearchesFull)),
-            None => self.read_for(search, vec![request], self.now),
+            None if is_full => env.output.answer(request.caller, Answer::Retry(Unavailable::SearchesFull)),
+            None => self.read_for(search, vec![request], env.now, env),
         }
     }
 
-    pub fn archive_read(&mut self, query: Query, excerpt: Option<Excerpt>) {
-        let Some(Job::Reading { search, requests, asked }) = self.archive.searches.remove(&query) else { return };
+    pub fn read(&mut self, query: Query, excerpt: Option<Excerpt>, env: &mut Env) {
+        let Some(Job::Reading { search, requests, asked }) = self.searches.remove(&query) else { return };
         let result = match excerpt.map(|excerpt| search.absorb(excerpt)) {
             None => {
-                self.archive.health.missed_until = self.now + 3 * RECHECK;
+                self.health.missed_until = env.now + 3 * RECHECK;
                 Err(Failure::Unreadable)
             }
             Some(Err(invalid)) => Err(Failure::Broken(invalid)),
             Some(Ok(Progress::Found(result))) => Ok(result),
-            Some(Ok(Progress::Unfinished(_))) if self.now - asked > INTEREST => return,
-            Some(Ok(Progress::Unfinished(search))) => return self.read_for(search, requests, asked),
+            Some(Ok(Progress::Unfinished(_))) if env.now - asked > INTEREST => return,
+            Some(Ok(Progress::Unfinished(search))) => return self.read_for(search, requests, asked, env),
         };
         // Keeping a failure spares a store in trouble from every retry.
         if requests.is_empty() || result.is_err() {
-            self.archive.searches.insert(query, Job::Ended { result: result.clone(), at: self.now });
+            self.searches.insert(query, Job::Ended { result: result.clone(), at: env.now });
         }
-        requests.into_iter().for_each(|request| self.conclude_search(request, result.clone()));
+        requests.into_iter().for_each(|request| self.conclude_search(request, result.clone(), env));
     }
 
-    fn read_for(&mut self, search: Search, requests: Vec<PendingRequest>, asked: Duration) {
+    fn read_for(&mut self, search: Search, requests: Vec<PendingRequest>, asked: Duration, env: &mut Env) {
         let (query, (file, wanted)) = (search.query(), search.wants());
-        self.use_archive(ArchiveTask::Read { query, file, wanted });
-        self.archive.searches.insert(query, Job::Reading { search, requests, asked });
+        env.use_archive(ArchiveTask::Read { query, file, wanted });
+        self.searches.insert(query, Job::Reading { search, requests, asked });
     }
 
-    fn conclude_search(&mut self, request: PendingRequest, result: Result<QueryResult, Failure>) {
+    fn conclude_search(&mut self, request: PendingRequest, result: Result<QueryResult, Failure>, env: &mut Env) {
         let answer = match (result, &request.op) {
             (Ok(QueryResult::Outcome(first)), Op::Pay(transfer)) => {
                 let too_old = (Outcome::Rejected(Rejection::IdTooOld), false);
@@ -175,6 +166,6 @@ impl Context {
             }
             (Err(_), _) => Answer::Retry(Unavailable::ArchiveUnreadable),
         };
-        self.output.answer(request.caller, answer);
+        env.output.answer(request.caller, answer);
     }
 }

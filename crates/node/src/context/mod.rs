@@ -1,75 +1,55 @@
-//! What all of a node's replicas share: the time, the log, the hints, and the ways out.
+//! What all of a node's replicas share. A function that needs only the time, the log or the output takes an [`Env`].
 
 pub(crate) mod archive;
+mod pending;
 
-use std::time::Duration;
-
-use ledger::{GroupId, Handoff};
-use rand::rngs::SmallRng;
-use routing::Calls;
-use wire::{ClusterConfig, Failpoint, Note, Stage};
+use ledger::{GroupId, Query, Shard};
+use routing::{Calls, Target};
+use wire::{Note, Op, PeerOp};
 
 use self::archive::Archive;
+pub(crate) use self::pending::{Check, HOLD_TIMEOUT, LeaderRpc, PendingRequest, RPC_TIMEOUT, RpcTag};
 use crate::{
-    Config, Identity,
-    cluster::{gossip::Hints, peers::Peers, tokens::Tokens},
-    env::{disk_stall::DiskStall, metrics::Metrics, output::Output, wal::Wal},
+    cluster::{gossip::Hints, peers::Peers},
+    env::Env,
     flow::batching::BatchTimer,
     load::Load,
-    node::{dispatch::PendingRequest, rpc::RpcTag},
 };
 
 pub(crate) struct Context {
-    pub config: Config,
-    pub identity: Identity,
-    /// None until the node has joined.
-    pub cluster_config: Option<ClusterConfig>,
-    pub now: Duration,
-    pub rng: SmallRng,
-    pub wal: Wal,
-    pub disk_stall: DiskStall,
-    pub batch_timer: BatchTimer,
-    pub output: Output,
+    pub env: Env,
     pub hints: Hints,
-    pub tokens: Tokens,
     pub peers: Peers,
+    /// This node's open calls to other nodes.
     pub calls: Calls<RpcTag>,
     pub archive: Archive,
     pub load: Load,
-    pub metrics: Metrics,
-    /// The highest number of an audit's cut that it knows of.
+    pub batch_timer: BatchTimer,
+    /// The highest audit cut that this node has heard of. It spreads like a Lamport clock: see `node::audit`.
     pub cut: u64,
-    pub failpoints: Vec<Failpoint>,
-    /// Requests that a replica has handed back, to be dispatched afresh.
+    /// Requests that a replica could not answer after all. They are dispatched again at the end of the turn.
     pub returned: Vec<PendingRequest>,
-    /// Whether a request that had nowhere to go might have somewhere now.
-    pub owners_changed: bool,
-    pub next_turn: Duration,
 }
 
 impl Context {
-    pub fn cluster_config(&self) -> ClusterConfig {
-        self.cluster_config.expect("a node has replicas only once it has joined")
+    /// Calls another node. `routing` finds it and retries, and the answer goes to whatever `tag` names.
+    pub fn call(&mut self, op: PeerOp, target: Target, tag: RpcTag) {
+        let now = self.env.now;
+        self.calls.start(now, self.hints.routes(), Op::Peer(op), target, now + RPC_TIMEOUT, tag);
     }
 
-    pub fn wake_by(&mut self, time: Duration) {
-        self.next_turn = self.next_turn.min(time);
-    }
-
-    /// Whether `time` has come. If not, there will be a turn when it does.
-    pub fn is_due(&mut self, time: Duration) -> bool {
-        if time > self.now {
-            self.wake_by(time);
+    /// Answers a query, or a transfer whose id may have been forgotten, reading the archive if need be.
+    /// `shard` must be up to date, unless it has forgotten that id.
+    pub fn search(&mut self, query: Query, request: PendingRequest, shard: &Shard) {
+        match shard.search(query) {
+            Ok(progress) => self.archive.search(progress, request, &mut self.env),
+            Err(_not_owner) => self.returned.push(request),
         }
-        time <= self.now
     }
 
-    pub fn is_held(&self, handoff: Handoff, stage: Stage) -> bool {
-        self.failpoints.iter().any(|hold| hold.stage == stage && handoff.touches(hold.prefix))
-    }
-
+    /// Logs a leader's decision and the reason for it, for operators.
     pub fn decided(&mut self, group: GroupId, reason: String) {
         let shard = self.hints.routes().spans().find(|(_, route)| route.marker.group == group).map(|(span, _)| span);
-        self.output.note(Note::Decided { group, shard, reason });
+        self.env.output.note(Note::Decided { group, shard, reason });
     }
 }

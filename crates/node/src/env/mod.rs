@@ -1,6 +1,89 @@
-//! The node's surroundings: its write-ahead log, its disk's health, its effects and its metrics.
+//! What a node has in place of an operating system: the time, randomness, a write-ahead log and a way to send.
+//!
+//! A function that takes only an [`Env`] can write to the log and produce effects. It cannot see or change routes,
+//! load, calls to other nodes or any other replica.
 
 pub(crate) mod disk_stall;
 pub(crate) mod metrics;
 pub(crate) mod output;
 pub(crate) mod wal;
+
+use std::time::Duration;
+
+use ledger::Handoff;
+use rand::{SeedableRng, rngs::SmallRng};
+use wire::{ClusterConfig, Failpoint, Stage};
+
+use self::{disk_stall::DiskStall, metrics::Metrics, output::Output, wal::Wal};
+use crate::{ArchiveTask, Config, Effect, Identity};
+
+pub(crate) struct Env {
+    pub config: Config,
+    pub identity: Identity,
+    /// None until the node has joined a cluster.
+    pub cluster_config: Option<ClusterConfig>,
+    /// Monotonic time, as of the present event or turn.
+    pub now: Duration,
+    /// The only source of randomness, so that a seed replays exactly.
+    pub rng: SmallRng,
+    pub wal: Wal,
+    pub disk_stall: DiskStall,
+    pub output: Output,
+    pub metrics: Metrics,
+    /// Where a drill or a test has told handoffs to stop.
+    pub failpoints: Vec<Failpoint>,
+    /// The earliest time at which any part of the node has asked to be run again.
+    pub next_turn: Duration,
+}
+
+impl Env {
+    pub fn new(
+        config: Config,
+        identity: Identity,
+        cluster_config: Option<ClusterConfig>,
+        wal: Wal,
+        now: Duration,
+    ) -> Env {
+        Env {
+            rng: SmallRng::seed_from_u64(config.entropy),
+            config,
+            identity,
+            cluster_config,
+            now,
+            wal,
+            disk_stall: DiskStall::default(),
+            output: Output::default(),
+            metrics: Metrics::default(),
+            failpoints: Vec::new(),
+            next_turn: now,
+        }
+    }
+
+    /// Panics before the node has joined. Any replica may call it, since a node has replicas only after that.
+    pub fn cluster_config(&self) -> ClusterConfig {
+        self.cluster_config.expect("the cluster's configuration was needed before the node had joined")
+    }
+
+    /// Makes sure that there is a turn no later than `time`.
+    pub fn wake_by(&mut self, time: Duration) {
+        self.next_turn = self.next_turn.min(time);
+    }
+
+    /// Whether `time` has come. If not, there will be a turn when it does.
+    pub fn is_due(&mut self, time: Duration) -> bool {
+        if time > self.now {
+            self.wake_by(time);
+        }
+        time <= self.now
+    }
+
+    /// Whether a failpoint stops this handoff at this stage.
+    pub fn is_held(&self, handoff: Handoff, stage: Stage) -> bool {
+        self.failpoints.iter().any(|failpoint| failpoint.stage == stage && handoff.touches(failpoint.prefix))
+    }
+
+    pub fn use_archive(&mut self, task: ArchiveTask) {
+        let cluster = self.cluster_config().cluster;
+        self.output.effects.push(Effect::Archive(cluster, task));
+    }
+}

@@ -9,9 +9,9 @@
 
 use std::{ops::Range, time::Duration};
 
-use ledger::{Giving, Handoff};
+use ledger::Handoff;
 
-use crate::{context::Context, leader::is_responsive, replica::Group};
+use crate::env::Env;
 
 /// The pause between parcels. A split races the load; a merge only saves machines.
 const SPLIT_INTERVAL: Duration = Duration::from_millis(1);
@@ -37,9 +37,6 @@ const MAX_PARCEL_SLICES: u64 = 32;
 /// A window of these keeps both groups busy, and yet leaves their nodes time for heartbeats.
 const SEALED_PARCEL_SLICES: u32 = 8;
 
-/// A voter that is this many entries behind is catching up. One that is further behind is not waited for.
-const CATCHING_UP: Range<u64> = 8..512;
-
 pub(crate) struct CopyPacer {
     interval: Duration,
     next_parcel: Duration,
@@ -57,20 +54,23 @@ pub(crate) struct CopyPacer {
 pub(crate) struct Pressure {
     /// The numbers of the parcels that were asked for, and are not known to be imported.
     pub parcels: Range<u64>,
-    /// Whether both groups [keep up](keeps_up).
+    pub is_sealed: bool,
+    /// Whether the voters of both groups have applied nearly all that is committed.
     pub keep_up: bool,
     /// The giver's commands and reads that are not applied yet.
     pub open_requests: usize,
+    /// A running count of the commands that the giver has applied.
+    pub commands: u64,
     /// A count of the receipts that the giver has been sent.
     pub credits: u64,
 }
 
 impl CopyPacer {
-    pub fn new(handoff: Handoff, group: &Group, cx: &Context) -> CopyPacer {
+    pub fn new(handoff: Handoff, commands: u64, now: Duration) -> CopyPacer {
         CopyPacer {
             interval: if handoff.is_split() { SPLIT_INTERVAL } else { MERGE_INTERVAL },
-            next_parcel: cx.now,
-            commands_at_parcel: group.commands,
+            next_parcel: now,
+            commands_at_parcel: commands,
             credits_at_parcel: None,
             is_hurried: false,
             shares: MIN_SHARES,
@@ -80,29 +80,29 @@ impl CopyPacer {
     }
 
     /// The number of records for the next parcel, if it is time for one.
-    pub fn next(&mut self, pressure: Pressure, group: &Group, cx: &mut Context) -> Option<u32> {
-        if group.shard.giving().is_some_and(Giving::is_sealed) {
+    pub fn next(&mut self, pressure: Pressure, env: &mut Env) -> Option<u32> {
+        if pressure.is_sealed {
             let has_room = pressure.parcels.end < pressure.parcels.start + WINDOW;
-            return has_room.then_some(cx.config.limits.slice_records * SEALED_PARCEL_SLICES);
+            return has_room.then_some(env.config.limits.slice_records * SEALED_PARCEL_SLICES);
         }
         if let Some((_, asked)) = self.timed.take_if(|(number, _)| *number < pressure.parcels.start) {
-            self.adjust(cx.now - asked);
+            self.adjust(env.now - asked);
         }
         // On a slow network a voter is always some entries behind, and a race that waited for it lost half its speed.
         let window = if pressure.keep_up || self.is_hurried { WINDOW } else { 1 };
-        if pressure.parcels.end >= pressure.parcels.start + window || !cx.is_due(self.next_parcel) {
+        if pressure.parcels.end >= pressure.parcels.start + window || !env.is_due(self.next_parcel) {
             return None;
         }
-        self.timed.get_or_insert((pressure.parcels.end, cx.now));
+        self.timed.get_or_insert((pressure.parcels.end, env.now));
         let (shares, interval) =
             if self.is_hurried { (HURRIED_SHARES, HURRIED_INTERVAL) } else { (self.shares, self.interval) };
-        self.next_parcel = cx.now + interval;
-        cx.wake_by(self.next_parcel);
+        self.next_parcel = env.now + interval;
+        env.wake_by(self.next_parcel);
 
-        let limits = &cx.config.limits;
+        let limits = &env.config.limits;
         let is_overloaded = pressure.open_requests > limits.open_requests / OVERLOADED_SHARE;
         let per_command = if is_overloaded { RECORDS_PER_COMMAND_OVERLOADED } else { RECORDS_PER_COMMAND };
-        let commands = group.commands - std::mem::replace(&mut self.commands_at_parcel, group.commands);
+        let commands = pressure.commands - std::mem::replace(&mut self.commands_at_parcel, pressure.commands);
         let slice = u64::from(limits.slice_records);
         let credits = pressure.credits - self.credits_at_parcel.replace(pressure.credits).unwrap_or(pressure.credits);
         let records = (slice * shares).div_ceil(SHARES).max(commands * per_command).max(credits * RECORDS_PER_CREDIT);
@@ -122,13 +122,4 @@ impl CopyPacer {
     pub fn rest(&mut self, until: Duration) {
         self.next_parcel = until;
     }
-}
-
-/// Whether every voter that can has applied all but the last few entries, so that losing one would cost no wait.
-pub(crate) fn keeps_up(group: &Group, cx: &Context) -> bool {
-    let consensus = &group.consensus;
-    !consensus.roster().voters.iter().any(|voter| {
-        let progress = consensus.progress(voter.replica);
-        is_responsive(voter, group, cx) && CATCHING_UP.contains(&(progress.entries_behind + progress.entries_unapplied))
-    })
 }

@@ -9,7 +9,7 @@ use ledger::{Collected, Collecting, Command, FileId, Forgetting};
 use rand::Rng;
 
 use super::proposals::{Proposals, Waiter};
-use crate::{ArchiveTask, context::Context, replica::Group};
+use crate::{ArchiveTask, context::Context, env::Env, group::Group};
 
 /// Between steps, so that payments never queue behind more than one.
 const PAUSE: Duration = Duration::from_millis(2);
@@ -62,15 +62,15 @@ impl Archiving {
     }
 
     pub fn advance(&mut self, proposals: &mut Proposals, group: &Group, cx: &mut Context) {
-        if group.shard.served().is_none() || !cx.is_due(self.next_step) {
+        if group.shard.served().is_none() || !cx.env.is_due(self.next_step) {
             return;
         }
         let appended = group.shard.appended() - std::mem::replace(&mut self.appended, group.shard.appended());
         self.inflow = appended.max(self.inflow - self.inflow.div_ceil(INFLOW_FADES));
         let has_worked = [self.archive(proposals, group, cx), self.forget(proposals, group, cx)].contains(&true);
         if has_worked {
-            self.next_step = cx.now + PAUSE;
-            cx.wake_by(self.next_step);
+            self.next_step = cx.env.now + PAUSE;
+            cx.env.wake_by(self.next_step);
         }
     }
 
@@ -89,20 +89,20 @@ impl Archiving {
     }
 
     fn archive(&mut self, proposals: &mut Proposals, group: &Group, cx: &mut Context) -> bool {
-        let (shard, limits) = (&group.shard, &cx.config.limits);
+        let (shard, limits) = (&group.shard, &cx.env.config.limits);
         match &mut self.state {
             State::Resting => {
-                let is_due = cx.now >= self.next_file
+                let is_due = cx.env.now >= self.next_file
                     || shard.unarchived() >= limits.file_rows.min(limits.unarchived_records / 4);
                 if !is_due || shard.unarchived() == 0 || self.marks > 0 || !is_archive_shared(group, cx) {
                     return false;
                 }
-                (self.state, self.next_file) = (State::Collecting, cx.now + limits.retry_window / FILES_A_WINDOW);
+                (self.state, self.next_file) = (State::Collecting, cx.env.now + limits.retry_window / FILES_A_WINDOW);
             }
             State::Collecting => {
-                let has_more = self.collecting.step(shard, step_size(shard.unarchived(), self.inflow, cx));
+                let has_more = self.collecting.step(shard, step_size(shard.unarchived(), self.inflow, &cx.env));
                 if !has_more || self.collecting.rows >= limits.file_rows {
-                    self.write(group, cx);
+                    self.write(group, &mut cx.env);
                 }
             }
             State::Writing(..) => return false,
@@ -118,27 +118,27 @@ impl Archiving {
         true
     }
 
-    fn write(&mut self, group: &Group, cx: &mut Context) {
+    fn write(&mut self, group: &Group, env: &mut Env) {
         let next = self.collecting.successor(&group.shard);
         let Collecting { contents, steps, .. } = std::mem::replace(&mut self.collecting, next);
         self.state = State::Resting;
         if !steps.is_empty() {
-            let file = FileId(cx.rng.random());
-            cx.use_archive(ArchiveTask::Write { file, contents });
+            let file = FileId(env.rng.random());
+            env.use_archive(ArchiveTask::Write { file, contents });
             self.state = State::Writing(file, steps);
         }
     }
 
     fn forget(&mut self, proposals: &mut Proposals, group: &Group, cx: &mut Context) -> bool {
-        let (shard, limits) = (&group.shard, &cx.config.limits);
+        let (shard, limits) = (&group.shard, &cx.env.config.limits);
         let excess = shard.records().saturating_sub(limits.remembered_records);
-        let is_due = cx.now >= self.next_pass || excess >= limits.file_rows;
+        let is_due = cx.env.now >= self.next_pass || excess >= limits.file_rows;
         if self.forgetting.is_none() && is_due && self.forgets == 0 && shard.records() > shard.unarchived() {
             self.forgetting = Some(Forgetting::new(shard, limits.retry_window, limits.remembered_records));
-            self.next_pass = cx.now + limits.retry_window / PASSES_A_WINDOW;
+            self.next_pass = cx.env.now + limits.retry_window / PASSES_A_WINDOW;
         }
         let Some(forgetting) = self.forgetting.as_mut().filter(|_| self.forgets < WINDOW) else { return false };
-        match forgetting.step(shard, cx.peers.time(cx.now), step_size(excess, self.inflow, cx)) {
+        match forgetting.step(shard, cx.peers.time(cx.env.now), step_size(excess, self.inflow, &cx.env)) {
             Some(spans) if spans.is_empty() => {}
             Some(spans) => {
                 proposals.push(Command::Forget(spans), Waiter::Forget);
@@ -152,8 +152,8 @@ impl Archiving {
 
 /// Steps are short while the work keeps up, and grow with the backlog until they outrun the load. A backlog that
 /// nothing adds to is no reason to make payments wait.
-fn step_size(backlog: u64, inflow: u64, cx: &Context) -> u32 {
-    let limits = &cx.config.limits;
+fn step_size(backlog: u64, inflow: u64, env: &Env) -> u32 {
+    let limits = &env.config.limits;
     let short = u64::from(limits.slice_records.div_ceil(8));
     let files = backlog / limits.file_rows;
     (short * (1 + files.min(8).pow(2)).min(32)).min(3 * short + 16 * inflow) as u32

@@ -5,8 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 use wire::{Condition, Member};
 
-use super::repair::is_responsive;
-use crate::{context::Context, replica::Group};
+use crate::{context::Context, group::Group};
 
 /// Long enough for both nodes' weights to show the last handover.
 const HANDOVER_INTERVAL: Duration = Duration::from_secs(2);
@@ -20,12 +19,13 @@ pub(super) fn weight(ops: u32) -> u32 {
 pub(super) fn review(weight: u32, led_besides: u32, group: &mut Group, cx: &mut Context) {
     let consensus = &group.consensus;
     // Leaders on several nodes see the same idle node. They must not all move there at once.
-    if cx.now < cx.load.next_handover || !consensus.can_change_roster() || cx.rng.random_bool(0.5) {
+    if cx.env.now < cx.load.next_handover || !consensus.can_change_roster() || cx.env.rng.random_bool(0.5) {
         return;
     }
     // A successor would count a lost voter's silence from nothing, and so replace it late.
     let is_being_timed = |voter: &Member| {
-        !is_responsive(voter, group, cx) && consensus.silence(voter.replica, cx) < 2 * cx.config.limits.replace_after
+        !group.is_responsive(voter, &cx.env)
+            && consensus.silence(voter.replica, &cx.env) < 2 * cx.env.config.limits.replace_after
     };
     if consensus.roster().voters.iter().any(is_being_timed) {
         return;
@@ -43,7 +43,7 @@ pub(super) fn review(weight: u32, led_besides: u32, group: &mut Group, cx: &mut 
     // says too little of its load.
     let is_strained = cx.peers.condition(&successor.addr) == Some(Condition::Strained);
     if led_besides.saturating_sub(led) > weight / 2 + if is_strained { led } else { 0 } {
-        cx.load.next_handover = cx.now + HANDOVER_INTERVAL;
+        cx.load.next_handover = cx.env.now + HANDOVER_INTERVAL;
         let reason = format!("its node leads a weight of {led} against {} here", cx.load.led);
         hand_over(successor.clone(), &reason, group, cx);
     }
@@ -64,13 +64,13 @@ pub(super) fn leave(group: &mut Group, cx: &mut Context) {
 /// failed, or well before the shard refuses transfers.
 pub(super) fn seek_archive(group: &mut Group, cx: &mut Context) {
     let is_pressing =
-        cx.archive.is_missed(cx.now) || group.shard.unarchived() >= cx.config.limits.unarchived_records / 4;
-    if !is_pressing || cx.archive.is_reached() || cx.now < cx.load.next_handover {
+        cx.archive.is_missed(cx.env.now) || group.shard.unarchived() >= cx.env.config.limits.unarchived_records / 4;
+    if !is_pressing || cx.archive.is_reached() || cx.env.now < cx.load.next_handover {
         return;
     }
     let can_archive = |voter: &&Member| is_ready(voter, group, cx) && cx.peers.reaches_archive(&voter.addr);
     let Some(successor) = successors(group, cx).find(can_archive) else { return };
-    cx.load.next_handover = cx.now + HANDOVER_INTERVAL;
+    cx.load.next_handover = cx.env.now + HANDOVER_INTERVAL;
     hand_over(successor.clone(), "this node cannot reach the archive", group, cx);
 }
 
@@ -92,7 +92,7 @@ fn hand_over(successor: Member, reason: &str, group: &mut Group, cx: &mut Contex
 fn successors<'a>(group: &'a Group, cx: &Context) -> impl Iterator<Item = &'a Member> {
     let (consensus, roster) = (&group.consensus, group.consensus.roster());
     let stays = move |voter: &&Member| voter.replica != consensus.id() && Some(voter.replica) != roster.leaving;
-    roster.voters.iter().filter(stays).filter(|voter| consensus.can_propose() && is_responsive(voter, group, cx))
+    roster.voters.iter().filter(stays).filter(|voter| consensus.can_propose() && group.is_responsive(voter, &cx.env))
 }
 
 fn is_ready(voter: &Member, group: &Group, cx: &Context) -> bool {

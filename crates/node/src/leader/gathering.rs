@@ -8,7 +8,7 @@ use rand::seq::IteratorRandom;
 use wire::{Addr, Condition, Intent, Member, Room};
 
 use super::{balance::weight, meter::Meter, placement::Need, spreading, survey::NODES_ASKED};
-use crate::{context::Context, load::together, replica::Group};
+use crate::{context::Context, group::Group, load::together};
 
 /// How hot a node may become. The rest is for the load to grow while shards split again.
 const FULL_HEAT: f32 = 0.4;
@@ -38,10 +38,10 @@ pub(super) fn look<'a>(
 ) -> Option<(Gathering, &'a Member, Vec<Addr>)> {
     let policy = cx.hints.policy();
     // Merges go first, as each leaves fewer replicas to move.
-    if !meter.has_settled(policy.merge_after * 5 / 4, cx.now) {
+    if !meter.has_settled(policy.merge_after * 5 / 4, cx.env.now) {
         return None;
     }
-    let peak_ops = meter.peak_ops(policy.merge_after, cx.now);
+    let peak_ops = meter.peak_ops(policy.merge_after, cx.env.now);
     // The halves of a split begin at half its threshold. Near that it is still the rush, however cool the nodes are.
     if policy.split_above.is_some_and(|limit| peak_ops > limit / 3) {
         return None;
@@ -57,10 +57,12 @@ pub(super) fn look<'a>(
     let rank = |addr: &Addr| (in_use.get(addr).copied(), addr.clone());
     let from = voters.iter().min_by_key(|voter| rank(&voter.addr))?;
     let is_candidate = |node: &&Addr| {
-        rank(node) > rank(&from.addr) && cx.intent(node) == Intent::Serve && voters.iter().all(|it| it.addr != **node)
+        rank(node) > rank(&from.addr)
+            && cx.hints.intent(node) == Intent::Serve
+            && voters.iter().all(|it| it.addr != **node)
     };
     let candidates = Vec::from_iter(in_use.keys().copied().filter(is_candidate).cloned());
-    let candidates = candidates.into_iter().choose_multiple(&mut cx.rng, NODES_ASKED);
+    let candidates = candidates.into_iter().choose_multiple(&mut cx.env.rng, NODES_ASKED);
     (!candidates.is_empty()).then_some((night, from, candidates))
 }
 

@@ -13,14 +13,15 @@ use ledger::{Giving, Handoff, Receiver, Step};
 use routing::Target;
 use wire::{Addr, Answer, Birth, Create, Note, PeerMessage, PeerOp, Roster, Stage};
 
-use super::{LeaderRpc, proposals::Proposals, urge};
+use super::{proposals::Proposals, urge};
 use crate::{
-    context::Context,
+    context::{Context, LeaderRpc},
+    env::Env,
     flow::{
         backpressure::CopyBacklog,
-        pacer::{CopyPacer, Pressure, keeps_up},
+        pacer::{CopyPacer, Pressure},
     },
-    replica::Group,
+    group::Group,
 };
 
 /// The pause after a call that came to nothing, and between parcels while a drill holds the handoff.
@@ -70,23 +71,23 @@ impl Giver {
     pub fn follow(giver: &mut Option<Giver>, group: &Group, cx: &mut Context) {
         let giving = group.shard.giving();
         if let Some(mut ended) = giver.take_if(|giver| giving.is_none_or(|giving| giving.handoff() != giver.handoff)) {
-            ended.reach(if ended.stage >= Stage::Sealed { Stage::Released } else { Stage::Aborted }, cx);
+            ended.reach(if ended.stage >= Stage::Sealed { Stage::Released } else { Stage::Aborted }, &mut cx.env);
         }
         let Some(giving) = giving else { return };
         let giver = giver.get_or_insert_with(|| Giver::new(giving, group, cx));
-        giver.reach(stage(giving), cx);
+        giver.reach(stage(giving), &mut cx.env);
         if giving.is_sealed() && cx.hints.ending(giver.handoff).is_some() {
-            giver.reach(Stage::Activated, cx);
+            giver.reach(Stage::Activated, &mut cx.env);
         }
     }
 
     fn new(giving: &Giving, group: &Group, cx: &mut Context) -> Giver {
         let (handoff, stage) = (giving.handoff(), stage(giving));
-        cx.output.note(Note::Handoff { handoff, stage });
+        cx.env.output.note(Note::Handoff { handoff, stage });
         // Nothing is packed until the receiver has agreed.
         let receiver =
             if stage == Stage::Begun { ReceiverState::Unasked } else { ReceiverState::Staging { ready: false } };
-        let (now, mut pacer) = (cx.now, CopyPacer::new(handoff, group, cx));
+        let (now, mut pacer) = (cx.env.now, CopyPacer::new(handoff, group.commands, cx.env.now));
         // A new leader knows nothing of the load yet, and the last one may have been losing a race.
         if stage == Stage::Copying && handoff.is_split() && cx.hints.policy().autoscale && urge::goes_by_heat(cx) {
             pacer.hurry();
@@ -107,10 +108,10 @@ impl Giver {
         }
     }
 
-    fn reach(&mut self, stage: Stage, cx: &mut Context) {
+    fn reach(&mut self, stage: Stage, env: &mut Env) {
         if stage > self.stage {
             self.stage = stage;
-            cx.output.note(Note::Handoff { handoff: self.handoff, stage });
+            env.output.note(Note::Handoff { handoff: self.handoff, stage });
         }
     }
 
@@ -139,23 +140,23 @@ impl Giver {
     }
 
     /// Whatever changes now would have to be sent between the seal and the activation.
-    pub fn is_about_to_seal(&self, cx: &Context) -> bool {
-        self.stage < Stage::Sealed && self.packed_at.is_some_and(|packed_at| cx.now - packed_at <= SEAL_PATIENCE)
+    pub fn is_about_to_seal(&self, env: &Env) -> bool {
+        self.stage < Stage::Sealed && self.packed_at.is_some_and(|packed_at| env.now - packed_at <= SEAL_PATIENCE)
     }
 
-    pub fn needs_the_brake(&self, group: &Group, cx: &Context) -> bool {
-        let backlog = group.shard.giving().map(|giving| CopyBacklog::of(giving, &cx.config.limits));
-        backlog.is_some_and(|backlog| backlog.need_the_brake(cx.now - self.heard_at))
+    pub fn needs_the_brake(&self, group: &Group, env: &Env) -> bool {
+        let backlog = group.shard.giving().map(|giving| CopyBacklog::of(giving, &env.config.limits));
+        backlog.is_some_and(|backlog| backlog.need_the_brake(env.now - self.heard_at))
     }
 
     /// Sends the receiver what it lacks.
     pub fn send(&mut self, group: &Group, cx: &mut Context) {
         let Some(giving) = group.shard.giving() else { return };
-        if self.stage >= Stage::Activated || !cx.is_due(self.next_call) {
+        if self.stage >= Stage::Activated || !cx.env.is_due(self.next_call) {
             return;
         }
         if matches!(self.receiver, ReceiverState::Unasked) && self.calls == 0 {
-            create_receiver(giving, cx);
+            create_receiver(giving, &mut cx.env);
             self.call(PeerOp::Expect(self.handoff.into()), giving, group, cx);
         }
         // Whatever was sent and is neither imported nor on its way was lost or overtaken.
@@ -163,7 +164,7 @@ impl Giver {
             self.sent = self.imported;
         }
         for parcel in giving.parcels() {
-            if parcel.number >= self.sent && !(parcel.closes && cx.is_held(self.handoff, Stage::Sealed)) {
+            if parcel.number >= self.sent && !(parcel.closes && cx.env.is_held(self.handoff, Stage::Sealed)) {
                 self.sent = parcel.number + 1;
                 let (handoff, is_sealed) = (self.handoff.into(), giving.is_sealed());
                 self.call(PeerOp::Import { handoff, parcel: parcel.clone(), is_sealed }, giving, group, cx);
@@ -179,11 +180,11 @@ impl Giver {
         }
     }
 
-    pub fn answered(&mut self, answer: &Answer, cx: &Context) {
+    pub fn answered(&mut self, answer: &Answer, env: &Env) {
         self.calls -= 1;
         match answer {
             &Answer::Staged { next, ready } => {
-                (self.receiver, self.heard_at) = (ReceiverState::Staging { ready }, cx.now);
+                (self.receiver, self.heard_at) = (ReceiverState::Staging { ready }, env.now);
                 self.imported = self.imported.max(next);
                 return;
             }
@@ -191,7 +192,7 @@ impl Giver {
             Answer::Conflict(reason) => self.receiver = ReceiverState::Refused(reason.clone()),
             _ => {}
         }
-        self.next_call = cx.now + IDLE_INTERVAL;
+        self.next_call = env.now + IDLE_INTERVAL;
     }
 
     /// The next entry for the giver's own log. The last one has been applied.
@@ -200,12 +201,12 @@ impl Giver {
         if self.stage == Stage::Activated {
             // A giver that was merged away is dropped whole, with no entry.
             let ending =
-                cx.hints.ending(handoff).filter(|_| handoff.is_split() && !cx.is_held(handoff, Stage::Activated));
+                cx.hints.ending(handoff).filter(|_| handoff.is_split() && !cx.env.is_held(handoff, Stage::Activated));
             return ending.map(|route| Step::Release(route.marker));
         }
-        if let Some(reason) = self.reason_to_abort(giving, cx) {
+        if let Some(reason) = self.reason_to_abort(giving, &cx.env) {
             cx.decided(group.id, format!("abort the handoff of {:?}: {reason}", handoff.moving()));
-            cx.metrics.explain(handoff, &reason, cx.now);
+            cx.env.metrics.explain(handoff, &reason, cx.env.now);
             return Some(Step::Abort(handoff));
         }
         let ready = match self.receiver {
@@ -218,24 +219,24 @@ impl Giver {
         };
 
         if !giving.is_packed() {
-            return self.pack(proposals, group, cx);
+            return self.pack(proposals, group, &mut cx.env);
         }
-        let is_held = cx.is_held(handoff, Stage::Copying);
+        let is_held = cx.env.is_held(handoff, Stage::Copying);
         if !is_held {
-            self.packed_at.get_or_insert(cx.now);
+            self.packed_at.get_or_insert(cx.env.now);
         }
         if giving.is_sealed() || self.oldest_parcel(giving) < giving.next_parcel() {
             return None;
         }
-        let backlog = CopyBacklog::of(giving, &cx.config.limits);
-        let is_fresh = self.imported > 0 && cx.now - self.heard_at < IDLE_INTERVAL;
-        let has_waited = self.rounds >= MAX_ROUNDS || !self.is_about_to_seal(cx);
+        let backlog = CopyBacklog::of(giving, &cx.env.config.limits);
+        let is_fresh = self.imported > 0 && cx.env.now - self.heard_at < IDLE_INTERVAL;
+        let has_waited = self.rounds >= MAX_ROUNDS || !self.is_about_to_seal(&cx.env);
         if !is_held && is_fresh && (ready && backlog.are_slight() || has_waited && backlog.allow_a_seal()) {
             return Some(Step::Seal(handoff));
         }
-        let round = self.pack(proposals, group, cx)?;
+        let round = self.pack(proposals, group, &mut cx.env)?;
         if is_held {
-            self.pacer.rest(cx.now + IDLE_INTERVAL);
+            self.pacer.rest(cx.env.now + IDLE_INTERVAL);
         } else {
             self.rounds += 1;
         }
@@ -243,21 +244,23 @@ impl Giver {
     }
 
     /// The walk need not wait for the steps before it: a `Pack` too many only makes a small parcel.
-    pub fn walk_on(&mut self, proposals: &Proposals, group: &Group, cx: &mut Context) -> Option<Step> {
+    pub fn walk_on(&mut self, proposals: &Proposals, group: &Group, env: &mut Env) -> Option<Step> {
         let giving = group.shard.giving().filter(|giving| !giving.is_packed())?;
-        self.reason_to_abort(giving, cx).is_none().then(|| self.pack(proposals, group, cx))?
+        self.reason_to_abort(giving, env).is_none().then(|| self.pack(proposals, group, env))?
     }
 
-    fn pack(&mut self, proposals: &Proposals, group: &Group, cx: &mut Context) -> Option<Step> {
+    fn pack(&mut self, proposals: &Proposals, group: &Group, env: &mut Env) -> Option<Step> {
         let (giving, ReceiverState::Staging { ready }) = (group.shard.giving()?, &self.receiver) else { return None };
         let imported = self.oldest_parcel(giving);
         let pressure = Pressure {
             parcels: imported..giving.next_parcel() + proposals.own_steps(),
-            keep_up: *ready && keeps_up(group, cx),
+            is_sealed: giving.is_sealed(),
+            keep_up: *ready && group.keeps_up(env),
             open_requests: proposals.len(),
+            commands: group.commands,
             credits: proposals.credits(),
         };
-        Some(Step::Pack { handoff: self.handoff, imported, records: self.pacer.next(pressure, group, cx)? })
+        Some(Step::Pack { handoff: self.handoff, imported, records: self.pacer.next(pressure, env)? })
     }
 
     /// The first that is not known to be imported.
@@ -266,12 +269,14 @@ impl Giver {
     }
 
     /// No timeout undoes a seal.
-    fn reason_to_abort(&self, giving: &Giving, cx: &Context) -> Option<String> {
+    fn reason_to_abort(&self, giving: &Giving, env: &Env) -> Option<String> {
         match &self.receiver {
             _ if giving.is_sealed() => None,
             ReceiverState::Refused(reason) => Some(reason.clone()),
-            _ if cx.now - self.heard_at > cx.config.limits.abort_after => Some("the receiver does not answer".into()),
-            _ if CopyBacklog::of(giving, &cx.config.limits).are_hopeless() => Some("the copy is too far behind".into()),
+            _ if env.now - self.heard_at > env.config.limits.abort_after => Some("the receiver does not answer".into()),
+            _ if CopyBacklog::of(giving, &env.config.limits).are_hopeless() => {
+                Some("the copy is too far behind".into())
+            }
             _ => self.withdrawn.map(String::from),
         }
     }
@@ -282,13 +287,13 @@ fn first_roster(giving: &Giving) -> Roster {
     postcard::from_bytes(giving.address()).expect("a split's address is a roster")
 }
 
-fn create_receiver(giving: &Giving, cx: &mut Context) {
+fn create_receiver(giving: &Giving, env: &mut Env) {
     let handoff = giving.handoff();
     let Receiver::New(group) = handoff.receiver else { return };
     let roster = first_roster(giving);
     for member in &roster.voters {
         let create = Create { member: member.clone(), group, roster: roster.clone(), birth: Birth::Split(handoff) };
-        cx.output.send(&member.addr, PeerMessage::Create(Box::new(create)));
+        env.output.send(&member.addr, PeerMessage::Create(Box::new(create)));
     }
 }
 

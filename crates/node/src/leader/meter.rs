@@ -11,7 +11,11 @@ use rustc_hash::FxBuildHasher;
 use wire::Op;
 
 use super::{balance::weight, crest::Crest};
-use crate::{context::Context, env::output::Caller, node::dispatch::PendingRequest, replica::Group};
+use crate::{
+    context::{Context, PendingRequest},
+    env::output::Caller,
+    group::Group,
+};
 
 const PERIOD: Duration = Duration::from_millis(500);
 /// The samples that make up "lately". A stall and its backlog are seldom most of them.
@@ -66,7 +70,7 @@ pub(super) struct Meter {
 impl Meter {
     pub fn new(group: &Group, cx: &mut Context) -> Meter {
         // Siblings start at one moment. In step, both would find a node free and begin to copy.
-        let (now, first_period) = (cx.now, cx.rng.random_range(PERIOD / 2..PERIOD * 3 / 2));
+        let (now, first_period) = (cx.env.now, cx.env.rng.random_range(PERIOD / 2..PERIOD * 3 / 2));
         Meter {
             epoch: group.shard.anchor().1,
             depth: group.shard.marker().map_or(0, |marker| marker.prefix.depth()),
@@ -118,18 +122,18 @@ impl Meter {
     pub fn tick(&mut self, open_requests: usize, group: &Group, cx: &mut Context) -> bool {
         if group.shard.anchor().1 != self.epoch {
             let fresh = Meter::new(group, cx);
-            let crest = if fresh.depth > self.depth { Crest::after_a_split(cx.now) } else { Crest::default() };
+            let crest = if fresh.depth > self.depth { Crest::after_a_split(cx.env.now) } else { Crest::default() };
             *self = Meter { ops: self.ops, former_growth: self.trend().unwrap_or(1.0), crest, ..fresh };
         }
-        if cx.now < self.period_end {
+        if cx.env.now < self.period_end {
             return false;
         }
-        let period = cx.now - self.period_start;
+        let period = cx.env.now - self.period_start;
         self.ops = (self.count as f64 / period.as_secs_f64()) as u32;
-        (self.period_start, self.period_end, self.count) = (cx.now, cx.now + PERIOD, 0);
+        (self.period_start, self.period_end, self.count) = (cx.env.now, cx.env.now + PERIOD, 0);
         let share = self.ops as f32 / cx.load.ops.max(self.ops).max(1) as f32;
         self.samples.push_back(Sample {
-            end: cx.now,
+            end: cx.env.now,
             ops: self.ops,
             heat: cx.load.heat * share,
             node_heat: cx.load.heat,
@@ -140,13 +144,13 @@ impl Meter {
         });
         let policy = cx.hints.policy();
         if self.samples.len() > LATELY / 2 {
-            self.crest.follow(median_ops(self.latest()), cx.now);
+            self.crest.follow(median_ops(self.latest()), cx.env.now);
         }
         // An operator's thresholds are simply obeyed.
         self.is_on_a_crest =
-            policy.split_above.or(policy.merge_below).is_none() && self.crest.is_on(policy.merge_after, cx.now);
+            policy.split_above.or(policy.merge_below).is_none() && self.crest.is_on(policy.merge_after, cx.env.now);
         let kept = policy.merge_after.max(LEAST_MEMORY);
-        while self.samples.pop_front_if(|sample| cx.now - sample.end > kept).is_some() {}
+        while self.samples.pop_front_if(|sample| cx.env.now - sample.end > kept).is_some() {}
         true
     }
 

@@ -22,11 +22,8 @@ mod spreading;
 mod survey;
 mod urge;
 
-use std::sync::Arc;
-
-use ledger::{Delivery, FileId, Handoff, Step};
-use routing::Target;
-use wire::{Answer, Note, PeerOp, ReplicaId, Unavailable};
+use ledger::{FileId, Step};
+use wire::{Answer, Note, ReplicaId, Unavailable};
 
 use self::{
     archiving::Archiving,
@@ -40,15 +37,11 @@ use self::{
     repair::Repair,
     scaler::Scaler,
 };
-pub(crate) use self::{
-    balance::abdicate,
-    giver::stage,
-    repair::{invite, is_responsive},
-};
+pub(crate) use self::{balance::abdicate, giver::stage, repair::invite};
 use crate::{
-    context::Context,
-    node::{dispatch::PendingRequest, rpc::RpcTag},
-    replica::Group,
+    context::{Context, LeaderRpc, PendingRequest},
+    env::Env,
+    group::Group,
 };
 
 pub(crate) struct Leader {
@@ -67,31 +60,16 @@ pub(crate) struct Leader {
     mover: Mover,
 }
 
-/// What a leader's call was for.
-pub(crate) enum LeaderRpc {
-    Deliver(Arc<Delivery>),
-    Give(Handoff),
-    SiblingLoad,
-    /// A question about room, for the survey of this name.
-    Survey(u64),
-}
-
-impl Group {
-    fn call(&self, op: PeerOp, target: Target, rpc: LeaderRpc, cx: &mut Context) {
-        cx.call(op, target, RpcTag::Leader { replica: self.consensus.id(), term: self.consensus.term(), rpc });
-    }
-}
-
 impl Leader {
     pub fn new(group: &Group, cx: &mut Context) -> Leader {
         let (term, unanimous) = (group.consensus.term(), group.consensus.won_unanimously());
-        cx.output.note(Note::Leads { group: group.id, marker: group.shard.marker(), term, unanimous });
+        cx.env.output.note(Note::Leads { group: group.id, marker: group.shard.marker(), term, unanimous });
         Leader {
             term,
             proposals: Proposals::default(),
             awaiting_credit: Vec::new(),
             receipts: ReceiptSender::default(),
-            archiving: Archiving::new(cx.now),
+            archiving: Archiving::new(cx.env.now),
             meter: Meter::new(group, cx),
             scaler: Scaler::default(),
             planner: Planner::default(),
@@ -106,7 +84,7 @@ impl Leader {
     pub fn resign(self, cx: &mut Context) {
         cx.returned
             .extend(self.proposals.into_requests().chain(self.awaiting_credit).chain(self.planner.into_requests()));
-        cx.wake_by(cx.now);
+        cx.env.wake_by(cx.env.now);
     }
 
     pub fn term(&self) -> u64 {
@@ -131,12 +109,12 @@ impl Leader {
 
     pub fn answered(&mut self, rpc: LeaderRpc, answer: Answer, group: &Group, cx: &mut Context) {
         match rpc {
-            LeaderRpc::Deliver(delivery) => self.receipts.answered(&delivery, answer, cx),
+            LeaderRpc::Deliver(delivery) => self.receipts.answered(&delivery, answer, &cx.env),
             LeaderRpc::Give(handoff) => self
                 .giver
                 .iter_mut()
                 .filter(|giver| giver.handoff() == handoff)
-                .for_each(|giver| giver.answered(&answer, cx)),
+                .for_each(|giver| giver.answered(&answer, &cx.env)),
             LeaderRpc::SiblingLoad => self.scaler.sibling_answered(answer, &self.meter, &mut self.planner, group, cx),
             LeaderRpc::Survey(name) => {
                 let surveys = [self.planner.survey(), self.repair.survey(), self.mover.survey()];
@@ -149,13 +127,13 @@ impl Leader {
         self.archiving.written(file, is_durable);
     }
 
-    pub fn refused_by(&mut self, member: ReplicaId, cx: &Context) {
-        self.repair.refused_by(member, cx);
+    pub fn refused_by(&mut self, member: ReplicaId, env: &Env) {
+        self.repair.refused_by(member, env);
     }
 
     pub fn tick(&mut self, group: &mut Group, cx: &mut Context) {
-        for request in self.awaiting_credit.extract_if(.., |request| request.deadline <= cx.now) {
-            cx.output.answer(request.caller, Answer::Retry(Unavailable::NotCredited));
+        for request in self.awaiting_credit.extract_if(.., |request| request.deadline <= cx.env.now) {
+            cx.env.output.answer(request.caller, Answer::Retry(Unavailable::NotCredited));
         }
         self.repair.tick(group, cx);
         self.review_moves(group, cx);
@@ -188,7 +166,7 @@ impl Leader {
         if self.repair.is_moving() && self.mover.regrets(is_giving, &self.meter, cx) {
             self.repair.abandon_move();
         }
-        if !self.planner.is_idle(group) || !self.repair.is_idle(group, cx) {
+        if !self.planner.is_idle(group) || !self.repair.is_idle(group, &cx.env) {
             self.mover.interrupt();
         } else if let Some(wanted) = self.mover.tick(&self.meter, group, cx) {
             self.repair.begin_move(wanted, group, cx);
@@ -200,10 +178,10 @@ impl Leader {
             self.proposals.push(step.into(), Waiter::Step);
         }
         self.receipts.advance(&mut self.proposals, group, cx);
-        if !self.giver.as_ref().is_some_and(|giver| giver.is_about_to_seal(cx)) {
+        if !self.giver.as_ref().is_some_and(|giver| giver.is_about_to_seal(&cx.env)) {
             self.archiving.advance(&mut self.proposals, group, cx);
         }
-        let is_braking = self.giver.as_ref().is_some_and(|giver| giver.needs_the_brake(group, cx));
+        let is_braking = self.giver.as_ref().is_some_and(|giver| giver.needs_the_brake(group, &cx.env));
         self.proposals.propose(is_braking, group, cx);
     }
 
@@ -214,7 +192,7 @@ impl Leader {
         let begin = self.planner.advance(self.giver.as_ref().and_then(Giver::consent), has_step, group, cx);
         self.giver.iter_mut().for_each(|giver| giver.send(group, cx));
         match &mut self.giver {
-            Some(giver) if has_step => giver.walk_on(&self.proposals, group, cx),
+            Some(giver) if has_step => giver.walk_on(&self.proposals, group, &mut cx.env),
             None if has_step => None,
             Some(giver) => begin.or_else(|| giver.next_step(&self.proposals, group, cx)),
             None => begin.or_else(|| drop_staging(group, cx)),

@@ -18,7 +18,7 @@ use super::{
     spreading,
     survey::Survey,
 };
-use crate::{context::Context, load::together, replica::Group};
+use crate::{context::Context, group::Group, load::together};
 
 /// The pause between looks, in milliseconds. Leaders hear of a drain at one moment, and must not all act at one.
 const PAUSE_MS: std::ops::Range<u64> = 100..900;
@@ -54,8 +54,8 @@ impl Mover {
     /// The group must be at rest.
     pub fn tick(&mut self, meter: &Meter, group: &Group, cx: &mut Context) -> Option<Move> {
         let Some(Prospect { cause, from, survey }) = &self.prospect else {
-            if cx.now >= self.next_look {
-                self.next_look = cx.now + Duration::from_millis(cx.rng.random_range(PAUSE_MS));
+            if cx.env.now >= self.next_look {
+                self.next_look = cx.env.now + Duration::from_millis(cx.env.rng.random_range(PAUSE_MS));
                 self.prospect = look(meter, group, cx);
             }
             return None;
@@ -106,7 +106,7 @@ impl Mover {
 
 fn look(meter: &Meter, group: &Group, cx: &mut Context) -> Option<Prospect> {
     let voters = &group.consensus.roster().voters;
-    let drained = voters.iter().find(|voter| cx.intent(&voter.addr) == Intent::Drain);
+    let drained = voters.iter().find(|voter| cx.hints.intent(&voter.addr) == Intent::Drain);
     if cx.load.copies > 0 || drained.is_none() && !cx.hints.policy().autoscale {
         return None;
     }
@@ -128,7 +128,7 @@ fn look(meter: &Meter, group: &Group, cx: &mut Context) -> Option<Prospect> {
 
 /// A leader would take its heat with it, from node to node. So it leaves only for want of memory.
 fn is_strained(voter: &Member, cx: &Context) -> bool {
-    if voter.addr == cx.config.addr {
+    if voter.addr == cx.env.config.addr {
         cx.is_full()
     } else {
         cx.peers.condition(&voter.addr) == Some(Condition::Strained)

@@ -51,5 +51,5 @@ impl Need {
 
 pub(super) fn member(room: Room, cx: &mut Context) -> Member {
     let Room { name, addr, machine, disk, boot, .. } = room;
-    Member { replica: ReplicaId(cx.rng.random_range(1..=u64::MAX)), name, addr, machine, disk, boot }
+    Member { replica: ReplicaId(cx.env.rng.random_range(1..=u64::MAX)), name, addr, machine, disk, boot }
 }

@@ -10,7 +10,11 @@ use super::{
     placement::{Need, member},
     survey::Survey,
 };
-use crate::{context::Context, env::wal::encode, node::dispatch::PendingRequest, replica::Group};
+use crate::{
+    context::{Context, PendingRequest},
+    env::wal::encode,
+    group::Group,
+};
 
 #[derive(Clone, Copy)]
 pub(super) enum Wish {
@@ -124,11 +128,11 @@ impl Planner {
                 return self.operators.push(ask);
             }
             _ if !self.is_idle(group) => Err(Refusal::Busy.to_string()),
-            Op::Split(_) if prefix.depth() >= cx.cluster_config().max_depth => Err(Refusal::TooDeep.to_string()),
+            Op::Split(_) if prefix.depth() >= cx.env.cluster_config().max_depth => Err(Refusal::TooDeep.to_string()),
             Op::Split(_) => Ok(Wish::Split),
             // After a restart it may not have heard of its sibling yet, which is no sign that that is split.
             _ if beside.is_none_or(|route| route.marker.prefix.depth() < prefix.depth()) => {
-                return cx.output.answer(ask.caller, Answer::Retry(Unavailable::NoOwner));
+                return cx.env.output.answer(ask.caller, Answer::Retry(Unavailable::NoOwner));
             }
             _ => sibling
                 .map(|route| Wish::Merge(route.marker))
@@ -139,7 +143,7 @@ impl Planner {
                 self.plan(wish, Tolerance::ANY, "an operator asked".into(), group, cx);
                 self.operators.push(ask);
             }
-            Err(reason) => cx.output.answer(ask.caller, Answer::Conflict(reason)),
+            Err(reason) => cx.env.output.answer(ask.caller, Answer::Conflict(reason)),
         }
     }
 
@@ -170,7 +174,7 @@ impl Planner {
     ) -> Option<Step> {
         let plan = self.plan.as_mut()?;
         let need = Need {
-            replicas: cx.cluster_config().replicas.into(),
+            replicas: cx.env.cluster_config().replicas.into(),
             accounts: group.shard.accounts() / 2,
             avoid: Vec::new(),
         };
@@ -184,7 +188,7 @@ impl Planner {
                 match receivers.and_then(|receivers| tolerance.check(wish, givers, receivers, group.shard.accounts())) {
                     Ok(receivers) => {
                         plan.state = decide(wish, receivers, cx);
-                        cx.wake_by(cx.now);
+                        cx.env.wake_by(cx.env.now);
                         return None;
                     }
                     Err(reason) => Err(reason),
@@ -195,7 +199,7 @@ impl Planner {
                 let (handoff, address) = (Handoff { giver: plan.giver, receiver: *receiver }, address.clone());
                 let action = if handoff.is_split() { "split" } else { "merge" };
                 cx.decided(group.id, format!("{action} {:?}: {}", plan.giver.prefix, plan.reason));
-                cx.metrics.explain(handoff, &plan.reason, cx.now);
+                cx.env.metrics.explain(handoff, &plan.reason, cx.env.now);
                 plan.state = State::Proposed(handoff);
                 return Some(Step::Begin { handoff, address });
             }
@@ -208,7 +212,7 @@ impl Planner {
         };
         self.plan = None;
         let answer = outcome.map_or_else(Answer::Conflict, |handoff| Answer::Begun(Box::new(handoff)));
-        self.operators.drain(..).for_each(|ask| cx.output.answer(ask.caller, answer.clone()));
+        self.operators.drain(..).for_each(|ask| cx.env.output.answer(ask.caller, answer.clone()));
         None
     }
 }
@@ -222,7 +226,7 @@ fn decide(wish: Wish, chosen: Vec<Room>, cx: &mut Context) -> State {
         Wish::Merge(sibling) => State::Decided { receiver: Receiver::Sibling(sibling), address: Bytes::new() },
         Wish::Split => {
             let roster = Roster::of(chosen.into_iter().map(|room| member(room, cx)).collect());
-            State::Decided { receiver: Receiver::New(GroupId(cx.rng.random())), address: encode(&roster).into() }
+            State::Decided { receiver: Receiver::New(GroupId(cx.env.rng.random())), address: encode(&roster).into() }
         }
     }
 }

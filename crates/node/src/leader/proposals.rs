@@ -9,11 +9,10 @@ use std::{collections::VecDeque, time::Duration};
 use ledger::{AccountId, Collected, Command};
 
 use crate::{
-    context::Context,
+    context::{Context, PendingRequest},
     env::wal::encode,
     flow::backpressure::{TRICKLE_INTERVAL, trickle},
-    node::dispatch::PendingRequest,
-    replica::{Batch, Group},
+    group::{Batch, Group},
 };
 
 const MAX_IN_FLIGHT: usize = 32;
@@ -96,12 +95,12 @@ impl Proposals {
         if self.in_flight.len() >= MAX_IN_FLIGHT || !group.consensus.can_propose() {
             return;
         }
-        if is_braking && self.steps.is_empty() && !cx.is_due(self.last_entry + TRICKLE_INTERVAL) {
+        if is_braking && self.steps.is_empty() && !cx.env.is_due(self.last_entry + TRICKLE_INTERVAL) {
             return;
         }
-        let most = if is_braking { trickle(&cx.config.limits) } else { cx.config.limits.batch_commands };
+        let most = if is_braking { trickle(&cx.env.config.limits) } else { cx.env.config.limits.batch_commands };
         let may_linger = self.steps.is_empty() && self.commands.len() < most;
-        if may_linger && !cx.is_due(cx.batch_timer.next(cx.now).max(due)) {
+        if may_linger && !cx.env.is_due(cx.batch_timer.next(cx.env.now).max(due)) {
             return;
         }
 
@@ -129,14 +128,19 @@ impl Proposals {
             commands.push(command);
             waiters.push(waiter);
         }
-        let index = group.consensus.propose(encode(&Batch { at: cx.peers.time(cx.now), commands }));
-        self.in_flight.push_back(Proposal { index, proposed: cx.now, waiters, reads: std::mem::take(&mut self.reads) });
-        self.last_entry = cx.now;
-        cx.batch_timer.strike(cx.now);
+        let index = group.consensus.propose(encode(&Batch { at: cx.peers.time(cx.env.now), commands }));
+        self.in_flight.push_back(Proposal {
+            index,
+            proposed: cx.env.now,
+            waiters,
+            reads: std::mem::take(&mut self.reads),
+        });
+        self.last_entry = cx.env.now;
+        cx.batch_timer.strike(cx.env.now);
         if self.commands.is_empty() && self.steps.is_empty() {
             self.due = None;
         } else {
-            cx.wake_by(cx.now);
+            cx.env.wake_by(cx.env.now);
         }
     }
 
@@ -144,7 +148,7 @@ impl Proposals {
     pub fn applied(&mut self, index: u64, cx: &mut Context) -> Proposal {
         let proposal = self.in_flight.pop_front().filter(|proposal| proposal.index == index);
         let proposal = proposal.expect("a leader's entries are applied in the order proposed");
-        cx.batch_timer.committed(cx.now - proposal.proposed);
+        cx.batch_timer.committed(cx.env.now - proposal.proposed);
         self.own_steps -= proposal.waiters.iter().filter(|waiter| matches!(waiter, Waiter::Step)).count() as u64;
         self.len -= proposal.waiters.len() + proposal.reads.len();
         proposal

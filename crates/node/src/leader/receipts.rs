@@ -15,11 +15,12 @@ use ledger::{Command, Delivery, Key, Outbox, Prefix, Stream};
 use routing::Target;
 use wire::{Answer, PeerOp};
 
-use super::{
-    LeaderRpc,
-    proposals::{Proposals, Waiter},
+use super::proposals::{Proposals, Waiter};
+use crate::{
+    context::{Context, LeaderRpc},
+    env::Env,
+    group::Group,
 };
-use crate::{context::Context, replica::Group};
 
 /// Rounds are spaced by the `beat`, so that a shard makes 2,000 deliveries a second at most, however many shards there
 /// are. But they are never further apart than a quarter of the 100 ms in which a transfer should settle.
@@ -73,7 +74,7 @@ struct Allowance {
 
 impl ReceiptSender {
     pub fn advance(&mut self, proposals: &mut Proposals, group: &Group, cx: &mut Context) {
-        if group.shard.receipts() == 0 || !cx.is_due(self.next_round) {
+        if group.shard.receipts() == 0 || !cx.env.is_due(self.next_round) {
             return;
         }
         if self.layout != cx.hints.layout() {
@@ -83,16 +84,20 @@ impl ReceiptSender {
             self.streams.values_mut().for_each(|queues| queues.divide(&self.prefixes));
         }
         for (stream, numbers) in std::mem::take(&mut self.credited) {
-            proposals.push_by(cx.now + ACKNOWLEDGE_WITHIN, Command::Acknowledge { stream, numbers }, Waiter::Nobody);
+            proposals.push_by(
+                cx.env.now + ACKNOWLEDGE_WITHIN,
+                Command::Acknowledge { stream, numbers },
+                Waiter::Nobody,
+            );
         }
 
-        let most = cx.config.limits.round_prefixes;
+        let most = cx.env.config.limits.round_prefixes;
         let mut has_backlog = false;
         for (stream, outbox) in group.shard.outboxes() {
             let queues = self.streams.entry(stream).or_default();
             has_backlog |= queues.sort(outbox, &self.prefixes);
             for (&prefix, queue) in queues.longest_waiting(most) {
-                let Some(delivery) = queue.load(stream, prefix, outbox, cx.config.limits.delivery_receipts) else {
+                let Some(delivery) = queue.load(stream, prefix, outbox, cx.env.config.limits.delivery_receipts) else {
                     continue;
                 };
                 has_backlog |= delivery.receipts.len() < queue.numbers.len();
@@ -103,22 +108,22 @@ impl ReceiptSender {
         let deliveries = self.prefixes.len().min(most).max(2) as u32;
         let pause =
             if has_backlog { cx.batch_timer.interval() / 2 } else { cx.batch_timer.delivery_interval() * deliveries };
-        self.next_round = cx.now + pause.min(MAX_PAUSE);
-        cx.wake_by(self.next_round);
+        self.next_round = cx.env.now + pause.min(MAX_PAUSE);
+        cx.env.wake_by(self.next_round);
     }
 
     /// Whether a new transfer may add a receipt for this key, which is then counted. The outbox is large so that payments
     /// outlive an outage of their payee's shard. A flood that filled it would take many seconds to settle, so a long lane
     /// whose shard does answer takes only half as many as it delivers.
-    pub fn admits(&mut self, payee: Key, cx: &Context) -> bool {
+    pub fn admits(&mut self, payee: Key, env: &Env) -> bool {
         let Some(prefix) = prefix_of(payee, &self.prefixes) else { return true };
         let queues = self.streams.values_mut().filter_map(|queues| queues.by_prefix.get_mut(&prefix));
         let mut allowances =
-            queues.filter_map(|queue| queue.allowance.as_mut()).filter(|allowance| cx.now < allowance.until);
+            queues.filter_map(|queue| queue.allowance.as_mut()).filter(|allowance| env.now < allowance.until);
         allowances.all(|allowance| allowance.receipts.checked_sub(1).map(|left| allowance.receipts = left).is_some())
     }
 
-    pub fn answered(&mut self, delivery: &Delivery, answer: Answer, cx: &Context) {
+    pub fn answered(&mut self, delivery: &Delivery, answer: Answer, env: &Env) {
         let part = if let Answer::Delivered(part) = answer { Some(part) } else { None };
         let receipts =
             delivery.receipts.iter().filter(|receipt| part.is_some_and(|part| part.contains(receipt.to.key())));
@@ -131,9 +136,9 @@ impl ReceiptSender {
                 queue.numbers.drain(..carried).filter(|number| credited.binary_search(number).is_err()).collect();
             uncredited.into_iter().rev().for_each(|number| queue.numbers.push_front(number));
             if !credited.is_empty() {
-                let limits = &cx.config.limits;
+                let limits = &env.config.limits;
                 let is_long = queue.numbers.len() as u64 > (limits.outbox_receipts / LONG_QUEUE_SHARE).max(1);
-                let allowance = Allowance { receipts: credited.len().div_ceil(2), until: cx.now + ALLOWANCE_LASTS };
+                let allowance = Allowance { receipts: credited.len().div_ceil(2), until: env.now + ALLOWANCE_LASTS };
                 queue.allowance = is_long.then_some(allowance);
             }
         }

@@ -17,17 +17,11 @@ use super::{
     placement::{Need, member},
     survey::Survey,
 };
-use crate::{context::Context, replica::Group};
+use crate::{context::Context, env::Env, group::Group};
 
-/// A member that has missed this many ticks of heartbeats is not relied on, and may never have been created.
-const RESPONSIVE_TICKS: u32 = 20;
 /// The pause between invitations, and between attempts to place a replacement.
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const CAUGHT_UP_ENTRIES: u64 = 16;
-
-pub(crate) fn is_responsive(member: &Member, group: &Group, cx: &Context) -> bool {
-    group.consensus.silence(member.replica, cx) < cx.config.limits.tick * RESPONSIVE_TICKS
-}
 
 /// A sound voter, and the replica that is to take its place.
 pub(super) struct Move {
@@ -56,13 +50,13 @@ impl Repair {
     }
 
     /// Whether the group has just the voters that it should, and all of them answer.
-    pub fn is_idle(&self, group: &Group, cx: &Context) -> bool {
+    pub fn is_idle(&self, group: &Group, env: &Env) -> bool {
         let roster = group.consensus.roster();
-        roster.members().count() == cx.cluster_config().replicas.into()
+        roster.members().count() == env.cluster_config().replicas.into()
             && roster.learners.is_empty()
             && group.consensus.can_change_roster()
             && group.shard.marker().is_some()
-            && all_answer(group, cx)
+            && all_answer(group, env)
     }
 
     /// Its learner is then removed, unless it has been promoted.
@@ -80,18 +74,19 @@ impl Repair {
         self.moving = Some(wanted);
     }
 
-    pub fn refused_by(&mut self, member: ReplicaId, cx: &Context) {
-        self.refusals.insert(member, cx.now);
+    pub fn refused_by(&mut self, member: ReplicaId, env: &Env) {
+        self.refusals.insert(member, env.now);
     }
 
     pub fn tick(&mut self, group: &mut Group, cx: &mut Context) {
         self.refusals.retain(|&member, _| group.consensus.roster().member(member).is_some());
         // A learner is invited at once: until it exists, its node tells others that it has room.
         let version = group.consensus.roster().version;
-        let may_retry = std::mem::replace(&mut self.roster_version, version) != version || cx.now >= self.next_attempt;
+        let may_retry =
+            std::mem::replace(&mut self.roster_version, version) != version || cx.env.now >= self.next_attempt;
         if may_retry {
-            self.next_attempt = cx.now + RETRY_INTERVAL;
-            invite(group, cx);
+            self.next_attempt = cx.env.now + RETRY_INTERVAL;
+            invite(group, &mut cx.env);
         }
         // The giver knows a new group only by its first members, so they stay until it is activated.
         if !group.consensus.can_change_roster() || group.shard.marker().is_none() {
@@ -110,21 +105,22 @@ impl Repair {
         }
     }
 
-    fn is_lost(&self, member: &Member, group: &Group, cx: &Context) -> bool {
-        let silence = group.consensus.silence(member.replica, cx);
-        let has_refused = self.refusals.get(&member.replica).is_some_and(|&at| cx.now - at < silence);
-        silence > cx.config.limits.replace_after || has_refused && !is_responsive(member, group, cx)
+    fn is_lost(&self, member: &Member, group: &Group, env: &Env) -> bool {
+        let silence = group.consensus.silence(member.replica, env);
+        let has_refused = self.refusals.get(&member.replica).is_some_and(|&at| env.now - at < silence);
+        silence > env.config.limits.replace_after || has_refused && !group.is_responsive(member, env)
     }
 
     fn next_roster(&mut self, may_place: bool, group: &Group, cx: &mut Context) -> Option<(Roster, String)> {
         let consensus = &group.consensus;
         let roster = consensus.roster();
-        let wanted = usize::from(cx.cluster_config().replicas);
-        let sound = || roster.voters.iter().filter(|voter| !self.is_lost(voter, group, cx));
+        let wanted = usize::from(cx.env.cluster_config().replicas);
+        let sound = || roster.voters.iter().filter(|voter| !self.is_lost(voter, group, &cx.env));
         let is_short = sound().count() < wanted;
         // While the first group grows, a newcomer takes nobody's place, and so not a lost voter's machine either.
-        let kept =
-            || roster.voters.iter().filter(|voter| roster.voters.len() < wanted || !self.is_lost(voter, group, cx));
+        let kept = || {
+            roster.voters.iter().filter(|voter| roster.voters.len() < wanted || !self.is_lost(voter, group, &cx.env))
+        };
 
         if let Some(leaving) = roster.leaving.and_then(|leaving| roster.member(leaving)) {
             // A removed replica leaves a tombstone, which no unanimous election can get past. So it is a learner
@@ -139,7 +135,7 @@ impl Repair {
             let moved = self.moving.as_ref().map(|it| it.from).filter(|_| !is_short);
             let mut staying = kept().filter(|voter| Some(voter.replica) != moved);
             let is_needless = !is_short && moved.is_none() || staying.any(|voter| voter.machine == learner.machine);
-            if is_needless || self.is_lost(learner, group, cx) {
+            if is_needless || self.is_lost(learner, group, &cx.env) {
                 return Some((
                     without(roster, learner),
                     format!("remove the learner on {}: it is lost, replaced or not needed", learner.name),
@@ -149,15 +145,15 @@ impl Repair {
             if !progress.has_started
                 || progress.needs_snapshot
                 || progress.entries_behind > CAUGHT_UP_ENTRIES
-                || !is_responsive(learner, group, cx)
-                || moved.is_some() && !all_answer(group, cx)
+                || !group.is_responsive(learner, &cx.env)
+                || moved.is_some() && !all_answer(group, &cx.env)
             {
                 return None;
             }
             let mut promoted = without(roster, learner);
             promoted.voters.push(learner.clone());
             // Of several lost voters, one on the learner's machine must go first.
-            let lost = roster.voters.iter().filter(|voter| self.is_lost(voter, group, cx));
+            let lost = roster.voters.iter().filter(|voter| self.is_lost(voter, group, &cx.env));
             let replaced = lost.max_by_key(|voter| voter.machine == learner.machine);
             promoted.leaving = replaced.filter(|_| roster.voters.len() >= wanted).map(|voter| voter.replica).or(moved);
             return Some((promoted, format!("promote the learner on {}: it has caught up", learner.name)));
@@ -173,18 +169,18 @@ impl Repair {
         let chosen = self.survey.as_ref()?.conclude(cx, |rooms| need.emptiest(rooms))?;
         self.survey = None;
         let learners: Vec<_> = chosen.ok()?.into_iter().map(|room| member(room, cx)).collect();
-        let reason = format!("add a learner on {}: {}", learners[0].name, self.shortfall(group, cx));
+        let reason = format!("add a learner on {}: {}", learners[0].name, self.shortfall(group, &cx.env));
         Some((Roster { learners, ..roster.clone() }, reason))
     }
 
     /// Why the group is short of sound voters.
-    fn shortfall(&self, group: &Group, cx: &Context) -> String {
+    fn shortfall(&self, group: &Group, env: &Env) -> String {
         let voters = &group.consensus.roster().voters;
-        let Some(lost) = voters.iter().find(|voter| self.is_lost(voter, group, cx)) else {
-            return format!("it has {} of {} voters", voters.len(), cx.cluster_config().replicas);
+        let Some(lost) = voters.iter().find(|voter| self.is_lost(voter, group, env)) else {
+            return format!("it has {} of {} voters", voters.len(), env.cluster_config().replicas);
         };
-        match group.consensus.silence(lost.replica, cx) {
-            silence if silence > cx.config.limits.replace_after => {
+        match group.consensus.silence(lost.replica, env) {
+            silence if silence > env.config.limits.replace_after => {
                 format!("{} has been silent for {silence:.1?}", lost.name)
             }
             _ => format!("{} has lost its replica, or nothing vouches for its disk", lost.name),
@@ -192,8 +188,8 @@ impl Repair {
     }
 }
 
-fn all_answer(group: &Group, cx: &Context) -> bool {
-    group.consensus.roster().voters.iter().all(|voter| is_responsive(voter, group, cx))
+fn all_answer(group: &Group, env: &Env) -> bool {
+    group.consensus.roster().voters.iter().all(|voter| group.is_responsive(voter, env))
 }
 
 fn without(roster: &Roster, member: &Member) -> Roster {
@@ -202,18 +198,18 @@ fn without(roster: &Roster, member: &Member) -> Roster {
 }
 
 /// Creates the members that do not answer, in case they do not exist. A node that cannot hold one says so.
-pub(crate) fn invite(group: &Group, cx: &mut Context) {
+pub(crate) fn invite(group: &Group, env: &mut Env) {
     let (roster, (anchor, epoch)) = (group.consensus.roster(), group.shard.anchor());
     for member in roster.members() {
         let is_new_learner = roster.learners.contains(member) && !group.consensus.progress(member.replica).has_started;
-        if is_new_learner || !is_responsive(member, group, cx) {
+        if is_new_learner || !group.is_responsive(member, env) {
             let create = Create {
                 member: member.clone(),
                 group: group.id,
                 roster: roster.clone(),
                 birth: Birth::Blank { anchor, epoch },
             };
-            cx.output.send(&member.addr, PeerMessage::Create(Box::new(create)));
+            env.output.send(&member.addr, PeerMessage::Create(Box::new(create)));
         }
     }
 }

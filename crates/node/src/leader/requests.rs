@@ -10,7 +10,10 @@ use ledger::{Applied, Command, Giving, Payee, Query, Refusal, Shard, Step, Trans
 use wire::{Answer, Note, Op, PeerOp, Stage, Unavailable};
 
 use super::{Leader, proposals::Waiter, receipts, scaler};
-use crate::{context::Context, flow::pacer, node::dispatch::PendingRequest, replica::Group};
+use crate::{
+    context::{Context, PendingRequest},
+    group::Group,
+};
 
 /// An id dated later than this would, once forgotten, make every honest id of its payer look old.
 const FUTURE_TOLERANCE: Duration = Duration::from_secs(10);
@@ -22,7 +25,7 @@ impl Leader {
         // An `Err` is an answer that needs no entry.
         let command = match &request.op {
             // Only the cluster's first group is ever short of voters: a replacement is promoted before any leaves.
-            _ if group.consensus.roster().voters.len() < cx.cluster_config().replicas.into() => {
+            _ if group.consensus.roster().voters.len() < cx.env.cluster_config().replicas.into() => {
                 Err(Answer::Retry(Unavailable::TooFewNodes))
             }
             &Op::Pay(transfer) => match self.reason_to_defer(transfer, shard, cx) {
@@ -47,7 +50,7 @@ impl Leader {
             Op::AwaitCredit { .. } => return self.awaiting_credit.push(request),
             Op::Split(_) | Op::Merge(_) => return self.planner.request(request, group, cx),
             Op::Peer(PeerOp::Deliver(delivery)) => {
-                let (command, due) = (Command::Deliver((**delivery).clone()), cx.now + receipts::linger(delivery));
+                let (command, due) = (Command::Deliver((**delivery).clone()), cx.env.now + receipts::linger(delivery));
                 return self.proposals.push_by(due, command, Waiter::Caller(request));
             }
             Op::Peer(PeerOp::Expect(handoff)) => Ok(Step::Expect(**handoff).into()),
@@ -75,17 +78,17 @@ impl Leader {
         };
         match command {
             Ok(command) => self.proposals.push(command, Waiter::Caller(request)),
-            Err(answer) => cx.output.answer(request.caller, answer),
+            Err(answer) => cx.env.output.answer(request.caller, answer),
         }
     }
 
     /// Why a transfer must be tried again later. A repeat adds nothing to a lane or to the history.
     fn reason_to_defer(&mut self, transfer: Transfer, shard: &Shard, cx: &Context) -> Option<Unavailable> {
-        let (limits, payee) = (&cx.config.limits, transfer.to.key());
+        let (limits, payee) = (&cx.env.config.limits, transfer.to.key());
         let is_new = || shard.is_new(transfer.from, transfer.id);
         let mut has_no_room_for_receipt =
-            || shard.receipts() >= limits.outbox_receipts || !self.receipts.admits(payee, cx) && is_new();
-        if transfer.id.date() > cx.peers.latest_time(cx.now).plus(FUTURE_TOLERANCE) {
+            || shard.receipts() >= limits.outbox_receipts || !self.receipts.admits(payee, &cx.env) && is_new();
+        if transfer.id.date() > cx.peers.latest_time(cx.env.now).plus(FUTURE_TOLERANCE) {
             Some(Unavailable::FutureId)
         } else if !shard.serves(payee) && has_no_room_for_receipt() {
             Some(Unavailable::Crowded)
@@ -111,7 +114,7 @@ impl Leader {
         for (account, request) in proposal.reads {
             match group.shard.account(account) {
                 Ok(_) if let Op::Search(query) = request.op => cx.search(query, request, &group.shard),
-                Ok(account) => cx.output.answer(request.caller, Answer::Account(account)),
+                Ok(account) => cx.env.output.answer(request.caller, Answer::Account(account)),
                 Err(_) => cx.returned.push(request),
             }
         }
@@ -127,7 +130,7 @@ impl Leader {
             };
             self.awaiting_credit
                 .extract_if(.., is_credited)
-                .for_each(|request| cx.output.answer(request.caller, Answer::Done));
+                .for_each(|request| cx.env.output.answer(request.caller, Answer::Done));
         }
     }
 }
@@ -136,15 +139,15 @@ impl Leader {
 fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Group, cx: &mut Context) {
     let answer = match (result, &request.op) {
         (Ok(Applied::Paid { outcome, replayed }), _) => {
-            cx.load.paid(cx.now - request.arrival());
-            cx.metrics.paid(outcome, replayed, cx.now - request.arrival());
+            cx.load.paid(cx.env.now - request.arrival());
+            cx.env.metrics.paid(outcome, replayed, cx.env.now - request.arrival());
             Answer::Paid { outcome, replayed }
         }
         (Ok(Applied::Opened { account, created }), _) => Answer::Opened { account, created },
         (Ok(Applied::Delivered(prefix)), _) => Answer::Delivered(prefix),
-        (Ok(Applied::Staged { next }), _) => Answer::Staged { next, ready: pacer::keeps_up(group, cx) },
+        (Ok(Applied::Staged { next }), _) => Answer::Staged { next, ready: group.keeps_up(&cx.env) },
         (Ok(Applied::Done), Op::Peer(PeerOp::Import { handoff, .. })) => {
-            cx.output.note(Note::Handoff { handoff: **handoff, stage: Stage::Activated });
+            cx.env.output.note(Note::Handoff { handoff: **handoff, stage: Stage::Activated });
             Answer::Routes(group.route().into_iter().collect())
         }
         (Ok(Applied::Done), &Op::Peer(PeerOp::Cut { key, number })) => match group.shard.served() {
@@ -161,5 +164,5 @@ fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Gro
         (Err(Refusal::NotOwner | Refusal::PayeeUnchecked), _) => return cx.returned.push(request),
         (Err(refusal), _) => Answer::Conflict(refusal.to_string()),
     };
-    cx.output.answer(request.caller, answer);
+    cx.env.output.answer(request.caller, answer);
 }

@@ -10,12 +10,15 @@ use routing::Target;
 use wire::{Answer, PeerOp};
 
 use super::{
-    LeaderRpc,
     meter::{Meter, Sample},
     planner::{Planner, Tolerance, Wish},
     urge::{MIN_HOT_OPS, PATIENCE, Urge, max_accounts},
 };
-use crate::{context::Context, load::together, replica::Group};
+use crate::{
+    context::{Context, LeaderRpc},
+    group::Group,
+    load::together,
+};
 
 /// Two shards are cold if one node would be this cool with both.
 const COLD: f32 = 0.4;
@@ -45,7 +48,7 @@ impl Scaler {
         let policy = cx.hints.policy();
         let Some(marker) = group.shard.marker().filter(|_| policy.autoscale) else { return self.rest() };
         if let Some(urge) = Urge::of(meter, group, cx) {
-            let waited = cx.now - *self.hot_since.get_or_insert(cx.now);
+            let waited = cx.env.now - *self.hot_since.get_or_insert(cx.env.now);
             if let Some(tolerance) = urge.tolerance(waited, meter, cx) {
                 planner.plan(Wish::Split, tolerance, urge.reason(meter, group, cx), group, cx);
             }
@@ -54,9 +57,10 @@ impl Scaler {
         self.hot_since = None;
 
         let Some(sibling) = marker.prefix.sibling().filter(|_| marker.prefix.is_upper()) else { return };
-        let (ops, heat) = (meter.peak_ops(policy.merge_after, cx.now), meter.peak_heat(policy.merge_after, cx.now));
+        let (ops, heat) =
+            (meter.peak_ops(policy.merge_after, cx.env.now), meter.peak_heat(policy.merge_after, cx.env.now));
         let is_one_shard = cx.hints.routes().get(sibling.first()).is_some_and(|route| route.marker.prefix == sibling);
-        let is_at_rest = meter.has_settled(policy.merge_after, cx.now) && !group.consensus.roster().is_changing();
+        let is_at_rest = meter.has_settled(policy.merge_after, cx.env.now) && !group.consensus.roster().is_changing();
         if !is_one_shard || !is_at_rest || !is_cold(ops, heat, cx) {
             self.cold_since = None;
         } else if !std::mem::replace(&mut self.asking_sibling, true) {
@@ -77,15 +81,15 @@ impl Scaler {
             return self.cold_since = None;
         };
         let policy = cx.hints.policy();
-        let ops = meter.peak_ops(policy.merge_after, cx.now).saturating_add(peak_ops);
-        let heat = together(meter.peak_heat(policy.merge_after, cx.now), their_heat);
+        let ops = meter.peak_ops(policy.merge_after, cx.env.now).saturating_add(peak_ops);
+        let heat = together(meter.peak_heat(policy.merge_after, cx.env.now), their_heat);
         let accounts = accounts.saturating_add(group.shard.accounts());
         let is_sibling = group.shard.served().is_some_and(|own| own.is_upper() && own.sibling() == Some(marker.prefix));
-        let fits = accounts <= max_accounts(&cx.config) / 4 * 3;
+        let fits = accounts <= max_accounts(&cx.env.config) / 4 * 3;
         if is_sibling
             && fits
             && is_cold(ops, heat, cx)
-            && meter.has_settled(policy.merge_after, cx.now)
+            && meter.has_settled(policy.merge_after, cx.env.now)
             && planner.is_idle(group)
         {
             let reason = format!(
@@ -93,7 +97,7 @@ impl Scaler {
                 policy.merge_after
             );
             (self.merging, self.ops_at_merge) = (group.shard.marker(), ops);
-            let copies = (cx.now - *self.cold_since.get_or_insert(cx.now)).div_duration_f32(PATIENCE) as u32;
+            let copies = (cx.env.now - *self.cold_since.get_or_insert(cx.env.now)).div_duration_f32(PATIENCE) as u32;
             planner.plan(Wish::Merge(marker), Tolerance { copies, ..Tolerance::ANY }, reason, group, cx);
         } else {
             self.cold_since = None;
@@ -119,8 +123,8 @@ fn is_cold(ops: u32, heat: f32, cx: &Context) -> bool {
 /// The answer to a sibling that thinks of merging.
 pub(super) fn report_load(meter: &Meter, group: &Group, cx: &Context) -> Answer {
     let (shard, span) = (&group.shard, cx.hints.policy().merge_after);
-    let (peak_ops, heat) = (meter.peak_ops(span, cx.now), meter.peak_heat(span, cx.now));
-    let is_at_rest = meter.has_settled(span, cx.now) && shard.giving().is_none() && shard.taking().is_none();
+    let (peak_ops, heat) = (meter.peak_ops(span, cx.env.now), meter.peak_heat(span, cx.env.now));
+    let is_at_rest = meter.has_settled(span, cx.env.now) && shard.giving().is_none() && shard.taking().is_none();
     let marker = shard.marker().expect("a request reaches a shard by its marker");
     Answer::Load { marker, peak_ops, heat, accounts: shard.accounts(), is_at_rest }
 }

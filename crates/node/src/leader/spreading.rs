@@ -11,11 +11,11 @@ use super::{
     placement::Need,
     urge::{COOL, goes_by_heat},
 };
-use crate::{context::Context, replica::Group};
+use crate::{context::Context, group::Group};
 
 /// An operator who sets a `split_above` has chosen the slack.
 pub(super) fn most_accounts(cx: &Context) -> u64 {
-    if goes_by_heat(cx) { cx.config.limits.gathered_accounts } else { u64::MAX }
+    if goes_by_heat(cx) { cx.env.config.limits.gathered_accounts } else { u64::MAX }
 }
 
 /// Whether the voter's node seems to be over the limit. Keys are hashed, so this shard tells the size of all.
@@ -25,7 +25,7 @@ pub(super) fn holds_too_much(voter: &Member, meter: &Meter, group: &Group, cx: &
         cx.hints.routes().spans().filter(|(_, route)| route.roster.voters.iter().any(|it| it.addr == voter.addr));
     let shards_like_this: f64 = held.map(|(span, _)| 2f64.powi(i32::from(own.depth()) - i32::from(span.depth()))).sum();
     shards_like_this * group.shard.accounts() as f64 > most_accounts(cx) as f64
-        && meter.has_settled(cx.hints.policy().merge_after, cx.now)
+        && meter.has_settled(cx.hints.policy().merge_after, cx.env.now)
 }
 
 /// The fullest cool node that stays within the limit, so that few more are in use.

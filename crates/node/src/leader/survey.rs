@@ -6,8 +6,10 @@ use rand::{Rng, seq::IteratorRandom};
 use routing::Target;
 use wire::{Addr, Answer, Intent, PeerOp, Room};
 
-use super::LeaderRpc;
-use crate::{context::Context, replica::Group};
+use crate::{
+    context::{Context, LeaderRpc},
+    group::Group,
+};
 
 /// How many of each kind of node are asked.
 pub(super) const NODES_ASKED: usize = 12;
@@ -27,19 +29,19 @@ impl Survey {
         // At night most nodes may be switched off, so some are drawn from those that have lately been heard.
         let nodes = cx.hints.nodes().iter();
         let heard = nodes.clone().filter(|node| cx.peers.condition(node).is_some());
-        let mut sample = heard.cloned().choose_multiple(&mut cx.rng, NODES_ASKED / 2);
-        sample.extend(nodes.cloned().choose_multiple(&mut cx.rng, NODES_ASKED));
-        sample.retain(|node| cx.intent(node) == Intent::Serve);
+        let mut sample = heard.cloned().choose_multiple(&mut cx.env.rng, NODES_ASKED / 2);
+        sample.extend(nodes.cloned().choose_multiple(&mut cx.env.rng, NODES_ASKED));
+        sample.retain(|node| cx.hints.intent(node) == Intent::Serve);
         Survey::of(sample, group, cx)
     }
 
     /// Of the group's own nodes, and of these.
     pub fn of(others: Vec<Addr>, group: &Group, cx: &mut Context) -> Survey {
         let own = group.consensus.roster().voters.iter().map(|voter| voter.addr.clone());
-        let (name, nodes) = (cx.rng.random(), own.chain(others).collect::<BTreeSet<_>>());
+        let (name, nodes) = (cx.env.rng.random(), own.chain(others).collect::<BTreeSet<_>>());
         let unanswered = nodes.len();
         nodes.into_iter().for_each(|node| group.call(PeerOp::Room, Target::Node(node), LeaderRpc::Survey(name), cx));
-        Survey { name, started: cx.now, unanswered, rooms: Vec::new() }
+        Survey { name, started: cx.env.now, unanswered, rooms: Vec::new() }
     }
 
     pub fn answered(&mut self, name: u64, answer: &Answer) {
@@ -57,7 +59,7 @@ impl Survey {
 
     /// What `decide` makes of the answers. None while it is worth waiting for more.
     pub fn conclude<T, E>(&self, cx: &mut Context, decide: impl Fn(&[Room]) -> Result<T, E>) -> Option<Result<T, E>> {
-        if self.unanswered > 0 && !cx.is_due(self.started + PATIENCE) {
+        if self.unanswered > 0 && !cx.env.is_due(self.started + PATIENCE) {
             return None;
         }
         Some(decide(&self.rooms)).filter(|decision| decision.is_ok() || self.unanswered == 0)

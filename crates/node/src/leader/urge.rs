@@ -15,7 +15,7 @@ use super::{
     meter::{Meter, Sample},
     planner::Tolerance,
 };
-use crate::{Config, context::Context, load::accounts_that_fit, replica::Group};
+use crate::{Config, context::Context, group::Group, load::accounts_that_fit};
 
 /// Beyond this heat, queues grow quickly.
 const HOT: f32 = 0.65;
@@ -82,9 +82,9 @@ pub(super) enum Urge {
 
 impl Urge {
     pub fn of(meter: &Meter, group: &Group, cx: &Context) -> Option<Urge> {
-        let max_depth = cx.cluster_config().max_depth;
+        let max_depth = cx.env.cluster_config().max_depth;
         group.shard.marker().filter(|marker| marker.prefix.depth() < max_depth)?;
-        if group.shard.accounts() > max_accounts(&cx.config) {
+        if group.shard.accounts() > max_accounts(&cx.env.config) {
             return Some(Urge::Size);
         }
         let urge = match cx.hints.policy().split_above {

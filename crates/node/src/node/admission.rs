@@ -13,12 +13,12 @@ const OVERLOAD_LASTS: Duration = Duration::from_secs(2);
 
 impl Node {
     pub fn is_overloaded(&self) -> bool {
-        self.cx.now < self.overloaded_until
+        self.cx.env.now < self.overloaded_until
     }
 
     pub(crate) fn admit(&mut self, caller: Caller, Request { relay, op, .. }: Request) {
         // Handoffs and deliveries are how an overloaded node gets out of it, so they are refused last.
-        let limit = self.cx.config.limits.open_requests
+        let limit = self.cx.env.config.limits.open_requests
             * match op {
                 Op::Peer(PeerOp::CurrencyOf(_)) => 2,
                 Op::Peer(_) => 4,
@@ -35,20 +35,22 @@ impl Node {
             (Some(problem), _) => Answer::Invalid(problem.into()),
             (_, Op::Status) => Answer::Status(Box::new(self.status())),
             (_, Op::Routes) => Answer::Routes(self.cx.hints.routes().spans().map(|(_, route)| route.clone()).collect()),
-            (_, Op::NodeRecords) => Answer::NodeRecords(self.cx.current_node_records().cloned().collect()),
+            (_, Op::NodeRecords) => Answer::NodeRecords(self.cx.hints.current_node_records().cloned().collect()),
             (_, &Op::Trust(prefix)) => Answer::Trusted(self.trust(prefix)),
             (_, Op::Peer(PeerOp::Room)) => Answer::Room(Box::new(self.room())),
-            _ if self.cx.cluster_config.is_none() => Answer::Retry(Unavailable::NoOwner),
+            _ if self.cx.env.cluster_config.is_none() => Answer::Retry(Unavailable::NoOwner),
             (_, Op::SetPolicy(policy)) => {
-                self.cx.set_policy(*policy);
+                self.cx.hints.set_policy(*policy, &mut self.cx.env);
                 return self.answer_once_synced(caller, Answer::Done);
             }
             (_, Op::Assign(node, intent)) => {
-                let answer = self.cx.assign(node, *intent);
+                let answer = self.cx.hints.assign(node, *intent, &mut self.cx.env);
                 return self.answer_once_synced(caller, answer);
             }
-            (_, Op::Tokens) => Answer::Tokens(self.cx.tokens.all().cloned().collect()),
-            (_, Op::PutToken(token)) => return self.cx.put_token(caller, token.clone()),
+            (_, Op::Tokens) => Answer::Tokens(self.tokens.all().cloned().collect()),
+            (_, Op::PutToken(token)) => {
+                return self.tokens.put(caller, token.clone(), &self.cx.hints, &mut self.cx.env);
+            }
             (_, Op::Audit) => return self.auditor.request(caller, &mut self.cx),
             (_, &Op::Peer(PeerOp::CurrencyOf(account)))
                 if let Some(currency) = self.tell_currencies(&caller, &[account])[0] =>
@@ -59,19 +61,19 @@ impl Node {
                 Answer::Currencies(self.tell_currencies(&caller, accounts))
             }
             _ if self.waiting.open() >= limit => {
-                self.overloaded_until = self.cx.now + OVERLOAD_LASTS;
+                self.overloaded_until = self.cx.env.now + OVERLOAD_LASTS;
                 Answer::Retry(Unavailable::Overloaded)
             }
             _ => return self.dispatch_new(caller, op, relay),
         };
-        self.cx.output.answer(caller, answer);
+        self.cx.env.output.answer(caller, answer);
     }
 
     /// An operator who has heard "done" may cut the power.
     fn answer_once_synced(&mut self, caller: Caller, answer: Answer) {
         match caller {
-            Caller::Client(client, id) => self.cx.wal.after_sync(Effect::Respond(client, Response { id, answer })),
-            Caller::Node(..) => self.cx.output.answer(caller, answer),
+            Caller::Client(client, id) => self.cx.env.wal.after_sync(Effect::Respond(client, Response { id, answer })),
+            Caller::Node(..) => self.cx.env.output.answer(caller, answer),
         }
     }
 }

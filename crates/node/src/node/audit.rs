@@ -15,8 +15,10 @@ use ledger::{Cut, GroupId, Prefix};
 use routing::Target;
 use wire::{Answer, PeerOp, Unavailable};
 
-use super::rpc::RpcTag;
-use crate::{context::Context, env::output::Caller};
+use crate::{
+    context::{Context, RpcTag},
+    env::output::Caller,
+};
 
 /// A round fails only if it meets a sealed range, a merge's end, a restored replica or a long backlog.
 const MOST_ROUNDS: u32 = 8;
@@ -49,7 +51,7 @@ struct Round {
 impl Auditor {
     pub fn request(&mut self, caller: Caller, cx: &mut Context) {
         if self.next.len() >= MOST_CALLERS {
-            return cx.output.answer(caller, Answer::Retry(Unavailable::Crowded));
+            return cx.env.output.answer(caller, Answer::Retry(Unavailable::Crowded));
         }
         self.next.push(caller);
         self.start_next(cx);
@@ -59,7 +61,7 @@ impl Auditor {
         let audit = self.running.as_mut().expect("an audit outlasts its calls");
         audit.round.record(answer);
         if let Some(result) = audit.advance(cx) {
-            audit.callers.drain(..).for_each(|caller| cx.output.answer(caller, result.clone()));
+            audit.callers.drain(..).for_each(|caller| cx.env.output.answer(caller, result.clone()));
             self.running = None;
             self.start_next(cx);
         }

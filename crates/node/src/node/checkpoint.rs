@@ -20,38 +20,38 @@ impl Node {
             // This spends about as many bytes on snapshots as on the log. The last snapshots' size would mislead:
             // a shard shrinks to a third once it has forgotten the opening of its accounts.
             let snapshot_bytes = self.replicas.values().map(|replica| replica.group.shard.copy_bytes()).sum();
-            if self.cx.wal.bytes() > self.cx.config.limits.log_bytes.max(snapshot_bytes) {
+            if self.cx.env.wal.bytes() > self.cx.env.config.limits.log_bytes.max(snapshot_bytes) {
                 self.restate();
             }
             return;
         };
         needed.retain(|id, index| self.replicas.get(id).is_some_and(|replica| replica.snapshot_index() < *index));
         if let Some(replica) = needed.keys().next().and_then(|id| self.replicas.get_mut(id)) {
-            replica.save(&mut self.cx);
+            replica.save(&mut self.cx.env);
         } else {
             self.checkpoint = None;
-            self.cx.wal.after_sync(Effect::TrimLog);
-            self.cx.wal.after_sync(Effect::Note(Note::Checkpointed));
+            self.cx.env.wal.after_sync(Effect::TrimLog);
+            self.cx.env.wal.after_sync(Effect::Note(Note::Checkpointed));
         }
     }
 
     fn restate(&mut self) {
         let cx = &mut self.cx;
         // A trim still waiting for its sync would take this write for the one that it is meant to stop at.
-        if cx.wal.holds_effects() {
+        if cx.env.wal.holds_effects() {
             return;
         }
-        cx.wal.flush(false, &mut cx.output.effects);
-        let joined = cx.cluster_config.map(Record::Joined);
-        let tokens = cx.tokens.all().cloned().map(Record::Token);
+        cx.env.wal.flush(false, &mut cx.env.output.effects);
+        let joined = cx.env.cluster_config.map(Record::Joined);
+        let tokens = self.tokens.all().cloned().map(Record::Token);
         let tombstones = self.tombstones.iter().copied().map(Record::Dropped);
-        let replicas = self.replicas.values().flat_map(|replica| replica.restate(cx.identity.boot));
+        let replicas = self.replicas.values().flat_map(|replica| replica.restate(cx.env.identity.boot));
         for record in joined.into_iter().chain(cx.hints.restate()).chain(tokens).chain(tombstones).chain(replicas) {
-            cx.wal.append(&record);
+            cx.env.wal.append(&record);
         }
-        cx.wal.flush(true, &mut cx.output.effects);
+        cx.env.wal.flush(true, &mut cx.env.output.effects);
         let needed = self.replicas.iter().map(|(&id, replica)| (id, replica.group.applied.index));
         self.checkpoint = Some(Checkpoint(needed.collect()));
-        cx.wake_by(cx.now);
+        cx.env.wake_by(cx.env.now);
     }
 }

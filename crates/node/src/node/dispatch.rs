@@ -4,33 +4,18 @@
 //! it, or say "try again". The owner checks for itself when it applies the entry. The one exception is a fact
 //! that stays true once it is: that an id is forgotten, so that the archive must answer for it.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
-use ledger::{AccountId, GroupId, Handoff, Key, Payee, Query, Shard, Transfer};
+use ledger::{AccountId, GroupId, Handoff, Key, Query, Shard, Transfer};
 use routing::Target;
 use wire::{Answer, Op, PeerOp, ReplicaId, Unavailable};
 
-use super::rpc::{CALL_DEADLINE, RpcTag};
-use crate::{Node, env::output::Caller, replica::Replica};
-
-/// How long a request may wait for an owner or a credit. A seal or a handover is over well within it.
-const PATIENCE: Duration = Duration::from_millis(100);
-
-/// A request, and what has been found out for it.
-pub(crate) struct PendingRequest {
-    pub caller: Caller,
-    pub op: Op,
-    pub relay: bool,
-    pub deadline: Duration,
-    /// The result of asking after its payee or currency. `Unchecked`: nobody answered.
-    pub checked: Option<Payee>,
-}
-
-impl PendingRequest {
-    pub fn arrival(&self) -> Duration {
-        self.deadline - PATIENCE
-    }
-}
+use crate::{
+    Node,
+    context::{HOLD_TIMEOUT, PendingRequest, RPC_TIMEOUT, RpcTag},
+    env::output::Caller,
+    replica::Replica,
+};
 
 #[derive(Default)]
 pub(crate) struct Waiting {
@@ -51,7 +36,7 @@ impl Waiting {
 impl Node {
     pub(crate) fn dispatch_new(&mut self, caller: Caller, op: Op, relay: bool) {
         self.waiting.open += 1;
-        self.dispatch(PendingRequest { caller, op, relay, deadline: self.cx.now + PATIENCE, checked: None });
+        self.dispatch(PendingRequest { caller, op, relay, deadline: self.cx.env.now + HOLD_TIMEOUT, checked: None });
     }
 
     pub(crate) fn dispatch(&mut self, request: PendingRequest) {
@@ -73,7 +58,7 @@ impl Node {
         if let Some(replica) = local.filter(|replica| replica.leader.is_some() && can_answer(&replica.group.shard)) {
             // Such a retry needs neither its payee nor the log, so a flood of them costs payments little.
             if let Op::Pay(Transfer { from: payer, id, .. }) = request.op
-                && id.date() < self.cx.peers.time(self.cx.now).minus(self.cx.config.limits.retry_window)
+                && id.date() < self.cx.peers.time(self.cx.env.now).minus(self.cx.env.config.limits.retry_window)
                 && replica.group.shard.has_forgotten(payer, id)
             {
                 return self.cx.search(Query::Outcome { payer, id }, request, &replica.group.shard);
@@ -88,28 +73,28 @@ impl Node {
             let consensus = &replica.group.consensus;
             consensus.is_vouched() && consensus.role() == wire::Role::Candidate
         });
-        if is_electing || route.leader().is_none_or(|leader| leader.addr == self.cx.config.addr) {
+        if is_electing || route.leader().is_none_or(|leader| leader.addr == self.cx.env.config.addr) {
             self.waiting.requests.push(request);
         } else if request.relay {
             self.relay(request, Target::Owner);
         } else {
-            self.cx.output.answer(request.caller, Answer::Redirect(Arc::clone(route)));
+            self.cx.env.output.answer(request.caller, Answer::Redirect(Arc::clone(route)));
         }
     }
 
     /// A new group has no marker to be found by, so the giver writes to its members.
     fn dispatch_to_receiver(&mut self, handoff: Handoff, request: PendingRequest) {
         if let Some(route) = self.cx.hints.ending(handoff) {
-            return self.cx.output.answer(request.caller, Answer::Routes(vec![route.clone()]));
+            return self.cx.env.output.answer(request.caller, Answer::Routes(vec![route.clone()]));
         }
         let Some(replica) = replica_of(&self.replicas, handoff.receiving_group()) else {
             return self.waiting.requests.push(request);
         };
         let consensus = &replica.group.consensus;
         // A relay to a dead leader would outlast the election, and the range may be sealed all that time.
-        let leader = consensus.leader().filter(|&leader| consensus.silence(leader, &self.cx) < PATIENCE);
+        let leader = consensus.leader().filter(|&leader| consensus.silence(leader, &self.cx.env) < HOLD_TIMEOUT);
         let leader = leader.and_then(|leader| consensus.addr_of(leader));
-        match leader.filter(|&addr| request.relay && *addr != self.cx.config.addr) {
+        match leader.filter(|&addr| request.relay && *addr != self.cx.env.config.addr) {
             _ if replica.leader.is_some() => self.hand_to_leader(handoff.receiving_group(), request),
             Some(addr) => self.relay(request, Target::Node(addr.clone())),
             None => self.waiting.requests.push(request),
@@ -128,18 +113,18 @@ impl Node {
         self.waiting.relayed += 1;
         let cx = &mut self.cx;
         cx.calls.start_direct(
-            cx.now,
+            cx.env.now,
             cx.hints.routes(),
             request.op,
             target,
-            cx.now + CALL_DEADLINE,
+            cx.env.now + RPC_TIMEOUT,
             RpcTag::Relay(request.caller),
         );
     }
 
     pub(crate) fn end_relay(&mut self, caller: Caller, answer: Answer) {
         self.waiting.relayed -= 1;
-        self.cx.output.answer(caller, answer);
+        self.cx.env.output.answer(caller, answer);
     }
 
     pub(crate) fn retry_waiting(&mut self) {
@@ -150,7 +135,7 @@ impl Node {
     pub(crate) fn dispatch_returned(&mut self) {
         for request in std::mem::take(&mut self.cx.returned) {
             self.dispatch(request);
-            self.cx.wake_by(self.cx.now);
+            self.cx.env.wake_by(self.cx.env.now);
         }
         let leaders = self.replicas.values().filter_map(|replica| replica.leader.as_ref());
         let with_leaders: usize = leaders.map(|leader| leader.open_requests()).sum();
@@ -159,8 +144,8 @@ impl Node {
     }
 
     pub(crate) fn expire_waiting(&mut self) {
-        for request in self.waiting.requests.extract_if(.., |request| request.deadline <= self.cx.now) {
-            self.cx.output.answer(request.caller, Answer::Retry(Unavailable::NoOwner));
+        for request in self.waiting.requests.extract_if(.., |request| request.deadline <= self.cx.env.now) {
+            self.cx.env.output.answer(request.caller, Answer::Retry(Unavailable::NoOwner));
         }
     }
 }

@@ -3,10 +3,10 @@
 mod admission;
 mod audit;
 mod checkpoint;
-pub(crate) mod dispatch;
-pub(crate) mod payees;
+mod dispatch;
+mod payees;
 mod replica_gc;
-pub(crate) mod rpc;
+mod rpc;
 mod shutdown;
 mod status;
 mod trust;
@@ -16,7 +16,6 @@ use std::{
     time::Duration,
 };
 
-use rand::{SeedableRng, rngs::SmallRng};
 use routing::Calls;
 use wire::{Addr, Birth, Create, Note, Op, Packet, PeerMessage, PeerOp, ReplicaId, Request, Token};
 
@@ -27,9 +26,8 @@ use crate::{
     consensus::Consensus,
     context::{Context, archive::Archive},
     env::{
-        disk_stall::DiskStall,
-        metrics::Metrics,
-        output::{Caller, Output},
+        Env,
+        output::Caller,
         wal::{Record, Wal},
     },
     flow::batching::BatchTimer,
@@ -50,6 +48,7 @@ pub struct Node {
     pub(crate) payees: Payees,
     pub(crate) auditor: Auditor,
     pub(crate) checkpoint: Option<Checkpoint>,
+    tokens: Tokens,
     joining: Joining,
     /// Messages from this node to itself, for the next turn.
     own_messages: Vec<PeerMessage>,
@@ -71,39 +70,29 @@ impl Node {
         replicas.sort_by_key(|replica| replica.origin.member.replica);
         let mut calls = Calls::new(config.entropy);
         calls.set_seeds(config.seeds.clone());
+        let hints = Hints::new(recovery.nodes.into_iter().chain([config.addr.clone()]), recovery.policy);
         let mut cx = Context {
-            identity,
-            cluster_config: recovery.cluster_config,
-            now: now.elapsed,
-            rng: SmallRng::seed_from_u64(config.entropy),
-            wal: Wal::new(recovery.log_bytes),
-            disk_stall: DiskStall::default(),
-            batch_timer: BatchTimer::default(),
-            output: Output::default(),
-            hints: Hints::new(recovery.nodes.into_iter().chain([config.addr.clone()]), recovery.policy),
-            tokens: recovery.tokens,
+            env: Env::new(config, identity, recovery.cluster_config, Wal::new(recovery.log_bytes), now.elapsed),
+            hints,
             peers: Peers::new(now),
             calls,
             archive: Archive::default(),
             load: Load::default(),
-            metrics: Metrics::default(),
+            batch_timer: BatchTimer::default(),
             cut: 0,
-            failpoints: Vec::new(),
             returned: Vec::new(),
-            owners_changed: false,
-            next_turn: now.elapsed,
-            config,
         };
-        recovery.node_records.into_iter().for_each(|node_record| cx.hints.file(node_record, &cx.config.addr));
+        recovery.node_records.into_iter().for_each(|node_record| cx.hints.file(node_record, &cx.env.config.addr));
         let replicas = replicas.into_iter().map(|it| (it.origin.member.replica, Replica::start(it, &mut cx)));
         Ok(Node {
             replicas: replicas.collect(),
             tombstones: recovery.tombstones,
             waiting: Waiting::default(),
             overloaded_until: Duration::ZERO,
-            payees: Payees::new(cx.config.limits.cached_payees),
+            payees: Payees::new(cx.env.config.limits.cached_payees),
             auditor: Auditor::default(),
             checkpoint: None,
+            tokens: recovery.tokens,
             joining: Joining::Asking,
             own_messages: Vec::new(),
             ticks: 0,
@@ -114,14 +103,14 @@ impl Node {
 
     /// Takes in one event. Little happens until the next [`turn`](Node::turn), so that events are batched.
     pub fn handle(&mut self, now: Now, event: Event) {
-        self.cx.now = now.elapsed;
-        self.cx.wake_by(now.elapsed);
+        self.cx.env.now = now.elapsed;
+        self.cx.env.wake_by(now.elapsed);
         match event {
             Event::Request(client, request) => self.admit(Caller::Client(client, request.id), request),
             Event::Packet(from, packet) => self.receive_packet(&from, packet),
-            Event::Logged(write) => self.cx.wal.synced(write),
+            Event::Logged(write) => self.cx.env.wal.synced(write),
             Event::SnapshotAppended(file) => {
-                self.replicas.values_mut().for_each(|replica| replica.snapshot_appended(file, &mut self.cx))
+                self.replicas.values_mut().for_each(|replica| replica.snapshot_appended(file, &mut self.cx.env))
             }
             Event::SnapshotFinished(file) => {
                 self.replicas.values_mut().for_each(|replica| replica.snapshot_finished(file, &mut self.cx))
@@ -129,20 +118,22 @@ impl Node {
             Event::Archive(result) => self.hear_archive(result),
             Event::Busy(share) => self.cx.load.report(share),
             Event::Stop => _ = self.cx.load.stopping.get_or_insert(now.elapsed),
-            Event::Failpoints(failpoints) => (self.cx.failpoints, self.cx.owners_changed) = (failpoints, true),
+            Event::Failpoints(failpoints) => {
+                (self.cx.env.failpoints, self.cx.hints.owners_changed) = (failpoints, true)
+            }
         }
     }
 
     /// Does the work that events and time have made due.
     pub fn turn(&mut self, now: Now) -> std::vec::Drain<'_, Effect> {
-        (self.cx.now, self.cx.next_turn) = (now.elapsed, Duration::MAX);
-        let own = self.cx.config.addr.clone();
+        (self.cx.env.now, self.cx.env.next_turn) = (now.elapsed, Duration::MAX);
+        let own = self.cx.env.config.addr.clone();
         std::mem::take(&mut self.own_messages).into_iter().for_each(|message| self.receive(&own, message));
         if now.elapsed >= self.next_tick {
             self.tick(now);
         }
         self.expire_calls();
-        if std::mem::take(&mut self.cx.owners_changed) {
+        if std::mem::take(&mut self.cx.hints.owners_changed) {
             self.drop_ended_replicas();
             self.retry_waiting();
         }
@@ -152,17 +143,18 @@ impl Node {
         self.dispatch_returned();
 
         let cx = &mut self.cx;
-        cx.push_news();
-        cx.tell_tokens();
-        cx.calls.drain().for_each(|(to, request)| cx.output.send(&to, PeerMessage::Request(request)));
-        self.own_messages = cx.output.take_own(&own);
-        if !self.own_messages.is_empty() || cx.owners_changed {
-            cx.wake_by(cx.now);
+        cx.hints.push_news(&mut cx.env);
+        self.tokens.tell(&mut cx.env);
+        cx.calls.drain().for_each(|(to, request)| cx.env.output.send(&to, PeerMessage::Request(request)));
+        self.own_messages = cx.env.output.take_own(&own);
+        if !self.own_messages.is_empty() || cx.hints.owners_changed {
+            cx.env.wake_by(cx.env.now);
         }
-        cx.wal.flush(false, &mut cx.output.effects);
-        let (cluster, led, cut) = (cx.cluster_config.map(|cluster_config| cluster_config.cluster), cx.load.led, cx.cut);
-        let (reaches_archive, condition, tokens) = (cx.archive.is_reached(), cx.condition(), cx.tokens.version());
-        cx.output.flush(|messages| Packet {
+        cx.env.wal.flush(false, &mut cx.env.output.effects);
+        let (cluster, led, cut) =
+            (cx.env.cluster_config.map(|cluster_config| cluster_config.cluster), cx.load.led, cx.cut);
+        let (reaches_archive, condition, tokens) = (cx.archive.is_reached(), cx.condition(), self.tokens.version());
+        cx.env.output.flush(|messages| Packet {
             cluster,
             clock: now.wall,
             led,
@@ -172,23 +164,23 @@ impl Node {
             tokens,
             messages,
         });
-        cx.metrics.observe(&cx.output.effects, cx.now);
-        cx.output.effects.drain(..)
+        cx.env.metrics.observe(&cx.env.output.effects, cx.env.now);
+        cx.env.output.effects.drain(..)
     }
 
     /// The `elapsed` by which to call [`turn`](Node::turn) again.
     pub fn next_turn(&self) -> Duration {
-        self.cx.next_turn.min(self.next_tick).min(self.cx.calls.next_tick().unwrap_or(Duration::MAX))
+        self.cx.env.next_turn.min(self.next_tick).min(self.cx.calls.next_tick().unwrap_or(Duration::MAX))
     }
 
     /// The tokens that it knows, and whether it has reason to think that they are all.
     pub fn tokens(&self) -> (&Tokens, bool) {
-        (&self.cx.tokens, self.cx.tokens_are_current())
+        (&self.tokens, self.tokens.are_current(&self.cx.hints, &self.cx.env))
     }
 
     /// For the token that the cluster was made with. If that has been revoked, it stays so.
     pub fn learn_token(&mut self, token: Token) {
-        self.cx.learn_token(token.into());
+        self.tokens.learn(token.into(), &mut self.cx.env);
     }
 
     /// Ticks missed in a pause are not made up: a node that wakes has no cause to suspect everybody at once.
@@ -198,43 +190,43 @@ impl Node {
             self.drop_ended_replicas();
         }
         let cx = &mut self.cx;
-        self.next_tick = (self.next_tick + cx.config.limits.tick).max(now.elapsed + cx.config.limits.tick / 2);
+        self.next_tick = (self.next_tick + cx.env.config.limits.tick).max(now.elapsed + cx.env.config.limits.tick / 2);
         if self.ticks.is_multiple_of(GOSSIP_TICKS) {
             cx.peers.review(now);
-            self.joining.poll(cx);
-            if cx.cluster_config.is_some() {
-                cx.introduce();
-                cx.pull_from_somebody();
+            self.joining.poll(&mut cx.env);
+            if cx.env.cluster_config.is_some() {
+                cx.hints.introduce(&mut cx.env);
+                cx.hints.pull_from_somebody(&mut cx.env);
             }
         }
         self.ticks += 1;
-        cx.disk_stall.tick(&cx.wal, self.replicas.values().any(|replica| replica.group.consensus.is_outrun()));
+        cx.env.disk_stall.tick(&cx.env.wal, self.replicas.values().any(|replica| replica.group.consensus.is_outrun()));
 
         cx.load.recount(self.replicas.values());
         self.replicas.values_mut().for_each(|replica| replica.tick(cx));
-        cx.tick_archive();
+        cx.archive.tick(&mut cx.env);
         self.expire_waiting();
     }
 
     fn hear_archive(&mut self, result: ArchiveResult) {
         match result {
-            ArchiveResult::Checked(result) => self.cx.archive_checked(result),
+            ArchiveResult::Checked(result) => self.cx.archive.checked(result, &self.cx.env),
             ArchiveResult::Written(file, result) => {
                 let leaders = self.replicas.values_mut().filter_map(|replica| replica.leader.as_mut());
                 leaders.for_each(|leader| leader.file_written(file, result.is_ok()));
-                result.unwrap_or_else(|reason| self.cx.archive_write_failed(reason));
+                result.unwrap_or_else(|reason| self.cx.archive.write_failed(reason, &self.cx.env));
             }
-            ArchiveResult::Read(query, excerpt) => self.cx.archive_read(query, excerpt),
+            ArchiveResult::Read(query, excerpt) => self.cx.archive.read(query, excerpt, &mut self.cx.env),
         }
     }
 
     fn receive_packet(&mut self, from: &Addr, packet: Packet) {
         let is_ours = packet.cluster.is_some()
-            && packet.cluster == self.cx.cluster_config.map(|cluster_config| cluster_config.cluster);
+            && packet.cluster == self.cx.env.cluster_config.map(|cluster_config| cluster_config.cluster);
         if is_ours {
-            self.cx.peers.hear(from, &packet, self.cx.now);
+            self.cx.peers.hear(from, &packet, self.cx.env.now);
             self.cx.cut = self.cx.cut.max(packet.cut);
-            self.cx.compare_tokens(from, packet.tokens);
+            self.tokens.compare(from, packet.tokens, &mut self.cx.env);
         }
         for message in packet.messages {
             if is_ours || matches!(message, PeerMessage::Join | PeerMessage::Welcome(_)) {
@@ -250,60 +242,62 @@ impl Node {
             | PeerMessage::Snapshot(_)
             | PeerMessage::Create(_)
             | PeerMessage::Request(Request { op: Op::Peer(PeerOp::Room), .. })
-                if cx.disk_stall.silences() => {}
+                if cx.env.disk_stall.silences() => {}
             PeerMessage::Raft(message) => {
                 let Some(replica) = self.replicas.get_mut(&message.to) else { return };
-                replica.group.consensus.receive(from, message, cx);
+                replica.group.consensus.receive(from, message, &mut cx.env);
             }
             PeerMessage::Unvouched { from, to } => {
                 let Some(leader) = self.replicas.get_mut(&to).and_then(|replica| replica.leader.as_mut()) else {
                     return;
                 };
-                leader.refused_by(from, cx);
+                leader.refused_by(from, &cx.env);
             }
             PeerMessage::Snapshot(slice) => {
                 let Some(replica) = self.replicas.get_mut(&slice.to) else { return };
-                replica.receive_slice(from, *slice, cx);
+                replica.receive_slice(from, *slice, &mut cx.env);
             }
             PeerMessage::SnapshotAck { to, copy, next } => {
                 let Some(replica) = self.replicas.get_mut(&to) else { return };
-                replica.sending.iter_mut().for_each(|sending| sending.acknowledged(copy, next, cx));
+                replica.sending.iter_mut().for_each(|sending| sending.acknowledged(copy, next, &cx.env));
             }
             PeerMessage::Create(create) => self.create(from, *create),
             PeerMessage::Request(request) => self.admit(Caller::Node(from.clone(), request.id), request),
             PeerMessage::Response(response) => self.answered(from, response),
             PeerMessage::Payees(payees) => self.payees.learn(payees),
             PeerMessage::Join => {
-                let Some(cluster_config) = cx.cluster_config else { return };
-                cx.output.send(from, PeerMessage::Welcome(cluster_config));
+                let Some(cluster_config) = cx.env.cluster_config else { return };
+                cx.env.output.send(from, PeerMessage::Welcome(cluster_config));
             }
-            PeerMessage::Welcome(cluster_config) => self.joining.welcomed(from, cluster_config, cx),
-            PeerMessage::WhichTokens => cx.enrol(from),
-            PeerMessage::Tokens(tokens) => cx.hear_tokens(tokens),
-            PeerMessage::Gossip(gossip) => cx.hear_gossip(from, *gossip),
+            PeerMessage::Welcome(cluster_config) => {
+                self.joining.welcomed(from, cluster_config, &mut cx.hints, &mut cx.env)
+            }
+            PeerMessage::WhichTokens => self.tokens.enrol(from, &mut cx.hints, &mut cx.env),
+            PeerMessage::Tokens(tokens) => self.tokens.hear(tokens, &mut cx.env),
+            PeerMessage::Gossip(gossip) => cx.hints.hear_gossip(from, *gossip, &mut cx.env),
         }
     }
 
     /// A replica meant for this disk in another boot may have lived here and been forgotten, so it starts unvouched.
     fn create(&mut self, from: &Addr, create: Create) {
         let (cx, id, group) = (&mut self.cx, create.member.replica, create.group);
-        if create.member.disk != cx.identity.disk || self.tombstones.contains(&id) {
+        if create.member.disk != cx.env.identity.disk || self.tombstones.contains(&id) {
             for member in create.roster.members().filter(|member| member.addr == *from) {
-                cx.output.send(from, PeerMessage::Unvouched { from: id, to: member.replica });
+                cx.env.output.send(from, PeerMessage::Unvouched { from: id, to: member.replica });
             }
             return;
         }
         if self.replicas.contains_key(&id) || create.birth == Birth::Root {
             return;
         }
-        cx.wal.append(&Record::Created(create.clone()));
-        let empty = Replay { recovered: Recovered::new(create), max_depth: cx.cluster_config().max_depth };
+        cx.env.wal.append(&Record::Created(create.clone()));
+        let empty = Replay { recovered: Recovered::new(create), max_depth: cx.env.cluster_config().max_depth };
         let mut replica = Replica::start(empty.apply().expect("a new replica has nothing to be damaged"), cx);
         replica.campaign_if_first();
         self.replicas.insert(id, replica);
-        cx.output.note(Note::Created { group, replica: id });
+        cx.env.output.note(Note::Created { group, replica: id });
         // A late `Create` may be for a group that has ended already.
-        cx.owners_changed = true;
+        cx.hints.owners_changed = true;
     }
 
     /// The other replicas of this one's group that are here. There is one only while a replica replaces another.

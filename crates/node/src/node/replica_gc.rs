@@ -7,9 +7,11 @@ use wire::{Note, Roster, Stage};
 
 use crate::{
     Effect, Node, SnapshotWrite,
+    cluster::gossip,
     context::Context,
-    env::wal::Record,
-    replica::{Group, Replica},
+    env::{Env, wal::Record},
+    group::Group,
+    replica::Replica,
 };
 
 impl Node {
@@ -20,7 +22,7 @@ impl Node {
             .filter(|(_, it)| it.has_ended(&self.cx) || self.is_replaced(it) || self.is_outlived(it));
         for id in Vec::from_iter(ended.map(|(id, _)| *id)) {
             let replica = self.replicas.remove(&id).expect("it was just seen");
-            self.cx.wal.append(&Record::Dropped(id));
+            self.cx.env.wal.append(&Record::Dropped(id));
             self.tombstones.insert(id);
             replica.discard(&mut self.cx);
         }
@@ -29,7 +31,7 @@ impl Node {
     /// Whether a twin knows of its removal. A group with no leader has no route to say so, and an operator who then
     /// trusts the replacement must not be trusting this one too.
     fn is_replaced(&self, replica: &Replica) -> bool {
-        self.twins(replica).any(|twin| twin.keeps_roster(&self.cx) && replica.is_removed_by(twin.roster()))
+        self.twins(replica).any(|twin| twin.keeps_roster(&self.cx.env) && replica.is_removed_by(twin.roster()))
     }
 
     /// Whether a later group with its anchor is here too, which was made only after the anchor had left this one. `trust`
@@ -38,7 +40,7 @@ impl Node {
         let (anchor, epoch) = replica.group.shard.anchor();
         let others = self.replicas.values().filter(|other| other.group.id != replica.group.id);
         replica.leader.is_none()
-            && !replica.is_held(&self.cx)
+            && !replica.is_held(&self.cx.env)
             && others.map(|other| other.group.shard.anchor()).any(|(theirs, later)| theirs == anchor && later > epoch)
     }
 }
@@ -54,14 +56,14 @@ impl Replica {
             if route.marker.group == *id {
                 self.is_removed_by(&route.roster)
             } else {
-                shard.is_superseded_by(route.marker) && !self.is_held(cx)
+                shard.is_superseded_by(route.marker) && !self.is_held(&cx.env)
             }
         })
     }
 
     /// Whether a drill keeps it, as the giver of a merge.
-    fn is_held(&self, cx: &Context) -> bool {
-        self.group.shard.giving().is_some_and(|giving| cx.is_held(giving.handoff(), Stage::Activated))
+    fn is_held(&self, env: &Env) -> bool {
+        self.group.shard.giving().is_some_and(|giving| env.is_held(giving.handoff(), Stage::Activated))
     }
 
     fn is_removed_by(&self, roster: &Roster) -> bool {
@@ -75,20 +77,24 @@ impl Replica {
             let merged = self.group.shard.giving().map(|giving| giving.handoff());
             // The giver of a merge is released by being dropped.
             if let Some(handoff) = merged.filter(|&handoff| cx.hints.ending(handoff).is_some()) {
-                cx.output.note(Note::Handoff { handoff, stage: Stage::Activated });
-                cx.output.note(Note::Handoff { handoff, stage: Stage::Released });
+                cx.env.output.note(Note::Handoff { handoff, stage: Stage::Activated });
+                cx.env.output.note(Note::Handoff { handoff, stage: Stage::Released });
             }
             // Its followers would otherwise elect another.
             if let Some(route) = cx.hints.routes().get(self.group.shard.anchor().0).cloned() {
-                self.group.consensus.roster().members().for_each(|member| cx.tell(&member.addr, route.clone()));
+                self.group
+                    .consensus
+                    .roster()
+                    .members()
+                    .for_each(|member| gossip::send_route(&member.addr, route.clone(), &mut cx.env));
             }
             leader.resign(cx);
         }
-        self.abandon_snapshots(cx);
+        self.abandon_snapshots(&mut cx.env);
         if let Some(saved) = self.snapshot {
-            cx.wal.after_sync(Effect::Snapshot(saved.file, SnapshotWrite::Delete));
+            cx.env.wal.after_sync(Effect::Snapshot(saved.file, SnapshotWrite::Delete));
         }
-        cx.output.note(Note::Dropped { group: self.group.id, replica: self.group.consensus.id() });
-        cx.output.effects.push(Effect::Free(Box::new(self.group.shard)));
+        cx.env.output.note(Note::Dropped { group: self.group.id, replica: self.group.consensus.id() });
+        cx.env.output.effects.push(Effect::Free(Box::new(self.group.shard)));
     }
 }

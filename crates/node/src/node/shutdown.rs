@@ -15,6 +15,6 @@ impl Node {
     pub fn may_stop(&self) -> bool {
         let Some(since) = self.cx.load.stopping else { return false };
         let leads = self.replicas.values().any(|replica| replica.group.consensus.leads());
-        self.cx.now >= since + if leads || self.waiting.open() > 0 { PATIENCE } else { LINGER }
+        self.cx.env.now >= since + if leads || self.waiting.open() > 0 { PATIENCE } else { LINGER }
     }
 }

@@ -5,28 +5,29 @@ use wire::{NodeStatus, ReplicaId, ReplicaStatus, Stage};
 
 use crate::{
     Node,
-    context::Context,
+    env::Env,
+    group::Group,
     leader::{self, Leader},
-    replica::{Group, Replica},
+    replica::Replica,
 };
 
 impl Node {
     pub fn status(&self) -> NodeStatus {
         let cx = &self.cx;
         NodeStatus {
-            name: cx.config.name.clone(),
-            addr: cx.config.addr.clone(),
-            machine: cx.config.machine.clone(),
-            disk: cx.identity.disk,
-            cluster_config: cx.cluster_config,
+            name: cx.env.config.name.clone(),
+            addr: cx.env.config.addr.clone(),
+            machine: cx.env.config.machine.clone(),
+            disk: cx.env.identity.disk,
+            cluster_config: cx.env.cluster_config,
             policy: cx.hints.policy(),
             condition: cx.condition(),
             busy: cx.load.busy,
             archive_trouble: cx.archive.trouble(),
-            archive_budget: cx.config.limits.unarchived_records,
-            known_nodes: cx.current_node_records().count() as u32,
-            replicas: self.replicas.values().map(|replica| replica.status(cx)).collect(),
-            counters: cx.metrics.counters(cx.now),
+            archive_budget: cx.env.config.limits.unarchived_records,
+            known_nodes: cx.hints.current_node_records().count() as u32,
+            replicas: self.replicas.values().map(|replica| replica.status(&cx.env)).collect(),
+            counters: cx.env.metrics.counters(cx.env.now),
         }
     }
 
@@ -44,7 +45,7 @@ impl Node {
 }
 
 impl Replica {
-    fn status(&self, cx: &Context) -> ReplicaStatus {
+    fn status(&self, env: &Env) -> ReplicaStatus {
         let Group { id, consensus, shard, applied, commands } = &self.group;
         let giving = shard.giving().map(|giving| (giving.handoff(), leader::stage(giving)));
         let voters = consensus.roster().voters.iter().map(|voter| voter.replica);
@@ -55,7 +56,7 @@ impl Replica {
             marker: shard.marker(),
             roster: consensus.roster().clone(),
             role: consensus.role(),
-            missing: voters.filter(|&voter| consensus.misses(voter, cx)).collect(),
+            missing: voters.filter(|&voter| consensus.misses(voter, env)).collect(),
             vouched: consensus.is_vouched(),
             term: consensus.term(),
             applied: applied.index,

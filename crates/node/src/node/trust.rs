@@ -12,12 +12,12 @@ impl Node {
     pub(crate) fn trust(&mut self, prefix: Prefix) -> u32 {
         let needs_trust = |it: &Replica| {
             prefix.contains(it.group.shard.anchor().0)
-                && it.group.consensus.is_stranded(&self.cx)
+                && it.group.consensus.is_stranded(&self.cx.env)
                 && !self.is_demoted(it)
         };
         let trusted = Vec::from_iter(self.replicas.iter().filter(|(_, it)| needs_trust(it)).map(|(id, _)| *id));
         for id in &trusted {
-            self.replicas.get_mut(id).expect("it was just seen").vouch(&mut self.cx);
+            self.replicas.get_mut(id).expect("it was just seen").vouch(&mut self.cx.env);
         }
         trusted.len() as u32
     }

@@ -7,58 +7,23 @@ pub(crate) mod recovery;
 pub(crate) mod replay;
 mod snapshot;
 
-use std::sync::Arc;
-
-use ledger::{Command, GroupId, Shard, Timestamp};
-use serde::{Deserialize, Serialize};
-use wire::{Birth, Boot, Create, Note, RaftEntry, ReplicaId, Roster, Route, SnapshotEnd};
+use wire::{Birth, Boot, Create, Note, RaftEntry, ReplicaId};
 
 use self::snapshot::{Receiving, Saving, Sending};
 use crate::{
     CaughtUp, Effect,
     consensus::{Consensus, Position, Start},
     context::Context,
-    env::wal::{Record, Saved},
+    env::{
+        Env,
+        wal::{Record, Saved},
+    },
+    group::{Change, Group},
     leader::Leader,
 };
 
 /// Where a new group's log starts. A blank replica is before even this, so it always needs a snapshot.
 const GENESIS: Position = Position { index: 1, term: 1 };
-
-/// The contents of an ordinary log entry.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Batch {
-    pub at: Timestamp,
-    pub commands: Vec<Command>,
-}
-
-/// What a log entry holds.
-pub(crate) enum Change {
-    /// A leader's first entry, or one that only tries the followers' disks.
-    Nothing,
-    Batch(Batch),
-    Roster(Roster),
-}
-
-impl Change {
-    pub fn of(entry: &RaftEntry) -> postcard::Result<Change> {
-        match &entry.data[..] {
-            data if entry.changes_roster => postcard::from_bytes(data).map(Change::Roster),
-            [] => Ok(Change::Nothing),
-            data => postcard::from_bytes(data).map(Change::Batch),
-        }
-    }
-}
-
-/// The group, as far as this replica has followed it.
-pub(crate) struct Group {
-    pub id: GroupId,
-    pub consensus: Consensus,
-    pub shard: Shard,
-    pub applied: Position,
-    /// Commands applied since the group began.
-    pub commands: u64,
-}
 
 pub(crate) struct Replica {
     origin: Create,
@@ -75,38 +40,6 @@ pub(crate) struct Replica {
     pub own_accounts: u64,
 }
 
-impl Group {
-    /// None until the group has a marker and this replica knows who leads it.
-    pub fn route(&self) -> Option<Arc<Route>> {
-        let (marker, leader) = (self.shard.marker()?, self.consensus.leader()?);
-        Some(Arc::new(Route { marker, roster: self.consensus.roster().clone(), term: self.consensus.term(), leader }))
-    }
-
-    fn change_roster(&mut self, roster: Roster, cx: &mut Context) {
-        if let Err(invalid) = self.consensus.apply_roster(roster, cx) {
-            return self.stop(invalid.0, cx);
-        }
-        if self.consensus.leads() {
-            cx.output.note(Note::Roster { group: self.id, roster: self.consensus.roster().clone() });
-        }
-        cx.owners_changed = true;
-    }
-
-    /// For a log that is well formed and false. Every replica may hold the same one, so no disk is set aside.
-    fn stop(&self, problem: &str, cx: &mut Context) {
-        cx.output.effects.push(Effect::Stop(format!(
-            "stopping, because the log of group {:?} makes no sense: {problem}. Its files are untouched. If the other \
-             replicas serve, move this node's data folder away and start it again; if not, keep every folder as it is",
-            self.id
-        )));
-    }
-
-    pub fn snapshot_end(&self) -> SnapshotEnd {
-        let Position { index, term } = self.applied;
-        SnapshotEnd { index, term, commands: self.commands, roster: self.consensus.roster().clone() }
-    }
-}
-
 impl Replica {
     pub fn start(caught_up: CaughtUp, cx: &mut Context) -> Replica {
         let CaughtUp { origin, vouched_in, hard_state, base, roster, entries, shard, applied, commands, .. } =
@@ -117,9 +50,9 @@ impl Replica {
             hard_state,
             entries,
             applied: applied.index,
-            vouched: vouched_in == cx.identity.boot,
+            vouched: vouched_in == cx.env.identity.boot,
         };
-        let consensus = Consensus::new(origin.member.replica, start, cx);
+        let consensus = Consensus::new(origin.member.replica, start, &mut cx.env);
         let mut group = Group { id: origin.group, consensus, shard, applied, commands };
         caught_up.later_rosters.into_iter().for_each(|roster| group.change_roster(roster, cx));
         let mut replica = Replica {
@@ -149,20 +82,20 @@ impl Replica {
 
     pub fn tick(&mut self, cx: &mut Context) {
         // A new group may lose its leader before every member has been created, and then needs their votes.
-        if self.group.consensus.tick(cx) {
-            crate::leader::invite(&self.group, cx);
+        if self.group.consensus.tick(&mut cx.env) {
+            crate::leader::invite(&self.group, &mut cx.env);
         }
         if let Some(giving) = self.group.shard.giving() {
-            cx.metrics.reach(giving.handoff(), crate::leader::stage(giving), cx.now);
+            cx.env.metrics.reach(giving.handoff(), crate::leader::stage(giving), cx.env.now);
         }
-        if cx.disk_stall.bars_leading() {
+        if cx.env.disk_stall.bars_leading() {
             crate::leader::abdicate("its own disk is stalling what the others have committed", &mut self.group, cx);
         }
         if self.group.shard.taking().is_none() {
             self.own_accounts = self.group.shard.accounts();
         }
-        self.abandon_silent_snapshot(cx);
-        self.review_laggards(cx);
+        self.abandon_silent_snapshot(&mut cx.env);
+        self.review_laggards(&mut cx.env);
         self.review_leadership(cx);
         if let Some(leader) = &mut self.leader {
             leader.tick(&mut self.group, cx);
@@ -176,26 +109,26 @@ impl Replica {
             self.follow_log(cx);
         }
         let is_move = self.leader.as_ref().is_some_and(Leader::is_moving);
-        self.sending.iter_mut().for_each(|sending| sending.advance(is_move, &mut self.group, cx));
+        self.sending.iter_mut().for_each(|sending| sending.advance(is_move, &mut self.group, &mut cx.env));
         if self.group.shard.sweep() || self.group.consensus.has_work() {
-            cx.wake_by(cx.now);
+            cx.env.wake_by(cx.env.now);
         }
     }
 
     fn follow_log(&mut self, cx: &mut Context) {
         // A deposed leader must let go of its callers before another leader's entries take their places.
         self.review_leadership(cx);
-        let committed = self.group.consensus.advance(cx);
+        let committed = self.group.consensus.advance(&mut cx.env);
         if self.group.consensus.is_due_vouching() {
-            self.vouch(cx);
+            self.vouch(&mut cx.env);
         }
         if !committed.is_empty() {
             committed.into_iter().for_each(|entry| self.apply(entry, cx));
-            self.group.consensus.applied(self.group.applied.index, cx);
+            self.group.consensus.applied(self.group.applied.index, &cx.env);
             self.review_leadership(cx);
         }
         if self.group.shard.is_broken() {
-            self.group.stop("an entry contradicts the accounts", cx);
+            self.group.stop("an entry contradicts the accounts", &mut cx.env);
         }
         cx.cut = cx.cut.max(self.group.shard.cut_number());
         self.publish(cx);
@@ -226,7 +159,7 @@ impl Replica {
         }
         if leads && self.leader.is_none() {
             self.leader = Some(Leader::new(group, cx));
-            cx.owners_changed = true;
+            cx.hints.owners_changed = true;
         }
     }
 
@@ -234,21 +167,21 @@ impl Replica {
     fn publish(&mut self, cx: &mut Context) {
         let Group { consensus, shard, .. } = &self.group;
         // A removed voter leaves on this news. If a power cut made all who stay forget it, they would wait for its vote.
-        if !consensus.keeps_roster(cx) {
+        if !consensus.keeps_roster(&cx.env) {
             return;
         }
         let epoch = shard.anchor().1;
         let view = consensus.leader().map(|leader| (consensus.term(), leader, epoch, consensus.roster().version));
         if std::mem::replace(&mut self.published, view) != view {
-            cx.owners_changed = true;
-            self.group.route().into_iter().for_each(|route| cx.learn(route));
+            cx.hints.owners_changed = true;
+            self.group.route().into_iter().for_each(|route| cx.hints.learn(route, &mut cx.env));
         }
     }
 
-    pub fn vouch(&mut self, cx: &mut Context) {
-        self.group.consensus.vouch(cx);
+    pub fn vouch(&mut self, env: &mut Env) {
+        self.group.consensus.vouch(env);
         // Whoever hears this may take another disk away, so a crash must not undo it.
-        cx.wal.after_sync(Effect::Note(Note::Vouched { group: self.group.id, replica: self.group.consensus.id() }));
+        env.wal.after_sync(Effect::Note(Note::Vouched { group: self.group.id, replica: self.group.consensus.id() }));
     }
 
     pub fn snapshot_index(&self) -> u64 {

@@ -185,7 +185,7 @@ mod tests {
     use super::*;
     use crate::{
         Effect, Node, Now,
-        replica::Batch,
+        group::Batch,
         testing::{self, IDENTITY},
     };
 

@@ -9,13 +9,14 @@ use ledger::Shard;
 use wire::{Birth, Boot, Create, RaftEntry, Roster};
 
 use super::{
-    Change, birth_position,
+    birth_position,
     recovery::{Loading, Recovered},
 };
 use crate::{
     Damaged,
     consensus::Position,
     env::wal::{HardState, Saved},
+    group::Change,
 };
 
 /// One replica's snapshot, and the entries after it.

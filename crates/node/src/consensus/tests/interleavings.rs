@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use wire::{Boot, ClusterConfig, ClusterId, DiskId, Member, Packet};
 
-use crate::{Config, Effect, Recovery, consensus::*, testing};
+use crate::{Config, Effect, consensus::*, env::wal::Wal, testing};
 
 const VOTERS: usize = 3;
 /// With a learner, which keeps changing places with a voter.
@@ -27,7 +27,7 @@ struct Disk {
 
 struct Voter {
     consensus: Consensus,
-    cx: Context,
+    env: Env,
     /// Every state that its disk has been in, the present one last.
     disks: Vec<Disk>,
     /// It was rolled back, and has not been vouched for since. Only one at a time may be.
@@ -44,7 +44,7 @@ enum Upset {
     /// A leader takes the next step in replacing a voter with the learner.
     Swap,
     /// One link stalls, or recovers.
-    DiskStall,
+    LinkStall,
     /// So do all that lead to one voter.
     Deafen,
     /// Delayed messages reach a voter.
@@ -80,15 +80,15 @@ fn place(replica: ReplicaId) -> usize {
     replica.0 as usize - 1
 }
 
-fn start(voter: usize, replicas: usize, disk: Disk, entropy: u64) -> (Consensus, Context) {
+fn start(voter: usize, replicas: usize, disk: Disk, entropy: u64) -> (Consensus, Env) {
     let config = Config { entropy, ..testing::config(&voter.to_string()) };
     let cluster_config = Some(ClusterConfig { cluster: ClusterId(0), replicas: VOTERS as u8, max_depth: 0 });
-    let mut cx = testing::start(config, Recovery { cluster_config, ..Recovery::default() }).unwrap().cx;
+    let mut env = Env::new(config, testing::IDENTITY, cluster_config, Wal::new(0), Duration::ZERO);
     let roster =
         Roster { learners: (VOTERS..replicas).map(member).collect(), ..Roster::of((0..VOTERS).map(member).collect()) };
     let Disk { hard_state, entries, vouched } = disk;
     let start = Start { base: GENESIS, roster, hard_state, entries, applied: GENESIS.index, vouched };
-    (Consensus::new(member(voter).replica, start, &mut cx), cx)
+    (Consensus::new(member(voter).replica, start, &mut env), env)
 }
 
 /// Ends the swap that is under way, or begins one in which this voter leaves. A leader does neither to itself.
@@ -108,8 +108,8 @@ impl Group {
         let mut rng = SmallRng::seed_from_u64(seed);
         let voter = |voter| {
             let disk = Disk { hard_state: HardState::default(), entries: Vec::new(), vouched: true };
-            let (consensus, cx) = start(voter, replicas, disk.clone(), rng.random());
-            Voter { consensus, cx, disks: vec![disk], is_harmed: false }
+            let (consensus, env) = start(voter, replicas, disk.clone(), rng.random());
+            Voter { consensus, env, disks: vec![disk], is_harmed: false }
         };
         let voters = (0..replicas).map(voter).collect();
         let (pending, delayed, sent, stalled, committed) = Default::default();
@@ -122,7 +122,7 @@ impl Group {
         let usual = [
             (Lapse, 8),
             (Propose, 6),
-            (DiskStall, 4),
+            (LinkStall, 4),
             (Deafen, 4),
             (Release, 6),
             (Echo, 4),
@@ -163,10 +163,10 @@ impl Group {
     fn upset(&mut self, upset: Upset) -> usize {
         let [me, other] = [0; 2].map(|_| self.rng.random_range(0..self.voters.len()));
         let may_roll_back = (0..self.voters.len()).all(|voter| voter == me || !self.voters[voter].is_harmed);
-        let Voter { consensus, cx, disks, is_harmed } = &mut self.voters[me];
+        let Voter { consensus, env, disks, is_harmed } = &mut self.voters[me];
         match upset {
-            Upset::Timeout if consensus.leads() => (0..timing::HEARTBEAT_TICKS).for_each(|_| _ = consensus.tick(cx)),
-            Upset::Timeout => _ = (0..timing::MAX_ELECTION_TICKS).any(|_| consensus.tick(cx)),
+            Upset::Timeout if consensus.leads() => (0..timing::HEARTBEAT_TICKS).for_each(|_| _ = consensus.tick(env)),
+            Upset::Timeout => _ = (0..timing::MAX_ELECTION_TICKS).any(|_| consensus.tick(env)),
             Upset::Lapse => {
                 let followers = self.voters.iter_mut().filter(|it| !it.consensus.leads());
                 followers.for_each(|it| it.consensus.raw.raft.election_elapsed = timing::LOYALTY_TICKS);
@@ -177,7 +177,7 @@ impl Group {
                     .into_iter()
                     .for_each(|roster| consensus.propose_roster(&roster));
             }
-            Upset::DiskStall => self.stalled[me][other] ^= true,
+            Upset::LinkStall => self.stalled[me][other] ^= true,
             Upset::Deafen => {
                 let is_stalled = self.rng.random();
                 (0..REPLICAS).for_each(|other| self.stalled[other][me] = is_stalled);
@@ -210,22 +210,22 @@ impl Group {
 
     fn restart(&mut self, me: usize, disk: Disk) {
         let (replicas, voter) = (self.voters.len(), &mut self.voters[me]);
-        (voter.consensus, voter.cx) = start(me, replicas, disk.clone(), self.rng.random());
+        (voter.consensus, voter.env) = start(me, replicas, disk.clone(), self.rng.random());
         voter.disks.push(disk);
     }
 
     fn deliver(&mut self, message: RaftMessage) -> usize {
         let (from, to) = (member(place(message.from)).addr, place(message.to));
-        let Voter { consensus, cx, .. } = &mut self.voters[to];
-        consensus.receive(&from, message, cx);
+        let Voter { consensus, env, .. } = &mut self.voters[to];
+        consensus.receive(&from, message, env);
         to
     }
 
     fn advance(&mut self, me: usize) -> Result<(), String> {
-        let Voter { consensus, cx, .. } = &mut self.voters[me];
-        for entry in consensus.advance(cx) {
+        let Voter { consensus, env, .. } = &mut self.voters[me];
+        for entry in consensus.advance(env) {
             if entry.changes_roster {
-                consensus.apply_roster(postcard::from_bytes(&entry.data).unwrap(), cx).unwrap();
+                consensus.apply_roster(postcard::from_bytes(&entry.data).unwrap(), env).unwrap();
             }
             consensus.raw.advance_apply_to(entry.index);
             self.recoveries += u64::from(consensus.won_unanimously() && !self.committed.contains_key(&entry.index));
@@ -235,10 +235,10 @@ impl Group {
             }
         }
         if consensus.is_due_vouching() {
-            consensus.vouch(cx);
+            consensus.vouch(env);
         }
         let clock = Default::default();
-        cx.output.flush(|messages| Packet {
+        env.output.flush(|messages| Packet {
             cluster: None,
             clock,
             led: 0,
@@ -248,7 +248,7 @@ impl Group {
             condition: wire::Condition::Fit,
             messages,
         });
-        for effect in cx.output.effects.drain(..) {
+        for effect in env.output.effects.drain(..) {
             let Effect::Send(_, packet) = effect else { continue };
             for message in packet.messages {
                 let PeerMessage::Raft(message) = message else { continue };
@@ -260,10 +260,10 @@ impl Group {
     }
 
     fn sync(&mut self, me: usize) {
-        let Voter { consensus, cx, disks, is_harmed } = &mut self.voters[me];
-        if !cx.wal.is_synced(cx.wal.latest()) {
-            cx.wal.flush(false, &mut Vec::new());
-            cx.wal.synced(cx.wal.latest());
+        let Voter { consensus, env, disks, is_harmed } = &mut self.voters[me];
+        if !env.wal.is_synced(env.wal.latest()) {
+            env.wal.flush(false, &mut Vec::new());
+            env.wal.synced(env.wal.latest());
             let (hard_state, vouched) = (consensus.hard_state(), consensus.is_vouched());
             disks.push(Disk { hard_state, entries: consensus.entries_after(GENESIS.index), vouched });
             *is_harmed &= !vouched;

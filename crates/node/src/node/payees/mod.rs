@@ -20,8 +20,11 @@ use routing::Target;
 use wire::{Answer, PeerMessage, PeerOp};
 
 use self::{cache::Cache, popular::Popular};
-use super::{dispatch::PendingRequest, rpc::RpcTag};
-use crate::{Node, env::output::Caller};
+use crate::{
+    Node,
+    context::{Check, PendingRequest, RpcTag},
+    env::output::Caller,
+};
 
 /// Rounds of questions are spaced so that there are about this many questions to a beat, but are never further apart
 /// than so many beats. Only a leader that pays many strangers, as the reserve's does, has to wait.
@@ -32,9 +35,6 @@ const POPULAR_SHARE: usize = 8;
 /// Popular payees are cached a few in each turn, since each may touch a fresh page. More than so many are dropped.
 const CACHED_PER_TURN: usize = 16;
 const MAX_HEARD: usize = 1 << 17;
-
-/// A request, and the account that it waits to hear about.
-pub(crate) type Check = (AccountId, PendingRequest);
 
 pub(crate) struct Payees {
     /// This turn's.
@@ -84,7 +84,7 @@ impl Node {
                 None => self.payees.unasked.push((account, request)),
             }
         }
-        if !self.payees.unasked.is_empty() && self.cx.is_due(self.payees.next_round) {
+        if !self.payees.unasked.is_empty() && self.cx.env.is_due(self.payees.next_round) {
             self.ask_round();
         }
     }
@@ -96,7 +96,7 @@ impl Node {
             by_owner.entry(owner).or_default().push(check);
         }
         let questions = (by_owner.len() as u32).min(QUESTIONS_PER_BEAT * MAX_BEATS);
-        self.payees.next_round = self.cx.now + self.cx.batch_timer.interval() * questions / QUESTIONS_PER_BEAT;
+        self.payees.next_round = self.cx.env.now + self.cx.batch_timer.interval() * questions / QUESTIONS_PER_BEAT;
         for checks in by_owner.into_values() {
             match <[Check; 1]>::try_from(checks) {
                 Ok([only]) => self.ask_owner(only),
@@ -123,7 +123,7 @@ impl Node {
             && let news = popular.news_for(node)
             && !news.is_empty()
         {
-            self.cx.output.send(node, PeerMessage::Payees(news));
+            self.cx.env.output.send(node, PeerMessage::Payees(news));
         }
         currencies
     }

@@ -19,7 +19,10 @@ use super::Replica;
 use crate::{
     Effect, SnapshotId, SnapshotWrite,
     context::Context,
-    env::wal::{Record, Saved},
+    env::{
+        Env,
+        wal::{Record, Saved},
+    },
 };
 
 /// The pause between slices, which leaves most of the thread to payments.
@@ -35,46 +38,46 @@ struct File {
 }
 
 impl File {
-    fn new(cx: &mut Context) -> File {
-        File { id: SnapshotId(cx.rng.random()), appended: 0, written: 0 }
+    fn new(env: &mut Env) -> File {
+        File { id: SnapshotId(env.rng.random()), appended: 0, written: 0 }
     }
 
-    fn append(&mut self, slice: Bytes, last: bool, cx: &mut Context) {
+    fn append(&mut self, slice: Bytes, last: bool, env: &mut Env) {
         self.appended += 1;
-        cx.output.write_snapshot(self.id, SnapshotWrite::Append(slice));
+        env.output.write_snapshot(self.id, SnapshotWrite::Append(slice));
         if last {
-            cx.output.write_snapshot(self.id, SnapshotWrite::Finish);
+            env.output.write_snapshot(self.id, SnapshotWrite::Finish);
         }
     }
 
-    fn delete(self, cx: &mut Context) {
+    fn delete(self, env: &mut Env) {
         if self.appended > 0 {
-            cx.output.write_snapshot(self.id, SnapshotWrite::Delete);
+            env.output.write_snapshot(self.id, SnapshotWrite::Delete);
         }
     }
 }
 
 impl Replica {
-    pub(crate) fn snapshot_appended(&mut self, file: SnapshotId, cx: &mut Context) {
+    pub(crate) fn snapshot_appended(&mut self, file: SnapshotId, env: &mut Env) {
         self.saving.iter_mut().for_each(|saving| saving.appended(file));
-        self.receiving.iter_mut().for_each(|receiving| receiving.appended(file, cx));
+        self.receiving.iter_mut().for_each(|receiving| receiving.appended(file, env));
     }
 
     pub(crate) fn snapshot_finished(&mut self, file: SnapshotId, cx: &mut Context) {
-        self.finish_saving(file, cx);
+        self.finish_saving(file, &mut cx.env);
         self.finish_receiving(file, cx);
     }
 
-    pub(crate) fn abandon_snapshots(&mut self, cx: &mut Context) {
-        self.saving.take().into_iter().for_each(|saving| saving.abandon(&mut self.group.shard, cx));
+    pub(crate) fn abandon_snapshots(&mut self, env: &mut Env) {
+        self.saving.take().into_iter().for_each(|saving| saving.abandon(&mut self.group.shard, env));
         self.sending.drain(..).for_each(|sending| sending.end(&mut self.group));
-        self.receiving.take().into_iter().for_each(|receiving| receiving.abandon(cx));
+        self.receiving.take().into_iter().for_each(|receiving| receiving.abandon(env));
     }
 
-    fn adopt_snapshot(&mut self, snapshot: Saved, replaces_log: bool, cx: &mut Context) {
-        cx.wal.append(&Record::Saved { replica: self.group.consensus.id(), snapshot: snapshot.clone(), replaces_log });
+    fn adopt_snapshot(&mut self, snapshot: Saved, replaces_log: bool, env: &mut Env) {
+        env.wal.append(&Record::Saved { replica: self.group.consensus.id(), snapshot: snapshot.clone(), replaces_log });
         if let Some(old) = self.snapshot.replace(snapshot) {
-            cx.wal.after_sync(Effect::Snapshot(old.file, SnapshotWrite::Delete));
+            env.wal.after_sync(Effect::Snapshot(old.file, SnapshotWrite::Delete));
         }
     }
 }

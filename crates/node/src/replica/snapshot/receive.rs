@@ -10,7 +10,10 @@ use crate::{
     Effect, SnapshotId,
     consensus::{Position, Start},
     context::Context,
-    env::wal::{Record, Saved},
+    env::{
+        Env,
+        wal::{Record, Saved},
+    },
     replica::Replica,
 };
 
@@ -29,64 +32,70 @@ enum State {
 }
 
 impl Receiving {
-    pub(super) fn appended(&mut self, file: SnapshotId, cx: &mut Context) {
+    pub(super) fn appended(&mut self, file: SnapshotId, env: &mut Env) {
         if self.file.id == file {
             self.file.written += 1;
-            self.acknowledge(cx);
+            self.acknowledge(env);
         }
     }
 
     /// The last slice is never acknowledged. It keeps coming, so the leader will hear if the copy is lost after all.
-    fn acknowledge(&self, cx: &mut Context) {
+    fn acknowledge(&self, env: &mut Env) {
         let ((to, addr), is_whole) = (&self.sender, matches!(self.state, State::Syncing(..)));
         let next = self.file.written.min(self.file.appended - u64::from(is_whole));
-        cx.output.send(addr, PeerMessage::SnapshotAck { to: *to, copy: self.name, next });
+        env.output.send(addr, PeerMessage::SnapshotAck { to: *to, copy: self.name, next });
     }
 
-    pub(super) fn abandon(self, cx: &mut Context) {
-        self.file.delete(cx);
-        cx.output.effects.push(Effect::Free(Box::new(self.state)));
+    pub(super) fn abandon(self, env: &mut Env) {
+        self.file.delete(env);
+        env.output.effects.push(Effect::Free(Box::new(self.state)));
     }
 }
 
 impl Replica {
-    pub(crate) fn receive_slice(&mut self, from: &Addr, slice: SnapshotSlice, cx: &mut Context) {
+    pub(crate) fn receive_slice(&mut self, from: &Addr, slice: SnapshotSlice, env: &mut Env) {
         let consensus = &self.group.consensus;
         if consensus.leader() != Some(slice.from) || consensus.term() != slice.term {
             return;
         }
         if slice.number == 0 && self.receiving.as_ref().is_none_or(|receiving| receiving.name != slice.copy) {
-            let state = State::Copying(Box::new(Restore::new(cx.cluster_config().max_depth)));
+            let state = State::Copying(Box::new(Restore::new(env.cluster_config().max_depth)));
             let sender = (slice.from, from.clone());
-            let fresh =
-                Receiving { sender, term: slice.term, name: slice.copy, heard_at: cx.now, file: File::new(cx), state };
-            self.receiving.replace(fresh).into_iter().for_each(|old| old.abandon(cx));
+            let fresh = Receiving {
+                sender,
+                term: slice.term,
+                name: slice.copy,
+                heard_at: env.now,
+                file: File::new(env),
+                state,
+            };
+            self.receiving.replace(fresh).into_iter().for_each(|old| old.abandon(env));
         }
         let Some(receiving) = self.receiving.as_mut().filter(|receiving| receiving.name == slice.copy) else {
-            return cx.output.send(from, PeerMessage::SnapshotAck { to: slice.from, copy: slice.copy, next: 0 });
+            return env.output.send(from, PeerMessage::SnapshotAck { to: slice.from, copy: slice.copy, next: 0 });
         };
-        receiving.heard_at = cx.now;
+        receiving.heard_at = env.now;
         let restore = match &mut receiving.state {
             State::Copying(restore) if slice.number == receiving.file.appended => restore,
-            _ => return receiving.acknowledge(cx),
+            _ => return receiving.acknowledge(env),
         };
         match (restore.absorb(&slice.contents), slice.end) {
-            (Ok(None), None) => receiving.file.append(slice.contents, false, cx),
+            (Ok(None), None) => receiving.file.append(slice.contents, false, env),
             (Ok(Some(shard)), Some(end)) => {
-                receiving.file.append(slice.contents, true, cx);
+                receiving.file.append(slice.contents, true, env);
                 receiving.state = State::Syncing(Box::new(shard), end);
             }
             // The leader will hear that this copy is lost, and start another.
-            _ => self.receiving.take().into_iter().for_each(|receiving| receiving.abandon(cx)),
+            _ => self.receiving.take().into_iter().for_each(|receiving| receiving.abandon(env)),
         }
     }
 
-    pub(crate) fn abandon_silent_snapshot(&mut self, cx: &mut Context) {
+    pub(crate) fn abandon_silent_snapshot(&mut self, env: &mut Env) {
         let is_silent = |receiving: &mut Receiving| {
             matches!(receiving.state, State::Copying(_))
-                && cx.now - receiving.heard_at > 2 * cx.config.limits.abort_after
+                && env.now - receiving.heard_at > 2 * env.config.limits.abort_after
         };
-        self.receiving.take_if(is_silent).into_iter().for_each(|receiving| receiving.abandon(cx));
+        self.receiving.take_if(is_silent).into_iter().for_each(|receiving| receiving.abandon(env));
     }
 
     pub(super) fn finish_receiving(&mut self, file: SnapshotId, cx: &mut Context) {
@@ -97,24 +106,24 @@ impl Replica {
         let consensus = &self.group.consensus;
         // Under another leader, this log may have been extended with entries that must not be thrown away.
         if consensus.term() != term {
-            return receiving.abandon(cx);
+            return receiving.abandon(&mut cx.env);
         }
         match receiving {
             Receiving { file, state: State::Syncing(shard, end), .. } if !consensus.reaches(position) => {
                 self.restart_from(*shard, Saved { file: file.id, end }, cx)
             }
-            needless => needless.abandon(cx),
+            needless => needless.abandon(&mut cx.env),
         }
-        self.group.consensus.report_snapshot(leader, term, position, cx);
+        self.group.consensus.report_snapshot(leader, term, position, &cx.env);
     }
 
     /// The log does not lead to the snapshot, so none of it that lies beyond can have been committed.
     fn restart_from(&mut self, shard: Shard, snapshot: Saved, cx: &mut Context) {
-        self.abandon_snapshots(cx);
+        self.abandon_snapshots(&mut cx.env);
         let SnapshotEnd { index, term, commands, roster } = snapshot.end.clone();
         let (replica, hard_state) = (self.group.consensus.id(), self.group.consensus.hard_state());
-        self.adopt_snapshot(snapshot, true, cx);
-        cx.wal.append(&Record::Appended { replica, hard_state, entries: Vec::new() });
+        self.adopt_snapshot(snapshot, true, &mut cx.env);
+        cx.env.wal.append(&Record::Appended { replica, hard_state, entries: Vec::new() });
 
         let group = &mut self.group;
         (group.applied, group.commands) = (Position { index, term }, commands);
@@ -126,9 +135,9 @@ impl Replica {
             applied: index,
             vouched: group.consensus.is_vouched(),
         };
-        group.consensus.restart(start, cx);
-        cx.output.effects.push(Effect::Free(Box::new(std::mem::replace(&mut group.shard, shard))));
-        cx.output.note(Note::Restored { group: group.id, replica });
-        cx.owners_changed = true;
+        group.consensus.restart(start, &mut cx.env);
+        cx.env.output.effects.push(Effect::Free(Box::new(std::mem::replace(&mut group.shard, shard))));
+        cx.env.output.note(Note::Restored { group: group.id, replica });
+        cx.hints.owners_changed = true;
     }
 }

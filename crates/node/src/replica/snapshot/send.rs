@@ -7,17 +7,13 @@ use rand::Rng;
 use wire::{Member, PeerMessage, SnapshotSlice};
 
 use super::{SLICE_INTERVAL, WINDOW};
-use crate::{
-    context::Context,
-    leader::is_responsive,
-    replica::{Group, Replica},
-};
+use crate::{env::Env, group::Group, replica::Replica};
 
 /// A slice is sent this many times before the copy counts as stalled.
 const ATTEMPTS: u32 = 10;
 
-fn resend_time(cx: &Context) -> Duration {
-    cx.now + cx.config.limits.abort_after / ATTEMPTS
+fn resend_time(env: &Env) -> Duration {
+    env.now + env.config.limits.abort_after / ATTEMPTS
 }
 
 pub(crate) struct Sending {
@@ -38,7 +34,7 @@ pub(crate) struct Sending {
 
 impl Replica {
     /// A leader sends snapshots before it has committed anything: the laggard may be the majority that it needs.
-    pub(crate) fn review_laggards(&mut self, cx: &mut Context) {
+    pub(crate) fn review_laggards(&mut self, env: &mut Env) {
         let group = &mut self.group;
         let (consensus, term) = (&group.consensus, group.consensus.term());
         let followers = consensus.roster().members().filter(|it| consensus.leads() && it.replica != consensus.id());
@@ -47,43 +43,43 @@ impl Replica {
         // The log may have moved on again by the time that a snapshot arrives. The member then needs another.
         let has_arrived = |it: &Sending| it.index.is_some_and(|index| consensus.progress(it.to.replica).next > index);
         let is_over =
-            |it: &mut Sending| it.term != term || !lagging.contains(&it.to) || it.has_stalled(cx) || has_arrived(it);
+            |it: &mut Sending| it.term != term || !lagging.contains(&it.to) || it.has_stalled(env) || has_arrived(it);
         let over: Vec<Sending> = self.sending.extract_if(.., is_over).collect();
         over.into_iter().for_each(|sending| sending.end(group));
         lagging.retain(|member| {
-            is_responsive(member, group, cx) && self.sending.iter().all(|sending| sending.to != *member)
+            group.is_responsive(member, env) && self.sending.iter().all(|sending| sending.to != *member)
         });
-        self.sending.extend(lagging.into_iter().map(|member| Sending::new(member, group, cx)));
+        self.sending.extend(lagging.into_iter().map(|member| Sending::new(member, group, env)));
     }
 }
 
 impl Sending {
-    fn new(to: Member, group: &mut Group, cx: &mut Context) -> Sending {
+    fn new(to: Member, group: &mut Group, env: &mut Env) -> Sending {
         Sending {
             to,
             term: group.consensus.term(),
             copy: group.shard.start_copy(),
             index: None,
-            name: cx.rng.random(),
+            name: env.rng.random(),
             taken: 0,
             unacknowledged: VecDeque::new(),
-            next_slice: cx.now,
-            resend_at: resend_time(cx),
-            progress_at: cx.now,
+            next_slice: env.now,
+            resend_at: resend_time(env),
+            progress_at: env.now,
             is_lost: false,
         }
     }
 
-    pub fn advance(&mut self, is_move: bool, group: &mut Group, cx: &mut Context) {
-        if cx.now >= self.resend_at {
-            self.resend_at = resend_time(cx);
-            self.unacknowledged.iter().for_each(|slice| self.send(slice, cx));
+    pub fn advance(&mut self, is_move: bool, group: &mut Group, env: &mut Env) {
+        if env.now >= self.resend_at {
+            self.resend_at = resend_time(env);
+            self.unacknowledged.iter().for_each(|slice| self.send(slice, env));
         }
-        if self.index.is_none() && (self.unacknowledged.len() as u64) < WINDOW && cx.is_due(self.next_slice) {
+        if self.index.is_none() && (self.unacknowledged.len() as u64) < WINDOW && env.is_due(self.next_slice) {
             // No shard is short of a copy during a move, so it goes at half the pace of a repair.
-            self.next_slice = cx.now + SLICE_INTERVAL * if is_move { 2 } else { 1 };
-            cx.wake_by(self.next_slice);
-            let slice = group.shard.next_slice(self.copy, cx.config.limits.slice_records);
+            self.next_slice = env.now + SLICE_INTERVAL * if is_move { 2 } else { 1 };
+            env.wake_by(self.next_slice);
+            let slice = group.shard.next_slice(self.copy, env.config.limits.slice_records);
             self.index = slice.last.then_some(group.applied.index);
             let slice = SnapshotSlice {
                 from: group.consensus.id(),
@@ -95,25 +91,25 @@ impl Sending {
                 end: slice.last.then(|| group.snapshot_end()),
             };
             self.taken += 1;
-            self.send(&slice, cx);
+            self.send(&slice, env);
             self.unacknowledged.push_back(slice);
         }
     }
 
-    fn send(&self, slice: &SnapshotSlice, cx: &mut Context) {
-        cx.output.send(&self.to.addr, PeerMessage::Snapshot(Box::new(slice.clone())));
+    fn send(&self, slice: &SnapshotSlice, env: &mut Env) {
+        env.output.send(&self.to.addr, PeerMessage::Snapshot(Box::new(slice.clone())));
     }
 
-    pub fn acknowledged(&mut self, name: u64, next: u64, cx: &Context) {
+    pub fn acknowledged(&mut self, name: u64, next: u64, env: &Env) {
         self.is_lost |= name == self.name && next == 0 && self.unacknowledged.len() < self.taken as usize;
         while self.unacknowledged.pop_front_if(|slice| name == self.name && slice.number < next).is_some() {
-            (self.progress_at, self.resend_at) = (cx.now, resend_time(cx));
+            (self.progress_at, self.resend_at) = (env.now, resend_time(env));
         }
     }
 
     /// The changes that a stalled copy has yet to send pile up, so it is given up and started afresh.
-    fn has_stalled(&self, cx: &Context) -> bool {
-        self.is_lost || cx.now - self.progress_at > cx.config.limits.abort_after
+    fn has_stalled(&self, env: &Env) -> bool {
+        self.is_lost || env.now - self.progress_at > env.config.limits.abort_after
     }
 
     pub(super) fn end(self, group: &mut Group) {

@@ -1,0 +1,105 @@
+//! One replica's Raft state and shard, and the format of the log entries that connect the two.
+
+use std::{ops::Range, sync::Arc};
+
+use ledger::{Command, GroupId, Shard, Timestamp};
+use routing::Target;
+use serde::{Deserialize, Serialize};
+use wire::{Member, Note, PeerOp, RaftEntry, Roster, Route, SnapshotEnd};
+
+use crate::{
+    Effect,
+    consensus::{Consensus, Position},
+    context::{Context, LeaderRpc, RpcTag},
+    env::Env,
+};
+
+/// A member that has been silent for this many ticks is not relied on. It may never have been created.
+const RESPONSIVE_TICKS: u32 = 20;
+/// A voter that is this many entries behind is catching up, and worth waiting for. One further behind is not.
+const CATCHING_UP: Range<u64> = 8..512;
+
+/// The contents of an ordinary log entry.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Batch {
+    pub at: Timestamp,
+    pub commands: Vec<Command>,
+}
+
+/// What a log entry holds.
+pub(crate) enum Change {
+    /// A leader's first entry, or one that only tries the followers' disks.
+    Nothing,
+    Batch(Batch),
+    Roster(Roster),
+}
+
+impl Change {
+    pub fn of(entry: &RaftEntry) -> postcard::Result<Change> {
+        match &entry.data[..] {
+            data if entry.changes_roster => postcard::from_bytes(data).map(Change::Roster),
+            [] => Ok(Change::Nothing),
+            data => postcard::from_bytes(data).map(Change::Batch),
+        }
+    }
+}
+
+/// The group, as far as this replica has followed it.
+pub(crate) struct Group {
+    pub id: GroupId,
+    pub consensus: Consensus,
+    pub shard: Shard,
+    pub applied: Position,
+    /// Commands applied since the group began.
+    pub commands: u64,
+}
+
+impl Group {
+    /// None until the group has a marker and this replica knows who leads it.
+    pub fn route(&self) -> Option<Arc<Route>> {
+        let (marker, leader) = (self.shard.marker()?, self.consensus.leader()?);
+        Some(Arc::new(Route { marker, roster: self.consensus.roster().clone(), term: self.consensus.term(), leader }))
+    }
+
+    pub fn change_roster(&mut self, roster: Roster, cx: &mut Context) {
+        if let Err(invalid) = self.consensus.apply_roster(roster, &mut cx.env) {
+            return self.stop(invalid.0, &mut cx.env);
+        }
+        if self.consensus.leads() {
+            cx.env.output.note(Note::Roster { group: self.id, roster: self.consensus.roster().clone() });
+        }
+        cx.hints.owners_changed = true;
+    }
+
+    /// For a log that is well formed and false. Every replica may hold the same one, so no disk is set aside.
+    pub fn stop(&self, problem: &str, env: &mut Env) {
+        env.output.effects.push(Effect::Stop(format!(
+            "stopping, because the log of group {:?} makes no sense: {problem}. Its files are untouched. If the other \
+             replicas serve, move this node's data folder away and start it again; if not, keep every folder as it is",
+            self.id
+        )));
+    }
+
+    pub fn snapshot_end(&self) -> SnapshotEnd {
+        let Position { index, term } = self.applied;
+        SnapshotEnd { index, term, commands: self.commands, roster: self.consensus.roster().clone() }
+    }
+
+    /// Calls another node for this group's leader, which gets the answer only if it still leads in this term.
+    pub fn call(&self, op: PeerOp, target: Target, rpc: LeaderRpc, cx: &mut Context) {
+        cx.call(op, target, RpcTag::Leader { replica: self.consensus.id(), term: self.consensus.term(), rpc });
+    }
+
+    pub fn is_responsive(&self, member: &Member, env: &Env) -> bool {
+        self.consensus.silence(member.replica, env) < env.config.limits.tick * RESPONSIVE_TICKS
+    }
+
+    /// Whether no responsive voter is catching up, so that losing one voter would not delay commits.
+    pub fn keeps_up(&self, env: &Env) -> bool {
+        !self.consensus.roster().voters.iter().any(|voter| {
+            let progress = self.consensus.progress(voter.replica);
+            self.is_responsive(voter, env)
+                && CATCHING_UP.contains(&(progress.entries_behind + progress.entries_unapplied))
+        })
+    }
+}
