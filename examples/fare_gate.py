@@ -7,7 +7,8 @@
 It reads taps from its input, one account id a line. Four rules make it right:
 
 1. A tap is on the disk before anything is sent, and its idempotency key follows from that record alone.
-2. Only a 201, a 400 or a 422 ends a tap. After anything else, the same key is sent again, to any node.
+2. Only a 201 or a 422 ends a tap. After anything else, a 400 included, the same key is sent again, to any node.
+   After `idempotency_conflict` the key may have paid with other contents, so it is looked up.
 3. A rider is not kept waiting: with no outcome in time the gate opens on trust, and goes on asking afterwards.
 4. `id_too_old` proves that a key never paid and never will. Only then does the tap get a new date, and so a new key.
 """
@@ -19,6 +20,7 @@ import itertools
 import json
 import os
 import random
+import re
 import sqlite3
 import sys
 import threading
@@ -29,7 +31,7 @@ import uuid
 
 RIDER_PATIENCE = 0.5  # seconds
 ATTEMPT_TIMEOUT = 2.0
-FINAL = {201, 400, 422}
+ACCOUNT_ID = re.compile(r"[1-9][0-9]{0,37}|[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
 
 
 def key_for(order, created_ms):
@@ -69,19 +71,27 @@ class Taps:
         self.run("UPDATE taps SET outcome = ? WHERE number = ?", outcome, number)
 
 
+def send(url, key, body=None):
+    """Returns the answer's status and its JSON."""
+    headers = {"Authorization": f"Bearer {os.environ['PENNYRAIL_TOKEN']}", "Idempotency-Key": key}
+    try:
+        answer = urllib.request.urlopen(urllib.request.Request(url, body, headers), timeout=ATTEMPT_TIMEOUT)
+    except urllib.error.HTTPError as refusal:
+        answer = refusal
+    with answer:
+        return answer.status, json.load(answer)
+
+
 def attempt(node, key, transfer):
     """Returns "paid", the code of a final refusal, or None if the outcome is still unknown."""
-    headers = {"Authorization": f"Bearer {os.environ['PENNYRAIL_TOKEN']}", "Idempotency-Key": key}
-    request = urllib.request.Request(f"{node}/v1/transfers", transfer.encode(), headers)
     try:
-        try:
-            answer = urllib.request.urlopen(request, timeout=ATTEMPT_TIMEOUT)
-        except urllib.error.HTTPError as refusal:
-            answer = refusal
-        with answer:
-            body = json.load(answer)
-        if answer.status in FINAL:
-            return "paid" if answer.status == 201 else body["code"]
+        status, body = send(f"{node}/v1/transfers", key, transfer.encode())
+        if status == 422 and body["code"] == "idempotency_conflict":
+            status, body = send(f"{node}/v1/accounts/{json.loads(transfer)['from']}/transfers/{key}", key)
+            if status == 200:
+                return body["code"] if body["status"] == "rejected" else "paid"
+        elif status in (201, 422):
+            return "paid" if status == 201 else body["code"]
         trouble = body["detail"]
     except (OSError, http.client.HTTPException, ValueError, KeyError) as error:
         trouble = repr(error)
@@ -124,6 +134,9 @@ def main():
     for tap in taps.unfinished():
         Charge(options, taps, tap)
     for rider in map(str.strip, sys.stdin):
+        if not ACCOUNT_ID.fullmatch(rider) or rider == options.merchant:
+            print(rider, "closed: not a rider", flush=True)  # The ledger would answer 400 for ever.
+            continue
         transfer = {"from": rider, "to": options.merchant, "amount": options.fare, "wait": "committed"}
         charge = Charge(options, taps, taps.add(transfer))
         charge.join(RIDER_PATIENCE)

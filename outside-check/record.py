@@ -9,7 +9,7 @@ from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-FINAL = (201, 400, 422)  # the only statuses that say what became of a transfer
+FINAL = (201, 422)  # the only statuses that say what became of a transfer
 DEPTH = 3  # the operator splits no shard further, though the ledger's own policy may
 EIGHTHS = [f"{n:0{DEPTH}b}" for n in range(2**DEPTH)]
 

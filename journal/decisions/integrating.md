@@ -1,7 +1,7 @@
 # Batches over HTTP, derived keys, and what Schemathesis found
 
-**The problem.** A caller who misreads an answer pays twice. Each addition to the API had to keep one rule: only a 400 or a
-422 *for that transfer* is final.
+**The problem.** A caller who misreads an answer pays twice. Each addition to the API had to keep one rule: only a
+422 *for that transfer* is final. We first counted a 400 as final too, and [that was wrong](../verification/bugs.md#following-the-guide-could-pay-twice).
 
 **A malformed transfer in a batch.** Giving it an outcome of its own, and paying the rest, is the kindest. But the description
 could then say nothing of what a transfer looks like, since anything would get a 200. So a malformed batch is refused whole.

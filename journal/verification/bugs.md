@@ -648,3 +648,13 @@ Each has a test that failed first.
 - **Found:** by the simulator, the one failure among 100,000 fresh seeds on `905b9b6`. `4ada74d` fails it too. It joins `failed-seeds.txt` once it passes.
 - **Cause, as far as the trace shows:** the leader could hear the others, but not write to them. It named its successor at once, but the caller still took that node for silent, and so asked the old leader to relay, twice. It sent the successor nothing for 0.95 s.
   We have not found why no probe went. Seed 7101231 and its like were of this kind.
+
+## Following the guide could pay twice
+
+- **Symptom:** a retry of a paid transfer got a 400, for an extra field, a bad `wait` or a doubled header. The guide called that final, and said to pay with a new key.
+- **Found:** by an attack from outside on `224d617`.
+- **Cause:** we reasoned about contents, which never pay if they are malformed. But a 400 is about a request, and two requests can carry one transfer.
+- **Of the same kind:** the 400 for a bad header offered a fresh key to use. `idempotency_conflict` said "use a new key", though that key may have paid, and the library
+  reported it as `Rejected`. The fare gate took both to mean "not paid". The README's example dated its order by the clock, so each run paid again.
+- **Fix:** only a 422 is final. Every 400 to a transfer says to keep the key, a conflict says to look it up and has a type of its own, and the example's order has a stored date.
+  The tests are `no_error_to_a_retry_of_a_paid_transfer_advises_another_key`, `the_fare_gate_takes_neither_a_400_nor_a_conflict_to_mean_unpaid`, and the README's, which now runs the example twice.

@@ -465,3 +465,11 @@ Two later changes were read in the same way.
 | --- | --- | --- |
 | `0b018af`: seed 5200785 | Yes, and **the ledger was mended**, not the test. | **Stricter.** The simulator is unchanged, the seed is kept, and a planted bug is added. The fix cannot pass over a live group, since a group's successor is born in a later epoch than any that it had. |
 | `9bc8e52`: the tests of `up` reserve their ports | Yes. The test was wrong: it let go of a port that it had found free. | **Yes.** No assertion or limit changed, and the test of a port in use still listens on that port itself. |
+
+## Only a 422 is final
+
+Not yet checked by anyone but its author. None of these came after a failure of the test.
+
+- `outside-check` no longer counts a 400 as an outcome, so its clients retry after one. A 400 to a well-formed transfer used to break the
+  rule on reasons by being an outcome. It now breaks that rule directly, whichever attempt gets it. A 400 to bad input must also say to keep the key.
+- The simulator's and the drill's recorders take a conflict from `PayError::rejection`, and record what they did before.

@@ -18,6 +18,11 @@ def judge(history, verdicts):
     for line in lines["nonsense"]:
         if line["status"]:
             verdicts.expect("input", line["status"] == 400, "bad input did not get a 400", line)
+        if line["status"] == 400:
+            advised = "with the same key" in line["reply"].get("detail", "")
+            verdicts.expect("input", advised, "a 400 did not say to keep the key", line)
+    for line in lines["transfer"]:
+        verdicts.expect("reasons", line["status"] != 400, "a well-formed transfer got a 400", line)
     for line in lines["future"]:
         if line["status"] not in (0, 503):
             refused = (line["status"], line["reply"].get("code")) == (409, "id_in_future")

@@ -150,6 +150,16 @@ class Money(Case):
         self.ledger.note("nonsense", 201, {})
         self.breaks("input")
 
+    def test_a_400_that_does_not_say_to_keep_the_key(self):
+        self.ledger.note("nonsense", 400, {"code": "invalid_request", "detail": "pay with a new key"})
+        self.breaks("input")
+
+    def test_a_400_to_a_well_formed_transfer(self):
+        line = self.ledger.pay("a", ANN, BOB, 30)
+        line["status"], line["reply"] = 400, {"code": "invalid_request", "detail": "send it with the same key"}
+        self.ledger.pay("a", ANN, BOB, 30)
+        self.breaks("reasons")
+
     def test_a_node_that_stopped(self):
         self.ledger.lines["died"].append({"node": "n1"})
         self.breaks("input")

@@ -13,7 +13,7 @@ pub fn new_transfer_id() -> TransferId {
 /// The idempotency key of one of the caller's own orders. It is the same in every process and every release.
 ///
 /// `created` must be the time **stored with the order**, to the millisecond: any other gives another key, and pays
-/// again. A first attempt more than a minute after it may be rejected as too old.
+/// again. It may be of any age.
 pub fn transfer_id_for(order: impl AsRef<[u8]>, created: SystemTime) -> TransferId {
     let hash = digest(&SHA256, order.as_ref());
     TransferId::new(date(created), u128::from_be_bytes(*hash.as_ref().first_chunk().expect("it has 32 bytes")))

@@ -15,9 +15,10 @@
 //! loop {
 //!     match client.transfer(transfer, Wait::Committed).await {
 //!         Ok(commit) => break println!("paid; {} left", commit.balance),
-//!         Err(PayError::Unknown(Unknown::Denied(why))) => break println!("send it again with another token: {why}"),
-//!         Err(PayError::Unknown(_)) => continue,
-//!         Err(refusal) => break println!("not paid: {refusal}"),
+//!         Err(PayError::Rejected { reason, .. }) => break println!("not paid: {reason}"),
+//!         Err(PayError::Unknown(Unknown::Silence | Unknown::Unavailable(_))) => continue,
+//!         // Waiting will not help, and the id may have paid. Keep it: the error says what to do.
+//!         Err(error) => return Err(error.into()),
 //!     }
 //! }
 //! # Ok(()) }

@@ -49,18 +49,33 @@ pub struct Opened {
     pub created: bool,
 }
 
-/// Why a transfer is not known to be committed.
+/// Why a transfer is not known to be committed. Only after [`PayError::Rejected`] is it safe to pay with a new id.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PayError {
-    /// Final: this transfer has not moved money and never will.
+    /// Final: this id has not moved money and never will. The reason is never `IdempotencyConflict`.
     #[error("{reason}")]
     Rejected { reason: Rejection, replayed: bool },
-    /// Final too: no ledger would take it.
-    #[error("{0}")]
+    /// The payer has used this id with other contents, and **that transfer may have been paid**. These contents never
+    /// will be. Ask [`Client::look_up`](crate::Client::look_up) before paying again.
+    #[error("{}", Rejection::IdempotencyConflict)]
+    Conflict,
+    /// This attempt was malformed, which says nothing about earlier ones. Mend it, and send it **with the same id**.
+    #[error("{0}; an earlier attempt may have been paid, so mend this one and send it with the same key")]
     Invalid(String),
     /// It may have moved money, or may yet. Send it again **with the same id** to find out.
     #[error("the transfer may or may not have been made, because {0}; send it again with the same key")]
     Unknown(Unknown),
+}
+
+impl PayError {
+    /// If the error is final: the ledger's reason, and whether an earlier attempt had been given it.
+    pub fn rejection(&self) -> Option<(Rejection, bool)> {
+        match *self {
+            PayError::Rejected { reason, replayed } => Some((reason, replayed)),
+            PayError::Conflict => Some((Rejection::IdempotencyConflict, false)),
+            PayError::Invalid(_) | PayError::Unknown(_) => None,
+        }
+    }
 }
 
 /// Why any other call failed.
@@ -127,6 +142,7 @@ impl Kind {
                 Outcome::Committed { sequence, balance, receipt } => {
                     Ok(Commit { sequence, balance, receipt, settled: receipt.is_none(), replayed })
                 }
+                Outcome::Rejected(Rejection::IdempotencyConflict) => Err(PayError::Conflict),
                 Outcome::Rejected(reason) => Err(PayError::Rejected { reason, replayed }),
             }),
             (Kind::Settled, Answer::Done) => Reply::Settled(Ok(())),

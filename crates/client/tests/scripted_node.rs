@@ -111,6 +111,14 @@ async fn nothing_but_an_outcome_is_taken_for_a_rejection() {
 }
 
 #[tokio::test]
+async fn a_conflict_is_not_reported_as_a_rejection_since_its_key_may_have_paid() {
+    let outcome = Outcome::Rejected(Rejection::IdempotencyConflict);
+    let node = node(move |_| Some(Answer::Paid { outcome, replayed: false })).await;
+    let outcome = Client::new(vec![node], Credentials::default()).transfer(transfer(5), Wait::Committed).await;
+    assert_eq!(outcome, Err(PayError::Conflict));
+}
+
+#[tokio::test]
 async fn a_call_behind_a_full_client_of_patient_ones_still_ends() {
     let node = node(|_| Some(Answer::Retry(Unavailable::Overloaded)));
     let client = Client::new(vec![node.await], Credentials::default());

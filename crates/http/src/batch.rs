@@ -32,7 +32,7 @@ pub(crate) struct Outcomes {
 struct Outcome {
     /// The idempotency key.
     id: String,
-    /// Only 201, 400 and 422 are final. After any other, send this transfer again with the same key.
+    /// Only 201 and 422 are final. After any other, send this transfer again with the same key.
     status: u16,
     /// An earlier attempt had this outcome.
     replayed: bool,
@@ -64,7 +64,7 @@ impl Outcome {
     request_body = parse::NewBatch,
     responses(
         (status = 200, description = "An outcome for each transfer, good or bad", body = Outcomes),
-        (status = 400, description = "Malformed, so this request paid nothing", body = Problem, content_type = MEDIA_TYPE),
+        (status = 400, description = "Malformed; an earlier request may have paid", body = Problem, content_type = MEDIA_TYPE),
         (status = "default", description = "Every outcome is unknown", body = Problem, content_type = MEDIA_TYPE),
     )
 )]

@@ -78,7 +78,8 @@ pub async fn get_account(State(client): State<Client>, id: Segment) -> Result<Js
 
 /// Pay
 ///
-/// Only a 201, a 400 or a 422 is final. After anything else, or no answer, send the same key again.
+/// Only a 201 or a 422 is final. After anything else, a 400 included, or no answer, send the same key again.
+/// After `idempotency_conflict` the key may have paid with other contents: look it up before you take a new one.
 #[utoipa::path(
     post, path = "/v1/transfers",
     params(("Idempotency-Key" = schema::IdempotencyKey, Header)),
@@ -86,9 +87,9 @@ pub async fn get_account(State(client): State<Client>, id: Segment) -> Result<Js
     responses(
         (status = 201, description = "Paid", body = view::Transfer,
             headers(("Idempotent-Replayed" = bool, description = "An earlier attempt had this outcome"))),
-        (status = 400, description = "Malformed", body = Problem, content_type = MEDIA_TYPE),
+        (status = 400, description = "Malformed; an earlier attempt may have paid", body = Problem, content_type = MEDIA_TYPE),
         (status = 409, description = "The key is dated in the future", body = Problem, content_type = MEDIA_TYPE),
-        (status = 422, description = "Rejected for good", body = Problem, content_type = MEDIA_TYPE),
+        (status = 422, description = "These contents are rejected for good", body = Problem, content_type = MEDIA_TYPE),
         (status = "default", description = "The outcome is unknown", body = Problem, content_type = MEDIA_TYPE),
     )
 )]

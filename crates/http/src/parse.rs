@@ -92,11 +92,17 @@ pub fn prefix(body: &[u8]) -> Result<Prefix, Problem> {
 
 /// The `Idempotency-Key` headers and the body of `POST /v1/transfers`.
 pub fn transfer(keys: &[&[u8]], body: &[u8]) -> Result<(Transfer, Wait), Problem> {
+    keyed_transfer(keys, body).map_err(Problem::of_transfer)
+}
+
+fn keyed_transfer(keys: &[&[u8]], body: &[u8]) -> Result<(Transfer, Wait), Problem> {
     let [header] = keys else {
-        return Err(Problem::bad_key("send one Idempotency-Key header, with a UUIDv7"));
+        return Err(Problem::invalid(
+            "send one Idempotency-Key header, with the UUIDv7 that is stored for this payment",
+        ));
     };
     // The IETF draft writes the key in quotes, and most callers do not.
-    let id = key("Idempotency-Key", String::from_utf8_lossy(header).trim_matches('"'))?;
+    let id = text("Idempotency-Key", String::from_utf8_lossy(header).trim_matches('"'))?;
 
     let fields: NewTransfer = object(body, r#"{"from": "1001", "to": "1002", "amount": 250}"#)?;
     let transfer = contents(id, &fields.from, &fields.to, &fields.amount)?;
@@ -109,7 +115,7 @@ pub fn batch(body: &[u8]) -> Result<(Vec<Transfer>, Wait), Problem> {
     let keyed = |json: &RawValue| {
         let fields: KeyedTransfer =
             object(json.get().as_bytes(), r#"{"id": KEY, "from": "1001", "to": "1002", "amount": 250}"#)?;
-        contents(key("id", fields.id.as_str().unwrap_or_default())?, &fields.from, &fields.to, &fields.amount)
+        contents(text("id", fields.id.as_str().unwrap_or_default())?, &fields.from, &fields.to, &fields.amount)
     };
     let fields: NewBatch = object(body, r#"{"transfers": [...]}"#).map_err(|problem| problem.of_batch("the body"))?;
     if fields.transfers.len() > MAX_TRANSFERS {
@@ -161,10 +167,6 @@ fn contents(id: TransferId, from: &Value, to: &Value, units: &Value) -> Result<T
 
 fn string<T: FromStr<Err = Invalid>>(name: &str, value: &Value) -> Result<T, Problem> {
     text(name, value.as_str().ok_or_else(|| Problem::invalid(format!("{name}: write it as a string, in quotes")))?)
-}
-
-fn key(name: &str, text: &str) -> Result<TransferId, Problem> {
-    text.parse().map_err(|invalid| Problem::bad_key(format!("{name}: {invalid}")))
 }
 
 fn wait(value: Option<Value>) -> Result<Wait, Problem> {
@@ -246,9 +248,7 @@ mod tests {
         let body = r#"{"from": "1", "to": "2", "amount": 5}"#;
         for keys in [&[][..], &[KEY, KEY], &[b"\xff"], &[b"6f1d2c3e-7b10-4c3e-9d41-5be0a6f2c917"]] {
             let detail = refusal(keys, body);
-            assert!(detail.contains("UUIDv7"));
-            let shown = detail.rsplit(' ').next().unwrap();
-            assert!(transfer(&[shown.as_bytes()], body.as_bytes()).is_ok(), "{detail}");
+            assert!(detail.contains("UUIDv7") && detail.ends_with("with the same key"), "{detail}");
         }
     }
 

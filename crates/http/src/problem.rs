@@ -1,8 +1,7 @@
 //! Errors, as RFC 9457 problems.
 //!
-//! Invariant: a transfer gets a 400 or a 422 only if it has not moved money and never will.
-
-use std::fmt::Display;
+//! **Invariant:** a transfer gets a 422 only if, with those contents, it has not moved money and never will. No other
+//! error says anything about earlier attempts, so none of them advises another key.
 
 use axum::{
     Json,
@@ -43,15 +42,14 @@ impl Problem {
         Problem::new(StatusCode::BAD_REQUEST, "invalid_request", detail)
     }
 
-    /// The example is new each time: a fixed one would soon be used, or too old.
-    pub(crate) fn bad_key(why: impl Display) -> Problem {
-        let example = client::new_transfer_id();
-        Problem::invalid(format!("{why}. Make one for each payment and keep it for every retry, such as {example}"))
+    /// Adds the advice that goes with every malformed transfer: it may be a garbled retry of one that was paid.
+    pub(crate) fn of_transfer(self) -> Problem {
+        PayError::Invalid(self.detail).into()
     }
 
-    /// It gets a code of its own, since it is final for none of the batch's transfers.
+    /// Makes it the problem of a whole batch, and says which part of the batch is malformed.
     pub(crate) fn of_batch(self, place: &str) -> Problem {
-        let advice = "this request paid nothing; mend it, and send its transfers again with the keys that they had";
+        let advice = "this request paid nothing, but an earlier one may have; mend it, and send it with the same keys";
         Problem { code: "invalid_batch", detail: format!("{advice}. In {place}: {}", self.detail), ..self }
     }
 
@@ -61,7 +59,8 @@ impl Problem {
     }
 
     pub fn no_such_transfer(payer: AccountId, id: TransferId) -> Problem {
-        let detail = format!("account {payer} has no transfer {id} so far; to be sure of its fate, send it again");
+        let detail =
+            format!("account {payer} has no transfer {id} so far; to be sure, send it again with the same key");
         Problem::new(StatusCode::NOT_FOUND, "transfer_not_found", detail)
     }
 
@@ -96,7 +95,7 @@ impl Problem {
 impl From<PayError> for Problem {
     fn from(error: PayError) -> Problem {
         let code = match error {
-            PayError::Invalid(why) => return Problem::invalid(why),
+            PayError::Invalid(_) => return Problem::invalid(error),
             // No fault of the server's, but not final either: the key's time will come.
             PayError::Unknown(Unknown::Unavailable(Unavailable::FutureId)) => {
                 return Problem::new(StatusCode::CONFLICT, "id_in_future", error);
@@ -106,6 +105,7 @@ impl From<PayError> for Problem {
                 return Problem { detail, ..denial.into() };
             }
             PayError::Unknown(_) => return Problem::new(StatusCode::SERVICE_UNAVAILABLE, "outcome_unknown", error),
+            PayError::Conflict => code_of(Rejection::IdempotencyConflict),
             PayError::Rejected { reason, .. } => code_of(reason),
         };
         Problem::new(StatusCode::UNPROCESSABLE_ENTITY, code, error)
@@ -151,7 +151,6 @@ impl From<PathRejection> for Problem {
     }
 }
 
-/// Never a 400: the contents were not seen, so nothing can be promised about them.
 impl From<BytesRejection> for Problem {
     fn from(rejection: BytesRejection) -> Problem {
         if rejection.status() == StatusCode::PAYLOAD_TOO_LARGE {

@@ -97,7 +97,7 @@ impl FromStr for TransferId {
         let is_v7 = |uuid: &Uuid| uuid.get_version_num() == 7 && uuid.get_variant() == Variant::RFC4122;
         Uuid::try_parse(text).ok().filter(is_v7).map(|uuid| uuid.as_u128().into()).ok_or(Invalid(
             "a key must be a UUIDv7, and no other kind of UUID or text: it starts with its date, by which the ledger \
-             tells a new payment from an old retry for ever. `pennyrail key` makes one",
+             tells a new payment from an old retry for ever. `pennyrail key` makes one for a new payment",
         ))
     }
 }
@@ -154,7 +154,10 @@ pub enum Rejection {
     UnknownPayee,
     #[error("the two accounts hold different currencies")]
     CurrencyMismatch,
-    #[error("this payer has used this key for a transfer with other contents; use a new key")]
+    #[error(
+        "this payer has used this key for a transfer with other contents, which may have been paid; \
+         look it up by this key before you pay again"
+    )]
     IdempotencyConflict,
     #[error("this key was never used, and is too old to be used now; pay with a new key")]
     IdTooOld,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use check::{Paid, Payment, Read, Settlement, Time};
-use client::{Ask, Commit, PayError, Reply, Wait};
+use client::{Ask, Commit, Reply, Wait};
 use ledger::Outcome;
 use serde::{Deserialize, Serialize};
 use slab::Slab;
@@ -64,7 +64,9 @@ impl Recorder {
                     return;
                 }
             }
-            (Open::Payment { payment, .. }, Reply::Paid(Err(PayError::Rejected { reason, replayed }))) => {
+            (Open::Payment { payment, .. }, Reply::Paid(Err(error)))
+                if let Some((reason, replayed)) = error.rejection() =>
+            {
                 payment.answer = Some(Paid { at, outcome: Outcome::Rejected(reason), replayed });
             }
             (Open::Payment { payment, .. }, Reply::Settled(Ok(()))) => payment.settlement = Settlement::Known(at),

@@ -65,11 +65,13 @@ impl Action for Pay {
         let transfer = Transfer { id: key.unwrap_or_else(new_transfer_id), from, to, amount };
         let wait = if no_settle { Wait::Committed } else { Wait::Settled };
         let commit = client.transfer(transfer, wait).await.map_err(|error| {
-            let is_unknown = matches!(error, PayError::Unknown(_));
+            let next_step = match error {
+                PayError::Rejected { .. } => String::new(),
+                PayError::Conflict => format!(": pennyrail transfer {from} {}", transfer.id),
+                PayError::Invalid(_) | PayError::Unknown(_) => format!(": --key {}", transfer.id),
+            };
             let mut problem = Problem::from(error);
-            if is_unknown {
-                problem.detail += &format!(": --key {}", transfer.id);
-            }
+            problem.detail += &next_step;
             problem
         })?;
         let view = view::Transfer::new(transfer, wait, commit);

@@ -91,6 +91,35 @@ fn bad_input_is_explained_and_moves_no_money() {
 }
 
 #[test]
+fn no_error_to_a_retry_of_a_paid_transfer_advises_another_key() {
+    let (up, key) = (Up::with_accounts(1, 2), new_key());
+    assert_eq!(up.pay(&key, 1, 2, 5).status, 201);
+
+    let (good, doubled) = (r#"{"from": "1", "to": "2", "amount": 5}"#, format!("{key}, {key}"));
+    for (key, body) in [
+        (Some(&key), r#"{"from": "1", "to": "2", "amount": 5, "memo": "fare"}"#),
+        (Some(&key), r#"{"from": "1", "to": "2", "amount": 5, "wait": "soon"}"#),
+        (Some(&key), r#"{"from": "1", "to": "1", "amount": 5}"#),
+        (Some(&key), &good[..20]),
+        (Some(&doubled), good),
+        (None, good),
+    ] {
+        let answer = up.request(0, "POST", "/v1/transfers", key.map(String::as_str), body);
+        answer.assert_problem(400, "invalid_request");
+        let detail = answer.body["detail"].as_str().unwrap();
+        let offers_a_key = detail.split_whitespace().any(|word| word.parse::<ledger::TransferId>().is_ok());
+        assert!(detail.contains("with the same key") && !offers_a_key, "{detail}");
+    }
+
+    let conflict = up.pay(&key, 1, 2, 6);
+    conflict.assert_problem(422, "idempotency_conflict");
+    let detail = conflict.body["detail"].as_str().unwrap();
+    assert!(detail.contains("may have been paid") && detail.contains("look it up"), "{detail}");
+    assert_eq!(up.get(&format!("/v1/accounts/1/transfers/{key}")).body["amount"], 5);
+    assert_eq!(up.balance(1), 95);
+}
+
+#[test]
 fn every_outcome_outlives_splits_merges_and_a_restart() {
     let mut up = Up::with_accounts(1, 16);
     let mut attempts = Vec::new();

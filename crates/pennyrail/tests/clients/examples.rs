@@ -37,6 +37,8 @@ fn the_readme_pays_by_curl_the_command_line_rust_and_python() {
         .replace("data/", up.path("").to_str().unwrap())
         .replace("examples/", &format!("{ROOT}/examples/"))
         .replace("cargo run", &format!("cargo run --manifest-path {ROOT}/Cargo.toml"));
+    // The Rust example runs twice, and must pay its order once.
+    let script = format!("{script}{}", script.lines().find(|line| line.starts_with("cargo run")).unwrap());
     let path = format!("{}:{}", Path::new(PROGRAM).parent().unwrap().display(), env::var("PATH").unwrap());
     let mut bash = Command::new("bash");
     bash.args(["-exo", "pipefail", "-c", &script]).env("PATH", path).env("PENNYRAIL_NODE", up.addr(0));
@@ -62,10 +64,8 @@ fn the_fare_gate_charges_each_tap_once_through_lost_answers_and_a_crash() {
     assert!(gate(&up, &[&mute, &misleading, up.url(2)], "1\n1\n1\n99\n").wait_with_output().unwrap().status.success());
     eventually("the credits arrive", || (up.balance(3) == 220).then_some(()));
     assert_eq!([up.balance(1), up.balance(2)], [10, 70]);
-    let query =
-        "import sqlite3\nfor row in sqlite3.connect('gate-1.sqlite').execute('SELECT outcome FROM taps'): print(*row)";
-    let outcomes = Command::new("python3").args(["-c", query]).current_dir(up.path("")).output().unwrap().stdout;
-    let mut outcomes = Vec::from_iter(str::from_utf8(&outcomes).unwrap().lines());
+    let outcomes = sql(&up, "SELECT outcome FROM taps");
+    let mut outcomes = Vec::from_iter(outcomes.lines());
     outcomes.sort();
     assert_eq!(outcomes, ["insufficient_funds", "paid", "paid", "paid", "paid", "unknown_account"]);
 }
@@ -89,6 +89,31 @@ fn the_fare_gate_charges_a_tap_whose_key_grew_too_old_while_it_was_offline() {
     assert_eq!([up.balance(1), up.balance(3)], [69, 130]);
 }
 
+#[test]
+#[ignore = "needs Python"]
+fn the_fare_gate_takes_neither_a_400_nor_a_conflict_to_mean_unpaid() {
+    let up = Up::with_accounts(1, 3);
+    let mut misled = gate(&up, &[&proxy(up.url(0), MALFORMED)], "nobody\n1\n");
+    let verdicts = BufReader::new(misled.stdout.take().unwrap()).lines().take(2).map(Result::unwrap);
+    let verdicts = Vec::from_iter(verdicts);
+    eventually("the tap is paid", || (up.balance(1) == 70).then_some(()));
+    misled.kill().and_then(|()| misled.wait()).unwrap();
+    assert_eq!(verdicts, ["nobody closed: not a rider", "1 open on trust"]);
+
+    // Somebody edits the fare of the unfinished tap, so its retry conflicts with the attempt that was paid.
+    sql(&up, "UPDATE taps SET transfer = replace(transfer, '30', '31')");
+    assert!(gate(&up, &[up.url(0)], "").wait().unwrap().success());
+    assert_eq!((sql(&up, "SELECT outcome FROM taps"), up.balance(1)), ("paid\n".into(), 70));
+}
+
+/// Runs a statement on the gate's database, and gives its rows, one a line.
+fn sql(up: &Up, statement: &str) -> String {
+    let program = "import sqlite3, sys\n\
+                   for row in sqlite3.connect('gate-1.sqlite', isolation_level=None).execute(sys.argv[1]): print(*row)";
+    let output = Command::new("python3").args(["-c", program, statement]).current_dir(up.path("")).output().unwrap();
+    String::from_utf8(output.stdout).unwrap()
+}
+
 fn gate(up: &Up, nodes: &[&str], taps: &str) -> Child {
     let mut python = Command::new("python3");
     python.arg(format!("{ROOT}/examples/fare_gate.py")).args(["--merchant", "3", "--fare", "30"]).args(nodes);
@@ -99,6 +124,7 @@ fn gate(up: &Up, nodes: &[&str], taps: &str) -> Child {
 }
 
 const UNAVAILABLE: &str = "HTTP/1.1 503 Service Unavailable\r\n\r\n{\"detail\": \"the answer was lost\"}";
+const MALFORMED: &str = "HTTP/1.1 400 Bad Request\r\n\r\n{\"code\": \"invalid_request\", \"detail\": \"garbled\"}";
 
 /// Passes each request on to a node, and once that has answered, says `instead`. Gives its own URL.
 fn proxy(node: &str, instead: &'static str) -> String {

@@ -3,7 +3,7 @@
 use std::{hash::Hash, time::Duration};
 
 use check::{Audit, History, Open, Paid, Payment, Read, Settlement};
-use client::{Ask, Commit, Error, PayError, Reply, Session, Wait};
+use client::{Ask, Commit, Error, Reply, Session, Wait};
 use ledger::{Account, Currency, Entry, Outcome, Query, Record, Rejection, Total};
 
 use super::{Party, World, network::Message};
@@ -37,8 +37,7 @@ impl Call {
             Ok(Commit { sequence, balance, receipt, replayed, .. }) => {
                 (Outcome::Committed { sequence, balance, receipt }, replayed)
             }
-            Err(PayError::Rejected { reason, replayed }) => (Outcome::Rejected(reason), replayed),
-            Err(_) => return None,
+            Err(ref error) => error.rejection().map(|(reason, replayed)| (Outcome::Rejected(reason), replayed))?,
         };
         Some(Paid { at: (*at).into(), outcome, replayed })
     }
@@ -91,7 +90,7 @@ impl World {
         let path = match reply {
             Reply::Paid(Ok(Commit { replayed: true, .. })) => Path::Replayed,
             Reply::Paid(Ok(_)) => Path::Committed,
-            Reply::Paid(Err(PayError::Rejected { reason, .. })) => match reason {
+            Reply::Paid(Err(error)) if let Some((reason, _)) = error.rejection() => match reason {
                 Rejection::InsufficientFunds { .. } => Path::InsufficientFunds,
                 Rejection::UnknownPayer => Path::UnknownPayer,
                 Rejection::UnknownPayee => Path::UnknownPayee,
