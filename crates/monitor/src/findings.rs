@@ -18,6 +18,8 @@ const STUCK_SEALED_MS: f64 = 2_000.0;
 const STUCK_MS: f64 = 60_000.0;
 /// A receipt is acknowledged in milliseconds, so a shard never has more than a few, plus a second's worth.
 const USUAL_RECEIPTS: u64 = 1_000;
+/// Half of the 10 seconds by which a key may be dated ahead.
+const MAX_CLOCK_ERROR_MS: u64 = 5_000;
 
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct Finding {
@@ -58,6 +60,7 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         stuck_handoffs(status),
         archive(status),
         receipts(status),
+        clocks(status),
         strained(status),
         draining(status),
         idle(status),
@@ -183,6 +186,17 @@ fn receipts(status: &Status) -> Option<Finding> {
     let summary = format!("Receipts are piling up on {piled}: {} credits are in flight.", status.receipts);
     let advice = "No money is lost. The payees' shards are slow or do not serve, and are credited once they do.";
     finding(Severity::Warning, "receipts_piling_up", summary, advice)
+}
+
+fn clocks(status: &Status) -> Option<Finding> {
+    let wrong = nodes(status, |node| node.clock_error_ms.unsigned_abs() > MAX_CLOCK_ERROR_MS)?;
+    let worst = status.nodes.iter().map(|node| node.clock_error_ms).max_by_key(|error| error.unsigned_abs())?;
+    let (seconds, direction) = (worst.unsigned_abs() / 1000, if worst > 0 { "ahead of" } else { "behind" });
+    let summary = format!("The clock on {wrong} is up to {seconds} s {direction} the time that the cluster has kept.");
+    let advice = "Check NTP there. No money is at risk, but while most clocks are wrong, entries get wrong times and \
+                  keys may be refused as dated in the future. If you have just corrected the clocks, this clears in \
+                  ten minutes.";
+    finding(Severity::Warning, "clock_wrong", summary, advice)
 }
 
 fn strained(status: &Status) -> Option<Finding> {

@@ -23,6 +23,8 @@ pub struct Node {
     /// For a dead node, those that their shards still count on.
     pub replicas: usize,
     pub leads: usize,
+    /// How far its clock is ahead of the time that the cluster has been keeping. Negative if it is behind.
+    pub clock_error_ms: i64,
     /// Why it cannot use the archive, or null.
     pub archive_trouble: Option<String>,
 }
@@ -72,6 +74,7 @@ impl Node {
             busy: status.map_or(0.0, |status| status.busy),
             replicas,
             leads: held.iter().filter(|replica| replica.role == Role::Leader).count(),
+            clock_error_ms: status.map_or(0, |status| status.clock_error_ms),
             archive_trouble: status.and_then(|status| status.archive_trouble.clone()),
         }
     }

@@ -85,6 +85,7 @@ fn status(node_record: &NodeRecord) -> NodeStatus {
         policy: Default::default(),
         condition: Default::default(),
         busy: 0.0,
+        clock_error_ms: 0,
         archive_trouble: None,
         archive_budget: 1,
         known_nodes: 0,

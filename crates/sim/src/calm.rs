@@ -58,10 +58,11 @@ impl World {
         trusts.into_iter().try_for_each(|trust| self.check_count(trust))
     }
 
-    /// Settles, reads every account, and checks the history. Progress is owed except during the `outages`.
+    /// Settles, has every account pay, reads them all, and checks the history. Progress is owed except during the
+    /// `outages`.
     pub fn finish(&mut self, outages: Vec<Outage>) -> Result<(), Failure> {
+        let healed = self.now();
         self.settle()?;
-        let mut history = self.history();
         let issues = self.calls().iter().filter_map(|call| match call.ask {
             Ask::Issue(currency, supply) => Some((currency, supply.get())),
             _ => None,
@@ -71,17 +72,14 @@ impl World {
             |&(currency, balance)| Account { id: AccountId::reserve(currency), currency, balance, sequence: 1 };
         let reserves: Vec<Account> = supplies.iter().map(reserve).collect();
 
-        let first_read = self.calls().len();
-        let accounts: BTreeSet<_> = history.touched().into_iter().chain(reserves.iter().map(|it| it.id)).collect();
-        for account in accounts {
-            self.ask(0, Ask::Read(account))?;
-        }
+        let touched = self.history().touched();
+        let ids: BTreeSet<_> = touched.into_iter().chain(reserves.iter().map(|it| it.id)).collect();
+        let accounts = self.read_all(&ids)?;
+        self.check_all_can_pay(&accounts, healed)?;
+        self.retry_early_keys()?;
         self.settle()?;
-        let found = self.calls()[first_read..].iter().filter_map(|call| match call.reply {
-            Some((_, Reply::Read(Ok(account)))) => account,
-            _ => None,
-        });
-        history.finals = found.collect();
+        let mut history = self.history();
+        history.finals = self.read_all(&ids)?;
 
         let run = Run {
             opening: &|id| reserves.iter().copied().find(|reserve| reserve.id == id),
@@ -102,6 +100,20 @@ impl World {
             return Err(Failure::Stuck(format!("{} accounts exist, but shards hold {held}", history.finals.len())));
         }
         Ok(())
+    }
+
+    /// Those of these accounts that exist.
+    fn read_all(&mut self, ids: &BTreeSet<AccountId>) -> Result<Vec<Account>, Failure> {
+        let first_read = self.calls().len();
+        for &id in ids {
+            self.ask(0, Ask::Read(id))?;
+        }
+        self.settle()?;
+        let found = self.calls()[first_read..].iter().filter_map(|call| match call.reply {
+            Some((_, Reply::Read(Ok(account)))) => account,
+            _ => None,
+        });
+        Ok(found.collect())
     }
 
     /// Each with what to say if it is overdue.

@@ -44,6 +44,8 @@ pub enum Path {
 
     Committed,
     Replayed,
+    EarlyKeyCommitted,
+    EarlyKeyGivenUp,
     Settled,
     InsufficientFunds,
     UnknownPayer,

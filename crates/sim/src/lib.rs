@@ -7,6 +7,7 @@
 
 mod calm;
 mod coverage;
+mod dates;
 mod failure;
 mod operator;
 mod records;

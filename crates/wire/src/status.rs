@@ -19,6 +19,8 @@ pub struct NodeStatus {
     pub condition: Condition,
     /// The share of its time that it works.
     pub busy: f32,
+    /// How far its wall clock is ahead of the time that the cluster has been keeping. Negative if it is behind.
+    pub clock_error_ms: i64,
     /// Why it cannot use the archive, if it cannot.
     pub archive_trouble: Option<String>,
     /// The unarchived records at which a shard that it leads refuses new transfers.

@@ -32,6 +32,7 @@ pub fn status(node: u64, disk: u64) -> Fact {
         policy: Policy::default(),
         condition: wire::Condition::Fit,
         busy: 0.0,
+        clock_error_ms: 0,
         archive_trouble: None,
         archive_budget: 0,
         known_nodes: 6,

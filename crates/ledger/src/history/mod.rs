@@ -8,7 +8,8 @@
 //! forgotten. `Archived` moves the links before `Forget` may drop a record, and `Forget` raises the floor as it drops
 //! one. All are filed under the account's key, so handoffs carry them like a balance.
 //!
-//! Payers that do not exist share their bucket's floor.
+//! Payers that do not exist share their bucket's floor. A bucket also keeps spans of the dates that it has forgotten,
+//! in `store::dates`, so that an id from a wrong clock does not make every fresh id below it look forgotten.
 
 mod catalogue;
 mod file;
@@ -96,7 +97,9 @@ impl Books<'_> {
                 continue;
             }
             header.forgotten = span.end;
-            for outcomes in self.store.edit(span.key).set_header(header).chunks(PREFETCHED) {
+            let outcomes = self.store.edit(span.key).set_header(header);
+            self.store.edit(span.key).cover(outcomes.iter().map(|(_, id)| id.date()));
+            for outcomes in outcomes.chunks(PREFETCHED) {
                 self.store.prefetch_accounts(outcomes.iter().map(|&(payer, _)| payer));
                 for &(payer, id) in outcomes {
                     let floor = id.date();

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Change, accounts::Accounts, history::History};
+use super::{Change, accounts::Accounts, dates::ForgottenDates, history::History};
 use crate::{Amount, Currency, Key, Link, Outbox, Stream, Timestamp};
 
 #[derive(Default)]
 pub(crate) struct Bucket {
     pub header: Header,
+    pub(super) forgotten_dates: ForgottenDates,
     /// In the order of their starts.
     pub catalogue: Vec<Link>,
     pub supplies: BTreeMap<Currency, Amount>,
@@ -33,6 +34,8 @@ pub(crate) struct Header {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(super) enum Part {
     Header,
+    /// By first date.
+    Dates(Timestamp),
     /// By start.
     Link(u64),
     Supply(Currency),
@@ -54,12 +57,14 @@ impl Bucket {
     pub(super) fn walk(&self, key: Key, from: Part) -> impl Iterator<Item = (Part, Change)> {
         let first = Stream(key);
         let (slot, position, reached, number) = match from {
-            Part::Header | Part::Link(_) | Part::Supply(_) => (0, 0, first, 0),
+            Part::Header | Part::Dates(_) | Part::Link(_) | Part::Supply(_) => (0, 0, first, 0),
             Part::Account(slot) => (slot, 0, first, 0),
             Part::Record(position) => (u32::MAX, position, first, 0),
             Part::Outbox(stream, number) => (u32::MAX, u64::MAX, stream, number),
         };
         let header = [(Part::Header, Change::Header(key, self.header))];
+        let spans = self.forgotten_dates.spans().iter();
+        let dates = spans.map(move |span| (Part::Dates(span.first), Change::Dates(key, span.first, Some(span.last))));
         let links = self.catalogue.iter().map(move |&link| (Part::Link(link.start), Change::Link(key, link)));
         let supplies = self.supplies.iter().map(|(&code, &supply)| (Part::Supply(code), Change::Supply(code, supply)));
         let accounts = self.accounts.from(slot).map(|(slot, account)| (Part::Account(slot), Change::Account(account)));
@@ -70,7 +75,8 @@ impl Bucket {
                 receipts.map(move |&receipt| (Part::Outbox(stream, receipt.number), Change::Receipt(stream, receipt))),
             )
         });
-        let all = header.into_iter().chain(links).chain(supplies).chain(accounts).chain(records).chain(outboxes);
+        let all =
+            header.into_iter().chain(dates).chain(links).chain(supplies).chain(accounts).chain(records).chain(outboxes);
         all.filter(move |(part, _)| *part >= from)
     }
 

@@ -6,12 +6,14 @@ use super::{
     Header, Store, StoredAccount, StoredRecord,
     narrow::{U48, U56},
 };
-use crate::{AccountId, Amount, Currency, Invalid, Key, Link, Prefix, Receipt, Stream};
+use crate::{AccountId, Amount, Currency, Invalid, Key, Link, Prefix, Receipt, Stream, Timestamp};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) enum Change {
     /// Replaces the header of this key's bucket, and drops the records that it calls forgotten.
     Header(Key, Header),
+    /// Sets the last date of the bucket's span of forgotten dates that has this first date, or drops that span.
+    Dates(Key, Timestamp, Option<Timestamp>),
     /// Puts a link in the catalogue of this key's bucket, in place of any with the same start.
     Link(Key, Link),
     Unlink(Key, u64),
@@ -30,7 +32,7 @@ pub(super) enum Change {
 impl Change {
     pub fn key(&self) -> Key {
         match *self {
-            Change::Header(key, _) | Change::Link(key, _) | Change::Unlink(key, _) => key,
+            Change::Header(key, _) | Change::Dates(key, ..) | Change::Link(key, _) | Change::Unlink(key, _) => key,
             Change::Supply(currency, _) => AccountId::reserve(currency).key(),
             Change::Account(StoredAccount { id, .. }) => id.key(),
             Change::Record(_, ref record) => record.account().key(),
@@ -48,6 +50,7 @@ impl Store {
         }
         match *change {
             Change::Header(_, header) => _ = self.edit(key).set_header(header),
+            Change::Dates(_, first, last) => self.edit(key).set_dates(first, last),
             Change::Link(_, link) => self.edit(key).link(link),
             Change::Unlink(_, start) => self.edit(key).unlink(start),
             Change::Supply(currency, supply) => self.edit(key).set_supply(currency, supply),

@@ -3,8 +3,8 @@
 
 use std::{collections::BTreeSet, hash::Hash, num::Wrapping};
 
-use super::{Bucket, Change, Counts, Found, Header, Part, Place, Store, StoredAccount, StoredRecord};
-use crate::{AccountId, Amount, Currency, Key, Link, Receipt, Stream, TransferId, digest::digest};
+use super::{Bucket, Change, Counts, Found, Header, Part, Place, Store, StoredAccount, StoredRecord, dates::DateSpan};
+use crate::{AccountId, Amount, Currency, Key, Link, Receipt, Stream, Timestamp, TransferId, digest::digest};
 
 pub(crate) struct Editor<'a> {
     key: Key,
@@ -39,6 +39,24 @@ impl Editor<'_> {
         self.counts.unarchived += self.bucket.unarchived();
         self.note(Part::Header, |key| Change::Header(key, header));
         outcomes
+    }
+
+    /// Grows the bucket's spans of forgotten dates to cover these.
+    pub fn cover(&mut self, dates: impl Iterator<Item = Timestamp>) {
+        let before = self.bucket.forgotten_dates.clone();
+        let after = before.with(dates);
+        for gone in before.spans().iter().filter(|old| after.spans().iter().all(|new| new.first != old.first)) {
+            self.set_dates(gone.first, None);
+        }
+        for grown in after.spans().iter().filter(|new| !before.spans().contains(new)) {
+            self.set_dates(grown.first, Some(grown.last));
+        }
+    }
+
+    pub(super) fn set_dates(&mut self, first: Timestamp, last: Option<Timestamp>) {
+        let span = last.map(|last| DateSpan { first, last });
+        replace(self.digest, self.bucket.forgotten_dates.replace(first, span), span);
+        self.note(Part::Dates(first), |key| Change::Dates(key, first, last));
     }
 
     /// In place of any with the same start.

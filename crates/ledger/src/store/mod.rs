@@ -11,6 +11,7 @@ mod bucket;
 mod change;
 mod chunks;
 mod copier;
+mod dates;
 mod editor;
 mod history;
 mod index;
@@ -138,6 +139,7 @@ impl Store {
     /// every forgotten id, and once it is true of an id it stays true. `payer` is None if the account does not exist.
     pub fn may_have_forgotten(&self, key: Key, payer: Option<StoredAccount>, id: TransferId) -> bool {
         id.date() <= payer.map_or_else(|| self.header(key).floor, |payer| payer.floor)
+            && self.bucket(key).is_some_and(|bucket| bucket.forgotten_dates.covers(id.date()))
     }
 
     pub fn outbox(&self, stream: Stream) -> Option<&Outbox> {

@@ -88,12 +88,40 @@ fn archived_records_go_after_the_window_or_when_there_are_too_many() {
 fn a_floor_is_its_payers_own_and_moves_with_it() {
     let (a, b) = (under("1", 0), under("1", 1));
     let mut low = funded(&[a, b]);
+    low.pay(transfer(0, a, b, 1)).unwrap();
     low.pay(transfer(50, a, b, 1)).unwrap();
     archive(&mut low, 1);
     forget_all(&mut low);
     let mut high = split(&mut low, 2);
     assert_eq!([49, 50].map(|id| high.pay(transfer(id, a, b, 1))), [Err(Refusal::Forgotten); 2]);
     assert!(high.pay(transfer(51, a, b, 1)).is_ok() && high.pay(transfer(1, b, a, 1)).is_ok());
+}
+
+#[test]
+fn an_id_from_a_wrong_clock_is_kept_apart_through_a_split_and_a_merge() {
+    const YEAR: u64 = 365 * 86_400_000;
+    let (rider, gate, ghost) = (under("1111", 0), under("1111", 1), under("1111", 2));
+    let mut low = funded(&[rider, gate]);
+    let early = [transfer(YEAR, rider, gate, 1), transfer(YEAR, ghost, gate, 1)];
+    for transfer in early {
+        low.pay(transfer).unwrap();
+    }
+    archive(&mut low, 1);
+    forget_all(&mut low);
+    low.run(Command::Open { account: ghost, currency: pny() }).unwrap();
+
+    let check = |shard: &mut Shard, id| {
+        for transfer in early {
+            assert!(shard.has_forgotten(transfer.from, transfer.id));
+        }
+        for payer in [rider, ghost] {
+            assert!(matches!(shard.pay(transfer(id, payer, gate, 1)), Ok((_, false))));
+        }
+    };
+    let mut high = split(&mut low, 2);
+    check(&mut high, 100);
+    merge(high, &mut low);
+    check(&mut low, 101);
 }
 
 #[test]

@@ -1,8 +1,4 @@
 //! What the nodes that wrote lately said of themselves: the time, their load, and whether they reach the archive.
-//!
-//! The ledger refuses ids dated in the future. Were that judged by the leader's own clock, one slow clock would
-//! stop a shard, so a node goes by the median of its neighbours' clocks and its own. Most clocks can also be set back
-//! at once, by one bad time server, so for that judgement a step back is believed only after a while.
 
 use std::time::Duration;
 
@@ -10,21 +6,19 @@ use ledger::Timestamp;
 use rustc_hash::FxHashMap;
 use wire::{Addr, Condition, Packet};
 
+use super::clock::ClusterClock;
 use crate::Now;
 
 const FORGET_AFTER: Duration = Duration::from_secs(3);
-const DOUBT_STEP_BACK: Duration = Duration::from_secs(600);
 
 pub(crate) struct Peers {
     nodes: FxHashMap<Addr, Peer>,
-    /// The agreed time when this run's `elapsed` was zero.
-    origin: Timestamp,
-    /// The latest that `origin` has lately been, and when.
-    latest: (Timestamp, Duration),
+    clock: ClusterClock,
 }
 
 struct Peer {
     heard: Duration,
+    /// What its clock said when this run's `elapsed` was zero.
     origin: Timestamp,
     led: u32,
     condition: Condition,
@@ -33,8 +27,7 @@ struct Peer {
 
 impl Peers {
     pub fn new(now: Now) -> Peers {
-        let origin = now.wall.minus(now.elapsed);
-        Peers { nodes: FxHashMap::default(), origin, latest: (origin, now.elapsed) }
+        Peers { nodes: FxHashMap::default(), clock: ClusterClock::new(now) }
     }
 
     pub fn hear(&mut self, from: &Addr, packet: &Packet, now: Duration) {
@@ -42,19 +35,14 @@ impl Peers {
         self.nodes.insert(from.clone(), Peer { heard: now, origin: clock.minus(now), led, condition, reaches_archive });
     }
 
-    pub fn review(&mut self, now: Now) {
+    /// `quorum` is the size of a shard's majority.
+    pub fn review(&mut self, now: Now, quorum: usize) {
         self.nodes.retain(|_, node| now.elapsed - node.heard < FORGET_AFTER);
-        let mut origins: Vec<_> = self.nodes.values().map(|node| node.origin).collect();
-        origins.push(now.wall.minus(now.elapsed));
-        origins.sort_unstable();
-        self.origin = origins[origins.len() / 2];
-        if self.origin >= self.latest.0 || now.elapsed - self.latest.1 > DOUBT_STEP_BACK {
-            self.latest = (self.origin, now.elapsed);
-        }
+        self.clock.review(now, self.nodes.values().map(|node| node.origin), quorum);
     }
 
     pub fn time(&self, now: Duration) -> Timestamp {
-        self.origin.plus(now)
+        self.clock.time(now)
     }
 
     pub fn reaches_archive(&self, node: &Addr) -> bool {
@@ -63,7 +51,12 @@ impl Peers {
 
     /// The latest that it might be.
     pub fn latest_time(&self, now: Duration) -> Timestamp {
-        self.latest.0.plus(now)
+        self.clock.latest_time(now)
+    }
+
+    /// How far this node's wall clock is ahead of the time that the cluster has been keeping.
+    pub fn clock_error_ms(&self) -> i64 {
+        self.clock.error_ms()
     }
 
     /// None if it has not been heard lately.

@@ -15,7 +15,7 @@ use crate::{
     group::Group,
 };
 
-/// An id dated later than this would, once forgotten, make every honest id of its payer look old.
+/// A new id that is dated further ahead is refused. Once it was forgotten, fresh ids of its date would need the archive.
 const FUTURE_TOLERANCE: Duration = Duration::from_secs(10);
 
 impl Leader {
@@ -88,7 +88,7 @@ impl Leader {
         let is_new = || shard.is_new(transfer.from, transfer.id);
         let mut has_no_room_for_receipt =
             || shard.receipts() >= limits.outbox_receipts || !self.receipts.admits(payee, &cx.env) && is_new();
-        if transfer.id.date() > cx.peers.latest_time(cx.env.now).plus(FUTURE_TOLERANCE) {
+        if transfer.id.date() > cx.peers.latest_time(cx.env.now).plus(FUTURE_TOLERANCE) && is_new() {
             Some(Unavailable::FutureId)
         } else if !shard.serves(payee) && has_no_room_for_receipt() {
             Some(Unavailable::Crowded)

@@ -192,7 +192,8 @@ impl Node {
         let cx = &mut self.cx;
         self.next_tick = (self.next_tick + cx.env.config.limits.tick).max(now.elapsed + cx.env.config.limits.tick / 2);
         if self.ticks.is_multiple_of(GOSSIP_TICKS) {
-            cx.peers.review(now);
+            let quorum = cx.env.cluster_config.map_or(usize::MAX, |cluster| usize::from(cluster.replicas) / 2 + 1);
+            cx.peers.review(now, quorum);
             self.joining.poll(&mut cx.env);
             if cx.env.cluster_config.is_some() {
                 cx.hints.introduce(&mut cx.env);

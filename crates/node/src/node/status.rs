@@ -23,6 +23,7 @@ impl Node {
             policy: cx.hints.policy(),
             condition: cx.condition(),
             busy: cx.load.busy,
+            clock_error_ms: cx.peers.clock_error_ms(),
             archive_trouble: cx.archive.trouble(),
             archive_budget: cx.env.config.limits.unarchived_records,
             known_nodes: cx.hints.current_node_records().count() as u32,

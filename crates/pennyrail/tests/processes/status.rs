@@ -92,6 +92,24 @@ fn it_does_not_ask_for_nodes_that_are_back_without_their_disks() {
 }
 
 #[test]
+fn it_names_a_wrong_clock_and_sees_them_all_step_at_once() {
+    let bench = Bench::start(3);
+    let skew = |node: usize, skew_ms| {
+        bench.cluster.nodes[node].remote().set_faults(&Faults { skew_ms, ..Faults::default() }).unwrap()
+    };
+    // A node trusts a time once it has held still for 3 seconds.
+    std::thread::sleep(Duration::from_secs(5));
+    skew(0, -3_600_500);
+    let wrong = expect(&bench, &["clock_wrong"]);
+    assert!(wrong["findings"][0]["summary"].as_str().unwrap().contains("on n1 is up to 3600 s behind"), "{wrong}");
+
+    (0..3).for_each(|node| skew(node, 365 * 86_400_000));
+    eventually(|| status(&bench, &[]).1.contains("The clock on n1, n2 and n3 is").then_some(()));
+    (0..3).for_each(|node| skew(node, 0));
+    expect(&bench, &[]);
+}
+
+#[test]
 fn it_sees_a_copy_that_is_up_but_cut_off() {
     let bench = Bench::start(3);
     bench.cluster.nodes[0].remote().set_faults(&Faults { mute_to: Nodes::All, ..Faults::default() }).unwrap();

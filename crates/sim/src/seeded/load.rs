@@ -56,7 +56,11 @@ impl Load {
             let is_issued = world.calls()[..self.currencies.len()].iter().all(|call| !call.is_open());
             for _ in 0..pick(&mut self.rng, &[1, 1, 1, 2, 4]) {
                 if is_issued && world.open_calls() < MOST_OPEN_CALLS {
-                    let ask = self.call(world);
+                    let ask = match self.call(world) {
+                        // Its caller may give up, so it could not be sure to hear of the settlement.
+                        Ask::Pay(early, _) if early.id.date() > world.date() => Ask::Pay(early, Wait::Committed),
+                        ask => ask,
+                    };
                     world.ask(self.client(world), ask)?;
                 }
             }
@@ -136,7 +140,7 @@ impl Load {
         let from = if is_top_up || is_mismatch { AccountId::reserve(currency) } else { payer };
         // Callers' clocks are a little wrong, and now and then one has kept an id for a long time.
         let age = if self.rng.random_ratio(1, 30) { span(&mut self.rng, 100, 1_000_000) } else { Duration::ZERO };
-        let id = TransferId::new(world.date().minus(age), self.rng.random());
+        let id = TransferId::new(world.callers_date().minus(age), self.rng.random());
         self.sent.push(Transfer { id, from, to, amount: amount(self.rng.random_range(1..=100)) });
         self.sent[self.sent.len() - 1]
     }

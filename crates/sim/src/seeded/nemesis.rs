@@ -66,6 +66,8 @@ pub struct Nemesis {
     ambush: Option<Moment>,
     stalks_ballots: bool,
     victim: Option<usize>,
+    /// The skews that this run's time server has, in milliseconds.
+    wrong_dates: Option<[i64; 3]>,
     healings: Vec<(Duration, FaultId)>,
 }
 
@@ -88,6 +90,7 @@ impl Nemesis {
             ambush: None,
             stalks_ballots: false,
             victim: None,
+            wrong_dates: None,
             healings: Vec::new(),
         }
     }
@@ -157,6 +160,12 @@ impl Nemesis {
             Kind::SlowDisk => Fault::SlowDisk { node, delay: span(rng, 5, 1000) },
             Kind::HungDisk => Fault::HungDisk(node),
             Kind::FailingDisk => Fault::FailingDisk { node, after: rng.random_range(0..24), loses_power: rng.random() },
+            Kind::Clock if rng.random() => {
+                // From a minute to ten years. A bucket keeps only a few wrong dates of like size apart, so a run has three.
+                let mut skew_ms = || span(rng, 60_000, 320_000_000_000).as_millis() as i64 * pick(rng, &[-1, 1, 1]);
+                let skews = *self.wrong_dates.get_or_insert_with(|| [skew_ms(), skew_ms(), skew_ms()]);
+                Fault::TimeServer { skew_ms: pick(rng, &skews), callers: rng.random_ratio(3, 4) }
+            }
             Kind::Clock => {
                 let skew_ms = span(rng, 100, 100_000_000).as_millis() as i64 * pick(rng, &[-1, 1]);
                 Fault::Clock { node, skew_ms, rate: pick(rng, &[25, 90, 100, 110, 300]) }

@@ -3,13 +3,14 @@
 use std::{hash::Hash, time::Duration};
 
 use check::{Audit, History, Open, Paid, Payment, Read, Settlement};
-use client::{Ask, Commit, Error, Reply, Session, Wait};
+use client::{Ask, Commit, Error, PayError, Reply, Session, Wait};
 use ledger::{Account, Currency, Entry, Outcome, Query, Record, Rejection, Total};
 
 use super::{Party, World, network::Message};
 use crate::{Failure, Path};
 
-/// An operator gives up on a split, a merge, a drain or an audit. Every other call waits for as long as the run lasts.
+/// An operator gives up on a split, a merge, a drain or an audit, and a caller on a key whose date has not come.
+/// Every other call waits for as long as the run lasts.
 const OPERATOR_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
@@ -17,6 +18,8 @@ pub struct Call {
     pub client: usize,
     pub ask: Ask,
     pub start: Duration,
+    /// Whether it is a transfer whose key was dated in the true future. It is sent again when that date comes.
+    pub is_early: bool,
     pub reply: Option<(Duration, Reply)>,
     /// When the payee of a transfer was known to have the money.
     pub settled: Option<Duration>,
@@ -52,12 +55,23 @@ impl World {
         let call = self.calls.len();
         self.trace(|| format!("c{client} asks #{call}: {ask:?}"));
         let is_operator = matches!(ask, Ask::Split(_) | Ask::Merge(_) | Ask::Audit | Ask::Assign(..));
-        let deadline = self.now + if is_operator { OPERATOR_PATIENCE } else { Duration::from_hours(1) };
-        self.calls.push(Call { client, ask: ask.clone(), start: self.now, reply: None, settled: None });
+        let is_early = matches!(ask, Ask::Pay(transfer, _) if transfer.id.date() > self.date());
+        let deadline = self.now + if is_operator || is_early { OPERATOR_PATIENCE } else { Duration::from_hours(1) };
+        self.calls.push(Call { client, ask: ask.clone(), start: self.now, is_early, reply: None, settled: None });
         self.open_calls += 1;
         self.clients[client].start(self.now, ask, deadline, call);
         self.drain_client(client)?;
         Ok(call)
+    }
+
+    /// Takes up a call that its caller gave up. To the checker it is one operation, which must have a final answer.
+    pub(crate) fn resume(&mut self, number: usize) -> Result<(), Failure> {
+        let call = &mut self.calls[number];
+        call.reply = None;
+        self.open_calls += 1;
+        let client = call.client;
+        self.clients[client].start(self.now, call.ask.clone(), self.now + Duration::from_hours(1), number);
+        self.drain_client(client)
     }
 
     pub fn calls(&self) -> &[Call] {
@@ -89,6 +103,7 @@ impl World {
     fn count_reply(&mut self, call: usize, reply: &Reply) -> Result<(), Failure> {
         let path = match reply {
             Reply::Paid(Ok(Commit { replayed: true, .. })) => Path::Replayed,
+            Reply::Paid(Ok(_)) if self.calls[call].is_early => Path::EarlyKeyCommitted,
             Reply::Paid(Ok(_)) => Path::Committed,
             Reply::Paid(Err(error)) if let Some((reason, _)) = error.rejection() => match reason {
                 Rejection::InsufficientFunds { .. } => Path::InsufficientFunds,
@@ -98,6 +113,7 @@ impl World {
                 Rejection::IdempotencyConflict => Path::IdempotencyConflict,
                 Rejection::IdTooOld => Path::IdTooOld,
             },
+            Reply::Paid(Err(PayError::Unknown(_))) if self.calls[call].is_early => Path::EarlyKeyGivenUp,
             Reply::Audited(Ok(totals)) if totals.iter().any(|total| total.in_flight > 0) => Path::AuditedInFlight,
             Reply::Audited(Ok(_)) => Path::AuditedAtRest,
             Reply::Audited(Err(Error::Unaudited(_) | Error::Unknown(_))) => Path::Unaudited,

@@ -63,6 +63,11 @@ pub enum Fault {
         skew_ms: i64,
         rate: u32,
     },
+    /// A bad time server: the wall clock of every node is off, and with `callers` the dates of new keys are too.
+    TimeServer {
+        skew_ms: i64,
+        callers: bool,
+    },
     /// The process is killed, and starts again at the healing. With the power go unsynced writes and the witness.
     Crash {
         node: usize,

@@ -116,6 +116,7 @@ impl World {
     pub(super) fn obey_faults(&mut self) -> Result<(), Failure> {
         let holds = self.faults().filter_map(|fault| if let Fault::Hold(hold) = fault { Some(hold) } else { None });
         let holds: Vec<Failpoint> = holds.collect();
+        let shared_skew_ms = self.skipped.as_millis() as i64 + self.time_server().map_or(0, |(skew_ms, _)| skew_ms);
         for me in 0..self.hosts.len() {
             let (mut is_down, mut is_paused, mut is_suspended) = (false, false, false);
             let (mut disk_delay, mut cpu_factor, mut clock) = (Duration::ZERO, 1, (100, 0));
@@ -137,7 +138,7 @@ impl World {
             let host = &mut self.hosts[me];
             (host.is_paused, host.is_hung, host.disk_delay, host.cpu_factor) =
                 (is_paused, is_hung, disk_delay, cpu_factor);
-            host.clock.set(self.now, if is_suspended { 0 } else { clock.0 }, clock.1);
+            host.clock.set(self.now, if is_suspended { 0 } else { clock.0 }, shared_skew_ms + clock.1);
             if host.holds != holds {
                 host.holds = holds.clone();
                 host.tell(self.now, Event::Failpoints(holds.clone()));

@@ -59,6 +59,8 @@ pub struct Shape {
 
 pub struct World {
     now: Duration,
+    /// How far the true date has been moved on, beyond the time that was simulated.
+    skipped: Duration,
     shape: Shape,
     rng: SmallRng,
     addrs: Vec<Addr>,
@@ -86,6 +88,7 @@ impl World {
         let addrs: Vec<Addr> = (0..shape.nodes).map(|node| Party::Node(node).addr()).collect();
         let mut world = World {
             now: Duration::ZERO,
+            skipped: Duration::ZERO,
             hosts: (0..shape.nodes).map(|_| Host::new()).collect(),
             clients: (0..shape.clients).map(|_| Session::new(rng.random(), addrs.clone())).collect(),
             network: Network::new(shape.network_latency, SmallRng::from_rng(&mut rng)),
@@ -151,7 +154,28 @@ impl World {
 
     /// What a true wall clock says.
     pub fn date(&self) -> Timestamp {
-        clock::DAWN.plus(self.now)
+        clock::DAWN.plus(self.now + self.skipped)
+    }
+
+    /// What a caller's clock says.
+    pub fn callers_date(&self) -> Timestamp {
+        let skew_ms = self.time_server().filter(|&(_, callers)| callers).map_or(0, |(skew_ms, _)| skew_ms);
+        Timestamp(self.date().0.saturating_add_signed(skew_ms))
+    }
+
+    /// Makes this the true date, unless it has passed. Only wall clocks show the time that was skipped.
+    pub fn skip_to(&mut self, date: Timestamp) -> Result<(), Failure> {
+        self.skipped += Duration::from_millis(date.0.saturating_sub(self.date().0));
+        self.obey_faults()
+    }
+
+    /// The latest [`Fault::TimeServer`] that is in force.
+    fn time_server(&self) -> Option<(i64, bool)> {
+        let servers = self.faults().filter_map(|fault| match fault {
+            Fault::TimeServer { skew_ms, callers } => Some((skew_ms, callers)),
+            _ => None,
+        });
+        servers.last()
     }
 
     pub fn shape(&self) -> &Shape {

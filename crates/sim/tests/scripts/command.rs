@@ -70,6 +70,9 @@ pub enum Command {
         client: usize,
         #[arg(key)]
         wait: Option<Duration>,
+        /// Its key is dated so far in the future.
+        #[arg(key)]
+        ahead: Option<Duration>,
     },
     Retry {
         name: String,
@@ -128,6 +131,8 @@ pub enum Command {
     Remove(String),
 
     Run(Duration),
+    /// Makes the date of this transfer's key the true date.
+    SkipTo(String),
     /// Runs to the very step at which one node sends the other a pre-vote, a request for a vote, or a vote.
     AwaitBallot(String, String),
     /// Runs to the very step at which a leader applies a change of members.
@@ -175,6 +180,10 @@ pub enum Command {
     Lag(String),
     /// All that these nodes ask of the archive fails.
     CutArchive(String),
+    /// These nodes' wall clocks are so far ahead, or `behind`.
+    Clock(String, Duration, #[arg(key = "behind", optional)] bool),
+    /// So are those of all nodes and all callers.
+    TimeServer(Duration, #[arg(key = "behind", optional)] bool),
     /// Changes every parcel on its way.
     Garble,
     Pause(String),

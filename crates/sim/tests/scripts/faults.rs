@@ -29,6 +29,12 @@ pub fn of(command: &Command, cast: &Cast) -> Result<(&'static str, Vec<Fault>)> 
         Command::CutArchive(name) => {
             ("cut_archive", vec![Fault::Archive { nodes: cast.parties(name)?, delay: Duration::ZERO, failing: 1.0 }])
         }
+        Command::Clock(name, by, behind) => {
+            ("clock", each(name, &|node| Fault::Clock { node, skew_ms: skew_ms(**by, *behind), rate: 100 })?)
+        }
+        Command::TimeServer(by, behind) => {
+            ("time_server", vec![Fault::TimeServer { skew_ms: skew_ms(**by, *behind), callers: true }])
+        }
         Command::Garble => ("garble", vec![Fault::Garble(1.0)]),
         Command::Pause(name) => ("pause", each(name, &|node| Fault::Pause { node, suspended: true })?),
         Command::SlowDisk(name, delay) => ("slow_disk", each(name, &|node| Fault::SlowDisk { node, delay: **delay })?),
@@ -46,4 +52,8 @@ pub fn of(command: &Command, cast: &Cast) -> Result<(&'static str, Vec<Fault>)> 
         Command::Destroy(name) => ("destroy", crash(name, true, Some(Damage::Destroy))?),
         _ => return Err("a script has only one cluster".into()),
     })
+}
+
+fn skew_ms(by: Duration, is_behind: bool) -> i64 {
+    by.as_millis() as i64 * if is_behind { -1 } else { 1 }
 }

@@ -23,6 +23,7 @@ const ARCHIVED_WITHIN: Duration = Duration::from_secs(120);
 
 test_each_path! { in "crates/sim/scripts/hard-cases" as hard_cases => play }
 test_each_path! { in "crates/sim/scripts/traps" as traps => play }
+test_each_path! { in "crates/sim/scripts/clocks" as clocks => play }
 test_each_path! { in "crates/sim/scripts/disks" as disks => play }
 test_each_path! { in "crates/sim/scripts/nodes" as nodes => play }
 test_each_path! { in "crates/sim/scripts/overload" as overload => play }

@@ -3,10 +3,10 @@
 
 use std::{collections::BTreeMap, fmt::Write};
 
-use client::{Ask, PayError, Reply};
+use client::{Ask, PayError, Reply, Unknown};
 use ledger::{Handoff, Marker, Prefix, Rejection};
 use sim::{Call, World};
-use wire::{Note, Role, Roster, Stage};
+use wire::{Note, Role, Roster, Stage, Unavailable};
 
 #[derive(Default)]
 pub struct Story {
@@ -98,6 +98,9 @@ fn state_of(call: &Call) -> Option<String> {
         }
         Some(Reply::Paid(Err(PayError::Rejected { reason: Rejection::InsufficientFunds { balance, .. }, .. }))) => {
             format!("rejected, as the payer had {balance}")
+        }
+        Some(Reply::Paid(Err(PayError::Unknown(Unknown::Unavailable(Unavailable::FutureId))))) => {
+            "refused for now, as its key is dated in the future".into()
         }
         Some(Reply::Read(Ok(Some(account)))) => format!("balance {}", account.balance),
         Some(Reply::Begun(Err(error))) => format!("refused: {error}"),

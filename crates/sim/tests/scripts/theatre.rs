@@ -58,8 +58,11 @@ impl Theatre {
         match command {
             Command::Name(name, part, prefix) => self.cast.name(&self.world, name, part, prefix.0)?,
             Command::Open { name, under, balance, count } => self.open_accounts(name, under.0, *balance, count)?,
-            Command::Pay { name, from, to, amount, settled, client, wait } => {
-                let transfer = self.transfer(self.accounts(from)?[0], self.accounts(to)?[0], *amount)?;
+            Command::Pay { name, from, to, amount, settled, client, wait, ahead } => {
+                let mut transfer = self.transfer(self.accounts(from)?[0], self.accounts(to)?[0], *amount)?;
+                if let Some(ahead) = ahead {
+                    transfer.id = TransferId::new(transfer.id.date().plus(**ahead), self.last_id);
+                }
                 self.transfers.insert(name.clone(), transfer);
                 let until = if *settled { Wait::Settled } else { Wait::Committed };
                 self.call(name.clone(), *client, Ask::Pay(transfer, until), patience(wait))?;
@@ -111,6 +114,9 @@ impl Theatre {
             }
             &Command::Nodes { at_most, replicas_each } => said = self.story.nodes(at_most, replicas_each, &self.world),
             Command::Run(span) => self.run_until(**span, |_| false)?,
+            Command::SkipTo(name) => {
+                self.world.skip_to(self.transfers.get(name).ok_or("no transfer has that name")?.id.date())?
+            }
             Command::AwaitBallot(from, to) => {
                 self.await_ballot([self.cast.nodes(from)?[0], self.cast.nodes(to)?[0]])?
             }
@@ -220,7 +226,12 @@ impl Theatre {
 
     fn transfer(&mut self, from: AccountId, to: AccountId, amount: u64) -> Result<Transfer> {
         self.last_id += 1;
-        Ok(Transfer { id: TransferId::new(self.world.date(), self.last_id), from, to, amount: amount.try_into()? })
+        Ok(Transfer {
+            id: TransferId::new(self.world.callers_date(), self.last_id),
+            from,
+            to,
+            amount: amount.try_into()?,
+        })
     }
 
     fn open_accounts(&mut self, name: &str, under: Prefix, balance: u64, count: &Option<usize>) -> Result<()> {
