@@ -38,7 +38,11 @@ async fn main() {
     let folder = tempfile::tempdir().unwrap();
     let archive = Archive::new(Location::Folder(folder.path().into()), 1).unwrap();
     archive.claim().await.unwrap();
-    let (shard, rng, now) = (Shard::root(GroupId(1), 14), SmallRng::seed_from_u64(1), Timestamp(1_800_000_000_000));
+    let (shard, rng, now) = (
+        Shard::root(GroupId(1), 14, ledger::HashSecret::new(1)),
+        SmallRng::seed_from_u64(1),
+        Timestamp(1_800_000_000_000),
+    );
     let mut ledger =
         Ledger { shard, archive, rng, now, transfers: 0, bytes: 0, samples: Vec::new(), spent: Default::default() };
 

@@ -47,7 +47,7 @@ impl Reader for Start<'_> {
     }
 
     fn load(&mut self, id: SnapshotId, slice: &[u8]) -> Result<(), Fault> {
-        Ok(self.recovery.load(id, slice)?)
+        Ok(self.recovery.load(id, slice, self.config.hash_secret)?)
     }
 
     fn finish(self, identity: Identity) -> Result<Node, Fault> {

@@ -86,7 +86,7 @@ fn reseal(file: &mut [u8]) {
 
 /// A snapshot's slices, from a file or from a leader.
 pub fn snapshot(input: &[u8]) -> bool {
-    let mut restore = Restore::new(MAX_DEPTH);
+    let mut restore = Restore::new(MAX_DEPTH, ledger::HashSecret::new(0));
     parts(input).find_map(|slice| restore.absorb(slice).transpose()).is_some_and(|shard| shard.is_ok())
 }
 

@@ -6,6 +6,7 @@ use ledger::*;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 const DEPTH: u8 = 14;
+const SECRET: HashSecret = HashSecret::new(1);
 const NOW: Timestamp = Timestamp(1_800_000_000_000);
 const TRANSFERS: u64 = 2_000_000;
 
@@ -36,7 +37,7 @@ fn main() {
     let currency: Currency = "PNY".parse().unwrap();
     let id = |number: u64| AccountId::from(u128::from(number));
     let mut rng = SmallRng::seed_from_u64(1);
-    let mut shard = Shard::root(GroupId(1), DEPTH);
+    let mut shard = Shard::root(GroupId(1), DEPTH, SECRET);
     shard.apply(NOW, Command::Issue { currency, supply: Amount::MAX }).unwrap();
 
     run(&mut shard, "open", accounts, |number| Command::Open { account: id(number), currency });
@@ -68,7 +69,7 @@ fn run(shard: &mut Shard, what: &str, count: u64, mut command: impl FnMut(u64) -
 
 fn snapshot(shard: &mut Shard) {
     let (mut cutting, mut restoring, mut bytes) = (Watch::default(), Watch::default(), 0);
-    let (copy, mut restore) = (shard.start_copy(), Restore::new(DEPTH));
+    let (copy, mut restore) = (shard.start_copy(), Restore::new(DEPTH, SECRET));
     let restored = loop {
         let slice = cutting.time(|| shard.next_slice(copy, 4096));
         bytes += slice.contents.len() as u64;
@@ -84,7 +85,7 @@ fn snapshot(shard: &mut Shard) {
 
 fn split(giver: &mut Shard) {
     let handoff = Handoff { giver: giver.marker().unwrap(), receiver: Receiver::New(GroupId(2)) };
-    let mut receiver = Shard::waiting(handoff, DEPTH);
+    let mut receiver = Shard::waiting(handoff, DEPTH, SECRET);
     let [mut packing, mut importing, mut sealing, mut activating, mut releasing, mut sweeping] = Default::default();
     let step = |watch: &mut Watch, shard: &mut Shard, step: Step| watch.time(|| shard.apply(NOW, step.into()));
     let import =

@@ -6,8 +6,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, AccountId, Applied, Command, Currency, Epoch, Giving, GroupId, Handoff, Key, Marker, Outbox, Prefix,
-    ReceiptId, Refusal, Stream, Taking, Timestamp, TransferId,
+    Account, AccountId, Applied, Command, Currency, Epoch, Giving, GroupId, Handoff, HashSecret, Key, Marker, Outbox,
+    Prefix, ReceiptId, Refusal, Stream, Taking, Timestamp, TransferId,
     books::Books,
     cursors::Cursors,
     cut::Cuts,
@@ -68,29 +68,30 @@ impl ShardState {
 
 impl Shard {
     /// A cluster's first shard, which owns every key. No prefix will be longer than `max_depth`.
-    pub fn root(group: GroupId, max_depth: u8) -> Shard {
+    pub fn root(group: GroupId, max_depth: u8, secret: HashSecret) -> Shard {
         Shard::empty(
             ShardState::Serving(Marker { prefix: Prefix::ROOT, epoch: Epoch(1), group }, HandoffRole::Free),
             max_depth,
+            secret,
         )
     }
 
     /// The receiver of a split.
-    pub fn waiting(handoff: Handoff, max_depth: u8) -> Shard {
+    pub fn waiting(handoff: Handoff, max_depth: u8, secret: HashSecret) -> Shard {
         assert!(handoff.is_split(), "the receiver of a merge exists already");
-        Shard::empty(ShardState::Waiting(Taking::new(handoff)), max_depth)
+        Shard::empty(ShardState::Waiting(Taking::new(handoff)), max_depth, secret)
     }
 
     /// It refuses everything, until a [`Restore`](crate::Restore) replaces it.
-    pub fn blank(group: GroupId, anchor: Key, epoch: Epoch, max_depth: u8) -> Shard {
-        Shard::empty(ShardState::Blank { group, anchor, epoch }, max_depth)
+    pub fn blank(group: GroupId, anchor: Key, epoch: Epoch, max_depth: u8, secret: HashSecret) -> Shard {
+        Shard::empty(ShardState::Blank { group, anchor, epoch }, max_depth, secret)
     }
 
-    fn empty(state: ShardState, max_depth: u8) -> Shard {
+    fn empty(state: ShardState, max_depth: u8, secret: HashSecret) -> Shard {
         Shard {
             state,
             cursors: Cursors::default(),
-            store: Store::new(max_depth),
+            store: Store::new(max_depth, secret),
             cuts: Cuts::default(),
             copies: Copies::default(),
             is_broken: false,

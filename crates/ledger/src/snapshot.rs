@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Invalid, Prefix, Shard,
+    HashSecret, Invalid, Prefix, Shard,
     cursors::Cursors,
     cut::Cuts,
     shard::ShardState,
@@ -99,8 +99,8 @@ pub struct Restore {
 }
 
 impl Restore {
-    pub fn new(max_depth: u8) -> Restore {
-        Restore { store: Store::new(max_depth) }
+    pub fn new(max_depth: u8, secret: HashSecret) -> Restore {
+        Restore { store: Store::new(max_depth, secret) }
     }
 
     /// Takes the next slice, and gives the shard after the last. After an error, start again with a new `Restore`.
@@ -109,7 +109,8 @@ impl Restore {
         self.store.absorb(Prefix::ROOT, &contents.batch)?;
         self.store.sweep();
         let Some(Ending { state, cursors, cut, digest }) = contents.ending else { return Ok(None) };
-        let store = std::mem::replace(&mut self.store, Store::new(0));
+        let empty = Store::new(0, self.store.secret());
+        let store = std::mem::replace(&mut self.store, empty);
         let shard =
             Shard { state, cursors, store, cuts: Cuts::after(cut), copies: Copies::default(), is_broken: false };
         if shard.digest() != digest {

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use ledger::HashSecret;
 use wire::{Addr, Boot, DiskId};
 
 #[derive(Clone, Debug)]
@@ -17,6 +18,8 @@ pub struct Config {
     pub memory_bytes: u64,
     /// Decides all of this run's random choices, ids among them. No two runs may share one.
     pub entropy: u64,
+    /// Keys the tables whose keys callers choose. It must not derive from `entropy`, which the ids that are drawn reveal.
+    pub hash_secret: HashSecret,
     pub limits: Limits,
 }
 

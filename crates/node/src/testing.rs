@@ -1,5 +1,6 @@
 //! A node for unit tests.
 
+use ledger::HashSecret;
 use wire::{Boot, DiskId};
 
 use crate::{Config, Damaged, Identity, Limits, Node, Now, Recovery, Replay};
@@ -8,7 +9,16 @@ pub const IDENTITY: Identity = Identity { disk: DiskId(0), boot: Boot(0) };
 
 pub fn config(name: &str) -> Config {
     let (name, addr, machine) = (name.into(), name.into(), name.into());
-    Config { name, addr, machine, seeds: Vec::new(), memory_bytes: 0, entropy: 0, limits: Limits::default() }
+    Config {
+        name,
+        addr,
+        machine,
+        seeds: Vec::new(),
+        memory_bytes: 0,
+        entropy: 0,
+        hash_secret: HashSecret::new(0),
+        limits: Limits::default(),
+    }
 }
 
 pub fn start(config: Config, recovery: Recovery) -> Result<Node, Damaged> {

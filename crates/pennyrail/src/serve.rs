@@ -95,6 +95,7 @@ impl Whereabouts {
             seeds: Vec::new(),
             memory_bytes: server::memory_bytes(),
             entropy: rand::random(),
+            hash_secret: ledger::HashSecret::new(rand::random()),
             limits: Limits::default(),
         })
     }

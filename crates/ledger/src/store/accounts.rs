@@ -1,4 +1,9 @@
 //! One bucket's accounts: dense, in the order that they were opened, with a hash index beside them.
+//!
+//! The index hashes the id with a secret. An account's key would not do: its formula is public, so a caller can give
+//! any number of accounts the same key.
+
+use std::hash::BuildHasher;
 
 use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
@@ -7,7 +12,7 @@ use super::{
     chunks::Chunks,
     narrow::{U48, U56},
 };
-use crate::{Account, AccountId, Currency, FileId, Key, Timestamp};
+use crate::{Account, AccountId, Currency, FileId, HashSecret, Key, Timestamp};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct StoredAccount {
@@ -65,22 +70,31 @@ pub(crate) struct Found {
     pub account: StoredAccount,
 }
 
-#[derive(Default)]
 pub(super) struct Accounts {
     slots: Chunks<Packed>,
     index: HashTable<u32>,
+    secret: HashSecret,
     /// The sum of the balances in `slots`, in order of currency. It follows what is stored, and knows nothing of why.
     pub balances: Vec<(Currency, u128)>,
 }
 
 impl Accounts {
+    pub fn new(secret: HashSecret) -> Accounts {
+        Accounts { slots: Chunks::default(), index: HashTable::new(), secret, balances: Vec::new() }
+    }
+
+    #[inline]
+    pub fn hash(&self, id: AccountId) -> u64 {
+        self.secret.hash_one(id)
+    }
+
     pub fn len(&self) -> usize {
         self.slots.len()
     }
 
     #[inline]
     pub fn get(&self, key: Key, id: AccountId) -> Option<Found> {
-        let slot = *self.index.find(spread(key), |&slot| { self.slots[slot as usize].id } == id)?;
+        let slot = *self.index.find(self.hash(id), |&slot| { self.slots[slot as usize].id } == id)?;
         Some(Found { key, slot, account: self.slots[slot as usize].get() })
     }
 
@@ -90,8 +104,8 @@ impl Accounts {
     }
 
     /// By the index alone, which is seldom wrong.
-    pub fn likely_slot(&self, key: Key) -> Option<u32> {
-        self.index.iter_hash(spread(key)).next().copied()
+    pub fn likely_slot(&self, hash: u64) -> Option<u32> {
+        self.index.iter_hash(hash).next().copied()
     }
 
     /// Loads both ends of an account.
@@ -100,10 +114,11 @@ impl Accounts {
         (account.id, account.floor)
     }
 
-    pub fn push(&mut self, key: Key, account: &StoredAccount) -> u32 {
+    pub fn push(&mut self, account: &StoredAccount) -> u32 {
         let slot = u32::try_from(self.slots.len()).expect("a bucket has under 2^32 accounts");
         self.slots.push(Packed::new(account));
-        self.index.insert_unique(spread(key), slot, |&slot| spread({ self.slots[slot as usize].id }.key()));
+        self.index
+            .insert_unique(self.hash(account.id), slot, |&slot| self.secret.hash_one(self.slots[slot as usize].id));
         *self.sum(account.currency) += u128::from(account.balance);
         slot
     }
@@ -138,9 +153,4 @@ impl Accounts {
         });
         &mut self.balances[place].1
     }
-}
-
-/// The table needs its hashes' top bits to vary, and a bucket's keys all start alike.
-fn spread(key: Key) -> u64 {
-    key.0.wrapping_mul(0x9e37_79b9_7f4a_7c15)
 }

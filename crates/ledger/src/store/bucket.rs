@@ -5,9 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{Change, accounts::Accounts, dates::ForgottenDates, history::History};
-use crate::{Amount, Currency, Key, Link, Outbox, Stream, Timestamp};
+use crate::{Amount, Currency, HashSecret, Key, Link, Outbox, Stream, Timestamp};
 
-#[derive(Default)]
 pub(crate) struct Bucket {
     pub header: Header,
     pub(super) forgotten_dates: ForgottenDates,
@@ -48,6 +47,19 @@ pub(super) enum Part {
 }
 
 impl Bucket {
+    #[cold]
+    pub(super) fn new(secret: HashSecret) -> Box<Bucket> {
+        Box::new(Bucket {
+            header: Header::default(),
+            forgotten_dates: ForgottenDates::default(),
+            catalogue: Vec::new(),
+            supplies: BTreeMap::new(),
+            accounts: Accounts::new(secret),
+            history: History::new(secret),
+            outboxes: BTreeMap::new(),
+        })
+    }
+
     /// What its accounts hold in each currency. A zero may be all that is left of a record that was overwritten.
     pub fn balances(&self) -> impl Iterator<Item = (Currency, u128)> {
         self.accounts.balances.iter().copied().filter(|&(_, sum)| sum > 0)

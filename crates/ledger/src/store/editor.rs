@@ -21,9 +21,9 @@ impl Store {
     #[inline]
     pub fn edit(&mut self, key: Key) -> Editor<'_> {
         let number = self.number(key);
-        let Store { buckets, digests, counts, streams, changed, .. } = self;
-        let (bucket, digest) = (buckets[number].get_or_insert_default(), &mut digests[number]);
-        Editor { key, number, bucket, digest, counts, streams, changed }
+        let Store { secret, buckets, digests, counts, streams, changed, .. } = self;
+        let bucket = buckets[number].get_or_insert_with(|| Bucket::new(*secret));
+        Editor { key, number, bucket, digest: &mut digests[number], counts, streams, changed }
     }
 }
 
@@ -78,7 +78,7 @@ impl Editor<'_> {
 
     /// The account must be new, and have this key.
     pub fn open(&mut self, account: StoredAccount) -> Found {
-        let slot = self.bucket.accounts.push(self.key, &account);
+        let slot = self.bucket.accounts.push(&account);
         self.counts.accounts += 1;
         replace(self.digest, None, Some(account));
         self.note(Part::Account(slot), |_| Change::Account(account));

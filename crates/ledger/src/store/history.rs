@@ -1,7 +1,7 @@
 //! One bucket's recent records, oldest first. Each has a position, which counts from the ledger's first day and
 //! moves with the bucket. Debits and rejections are indexed by payer and id: they are the remembered outcomes.
 
-use std::ops::Range;
+use std::{hash::BuildHasher, ops::Range};
 
 use super::{
     StoredRecord,
@@ -9,16 +9,20 @@ use super::{
     prefetch,
     tape::Tape,
 };
-use crate::{AccountId, Record, TransferId, digest::digest};
+use crate::{AccountId, HashSecret, Record, TransferId};
 
-#[derive(Default)]
 pub(crate) struct History {
     records: Tape,
     /// The low bits of each outcome's position.
     outcomes: Index,
+    secret: HashSecret,
 }
 
 impl History {
+    pub(super) fn new(secret: HashSecret) -> History {
+        History { records: Tape::default(), outcomes: Index::default(), secret }
+    }
+
     pub fn positions(&self) -> Range<u64> {
         self.records.positions()
     }
@@ -36,7 +40,7 @@ impl History {
     /// The debit or rejection that this payer got for this id.
     pub fn outcome(&self, payer: AccountId, id: TransferId) -> Option<Record> {
         let is_it = |(_, stored): (u64, StoredRecord)| stored.id() == id && stored.account() == payer;
-        let found = self.outcomes.find(hash(payer, id), |low_bits| self.near(low_bits).is_some_and(is_it))?;
+        let found = self.outcomes.find(self.hash(payer, id), |low_bits| self.near(low_bits).is_some_and(is_it))?;
         self.near(found).map(|(_, stored)| stored.record())
     }
 
@@ -46,12 +50,12 @@ impl History {
     }
 
     pub(super) fn outcome_place(&self, payer: AccountId, id: TransferId) -> Option<Probe<'_>> {
-        self.outcomes.probe(hash(payer, id))
+        self.outcomes.probe(self.hash(payer, id))
     }
 
     pub(super) fn push(&mut self, stored: &StoredRecord) {
         if stored.is_outcome() {
-            self.outcomes.insert(hash(stored.account(), stored.id()), self.positions().end as u32);
+            self.outcomes.insert(self.hash(stored.account(), stored.id()), self.positions().end as u32);
         }
         self.records.push(&stored.0);
     }
@@ -72,7 +76,7 @@ impl History {
         for (position, stored) in self.from(held.start).take(count) {
             if stored.is_outcome() {
                 outcomes.push((stored.account(), stored.id()));
-                indexed.push((hash(stored.account(), stored.id()), position as u32));
+                indexed.push((self.hash(stored.account(), stored.id()), position as u32));
             }
             dropped(position, &stored);
         }
@@ -87,8 +91,8 @@ impl History {
     pub(super) fn shed(&mut self) -> bool {
         self.records.shed() || self.outcomes.shed()
     }
-}
 
-fn hash(payer: AccountId, id: TransferId) -> u32 {
-    digest(&(payer, id)) as u32
+    fn hash(&self, payer: AccountId, id: TransferId) -> u32 {
+        self.secret.hash_one((payer, id)) as u32
+    }
 }

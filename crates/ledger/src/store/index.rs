@@ -8,7 +8,8 @@ use crate::account::mix;
 /// The mean size of a table, at most.
 const TABLE: usize = 1024;
 
-/// Maps 32-bit hashes to 32-bit values. The caller tells apart values whose hashes collide.
+/// Maps 32-bit hashes to 32-bit values. The caller tells apart values whose hashes collide, and must use a
+/// keyed hash, so that few do.
 #[derive(Default)]
 pub(super) struct Index {
     tables: Vec<HashTable<Slot>>,

@@ -32,7 +32,7 @@ pub(crate) use self::{
     record::StoredRecord,
 };
 use self::{bucket::Part, change::Change};
-use crate::{AccountId, Key, Link, Outbox, Prefix, Record, Stream, TransferId};
+use crate::{AccountId, HashSecret, Key, Link, Outbox, Prefix, Record, Stream, TransferId};
 
 /// Allocations that one sweep frees.
 const SWEEP: usize = 512;
@@ -46,6 +46,8 @@ struct Place {
 
 pub(crate) struct Store {
     depth: u8,
+    /// Keys the buckets' indexes.
+    secret: HashSecret,
     buckets: Vec<Option<Box<Bucket>>>,
     /// Apart from the buckets, so that those of any prefix can be added up in microseconds.
     digests: Vec<Wrapping<u64>>,
@@ -68,10 +70,11 @@ pub(crate) struct Counts {
 }
 
 impl Store {
-    pub fn new(depth: u8) -> Store {
+    pub fn new(depth: u8, secret: HashSecret) -> Store {
         assert!(depth <= crate::MAX_DEPTH, "2^{depth} buckets are too many");
         Store {
             depth,
+            secret,
             buckets: std::iter::repeat_with(|| None).take(1 << depth).collect(),
             digests: vec![Wrapping(0); 1 << depth],
             streams: BTreeSet::new(),
@@ -83,6 +86,10 @@ impl Store {
 
     pub fn depth(&self) -> u8 {
         self.depth
+    }
+
+    pub fn secret(&self) -> HashSecret {
+        self.secret
     }
 
     pub fn counts(&self) -> Counts {

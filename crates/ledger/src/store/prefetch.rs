@@ -7,7 +7,7 @@
 use std::hint::black_box;
 
 use super::{Bucket, Store, index::Probe};
-use crate::{AccountId, Key, TransferId};
+use crate::{AccountId, TransferId};
 
 /// Accounts to prefetch at once: enough to keep memory busy, and few enough to stay in the cache.
 pub(crate) const PREFETCHED: usize = 32;
@@ -21,7 +21,7 @@ impl Store {
     /// For changing them, and adding to their history.
     pub fn prefetch_changes(&self, accounts: impl Iterator<Item = AccountId>) {
         let filed = self.filed(accounts);
-        each(&filed, |key, bucket| (bucket.unarchived(), self.digests[self.number(key)]));
+        each(&filed, |id, bucket| (bucket.unarchived(), self.digests[self.number(id.key())]));
         load_accounts(&filed);
         each(&filed, |_, bucket| bucket.accounts.balances.first().copied());
         each(&filed, |_, bucket| bucket.history.touch_end());
@@ -32,9 +32,9 @@ impl Store {
         load_places(ids.filter_map(|(payer, id)| self.bucket(payer.key())?.history.outcome_place(payer, id)));
     }
 
-    fn filed(&self, accounts: impl Iterator<Item = AccountId>) -> Vec<(Key, &Bucket)> {
+    fn filed(&self, accounts: impl Iterator<Item = AccountId>) -> Vec<(AccountId, &Bucket)> {
         let mut filed = Vec::with_capacity(2 * PREFETCHED);
-        filed.extend(accounts.map(AccountId::key).filter_map(|key| Some((key, self.bucket(key)?))));
+        filed.extend(accounts.filter_map(|id| Some((id, self.bucket(id.key())?))));
         filed
     }
 }
@@ -46,14 +46,15 @@ pub(super) fn load_places<'a>(probes: impl Iterator<Item = Probe<'a>>) {
     places.iter().for_each(|place| _ = black_box(place.touch_slots()));
 }
 
-fn load_accounts(filed: &[(Key, &Bucket)]) {
+fn load_accounts(filed: &[(AccountId, &Bucket)]) {
     each(filed, |_, bucket| bucket.accounts.touch());
-    let slots = Vec::from_iter(filed.iter().map(|&(key, bucket)| bucket.accounts.likely_slot(key)));
+    let hashes = Vec::from_iter(filed.iter().map(|&(id, bucket)| bucket.accounts.hash(id)));
+    let slots = Vec::from_iter(filed.iter().zip(hashes).map(|((_, bucket), hash)| bucket.accounts.likely_slot(hash)));
     for ((_, bucket), slot) in filed.iter().zip(slots) {
         black_box(slot.map(|slot| bucket.accounts.touch_slot(slot)));
     }
 }
 
-fn each<T>(filed: &[(Key, &Bucket)], load: impl Fn(Key, &Bucket) -> T) {
-    filed.iter().for_each(|&(key, bucket)| _ = black_box(load(key, bucket)));
+fn each<T>(filed: &[(AccountId, &Bucket)], load: impl Fn(AccountId, &Bucket) -> T) {
+    filed.iter().for_each(|&(id, bucket)| _ = black_box(load(id, bucket)));
 }

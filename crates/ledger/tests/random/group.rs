@@ -35,7 +35,9 @@ impl Group {
 
     /// Copies one more slice. After the last, the restored replica takes the lead.
     pub fn snapshot(&mut self, records: u32) -> bool {
-        let (copy, restore) = self.snapshot.get_or_insert_with(|| (self.shard.start_copy(), Restore::new(self.depth)));
+        // Each replica has a hash secret of its own, as on different nodes.
+        let restore = Restore::new(self.depth, HashSecret::new(self.shard.digest().into()));
+        let (copy, restore) = self.snapshot.get_or_insert_with(|| (self.shard.start_copy(), restore));
         let slice = self.shard.next_slice(*copy, records);
         let restored = restore.absorb(&slice.contents).unwrap();
         assert_eq!(restored.is_some(), slice.last);

@@ -44,7 +44,8 @@ impl<'a> World<'a> {
     pub fn new(seed: u64, reached: &'a mut BTreeMap<&'static str, u64>) -> World<'a> {
         let mut rng = SmallRng::seed_from_u64(seed);
         let depth = rng.random_range(1..=4);
-        let groups = BTreeMap::from([(GroupId(0), Group::new(Shard::root(GroupId(0), depth), depth))]);
+        let groups =
+            BTreeMap::from([(GroupId(0), Group::new(Shard::root(GroupId(0), depth, HashSecret::new(0)), depth))]);
         let (sent, markers, model, archive) = Default::default();
         let mut world =
             World { rng, depth, now: Timestamp(1000), groups, sent, markers, model, archive, calm: false, reached };
@@ -193,7 +194,9 @@ impl<'a> World<'a> {
 
     fn give(&mut self, handoff: Handoff) {
         let (giver, receiver, depth) = (handoff.giver.group, handoff.receiving_group(), self.depth);
-        self.groups.entry(receiver).or_insert_with(|| Group::new(Shard::waiting(handoff, depth), depth));
+        self.groups
+            .entry(receiver)
+            .or_insert_with(|| Group::new(Shard::waiting(handoff, depth, HashSecret::new(1)), depth));
         let Some(answer) = self.step(receiver, Step::Expect(handoff)) else { return };
         let next = match answer {
             Ok(Applied::Staged { next }) if self.calm || self.rng.random_bool(0.99) => next,

@@ -83,7 +83,7 @@ fn one_cut_stands_for_skipped_numbers_and_a_snapshot_keeps_only_the_number() {
     assert_eq!([0, 1, 4, 7, 8].map(|number| shard.cut(number).is_some()), [false, true, true, true, false]);
 
     let copy = shard.start_copy();
-    let mut restored = Restore::new(DEPTH).absorb(&shard.next_slice(copy, u32::MAX).contents).unwrap().unwrap();
+    let mut restored = Restore::new(DEPTH, SECRET).absorb(&shard.next_slice(copy, u32::MAX).contents).unwrap().unwrap();
     restored.run(Command::Cut(7)).unwrap();
     assert_eq!((restored.cut_number(), restored.cut(7)), (7, None));
 }

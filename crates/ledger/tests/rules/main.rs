@@ -1,6 +1,7 @@
 //! Each rule of the state machine, through its public interface.
 
 mod audits;
+mod floods;
 mod handoffs;
 mod history;
 mod payments;

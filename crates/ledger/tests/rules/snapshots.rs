@@ -21,8 +21,9 @@ fn whole(shard: &mut Shard) -> Slice {
     shard.next_slice(copy, u32::MAX)
 }
 
+/// As on another node, which has another secret.
 fn restored(shard: &mut Shard) -> Shard {
-    Restore::new(DEPTH).absorb(&whole(shard).contents).unwrap().unwrap()
+    Restore::new(DEPTH, HashSecret::new(2)).absorb(&whole(shard).contents).unwrap().unwrap()
 }
 
 #[test]
@@ -36,16 +37,22 @@ fn a_handoff_carries_on_from_snapshots_of_both_sides() {
 }
 
 #[test]
+fn a_snapshot_does_not_depend_on_the_hash_secret() {
+    let mut shard = funded(&Vec::from_iter((0..100).map(|nth| under("", nth))));
+    assert_eq!(whole(&mut restored(&mut shard)).contents, whole(&mut shard).contents);
+}
+
+#[test]
 fn a_damaged_slice_is_an_error_or_harmless() {
     let (_, mut shard) = merging();
     let slice = whole(&mut shard).contents;
     for bit in 0..slice.len() * 8 {
         let mut damaged = slice.to_vec();
         damaged[bit / 8] ^= 1 << (bit % 8);
-        if let Ok(Some(restored)) = Restore::new(DEPTH).absorb(&damaged) {
+        if let Ok(Some(restored)) = Restore::new(DEPTH, SECRET).absorb(&damaged) {
             assert_eq!(restored.digest(), shard.digest(), "bit {bit}");
         }
-        assert!(Restore::new(DEPTH).absorb(&slice[..bit / 8]).is_err());
+        assert!(Restore::new(DEPTH, SECRET).absorb(&slice[..bit / 8]).is_err());
     }
 }
 
@@ -54,7 +61,7 @@ fn a_missing_slice_is_an_error() {
     let (_, mut shard) = merging();
     let copy = shard.start_copy();
     shard.next_slice(copy, 2);
-    assert!(Restore::new(DEPTH).absorb(&shard.next_slice(copy, u32::MAX).contents).is_err());
+    assert!(Restore::new(DEPTH, SECRET).absorb(&shard.next_slice(copy, u32::MAX).contents).is_err());
 }
 
 /// If this fails, snapshots on disk can no longer be read: the files' version must change with it.

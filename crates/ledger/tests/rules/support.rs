@@ -4,6 +4,7 @@ use bytes::Bytes;
 use ledger::*;
 
 pub const DEPTH: u8 = 4;
+pub const SECRET: HashSecret = HashSecret::new(1);
 pub const NOW: Timestamp = Timestamp(1_800_000_000_000);
 pub const SUPPLY: u64 = 1_000_000;
 
@@ -27,7 +28,7 @@ pub fn transfer(id: u64, from: AccountId, to: AccountId, amount: u64) -> Transfe
 
 /// A root shard in which each of these accounts holds 100.
 pub fn funded(accounts: &[AccountId]) -> Shard {
-    let mut shard = Shard::root(GroupId(1), DEPTH);
+    let mut shard = Shard::root(GroupId(1), DEPTH, SECRET);
     shard.run(Command::Issue { currency: pny(), supply: SUPPLY.try_into().unwrap() }).unwrap();
     for (id, &account) in (0..).zip(accounts) {
         shard.run(Command::Open { account, currency: pny() }).unwrap();
@@ -97,7 +98,7 @@ impl Drive for Shard {
 
 pub fn begin_split(giver: &mut Shard, group: u64) -> (Handoff, Shard) {
     let handoff = giver.begin(Receiver::New(GroupId(group))).unwrap();
-    (handoff, Shard::waiting(handoff, DEPTH))
+    (handoff, Shard::waiting(handoff, DEPTH, SECRET))
 }
 
 pub fn begin_merge(giver: &mut Shard, receiver: &mut Shard) -> Handoff {

@@ -65,7 +65,7 @@ impl Node {
         now: Now,
         apply: impl FnOnce(Vec<Replay>) -> Result<Vec<CaughtUp>, Damaged>,
     ) -> Result<Node, Damaged> {
-        let mut replicas = apply(recovery.take_replays()?)?;
+        let mut replicas = apply(recovery.take_replays(config.hash_secret)?)?;
         // Each draws from the node's generator as it starts, and a seed must replay exactly.
         replicas.sort_by_key(|replica| replica.origin.member.replica);
         let mut calls = Calls::new(config.entropy);
@@ -89,7 +89,7 @@ impl Node {
             tombstones: recovery.tombstones,
             waiting: Waiting::default(),
             overloaded_until: Duration::ZERO,
-            payees: Payees::new(cx.env.config.limits.cached_payees),
+            payees: Payees::new(cx.env.config.limits.cached_payees, cx.env.config.hash_secret),
             auditor: Auditor::default(),
             checkpoint: None,
             tokens: recovery.tokens,
@@ -292,7 +292,11 @@ impl Node {
             return;
         }
         cx.env.wal.append(&Record::Created(create.clone()));
-        let empty = Replay { recovered: Recovered::new(create), max_depth: cx.env.cluster_config().max_depth };
+        let empty = Replay {
+            recovered: Recovered::new(create),
+            max_depth: cx.env.cluster_config().max_depth,
+            secret: cx.env.config.hash_secret,
+        };
         let mut replica = Replica::start(empty.apply().expect("a new replica has nothing to be damaged"), cx);
         replica.campaign_if_first();
         self.replicas.insert(id, replica);

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use ledger::{GroupId, MAX_DEPTH, Restore, Shard};
+use ledger::{GroupId, HashSecret, MAX_DEPTH, Restore, Shard};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use wire::{Addr, Birth, Boot, ClusterConfig, Create, Member, NodeRecord, Policy, RaftEntry, ReplicaId, Roster};
 
@@ -132,13 +132,13 @@ impl Recovery {
     }
 
     /// Takes each slice of each of those files, in order.
-    pub fn load(&mut self, file: SnapshotId, slice: &[u8]) -> Result<(), Damaged> {
+    pub fn load(&mut self, file: SnapshotId, slice: &[u8], secret: HashSecret) -> Result<(), Damaged> {
         let damaged = |problem: &str| Damaged(format!("snapshot {:016x}: {problem}", file.0));
         let max_depth = self.cluster_config.ok_or_else(|| damaged("the log names no cluster"))?.max_depth;
         let uses_file = |replica: &&mut Recovered| replica.snapshot.as_ref().is_some_and(|saved| saved.file == file);
         let replica = self.replicas.values_mut().find(uses_file).ok_or_else(|| damaged("no replica uses it"))?;
         let mut restore = match std::mem::replace(&mut replica.loading, Loading::Unread) {
-            Loading::Unread => Box::new(Restore::new(max_depth)),
+            Loading::Unread => Box::new(Restore::new(max_depth, secret)),
             Loading::Partial(restore) => restore,
             Loading::Whole(_) => return Err(damaged("it goes on after its end")),
         };
@@ -149,9 +149,9 @@ impl Recovery {
         Ok(())
     }
 
-    pub(crate) fn take_replays(&mut self) -> Result<Vec<Replay>, Damaged> {
+    pub(crate) fn take_replays(&mut self, secret: HashSecret) -> Result<Vec<Replay>, Damaged> {
         let replay = |recovered| match self.cluster_config {
-            Some(ClusterConfig { max_depth, .. }) => Ok(Replay { recovered, max_depth }),
+            Some(ClusterConfig { max_depth, .. }) => Ok(Replay { recovered, max_depth, secret }),
             None => Err(Damaged("the log has replicas but names no cluster".into())),
         };
         std::mem::take(&mut self.replicas).into_values().map(replay).collect()

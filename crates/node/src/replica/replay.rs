@@ -5,7 +5,7 @@
 //! This is most of a restart, and a node that is silent for long is replaced. Shards share nothing, so the driver may
 //! apply their backlogs side by side, and the result does not depend on how it does.
 
-use ledger::Shard;
+use ledger::{HashSecret, Shard};
 use wire::{Birth, Boot, Create, RaftEntry, Roster};
 
 use super::{
@@ -23,6 +23,7 @@ use crate::{
 pub struct Replay {
     pub(crate) recovered: Recovered,
     pub(crate) max_depth: u8,
+    pub(crate) secret: HashSecret,
 }
 
 /// A replica that is ready to start.
@@ -56,7 +57,9 @@ impl Replay {
                 (*shard, Position { index: end.index, term: end.term }, end.commands, end.roster.clone())
             }
             (Some(_), _) => return Err(damaged("an incomplete snapshot")),
-            (None, _) => (newborn(&origin, self.max_depth), birth_position(origin.birth), 0, origin.roster.clone()),
+            (None, _) => {
+                (newborn(&origin, self.max_depth, self.secret), birth_position(origin.birth), 0, origin.roster.clone())
+            }
         };
         let follows_on = entries.iter().zip(1..).all(|(entry, n)| entry.index.checked_sub(n) == Some(base.index));
         if !follows_on || hard_state.commit.saturating_sub(base.index) > entries.len() as u64 {
@@ -97,10 +100,10 @@ impl Replay {
     }
 }
 
-fn newborn(origin: &Create, max_depth: u8) -> Shard {
+fn newborn(origin: &Create, max_depth: u8, secret: HashSecret) -> Shard {
     match origin.birth {
-        Birth::Root => Shard::root(origin.group, max_depth),
-        Birth::Split(handoff) => Shard::waiting(handoff, max_depth),
-        Birth::Blank { anchor, epoch } => Shard::blank(origin.group, anchor, epoch, max_depth),
+        Birth::Root => Shard::root(origin.group, max_depth, secret),
+        Birth::Split(handoff) => Shard::waiting(handoff, max_depth, secret),
+        Birth::Blank { anchor, epoch } => Shard::blank(origin.group, anchor, epoch, max_depth, secret),
     }
 }

@@ -101,13 +101,15 @@ impl World {
 
     pub(super) fn config(&mut self, node: usize) -> Config {
         let addr = self.addrs[node].clone();
+        let entropy: u64 = self.rng.random();
         Config {
             name: addr.as_str().into(),
             machine: format!("m{}", node % self.shape.machines).into(),
             seeds: self.addrs.iter().filter(|seed| **seed != addr).cloned().collect(),
             addr,
             memory_bytes: self.shape.memory_bytes,
-            entropy: self.rng.random(),
+            entropy,
+            hash_secret: ledger::HashSecret::new(entropy.into()),
             limits: self.shape.limits.clone(),
         }
     }

@@ -15,7 +15,7 @@ use std::{
     time::Duration,
 };
 
-use ledger::{Account, AccountId, Currency, Payee};
+use ledger::{Account, AccountId, Currency, HashSecret, Payee};
 use routing::Target;
 use wire::{Answer, PeerMessage, PeerOp};
 
@@ -51,9 +51,9 @@ pub(crate) struct Payees {
 }
 
 impl Payees {
-    pub fn new(capacity: usize) -> Payees {
+    pub fn new(capacity: usize, secret: HashSecret) -> Payees {
         let (unchecked, unasked, next_round, asked, heard) = Default::default();
-        let (cache, popular) = (Cache::new(capacity), Popular::new(capacity / POPULAR_SHARE));
+        let (cache, popular) = (Cache::new(capacity, secret), Popular::new(capacity / POPULAR_SHARE, secret));
         Payees { unchecked, unasked, next_round, asked, heard, cache, popular }
     }
 

@@ -3,29 +3,33 @@
 //! Otherwise each of a hundred leaders would learn each merchant for itself, from a hundredth of the traffic, and a
 //! new leader would begin by asking about nearly every payment.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, HashSet, VecDeque};
 
-use ledger::{AccountId, Currency};
-use rustc_hash::{FxHashMap, FxHashSet};
+use ledger::{AccountId, Currency, HashSecret};
 use wire::Addr;
 
 /// What rides with one answer: a few KB.
 const TOLD_AT_ONCE: usize = 256;
 
-#[derive(Default)]
 pub(super) struct Popular {
     capacity: usize,
     /// The oldest first. So many have gone before it.
     list: VecDeque<(AccountId, Currency)>,
     dropped: usize,
-    listed: FxHashSet<AccountId>,
+    listed: HashSet<AccountId, HashSecret>,
     /// How far each node has been told. One that missed it only asks more.
-    told: FxHashMap<Addr, usize>,
+    told: HashMap<Addr, usize, HashSecret>,
 }
 
 impl Popular {
-    pub fn new(capacity: usize) -> Popular {
-        Popular { capacity: capacity.max(1), ..Popular::default() }
+    pub fn new(capacity: usize, secret: HashSecret) -> Popular {
+        Popular {
+            capacity: capacity.max(1),
+            list: VecDeque::new(),
+            dropped: 0,
+            listed: HashSet::with_hasher(secret),
+            told: HashMap::with_hasher(secret),
+        }
     }
 
     pub fn add(&mut self, account: AccountId, currency: Currency) {
@@ -55,7 +59,7 @@ mod tests {
 
     #[test]
     fn each_node_is_told_once_of_all_that_is_still_listed() {
-        let (mut popular, currency) = (Popular::new(400), "PNY".parse().unwrap());
+        let (mut popular, currency) = (Popular::new(400, HashSecret::new(1)), "PNY".parse().unwrap());
         let hear = |popular: &mut Popular, node: &str| {
             let news = std::iter::repeat_with(|| popular.news_for(&node.into()));
             Vec::from_iter(news.take_while(|news| !news.is_empty()).flatten().map(|(account, _)| u128::from(account)))

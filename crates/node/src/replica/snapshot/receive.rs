@@ -59,7 +59,7 @@ impl Replica {
             return;
         }
         if slice.number == 0 && self.receiving.as_ref().is_none_or(|receiving| receiving.name != slice.copy) {
-            let state = State::Copying(Box::new(Restore::new(env.cluster_config().max_depth)));
+            let state = State::Copying(Box::new(Restore::new(env.cluster_config().max_depth, env.config.hash_secret)));
             let sender = (slice.from, from.clone());
             let fresh = Receiving {
                 sender,
