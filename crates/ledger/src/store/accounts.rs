@@ -85,7 +85,7 @@ impl Accounts {
 
     #[inline]
     pub fn hash(&self, id: AccountId) -> u64 {
-        self.secret.hash_one(id)
+        hash(self.secret, id)
     }
 
     pub fn len(&self) -> usize {
@@ -117,8 +117,8 @@ impl Accounts {
     pub fn push(&mut self, account: &StoredAccount) -> u32 {
         let slot = u32::try_from(self.slots.len()).expect("a bucket has under 2^32 accounts");
         self.slots.push(Packed::new(account));
-        self.index
-            .insert_unique(self.hash(account.id), slot, |&slot| self.secret.hash_one(self.slots[slot as usize].id));
+        let rehash = |&slot: &u32| hash(self.secret, self.slots[slot as usize].id);
+        self.index.insert_unique(hash(self.secret, account.id), slot, rehash);
         *self.sum(account.currency) += u128::from(account.balance);
         slot
     }
@@ -153,4 +153,9 @@ impl Accounts {
         });
         &mut self.balances[place].1
     }
+}
+
+#[inline]
+fn hash(secret: HashSecret, id: AccountId) -> u64 {
+    secret.hash_one(u128::from(id))
 }

@@ -93,6 +93,6 @@ impl History {
     }
 
     fn hash(&self, payer: AccountId, id: TransferId) -> u32 {
-        self.secret.hash_one((payer, id)) as u32
+        self.secret.hash_one((u128::from(payer), u128::from(id))) as u32
     }
 }

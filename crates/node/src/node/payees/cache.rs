@@ -1,6 +1,6 @@
 //! The currencies of accounts that were lately asked about.
 
-use std::{hash::BuildHasher, hint::black_box};
+use std::hint::black_box;
 
 use ledger::{AccountId, Currency, HashSecret};
 
@@ -52,7 +52,7 @@ impl Cache {
     }
 
     fn place(&self, account: AccountId) -> (usize, usize) {
-        let index = self.secret.hash_one(account) as usize % self.sets;
+        let index = self.secret.portable_hash(account) as usize % self.sets;
         (index / PAGE_SETS, index % PAGE_SETS)
     }
 }
