@@ -14,11 +14,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Key, Prefix, Stream};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Cursors(BTreeMap<Stream, Steps>);
 
 /// A number for every key: that of the last step at or below it, or 0. No step repeats the number before it.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Steps(BTreeMap<Key, u64>);
 
 impl Cursors {

@@ -27,7 +27,7 @@ pub struct Shard {
     pub(crate) is_broken: bool,
 }
 
-#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ShardState {
     /// A replica that has yet to be sent its group's state.
     Blank {

@@ -13,7 +13,7 @@ use crate::{
     store::{Copier, Store},
 };
 
-#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Giving {
     handoff: Handoff,
     address: Bytes,

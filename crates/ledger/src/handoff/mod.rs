@@ -28,7 +28,7 @@ struct Contents {
 }
 
 /// A serving shard takes part in one handoff at most, which is why a split cannot start in the middle of a merge.
-#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum HandoffRole {
     Free,
     /// Sealed only in a split, when the shard's marker is already the half that it keeps.

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::Contents;
 use crate::{Handoff, Invalid, Parcel, Refusal, cursors::Cursors, digest::digest, store::Store};
 
-#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Taking {
     handoff: Handoff,
     /// The parcel needed next.

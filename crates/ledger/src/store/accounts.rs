@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{Account, AccountId, Currency, FileId, HashSecret, Key, Timestamp};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StoredAccount {
     pub id: AccountId,
     pub currency: Currency,

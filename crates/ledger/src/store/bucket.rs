@@ -19,7 +19,7 @@ pub(crate) struct Bucket {
 }
 
 /// How much of a bucket's history has left it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Header {
     /// Records before this position have been dropped.
     pub forgotten: u64,
@@ -30,7 +30,7 @@ pub(crate) struct Header {
 }
 
 /// A place in a bucket, in the order that a copy walks it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Part {
     Header,
     /// By first date.

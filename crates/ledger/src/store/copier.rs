@@ -15,7 +15,7 @@ use crate::{Invalid, Prefix};
 /// The backlog is cut at this size, so that a copier that was left waiting makes many batches, not a huge one.
 const BACKLOG_BYTES: usize = 2 << 20;
 
-#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Copier {
     prefix: Prefix,
     /// The first place not yet walked, if any is left.

@@ -1,7 +1,9 @@
 //! The only way to change a bucket. Each method keeps its digest and the store's counts, and notes the [`Change`] that
 //! would do the same in a copy.
 
-use std::{collections::BTreeSet, hash::Hash, num::Wrapping};
+use std::{collections::BTreeSet, num::Wrapping};
+
+use serde::Serialize;
 
 use super::{Bucket, Change, Counts, Found, Header, Part, Place, Store, StoredAccount, StoredRecord, dates::DateSpan};
 use crate::{AccountId, Amount, Currency, Key, Link, Receipt, Stream, Timestamp, TransferId, digest::digest};
@@ -33,7 +35,7 @@ impl Editor<'_> {
         self.counts.records -= self.bucket.records();
         self.counts.unarchived -= self.bucket.unarchived();
         replace(self.digest, Some(std::mem::replace(&mut self.bucket.header, header)), Some(header));
-        let dropped = |position, record: &StoredRecord| replace(self.digest, Some((position, record)), None);
+        let dropped = |position, record: &StoredRecord| replace(self.digest, Some((position, record.row())), None);
         let outcomes = self.bucket.history.start_at(header.forgotten, dropped);
         self.counts.records += self.bucket.records();
         self.counts.unarchived += self.bucket.unarchived();
@@ -98,7 +100,7 @@ impl Editor<'_> {
         self.counts.records += 1;
         self.counts.appended += 1;
         self.counts.unarchived += u64::from(position >= self.bucket.header.archived);
-        replace(self.digest, None, Some((position, record)));
+        replace(self.digest, None, Some((position, record.row())));
         self.note(Part::Record(position), |_| Change::Record(position, *record));
         position
     }
@@ -141,7 +143,7 @@ impl Editor<'_> {
     }
 }
 
-fn replace<T: Hash>(sum: &mut Wrapping<u64>, old: Option<T>, new: Option<T>) {
+fn replace<T: Serialize>(sum: &mut Wrapping<u64>, old: Option<T>, new: Option<T>) {
     *sum -= old.map_or(0, |old| digest(&old));
     *sum += new.map_or(0, |new| digest(&new));
 }

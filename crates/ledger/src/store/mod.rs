@@ -38,7 +38,7 @@ use crate::{AccountId, HashSecret, Key, Link, Outbox, Prefix, Record, Stream, Tr
 const SWEEP: usize = 512;
 
 /// A place in the store, in the order that a copy walks it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Place {
     bucket: usize,
     part: Part,

@@ -1,7 +1,5 @@
 //! A [`Record`] as a row of numbers, most of which are small.
 
-use std::hash::{Hash, Hasher};
-
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 use super::tape::{self, LONGEST_ROW, Row};
@@ -89,6 +87,11 @@ impl StoredRecord {
         Some(Record { at: self.at(), transfer, fact })
     }
 
+    /// What its digest is taken of. Packing it first, as a copy does, would be slower.
+    pub(super) fn row(&self) -> &Row {
+        &self.0
+    }
+
     pub fn is_outcome(&self) -> bool {
         self.0[0] % KINDS >= DEBITED
     }
@@ -116,13 +119,6 @@ impl StoredRecord {
 
 fn join(high: u64, low: u64) -> u128 {
     u128::from(high) << 64 | u128::from(low)
-}
-
-/// An array would be hashed as bytes, in the machine's order.
-impl Hash for StoredRecord {
-    fn hash<H: Hasher>(&self, state: &mut H) {
-        self.0.iter().for_each(|&number| state.write_u64(number));
-    }
 }
 
 impl Serialize for StoredRecord {
