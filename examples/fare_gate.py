@@ -29,7 +29,7 @@ import urllib.error
 import urllib.request
 import uuid
 
-RIDER_PATIENCE = 0.5  # seconds
+RIDER_TIMEOUT = 0.5  # seconds
 ATTEMPT_TIMEOUT = 2.0
 ACCOUNT_ID = re.compile(r"[1-9][0-9]{0,37}|[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
 
@@ -139,7 +139,7 @@ def main():
             continue
         transfer = {"from": rider, "to": options.merchant, "amount": options.fare, "wait": "committed"}
         charge = Charge(options, taps, taps.add(transfer))
-        charge.join(RIDER_PATIENCE)
+        charge.join(RIDER_TIMEOUT)
         verdict = {"paid": "open", None: "open on trust"}.get(charge.outcome, f"closed: {charge.outcome}")
         print(rider, verdict, flush=True)
     # Python now waits for the charges that are still under way.

@@ -45,7 +45,7 @@ impl Keyring {
 
     /// `is_current`: these are all the tokens that the cluster has, as far as this node can tell.
     pub fn learn<'a>(&self, tokens: impl Iterator<Item = &'a Token>, is_current: bool) {
-        let mut states = self.states.write().expect("no holder panics");
+        let mut states = self.states.write().expect("a thread panicked while it held this lock");
         for token in tokens {
             if states.get(&token.fingerprint).map(|state| state.is_revoked()) != Some(token.revoked) {
                 let (id, Grant { name, scopes, .. }) = (format!("{:016x}", token.fingerprint.id()), &token.grant);
@@ -64,7 +64,7 @@ impl Keyring {
 
     /// Lets one connection in.
     pub fn admit(&self, secret: &Secret) -> Result<ConnectionPermit, Refusal> {
-        let states = self.states.read().expect("no holder panics");
+        let states = self.states.read().expect("a thread panicked while it held this lock");
         let state = match states.get(&fingerprint(secret)) {
             Some(state) => state,
             None if self.is_nodes_secret(secret) => &self.unlimited,

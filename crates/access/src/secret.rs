@@ -6,7 +6,7 @@ use wire::{Fingerprint, Secret};
 /// 256 random bits, behind a prefix that a scanner for leaked secrets can look for.
 pub fn new_secret() -> Secret {
     let mut bits = [0; 32];
-    aws_lc_rs::rand::fill(&mut bits).expect("the system has random numbers");
+    aws_lc_rs::rand::fill(&mut bits).expect("the system gave no random numbers");
     format!("pny_{}", hex::encode(bits)).as_str().into()
 }
 

@@ -21,7 +21,7 @@ use rustls::{
 pub(crate) const NODE_NAME: &str = "node.pennyrail.internal";
 
 pub fn node_name() -> ServerName<'static> {
-    NODE_NAME.try_into().expect("it is a DNS name")
+    NODE_NAME.try_into().expect("NODE_NAME is not a DNS name")
 }
 
 pub(crate) fn provider() -> Arc<CryptoProvider> {
@@ -36,11 +36,13 @@ pub(crate) fn roots(pem: &str) -> Result<Arc<RootCertStore>> {
 
 pub(crate) fn client(roots: Arc<RootCertStore>) -> ConfigBuilder<ClientConfig, WantsClientCert> {
     let builder = ClientConfig::builder_with_provider(provider()).with_protocol_versions(&[&TLS13]);
-    builder.expect("the provider has TLS 1.3").with_root_certificates(roots)
+    builder.expect("the crypto provider lacks TLS 1.3").with_root_certificates(roots)
 }
 
 pub(crate) fn server() -> ConfigBuilder<ServerConfig, WantsVerifier> {
-    ServerConfig::builder_with_provider(provider()).with_protocol_versions(&[&TLS13]).expect("the provider has TLS 1.3")
+    ServerConfig::builder_with_provider(provider())
+        .with_protocol_versions(&[&TLS13])
+        .expect("the crypto provider lacks TLS 1.3")
 }
 
 /// One end of one connection. Boxed, so that a connection without it pays for a pointer.

@@ -114,22 +114,23 @@ impl Ledger {
     }
 
     async fn read_statements(&self, who: &str, accounts: std::ops::Range<u64>, pages: usize) {
-        let (mut waits, mut most_reads) = (Vec::new(), 0);
+        let (mut latencies, mut most_reads) = (Vec::new(), 0);
         for account in accounts.map(account) {
             let mut from = None;
             for _ in 0..pages {
                 let start = Instant::now();
                 let (found, reads) = self.find(Query::Statement { account, limit: 20, from }).await;
                 let QueryResult::Statement(Some(page)) = found else { panic!("{found:?}") };
-                waits.push(start.elapsed());
+                latencies.push(start.elapsed());
                 (most_reads, from) = (reads.max(most_reads), page.next);
                 if from.is_none() {
                     break;
                 }
             }
         }
-        waits.sort();
-        let (count, median, longest) = (waits.len(), waits[waits.len() / 2], waits[waits.len() - 1]);
+        latencies.sort();
+        let (count, median, longest) =
+            (latencies.len(), latencies[latencies.len() / 2], latencies[latencies.len() - 1]);
         println!(
             "  {who}: {count} pages of 20, at most {most_reads} reads each, median {median:.0?}, longest {longest:.0?}"
         );

@@ -155,7 +155,7 @@ fn write_column<T: DataType>(group: &mut Group, cells: impl Iterator<Item = Opti
         present.push(cell.is_some().into());
         values.extend(cell);
     }
-    let mut column = group.next_column()?.expect("the schema has a column for everything that is written");
+    let mut column = group.next_column()?.expect("the archive's schema has too few columns");
     column.typed::<T>().write_batch(&values, Some(&present), None)?;
     column.close()
 }

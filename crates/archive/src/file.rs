@@ -42,9 +42,9 @@ const TRAILER: usize = 8;
 const CHECKSUM: usize = 4;
 
 pub fn encode(Contents { pieces, forks }: Contents) -> Bytes {
-    let mut file =
-        write(&in_order(&pieces), &Vec::from_iter(forks)).expect("rows fit the schema, and memory takes any write");
-    let footer = file.len() + CHECKSUM - Footer::size(&file).expect("a file has a footer") as usize;
+    let mut file = write(&in_order(&pieces), &Vec::from_iter(forks)).expect("rows could not be encoded as Parquet");
+    let footer = file.len() + CHECKSUM
+        - Footer::size(&file).expect("a Parquet file that was just written has no footer") as usize;
     file.splice(footer..footer, crc32fast::hash(&file[footer..]).to_le_bytes());
     file.into()
 }
@@ -84,7 +84,7 @@ fn write(rows: &[&Row], forks: &[(Key, Vec<Link>)]) -> Result<Vec<u8>> {
     }
     for forks in forks.chunks(BLOCK_FORKS) {
         let start = writer.bytes_written();
-        writer.write_all(&zstd.compress(&postcard::to_stdvec(forks).expect("links can be encoded"))?)?;
+        writer.write_all(&zstd.compress(&postcard::to_stdvec(forks).expect("a file's links could not be encoded"))?)?;
         blocks.push(describe(&mut writer, [0, forks.len() - 1].map(|at| forks[at].0), start, &[])?);
     }
     writer.append_key_value_metadata(KeyValue::new(GROUPS.into(), groups.join(" ")));

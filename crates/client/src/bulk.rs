@@ -274,6 +274,6 @@ async fn in_window<I, T: Send + 'static, Task: Future<Output = Result<T, BulkErr
             running.spawn(task(client.clone(), item));
         }
         let Some(result) = running.join_next().await else { return Ok(()) };
-        done(result.expect("a task is never cancelled while it is awaited")?);
+        done(result.expect("a task panicked or was cancelled")?);
     }
 }

@@ -52,7 +52,7 @@ macro_rules! ask_all {
 
 macro_rules! ask {
     ($client:expr, $ask:expr, $kind:path) => {
-        ask_all!($client, [$ask], $kind).next().expect("each ask has a reply")
+        ask_all!($client, [$ask], $kind).next().expect("a request got no reply")
     };
 }
 
@@ -116,7 +116,7 @@ impl Client {
     /// Pays, at most once for this payer and id, however often it is called.
     /// A credit that is slow to arrive is no error: [`Commit::settled`] is then false.
     pub async fn transfer(&self, transfer: Transfer, wait: Wait) -> Result<Commit, PayError> {
-        self.transfer_batch(&[transfer], wait).await.pop().expect("each transfer has an outcome")
+        self.transfer_batch(&[transfer], wait).await.pop().expect("a transfer got no outcome")
     }
 
     /// Sends many transfers at once, and gives their outcomes in the same order.

@@ -37,7 +37,7 @@ pub(crate) struct Link(mpsc::Sender<Outgoing>);
 
 struct Outgoing {
     requests: Vec<Request>,
-    patience: Duration,
+    timeout: Duration,
 }
 
 /// How long the reader is to wait, if an answer is owed.
@@ -46,11 +46,11 @@ struct Owed(Mutex<Option<Duration>>);
 
 impl Owed {
     fn get(&self) -> Option<Duration> {
-        *self.0.lock().expect("no holder panics")
+        *self.0.lock().expect("a thread panicked while it held this lock")
     }
 
-    fn set(&self, patience: Option<Duration>) {
-        *self.0.lock().expect("no holder panics") = patience;
+    fn set(&self, timeout: Option<Duration>) {
+        *self.0.lock().expect("a thread panicked while it held this lock") = timeout;
     }
 }
 
@@ -66,7 +66,7 @@ impl Link {
     }
 
     pub fn send(&self, requests: Vec<Request>, feared_lag: Duration) {
-        _ = self.0.try_send(Outgoing { requests, patience: STALLED + 2 * feared_lag });
+        _ = self.0.try_send(Outgoing { requests, timeout: STALLED + 2 * feared_lag });
     }
 }
 
@@ -99,7 +99,7 @@ async fn talk(
 async fn write(mut writer: Writer, token: &Secret, mut queue: mpsc::Receiver<Outgoing>, owed: &Owed) -> io::Result<()> {
     let mut bytes = Vec::new();
     wire::encode(&Hello::Client(token.clone()), &mut bytes);
-    while let Some(Outgoing { mut requests, patience }) = queue.recv().await {
+    while let Some(Outgoing { mut requests, timeout }) = queue.recv().await {
         while requests.len() < REQUESTS_PER_FRAME
             && let Ok(more) = queue.try_recv()
         {
@@ -107,7 +107,7 @@ async fn write(mut writer: Writer, token: &Secret, mut queue: mpsc::Receiver<Out
         }
         for frame in requests.chunks(REQUESTS_PER_FRAME) {
             wire::encode(frame, &mut bytes);
-            owed.set(Some(patience));
+            owed.set(Some(timeout));
             writer.write_all(&bytes).await?;
             writer.flush().await?;
             bytes.clear();
@@ -120,9 +120,9 @@ async fn read(mut reader: Reader, node: &Addr, heard: &mpsc::Sender<(Addr, Heard
     let mut bytes = BytesMut::new();
     loop {
         bytes.reserve(4096);
-        let patience = owed.get();
-        match timeout(patience.unwrap_or(STALLED), reader.read_buf(&mut bytes)).await {
-            Err(stalled) if patience.is_some() => return Err(stalled.into()),
+        let limit = owed.get();
+        match timeout(limit.unwrap_or(STALLED), reader.read_buf(&mut bytes)).await {
+            Err(stalled) if limit.is_some() => return Err(stalled.into()),
             Err(_idle) => continue,
             Ok(Ok(0)) => return Err(io::ErrorKind::UnexpectedEof.into()),
             Ok(count) => count?,

@@ -74,7 +74,7 @@ impl<F: Folder> Log<F> {
         log.flush()?;
         log.current.file.sync()?;
         // Only now does the head name the segment, so a disk is founded, and a run begun, wholly or not at all.
-        log.segments.lock().expect("no thread panics").publish()?;
+        log.segments.lock().expect("another thread panicked").publish()?;
         log.testify()?;
         Ok(log)
     }
@@ -161,7 +161,7 @@ pub struct Chore<F: Folder> {
 
 impl<F: Folder> Chore<F> {
     pub fn run(self) -> io::Result<()> {
-        let mut segments = self.segments.lock().expect("no thread panics");
+        let mut segments = self.segments.lock().expect("another thread panicked");
         if let Some(start) = self.trim {
             segments.trim(start)?;
         }

@@ -113,7 +113,7 @@ impl<F: Folder> Disk<F> {
         let run = unvouched_run(&mut rng);
         let mut start_anew = |standing| {
             let admitted = Admitted::new_disk(&mut rng);
-            let node = reader().finish(admitted.identity()).expect("an empty disk cannot be damaged");
+            let node = reader().finish(admitted.identity()).expect("recovery failed on an empty disk");
             (admitted, node, standing)
         };
         let (admitted, node, standing) = if Name::list(&self.folder)?.is_empty() {

@@ -59,7 +59,7 @@ fn apply_side_by_side(backlogs: Vec<Replay>) -> Result<Vec<CaughtUp>, Damaged> {
     let (long, short): (Vec<_>, Vec<_>) = backlogs.into_iter().partition(|it| it.entries() >= WORTH_A_THREAD);
     thread::scope(|scope| {
         let threads = Vec::from_iter(long.into_iter().map(|backlog| scope.spawn(|| backlog.apply())));
-        let long = threads.into_iter().map(|thread| thread.join().expect("no thread panics"));
+        let long = threads.into_iter().map(|thread| thread.join().expect("another thread panicked"));
         short.into_iter().map(Replay::apply).chain(long).collect()
     })
 }

@@ -122,10 +122,14 @@ fn history(batches: &[Packed], slice: Slice, run: &Run, expected: usize) -> Resu
         let payments =
             batch.payments.into_iter().map(|(payment, _)| payment).filter(|it| slice.needs(it, run)).collect();
         let reads = batch.reads.into_iter().filter(|read| slice.has_account(read.account)).collect();
-        history.lock().expect("no holder panics").append(History { payments, reads, ..History::default() });
+        history.lock().expect("a thread panicked while it held this lock").append(History {
+            payments,
+            reads,
+            ..History::default()
+        });
         anyhow::Ok(())
     })?;
-    Ok(history.into_inner().expect("no holder panics"))
+    Ok(history.into_inner().expect("a thread panicked while it held this lock"))
 }
 
 fn timed(progress: &Progress) -> TimedHandoff {

@@ -130,10 +130,10 @@ impl Play<'_> {
             policy.join().expect("it does not panic").map(|()| audits.join().expect("it does not panic"))
         })?;
         let log = watch.stop();
-        if let Some(failure) = conductor.failure.into_inner().expect("no holder panics") {
+        if let Some(failure) = conductor.failure.into_inner().expect("a thread panicked while it held this lock") {
             return Err(failure.context("the drill could not do one of its events"));
         }
-        let occurrences = conductor.occurrences.into_inner().expect("no holder panics");
+        let occurrences = conductor.occurrences.into_inner().expect("a thread panicked while it held this lock");
         Ok(Watched { markers, log, occurrences, audits, usage: site.map(|_| usage) })
     }
 }

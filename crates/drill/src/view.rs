@@ -10,7 +10,7 @@ use wire::Stage;
 use crate::{
     conduct::Occurrence,
     fleet::Packed,
-    report::Waits,
+    report::Latencies,
     scenario::Scenario,
     watch::{Picture, Progress},
 };
@@ -23,7 +23,7 @@ pub trait View {
 pub struct Glimpse<'a> {
     time: Duration,
     /// Of the transfers that were answered since the last glimpse.
-    waits: Waits,
+    latencies: Latencies,
     picture: &'a Picture,
     occurrences: &'a [Occurrence],
 }
@@ -37,13 +37,13 @@ impl<'a> Glimpse<'a> {
         picture: &'a Picture,
         occurrences: &'a [Occurrence],
     ) -> Self {
-        let mut waits = Waits::default();
+        let mut latencies = Latencies::default();
         let payments = batches[*seen..].iter().flat_map(Packed::unpack).flat_map(|batch| batch.payments);
         for (payment, _) in payments.filter(|(_, attempt)| attempt.is_first()) {
-            payment.answer.into_iter().for_each(|paid| waits.record(paid.at.since(payment.start)));
+            payment.answer.into_iter().for_each(|paid| latencies.record(paid.at.since(payment.start)));
         }
         *seen = batches.len();
-        Glimpse { time, waits, picture, occurrences }
+        Glimpse { time, latencies, picture, occurrences }
     }
 
     /// Faults and handoffs so far, in order of time.
@@ -63,16 +63,17 @@ impl<'a> Glimpse<'a> {
 #[derive(Default)]
 struct Meter {
     since: Duration,
-    waits: Waits,
+    latencies: Latencies,
 }
 
 impl Meter {
     /// Once each `span`: transfers a second, and their p99 in milliseconds.
     fn read(&mut self, glimpse: &Glimpse, span: Duration) -> Option<(f64, f64)> {
-        self.waits.add(&glimpse.waits);
+        self.latencies.add(&glimpse.latencies);
         let elapsed = Some(glimpse.time - self.since).filter(|elapsed| *elapsed >= span)?;
-        let waits = std::mem::replace(self, Meter { since: glimpse.time, waits: Waits::default() }).waits.in_ms();
-        Some((waits.count as f64 / elapsed.as_secs_f64(), waits.p99))
+        let latencies =
+            std::mem::replace(self, Meter { since: glimpse.time, latencies: Latencies::default() }).latencies.in_ms();
+        Some((latencies.count as f64 / elapsed.as_secs_f64(), latencies.p99))
     }
 }
 

@@ -3,11 +3,11 @@
 import { card, h } from "./dom.js";
 import { ceiling, compact, time, whole } from "./format.js";
 
-const LEAST_SPAN_S = 30;
+const MIN_SPAN_S = 30;
 
 export function charts({ trend, handoffs, receipts }) {
   const last = trend.at(-1);
-  const span = Math.max(LEAST_SPAN_S, last ? last.at_s - trend[0].at_s : 0);
+  const span = Math.max(MIN_SPAN_S, last ? last.at_s - trend[0].at_s : 0);
   const x = (secondsAgo) => (100 * (1 - secondsAgo / span)).toFixed(2);
   const marks = handoffs.map((handoff) => x(handoff.age_ms / 1000)).filter((at) => at >= 0);
 

@@ -5,11 +5,11 @@ import { card, h } from "./dom.js";
 import { compact, star, whole, words } from "./format.js";
 
 const SHARDS_A_ROW = 90;
-const MOST_ROW_BITS = 5;
+const MAX_ROW_BITS = 5;
 const AXIS_BITS = 3;
 const BUSIEST = 5;
 /** On all shards together. It keeps a cluster that is nearly idle from looking hot. */
-const LEAST_LOAD = 8000;
+const MIN_LOAD = 8000;
 
 const overlap = (one, other) => one.startsWith(other) || other.startsWith(one);
 const under = (prefix, bits) =>
@@ -17,12 +17,12 @@ const under = (prefix, bits) =>
 
 export function keySpace({ status, zoom, chosen, isAdmin }) {
   const busiest = status.shards.toSorted((one, other) => other.ops - one.ops);
-  const scale = Math.max(Math.ceil(LEAST_LOAD / busiest.length), busiest[0].ops);
+  const scale = Math.max(Math.ceil(MIN_LOAD / busiest.length), busiest[0].ops);
   // The choice outlasts a split or a merge: it is then whichever shard has its first key.
   const selected = chosen == null ? null : status.shards.find((shard) => overlap(shard.prefix, chosen));
   const shown = status.shards.filter((shard) => overlap(shard.prefix, zoom));
   const moving = status.handoffs.filter(({ stage }) => stage !== "released" && stage !== "aborted");
-  const rowBits = Math.min(MOST_ROW_BITS, Math.max(0, Math.ceil(Math.log2(shown.length / SHARDS_A_ROW))));
+  const rowBits = Math.min(MAX_ROW_BITS, Math.max(0, Math.ceil(Math.log2(shown.length / SHARDS_A_ROW))));
   const place = (prefix) => rectangle(prefix.slice(zoom.length), rowBits);
 
   const bar = h(

@@ -5,7 +5,7 @@ import { star } from "./format.js";
 import { page } from "./page.js";
 
 const POLL_MS = 1000;
-const PATIENCE_MS = 20_000;
+const REQUEST_TIMEOUT_MS = 20_000;
 const NOTICE_MS = 6000;
 /** An audit costs every shard a few entries, and is not shared among viewers as a status is. */
 const POLLS_AN_AUDIT = 15;
@@ -43,7 +43,7 @@ async function call(method, path, { body, reviver } = {}) {
     method,
     headers,
     body: JSON.stringify(body),
-    signal: AbortSignal.timeout(PATIENCE_MS),
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   });
   const answer = JSON.parse(await response.text(), reviver);
   if (!response.ok) throw Object.assign(new Error(answer.detail), { status: response.status });

@@ -27,7 +27,7 @@ use crate::{Problem, problem::MEDIA_TYPE};
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// A node that has just started hears of the cluster's tokens within moments, so a request waits that long for them.
-const TOKENS_PATIENCE: Duration = Duration::from_millis(500);
+const TOKENS_TIMEOUT: Duration = Duration::from_millis(500);
 const TOKENS_POLL: Duration = Duration::from_millis(10);
 
 /// The token that a request came with.
@@ -146,7 +146,7 @@ impl ConnectionAuth {
             match self.show(&secret) {
                 Ok(token) => return Ok(token),
                 Err(Refusal::Denied(denial)) => return Err(denial.into()),
-                Err(Refusal::CannotTell) if began.elapsed() < TOKENS_PATIENCE => tokio::time::sleep(TOKENS_POLL).await,
+                Err(Refusal::CannotTell) if began.elapsed() < TOKENS_TIMEOUT => tokio::time::sleep(TOKENS_POLL).await,
                 Err(Refusal::CannotTell) => {
                     let detail = "this node has not heard from the others yet; ask another, or check its --join";
                     return Err(Problem::unavailable(detail));
@@ -166,6 +166,6 @@ impl ConnectionAuth {
     }
 
     fn permit(&self) -> MutexGuard<'_, Option<(Fingerprint, ConnectionPermit)>> {
-        self.permit.lock().expect("no holder panics")
+        self.permit.lock().expect("a thread panicked while it held this lock")
     }
 }

@@ -27,12 +27,12 @@ impl LagMonitor {
     pub async fn beat(self) {
         loop {
             tokio::time::sleep(INTERVAL).await;
-            *self.0.lock().expect("no holder panics") = Instant::now();
+            *self.0.lock().expect("a thread panicked while it held this lock") = Instant::now();
         }
     }
 
     pub(crate) fn is_late(&self) -> bool {
-        self.0.lock().expect("no holder panics").elapsed() > INTERVAL + LATE
+        self.0.lock().expect("a thread panicked while it held this lock").elapsed() > INTERVAL + LATE
     }
 }
 

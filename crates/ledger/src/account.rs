@@ -55,8 +55,8 @@ impl FromStr for AccountId {
     type Err = Invalid;
 
     fn from_str(text: &str) -> Result<Self, Invalid> {
-        const MOST_DIGITS: usize = u128::MAX.ilog10() as usize + 1;
-        let id = if text.len() <= MOST_DIGITS && text.bytes().all(|byte| byte.is_ascii_digit()) {
+        const MAX_DIGITS: usize = u128::MAX.ilog10() as usize + 1;
+        let id = if text.len() <= MAX_DIGITS && text.bytes().all(|byte| byte.is_ascii_digit()) {
             text.parse().ok()
         } else {
             // Without its hyphens, a UUID that happened to have no letters would be read as another account's number.

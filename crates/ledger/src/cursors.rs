@@ -54,7 +54,7 @@ impl Cursors {
         for (&stream, theirs) in &other.0 {
             let ours = self.0.entry(stream).or_default();
             *ours = ours.combine(theirs, |ours, theirs| {
-                assert!(ours == 0 || theirs == 0, "a key's cursor is in one shard only");
+                assert!(ours == 0 || theirs == 0, "two shards both have a cursor for one key");
                 ours + theirs
             });
         }

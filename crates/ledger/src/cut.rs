@@ -22,7 +22,7 @@ use crate::{Amount, Currency, Key, Marker, Shard, Stream};
 const KEPT: usize = 4;
 
 /// A shard with a longer backlog keeps no cut, as copying that would hold up payments.
-const MOST_RECEIPTS: usize = 1 << 15;
+const MAX_RECEIPTS: usize = 1 << 15;
 
 /// What one shard served. Frozen and staged records are left out, so a cut that catches a range between its seal and
 /// its activation lacks those keys, and another must be taken.
@@ -108,7 +108,7 @@ impl Shard {
     /// Reads each bucket's running sums, and no account.
     fn count(&self) -> Option<Cut> {
         let (prefix, marker) = self.served().zip(self.marker())?;
-        if self.outboxes().map(|(_, outbox)| outbox.len()).sum::<usize>() > MOST_RECEIPTS {
+        if self.outboxes().map(|(_, outbox)| outbox.len()).sum::<usize>() > MAX_RECEIPTS {
             return None;
         }
         let (mut supplies, mut balances) = (Vec::new(), BTreeMap::new());

@@ -97,7 +97,9 @@ impl TryFrom<(u64, u8)> for Prefix {
     fn try_from((bits, depth): (u64, u8)) -> Result<Self, Invalid> {
         let first = Key(bits.reverse_bits());
         let valid = depth <= 64 && first.0 & free_bits(depth) == 0;
-        valid.then_some(Prefix { first, depth }).ok_or(Invalid("a prefix has no bits beyond its depth"))
+        valid
+            .then_some(Prefix { first, depth })
+            .ok_or(Invalid("a prefix is too deep, or has bits set beyond its depth"))
     }
 }
 

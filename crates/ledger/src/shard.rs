@@ -78,7 +78,7 @@ impl Shard {
 
     /// The receiver of a split.
     pub fn waiting(handoff: Handoff, max_depth: u8, secret: HashSecret) -> Shard {
-        assert!(handoff.is_split(), "the receiver of a merge exists already");
+        assert!(handoff.is_split(), "a new shard cannot be the receiver of a merge");
         Shard::empty(ShardState::Waiting(Taking::new(handoff)), max_depth, secret)
     }
 

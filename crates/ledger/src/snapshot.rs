@@ -72,7 +72,8 @@ impl Shard {
 
     /// What has changed among the records already copied, and up to `records` more. The last slice ends the copy.
     pub fn next_slice(&mut self, copy: CopyId, records: u32) -> Slice {
-        let copier = self.copies.running.get_mut(&copy).expect("the copy has neither ended nor been cancelled");
+        let copier =
+            self.copies.running.get_mut(&copy).expect("a slice was asked of a copy that has ended or been cancelled");
         let is_behind = copier.is_behind();
         let batch = copier.step(&self.store, records);
         let last = !is_behind && copier.has_walked_all();
@@ -85,7 +86,12 @@ impl Shard {
                 digest: self.digest(),
             }
         });
-        Slice { contents: postcard::to_stdvec(&Contents { batch, ending }).expect("a slice encodes").into(), last }
+        Slice {
+            contents: postcard::to_stdvec(&Contents { batch, ending })
+                .expect("a snapshot slice could not be encoded")
+                .into(),
+            last,
+        }
     }
 
     pub fn cancel_copy(&mut self, copy: CopyId) {
@@ -105,7 +111,8 @@ impl Restore {
 
     /// Takes the next slice, and gives the shard after the last. After an error, start again with a new `Restore`.
     pub fn absorb(&mut self, contents: &[u8]) -> Result<Option<Shard>, Invalid> {
-        let contents: Contents = postcard::from_bytes(contents).map_err(|_| Invalid("a snapshot's slice decodes"))?;
+        let contents: Contents =
+            postcard::from_bytes(contents).map_err(|_| Invalid("a snapshot slice could not be decoded"))?;
         self.store.absorb(Prefix::ROOT, &contents.batch)?;
         self.store.sweep();
         let Some(Ending { state, cursors, cut, digest }) = contents.ending else { return Ok(None) };
@@ -114,7 +121,7 @@ impl Restore {
         let shard =
             Shard { state, cursors, store, cuts: Cuts::after(cut), copies: Copies::default(), is_broken: false };
         if shard.digest() != digest {
-            return Err(Invalid("a restored shard has the same digest as its source"));
+            return Err(Invalid("snapshot digest mismatch"));
         }
         Ok(Some(shard))
     }

@@ -17,7 +17,7 @@ pub const METRICS_MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.
 pub fn metrics(node: NodeStatus) -> String {
     let (mut registry, mut page) = (Registry::with_prefix("pennyrail"), String::new());
     registry.register_collector(Box::new(Metrics(node)));
-    text::encode(&mut page, &registry).expect("a string takes any text");
+    text::encode(&mut page, &registry).expect("metrics could not be encoded");
     page
 }
 
@@ -42,7 +42,7 @@ impl Metrics {
         page.histogram(
             "transfer_wait_seconds",
             "From a transfer's arrival at its leader to its answer.",
-            &counters.waits,
+            &counters.latency,
         )?;
         let refused = |reason: &Unavailable| (reason.into(), counters.refusals.get(reason).copied().unwrap_or(0));
         let refusals = Unavailable::VARIANTS.iter().map(refused);

@@ -35,7 +35,7 @@ impl Monitor {
         }
         // A task of its own, or else a viewer who gives up early would leave each survey to be made again.
         let survey = tokio::spawn(async move { refresh(&mut latest, &client).await });
-        survey.await.expect("a survey neither panics nor is cancelled")
+        survey.await.expect("a survey panicked or was cancelled")
     }
 }
 

@@ -7,7 +7,7 @@ use tokio::task::JoinSet;
 use wire::{Addr, ClusterConfig, Member, NodeRecord, NodeStatus, ReplicaStatus, Route};
 
 /// A node that takes longer than this to speak of itself is taken to be dead.
-const PATIENCE: Duration = Duration::from_secs(1);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 /// Nodes asked at once. Each may need a new connection.
 const AT_ONCE: usize = 128;
 
@@ -26,7 +26,7 @@ impl Survey {
         let (mut unasked, mut asking, mut statuses) = (node_records.iter(), JoinSet::new(), BTreeMap::new());
         loop {
             for node_record in unasked.by_ref().take(AT_ONCE - asking.len()) {
-                let (client, addr) = (client.with_timeout(PATIENCE), node_record.addr.clone());
+                let (client, addr) = (client.with_timeout(STATUS_TIMEOUT), node_record.addr.clone());
                 asking.spawn(async move { client.status(Some(addr)).await });
             }
             match asking.join_next().await {

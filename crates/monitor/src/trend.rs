@@ -36,10 +36,11 @@ pub(crate) struct Trend {
 impl Trend {
     /// A node counts only if it answered both surveys, and did not start again between them.
     pub fn add(&mut self, survey: &Survey, receipts: u64, at: Duration) {
-        let waits: HashMap<_, _> = survey.up().map(|node| (node.addr.clone(), node.counters.waits.clone())).collect();
+        let latencies: HashMap<_, _> =
+            survey.up().map(|node| (node.addr.clone(), node.counters.latency.clone())).collect();
         if let Some((then, earlier)) = &self.last {
             let mut growth = Histogram::default();
-            for (earlier, later) in waits.iter().filter_map(|(node, later)| Some((earlier.get(node)?, later))) {
+            for (earlier, later) in latencies.iter().filter_map(|(node, later)| Some((earlier.get(node)?, later))) {
                 if later.count() >= earlier.count() {
                     growth.add_growth(earlier, later);
                 }
@@ -51,6 +52,6 @@ impl Trend {
         if self.points.len() > POINTS_KEPT {
             self.points.pop_front();
         }
-        self.last = Some((at, waits));
+        self.last = Some((at, latencies));
     }
 }

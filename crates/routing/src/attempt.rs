@@ -18,10 +18,10 @@ pub(crate) const SILENCE: Duration = Duration::from_millis(150);
 const QUEUEING_PER_CALL: Duration = Duration::from_micros(30);
 
 /// The most that one node is allowed for being busy or slow, which keeps a failover under a second.
-const MOST_ALLOWED: Duration = Duration::from_millis(500);
+const MAX_ALLOWED_LAG: Duration = Duration::from_millis(500);
 
 /// A node that answers other calls gets this long for one, before it is taken as lost.
-const PATIENCE: Duration = Duration::from_millis(400);
+const LOST_CALL_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// A sound node may stall for this long, and keep its lead. That is no sign of overload.
 pub(crate) const HICCUP: Duration = Duration::from_millis(250);
@@ -53,10 +53,10 @@ impl Attempt {
     pub fn judge(&self, now: Duration, timeouts: u8, health: &PeerHealth) -> Verdict {
         let is_silent = health.is_silent(&self.node);
         let queueing = if is_silent { 0 } else { self.behind };
-        let queueing = (QUEUEING_PER_CALL * queueing).min(MOST_ALLOWED);
+        let queueing = (QUEUEING_PER_CALL * queueing).min(MAX_ALLOWED_LAG);
         let least = match self.is_held {
             // A node that relays a call says nothing meanwhile, and asks again by itself.
-            true => PATIENCE * (1 << timeouts.saturating_sub(1).min(2)),
+            true => LOST_CALL_TIMEOUT * (1 << timeouts.saturating_sub(1).min(2)),
             // It stays short for as long as two elections take.
             false => SILENCE * (1 << (timeouts / 8).min(2)),
         };
@@ -65,12 +65,12 @@ impl Attempt {
             Lag::Feared(lag) | Lag::Known(lag) => (lag, Duration::ZERO),
         };
         // A call may meet two faults in turn, and both waits must fit in its second.
-        let most = if timeouts == 0 { MOST_ALLOWED } else { PATIENCE };
+        let most = if timeouts == 0 { MAX_ALLOWED_LAG } else { LOST_CALL_TIMEOUT };
         let silence = (queueing + least).max(most.min(3 * lag)).max(when_overloaded);
-        let patience = (PATIENCE * (1 << timeouts.min(2))).max(2 * lag);
+        let timeout = (LOST_CALL_TIMEOUT * (1 << timeouts.min(2))).max(2 * lag);
 
         // A call is not lost sooner than its node could be silent: sending it again would start that wait afresh.
-        let (silent_at, lost_at) = (self.quiet_since(health) + silence, self.sent + silence.max(queueing + patience));
+        let (silent_at, lost_at) = (self.quiet_since(health) + silence, self.sent + silence.max(queueing + timeout));
         if silent_at <= now {
             Verdict::Silent
         } else if lost_at <= now {

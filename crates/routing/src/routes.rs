@@ -76,7 +76,7 @@ fn tile(prefix: Prefix, route: &Arc<Route>, later: &[Span], tiles: &mut Vec<Span
         [] => tiles.push((prefix, route.clone())),
         [only] if only.0 == prefix => tiles.push(only.clone()),
         _ => {
-            let [lower, upper] = prefix.halves().expect("a narrower prefix lies under it");
+            let [lower, upper] = prefix.halves().expect("a prefix of the greatest depth has a narrower one under it");
             let (below, above) = later.split_at(later.partition_point(|(span, _)| lower.covers(*span)));
             tile(lower, route, below, tiles);
             tile(upper, route, above, tiles);

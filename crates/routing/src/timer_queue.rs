@@ -57,7 +57,9 @@ impl<T> TimerQueue<T> {
 
     pub fn remove(&mut self, id: u64) -> Option<T> {
         let (at, item) = self.items.remove(&id)?;
-        let Entry::Occupied(mut due) = self.instants.entry(at) else { unreachable!("every item has its instant") };
+        let Entry::Occupied(mut due) = self.instants.entry(at) else {
+            unreachable!("an item's deadline is missing from the timer queue")
+        };
         due.get_mut().count -= 1;
         if due.get().count == 0 {
             due.remove();
@@ -72,7 +74,9 @@ impl<T> TimerQueue<T> {
     pub fn pop_due(&mut self, now: Duration) -> Option<T> {
         let (at, due) = self.instants.iter_mut().next().filter(|(at, _)| **at <= now)?;
         let is_due = |id: &u64| self.items.get(id).is_some_and(|(due, _)| due == at);
-        let id = std::iter::from_fn(|| due.ids.pop_front()).find(is_due).expect("an instant lists all that it counts");
+        let id = std::iter::from_fn(|| due.ids.pop_front())
+            .find(is_due)
+            .expect("a deadline counts more items than it lists");
         self.remove(id)
     }
 }

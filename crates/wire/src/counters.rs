@@ -15,7 +15,7 @@ pub struct Counters {
     /// Retries that got their first outcome again.
     pub replayed: u64,
     /// From a transfer's arrival at its leader to its answer. It leaves out the network, and earlier attempts.
-    pub waits: Histogram,
+    pub latency: Histogram,
     /// The times that a client was told to try again.
     pub refusals: BTreeMap<Unavailable, u64>,
     pub splits: u64,
@@ -93,16 +93,16 @@ mod tests {
 
     #[test]
     fn quantiles_fall_in_the_bucket_of_the_true_one() {
-        let (mut waits, millis) = (Histogram::default(), Duration::from_millis);
-        assert_eq!(waits.quantile(0.5), None);
-        (0..98).for_each(|_| waits.record(millis(3)));
-        let earlier = waits.clone();
-        [90, 5_000].into_iter().for_each(|wait| waits.record(millis(wait)));
-        assert_eq!(waits.quantile(0.49), Some(Duration::from_micros(2_500)));
-        assert_eq!([0.99, 1.0].map(|share| waits.quantile(share)), [Some(millis(100)), Some(millis(2_000))]);
+        let (mut latencies, millis) = (Histogram::default(), Duration::from_millis);
+        assert_eq!(latencies.quantile(0.5), None);
+        (0..98).for_each(|_| latencies.record(millis(3)));
+        let earlier = latencies.clone();
+        [90, 5_000].into_iter().for_each(|latency| latencies.record(millis(latency)));
+        assert_eq!(latencies.quantile(0.49), Some(Duration::from_micros(2_500)));
+        assert_eq!([0.99, 1.0].map(|share| latencies.quantile(share)), [Some(millis(100)), Some(millis(2_000))]);
 
         let mut growth = Histogram::default();
-        growth.add_growth(&earlier, &waits);
+        growth.add_growth(&earlier, &latencies);
         assert_eq!((growth.count(), growth.sum_micros), (2, 5_090_000));
     }
 }

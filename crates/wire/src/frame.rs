@@ -35,8 +35,8 @@ pub enum FrameError {
 pub fn encode<T: Serialize + ?Sized>(message: &T, out: &mut Vec<u8>) {
     let start = out.len();
     out.extend_from_slice(&[0, 0, 0, 0, VERSION]);
-    *out = postcard::to_extend(message, std::mem::take(out)).expect("a message can be written to memory");
-    let length = u32::try_from(out.len() - start - 4).expect("a message is far below 4 GiB");
+    *out = postcard::to_extend(message, std::mem::take(out)).expect("a message could not be encoded");
+    let length = u32::try_from(out.len() - start - 4).expect("a message is over 4 GiB");
     out[start..start + 4].copy_from_slice(&length.to_le_bytes());
 }
 

@@ -56,7 +56,7 @@ pub struct Figures {
     transfers: usize,
     elapsed: Duration,
     /// Of each request, in microseconds.
-    waits: Histogram<u64>,
+    latencies: Histogram<u64>,
     /// Until the last credit had arrived and the last entry was archived.
     usage: Usage,
 }
@@ -64,11 +64,11 @@ pub struct Figures {
 impl fmt::Display for Figures {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let transfers = self.transfers as f64;
-        let wait = |quantile| self.waits.value_at_quantile(quantile) as f64 / 1e3;
+        let latency = |quantile| self.latencies.value_at_quantile(quantile) as f64 / 1e3;
         writeln!(f, "transfers              {transfers}")?;
         writeln!(f, "transfers_per_second   {:.0}", transfers / self.elapsed.as_secs_f64())?;
-        writeln!(f, "request_p50_ms         {:.1}", wait(0.5))?;
-        writeln!(f, "request_p99_ms         {:.1}", wait(0.99))?;
+        writeln!(f, "request_p50_ms         {:.1}", latency(0.5))?;
+        writeln!(f, "request_p99_ms         {:.1}", latency(0.99))?;
         writeln!(f, "server_cpu_per_million {:.1}", self.usage.cpu_ms as f64 * 1e3 / transfers)?;
         write!(f, "server_peak_rss_mb     {}", self.usage.peak_rss_bytes >> 20)
     }
@@ -86,7 +86,7 @@ struct Traffic {
 #[derive(Default)]
 struct Log {
     payments: Vec<Payment>,
-    waits: Vec<Duration>,
+    latencies: Vec<Duration>,
     /// The first transfer of its last request, which is sent again afterwards.
     sample: Option<(Transfer, Commit)>,
 }
@@ -138,11 +138,13 @@ impl Bench {
         });
         let (logs, elapsed) = paid?;
 
-        let mut waits = Histogram::new(3)?;
-        logs.iter().flat_map(|log| &log.waits).try_for_each(|wait| waits.record(wait.as_micros() as u64))?;
+        let mut latencies = Histogram::new(3)?;
+        logs.iter()
+            .flat_map(|log| &log.latencies)
+            .try_for_each(|latency| latencies.record(latency.as_micros() as u64))?;
         let transfers = logs.iter().map(|log| log.payments.len()).sum();
         check(&operator, &traffic.book, logs)?;
-        Ok(Figures { transfers, elapsed, waits, usage })
+        Ok(Figures { transfers, elapsed, latencies, usage })
     }
 
     fn traffic(&self, scenario: &Scenario) -> Result<Traffic> {
@@ -193,7 +195,7 @@ async fn keep_paying(client: Client, number: u32, traffic: Arc<Traffic>, until: 
         }
         let sent = Instant::now();
         let outcomes = client.transfer_batch(&transfers, Wait::Committed).await;
-        log.waits.push(sent.elapsed());
+        log.latencies.push(sent.elapsed());
         log.sample = outcomes[0].clone().ok().map(|commit| (transfers[0], commit));
         for ((outcome, payment), transfer) in outcomes.into_iter().zip(&mut log.payments[first..]).zip(transfers) {
             let commit = outcome.with_context(|| format!("{transfer:?} should have been committed"))?;

@@ -31,7 +31,7 @@ use crate::{
 const NAME_WITHIN: Duration = Duration::from_secs(10);
 
 /// The longest that a handoff is held for an event that cannot land.
-const HOLD_AT_MOST: Duration = Duration::from_secs(1);
+const MAX_HOLD: Duration = Duration::from_secs(1);
 
 /// A handoff that was moving on as its hold arrived has been heard of by then.
 const NOTES_ARRIVE_WITHIN: Duration = Duration::from_millis(20);
@@ -178,7 +178,7 @@ impl<'a> Conductor<'a> {
                 Some(deed) => ready.push((cue, deed)),
                 None => {
                     occurrence.detail = "there was no such node".into();
-                    if now < since + if caught.is_some() { HOLD_AT_MOST } else { NAME_WITHIN } {
+                    if now < since + if caught.is_some() { MAX_HOLD } else { NAME_WITHIN } {
                         cues.push(cue);
                     }
                 }
@@ -210,12 +210,12 @@ impl<'a> Conductor<'a> {
             drop(answer);
         });
         if waits {
-            _ = answered.recv_timeout(HOLD_AT_MOST);
+            _ = answered.recv_timeout(MAX_HOLD);
         }
     }
 
     pub fn occurrences(&self) -> std::sync::MutexGuard<'_, Vec<Occurrence>> {
-        self.occurrences.lock().expect("no holder panics")
+        self.occurrences.lock().expect("a thread panicked while it held this lock")
     }
 
     fn record(&self, number: usize, fired: Option<Time>, detail: String) {
@@ -225,7 +225,7 @@ impl<'a> Conductor<'a> {
 
     fn attempt(&self, result: Result<()>) {
         if let Err(error) = result {
-            self.failure.lock().expect("no holder panics").get_or_insert(error);
+            self.failure.lock().expect("a thread panicked while it held this lock").get_or_insert(error);
         }
     }
 }

@@ -86,7 +86,7 @@ impl Fleet {
                     Some(ready) => ready.send(()).unwrap_or_default(),
                     None => {
                         let packed = Packed::new(&batch);
-                        batches.lock().expect("no holder panics").push(packed);
+                        batches.lock().expect("a thread panicked while it held this lock").push(packed);
                     }
                 })
             }));
@@ -103,7 +103,7 @@ impl Fleet {
 
     /// All that the clients have recorded so far.
     pub fn batches(&self) -> MutexGuard<'_, Vec<Packed>> {
-        self.batches.lock().expect("no holder panics")
+        self.batches.lock().expect("a thread panicked while it held this lock")
     }
 
     /// Whether every operation has been answered or given up.

@@ -6,7 +6,7 @@ use check::{Payment, Settlement, Time};
 use ledger::Prefix;
 use serde::Serialize;
 
-use super::{Percentiles, Waits};
+use super::{Latencies, Percentiles};
 use crate::{clock::seconds, conduct::Occurrence};
 
 const WINDOW: Duration = Duration::from_secs(2);
@@ -16,9 +16,9 @@ const IN_FLIGHT: Duration = Duration::from_millis(100);
 pub struct Failover {
     at: Time,
     led: Vec<Prefix>,
-    own: Waits,
-    others: Waits,
-    others_before: Waits,
+    own: Latencies,
+    others: Latencies,
+    others_before: Latencies,
 }
 
 #[derive(Debug, Serialize)]
@@ -85,6 +85,6 @@ mod tests {
             pay(is_led, start, wait);
         }
         let FailedOver { own_ms, others_ms, others_before_ms, .. } = failover.report();
-        assert_eq!([own_ms, others_ms, others_before_ms].map(|waits| waits.max.floor()), [400.0, 2.0, 1.0]);
+        assert_eq!([own_ms, others_ms, others_before_ms].map(|latencies| latencies.max.floor()), [400.0, 2.0, 1.0]);
     }
 }

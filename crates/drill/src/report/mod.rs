@@ -1,16 +1,16 @@
 //! The report of a run. `docs/drills.md` defines each field. Times are seconds from the start of the load.
 
 mod failovers;
+mod latencies;
 mod occupancy;
 mod summary;
-mod waits;
 
 use check::{Outage, Promise, Time, Verdict};
 use serde::Serialize;
 use wire::Stage;
 
 use failovers::{FailedOver, Failover};
-pub use waits::{Percentiles, Tally, Waits};
+pub use latencies::{Latencies, Percentiles, Tally};
 
 use crate::{
     clock::seconds,
@@ -165,12 +165,12 @@ impl Report {
         let expectations_unmet: Vec<_> =
             unmet.map(|(what, done, wanted)| format!("{done} {what} of {wanted}")).collect();
 
-        let moved = |(progress, moving): (&Progress, &mut waits::Moving)| {
+        let moved = |(progress, moving): (&Progress, &mut latencies::Moving)| {
             Moved::new(progress, moving.gap().as_secs_f64() * 1e3, moving.commit.in_ms())
         };
         let handoffs = picture.handoffs.iter().zip(&mut tally.handoffs).map(moved).collect();
         let nodes = occupancy::nodes_in_use(&watched.log, tally.seconds.len());
-        let point = |(second, waits::Second { offered, committed, commit, fresh }): (usize, &waits::Second)| {
+        let point = |(second, latencies::Second { offered, committed, commit, fresh }): (usize, &latencies::Second)| {
             let (Percentiles { p50, p99, .. }, shards) =
                 (commit.in_ms(), shards(Time((second as u64 + 1) * 1_000_000)));
             Point {

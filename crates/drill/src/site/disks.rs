@@ -53,7 +53,7 @@ impl Backups {
     /// The nodes go on writing meanwhile, as under any backup of a live disk.
     pub fn take(&self, site: &Site, now: Duration) -> Result<()> {
         let folders: Vec<_> = site.nodes.keys().map(|node| site.node(node).data.clone()).collect();
-        let mut taken = self.taken.lock().expect("no holder panics");
+        let mut taken = self.taken.lock().expect("a thread panicked while it held this lock");
         while taken.get(1).is_some_and(|(time, _)| *time + self.age <= now) {
             taken.pop_front();
         }
@@ -67,7 +67,7 @@ impl Backups {
 
     /// Puts back the latest copy that was old enough at `now`, or else the oldest.
     pub fn restore(&self, site: &Site, node: &Addr, now: Duration) -> Result<()> {
-        let taken = self.taken.lock().expect("no holder panics");
+        let taken = self.taken.lock().expect("a thread panicked while it held this lock");
         let old_enough = taken.iter().rfind(|(time, _)| *time + self.age <= now);
         let (_, backup) = old_enough.or(taken.front()).context("no copy of the disk was made in time")?;
         let mut node = site.node(node);

@@ -91,7 +91,7 @@ impl Site {
     }
 
     pub fn node(&self, node: &Addr) -> MutexGuard<'_, Process> {
-        self.nodes[node].lock().expect("no holder panics")
+        self.nodes[node].lock().expect("a thread panicked while it held this lock")
     }
 
     /// SIGKILL, without waiting for the process to go, so that several nodes die at one moment.

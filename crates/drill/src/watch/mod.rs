@@ -58,7 +58,7 @@ impl Watch {
     }
 
     pub fn state(&self) -> MutexGuard<'_, State> {
-        self.shared.0.lock().expect("no holder panics")
+        self.shared.0.lock().expect("a thread panicked while it held this lock")
     }
 
     /// Notes what the drill is about to do to a node. A fault of its links or its clock then follows by itself.
@@ -85,9 +85,9 @@ impl Watch {
     }
 
     /// Returns true as soon as `is_met`, or false after `patience`.
-    pub fn wait(&self, patience: Duration, mut is_met: impl FnMut(&State) -> bool) -> bool {
-        let waited = self.shared.1.wait_timeout_while(self.state(), patience, |state| !is_met(state));
-        !waited.expect("no holder panics").1.timed_out()
+    pub fn wait(&self, timeout: Duration, mut is_met: impl FnMut(&State) -> bool) -> bool {
+        let waited = self.shared.1.wait_timeout_while(self.state(), timeout, |state| !is_met(state));
+        !waited.expect("a thread panicked while it held this lock").1.timed_out()
     }
 
     /// Gives the log, which ends with each node's last status.

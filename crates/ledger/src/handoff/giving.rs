@@ -77,7 +77,8 @@ impl Giving {
                 let digest = digest(&moving);
                 (moving, digest)
             });
-            let contents = postcard::to_stdvec(&Contents { batch, cursors }).expect("a parcel encodes").into();
+            let contents =
+                postcard::to_stdvec(&Contents { batch, cursors }).expect("a parcel could not be encoded").into();
             self.parcels.push_back(Parcel { number: self.next, opens: self.next == self.opening, closes, contents });
             self.next += 1;
             if is_last {

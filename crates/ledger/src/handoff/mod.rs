@@ -95,7 +95,7 @@ impl Shard {
         let marker = match handoff.receiver {
             Receiver::New(group) => Marker { prefix: handoff.moving(), epoch: handoff.giver.epoch.next(), group },
             Receiver::Sibling(mine) => Marker {
-                prefix: mine.prefix.parent().expect("a sibling has a parent"),
+                prefix: mine.prefix.parent().expect("a merge names the root prefix as a sibling"),
                 epoch: mine.epoch.max(handoff.giver.epoch).next(),
                 group: mine.group,
             },
@@ -113,7 +113,7 @@ impl Shard {
         let giving = giving.clone();
         self.state = match handoff.receiver {
             Receiver::New(_) => {
-                let prefix = handoff.moving().sibling().expect("a half has a sibling");
+                let prefix = handoff.moving().sibling().expect("a split moves the root prefix");
                 let kept = Marker { prefix, epoch: handoff.giver.epoch.next(), ..handoff.giver };
                 ShardState::Serving(kept, HandoffRole::Giving(giving))
             }
@@ -142,7 +142,7 @@ impl Shard {
         if !handoff.is_ended_by(proof) {
             return Err(Refusal::Stale);
         }
-        assert!(!handoff.moving().overlaps(marker.prefix), "served records are never dropped");
+        assert!(!handoff.moving().overlaps(marker.prefix), "a release would drop records that the shard still serves");
         *role = HandoffRole::Free;
         self.store.clear(handoff.moving());
         self.cursors = self.cursors.clipped(marker.prefix);

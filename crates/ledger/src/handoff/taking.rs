@@ -47,14 +47,15 @@ impl Taking {
 
     fn stage(&self, store: &mut Store, parcel: &Parcel) -> Result<Option<Cursors>, Invalid> {
         let moving = self.handoff.moving();
-        let contents: Contents = postcard::from_bytes(&parcel.contents).map_err(|_| Invalid("a parcel decodes"))?;
+        let contents: Contents =
+            postcard::from_bytes(&parcel.contents).map_err(|_| Invalid("a parcel could not be decoded"))?;
         let is_whole = store.absorb(moving, &contents.batch)?;
         match contents.cursors {
             None if !parcel.closes => Ok(None),
             Some((cursors, sum)) if parcel.closes && is_whole && digest(&cursors) == sum => {
                 Ok(Some(cursors.clipped(moving)))
             }
-            _ => Err(Invalid("a closing parcel completes the copy, cursors included")),
+            _ => Err(Invalid("a parcel's closing flag, digest and cursors do not agree")),
         }
     }
 }

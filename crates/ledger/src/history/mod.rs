@@ -69,7 +69,7 @@ impl Books<'_> {
                 continue;
             }
             let (mut accounts, mut dates) = (Vec::with_capacity(span.len()), Vec::with_capacity(span.len()));
-            let bucket = self.store.bucket(span.key).expect("it holds the span");
+            let bucket = self.store.bucket(span.key).expect("a span names a bucket that the shard does not have");
             for (_, record) in bucket.history.from(span.start).take(span.len()) {
                 accounts.extend(record.is_entry().then(|| record.account()));
                 dates.extend(record.is_outcome().then(|| record.id().date()));

@@ -115,7 +115,7 @@ impl Accounts {
     }
 
     pub fn push(&mut self, account: &StoredAccount) -> u32 {
-        let slot = u32::try_from(self.slots.len()).expect("a bucket has under 2^32 accounts");
+        let slot = u32::try_from(self.slots.len()).expect("a bucket has more than 2^32 accounts");
         self.slots.push(Packed::new(account));
         let rehash = |&slot: &u32| hash(self.secret, self.slots[slot as usize].id);
         self.index.insert_unique(hash(self.secret, account.id), slot, rehash);
@@ -128,7 +128,7 @@ impl Accounts {
     pub fn replace(&mut self, slot: u32, account: &StoredAccount) -> StoredAccount {
         let packed = &mut self.slots[slot as usize];
         let old = packed.get();
-        assert!(old.id == account.id, "an account keeps its slot");
+        assert!(old.id == account.id, "an account's slot holds another account");
         *packed = Packed::new(account);
         if (old.currency, old.balance) != (account.currency, account.balance) {
             *self.sum(account.currency) += u128::from(account.balance);

@@ -77,14 +77,14 @@ impl Store {
             | Change::Account(StoredAccount { balance: one, sequence: other, floor, .. })
                 if one.max(other) > U56::MAX || floor.0 > U48::MAX =>
             {
-                "a stored number fits its field"
+                "a number is too large for its stored field"
             }
             Change::Record(position, _) if position != end() => "a history has no gaps",
             Change::Receipt(_, Receipt { number: 0, .. }) => "receipts are numbered from 1",
             Change::Receipt(stream, _) | Change::Acknowledged(stream, _) if self.outbox(stream).is_none() => {
-                "a stream comes before its receipts"
+                "a receipt was added to a stream that has no outbox"
             }
-            Change::Clear(prefix) if prefix.depth() > self.depth => "a bucket is never divided",
+            Change::Clear(prefix) if prefix.depth() > self.depth => "a prefix is deeper than the store's buckets",
             _ => return None,
         })
     }

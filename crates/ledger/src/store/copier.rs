@@ -114,7 +114,9 @@ impl Copier {
     fn write(&mut self, change: &Change) {
         // Every change fits, and a slice is much quicker to write to than a vector.
         let mut buffer = [0; 256];
-        self.backlog.extend_from_slice(postcard::to_slice(change, &mut buffer).expect("a change is short"));
+        self.backlog.extend_from_slice(
+            postcard::to_slice(change, &mut buffer).expect("a change does not fit its encoding buffer"),
+        );
     }
 }
 
@@ -142,19 +144,20 @@ impl Store {
         let mut rest = &batch.changes[..];
         while !rest.is_empty() {
             let change: Change;
-            (change, rest) = postcard::take_from_bytes(rest).map_err(|_| Invalid("a copy holds whole changes"))?;
+            (change, rest) =
+                postcard::take_from_bytes(rest).map_err(|_| Invalid("a change in a copy could not be decoded"))?;
             let is_inside = match change {
                 Change::Clear(cleared) => prefix.covers(cleared),
                 _ => prefix.contains(change.key()),
             };
             if !is_inside {
-                return Err(Invalid("a copy stays within its prefix"));
+                return Err(Invalid("a copy has a change outside its prefix"));
             }
             self.apply(&change)?;
         }
         let Some(check) = &batch.check else { return Ok(false) };
         if self.check(prefix, check.buckets).as_ref() != Some(check) {
-            return Err(Invalid("a copy has the same digest as its source"));
+            return Err(Invalid("copy digest mismatch"));
         }
         Ok(check.buckets == self.numbers(prefix).len())
     }

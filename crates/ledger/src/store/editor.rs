@@ -120,7 +120,12 @@ impl Editor<'_> {
     /// The stream must have been started.
     pub fn put_receipt(&mut self, receipt: Receipt) {
         let stream = Stream(self.key);
-        let old = self.bucket.outboxes.get_mut(&stream).expect("a stream comes before its receipts").insert(receipt);
+        let old = self
+            .bucket
+            .outboxes
+            .get_mut(&stream)
+            .expect("a receipt was added to a stream that has no outbox")
+            .insert(receipt);
         self.counts.receipts += u64::from(old.is_none());
         replace(self.digest, old, Some(receipt));
         self.note(Part::Outbox(stream, receipt.number), |_| Change::Receipt(stream, receipt));

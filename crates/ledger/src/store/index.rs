@@ -65,7 +65,7 @@ impl Index {
     pub fn remove(&mut self, hash: u32, value: u32) {
         let (slot, table) = (Slot { hash, value }, self.table_of(hash));
         let entry = self.tables[table].find_entry(slot.spread(), |found| *found == slot);
-        entry.ok().expect("only what was inserted is removed").remove();
+        entry.ok().expect("an entry that is not in the index was removed").remove();
         self.len -= 1;
         if self.len <= (self.tables.len() - 1) * TABLE / 4 {
             self.tables.pop().into_iter().flatten().for_each(|slot| self.place(slot));

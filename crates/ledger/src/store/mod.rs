@@ -160,7 +160,7 @@ impl Store {
 
     /// Freeing millions of records would stall the thread, so that is left to `sweep`.
     pub fn clear(&mut self, prefix: Prefix) {
-        assert!(prefix.depth() <= self.depth, "a bucket is never divided");
+        assert!(prefix.depth() <= self.depth, "a prefix is deeper than the store's buckets");
         let numbers = self.numbers(prefix);
         self.digests[numbers.clone()].fill(Wrapping(0));
         self.streams.retain(|stream| !prefix.contains(stream.0));

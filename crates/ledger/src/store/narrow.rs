@@ -12,7 +12,7 @@ impl<const BYTES: usize> Narrow<BYTES> {
     pub const MAX: u64 = u64::MAX >> (64 - 8 * BYTES);
 
     pub fn new(number: u64) -> Self {
-        assert!(number <= Self::MAX, "a stored number fits its field");
+        assert!(number <= Self::MAX, "a number is too large for its stored field");
         Narrow(std::array::from_fn(|byte| number.to_le_bytes()[byte]))
     }
 

@@ -37,7 +37,9 @@ impl StoredRecord {
                 Rejection::UnknownPayer => (UNKNOWN_PAYER, (0, 0, 0), None),
                 Rejection::UnknownPayee => (UNKNOWN_PAYEE, (0, 0, 0), None),
                 Rejection::CurrencyMismatch => (CURRENCY_MISMATCH, (0, 0, 0), None),
-                Rejection::IdempotencyConflict | Rejection::IdTooOld => unreachable!("these follow from the history"),
+                Rejection::IdempotencyConflict | Rejection::IdTooOld => {
+                    unreachable!("a rejection that is derived from the history was stored")
+                }
             },
         };
         let Transfer { id, from, to, amount } = record.transfer;
@@ -63,7 +65,7 @@ impl StoredRecord {
     }
 
     pub fn record(&self) -> Record {
-        self.read().expect("a stored record was checked on arrival")
+        self.read().expect("a stored record is unreadable, though it was checked on arrival")
     }
 
     fn read(&self) -> Option<Record> {

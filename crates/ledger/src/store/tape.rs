@@ -61,7 +61,7 @@ impl Tape {
                     (page, offset) = (page + 1, 0);
                     self.pages[page].prefetch();
                 }
-                let row = unpack(self.pages[page].room(offset).expect("a page has room for its first row"));
+                let row = unpack(self.pages[page].room(offset).expect("a page has no room for its first row"));
                 offset = self.pages[page].after(offset);
                 (position, row)
             },
@@ -79,7 +79,7 @@ impl Tape {
             self.tail = 0;
         }
         let room = self.pages.back_mut().and_then(|page| page.bytes[self.tail..].first_chunk_mut());
-        self.tail += pack(row, room.expect("room has been made"));
+        self.tail += pack(row, room.expect("the last page has no room for a row"));
         self.positions.end += 1;
     }
 
@@ -127,7 +127,8 @@ pub(super) fn pack(row: &Row, room: &mut [u8; LONGEST_ROW]) -> usize {
 pub(super) fn unpack(room: &[u8; LONGEST_ROW]) -> Row {
     const MASKS: [u64; 9] =
         [0, 0xff, 0xffff, 0xff_ffff, 0xffff_ffff, 0xff_ffff_ffff, 0xffff_ffff_ffff, u64::MAX >> 8, u64::MAX];
-    let word = |at: usize| u64::from_le_bytes(*room[at..].first_chunk().expect("no number is over 8 bytes"));
+    let word =
+        |at: usize| u64::from_le_bytes(*room[at..].first_chunk().expect("a number in a row runs past its buffer"));
     let (lengths, mut end, mut row) = (word(0), 8, [0; WIDTH]);
     for (place, number) in row.iter_mut().enumerate() {
         let length = (lengths >> (8 + 4 * place) & 0xf).min(8) as usize;

@@ -14,13 +14,13 @@ use crate::{
 };
 
 /// How long the other seeds have to outvote one that belongs to another cluster.
-const PATIENCE: Duration = Duration::from_secs(2);
+const WRONG_CLUSTER_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) enum Joining {
     /// No seed has answered.
     Asking,
     /// Only this seed has, and it is in another cluster than this disk.
-    Stranger {
+    WrongCluster {
         seed: Addr,
         since: Duration,
     },
@@ -35,7 +35,7 @@ impl Joining {
             Joining::Asking if seeds.is_empty() && env.cluster_config.is_none() => {
                 "this data folder is empty: name a node of the cluster with --join, or found a new cluster with `pennyrail init`".into()
             }
-            Joining::Stranger { seed, since } if env.now - *since > PATIENCE => format!(
+            Joining::WrongCluster { seed, since } if env.now - *since > WRONG_CLUSTER_TIMEOUT => format!(
                 "this data folder is from another cluster than the node at {seed}: join a node of its own cluster, or use an empty folder"
             ),
             _ => return seeds.iter().for_each(|seed| env.output.send(seed, PeerMessage::Join)),
@@ -57,7 +57,7 @@ impl Joining {
             hints.meet(from, env);
             hints.pull(from, env);
         } else if matches!(self, Joining::Asking) {
-            *self = Joining::Stranger { seed: from.clone(), since: env.now };
+            *self = Joining::WrongCluster { seed: from.clone(), since: env.now };
         }
     }
 }

@@ -49,8 +49,8 @@ impl Hints {
                 Some(format!("{} has been removed; start it to bring it back", node_record.name))
             }
             Intent::Serve => None,
-            Intent::Drain => self.objection_to_drain(&node_record, env),
-            Intent::Removed => self.objection_to_removal(&node_record),
+            Intent::Drain => self.why_not_drain(&node_record, env),
+            Intent::Removed => self.why_not_remove(&node_record),
         };
         objection.map_or_else(
             || {
@@ -64,7 +64,7 @@ impl Hints {
         )
     }
 
-    fn objection_to_drain(&self, node_record: &NodeRecord, env: &Env) -> Option<String> {
+    fn why_not_drain(&self, node_record: &NodeRecord, env: &Env) -> Option<String> {
         let others = self
             .node_records()
             .values()
@@ -76,7 +76,7 @@ impl Hints {
         })
     }
 
-    fn objection_to_removal(&self, node_record: &NodeRecord) -> Option<String> {
+    fn why_not_remove(&self, node_record: &NodeRecord) -> Option<String> {
         let has_replicas = self.replicas_by_node().contains_key(&node_record.addr);
         has_replicas
             .then(|| format!("{} still has replicas; drain it, or wait until they are replaced", node_record.name))

@@ -21,7 +21,7 @@ use crate::{
 
 /// Revoked ones count: they must be remembered for ever.
 const MAX_TOKENS: usize = 10_000;
-const ASK_EVERY: Duration = Duration::from_millis(100);
+const REQUEST_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Tokens {
@@ -29,9 +29,9 @@ pub struct Tokens {
     version: TokensVersion,
     /// Whether it has, since it started, known as much as a node that it heard from.
     has_caught_up: bool,
-    next_ask: Duration,
+    next_request: Duration,
     /// Nodes that have asked for the tokens, each with the write that puts it on record.
-    pupils: BTreeMap<Addr, u64>,
+    requesters: BTreeMap<Addr, u64>,
 }
 
 impl Tokens {
@@ -88,23 +88,23 @@ impl Tokens {
     pub(crate) fn compare(&mut self, with: &Addr, theirs: TokensVersion, env: &mut Env) {
         if theirs <= self.version {
             self.has_caught_up = true;
-        } else if env.now >= self.next_ask {
-            self.next_ask = env.now + ASK_EVERY;
+        } else if env.now >= self.next_request {
+            self.next_request = env.now + REQUEST_INTERVAL;
             env.output.send(with, PeerMessage::WhichTokens);
         }
     }
 
     /// A node at a removed address must first be met again, by its new card.
-    pub(crate) fn enrol(&mut self, pupil: &Addr, hints: &mut Hints, env: &mut Env) {
-        hints.meet(pupil, env);
-        if hints.nodes().contains(pupil) {
-            self.pupils.entry(pupil.clone()).or_insert(env.wal.latest());
+    pub(crate) fn note_request(&mut self, requester: &Addr, hints: &mut Hints, env: &mut Env) {
+        hints.meet(requester, env);
+        if hints.nodes().contains(requester) {
+            self.requesters.entry(requester.clone()).or_insert(env.wal.latest());
         }
     }
 
     pub(crate) fn tell(&mut self, env: &mut Env) {
-        for (pupil, _) in self.pupils.extract_if(.., |_, write| env.wal.is_synced(*write)) {
-            env.output.send(&pupil, PeerMessage::Tokens(self.known.values().cloned().collect()));
+        for (requester, _) in self.requesters.extract_if(.., |_, write| env.wal.is_synced(*write)) {
+            env.output.send(&requester, PeerMessage::Tokens(self.known.values().cloned().collect()));
         }
     }
 

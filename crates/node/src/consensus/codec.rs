@@ -21,7 +21,10 @@ const KINDS: [MessageType; 9] = [
 
 /// Leaves the fields that our own rules add at their defaults.
 pub(super) fn encode(message: &Message) -> RaftMessage {
-    let kind = KINDS.iter().position(|&kind| kind == message.msg_type).expect("Raft sends only these kinds");
+    let kind = KINDS
+        .iter()
+        .position(|&kind| kind == message.msg_type)
+        .expect("Raft produced a kind of message that has no encoding");
     RaftMessage {
         from: ReplicaId(message.from),
         to: ReplicaId(message.to),

@@ -57,7 +57,7 @@ impl Consensus {
 
     pub fn progress(&self, replica: ReplicaId) -> Progress {
         let raft = &self.raw.raft;
-        let progress = raft.prs().get(replica.0).expect("Raft tracks every member of the roster");
+        let progress = raft.prs().get(replica.0).expect("Raft does not track a member of the roster");
         Progress {
             has_started: progress.matched > 0,
             entries_behind: raft.raft_log.committed.saturating_sub(progress.matched),
@@ -87,7 +87,7 @@ impl Consensus {
             Some(_) => self.raw.propose_conf_change(crate::env::wal::encode(roster), ConfChangeV2::default()),
             None => self.raw.propose_conf_change(crate::env::wal::encode(roster), ConfChange::default()),
         };
-        proposed.expect("the caller checked can_change_roster");
+        proposed.expect("a roster was proposed while can_change_roster was false");
     }
 
     /// Fails on a roster that no leader would propose after the present one.

@@ -70,7 +70,7 @@ pub(crate) struct Consensus {
     /// Its last entry when the disk began to seem hung, for as long as it does.
     suspected_at: Option<u64>,
     /// The latest run of empty entries with which it tried the others' disks.
-    trials: Range<u64>,
+    disk_probes: Range<u64>,
     /// Who has written, from where and when. A lagging roster may not name them yet.
     heard: FxHashMap<ReplicaId, Heard>,
     /// When this replica last started, or won an election.
@@ -98,7 +98,7 @@ impl Consensus {
             id: id.0,
             applied,
             heartbeat_tick: timing::HEARTBEAT_TICKS,
-            election_tick: timing::LOYALTY_TICKS,
+            election_tick: timing::STICKINESS_TICKS,
             max_election_tick: timing::MAX_ELECTION_TICKS,
             pre_vote: true,
             check_quorum: true,
@@ -109,7 +109,7 @@ impl Consensus {
             ..raft::Config::default()
         };
         let raw = RawNode::new(&config, tail, &slog::Logger::root(slog::Discard, slog::o!()));
-        let raw = raw.expect("the configuration is valid");
+        let raw = raw.expect("Raft rejected its configuration");
         Consensus {
             timing: Timing::new(raw.raft.term),
             raw,
@@ -121,7 +121,7 @@ impl Consensus {
             roster_write: env.wal.latest(),
             unsynced: VecDeque::new(),
             suspected_at: None,
-            trials: 0..0,
+            disk_probes: 0..0,
             heard: FxHashMap::default(),
             since: env.now,
             refused_at: None,
@@ -207,7 +207,7 @@ impl Consensus {
         if message.msg_type == MessageType::MsgHeartbeatResponse {
             self.notice_snapshot(&message);
         }
-        if self.outranks(&message) {
+        if self.wins_tie_against(&message) {
             return;
         }
         let raft = &self.raw.raft;
@@ -248,7 +248,7 @@ impl Consensus {
     }
 
     pub fn campaign(&mut self) {
-        self.raw.campaign().expect("any replica may be asked to campaign");
+        self.raw.campaign().expect("Raft refused to start a campaign");
     }
 
     pub fn vouch(&mut self, env: &mut Env) {
@@ -263,7 +263,7 @@ impl Consensus {
 
     /// Returns the entry's index.
     pub fn propose(&mut self, data: Vec<u8>) -> u64 {
-        self.raw.propose(Vec::new(), data).expect("the caller checked can_propose");
+        self.raw.propose(Vec::new(), data).expect("an entry was proposed while can_propose was false");
         self.raw.raft.raft_log.last_index()
     }
 

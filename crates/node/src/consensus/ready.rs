@@ -95,11 +95,11 @@ impl Consensus {
         self.suspected_at = env.disk_stall.is_suspected().then(|| self.suspected_at.unwrap_or(last));
         if !self.leads() {
             // Another leader may put other entries in their places.
-            self.trials = 0..0;
+            self.disk_probes = 0..0;
         }
-        let first_trial = if self.trials.end == last + 1 { self.trials.start } else { last + 1 };
-        if self.suspected_at == Some(last) && synced + 1 < first_trial && self.can_propose() {
-            self.trials = first_trial..self.propose(Vec::new()) + 1;
+        let first_probe = if self.disk_probes.end == last + 1 { self.disk_probes.start } else { last + 1 };
+        if self.suspected_at == Some(last) && synced + 1 < first_probe && self.can_propose() {
+            self.disk_probes = first_probe..self.propose(Vec::new()) + 1;
         }
     }
 

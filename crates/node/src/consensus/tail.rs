@@ -32,7 +32,7 @@ impl Tail {
         while let Some(overwritten) = self.entries.pop_back_if(|last| last.index >= entry.index) {
             self.bytes -= size(&overwritten);
         }
-        assert_eq!(entry.index, self.last() + 1, "a log has no gaps");
+        assert_eq!(entry.index, self.last() + 1, "an appended entry would leave a gap in the log");
         self.bytes += size(&entry);
         self.entries.push_back(entry);
     }

@@ -33,13 +33,13 @@ pub(super) struct Vouching {
     vouched: bool,
     run: u64,
     /// The voters in a full roster.
-    strength: usize,
+    full_size: usize,
     /// The last request for a vote that Raft was given.
-    asker: Option<Asker>,
+    last_request: Option<VoteRequest>,
     poll: Poll,
 }
 
-struct Asker {
+struct VoteRequest {
     term: u64,
     replica: u64,
     run: Option<u64>,
@@ -69,8 +69,8 @@ pub(super) enum Verdict {
 }
 
 impl Vouching {
-    pub fn new(vouched: bool, run: u64, strength: usize) -> Vouching {
-        Vouching { vouched, run, strength, asker: None, poll: Poll::default() }
+    pub fn new(vouched: bool, run: u64, full_size: usize) -> Vouching {
+        Vouching { vouched, run, full_size, last_request: None, poll: Poll::default() }
     }
 
     pub fn is_vouched(&self) -> bool {
@@ -92,7 +92,7 @@ impl Vouching {
     }
 
     fn has_full_roster(&self, raft: &Raft) -> bool {
-        raft.prs().conf().voters().ids().len() >= self.strength
+        raft.prs().conf().voters().ids().len() >= self.full_size
     }
 
     pub fn won_unanimously(&self, term: u64) -> bool {
@@ -109,7 +109,7 @@ impl Vouching {
             MsgRequestVote if !envelope.vouched && message.term <= raft.term => Verdict::Ignore,
             MsgRequestVote if !self.vouched && envelope.echo != Some(self.run) => Verdict::Ignore,
             MsgRequestVote => {
-                self.asker = Some(Asker { term: message.term, replica: message.from, run: envelope.run });
+                self.last_request = Some(VoteRequest { term: message.term, replica: message.from, run: envelope.run });
                 Verdict::Step(message)
             }
             MsgRequestVoteResponse if !message.reject => {
@@ -157,9 +157,12 @@ impl Vouching {
             MsgRequestPreVoteResponse => envelope.run = Some(self.run),
             MsgRequestVote => (envelope.run, envelope.echo) = (Some(self.run), self.poll.run_of(message.to)),
             MsgRequestVoteResponse => {
-                let asker =
-                    self.asker.as_ref().filter(|asker| (asker.term, asker.replica) == (message.term, message.to));
-                (envelope.run, envelope.echo) = (Some(self.run), asker.and_then(|asker| asker.run));
+                let last_request = self
+                    .last_request
+                    .as_ref()
+                    .filter(|last_request| (last_request.term, last_request.replica) == (message.term, message.to));
+                (envelope.run, envelope.echo) =
+                    (Some(self.run), last_request.and_then(|last_request| last_request.run));
             }
             MsgAppend | MsgHeartbeat if self.won_unanimously(message.term) => {
                 envelope.echo = self.poll.run_of(message.to);

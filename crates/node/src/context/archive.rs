@@ -15,13 +15,13 @@ use super::PendingRequest;
 use crate::{ArchiveTask, env::Env};
 
 /// Searches that are under way, or whose findings are kept.
-const MOST_SEARCHES: usize = 1024;
+const MAX_SEARCHES: usize = 1024;
 /// A search that nobody has asked after for this long is dropped.
-const INTEREST: Duration = Duration::from_secs(30);
+const IDLE_SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
 /// So is a finding. Callers retry sooner.
-const KEEP: Duration = Duration::from_secs(1);
+const RESULT_TTL: Duration = Duration::from_secs(1);
 /// Between checks of an archive that is in trouble.
-const RECHECK: Duration = Duration::from_secs(1);
+const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Archive {
@@ -88,18 +88,18 @@ impl Archive {
                 impatient.for_each(|request| env.output.answer(request.caller, Answer::Retry(Unavailable::Searching)));
                 true
             }
-            Job::Ended { at, .. } => now - *at < KEEP,
+            Job::Ended { at, .. } => now - *at < RESULT_TTL,
         });
     }
 
     pub fn checked(&mut self, result: Result<(), String>, env: &Env) {
         let health = &mut self.health;
-        (health.last, health.is_checking, health.next_check) = (Some(result), false, env.now + RECHECK);
+        (health.last, health.is_checking, health.next_check) = (Some(result), false, env.now + RECHECK_INTERVAL);
     }
 
     pub fn write_failed(&mut self, reason: String, env: &Env) {
         let health = &mut self.health;
-        (health.last, health.next_check) = (Some(Err(reason)), env.now + RECHECK);
+        (health.last, health.next_check) = (Some(Err(reason)), env.now + RECHECK_INTERVAL);
     }
 
     /// Finishes a search that a shard has begun in memory, and answers `request` with its result.
@@ -109,7 +109,7 @@ impl Archive {
             Ok(Progress::Found(result)) => return self.conclude_search(request, Ok(result), env),
             Ok(Progress::Unfinished(search)) => search,
         };
-        let is_full = self.searches.len() >= MOST_SEARCHES;
+        let is_full = self.searches.len() >= MAX_SEARCHES;
         match self.searches.get_mut(&search.query()) {
             Some(Job::Reading { requests, asked, .. }) => {
                 *asked = env.now;
@@ -132,12 +132,12 @@ impl Archive {
         let Some(Job::Reading { search, requests, asked }) = self.searches.remove(&query) else { return };
         let result = match excerpt.map(|excerpt| search.absorb(excerpt)) {
             None => {
-                self.health.missed_until = env.now + 3 * RECHECK;
+                self.health.missed_until = env.now + 3 * RECHECK_INTERVAL;
                 Err(Failure::Unreadable)
             }
             Some(Err(invalid)) => Err(Failure::Broken(invalid)),
             Some(Ok(Progress::Found(result))) => Ok(result),
-            Some(Ok(Progress::Unfinished(_))) if env.now - asked > INTEREST => return,
+            Some(Ok(Progress::Unfinished(_))) if env.now - asked > IDLE_SEARCH_TIMEOUT => return,
             Some(Ok(Progress::Unfinished(search))) => return self.read_for(search, requests, asked, env),
         };
         // Keeping a failure spares a store in trouble from every retry.

@@ -40,11 +40,11 @@ impl DiskStall {
         self.ticks >= TICKS_TO_SUSPECT
     }
 
-    pub fn bars_leading(&self) -> bool {
+    pub fn must_hand_over(&self) -> bool {
         self.outrun_ticks >= OUTRUN_TICKS_TO_HAND_OVER
     }
 
-    pub fn silences(&self) -> bool {
+    pub fn must_go_silent(&self) -> bool {
         self.outrun_ticks >= OUTRUN_TICKS_TO_SILENCE || self.ticks >= TICKS_TO_SILENCE
     }
 }

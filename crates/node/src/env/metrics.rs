@@ -28,13 +28,13 @@ struct Seen {
 }
 
 impl Metrics {
-    pub fn paid(&mut self, outcome: Outcome, replayed: bool, wait: Duration) {
+    pub fn paid(&mut self, outcome: Outcome, replayed: bool, latency: Duration) {
         *match outcome {
             _ if replayed => &mut self.counters.replayed,
             Outcome::Committed { .. } => &mut self.counters.committed,
             Outcome::Rejected(_) => &mut self.counters.rejected,
         } += 1;
-        self.counters.waits.record(wait);
+        self.counters.latency.record(latency);
     }
 
     /// Takes each turn's effects, once.

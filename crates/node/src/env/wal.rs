@@ -56,7 +56,7 @@ pub(crate) struct Saved {
 }
 
 pub(crate) fn encode<T: Serialize>(value: &T) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("a value can be written to memory")
+    postcard::to_stdvec(value).expect("a value could not be encoded")
 }
 
 pub(crate) struct Wal {
@@ -76,7 +76,8 @@ impl Wal {
 
     /// Returns the number of the write that will hold the record.
     pub fn append(&mut self, record: &Record) -> u64 {
-        self.open = postcard::to_extend(record, std::mem::take(&mut self.open)).expect("memory takes any record");
+        self.open =
+            postcard::to_extend(record, std::mem::take(&mut self.open)).expect("a log record could not be encoded");
         self.latest()
     }
 

@@ -20,10 +20,10 @@ pub(crate) fn trickle(limits: &Limits) -> usize {
 }
 
 /// The changes of about 25,000 payments. A sound receiver leaves that many waiting only in a flood.
-const BRAKE_SLICES: usize = 64;
+const BACKPRESSURE_SLICES: usize = 64;
 /// What is in the log already when the brake goes on comes on top.
-const SEAL_SLICES: usize = 2 * BRAKE_SLICES;
-const ABORT_SLICES: usize = 8 * BRAKE_SLICES;
+const SEAL_SLICES: usize = 2 * BACKPRESSURE_SLICES;
+const ABORT_SLICES: usize = 8 * BACKPRESSURE_SLICES;
 /// Long enough for the receiver to elect a leader.
 const SILENCE: Duration = Duration::from_secs(1);
 
@@ -37,19 +37,19 @@ impl CopyBacklog {
     }
 
     /// A seal would cost no more than its two commits.
-    pub fn are_slight(self) -> bool {
+    pub fn is_small(self) -> bool {
         self.0 <= 1
     }
 
-    pub fn allow_a_seal(self) -> bool {
+    pub fn allows_seal(self) -> bool {
         self.0 <= SEAL_SLICES
     }
 
-    pub fn need_the_brake(self, receiver_silence: Duration) -> bool {
-        self.0 > BRAKE_SLICES && receiver_silence < SILENCE
+    pub fn needs_backpressure(self, receiver_silence: Duration) -> bool {
+        self.0 > BACKPRESSURE_SLICES && receiver_silence < SILENCE
     }
 
-    pub fn are_hopeless(self) -> bool {
+    pub fn is_hopeless(self) -> bool {
         self.0 > ABORT_SLICES
     }
 }

@@ -38,7 +38,7 @@ impl BatchTimer {
         if self.last == now { now } else { self.last + self.interval() }
     }
 
-    pub fn strike(&mut self, now: Duration) {
+    pub fn record_proposal(&mut self, now: Duration) {
         if self.next(now) <= now {
             self.last = now;
         }

@@ -22,8 +22,8 @@ const SHARES: u64 = 32;
 const MIN_SHARES: u64 = 8;
 /// A hurried copy has large parcels, as on a slow network it is the window that limits it. On a fast one, this pause
 /// keeps it to about a sixth of the giver's thread.
-const HURRIED_SHARES: u64 = 64;
-const HURRIED_INTERVAL: Duration = Duration::from_millis(3);
+const URGENT_SHARES: u64 = 64;
+const URGENT_INTERVAL: Duration = Duration::from_millis(3);
 /// How much longer a trip may take than half again the shortest.
 const QUEUEING: Duration = Duration::from_millis(5);
 /// A payment adds about six to what is left to copy, and a credit three. The larger of these two covers both.
@@ -42,7 +42,7 @@ pub(crate) struct CopyPacer {
     next_parcel: Duration,
     commands_at_parcel: u64,
     credits_at_parcel: Option<u64>,
-    is_hurried: bool,
+    is_urgent: bool,
     /// The size of a parcel, in [`SHARES`] of a slice.
     shares: u64,
     /// The parcel that is being timed, and when it was asked for.
@@ -72,7 +72,7 @@ impl CopyPacer {
             next_parcel: now,
             commands_at_parcel: commands,
             credits_at_parcel: None,
-            is_hurried: false,
+            is_urgent: false,
             shares: MIN_SHARES,
             timed: None,
             shortest_trip: Duration::MAX,
@@ -89,13 +89,13 @@ impl CopyPacer {
             self.adjust(env.now - asked);
         }
         // On a slow network a voter is always some entries behind, and a race that waited for it lost half its speed.
-        let window = if pressure.keep_up || self.is_hurried { WINDOW } else { 1 };
+        let window = if pressure.keep_up || self.is_urgent { WINDOW } else { 1 };
         if pressure.parcels.end >= pressure.parcels.start + window || !env.is_due(self.next_parcel) {
             return None;
         }
         self.timed.get_or_insert((pressure.parcels.end, env.now));
         let (shares, interval) =
-            if self.is_hurried { (HURRIED_SHARES, HURRIED_INTERVAL) } else { (self.shares, self.interval) };
+            if self.is_urgent { (URGENT_SHARES, URGENT_INTERVAL) } else { (self.shares, self.interval) };
         self.next_parcel = env.now + interval;
         env.wake_by(self.next_parcel);
 
@@ -115,8 +115,8 @@ impl CopyPacer {
         self.shares = if is_queueing { self.shares * 3 / 4 } else { self.shares + 1 }.clamp(MIN_SHARES, SHARES);
     }
 
-    pub fn hurry(&mut self) {
-        self.is_hurried = true;
+    pub fn make_urgent(&mut self) {
+        self.is_urgent = true;
     }
 
     pub fn rest(&mut self, until: Duration) {

@@ -29,7 +29,7 @@ const IDLE_INTERVAL: Duration = Duration::from_millis(20);
 /// Once everything is packed, each round carries only what changed during the last. If that is still a lot after
 /// so many rounds or so long, it will not shrink. Nor will a voter of the receiver that still lags ever catch up.
 const MAX_ROUNDS: u32 = 100;
-const SEAL_PATIENCE: Duration = Duration::from_secs(2);
+const CONVERGE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) fn stage(giving: &Giving) -> Stage {
     match giving {
@@ -90,7 +90,7 @@ impl Giver {
         let (now, mut pacer) = (cx.env.now, CopyPacer::new(handoff, group.commands, cx.env.now));
         // A new leader knows nothing of the load yet, and the last one may have been losing a race.
         if stage == Stage::Copying && handoff.is_split() && cx.hints.policy().autoscale && urge::goes_by_heat(cx) {
-            pacer.hurry();
+            pacer.make_urgent();
         }
         Giver {
             handoff,
@@ -125,9 +125,9 @@ impl Giver {
     }
 
     /// Only a split is a race.
-    pub fn hurry(&mut self) {
+    pub fn make_urgent(&mut self) {
         if self.handoff.is_split() {
-            self.pacer.hurry();
+            self.pacer.make_urgent();
         }
     }
 
@@ -141,12 +141,12 @@ impl Giver {
 
     /// Whatever changes now would have to be sent between the seal and the activation.
     pub fn is_about_to_seal(&self, env: &Env) -> bool {
-        self.stage < Stage::Sealed && self.packed_at.is_some_and(|packed_at| env.now - packed_at <= SEAL_PATIENCE)
+        self.stage < Stage::Sealed && self.packed_at.is_some_and(|packed_at| env.now - packed_at <= CONVERGE_TIMEOUT)
     }
 
-    pub fn needs_the_brake(&self, group: &Group, env: &Env) -> bool {
+    pub fn needs_backpressure(&self, group: &Group, env: &Env) -> bool {
         let backlog = group.shard.giving().map(|giving| CopyBacklog::of(giving, &env.config.limits));
-        backlog.is_some_and(|backlog| backlog.need_the_brake(env.now - self.heard_at))
+        backlog.is_some_and(|backlog| backlog.needs_backpressure(env.now - self.heard_at))
     }
 
     /// Sends the receiver what it lacks.
@@ -231,7 +231,7 @@ impl Giver {
         let backlog = CopyBacklog::of(giving, &cx.env.config.limits);
         let is_fresh = self.imported > 0 && cx.env.now - self.heard_at < IDLE_INTERVAL;
         let has_waited = self.rounds >= MAX_ROUNDS || !self.is_about_to_seal(&cx.env);
-        if !is_held && is_fresh && (ready && backlog.are_slight() || has_waited && backlog.allow_a_seal()) {
+        if !is_held && is_fresh && (ready && backlog.is_small() || has_waited && backlog.allows_seal()) {
             return Some(Step::Seal(handoff));
         }
         let round = self.pack(proposals, group, &mut cx.env)?;
@@ -244,7 +244,7 @@ impl Giver {
     }
 
     /// The walk need not wait for the steps before it: a `Pack` too many only makes a small parcel.
-    pub fn walk_on(&mut self, proposals: &Proposals, group: &Group, env: &mut Env) -> Option<Step> {
+    pub fn pack_ahead(&mut self, proposals: &Proposals, group: &Group, env: &mut Env) -> Option<Step> {
         let giving = group.shard.giving().filter(|giving| !giving.is_packed())?;
         self.reason_to_abort(giving, env).is_none().then(|| self.pack(proposals, group, env))?
     }
@@ -274,9 +274,7 @@ impl Giver {
             _ if giving.is_sealed() => None,
             ReceiverState::Refused(reason) => Some(reason.clone()),
             _ if env.now - self.heard_at > env.config.limits.abort_after => Some("the receiver does not answer".into()),
-            _ if CopyBacklog::of(giving, &env.config.limits).are_hopeless() => {
-                Some("the copy is too far behind".into())
-            }
+            _ if CopyBacklog::of(giving, &env.config.limits).is_hopeless() => Some("the copy is too far behind".into()),
             _ => self.withdrawn.map(String::from),
         }
     }
@@ -284,7 +282,7 @@ impl Giver {
 
 /// The first members of the group that a split makes. `Begin` keeps them, so that every leader uses the same.
 fn first_roster(giving: &Giving) -> Roster {
-    postcard::from_bytes(giving.address()).expect("a split's address is a roster")
+    postcard::from_bytes(giving.address()).expect("a split's Begin does not hold a readable roster")
 }
 
 fn create_receiver(giving: &Giving, env: &mut Env) {

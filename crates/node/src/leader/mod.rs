@@ -140,7 +140,7 @@ impl Leader {
         balance::leave(group, cx);
         balance::seek_archive(group, cx);
         if let Some(giver) = self.giver.as_mut().filter(|_| urge::is_racing(&self.meter, cx)) {
-            giver.hurry();
+            giver.make_urgent();
         }
         // The node's count is from before the new sample, so its own weight must be too.
         let led_besides = cx.load.led.saturating_sub(self.weight());
@@ -181,8 +181,8 @@ impl Leader {
         if !self.giver.as_ref().is_some_and(|giver| giver.is_about_to_seal(&cx.env)) {
             self.archiving.advance(&mut self.proposals, group, cx);
         }
-        let is_braking = self.giver.as_ref().is_some_and(|giver| giver.needs_the_brake(group, &cx.env));
-        self.proposals.propose(is_braking, group, cx);
+        let is_throttled = self.giver.as_ref().is_some_and(|giver| giver.needs_backpressure(group, &cx.env));
+        self.proposals.propose(is_throttled, group, cx);
     }
 
     /// Returns the next step for this shard's own log, if one is due.
@@ -192,7 +192,7 @@ impl Leader {
         let begin = self.planner.advance(self.giver.as_ref().and_then(Giver::consent), has_step, group, cx);
         self.giver.iter_mut().for_each(|giver| giver.send(group, cx));
         match &mut self.giver {
-            Some(giver) if has_step => giver.walk_on(&self.proposals, group, &mut cx.env),
+            Some(giver) if has_step => giver.pack_ahead(&self.proposals, group, &mut cx.env),
             None if has_step => None,
             Some(giver) => begin.or_else(|| giver.next_step(&self.proposals, group, cx)),
             None => begin.or_else(|| drop_staging(group, cx)),

@@ -90,16 +90,16 @@ impl Proposals {
         self.len
     }
 
-    pub fn propose(&mut self, is_braking: bool, group: &mut Group, cx: &mut Context) {
+    pub fn propose(&mut self, is_throttled: bool, group: &mut Group, cx: &mut Context) {
         let Some(due) = self.due else { return };
         if self.in_flight.len() >= MAX_IN_FLIGHT || !group.consensus.can_propose() {
             return;
         }
-        if is_braking && self.steps.is_empty() && !cx.env.is_due(self.last_entry + TRICKLE_INTERVAL) {
+        if is_throttled && self.steps.is_empty() && !cx.env.is_due(self.last_entry + TRICKLE_INTERVAL) {
             return;
         }
-        let most = if is_braking { trickle(&cx.env.config.limits) } else { cx.env.config.limits.batch_commands };
-        let may_linger = self.steps.is_empty() && self.commands.len() < most;
+        let limit = if is_throttled { trickle(&cx.env.config.limits) } else { cx.env.config.limits.batch_commands };
+        let may_linger = self.steps.is_empty() && self.commands.len() < limit;
         if may_linger && !cx.env.is_due(cx.batch_timer.next(cx.env.now).max(due)) {
             return;
         }
@@ -113,9 +113,9 @@ impl Proposals {
             self.commands.push_front((Command::Cut(cx.cut), Waiter::Nobody));
             self.len += 1;
         }
-        let room = self.commands.len().min(most);
+        let room = self.commands.len().min(limit);
         let (mut commands, mut waiters, mut work) = (Vec::with_capacity(room), Vec::with_capacity(room), 0);
-        while let Some((command, waiter)) = self.commands.pop_front_if(|_| work < most) {
+        while let Some((command, waiter)) = self.commands.pop_front_if(|_| work < limit) {
             work += match &command {
                 Command::Deliver(delivery) => 1 + delivery.receipts.len(),
                 Command::Archived(_, Collected { spans, .. }) | Command::Forget(spans) => {
@@ -136,7 +136,7 @@ impl Proposals {
             reads: std::mem::take(&mut self.reads),
         });
         self.last_entry = cx.env.now;
-        cx.batch_timer.strike(cx.env.now);
+        cx.batch_timer.record_proposal(cx.env.now);
         if self.commands.is_empty() && self.steps.is_empty() {
             self.due = None;
         } else {
@@ -147,7 +147,7 @@ impl Proposals {
     /// Every batch that a leader applies is its own: it began only after applying an entry of its term.
     pub fn applied(&mut self, index: u64, cx: &mut Context) -> Proposal {
         let proposal = self.in_flight.pop_front().filter(|proposal| proposal.index == index);
-        let proposal = proposal.expect("a leader's entries are applied in the order proposed");
+        let proposal = proposal.expect("a leader applied an entry that is not its oldest proposal");
         cx.batch_timer.committed(cx.env.now - proposal.proposed);
         self.own_steps -= proposal.waiters.iter().filter(|waiter| matches!(waiter, Waiter::Step)).count() as u64;
         self.len -= proposal.waiters.len() + proposal.reads.len();

@@ -91,12 +91,12 @@ impl ReceiptSender {
             );
         }
 
-        let most = cx.env.config.limits.round_prefixes;
+        let limit = cx.env.config.limits.round_prefixes;
         let mut has_backlog = false;
         for (stream, outbox) in group.shard.outboxes() {
             let queues = self.streams.entry(stream).or_default();
             has_backlog |= queues.sort(outbox, &self.prefixes);
-            for (&prefix, queue) in queues.longest_waiting(most) {
+            for (&prefix, queue) in queues.longest_waiting(limit) {
                 let Some(delivery) = queue.load(stream, prefix, outbox, cx.env.config.limits.delivery_receipts) else {
                     continue;
                 };
@@ -105,7 +105,7 @@ impl ReceiptSender {
                 group.call(PeerOp::Deliver(delivery.clone()), Target::Owner, LeaderRpc::Deliver(delivery), cx);
             }
         }
-        let deliveries = self.prefixes.len().min(most).max(2) as u32;
+        let deliveries = self.prefixes.len().min(limit).max(2) as u32;
         let pause =
             if has_backlog { cx.batch_timer.interval() / 2 } else { cx.batch_timer.delivery_interval() * deliveries };
         self.next_round = cx.env.now + pause.min(MAX_PAUSE);
@@ -172,11 +172,11 @@ impl StreamQueues {
         receipts.next().is_some()
     }
 
-    fn longest_waiting(&mut self, most: usize) -> Vec<(&Prefix, &mut DeliveryQueue)> {
+    fn longest_waiting(&mut self, limit: usize) -> Vec<(&Prefix, &mut DeliveryQueue)> {
         let mut ready: Vec<_> =
             self.by_prefix.iter_mut().filter(|(_, queue)| !queue.in_flight && !queue.numbers.is_empty()).collect();
         ready.sort_unstable_by_key(|(_, queue)| queue.numbers[0]);
-        ready.truncate(most);
+        ready.truncate(limit);
         ready
     }
 }
@@ -193,11 +193,11 @@ fn prefix_of(key: Key, prefixes: &[Prefix]) -> Option<Prefix> {
 }
 
 impl DeliveryQueue {
-    fn load(&mut self, stream: Stream, prefix: Prefix, outbox: &Outbox, most: usize) -> Option<Delivery> {
+    fn load(&mut self, stream: Stream, prefix: Prefix, outbox: &Outbox, limit: usize) -> Option<Delivery> {
         // An earlier leader, or a lane of an earlier layout, may have had some credited meanwhile.
         while self.numbers.pop_front_if(|&mut number| outbox.get(number).is_none()).is_some() {}
         let receipts: Vec<_> =
-            self.numbers.iter().take(most).filter_map(|&number| outbox.get(number).copied()).collect();
+            self.numbers.iter().take(limit).filter_map(|&number| outbox.get(number).copied()).collect();
         let through = receipts.last()?.number;
         self.in_flight = true;
         Some(Delivery { stream, prefix, through, receipts })

@@ -73,7 +73,7 @@ impl Leader {
             | Op::Assign(..)
             | Op::Trust(_)
             | Op::Peer(PeerOp::Room | PeerOp::CurrenciesOf(_)) => {
-                unreachable!("admission answers these")
+                unreachable!("a leader was given a request that admission should have answered")
             }
         };
         match command {

@@ -9,7 +9,7 @@ use wire::{Answer, Op, PeerOp, Request, Response, Unavailable};
 use crate::{Effect, Node, env::output::Caller};
 
 /// A node counts as overloaded for this long after it has had to refuse a request.
-const OVERLOAD_LASTS: Duration = Duration::from_secs(2);
+const OVERLOAD_DURATION: Duration = Duration::from_secs(2);
 
 impl Node {
     pub fn is_overloaded(&self) -> bool {
@@ -61,7 +61,7 @@ impl Node {
                 Answer::Currencies(self.tell_currencies(&caller, accounts))
             }
             _ if self.waiting.open() >= limit => {
-                self.overloaded_until = self.cx.env.now + OVERLOAD_LASTS;
+                self.overloaded_until = self.cx.env.now + OVERLOAD_DURATION;
                 Answer::Retry(Unavailable::Overloaded)
             }
             _ => return self.dispatch_new(caller, op, relay),

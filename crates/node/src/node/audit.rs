@@ -21,8 +21,8 @@ use crate::{
 };
 
 /// A round fails only if it meets a sealed range, a merge's end, a restored replica or a long backlog.
-const MOST_ROUNDS: u32 = 8;
-const MOST_CALLERS: usize = 1024;
+const MAX_ROUNDS: u32 = 8;
+const MAX_CALLERS: usize = 1024;
 
 /// One audit at a time.
 #[derive(Default)]
@@ -50,7 +50,7 @@ struct Round {
 
 impl Auditor {
     pub fn request(&mut self, caller: Caller, cx: &mut Context) {
-        if self.next.len() >= MOST_CALLERS {
+        if self.next.len() >= MAX_CALLERS {
             return cx.env.output.answer(caller, Answer::Retry(Unavailable::Crowded));
         }
         self.next.push(caller);
@@ -58,7 +58,7 @@ impl Auditor {
     }
 
     pub fn answered(&mut self, answer: Answer, cx: &mut Context) {
-        let audit = self.running.as_mut().expect("an audit outlasts its calls");
+        let audit = self.running.as_mut().expect("an audit's call was answered while no audit was running");
         audit.round.record(answer);
         if let Some(result) = audit.advance(cx) {
             audit.callers.drain(..).for_each(|caller| cx.env.output.answer(caller, result.clone()));
@@ -90,7 +90,7 @@ impl Audit {
             return Some(Answer::Unaudited(unheard.into_iter().flat_map(|gap| shards_in(gap, cx)).collect()));
         } else if !unheard.is_empty() {
             unheard.into_iter().for_each(|gap| round.ask(gap, cx));
-        } else if self.rounds == MOST_ROUNDS {
+        } else if self.rounds == MAX_ROUNDS {
             return Some(Answer::Unaudited(uncut.into_iter().flat_map(|gap| shards_in(gap, cx)).collect()));
         } else {
             (self.rounds, cx.cut) = (self.rounds + 1, cx.cut + 1);

@@ -44,7 +44,7 @@ impl Node {
             Op::Peer(PeerOp::Expect(ref handoff) | PeerOp::Import { ref handoff, .. }) => {
                 self.dispatch_to_receiver(**handoff, request)
             }
-            _ => self.dispatch_to_owner(request.op.key().expect("admission answers every other request"), request),
+            _ => self.dispatch_to_owner(request.op.key().expect("a request with no key was dispatched"), request),
         }
     }
 
@@ -104,7 +104,7 @@ impl Node {
     fn hand_to_leader(&mut self, group: GroupId, request: PendingRequest) {
         let replica = self.replicas.values_mut().find(|replica| replica.group.id == group && replica.leader.is_some());
         let Some(Replica { leader: Some(leader), group, .. }) = replica else {
-            unreachable!("the caller found this leader")
+            unreachable!("a request was handed to a group that this node does not lead")
         };
         leader.take(request, group, &mut self.cx);
     }

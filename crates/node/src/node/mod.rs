@@ -243,7 +243,7 @@ impl Node {
             | PeerMessage::Snapshot(_)
             | PeerMessage::Create(_)
             | PeerMessage::Request(Request { op: Op::Peer(PeerOp::Room), .. })
-                if cx.env.disk_stall.silences() => {}
+                if cx.env.disk_stall.must_go_silent() => {}
             PeerMessage::Raft(message) => {
                 let Some(replica) = self.replicas.get_mut(&message.to) else { return };
                 replica.group.consensus.receive(from, message, &mut cx.env);
@@ -273,7 +273,7 @@ impl Node {
             PeerMessage::Welcome(cluster_config) => {
                 self.joining.welcomed(from, cluster_config, &mut cx.hints, &mut cx.env)
             }
-            PeerMessage::WhichTokens => self.tokens.enrol(from, &mut cx.hints, &mut cx.env),
+            PeerMessage::WhichTokens => self.tokens.note_request(from, &mut cx.hints, &mut cx.env),
             PeerMessage::Tokens(tokens) => self.tokens.hear(tokens, &mut cx.env),
             PeerMessage::Gossip(gossip) => cx.hints.hear_gossip(from, *gossip, &mut cx.env),
         }
@@ -297,7 +297,7 @@ impl Node {
             max_depth: cx.env.cluster_config().max_depth,
             secret: cx.env.config.hash_secret,
         };
-        let mut replica = Replica::start(empty.apply().expect("a new replica has nothing to be damaged"), cx);
+        let mut replica = Replica::start(empty.apply().expect("an empty log could not be replayed"), cx);
         replica.campaign_if_first();
         self.replicas.insert(id, replica);
         cx.env.output.note(Note::Created { group, replica: id });

@@ -38,7 +38,7 @@ impl Node {
     }
 
     /// The groups in which a replica here has won an election against others, with the term. It may not serve yet.
-    pub fn victories(&self) -> impl Iterator<Item = (GroupId, u64)> {
+    pub fn elections_won(&self) -> impl Iterator<Item = (GroupId, u64)> {
         let groups = self.replicas.values().map(|replica| &replica.group);
         let led = groups.filter(|group| group.consensus.leads() && group.consensus.roster().voters.len() > 1);
         led.map(|group| (group.id, group.consensus.term()))

@@ -17,7 +17,7 @@ impl Node {
         };
         let trusted = Vec::from_iter(self.replicas.iter().filter(|(_, it)| needs_trust(it)).map(|(id, _)| *id));
         for id in &trusted {
-            self.replicas.get_mut(id).expect("it was just seen").vouch(&mut self.cx.env);
+            self.replicas.get_mut(id).expect("a replica vanished while it was being looked at").vouch(&mut self.cx.env);
         }
         trusted.len() as u32
     }

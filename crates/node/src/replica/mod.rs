@@ -88,14 +88,14 @@ impl Replica {
         if let Some(giving) = self.group.shard.giving() {
             cx.env.metrics.reach(giving.handoff(), crate::leader::stage(giving), cx.env.now);
         }
-        if cx.env.disk_stall.bars_leading() {
+        if cx.env.disk_stall.must_hand_over() {
             crate::leader::abdicate("its own disk is stalling what the others have committed", &mut self.group, cx);
         }
         if self.group.shard.taking().is_none() {
             self.own_accounts = self.group.shard.accounts();
         }
         self.abandon_silent_snapshot(&mut cx.env);
-        self.review_laggards(&mut cx.env);
+        self.review_snapshot_sends(&mut cx.env);
         self.review_leadership(cx);
         if let Some(leader) = &mut self.leader {
             leader.tick(&mut self.group, cx);
@@ -138,7 +138,7 @@ impl Replica {
         let group = &mut self.group;
         assert_eq!(entry.index, group.applied.index + 1);
         group.applied = Position { index: entry.index, term: entry.term };
-        let batch = match Change::of(&entry).expect("a committed entry is readable") {
+        let batch = match Change::of(&entry).expect("a committed entry could not be decoded") {
             Change::Nothing => return,
             Change::Roster(roster) => return group.change_roster(roster, cx),
             Change::Batch(batch) => batch,

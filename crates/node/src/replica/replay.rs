@@ -57,9 +57,12 @@ impl Replay {
                 (*shard, Position { index: end.index, term: end.term }, end.commands, end.roster.clone())
             }
             (Some(_), _) => return Err(damaged("an incomplete snapshot")),
-            (None, _) => {
-                (newborn(&origin, self.max_depth, self.secret), birth_position(origin.birth), 0, origin.roster.clone())
-            }
+            (None, _) => (
+                empty_shard(&origin, self.max_depth, self.secret),
+                birth_position(origin.birth),
+                0,
+                origin.roster.clone(),
+            ),
         };
         let follows_on = entries.iter().zip(1..).all(|(entry, n)| entry.index.checked_sub(n) == Some(base.index));
         if !follows_on || hard_state.commit.saturating_sub(base.index) > entries.len() as u64 {
@@ -100,7 +103,7 @@ impl Replay {
     }
 }
 
-fn newborn(origin: &Create, max_depth: u8, secret: HashSecret) -> Shard {
+fn empty_shard(origin: &Create, max_depth: u8, secret: HashSecret) -> Shard {
     match origin.birth {
         Birth::Root => Shard::root(origin.group, max_depth, secret),
         Birth::Split(handoff) => Shard::waiting(handoff, max_depth, secret),

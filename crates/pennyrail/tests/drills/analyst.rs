@@ -15,7 +15,7 @@ use crate::{PROGRAM, SHORT, python::python_with, report};
 
 const DOCUMENT: &str = include_str!("../../../../docs/history.md");
 const DUCKDB: &str = "2.0.1";
-const PATIENCE: Duration = Duration::from_secs(60);
+const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 const FAULTS: &str = "
 [[event]]
@@ -43,10 +43,10 @@ fn an_analyst_sees_each_entry_once_and_gets_every_balance() {
     let archive = dir.join("archive");
     let plan = Plan::new(PROGRAM, dir, 5);
     let mut cluster = Cluster::start(&plan).unwrap();
-    cluster.wait_until_serving(PATIENCE).unwrap();
+    cluster.wait_until_serving(TEST_TIMEOUT).unwrap();
     let started = Instant::now();
     while cluster.statuses().iter().flat_map(|node| &node.replicas).any(|replica| replica.unarchived > 0) {
-        assert!(started.elapsed() < PATIENCE, "the archive does not catch up");
+        assert!(started.elapsed() < TEST_TIMEOUT, "the archive does not catch up");
         thread::sleep(Duration::from_millis(100));
     }
 
@@ -58,7 +58,7 @@ fn an_analyst_sees_each_entry_once_and_gets_every_balance() {
     let seen = query(&archive);
     let ids: Vec<_> = seen.iter().map(|account| account.id).collect();
     let (accounts, totals) = tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let client = Client::new(vec![cluster.nodes[0].addr.clone()], cluster.admin.clone()).with_timeout(PATIENCE);
+        let client = Client::new(vec![cluster.nodes[0].addr.clone()], cluster.admin.clone()).with_timeout(TEST_TIMEOUT);
         (client.account_batch(&ids).await, client.audit().await.unwrap())
     });
     assert!(seen.len() > 2_000, "{} accounts", seen.len());

@@ -9,7 +9,7 @@ use server::{
 };
 use wire::{Failpoint, Note, Op, Stage};
 
-use crate::harness::{Bench, PATIENCE, eventually};
+use crate::harness::{Bench, TEST_TIMEOUT, eventually};
 
 fn set_all(bench: &Bench, faults: &Faults) {
     bench.cluster.nodes.iter().for_each(|node| node.remote().set_faults(faults).unwrap());
@@ -65,5 +65,5 @@ fn notes_tell_where_a_held_handoff_stands() {
     assert!(bench.cluster.wait_until_serving(Duration::from_millis(500)).is_err());
     remote.set_holds(&[]).unwrap();
     assert!(notes.any(|noted| matches!(noted.note, Note::Handoff { stage: Stage::Released, .. })));
-    assert_eq!(bench.cluster.wait_until_serving(PATIENCE).unwrap().len(), 2);
+    assert_eq!(bench.cluster.wait_until_serving(TEST_TIMEOUT).unwrap().len(), 2);
 }

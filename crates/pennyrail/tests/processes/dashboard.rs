@@ -10,14 +10,14 @@ use wire::{Failpoint, Policy, Stage};
 
 use crate::{
     browser::Browser,
-    harness::{Bench, PATIENCE, currency, eventually},
+    harness::{Bench, TEST_TIMEOUT, currency, eventually},
 };
 
 const ACCOUNTS: u128 = 20_000;
 
 /// Opens the accounts, and pays among them unevenly until the bench is dropped.
 fn start_paying(bench: &mut Bench) {
-    bench.cluster.set_policy(Policy { autoscale: false, ..Policy::default() }, PATIENCE).unwrap();
+    bench.cluster.set_policy(Policy { autoscale: false, ..Policy::default() }, TEST_TIMEOUT).unwrap();
     let load = format!("load {ACCOUNTS} {} --first 10000 --balance 1000", currency());
     assert!(bench.run(load.split(' ')).status.success());
     let mut accounts: Vec<_> = (10_000..10_000 + ACCOUNTS).map(AccountId::from).collect();
@@ -60,7 +60,7 @@ fn ask(browser: &Browser, action: &str, prefix: &str) {
 #[ignore = "needs Chromium and ChromeDriver"]
 fn an_admin_splits_merges_and_drains_under_load_and_sees_a_node_die() {
     let mut bench = Bench::start(5);
-    bench.cluster.split_to(4, PATIENCE).unwrap();
+    bench.cluster.split_to(4, TEST_TIMEOUT).unwrap();
     start_paying(&mut bench);
     let browser = open(&bench);
     wait_for_bar(&browser, &["00", "01", "10", "11"]);
@@ -118,7 +118,7 @@ fn an_admin_splits_merges_and_drains_under_load_and_sees_a_node_die() {
 fn each_of_a_thousand_shards_is_large_enough_to_click() {
     let mut bench = Bench::start(1);
     start_paying(&mut bench);
-    bench.cluster.split_to(1_000, PATIENCE).unwrap();
+    bench.cluster.split_to(1_000, TEST_TIMEOUT).unwrap();
     let browser = open(&bench);
     browser.wait_for(".figures", &["1,000 shards"]);
     let sides = browser.each(".shard", "Math.min(it.offsetWidth, it.offsetHeight)");

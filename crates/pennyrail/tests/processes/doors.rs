@@ -13,7 +13,7 @@ use rustls::{ClientConnection, StreamOwned};
 use server::local::ask;
 use wire::{Answer, Denial, Grant, Hello, Op, PeerMessage, PeerOp, Policy, Request, Secret};
 
-use crate::harness::{Bench, PATIENCE, PROGRAM, Running, assert_fails, eventually, run};
+use crate::harness::{Bench, PROGRAM, Running, TEST_TIMEOUT, assert_fails, eventually, run};
 
 fn another_cluster(bench: &Bench) -> Authority {
     let dir = bench.dir.path().join("theirs");
@@ -85,7 +85,7 @@ fn pose_as_node(bench: &Bench, shown: &Membership, secret: &Secret, mark: u32) -
     wire::encode(&packet, &mut bytes);
 
     let socket = TcpStream::connect(bench.cluster.nodes[0].addr.as_str()).unwrap();
-    socket.set_read_timeout(Some(PATIENCE / 60)).unwrap();
+    socket.set_read_timeout(Some(TEST_TIMEOUT / 60)).unwrap();
     let mut stream: Box<dyn Stream> = match &shown.links {
         Some(tls) => {
             Box::new(StreamOwned::new(ClientConnection::new(tls.clone(), access::node_name()).unwrap(), socket))

@@ -19,7 +19,7 @@ use crate::web::Web;
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_pennyrail");
 
 /// Generous, since many of these clusters may share two cores.
-pub const PATIENCE: Duration = Duration::from_secs(60);
+pub const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Bench {
     pub cluster: Cluster,
@@ -37,11 +37,11 @@ impl Bench {
         let dir = tempfile::tempdir().unwrap();
         let plan = Plan { drill: true, tls, ..Plan::new(PROGRAM, dir.path().into(), nodes) };
         let mut cluster = Cluster::start(&plan).unwrap();
-        cluster.wait_until_serving(PATIENCE).unwrap();
+        cluster.wait_until_serving(TEST_TIMEOUT).unwrap();
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let client = runtime.block_on(async {
             let seeds = cluster.nodes.iter().map(|node| node.addr.clone()).collect();
-            let client = Client::new(seeds, cluster.admin.clone()).with_timeout(PATIENCE);
+            let client = Client::new(seeds, cluster.admin.clone()).with_timeout(TEST_TIMEOUT);
             client.issue(currency(), 1_000_000_000.try_into().unwrap()).await.unwrap();
             client.open(wallet(), currency()).await.unwrap();
             client
@@ -56,7 +56,7 @@ impl Bench {
     }
 
     pub fn pay(&self, count: usize) {
-        self.pay_within(count, PATIENCE).into_iter().for_each(|outcome| assert!(outcome.unwrap().settled));
+        self.pay_within(count, TEST_TIMEOUT).into_iter().for_each(|outcome| assert!(outcome.unwrap().settled));
     }
 
     pub fn balance(&self) -> u64 {
@@ -84,7 +84,7 @@ impl Bench {
 
     pub fn client_with(&self, credentials: &Credentials) -> Client {
         let _inside = self.runtime.enter();
-        Client::new(self.client.seeds().to_vec(), credentials.clone()).with_timeout(PATIENCE)
+        Client::new(self.client.seeds().to_vec(), credentials.clone()).with_timeout(TEST_TIMEOUT)
     }
 
     pub fn web(&self, node: usize, credentials: &Credentials) -> Web {
@@ -104,7 +104,7 @@ impl Bench {
     }
 
     pub fn leader(&mut self) -> usize {
-        let shards = self.cluster.wait_until_serving(PATIENCE).unwrap();
+        let shards = self.cluster.wait_until_serving(TEST_TIMEOUT).unwrap();
         self.cluster.nodes.iter().position(|node| node.addr == shards[0].leader).unwrap()
     }
 }
@@ -157,7 +157,7 @@ pub fn assert_fails(output: &Output, advice: &str) {
 
 #[track_caller]
 pub fn eventually<T>(mut check: impl FnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TEST_TIMEOUT;
     loop {
         match check() {
             Some(found) => return found,

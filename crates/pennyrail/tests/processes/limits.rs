@@ -14,19 +14,19 @@ use server::local::ask;
 use wire::{Answer, Denial, Grant, Hello, Op, Unavailable};
 
 use crate::{
-    harness::{Bench, PATIENCE, eventually, top_up},
+    harness::{Bench, TEST_TIMEOUT, eventually, top_up},
     tokens::grant,
     web::Web,
 };
 
-/// Sends `opening`, and then a byte now and then. Returns whether the node hangs up or answers within `PATIENCE`,
+/// Sends `opening`, and then a byte now and then. Returns whether the node hangs up or answers within `TEST_TIMEOUT`,
 /// but not so soon that it cannot have been for the dawdling.
 fn dawdle(addr: &str, opening: &[u8]) -> bool {
     let (mut socket, began) = (TcpStream::connect(addr).unwrap(), Instant::now());
     socket.set_read_timeout(Some(Duration::from_millis(500))).unwrap();
     socket.write_all(opening).unwrap();
     while socket.read(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock) {
-        if began.elapsed() > PATIENCE {
+        if began.elapsed() > TEST_TIMEOUT {
             return false;
         }
         _ = socket.write_all(b"x");

@@ -9,7 +9,7 @@ use access::Membership;
 use ledger::Timestamp;
 use wire::{Addr, Grant, Hello, MAX_FRAME_BYTES, Packet, PeerMessage};
 
-use crate::harness::{Bench, PATIENCE, eventually};
+use crate::harness::{Bench, TEST_TIMEOUT, eventually};
 
 struct Peer {
     socket: TcpStream,
@@ -20,7 +20,7 @@ impl Peer {
     /// Dials the first node, and gives the listener's address as its name.
     fn dial(bench: &Bench, name: &TcpListener) -> Peer {
         let socket = TcpStream::connect(bench.cluster.nodes[0].addr.as_str()).unwrap();
-        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        socket.set_read_timeout(Some(TEST_TIMEOUT)).unwrap();
         let secret = Membership::read(&bench.cluster.authority.node()).unwrap().secret().unwrap().clone();
         let mut peer = Peer { socket, heard: Vec::new() };
         peer.say(&Hello::Node(name.local_addr().unwrap().to_string().as_str().into(), secret));
@@ -92,7 +92,7 @@ fn a_second_process_with_the_same_name_does_not_keep_the_answers_from_the_first(
         rightful.ask_to_join();
         address.accept().ok()
     });
-    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    socket.set_read_timeout(Some(TEST_TIMEOUT)).unwrap();
     let mut called = Peer { socket, heard: Vec::new() };
     assert!(matches!(called.hear(), Hello::Node(..)));
     called.expect_welcome();

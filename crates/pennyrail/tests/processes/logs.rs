@@ -6,7 +6,7 @@ use ledger::Prefix;
 use serde_json::Value;
 use wire::Policy;
 
-use crate::harness::{Bench, PATIENCE, eventually};
+use crate::harness::{Bench, TEST_TIMEOUT, eventually};
 
 /// Waits for a line, in any node's log, whose message starts so and whose `why`, if any is wanted, has these words.
 fn find(bench: &Bench, message: &str, why: &str) -> Value {
@@ -35,7 +35,7 @@ fn json_logs_say_why_a_shard_split_and_merged_and_why_a_voter_was_replaced() {
     assert_eq!(find(&bench, "the split is done", "")["moving"], "1*");
 
     let eager = Policy { merge_after: std::time::Duration::from_secs(1), ..Policy::default() };
-    bench.cluster.set_policy(eager, PATIENCE).unwrap();
+    bench.cluster.set_policy(eager, TEST_TIMEOUT).unwrap();
     find(&bench, "merge 1*", "peaked at 0 a second");
     find(&bench, "the merge is done", "");
 

@@ -13,7 +13,7 @@ use ledger::{AccountId, Transfer};
 use serde_json::{Value, json};
 use wire::Policy;
 
-use crate::harness::{Bench, PATIENCE, assert_fails, currency, eventually, wallet};
+use crate::harness::{Bench, TEST_TIMEOUT, assert_fails, currency, eventually, wallet};
 
 /// Runs `work` while payments are made, each of which must settle at its first call.
 fn under_load(bench: &mut Bench, work: impl FnOnce(&mut Bench)) {
@@ -61,7 +61,7 @@ fn await_state(bench: &Bench, name: &str, state: &str) -> Value {
 #[test]
 fn a_node_is_drained_and_removed_without_a_failed_payment() {
     let mut bench = Bench::start(4);
-    bench.cluster.split_to(4, PATIENCE).unwrap();
+    bench.cluster.split_to(4, TEST_TIMEOUT).unwrap();
     assert_fails(&command(&bench, &["drain", "n9"]), "no node is called n9");
     await_state(&bench, "n1", "serving");
     under_load(&mut bench, |bench| {
@@ -72,7 +72,7 @@ fn a_node_is_drained_and_removed_without_a_failed_payment() {
 
         assert!(bench.cluster.nodes[0].stop().unwrap());
         bench.cluster.nodes[0].start().unwrap();
-        bench.cluster.split_to(5, PATIENCE).unwrap();
+        bench.cluster.split_to(5, TEST_TIMEOUT).unwrap();
         assert_eq!(await_state(bench, "n1", "idle")["drained"], true);
 
         assert!(bench.cluster.nodes[0].stop().unwrap());
@@ -93,12 +93,12 @@ fn a_node_is_drained_and_removed_without_a_failed_payment() {
 #[test]
 fn every_node_restarts_in_turn_without_a_failed_payment() {
     let mut bench = Bench::start(4);
-    bench.cluster.split_to(4, PATIENCE).unwrap();
+    bench.cluster.split_to(4, TEST_TIMEOUT).unwrap();
     under_load(&mut bench, |bench| {
         for node in 0..4 {
             assert!(bench.cluster.nodes[node].stop().unwrap());
             bench.cluster.nodes[node].start().unwrap();
-            bench.cluster.wait_until_serving(PATIENCE).unwrap();
+            bench.cluster.wait_until_serving(TEST_TIMEOUT).unwrap();
         }
     });
     let logs = bench.cluster.nodes.iter().map(|node| std::fs::read_to_string(&node.log).unwrap());
@@ -134,7 +134,7 @@ fn a_change_of_policy_outlasts_a_power_cut() {
     assert_eq!((status, &policy["split_above"], &policy["merge_below"]), (200, &json!(7000), &Value::Null));
     bench.cluster.nodes.iter_mut().for_each(|node| node.lose_power().unwrap());
     bench.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
-    bench.cluster.wait_until_serving(PATIENCE).unwrap();
+    bench.cluster.wait_until_serving(TEST_TIMEOUT).unwrap();
     let shown = || serde_json::from_slice::<Value>(&command(&bench, &["policy"]).stdout).unwrap();
     eventually(|| (shown() == policy).then_some(()));
 
@@ -148,7 +148,7 @@ fn a_change_of_policy_outlasts_a_power_cut() {
 #[test]
 fn shards_gather_and_idle_nodes_are_switched_off_and_on() {
     let mut bench = Bench::start(5);
-    bench.cluster.split_to(4, PATIENCE).unwrap();
+    bench.cluster.split_to(4, TEST_TIMEOUT).unwrap();
     assert!(command(&bench, &["policy", "--autoscale=on", "--merge-below=0", "--merge-after=500ms"]).status.success());
     let idle = eventually(|| {
         let nodes = bench.runtime.block_on(bench.client.nodes()).unwrap();
@@ -160,6 +160,6 @@ fn shards_gather_and_idle_nodes_are_switched_off_and_on() {
     bench.pay(100);
 
     idle.iter().for_each(|&node| bench.cluster.nodes[node].start().unwrap());
-    bench.cluster.split_to(6, PATIENCE).unwrap();
+    bench.cluster.split_to(6, TEST_TIMEOUT).unwrap();
     assert!(bench.cluster.statuses().iter().all(|status| !status.replicas.is_empty()));
 }

@@ -7,12 +7,12 @@ use std::{
 
 use wire::{Answer, Hello, MAX_FRAME_BYTES, Op, Request, Response};
 
-use crate::harness::{Bench, PATIENCE};
+use crate::harness::{Bench, TEST_TIMEOUT};
 
 fn connect(bench: &Bench) -> TcpStream {
     let socket = TcpStream::connect(bench.cluster.nodes[0].addr.as_str()).unwrap();
     socket.set_nodelay(true).unwrap();
-    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    socket.set_read_timeout(Some(TEST_TIMEOUT)).unwrap();
     socket
 }
 
@@ -98,7 +98,7 @@ fn no_crowd_of_connections_takes_the_files_that_the_log_needs() {
     let _crowds: Vec<_> = crowd(node.http.trim_start_matches("http://")).chain(crowd(node.addr.as_str())).collect();
     // Enough to need new segments.
     for _ in 0..30 {
-        let outcomes = bench.pay_within(1000, PATIENCE / 6);
+        let outcomes = bench.pay_within(1000, TEST_TIMEOUT / 6);
         assert!(outcomes.iter().all(Result::is_ok) && limited.0.try_wait().unwrap().is_none());
     }
 }

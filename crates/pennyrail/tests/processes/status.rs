@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use server::drill::{Faults, Nodes};
 use wire::{Failpoint, Stage};
 
-use crate::harness::{Bench, PATIENCE, PROGRAM, Running, currency, eventually, run};
+use crate::harness::{Bench, PROGRAM, Running, TEST_TIMEOUT, currency, eventually, run};
 
 const ALERTS: &str = include_str!("../../../../docs/alerts.yml");
 
@@ -189,7 +189,7 @@ fn it_sees_a_stuck_seal_and_the_receipts_behind_it_and_then_the_gap() {
         client.open(payee, currency()).await.unwrap();
         client.transfer(pay(AccountId::reserve(currency()), payer, 5_000), Wait::Settled).await.unwrap();
     });
-    bench.cluster.split_to(2, PATIENCE).unwrap();
+    bench.cluster.split_to(2, TEST_TIMEOUT).unwrap();
 
     set_holds(&bench, &[Failpoint { prefix: upper, stage: Stage::Sealed }]);
     eventually(|| bench.runtime.block_on(bench.client.merge(upper)).ok());
@@ -205,7 +205,7 @@ fn it_sees_a_stuck_seal_and_the_receipts_behind_it_and_then_the_gap() {
     assert_eq!(expect(&bench, &["handoff_stuck", "receipts_piling_up"])["receipts"], 2_000);
 
     set_holds(&bench, &[]);
-    bench.cluster.wait_until_serving(PATIENCE).unwrap();
+    bench.cluster.wait_until_serving(TEST_TIMEOUT).unwrap();
     let merge = &expect(&bench, &[])["handoffs"][0];
     assert_eq!([&merge["kind"], &merge["stage"], &merge["reason"]], ["merge", "released", "an operator asked"]);
     assert!(merge["gap_ms"].as_f64().unwrap() > 2_000.0);

@@ -8,7 +8,7 @@ use serde_json::json;
 use server::local::ask;
 use wire::{Answer, Denial, Fingerprint, Grant, Op, Token};
 
-use crate::harness::{Bench, PATIENCE, PROGRAM, assert_fails, currency, eventually};
+use crate::harness::{Bench, PROGRAM, TEST_TIMEOUT, assert_fails, currency, eventually};
 
 pub fn grant(scopes: &[&str], payer: Option<AccountId>) -> Grant {
     let scopes = scopes.iter().map(|scope| scope.parse().unwrap()).collect();
@@ -153,7 +153,7 @@ fn a_node_with_an_empty_folder_does_not_take_the_revoked_first_token() {
 #[test]
 fn a_reader_is_told_that_a_transfer_between_shards_has_settled() {
     let mut bench = Bench::start(1);
-    bench.cluster.split_to(2, PATIENCE).unwrap();
+    bench.cluster.split_to(2, TEST_TIMEOUT).unwrap();
     let reserve = AccountId::reserve(currency());
     let to = (1..).map(AccountId::from).find(|id| id.key().0 >> 63 != reserve.key().0 >> 63).unwrap();
     let (paid, reader) =

@@ -8,7 +8,7 @@ use std::{
 use access::{Credentials, Stream};
 use serde_json::Value;
 
-use crate::harness::PATIENCE;
+use crate::harness::TEST_TIMEOUT;
 
 pub struct Web {
     stream: BufReader<Box<dyn Stream>>,
@@ -18,7 +18,7 @@ pub struct Web {
 impl Web {
     pub fn connect(url: &str, credentials: &Credentials) -> Web {
         let socket = TcpStream::connect(url.rsplit('/').next().unwrap()).unwrap();
-        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        socket.set_read_timeout(Some(TEST_TIMEOUT)).unwrap();
         Web { stream: BufReader::new(credentials.wrap(socket).unwrap()), token: credentials.secret().reveal().into() }
     }
 

@@ -125,7 +125,7 @@ impl<T> Calls<T> {
         }
         let stranded: Vec<u64> = self.open.items().filter(|call| call.is_asking(node)).map(|call| call.id).collect();
         for id in stranded {
-            let mut call = self.open.remove(id).expect("it was just seen");
+            let mut call = self.open.remove(id).expect("an open call is missing from the timer queue");
             call.search.move_on_from(node);
             self.send(now, routes, call);
         }

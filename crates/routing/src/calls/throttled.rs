@@ -53,7 +53,7 @@ impl<T> Calls<T> {
         while let Some(id) = self.throttles.get_mut(which).and_then(Throttle::next) {
             // A late answer may have ended it, or sent it on.
             if self.open.get(id).is_some_and(|call| call.attempt.is_none()) {
-                let call = self.open.remove(id).expect("it was just seen");
+                let call = self.open.remove(id).expect("an open call is missing from the timer queue");
                 self.send(now, routes, call);
             }
         }

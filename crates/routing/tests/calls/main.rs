@@ -27,7 +27,7 @@ fn a_caller_with_no_routes_learns_them_from_a_redirect() {
     let mut world = World::new(0);
     world.routes = Routes::default();
     world.call(Target::Owner);
-    assert_eq!(world.longest_wait(), 2);
+    assert_eq!(world.max_latency(), 2);
     assert_goes_straight_to(&mut world, 0);
 }
 
@@ -41,7 +41,7 @@ fn a_lost_leader_costs_little_more_than_its_election() {
             world.load(400, gap);
             world.truth = route(2, [1, 2, 0]);
             world.load(2000, gap);
-            assert!(world.longest_wait() <= 700);
+            assert!(world.max_latency() <= 700);
             assert_goes_straight_to(&mut world, 1);
         }
     }
@@ -52,13 +52,13 @@ fn calls_go_through_followers_while_the_leader_is_cut_off_and_no_longer() {
     for (mut world, gap) in callers() {
         world.moods[0] = Mood::CutOffFromCaller;
         world.load(200, gap);
-        assert!(world.longest_wait() <= 160);
+        assert!(world.max_latency() <= 160);
         world.load(2000, gap);
-        assert!(world.longest_wait() <= 2, "only the first calls wait to find out");
+        assert!(world.max_latency() <= 2, "only the first calls wait to find out");
 
         world.moods[0] = Mood::Well;
         world.load(400, gap);
-        world.longest_wait();
+        world.max_latency();
         assert_goes_straight_to(&mut world, 0);
     }
 }
@@ -80,7 +80,7 @@ fn a_group_that_has_moved_away_is_found_through_the_seed() {
             world.moods[..3].fill(mood.clone());
             world.truth = route(2, [3, 4, 2]);
             world.load(1000, gap);
-            assert!(world.longest_wait() <= 500);
+            assert!(world.max_latency() <= 500);
         }
     }
 }
@@ -91,10 +91,10 @@ fn slow_links_are_slow_and_no_worse() {
         for (mut world, gap) in callers() {
             world.round_trip = round_trip;
             world.load(2000, gap);
-            assert!(world.longest_wait() <= 2 * round_trip);
+            assert!(world.max_latency() <= 2 * round_trip);
             world.moods[0] = Mood::CutOffFromCaller;
             world.load(2000, gap);
-            assert!(world.longest_wait() <= 3 * round_trip + 500);
+            assert!(world.max_latency() <= 3 * round_trip + 500);
         }
     }
 }
@@ -104,7 +104,7 @@ fn a_lost_request_is_sent_again_to_a_leader_that_answers_others() {
     let mut world = World::new(0);
     world.losses = 1;
     world.load(1000, 10);
-    assert_eq!(world.longest_wait(), 401);
+    assert_eq!(world.max_latency(), 401);
     assert_eq!(world.sent.len(), 101);
     assert!(world.sent.iter().all(|(node, _)| *node == 0));
 }
@@ -116,7 +116,7 @@ fn a_leader_whose_queue_grows_is_sent_no_copies() {
         world.round_trip += 1;
         world.load(4, 4);
     }
-    assert_eq!((world.longest_wait(), world.sent.len()), (1501, 1500));
+    assert_eq!((world.max_latency(), world.sent.len()), (1501, 1500));
 }
 
 #[test]
@@ -127,7 +127,7 @@ fn a_leader_that_answers_a_great_burst_late_is_not_taken_for_silent() {
     world.run(99);
     world.round_trip = 400;
     (0..10_000).for_each(|_| world.call(Target::Owner));
-    assert_eq!((world.longest_wait(), world.sent.len()), (400, 20_000));
+    assert_eq!((world.max_latency(), world.sent.len()), (400, 20_000));
 }
 
 #[test]
@@ -138,7 +138,7 @@ fn a_very_busy_caller_still_leaves_a_paused_leader() {
     world.run(99);
     (world.round_trip, world.moods[0], world.truth) = (1, Mood::Paused, route(2, [1, 2, 0]));
     (0..30_000).for_each(|_| world.call(Target::Owner));
-    assert!(world.longest_wait() <= 700);
+    assert!(world.max_latency() <= 700);
 }
 
 #[test]
@@ -169,7 +169,7 @@ fn a_group_is_asked_first_where_it_last_answered() {
     world.moods[1] = Mood::Says(Answer::Retry(Unavailable::NoOwner));
     for _ in 0..2 {
         world.call(group.clone());
-        world.longest_wait();
+        world.max_latency();
     }
     let sent: Vec<_> = world.sent.iter().map(|(node, request)| (*node, request.relay)).collect();
     assert_eq!(sent, [(1, true), (2, true), (2, true)]);
@@ -182,7 +182,7 @@ fn a_call_for_one_node_goes_to_no_other() {
     world.call(Target::Node(addr(0)));
     world.run(1000);
     world.moods[0] = Mood::Well;
-    assert!(world.longest_wait() <= 1300);
+    assert!(world.max_latency() <= 1300);
     assert!(world.sent.iter().all(|(node, _)| *node == 0));
 }
 
@@ -196,11 +196,11 @@ fn a_caller_that_was_paused_does_not_blame_the_nodes() {
         world.run(1);
         (world.now, world.round_trip) = (3999 - early, 1);
         world.run(1000);
-        assert_eq!(std::mem::take(&mut world.waits), [4000]);
+        assert_eq!(std::mem::take(&mut world.latencies), [4000]);
 
         (world.moods[0], world.truth) = (Mood::Paused, route(2, [1, 2, 0]));
         world.call(Target::Owner);
-        assert!(world.longest_wait() <= 160);
+        assert!(world.max_latency() <= 160);
     }
 }
 
@@ -213,11 +213,11 @@ fn one_failover_does_not_make_the_next_slower() {
     world.run(1);
     world.round_trip = 1;
     world.run(200);
-    assert_eq!(std::mem::take(&mut world.waits), [141]);
+    assert_eq!(std::mem::take(&mut world.latencies), [141]);
 
     (world.moods[1], world.truth) = (Mood::Paused, route(3, [2, 0, 1]));
     world.call(Target::Owner);
-    assert!(world.longest_wait() <= 160);
+    assert!(world.max_latency() <= 160);
 }
 
 #[test]
@@ -227,7 +227,7 @@ fn a_caller_that_an_overload_made_patient_still_leaves_a_paused_leader() {
         world.round_trip = 2000;
         world.load(6000, 1000);
         world.round_trip = 1;
-        assert!(world.longest_wait() >= 2000);
+        assert!(world.max_latency() >= 2000);
 
         // One leader fails after another. Each is replaced 400 ms later.
         for (failed, voters) in [(0, [1, 2, 0]), (1, [2, 0, 1])] {
@@ -237,7 +237,7 @@ fn a_caller_that_an_overload_made_patient_still_leaves_a_paused_leader() {
             world.truth = route(2 + failed as u64, voters);
             world.load(2000, 400);
         }
-        assert!(world.longest_wait() <= 800);
+        assert!(world.max_latency() <= 800);
     }
 }
 
@@ -251,6 +251,6 @@ fn a_caller_that_has_seen_a_slow_answer_leaves_two_silent_nodes_within_a_second(
         world.moods[..2].fill(Mood::Paused);
         (world.round_trip, world.truth) = (1, route(2, [2, 0, 1]));
         world.call(Target::Owner);
-        assert!(world.longest_wait() <= 950);
+        assert!(world.max_latency() <= 950);
     }
 }

@@ -29,7 +29,7 @@ pub struct World {
     /// Every request, and the node that it went to.
     pub sent: Vec<(usize, Request)>,
     /// How long each answered call took.
-    pub waits: Vec<u64>,
+    pub latencies: Vec<u64>,
     pub expired: Vec<Option<Unavailable>>,
     /// Of the next requests, this many are lost.
     pub losses: u32,
@@ -68,7 +68,7 @@ impl World {
             truth: route(1, [0, 1, 2]),
             moods: std::array::from_fn(|_| Mood::Well),
             sent: Vec::new(),
-            waits: Vec::new(),
+            latencies: Vec::new(),
             expired: Vec::new(),
             losses: 0,
             relays: Vec::new(),
@@ -112,7 +112,7 @@ impl World {
                 match response {
                     Some(response) => {
                         let ended = self.calls.handle(self.time(), &mut self.routes, &addr(node), response);
-                        self.waits.extend(ended.map(|(started, _)| self.now - started));
+                        self.latencies.extend(ended.map(|(started, _)| self.now - started));
                     }
                     None => self.calls.unreachable(self.time(), &self.routes, &addr(node)),
                 }
@@ -123,10 +123,10 @@ impl World {
     }
 
     /// Lets every call end, and requires that each was answered.
-    pub fn longest_wait(&mut self) -> u64 {
+    pub fn max_latency(&mut self) -> u64 {
         self.run(5000);
         assert_eq!((self.calls.len(), self.calls.next_tick(), &self.expired[..]), (0, None, &[][..]));
-        self.waits.drain(..).max().expect("there were calls")
+        self.latencies.drain(..).max().expect("there were calls")
     }
 
     fn leader(&self) -> usize {

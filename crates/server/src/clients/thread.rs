@@ -96,7 +96,7 @@ impl Work {
     fn run(mut self) {
         loop {
             let wait = if self.clients.has_input() { Duration::ZERO } else { MAX_SLEEP };
-            if let Some(share) = self.poller.wait(wait).expect("a thread can wait on its own poll") {
+            if let Some(share) = self.poller.wait(wait).expect("polling the clients' sockets failed") {
                 self.busy.store(share.to_bits(), Ordering::Relaxed);
             }
             for event in self.poller.events() {

@@ -43,7 +43,7 @@ async fn order(controls: Shared, order: Order) -> Result<Json<NodeStatus>, Statu
 }
 
 async fn stream_notes(controls: Shared) -> Body {
-    let mut next = controls.notes.lock().expect("no thread panics");
+    let mut next = controls.notes.lock().expect("another thread panicked");
     let fresh = next.resubscribe();
     let notes = BroadcastStream::new(std::mem::replace(&mut *next, fresh)).filter_map(Result::ok);
     Body::from_stream(notes.map(|noted| serde_json::to_string(&noted).map(|line| line + "\n")))

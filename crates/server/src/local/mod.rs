@@ -148,16 +148,16 @@ impl Cluster {
     }
 
     /// Waits until every running node has joined, and every key has a leader with all of its voters and no handoff.
-    pub fn wait_until_serving(&mut self, patience: Duration) -> Result<Vec<Shard>> {
-        self.wait(patience, Cluster::shards_at_rest)
+    pub fn wait_until_serving(&mut self, timeout: Duration) -> Result<Vec<Shard>> {
+        self.wait(timeout, Cluster::shards_at_rest)
     }
 
     /// Splits the widest shards until there are `count`. `patience` is for each round of splits.
-    pub fn split_to(&mut self, count: usize, patience: Duration) -> Result<()> {
+    pub fn split_to(&mut self, count: usize, timeout: Duration) -> Result<()> {
         ensure!(count <= 1 << MAX_DEPTH, "there can be at most {} shards", 1 << MAX_DEPTH);
-        let mut have = self.wait_until_serving(patience)?.len();
+        let mut have = self.wait_until_serving(timeout)?.len();
         while have < count {
-            have = self.wait(patience, |cluster| {
+            have = self.wait(timeout, |cluster| {
                 let shards = cluster.shards_at_rest()?;
                 if shards.len() > have {
                     return Ok(shards.len());
@@ -175,9 +175,9 @@ impl Cluster {
     }
 
     /// Waits until every running node has it.
-    pub fn set_policy(&mut self, policy: Policy, patience: Duration) -> Result<()> {
+    pub fn set_policy(&mut self, policy: Policy, timeout: Duration) -> Result<()> {
         let mut taken = false;
-        self.wait(patience, |cluster| {
+        self.wait(timeout, |cluster| {
             let statuses = cluster.statuses();
             let Some(behind) = statuses.iter().find(|status| status.policy != policy) else { return Ok(()) };
             taken = taken || matches!(ask(&behind.addr, &cluster.own, Op::SetPolicy(policy)), Ok(Answer::Done));
@@ -205,8 +205,8 @@ impl Cluster {
         survey::shards_at_rest(&statuses, self.layout.replicas).map_err(NotReady)
     }
 
-    fn wait<T>(&mut self, patience: Duration, mut check: impl FnMut(&Cluster) -> Result<T, NotReady>) -> Result<T> {
-        let deadline = Instant::now() + patience;
+    fn wait<T>(&mut self, timeout: Duration, mut check: impl FnMut(&Cluster) -> Result<T, NotReady>) -> Result<T> {
+        let deadline = Instant::now() + timeout;
         loop {
             if let Some(death) = self.nodes.iter_mut().find_map(Process::died) {
                 bail!(death);

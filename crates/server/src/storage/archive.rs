@@ -159,7 +159,7 @@ impl Store {
             Err(_) => Err(format!("the archive did not answer within {limit:?}")),
         };
         // An outage fails every retry alike, and must not flood the log.
-        let mut last_warning = self.last_warning.lock().expect("no holder panics");
+        let mut last_warning = self.last_warning.lock().expect("a thread panicked while it held this lock");
         if let Err(reason) = &result
             && last_warning.is_none_or(|at| at.elapsed() >= WARNING_INTERVAL)
         {
@@ -171,7 +171,7 @@ impl Store {
 
     /// Only a write shows it: a store that is full or read-only passes every check.
     fn note_working(&self) {
-        if self.last_warning.lock().expect("no holder panics").take().is_some() {
+        if self.last_warning.lock().expect("a thread panicked while it held this lock").take().is_some() {
             tracing::info!(event = "archive_works", "the archive takes files again");
         }
     }

@@ -12,7 +12,7 @@ use crate::{Failure, World};
 
 const SUPPLY: u64 = 1_000_000;
 /// Clients that have waited for this many calls start no more: their retries would be all that a run does.
-const MOST_OPEN_CALLS: usize = 24;
+const MAX_OPEN_CALLS: usize = 24;
 
 pub struct Load {
     rng: SmallRng,
@@ -55,7 +55,7 @@ impl Load {
             self.calls_due = now + span(&mut self.rng, 4, if is_moving { 60 } else { self.pace.0 });
             let is_issued = world.calls()[..self.currencies.len()].iter().all(|call| !call.is_open());
             for _ in 0..pick(&mut self.rng, &[1, 1, 1, 2, 4]) {
-                if is_issued && world.open_calls() < MOST_OPEN_CALLS {
+                if is_issued && world.open_calls() < MAX_OPEN_CALLS {
                     let ask = match self.call(world) {
                         // Its caller may give up, so it could not be sure to hear of the settlement.
                         Ask::Pay(early, _) if early.id.date() > world.date() => Ask::Pay(early, Wait::Committed),

@@ -11,7 +11,7 @@ use crate::{Failure, Path};
 
 /// An operator gives up on a split, a merge, a drain or an audit, and a caller on a key whose date has not come.
 /// Every other call waits for as long as the run lasts.
-const OPERATOR_PATIENCE: Duration = Duration::from_secs(2);
+const OPERATOR_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
 pub struct Call {
@@ -56,7 +56,7 @@ impl World {
         self.trace(|| format!("c{client} asks #{call}: {ask:?}"));
         let is_operator = matches!(ask, Ask::Split(_) | Ask::Merge(_) | Ask::Audit | Ask::Assign(..));
         let is_early = matches!(ask, Ask::Pay(transfer, _) if transfer.id.date() > self.date());
-        let deadline = self.now + if is_operator || is_early { OPERATOR_PATIENCE } else { Duration::from_hours(1) };
+        let deadline = self.now + if is_operator || is_early { OPERATOR_TIMEOUT } else { Duration::from_hours(1) };
         self.calls.push(Call { client, ask: ask.clone(), start: self.now, is_early, reply: None, settled: None });
         self.open_calls += 1;
         self.clients[client].start(self.now, ask, deadline, call);

@@ -249,7 +249,7 @@ impl World {
         self.invariants.observe(self.now, node, process.node.shards(), &mut self.coverage)?;
         process
             .node
-            .victories()
+            .elections_won()
             .try_for_each(|(group, term)| self.invariants.observe_victory(group, term, process.run))?;
 
         let from = Party::Node(node);

@@ -169,7 +169,7 @@ impl Group {
             Upset::Timeout => _ = (0..timing::MAX_ELECTION_TICKS).any(|_| consensus.tick(env)),
             Upset::Lapse => {
                 let followers = self.voters.iter_mut().filter(|it| !it.consensus.leads());
-                followers.for_each(|it| it.consensus.raw.raft.election_elapsed = timing::LOYALTY_TICKS);
+                followers.for_each(|it| it.consensus.raw.raft.election_elapsed = timing::STICKINESS_TICKS);
             }
             Upset::Propose if consensus.can_propose() => _ = consensus.propose(self.rng.random::<[u8; 8]>().to_vec()),
             Upset::Swap if consensus.can_change_roster() => {

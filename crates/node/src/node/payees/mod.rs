@@ -28,8 +28,8 @@ use crate::{
 
 /// Rounds of questions are spaced so that there are about this many questions to a beat, but are never further apart
 /// than so many beats. Only a leader that pays many strangers, as the reserve's does, has to wait.
-const QUESTIONS_PER_BEAT: u32 = 6;
-const MAX_BEATS: u32 = 4;
+const LOOKUPS_PER_INTERVAL: u32 = 6;
+const MAX_INTERVALS: u32 = 4;
 /// The list of popular payees is this many times shorter than the cache.
 const POPULAR_SHARE: usize = 8;
 /// Popular payees are cached a few in each turn, since each may touch a fresh page. More than so many are dropped.
@@ -95,8 +95,8 @@ impl Node {
             let owner = self.cx.hints.routes().get(check.0.key()).map(|route| route.marker.group);
             by_owner.entry(owner).or_default().push(check);
         }
-        let questions = (by_owner.len() as u32).min(QUESTIONS_PER_BEAT * MAX_BEATS);
-        self.payees.next_round = self.cx.env.now + self.cx.batch_timer.interval() * questions / QUESTIONS_PER_BEAT;
+        let questions = (by_owner.len() as u32).min(LOOKUPS_PER_INTERVAL * MAX_INTERVALS);
+        self.payees.next_round = self.cx.env.now + self.cx.batch_timer.interval() * questions / LOOKUPS_PER_INTERVAL;
         for checks in by_owner.into_values() {
             match <[Check; 1]>::try_from(checks) {
                 Ok([only]) => self.ask_owner(only),

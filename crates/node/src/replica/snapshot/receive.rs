@@ -100,7 +100,9 @@ impl Replica {
 
     pub(super) fn finish_receiving(&mut self, file: SnapshotId, cx: &mut Context) {
         let Some(receiving) = self.receiving.take_if(|receiving| receiving.file.id == file) else { return };
-        let State::Syncing(_, end) = &receiving.state else { unreachable!("only the last slice finishes the file") };
+        let State::Syncing(_, end) = &receiving.state else {
+            unreachable!("a snapshot file was finished before its last slice")
+        };
         let position = Position { index: end.index, term: end.term };
         let (leader, term) = (receiving.sender.0, receiving.term);
         let consensus = &self.group.consensus;

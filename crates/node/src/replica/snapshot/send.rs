@@ -34,7 +34,7 @@ pub(crate) struct Sending {
 
 impl Replica {
     /// A leader sends snapshots before it has committed anything: the laggard may be the majority that it needs.
-    pub(crate) fn review_laggards(&mut self, env: &mut Env) {
+    pub(crate) fn review_snapshot_sends(&mut self, env: &mut Env) {
         let group = &mut self.group;
         let (consensus, term) = (&group.consensus, group.consensus.term());
         let followers = consensus.roster().members().filter(|it| consensus.leads() && it.replica != consensus.id());

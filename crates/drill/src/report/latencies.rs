@@ -29,20 +29,20 @@ pub struct Percentiles {
 
 /// Waits in microseconds, each rounded up by a thousandth at most.
 #[derive(Clone)]
-pub struct Waits(Histogram<u64>);
+pub struct Latencies(Histogram<u64>);
 
-impl Default for Waits {
+impl Default for Latencies {
     fn default() -> Self {
-        Waits(Histogram::new(3).expect("3 digits are allowed"))
+        Latencies(Histogram::new(3).expect("3 digits are allowed"))
     }
 }
 
-impl Waits {
+impl Latencies {
     pub fn record(&mut self, wait: Duration) {
         self.0.record(Time::from(wait).0).expect("the histogram grows as needed");
     }
 
-    pub fn add(&mut self, other: &Waits) {
+    pub fn add(&mut self, other: &Latencies) {
         self.0 += &other.0;
     }
 
@@ -51,8 +51,8 @@ impl Waits {
         Percentiles { p50: at(0.5), p99: at(0.99), p999: at(0.999), max: at(1.0), count: self.0.len() }
     }
 
-    fn sum<'a>(parts: impl IntoIterator<Item = &'a Waits>) -> Waits {
-        let mut sum = Waits::default();
+    fn sum<'a>(parts: impl IntoIterator<Item = &'a Latencies>) -> Latencies {
+        let mut sum = Latencies::default();
         parts.into_iter().for_each(|part| sum.add(part));
         sum
     }
@@ -65,13 +65,13 @@ pub struct Tally {
     pub handoffs: Vec<Moving>,
     pub failovers: Vec<Failover>,
     /// The part of `commit` that was late resends, and first attempts with aged keys.
-    pub late: Waits,
-    pub settle: Waits,
-    pub read: Waits,
-    pub lag: Waits,
+    pub late: Latencies,
+    pub settle: Latencies,
+    pub read: Latencies,
+    pub lag: Latencies,
     /// Of the transfers whose payer was moving, in any handoff: see [`Moving::whole`] and [`Moving::seal`].
-    pub whole: Waits,
-    pub seal: Waits,
+    pub whole: Latencies,
+    pub seal: Latencies,
     missed_taps: u64,
     end: Time,
 }
@@ -82,9 +82,9 @@ pub struct Second {
     pub offered: u64,
     pub committed: u64,
     /// Of those due in it that asked for `committed`.
-    pub commit: Waits,
+    pub commit: Latencies,
     /// The part of `commit` that was first attempts with keys dated now.
-    pub fresh: Waits,
+    pub fresh: Latencies,
 }
 
 /// One handoff's part.
@@ -95,7 +95,7 @@ pub struct Moving {
     /// Within 1 s of `Seal`.
     seal: Option<RangeInclusive<Time>>,
     open: RangeInclusive<Time>,
-    pub commit: Waits,
+    pub commit: Latencies,
     /// When each write that waited in `whole` was answered, and when it began.
     writes: Vec<(Time, Time)>,
 }
@@ -136,11 +136,11 @@ impl Tally {
     }
 
     pub fn commit(&self) -> Percentiles {
-        Waits::sum(self.seconds.iter().map(|second| &second.commit)).in_ms()
+        Latencies::sum(self.seconds.iter().map(|second| &second.commit)).in_ms()
     }
 
     pub fn fresh(&self) -> Percentiles {
-        Waits::sum(self.seconds.iter().map(|second| &second.fresh)).in_ms()
+        Latencies::sum(self.seconds.iter().map(|second| &second.fresh)).in_ms()
     }
 
     /// The worse of the two windows, figure by figure.
@@ -157,7 +157,7 @@ impl Tally {
 
     pub fn worst_window_p99_ms(&self) -> f64 {
         let windows = self.seconds.windows(WINDOW_SECONDS.min(self.seconds.len()));
-        windows.map(|window| Waits::sum(window.iter().map(|second| &second.commit)).in_ms().p99).fold(0.0, f64::max)
+        windows.map(|window| Latencies::sum(window.iter().map(|second| &second.commit)).in_ms().p99).fold(0.0, f64::max)
     }
 
     pub fn missed_taps_per_million(&self) -> f64 {
@@ -232,7 +232,7 @@ impl Moving {
             whole: begun..=ended.plus(AFTER_ACTIVATION),
             seal: sealed.map(|at| Time::from(at.since(AROUND_SEAL.into()))..=at.plus(AROUND_SEAL)),
             open: begun..=ended,
-            commit: Waits::default(),
+            commit: Latencies::default(),
             writes: Vec::new(),
         }
     }
