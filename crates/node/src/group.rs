@@ -28,7 +28,7 @@ pub(crate) struct Batch {
 
 /// What a log entry holds.
 pub(crate) enum Change {
-    /// A leader's first entry, or one that only tries the followers' disks.
+    /// An empty entry: a new leader's no-op, or a probe of the followers' disks.
     Nothing,
     Batch(Batch),
     Roster(Roster),
@@ -44,7 +44,7 @@ impl Change {
     }
 }
 
-/// The group, as far as this replica has followed it.
+/// One replica's view of its group: its Raft state, and its shard as of the last entry applied.
 pub(crate) struct Group {
     pub id: GroupId,
     pub consensus: Consensus,
@@ -55,7 +55,7 @@ pub(crate) struct Group {
 }
 
 impl Group {
-    /// None until the group has a marker and this replica knows who leads it.
+    /// The route to this group. None until it has a marker and this replica knows who leads it.
     pub fn route(&self) -> Option<Arc<Route>> {
         let (marker, leader) = (self.shard.marker()?, self.consensus.leader()?);
         Some(Arc::new(Route { marker, roster: self.consensus.roster().clone(), term: self.consensus.term(), leader }))
@@ -71,7 +71,8 @@ impl Group {
         cx.hints.owners_changed = true;
     }
 
-    /// For a log that is well formed and false. Every replica may hold the same one, so no disk is set aside.
+    /// Stops the node, because a committed entry is readable but impossible. Every replica may hold the same entry, so
+    /// the disk is kept as it is rather than set aside as damaged.
     pub fn stop(&self, problem: &str, env: &mut Env) {
         env.output.effects.push(Effect::Stop(format!(
             "stopping, because the log of group {:?} makes no sense: {problem}. Its files are untouched. If the other \

@@ -1,4 +1,4 @@
-//! All that passes between a node and the world. The server and the simulator are two drivers of this.
+//! The node's sans-I/O interface: events in and effects out. The server and the simulator are its two drivers.
 
 use std::{any::Any, time::Duration};
 
@@ -9,9 +9,9 @@ use wire::{Addr, ClusterId, Failpoint, Note, Packet, Request, Response};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Now {
-    /// Since any fixed moment of this run. It never goes back.
+    /// Monotonic time, counted from any fixed moment since the process started.
     pub elapsed: Duration,
-    /// May be wrong, and may jump.
+    /// The wall clock. It may be wrong, and may jump.
     pub wall: Timestamp,
 }
 
@@ -34,11 +34,11 @@ pub enum Event {
     /// [`SnapshotWrite::Finish`] is done: the file and its name are synced.
     SnapshotFinished(SnapshotId),
     Archive(ArchiveResult),
-    /// The share of recent time that the driver's thread was at work. About twice a second.
+    /// The fraction of recent time for which the driver's thread was busy. It is sent about twice a second.
     Busy(f32),
-    /// Hand over every lead. The driver goes on until [`Node::may_stop`](crate::Node::may_stop).
+    /// Begins a graceful shutdown. The driver keeps running the node until [`Node::may_stop`](crate::Node::may_stop).
     Stop,
-    /// Replaces the holds. Only a drill or a test sends it.
+    /// Replaces the failpoints. Only a drill or a test sends it.
     Failpoints(Vec<Failpoint>),
 }
 
@@ -49,12 +49,12 @@ pub enum Effect {
     Log(LogWrite),
     /// Deletes the log before the last write that `restates`, which has been synced.
     TrimLog,
-    /// Writes to one file are done in order, but in no order with the log.
+    /// A write to a snapshot file. Writes to one file are done in order, but in no order with those to the log.
     Snapshot(SnapshotId, SnapshotWrite),
-    /// For this cluster's archive. Tasks may be done in any order, and each must end in its [`ArchiveResult`].
+    /// A task for this cluster's archive. Tasks may be done in any order, and each must end in an [`ArchiveResult`].
     Archive(ClusterId, ArchiveTask),
     Note(Note),
-    /// A shard that is no longer needed. Freeing a large one takes too long for the thread that serves.
+    /// A shard to drop on another thread. Freeing a large one would stall the event loop.
     Free(Box<dyn Any + Send>),
     /// The node cannot go on, and no later effect may be carried out. The text tells the operator what to do.
     Stop(String),
@@ -63,9 +63,9 @@ pub enum Effect {
 /// After a crash, a write is there whole or not at all, and only if every earlier one is.
 #[derive(Debug)]
 pub struct LogWrite {
-    /// From 1 in each run.
+    /// Writes are numbered from 1 each time that the node starts.
     pub number: u64,
-    /// It starts a checkpoint, so the next [`Effect::TrimLog`] gives up every earlier write.
+    /// Whether this write starts a checkpoint. If so, the next [`Effect::TrimLog`] deletes every earlier write.
     pub restates: bool,
     pub bytes: Vec<u8>,
 }
@@ -75,13 +75,13 @@ pub enum SnapshotWrite {
     /// Adds a slice, which is read back as one piece. The first creates the file.
     Append(Bytes),
     Finish,
-    /// Finished or not.
+    /// Deletes the file, whether or not it is finished.
     Delete,
 }
 
 #[derive(Debug)]
 pub enum ArchiveTask {
-    /// Is it there, and is it the one that the cluster was founded with?
+    /// Checks that the archive can be reached, and that it is the one that the cluster was founded with.
     Check,
     Write {
         file: FileId,
@@ -95,7 +95,7 @@ pub enum ArchiveTask {
     },
 }
 
-/// An error is a sentence for the operator.
+/// The result of an [`ArchiveTask`]. An error is a sentence for the operator.
 #[derive(Debug)]
 pub enum ArchiveResult {
     Checked(Result<(), String>),

@@ -1,15 +1,16 @@
-//! Hints: which nodes exist, where each shard is, and the policy.
+//! Gossip. It spreads *hints*: which nodes exist, where each shard is, and the scaling policy.
 //!
-//! **Invariant:** every hint was once true, and hints only move forward: nodes are added, and a card, route or
-//! policy gives way only to a later one. So they can be merged in any order, and may be arbitrarily stale. No answer
-//! about money depends on one.
+//! **Invariant:** every hint was once true, and hints only move forward: nodes are added, and a node record, route or
+//! policy gives way only to a later one. So hints are a state-based CRDT. They can be merged in any order, and may be
+//! arbitrarily stale. No answer about money depends on one.
 //!
-//! News is pushed to the nodes 1, 2, 4, ... places on in address order, which reaches everybody in log n hops over
-//! log n connections each. Whatever that misses is pulled: a node regularly sends another a summary of what it
-//! knows, and gets back the parts that differ.
+//! Changes are pushed to a node's *fingers*, as in Chord: the nodes 1, 2, 4, ... places after it in address order. That
+//! reaches every node in log n hops, over log n connections each. Anti-entropy repairs what pushes miss: a node
+//! regularly sends another a summary of hashes, and gets back the hints in the slots that differ.
 //!
-//! Every node passes on every change, and a larger cluster has more changes. So the larger it is, the longer a node
-//! gathers news between pushes. Those whom a change concerns do not wait for that: they are told, or redirected.
+//! Every node forwards every change, and a larger cluster has more changes. So the larger the cluster, the longer a
+//! node batches changes between pushes. Nodes that a change concerns do not wait for gossip: they are sent the route
+//! directly, or are redirected.
 
 use std::{
     cell::OnceCell,
@@ -32,15 +33,16 @@ use crate::env::{Env, wal::Record};
 const NODE_SLOTS: Range<usize> = 0..16;
 const ROUTE_SLOTS: Range<usize> = 16..64;
 
-/// However much changes, the whole cluster pushes this many packets a second at most. But a node may always push, and
-/// never pushes more than, so many.
+/// The most gossip packets that the whole cluster pushes in a second. Each node gets an equal share.
 const CLUSTER_PUSHES: usize = 20_000;
+/// The lower and upper bounds on one node's share, in packets a second.
 const NODE_PUSHES: [usize; 2] = [20, 1_000];
-/// While news is being held back, summaries differ whether or not any was lost. So only one pull in so many is made.
+/// While changes are being batched, summaries differ even if nothing was lost. So then only one pull in this many is
+/// made.
 const PULLS_SKIPPED: u32 = 10;
 
 pub(crate) struct Hints {
-    /// All but those that have been removed.
+    /// The address of every known node that has not been removed.
     nodes: BTreeSet<Addr>,
     node_records: BTreeMap<Addr, NodeRecord>,
     routes: Routes,
@@ -49,10 +51,10 @@ pub(crate) struct Hints {
     layout: u64,
     /// Set when a route, leader or roster changes. The node then retries requests that had nowhere to go.
     pub owners_changed: bool,
-    /// Learned, and not yet passed on.
+    /// Changes that this node has learned and not yet pushed.
     news: Gossip,
     next_push: Duration,
-    /// Kept until the next news, so that an idle node does no work in proportion to the cluster.
+    /// Cached until the next push, so that an idle node does no work in proportion to the size of the cluster.
     summary: OnceCell<Vec<u32>>,
     fingers: OnceCell<Vec<Addr>>,
 }
@@ -82,7 +84,7 @@ impl Hints {
         &self.node_records
     }
 
-    /// The card must be the latest for its address.
+    /// Stores a node record without logging or spreading it. It must be the latest for its address.
     pub fn file(&mut self, node_record: NodeRecord, own: &Addr) {
         if node_record.intent == Intent::Removed && node_record.addr != *own {
             self.nodes.remove(&node_record.addr);
@@ -104,7 +106,7 @@ impl Hints {
         &self.routes
     }
 
-    /// For `Calls`, which learns from redirects. Pass each to `learn` first, so that it counts as news.
+    /// Lets `Calls` update routes from redirects. Pass each route to `learn` first, or it will not be gossiped.
     pub fn routes_mut(&mut self) -> &mut Routes {
         &mut self.routes
     }
@@ -117,12 +119,13 @@ impl Hints {
         self.layout
     }
 
-    /// The route that shows a handoff to have been activated or aborted.
+    /// The route that proves a handoff to have ended, by activation or by an abort, if this node has heard of it.
     pub fn ending(&self, handoff: Handoff) -> Option<&Arc<Route>> {
         self.routes.get(handoff.moving().first()).filter(|route| handoff.is_ended_by(route.marker))
     }
 
-    /// Routes are not logged: every replica publishes its own when it starts.
+    /// The records that a checkpoint writes for these hints. Routes are left out: every replica publishes its own when
+    /// it starts.
     pub fn restate(&self) -> impl Iterator<Item = Record> + use<> {
         let node_records: Vec<_> = self.node_records.values().cloned().map(Record::Node).collect();
         [Record::Met(self.nodes.iter().cloned().collect()), Record::Policy(self.policy.0, self.policy.1)]
@@ -168,12 +171,13 @@ impl Hints {
                 .cloned()
                 .collect(),
             routes: routes.map(|(_, route)| route.clone()).collect(),
-            // Two policies may be set at once, with one version.
+            // Always sent, since the summary covers only the version, and two policies set at once may share one.
             policy: Some(self.policy),
             summary: Vec::new(),
         }
     }
 
+    /// Adopts a route if it is newer than the known one, and queues it for the next push.
     pub fn learn(&mut self, route: Arc<Route>, env: &mut Env) {
         let prefix: Prefix = route.marker.prefix;
         let is_known = |key| self.routes.get(key).is_some_and(|known| known.marker == route.marker);
@@ -186,6 +190,7 @@ impl Hints {
         }
     }
 
+    /// Adds a node's address to the known ones, unless that node has been removed.
     pub fn meet(&mut self, node: &Addr, env: &mut Env) {
         if !self.nodes.contains(node) && self.intent(node) != Intent::Removed {
             self.nodes.insert(node.clone());
@@ -240,7 +245,8 @@ impl Hints {
         self.next_push = env.now + Duration::from_secs(fingers.len() as u64) / rate as u32;
     }
 
-    /// Mostly from a finger, to which a connection is open. Sometimes from anybody, in case the fingers are dead.
+    /// One round of anti-entropy. The partner is usually a finger, to which a connection is already open. Sometimes it
+    /// is any node at all, in case every finger is dead.
     pub fn pull_from_somebody(&mut self, env: &mut Env) {
         if env.now < self.next_push && !env.rng.random_ratio(1, PULLS_SKIPPED) {
             return;

@@ -1,7 +1,7 @@
-//! Finding the cluster.
+//! Joins the cluster through the seed nodes.
 //!
-//! **Invariant:** a disk belongs to one cluster for life. An empty one takes the charter of a node that it was told
-//! to join, and never founds one. Packets from any other cluster are ignored.
+//! **Invariant:** a disk belongs to one cluster for life. An empty disk takes the `ClusterConfig` of a node that it was
+//! told to join, and never founds a cluster. Packets from any other cluster are ignored.
 
 use std::time::Duration;
 
@@ -13,13 +13,13 @@ use crate::{
     env::{Env, wal::Record},
 };
 
-/// How long the other seeds have to outvote one that belongs to another cluster.
+/// After one seed answers from another cluster, the node waits this long for a seed of its own cluster before it stops.
 const WRONG_CLUSTER_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) enum Joining {
     /// No seed has answered.
     Asking,
-    /// Only this seed has, and it is in another cluster than this disk.
+    /// Only this seed has answered, and it belongs to a different cluster than this disk.
     WrongCluster {
         seed: Addr,
         since: Duration,

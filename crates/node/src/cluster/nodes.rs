@@ -1,7 +1,8 @@
-//! The nodes' cards: what each is called, and whether an operator has drained or removed it.
+//! The record of each node: its name, its machine, and whether an operator has drained or removed it.
 //!
-//! **Invariant:** a card gives way only to a later one, so cards are hints like any other, and merge in any order.
-//! Every node logs every card. A drain therefore outlasts the drained node's restart, and even the loss of its disk.
+//! **Invariant:** a node record is replaced only by a later version, so records are hints like any other and merge in
+//! any order. Every node logs every record. A drain therefore survives the drained node's restart, and even the loss of
+//! its disk.
 
 use std::collections::BTreeSet;
 
@@ -19,7 +20,8 @@ impl Hints {
         self.node_records().values().filter(|node_record| node_record.intent != Intent::Removed)
     }
 
-    /// Keeps this node's own card true. A node that runs has not been removed.
+    /// Publishes this node's own record if it is missing or out of date. A node that was removed and runs again returns
+    /// to service.
     pub fn introduce(&mut self, env: &mut Env) {
         let (config, known) = (&env.config, self.node_records().get(&env.config.addr));
         let node_record = NodeRecord {
@@ -37,9 +39,9 @@ impl Hints {
         }
     }
 
-    /// Carries out an operator's order. Asking again changes nothing.
+    /// Carries out an operator's order to drain, remove or restore a node. It is idempotent.
     pub fn assign(&mut self, node: &Addr, intent: Intent, env: &mut Env) -> Answer {
-        // The caller saw the card on some node, so it is on its way here.
+        // The caller saw the record on some node, so gossip will soon bring it here.
         let Some(node_record) = self.node_records().get(node).cloned() else {
             return Answer::Retry(Unavailable::NoOwner);
         };

@@ -1,4 +1,4 @@
-//! The cluster's tokens. Every node keeps them all, in its log.
+//! The cluster's access tokens. Every node keeps all of them in its log.
 //!
 //! **Invariant:** a token only moves forward, from unknown to valid to revoked. So what two nodes know can be merged
 //! in any order, and neither an old disk nor a late packet can bring a revoked token back.
@@ -6,8 +6,9 @@
 //! Every packet carries its sender's version, and a node that hears a greater one than its own asks for the sender's
 //! tokens. So a change travels with any traffic at all, and needs no leader and no majority.
 //!
-//! A node tells its tokens only to nodes that it has on disk, and names all of those to whoever changes a token. So by
-//! asking each node that is named, that caller finds every node that has the token, or one that does not answer.
+//! A node sends its tokens only to nodes whose addresses it has synced to disk, and it returns all of those addresses
+//! to a caller who changes a token. By repeating the change at each node named, the caller reaches every node that may
+//! have the token, or learns which one does not answer.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -19,18 +20,19 @@ use crate::{
     env::{Env, output::Caller, wal::Record},
 };
 
-/// Revoked ones count: they must be remembered for ever.
+/// The most tokens that a cluster can ever make. Revoked tokens count, since they must be remembered for ever.
 const MAX_TOKENS: usize = 10_000;
+/// The least time between two requests for another node's tokens.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Tokens {
     known: BTreeMap<Fingerprint, Arc<Token>>,
     version: TokensVersion,
-    /// Whether it has, since it started, known as much as a node that it heard from.
+    /// Whether, since it started, this node has at some point known all the tokens that a peer knew.
     has_caught_up: bool,
     next_request: Duration,
-    /// Nodes that have asked for the tokens, each with the write that puts it on record.
+    /// Nodes that wait for the tokens, each with the log write that must be synced first, which holds its address.
     requesters: BTreeMap<Addr, u64>,
 }
 
@@ -49,7 +51,7 @@ impl Tokens {
         self.known.range(lowest..).map(|(_, token)| token).take_while(move |token| token.fingerprint.id() == id)
     }
 
-    /// Returns whether it was news.
+    /// Merges one token into the set. Returns whether that changed anything.
     pub(crate) fn merge(&mut self, token: &Arc<Token>) -> bool {
         let stage = |token: &Arc<Token>| 1 + u32::from(token.revoked);
         let (old, new) = (self.known.get(&token.fingerprint).map_or(0, stage), stage(token));
@@ -62,13 +64,14 @@ impl Tokens {
         new > old
     }
 
-    /// False while a token that it does not know may well be valid, or one that it does know revoked.
+    /// False until this node has caught up with a peer. Until then, an unknown token may be valid and a known one
+    /// revoked.
     pub(crate) fn are_current(&self, hints: &Hints, env: &Env) -> bool {
         self.has_caught_up || env.cluster_config.is_some() && hints.nodes().len() == 1
     }
 
-    /// Tokens with one id are revoked together. People revoke by id, and an admin can make up a fingerprint: otherwise
-    /// a stolen token could hide behind a decoy.
+    /// Merges and logs a token. All tokens with the same short id are revoked together. People revoke by id, and an
+    /// admin can make up a fingerprint, so a stolen token could otherwise hide behind a decoy with the same id.
     pub(crate) fn learn(&mut self, token: Arc<Token>, env: &mut Env) {
         let id = token.fingerprint.id();
         let was_revoked = self.with_id(id).next().is_some_and(|known| known.revoked);
@@ -94,7 +97,8 @@ impl Tokens {
         }
     }
 
-    /// A node at a removed address must first be met again, by its new card.
+    /// Queues a node's request for the tokens. A removed node is ignored until gossip shows that it has returned to
+    /// service.
     pub(crate) fn note_request(&mut self, requester: &Addr, hints: &mut Hints, env: &mut Env) {
         hints.meet(requester, env);
         if hints.nodes().contains(requester) {
@@ -113,8 +117,8 @@ impl Tokens {
         self.has_caught_up = true;
     }
 
-    /// Answers once the token is on the disk. A node that may have missed a revocation makes no new token, or the
-    /// revoked holder could come back under another.
+    /// Creates or revokes a token, and answers once that is synced. A node that may have missed a revocation creates no
+    /// token, or the holder of a revoked one could use it there to make another.
     pub(crate) fn put(&mut self, caller: Caller, token: Arc<Token>, hints: &Hints, env: &mut Env) {
         let is_new = !self.known.contains_key(&token.fingerprint) && !token.revoked;
         let refusal = match (token.grant.validate(), &caller) {

@@ -1,4 +1,5 @@
-//! The `raft` crate's messages in our own encoding. Its protobuf decoder never sees a byte from outside.
+//! Converts the `raft` crate's messages to and from our wire format, so that its protobuf decoder never sees input from
+//! the network.
 
 use raft::eraftpb::{
     ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState, Entry, EntryType, Message,
@@ -19,7 +20,7 @@ const KINDS: [MessageType; 9] = [
     MessageType::MsgTimeoutNow,
 ];
 
-/// Leaves the fields that our own rules add at their defaults.
+/// The fields for vouching and flow control are left at their defaults, for the caller to fill in.
 pub(super) fn encode(message: &Message) -> RaftMessage {
     let kind = KINDS
         .iter()
@@ -66,7 +67,7 @@ pub(super) fn decode(message: &RaftMessage) -> Option<Message> {
     })
 }
 
-/// A roster rides in the entry's context, because Raft parses the data of a change of members.
+/// A roster is kept in the entry's `context`, because Raft would try to parse the `data` of a configuration change.
 pub(super) fn encode_entry(entry: &Entry) -> RaftEntry {
     let changes_roster = entry.entry_type != EntryType::EntryNormal;
     let data = if changes_roster { &entry.context } else { &entry.data };
@@ -92,7 +93,7 @@ pub(super) fn conf_state(roster: &Roster) -> ConfState {
     state
 }
 
-/// What takes Raft from one roster to the next.
+/// The Raft configuration change that leads from one roster to the next.
 pub(super) fn conf_change(old: &Roster, new: &Roster) -> ConfChangeV2 {
     // An empty change ends a joint configuration.
     if old.leaving.is_some() {

@@ -11,10 +11,10 @@ use wire::{Addr, ReplicaId, Roster};
 use super::{Consensus, codec};
 use crate::env::Env;
 
-/// Entries: about a second's worth, under load.
+/// A voter that lacks this many committed entries is reported as missing. It is about a second's worth under load.
 const FAR_BEHIND: u64 = 512;
 
-/// A member's latest message.
+/// Where a member's latest message came from and when, and how many entries that member had yet to apply.
 pub(super) struct Heard {
     pub from: Addr,
     pub at: Duration,
@@ -25,12 +25,13 @@ pub(super) struct Heard {
 pub(crate) struct Progress {
     /// Whether it has acknowledged anything to this leader.
     pub has_started: bool,
-    /// Committed entries that it does not have, and those that it has and is yet to apply.
+    /// Committed entries that the member does not have.
     pub entries_behind: u64,
+    /// Committed entries that the member has, and has not applied yet.
     pub entries_unapplied: u64,
-    /// The entry that it is thought to need next.
+    /// The index of the next entry to send it: Raft's `nextIndex`.
     pub next: u64,
-    /// That entry is no longer in memory.
+    /// Whether the next entry that it needs has been trimmed from the leader's memory.
     pub needs_snapshot: bool,
 }
 
@@ -49,7 +50,7 @@ impl Consensus {
         listed.or_else(|| self.heard.get(&replica).map(|heard| &heard.from))
     }
 
-    /// How long a member has said nothing, counted from no earlier than `since`.
+    /// How long a member has been silent. The count restarts when this replica starts or wins an election.
     pub fn silence(&self, replica: ReplicaId, env: &Env) -> Duration {
         let heard = self.heard.get(&replica).map_or(self.since, |heard| heard.at.max(self.since));
         if replica == self.id() { Duration::ZERO } else { env.now - heard }
@@ -79,7 +80,7 @@ impl Consensus {
         self.can_propose() && !self.raw.raft.has_pending_conf()
     }
 
-    /// The roster must differ from the present one in one member, who is not this leader.
+    /// Proposes the next roster. It must differ from the present one in one member, who is not this leader.
     pub fn propose_roster(&mut self, roster: &Roster) {
         assert!(roster.voters.iter().any(|voter| voter.replica == self.id()));
         // Raft looks only at whether the change ends a joint configuration. The roster says the rest.
@@ -90,7 +91,7 @@ impl Consensus {
         proposed.expect("a roster was proposed while can_change_roster was false");
     }
 
-    /// Fails on a roster that no leader would propose after the present one.
+    /// Applies a committed roster. Fails if no leader could have proposed it after the present one.
     pub fn apply_roster(&mut self, roster: Roster, env: &mut Env) -> Result<(), Invalid> {
         let follows = self.roster.version.checked_add(1) == Some(roster.version) && roster.is_well_formed();
         if !follows || self.raw.apply_conf_change(&codec::conf_change(&self.roster, &roster)).is_err() {
@@ -104,12 +105,14 @@ impl Consensus {
             added.map(|member| (member.replica, Heard { from: member.addr.clone(), at: env.now, unapplied: 0 })),
         );
 
-        // Its predecessor proposed this. A demoted leader would go on leading, and panic at the next commit.
+        // The previous leader proposed a roster that demotes this one. Raft would go on leading, and panic at the next
+        // commit.
         if self.leads() && !self.raw.raft.promotable() {
             let term = self.term();
             self.raw.raft.become_follower(term, raft::INVALID_ID);
         }
-        // Otherwise a power cut could bring back a voter that is gone, and every election would wait for it.
+        // Log the commit index now. Otherwise a power cut could bring back a roster with a voter that has left, and
+        // every unanimous election would wait for that voter.
         self.write(Vec::new(), env);
         self.roster_write = self.last_write;
         Ok(())

@@ -1,10 +1,12 @@
 //! One replica's part in Raft, over the node's shared log. It knows nothing of accounts.
 //!
-//! Messages come in here. `ready` lets nothing out before it is synced, and `members` keeps the roster.
+//! This file takes messages in. `ready` holds messages back until the log is synced, `members` tracks the roster,
+//! `timing` runs elections, `tail` is Raft's storage, and `vouching` keeps a disk that may be stale out of quorums.
 //!
-//! The `raft` crate is used within these bounds, each of which avoids a fault that it has:
-//! appends are never merged (`batch_append`); there is no ReadIndex, since reads ride on entries; a leader never
-//! removes itself; a replica that may have lost data does not follow (`vouching`); timeouts are seeded (`timing`).
+//! Raft itself is the `raft` crate (raft-rs), with PreVote, joint consensus and asynchronous log writes. Some of its
+//! features are avoided because they have faults. Appends are never merged (`batch_append`). ReadIndex is not used,
+//! since reads ride on log entries. A leader never removes itself. A replica that may have lost data does not follow a
+//! leader. Election timeouts come from the node's seeded generator.
 
 mod codec;
 mod members;
@@ -40,19 +42,21 @@ use crate::env::{
 
 type Raft = raft::Raft<Tail>;
 
-/// The most that is sent in one append, unless a single entry is larger.
+/// The most bytes sent in one append, unless a single entry is larger.
 const BURST_BYTES: u64 = 1 << 20;
 
+/// A replica with this many log writes waiting for a sync drops incoming messages, which bounds its memory.
 const MAX_UNSYNCED: usize = 1024;
 
 /// What a replica's part in Raft starts from.
 pub(crate) struct Start {
-    /// The place before `entries`, which `roster` is of. At index 0 it is blank: it has no state, and never campaigns.
+    /// The log position just before `entries`. `roster` is as of this position. Index 0 means a blank replica, which
+    /// has no state and never campaigns.
     pub base: Position,
     pub roster: Roster,
     pub hard_state: HardState,
     pub entries: Vec<RaftEntry>,
-    /// The index at which its shard stands.
+    /// The last entry that has been applied to the shard.
     pub applied: u64,
     pub vouched: bool,
 }
@@ -62,22 +66,22 @@ pub(crate) struct Consensus {
     roster: Roster,
     vouching: Vouching,
     timing: Timing,
-    /// The latest log write that holds anything of this replica, its term and vote, and its roster.
+    /// The numbers of the latest log writes that hold anything of this replica, its term and vote, and its roster.
     last_write: u64,
     vote_write: u64,
     roster_write: u64,
     unsynced: VecDeque<Unsynced>,
-    /// Its last entry when the disk began to seem hung, for as long as it does.
+    /// While the disk is suspected of hanging: the index of the last entry at the moment when that began.
     suspected_at: Option<u64>,
-    /// The latest run of empty entries with which it tried the others' disks.
+    /// The latest run of empty entries that this leader proposed to find out whether the others' disks still work.
     disk_probes: Range<u64>,
-    /// Who has written, from where and when. A lagging roster may not name them yet.
+    /// The last message from each replica. It includes replicas that this one's roster is too old to name.
     heard: FxHashMap<ReplicaId, Heard>,
     /// When this replica last started, or won an election.
     since: Duration,
-    /// When it last refused to follow a leader.
+    /// When this replica last refused to follow a leader.
     refused_at: Option<Duration>,
-    /// Every member has the log up to here.
+    /// Every member has the log up to this index, so earlier entries need not be kept in memory.
     replicated: u64,
 }
 
@@ -115,7 +119,7 @@ impl Consensus {
             raw,
             roster,
             vouching: Vouching::new(vouched, env.rng.random(), env.cluster_config().replicas.into()),
-            // Whatever made this replica is in the log by now, though perhaps not synced.
+            // The record that created this replica is in the log by now, though perhaps not synced.
             last_write: env.wal.latest(),
             vote_write: env.wal.latest(),
             roster_write: env.wal.latest(),
@@ -129,7 +133,8 @@ impl Consensus {
         }
     }
 
-    /// Starts again from a snapshot. Nothing has been forgotten, so it stays the run that its leader knows.
+    /// Restarts Raft from a snapshot. No vote or entry has been forgotten, so the replica keeps its vouching state and
+    /// its run id.
     pub fn restart(&mut self, start: Start, env: &mut Env) {
         let old = std::mem::replace(self, Consensus::new(self.id(), start, env));
         self.vouching = old.vouching;
@@ -164,7 +169,7 @@ impl Consensus {
         self.vouching.is_vouched()
     }
 
-    /// Whether it is unvouched, and has listened for a second without hearing of a leader that would replace it.
+    /// Whether this replica is unvouched, and for a second has heard from no leader that could replace it.
     pub fn is_stranded(&self, env: &Env) -> bool {
         !self.is_vouched() && env.now - self.refused_at.unwrap_or(self.since) > Duration::from_secs(1)
     }
@@ -182,7 +187,7 @@ impl Consensus {
         self.raw.store().after(index).map(codec::encode_entry).collect()
     }
 
-    /// Whether this log can reach `position` without a snapshot.
+    /// Whether this replica's log already includes `position`, so that it needs no snapshot of that position.
     pub fn reaches(&self, position: Position) -> bool {
         let log = &self.raw.raft.raft_log;
         position.index <= log.committed || log.match_term(position.index, position.term)
@@ -190,16 +195,18 @@ impl Consensus {
 
     pub fn receive(&mut self, from: &Addr, envelope: RaftMessage, env: &mut Env) {
         let Some(message) = codec::decode(&envelope) else { return };
-        // While the disk hangs, writes would pile up here. Raft repeats what is lost.
+        // While the disk hangs, writes would pile up here. Dropping a message is safe, since Raft sends it again.
         if self.unsynced.len() >= MAX_UNSYNCED {
             return;
         }
         let raft = &self.raw.raft;
-        // Only a disk that an operator trusted wrongly can lack what it acknowledged. Raft would panic.
+        // A heartbeat that commits beyond the end of this log means that acknowledged entries were lost. That happens
+        // only if an operator trusted a stale disk, and Raft would panic on it.
         let lost_entries = message.msg_type == MessageType::MsgHeartbeat
             && message.term >= raft.term
             && message.commit > raft.raft_log.last_index();
-        // A replica that is unvouched, or cannot hear its leader, campaigns for ever. That is no sign of health.
+        // A leader does not count a pre-vote request as a sign of life. A replica that is unvouched, or that cannot
+        // hear the leader, sends those for ever, and should be replaced.
         if !self.leads() || message.msg_type != MessageType::MsgRequestPreVote {
             self.heard.insert(envelope.from, Heard { from: from.clone(), at: env.now, unapplied: envelope.unapplied });
         }
@@ -222,7 +229,8 @@ impl Consensus {
         }
     }
 
-    /// A member reports a snapshot only once. If that is lost, what it has committed says where to try an append.
+    /// A member reports only once that it has installed a snapshot. If that report is lost, the commit index in its
+    /// heartbeat response tells the leader where to resume appending.
     fn notice_snapshot(&mut self, answer: &Message) {
         let raft = &mut self.raw.raft;
         let (first, committed) = (raft.raft_log.first_index(), raft.raft_log.committed);
@@ -240,7 +248,7 @@ impl Consensus {
         }
     }
 
-    /// Tells the leader that this log reaches `position`, as Raft would after a snapshot of its own.
+    /// Tells the leader that this log now reaches `position`. It steps an empty append, which Raft then acknowledges.
     pub fn report_snapshot(&mut self, leader: ReplicaId, term: u64, position: Position, env: &Env) {
         let Position { index, term: log_term } = position;
         let (from, to, msg_type) = (leader.0, self.id().0, MessageType::MsgAppend);
@@ -256,7 +264,7 @@ impl Consensus {
         self.vouching.vouch();
     }
 
-    /// Whether proposals would be accepted: it leads, and is not handing over.
+    /// Whether Raft would accept a proposal: this replica leads, and no leadership transfer is under way.
     pub fn can_propose(&self) -> bool {
         self.leads() && self.raw.raft.lead_transferee.is_none()
     }
@@ -267,11 +275,13 @@ impl Consensus {
         self.raw.raft.raft_log.last_index()
     }
 
+    /// Starts a Raft leadership transfer.
     pub fn hand_over(&mut self, successor: ReplicaId) {
         self.raw.transfer_leader(successor.0);
     }
 
-    /// Whether an unvouched replica has just earned its vote back.
+    /// Whether this replica is unvouched and now holds an entry from a unanimously elected leader, so may be vouched
+    /// for.
     pub fn is_due_vouching(&self) -> bool {
         self.vouching.is_due(&self.raw.raft)
     }

@@ -1,4 +1,4 @@
-//! What Raft has ready: records to write, messages to send and entries to apply.
+//! Handles Raft's `Ready`: the records to write, the messages to send and the entries to apply.
 //!
 //! **Invariant:** no vote or acknowledgement leaves the node before the write that it stands for is synced, and no
 //! entry is applied before it is both committed and synced here. Such messages wait in `unsynced`, behind this
@@ -10,16 +10,20 @@ use wire::{PeerMessage, RaftEntry, RaftMessage};
 use super::{Consensus, codec};
 use crate::env::{Env, wal::Record};
 
-/// Messages behind one write. Only a hung disk gathers so many, and Raft repeats what is lost.
+/// The most messages held back for one log write. Only a hung disk gathers so many, and Raft resends any that are
+/// dropped.
 const MAX_WAITING: usize = 256;
 
-/// What one replica applies in a turn, unless a single entry is larger: well under a millisecond's work. So a replica
-/// that is fed a copy faster than it can apply it falls behind, and holds up no other replica's payments.
+/// The bytes of entries that one replica applies in a turn, unless a single entry is larger. It is well under a
+/// millisecond's work. A replica that is sent a copy faster than it can apply it falls behind, rather than delaying the
+/// payments of the other replicas on its node.
 const TURN_BYTES: u64 = 32 << 10;
-/// A backlog must still shrink when turns are long. Each so many entries of it earn as much again.
+/// The budget grows by `TURN_BYTES` for every so many unapplied entries, so that a backlog shrinks even when turns are
+/// long.
 const BACKLOG_STEP: u64 = 16;
 const MAX_BACKLOG_STEPS: u64 = 32;
 
+/// Messages, and a Raft `Ready`, that wait for one log write to be synced.
 pub(super) struct Unsynced {
     write: u64,
     ready: u64,
@@ -57,7 +61,8 @@ impl Consensus {
         for message in ready.take_messages().into_iter().chain(ready.take_persisted_messages()) {
             let mut envelope = RaftMessage { replicated: self.replicated, unapplied, ..codec::encode(&message) };
             self.vouching.stamp(&message, &mut envelope);
-            // A heartbeat's answer promises nothing, so a slow disk need not look like a dead one.
+            // A heartbeat response promises nothing durable, so it goes at once and a slow disk does not look like a
+            // dead node.
             let from_leader = matches!(
                 message.msg_type,
                 MessageType::MsgAppend | MessageType::MsgHeartbeat | MessageType::MsgTimeoutNow
@@ -88,13 +93,14 @@ impl Consensus {
         self.raw.mut_store().trim(index, self.replicated, env.config.limits.tail_bytes);
     }
 
-    /// A leader whose disk is suspected makes sure that there is a later entry, to see whether the others can sync it.
-    /// It does so only while another entry waits, or a slow disk would be kept busy with these for ever.
+    /// While a leader's disk is suspected of hanging, it proposes an empty entry as a probe. If the others commit that,
+    /// the fault is this disk's alone. It probes only while a real entry waits to be synced, or the probes would keep a
+    /// slow disk busy for ever.
     pub(super) fn watch_disk(&mut self, env: &Env) {
         let (last, synced) = (self.raw.raft.raft_log.last_index(), self.raw.raft.raft_log.persisted);
         self.suspected_at = env.disk_stall.is_suspected().then(|| self.suspected_at.unwrap_or(last));
         if !self.leads() {
-            // Another leader may put other entries in their places.
+            // Another leader may overwrite the probes with real entries.
             self.disk_probes = 0..0;
         }
         let first_probe = if self.disk_probes.end == last + 1 { self.disk_probes.start } else { last + 1 };
@@ -103,7 +109,7 @@ impl Consensus {
         }
     }
 
-    /// Whether others have committed an entry that came after its disk fell under suspicion.
+    /// Whether the other replicas have committed an entry that arrived after this node's disk came under suspicion.
     pub fn is_outrun(&self) -> bool {
         self.suspected_at.is_some_and(|last| self.raw.raft.raft_log.committed > last)
     }

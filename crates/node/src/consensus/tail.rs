@@ -1,4 +1,4 @@
-//! The end of one replica's log, in memory, as the `raft` crate reads it. The disk is read only at start-up.
+//! Raft's `Storage`: the latest entries of one replica's log, in memory. The disk is read only at start-up.
 
 use std::collections::VecDeque;
 
@@ -27,7 +27,7 @@ impl Tail {
         Tail { initial, trimmed, entries: VecDeque::new(), bytes: 0 }
     }
 
-    /// Adds an entry, in place of any from its index on.
+    /// Appends an entry, first truncating any entries at or after its index.
     pub fn push(&mut self, entry: Entry) {
         while let Some(overwritten) = self.entries.pop_back_if(|last| last.index >= entry.index) {
             self.bytes -= size(&overwritten);
@@ -37,7 +37,7 @@ impl Tail {
         self.entries.push_back(entry);
     }
 
-    /// Of the entries up to `applied`, drops those that every member has, and any beyond the budget.
+    /// Drops applied entries from the front: those that every member has, and then any that exceed the budget.
     pub fn trim(&mut self, applied: u64, replicated: u64, budget_bytes: usize) {
         while let Some(entry) = self
             .entries

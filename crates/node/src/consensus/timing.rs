@@ -1,4 +1,5 @@
-//! When a replica campaigns, and when a leader gives up. Only how soon a group recovers depends on this.
+//! Election timeouts, and the check by which a leader without a majority steps down. Only how soon a group recovers
+//! depends on these, never its safety.
 
 use raft::{
     StateRole,
@@ -11,17 +12,19 @@ use super::{Consensus, Raft};
 use crate::env::Env;
 
 pub(super) const HEARTBEAT_TICKS: usize = 5;
-/// A follower that heard its leader this recently votes for nobody else.
+/// Leader stickiness: a follower that has heard from its leader this recently votes for nobody else.
 pub(super) const STICKINESS_TICKS: usize = 25;
-/// Two leaders may fail in turn during one seal, and both elections must fit in its two seconds.
-/// The range starts above `STICKINESS_TICKS`, so that the first campaign is not lost on a follower whose tick is later.
+/// The election timeout. Two leaders may fail one after the other while a range is sealed, and both elections must fit
+/// in the two seconds allowed for that. The range starts above `STICKINESS_TICKS`, so that a follower whose tick comes
+/// a little later does not ignore the first campaign.
 const ELECTION_TICKS: std::ops::Range<usize> = 27..40;
 /// When a leader fails, its followers campaign in the roster's order, this far apart, so that no vote is split.
 const STAGGER_TICKS: usize = 3;
-/// Elections that keep failing, on a slow network or disk, wait up to this many times longer.
+/// When elections keep failing, as on a slow network or disk, the timeout grows to at most this multiple.
 const MAX_BACKOFF: usize = 4;
 pub(super) const MAX_ELECTION_TICKS: usize = ELECTION_TICKS.end * MAX_BACKOFF;
-/// A leader that hears no majority for this long steps down. It is also the longest round trip that works.
+/// Raft's CheckQuorum: a leader that hears from no majority for this long steps down. So it is also the longest round
+/// trip at which a group works.
 const CHECK_QUORUM_TICKS: u32 = 45;
 
 pub(super) struct Timing {
@@ -34,7 +37,7 @@ impl Timing {
         Timing { election_ticks: ELECTION_TICKS.start, last_term_with_leader: term }
     }
 
-    /// Raft would draw its own timeout from the thread's generator, which no seed can replay.
+    /// Overrides the timeout that Raft draws from the thread's generator, which no seed could replay.
     fn set_election_timeout(&mut self, raft: &mut Raft, roster: &Roster, env: &mut Env) {
         if raft.leader_id != raft::INVALID_ID {
             self.last_term_with_leader = raft.term;
@@ -52,7 +55,7 @@ impl Timing {
 }
 
 impl Consensus {
-    /// Returns whether it began to campaign.
+    /// Advances Raft's timers by one tick. Returns whether this replica began a campaign.
     pub fn tick(&mut self, env: &mut Env) -> bool {
         if self.leads() {
             self.check_quorum(env);
@@ -62,15 +65,16 @@ impl Consensus {
         if env.disk_stall.must_go_silent()
             || raft.election_elapsed >= STICKINESS_TICKS && !self.vouching.may_campaign(raft)
         {
-            // Forgets its leader, and starts the timeout afresh before it can run out.
+            // Forget the leader and restart the election timer, so that this replica never campaigns.
             raft.become_follower(raft.term, raft::INVALID_ID);
         }
         self.timing.set_election_timeout(raft, &self.roster, env);
         self.raw.tick() && self.role() == Role::Candidate
     }
 
-    /// Two replicas that begin to campaign at one moment would each grant the other's pre-vote, and then split the vote.
-    /// So if their logs are alike, the lower id ignores the higher. Only for that moment: it may be unable to win.
+    /// Breaks a tie. Two replicas that start campaigning at once would each grant the other's pre-vote, and then split
+    /// the vote. So if their logs are equal, the one with the lower id ignores the other. It does so only for a few
+    /// ticks, since it may be unable to win itself.
     pub(super) fn wins_tie_against(&self, rival: &Message) -> bool {
         let (raft, log) = (&self.raw.raft, &self.raw.raft.raft_log);
         rival.msg_type == MessageType::MsgRequestPreVote
@@ -80,8 +84,8 @@ impl Consensus {
             && raft.id < rival.from
     }
 
-    /// Replaces Raft's own check, whose period is tied to `STICKINESS_TICKS` and would depose every new leader on a
-    /// link slower than that.
+    /// Steps down if no majority has been heard from lately. This replaces Raft's own CheckQuorum, whose period equals
+    /// `STICKINESS_TICKS` and would depose every new leader on a link with a longer round trip.
     fn check_quorum(&mut self, env: &Env) {
         let is_near = |replica| self.silence(replica, env) < env.config.limits.tick * CHECK_QUORUM_TICKS;
         let near = self.roster.voters.iter().filter(|voter| is_near(voter.replica));

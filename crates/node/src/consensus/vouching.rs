@@ -31,8 +31,10 @@ use super::Raft;
 
 pub(super) struct Vouching {
     vouched: bool,
+    /// A random id for this start of the replica, like an incarnation number. It tells its messages from those of
+    /// earlier runs.
     run: u64,
-    /// The voters in a full roster.
+    /// How many voters a full roster has.
     full_size: usize,
     /// The last request for a vote that Raft was given.
     last_request: Option<VoteRequest>,
@@ -81,12 +83,14 @@ impl Vouching {
         self.vouched = true;
     }
 
-    /// An unvouched replica knows a leader only through a unanimous election, so an entry of that term is enough.
+    /// Whether this replica may now be vouched for. An unvouched replica follows only a leader that was elected
+    /// unanimously, so holding an entry of that leader's term is enough.
     pub fn is_due(&self, raft: &Raft) -> bool {
         !self.vouched && raft.leader_id != raft::INVALID_ID && raft.raft_log.last_term() == raft.term
     }
 
-    /// A sole voter asks nobody, so `admit` cannot stop it from winning.
+    /// An unvouched replica may campaign only with a full roster. A sole voter would win without a message, and so
+    /// without `admit` being able to stop it.
     pub fn may_campaign(&self, raft: &Raft) -> bool {
         self.vouched || self.has_full_roster(raft)
     }
@@ -129,6 +133,8 @@ impl Vouching {
         }
     }
 
+    /// Records a granted vote or pre-vote. Raft sees it only if both sides are vouched for, or once every voter has
+    /// agreed.
     fn count(&mut self, raft: &Raft, envelope: &RaftMessage, grant: Message) -> Verdict {
         let round = Some((grant.term, grant.msg_type));
         if self.poll.round != round {
@@ -149,7 +155,7 @@ impl Vouching {
         }
     }
 
-    /// Adds what the receiver needs to apply the same rules.
+    /// Adds to an outgoing message what its receiver needs in order to apply these rules.
     pub fn stamp(&self, message: &Message, envelope: &mut RaftMessage) {
         use MessageType::*;
         envelope.vouched = self.vouched;

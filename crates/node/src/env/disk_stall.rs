@@ -1,20 +1,23 @@
 //! Notices that this node's disk has stopped answering. Only how soon a group recovers depends on this.
 //!
-//! Heartbeats wait for no disk, so Raft alone would keep such a node as a leader, and as a voter, for ever. First its
-//! leaders hand over. Then its replicas fall silent, as in a pause: they take in nothing that could pile up, and are
-//! replaced in time. The first sync to finish ends all that.
+//! Heartbeats do not wait for the disk, so Raft alone would keep a node with a hung disk as a leader and a voter for
+//! ever. Instead its leaders first transfer their leadership. Then its replicas go silent, as if the process were
+//! paused: they accept nothing that could pile up, and are eventually replaced. The first sync that finishes undoes all
+//! this.
 //!
-//! The short limits count only time in which it is *outrun*: a majority elsewhere has synced an entry that came here after
-//! this disk fell under suspicion. An earlier entry proves nothing, as the others may have hung just after it. So a
-//! volume that stops for every node at once starts no election, unless a replica was far behind.
+//! The short timeouts count only time in which the node is *outrun*: other replicas have committed an entry that
+//! arrived here after this disk came under suspicion. An earlier entry proves nothing, since their disks may have hung
+//! just after it. So a shared volume that stops for every node at once starts no election, unless a replica was far
+//! behind.
 
 use super::wal::Wal;
 
+/// The disk is suspected once a write has waited this many ticks with no sync finishing.
 const TICKS_TO_SUSPECT: u32 = 10;
 const OUTRUN_TICKS_TO_HAND_OVER: u32 = 20;
-/// This leaves time for the handovers.
+/// Long enough after `OUTRUN_TICKS_TO_HAND_OVER` for the leadership transfers to finish.
 const OUTRUN_TICKS_TO_SILENCE: u32 = 70;
-/// A node that is sent no new entries, as when it only receives a snapshot, is outrun by nobody.
+/// The timeout for a node that is never outrun because it is sent no new entries, as when it only receives a snapshot.
 const TICKS_TO_SILENCE: u32 = 500;
 
 #[derive(Default)]
@@ -26,7 +29,7 @@ pub(crate) struct DiskStall {
 }
 
 impl DiskStall {
-    /// `is_outrun` is of any replica here.
+    /// `is_outrun` says whether any replica on this node is outrun.
     pub fn tick(&mut self, wal: &Wal, is_outrun: bool) {
         if wal.is_synced(wal.latest()) || wal.last_synced() != self.synced {
             *self = DiskStall { synced: wal.last_synced(), ..DiskStall::default() };

@@ -1,4 +1,4 @@
-//! Counts what the node does, and remembers its latest handoffs, for its status.
+//! Counters, latency histograms and the latest handoffs, for the node's status and its metrics endpoint.
 //!
 //! **Invariant:** nothing in the node reads what is kept here, so it cannot change what the node does.
 
@@ -17,13 +17,14 @@ pub(crate) struct Metrics {
     handoffs: VecDeque<Seen>,
 }
 
-/// Times are the node's `elapsed`.
+/// What this node has seen of one handoff. Times are on the node's monotonic clock.
 struct Seen {
     handoff: Handoff,
     stage: Stage,
     reason: Option<String>,
     first: Duration,
     stage_reached: Duration,
+    /// How long the range went unserved, from the seal to the activation.
     gap: Option<Duration>,
 }
 
@@ -37,7 +38,7 @@ impl Metrics {
         self.counters.latency.record(latency);
     }
 
-    /// Takes each turn's effects, once.
+    /// Counts a turn's effects. Call it exactly once for each turn.
     pub fn observe(&mut self, effects: &[Effect], now: Duration) {
         for effect in effects {
             match *effect {
@@ -56,7 +57,8 @@ impl Metrics {
         find(&mut self.handoffs, handoff, now).reason = Some(reason.into());
     }
 
-    /// Followers call it too, so that one who comes to lead after the seal still knows how long the gap was.
+    /// Records that a handoff has reached a stage. Followers call it too, so that one that becomes leader after the
+    /// seal can still measure the gap.
     pub fn reach(&mut self, handoff: Handoff, stage: Stage, now: Duration) {
         let seen = find(&mut self.handoffs, handoff, now);
         if stage <= seen.stage {
@@ -90,7 +92,7 @@ impl Metrics {
     }
 }
 
-/// It moves the handoff to the back, so that those still under way are the last to be forgotten.
+/// Finds or adds a handoff, and moves it to the back. The list is thus LRU, and handoffs under way are evicted last.
 fn find(handoffs: &mut VecDeque<Seen>, handoff: Handoff, now: Duration) -> &mut Seen {
     let known = handoffs.iter().rposition(|seen| seen.handoff == handoff).and_then(|place| handoffs.remove(place));
     if handoffs.len() == HANDOFFS_KEPT {

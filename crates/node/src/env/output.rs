@@ -1,4 +1,5 @@
-//! Holds one turn's effects, so that each other node gets one packet however many replicas wrote to it.
+//! Collects one turn's effects. Messages are coalesced, so each other node gets one packet however many replicas wrote
+//! to it.
 
 use std::collections::BTreeMap;
 
@@ -13,7 +14,8 @@ pub(crate) enum Caller {
     Node(Addr, u64),
 }
 
-/// Messages that carry entries, slices or parcels may be megabytes each. This many stay well within a frame.
+/// The most bulky messages in one packet. Entries, slices and parcels may be megabytes each, and this many stay well
+/// within a frame.
 const PACKET_BULKY_MESSAGES: usize = 8;
 
 #[derive(Default)]
@@ -46,12 +48,13 @@ impl Output {
         self.effects.push(Effect::Snapshot(file, write));
     }
 
-    /// What the node has sent to itself, as when it leads both the payer's shard and the payee's.
+    /// Takes the messages that the node has sent to itself, as when it leads both the payer's shard and the payee's.
     pub fn take_own(&mut self, own: &Addr) -> Vec<PeerMessage> {
         self.messages.remove(own).unwrap_or_default()
     }
 
-    /// Clients come last: a write or a packet holds up a whole batch, and a response only one caller.
+    /// Turns the queued messages into packets. Responses to clients go last, since a delayed write or packet holds up a
+    /// whole batch and a delayed response only one caller.
     pub fn flush(&mut self, packet: impl Fn(Vec<PeerMessage>) -> Packet) {
         for (to, mut messages) in std::mem::take(&mut self.messages) {
             while !messages.is_empty() {

@@ -1,4 +1,4 @@
-//! The node's one write-ahead log: what it holds, and the batching that lets every replica share a sync.
+//! The node's one write-ahead log: its records, and the group commit by which every replica shares one sync.
 //!
 //! **Invariant:** a turn's records are one write, which a crash keeps whole or not at all, and writes are synced in
 //! order. So one number says how much is durable, and whatever must wait for a record waits for that number.
@@ -10,11 +10,11 @@ use wire::{Addr, Boot, ClusterConfig, Create, NodeRecord, Policy, RaftEntry, Rep
 
 use crate::{Effect, LogWrite, SnapshotId};
 
-/// Every record can be written again without changing its meaning, which is how a checkpoint restates the log.
+/// One record of the log. Records are idempotent, which lets a checkpoint write the node's whole state again.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Record {
     Joined(ClusterConfig),
-    /// Nodes heard of, so that a restart needs no seed.
+    /// Addresses of other nodes, so that a restart needs no seed.
     Met(Vec<Addr>),
     Policy(u64, Policy),
     Created(Create),
@@ -22,13 +22,14 @@ pub(crate) enum Record {
         replica: ReplicaId,
         boot: Boot,
     },
-    /// The entries replace any from the same index on.
+    /// Raft's hard state and new entries. The entries replace any earlier ones from the same index on.
     Appended {
         replica: ReplicaId,
         hard_state: HardState,
         entries: Vec<RaftEntry>,
     },
-    /// The file is complete. One from the leader `replaces_log`: the entries so far do not lead up to it.
+    /// A snapshot file is complete. `replaces_log` is set if it came from the leader, since the entries logged so far
+    /// do not lead up to it.
     Saved {
         replica: ReplicaId,
         snapshot: Saved,
@@ -60,12 +61,14 @@ pub(crate) fn encode<T: Serialize>(value: &T) -> Vec<u8> {
 }
 
 pub(crate) struct Wal {
-    /// This turn's records.
+    /// This turn's records, encoded and not yet handed to the driver.
     open: Vec<u8>,
+    /// The numbers of the last write handed to the driver, and of the last one that it has synced.
     issued: u64,
     synced: u64,
-    /// Since the last checkpoint began.
+    /// The bytes written since the last checkpoint began.
     bytes: u64,
+    /// Effects that are held back, each with the write that must be synced first.
     after_sync: VecDeque<(u64, Effect)>,
 }
 
@@ -81,7 +84,7 @@ impl Wal {
         self.latest()
     }
 
-    /// The write that holds the latest record.
+    /// The number of the write that holds the latest record, or that will hold it.
     pub fn latest(&self) -> u64 {
         self.issued + u64::from(!self.open.is_empty())
     }
@@ -111,6 +114,7 @@ impl Wal {
         self.synced = self.synced.max(write);
     }
 
+    /// Issues this turn's records as one write, and releases the effects whose writes are now synced.
     pub fn flush(&mut self, restates: bool, effects: &mut Vec<Effect>) {
         if !self.open.is_empty() {
             self.issued += 1;

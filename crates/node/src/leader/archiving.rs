@@ -11,37 +11,40 @@ use rand::Rng;
 use super::proposals::{Proposals, Waiter};
 use crate::{ArchiveTask, context::Context, env::Env, group::Group};
 
-/// Between steps, so that payments never queue behind more than one.
+/// The pause between steps, so that a payment never queues behind more than one.
 const PAUSE: Duration = Duration::from_millis(2);
-/// Commands of each kind that may be in the log and not yet applied.
+/// How many `Archived` commands, and how many `Forget` commands, may be proposed and not yet applied.
 const WINDOW: usize = 4;
-/// A burst of load counts for about this many steps after it, since its records are still to be done.
+/// `inflow` is a decaying maximum, with a time constant of this many steps. A burst's records still need archiving
+/// after it.
 const INFLOW_FADES: u64 = 128;
-/// In each retry window there are at least this many files, and this many passes to forget.
+/// In each retry window, a shard writes at least this many files and makes at least this many passes to forget records.
 const FILES_A_WINDOW: u32 = 6;
 const PASSES_A_WINDOW: u32 = 30;
 
 pub(super) struct Archiving {
     state: State,
-    /// The file that is being collected, or else the next.
+    /// The file whose records are being collected, or the next one if none is.
     collecting: Collecting,
     forgetting: Option<Forgetting>,
     /// `Archived` and `Forget` commands not yet applied.
     marks: usize,
     forgets: usize,
-    /// The shard's count of records at the last step, and the most that it has lately risen between two.
+    /// The shard's running count of records, at the last step.
     appended: u64,
+    /// The most records that have lately been added between two steps.
     inflow: u64,
     next_step: Duration,
     next_file: Duration,
     next_pass: Duration,
 }
 
-/// One file at a time, since each file's rows link to the one before.
+/// A shard writes one file at a time, since each file's rows link to the file before.
 enum State {
     Resting,
     Collecting,
     Writing(FileId, Vec<Collected>),
+    /// The file is durable, and its records are being marked as archived through the log.
     Marking(FileId, VecDeque<Collected>),
 }
 
@@ -150,8 +153,8 @@ impl Archiving {
     }
 }
 
-/// Steps are short while the work keeps up, and grow with the backlog until they outrun the load. A backlog that
-/// nothing adds to is no reason to make payments wait.
+/// How many records one step handles. Steps are small while archiving keeps up, and grow with the backlog until they
+/// outrun the load. They are also capped by the inflow: a backlog that is not growing is no reason to delay payments.
 fn step_size(backlog: u64, inflow: u64, env: &Env) -> u32 {
     let limits = &env.config.limits;
     let short = u64::from(limits.slice_records.div_ceil(8));
@@ -159,7 +162,8 @@ fn step_size(backlog: u64, inflow: u64, env: &Env) -> u32 {
     (short * (1 + files.min(8).pow(2)).min(32)).min(3 * short + 16 * inflow) as u32
 }
 
-/// A folder that only this machine sees would hold the only copy, where no other leader could read it.
+/// Whether a majority of the voters can reach the archive. A folder that only this machine sees would hold the only
+/// copy of the history, where no later leader could read it.
 fn is_archive_shared(group: &Group, cx: &Context) -> bool {
     let voters = &group.consensus.roster().voters;
     let others = voters.iter().filter(|voter| cx.peers.reaches_archive(&voter.addr)).count();

@@ -24,10 +24,11 @@ use crate::{
     group::Group,
 };
 
-/// The pause after a call that came to nothing, and between parcels while a drill holds the handoff.
+/// The pause after a failed call to the receiver, and between parcels while a failpoint holds the handoff.
 const IDLE_INTERVAL: Duration = Duration::from_millis(20);
-/// Once everything is packed, each round carries only what changed during the last. If that is still a lot after
-/// so many rounds or so long, it will not shrink. Nor will a voter of the receiver that still lags ever catch up.
+/// The copy is iterative, like pre-copy in live migration: once every record is packed, each round carries only what
+/// changed during the last. After this many rounds, or after `CONVERGE_TIMEOUT`, the giver stops waiting for the rounds
+/// to shrink and for the receiver's voters to catch up.
 const MAX_ROUNDS: u32 = 100;
 const CONVERGE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -51,7 +52,7 @@ pub(super) struct Giver {
     sent: u64,
     calls: usize,
     rounds: u32,
-    /// Since when only changes have been left to send.
+    /// When every record had been packed, so that only changes were left to send.
     packed_at: Option<Duration>,
     pacer: CopyPacer,
     heard_at: Duration,
@@ -88,7 +89,7 @@ impl Giver {
         let receiver =
             if stage == Stage::Begun { ReceiverState::Unasked } else { ReceiverState::Staging { ready: false } };
         let (now, mut pacer) = (cx.env.now, CopyPacer::new(handoff, group.commands, cx.env.now));
-        // A new leader knows nothing of the load yet, and the last one may have been losing a race.
+        // A new leader has not measured the load yet, and the copy may already have been falling behind it.
         if stage == Stage::Copying && handoff.is_split() && cx.hints.policy().autoscale && urge::goes_by_heat(cx) {
             pacer.make_urgent();
         }
@@ -124,7 +125,7 @@ impl Giver {
         self.withdrawn = Some(reason);
     }
 
-    /// Only a split is a race.
+    /// Makes the copy go at full speed, if this is a split. A merge is never urgent.
     pub fn make_urgent(&mut self) {
         if self.handoff.is_split() {
             self.pacer.make_urgent();
@@ -139,7 +140,7 @@ impl Giver {
         }
     }
 
-    /// Whatever changes now would have to be sent between the seal and the activation.
+    /// Whether the seal is near. Any change made now might have to be sent between the seal and the activation.
     pub fn is_about_to_seal(&self, env: &Env) -> bool {
         self.stage < Stage::Sealed && self.packed_at.is_some_and(|packed_at| env.now - packed_at <= CONVERGE_TIMEOUT)
     }
@@ -243,7 +244,8 @@ impl Giver {
         Some(round)
     }
 
-    /// The walk need not wait for the steps before it: a `Pack` too many only makes a small parcel.
+    /// Packs the next parcel of the first pass while earlier steps are still in the log. That is safe, since one `Pack`
+    /// too many only makes a small parcel.
     pub fn pack_ahead(&mut self, proposals: &Proposals, group: &Group, env: &mut Env) -> Option<Step> {
         let giving = group.shard.giving().filter(|giving| !giving.is_packed())?;
         self.reason_to_abort(giving, env).is_none().then(|| self.pack(proposals, group, env))?
@@ -263,12 +265,12 @@ impl Giver {
         Some(Step::Pack { handoff: self.handoff, imported, records: self.pacer.next(pressure, env)? })
     }
 
-    /// The first that is not known to be imported.
+    /// The number of the first parcel that is not known to be imported.
     fn oldest_parcel(&self, giving: &Giving) -> u64 {
         giving.parcels().front().map_or(giving.next_parcel(), |parcel| parcel.number).max(self.imported)
     }
 
-    /// No timeout undoes a seal.
+    /// Why the handoff should be aborted, if it should. A sealed handoff never is, however long it takes.
     fn reason_to_abort(&self, giving: &Giving, env: &Env) -> Option<String> {
         match &self.receiver {
             _ if giving.is_sealed() => None,
@@ -295,7 +297,7 @@ fn create_receiver(giving: &Giving, env: &mut Env) {
     }
 }
 
-/// The likeliest leader comes first.
+/// The addresses of the receiver's voters, with the likeliest leader first.
 fn receiver_members(giving: &Giving, cx: &Context) -> Arc<[Addr]> {
     match giving.handoff().receiver {
         Receiver::New(_) => first_roster(giving).voters.into_iter().map(|member| member.addr).collect(),

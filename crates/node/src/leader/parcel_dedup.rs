@@ -1,9 +1,9 @@
-//! Keeps the repeats of a parcel out of the receiver's log.
+//! Keeps retransmitted parcels out of the receiver's log.
 //!
-//! A giver that hears nothing sends a parcel again, and a parcel may be megabytes. Were each repeat written, a receiver
-//! that was slow once would grow ever slower, until the giver gave up. So a repeat goes through the log empty: it gets
-//! the same answer, as the ledger reads no parcel that it has had. If it did read an empty one, that would only spoil
-//! the copy, which is then made again.
+//! A giver that gets no answer sends a parcel again, and a parcel may be megabytes. If each duplicate were logged, a
+//! receiver that was slow once would grow ever slower, until the giver gave up. So a duplicate is proposed with its
+//! contents removed. It gets the same answer, because the ledger does not read a parcel that it has already imported.
+//! If it ever did read an empty one, the copy would only fail its digest and be made again.
 
 use bytes::Bytes;
 use ledger::{Handoff, Parcel};
@@ -15,13 +15,14 @@ pub(super) struct ParcelDedup {
 }
 
 impl ParcelDedup {
-    /// What to propose. `needed` is the parcel that the shard needs now.
+    /// Returns the parcel to propose, emptied if it is a duplicate. `needed` is the number of the parcel that the shard
+    /// needs now.
     pub fn admit(&mut self, handoff: Handoff, needed: u64, parcel: &Parcel) -> Parcel {
         let next = self.next.filter(|(known, _)| *known == handoff).map_or(needed, |(_, next)| next.max(needed));
         if parcel.number < next {
             return Parcel { contents: Bytes::new(), ..*parcel };
         }
-        // One that leaves a gap is ignored, and will be needed again.
+        // The ledger ignores a parcel that arrives out of order, so that one must be logged in full when it is resent.
         if parcel.number == next || parcel.opens {
             self.next = Some((handoff, parcel.number.saturating_add(1)));
         }

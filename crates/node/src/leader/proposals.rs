@@ -1,8 +1,8 @@
 //! Batches commands into log entries, and remembers who waits for each.
 //!
-//! Reads ride along. An entry proposed after a read arrived can commit only if this replica still led then, so
-//! the shard as that entry leaves it is a linearizable answer. Under load there is always an entry about to go, and
-//! a read costs no message of its own.
+//! Reads are attached to the next entry, in place of Raft's ReadIndex. An entry proposed after a read arrived can
+//! commit only if this replica still led at that point, so the shard as that entry leaves it is a linearizable answer.
+//! Under load an entry is always about to be proposed, so a read costs no message of its own.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -15,13 +15,15 @@ use crate::{
     group::{Batch, Group},
 };
 
+/// The depth of the pipeline: how many entries may be proposed and not yet applied.
 const MAX_IN_FLIGHT: usize = 32;
 
+/// Who is told the result of a command.
 pub(super) enum Waiter {
     Caller(PendingRequest),
-    /// This leader's own step of a handoff. It looks at the shard to see what came of it.
+    /// This leader's own step of a handoff. The giver reads the result from the shard's state.
     Step,
-    /// The archivist counts these.
+    /// `Archiving` counts these two kinds, to limit how many are outstanding.
     Archived,
     Forget,
     Nobody,
@@ -30,22 +32,22 @@ pub(super) enum Waiter {
 pub(super) struct Proposal {
     index: u64,
     proposed: Duration,
-    /// One for each command.
+    /// One waiter for each command in the entry, in order.
     pub waiters: Vec<Waiter>,
     pub reads: Vec<(AccountId, PendingRequest)>,
 }
 
 #[derive(Default)]
 pub(super) struct Proposals {
-    /// The steps of a handoff go first: a split is how an overloaded shard gets out of it.
+    /// Handoff steps have priority over other commands, because a split is what relieves an overloaded shard.
     steps: VecDeque<(Command, Waiter)>,
     commands: VecDeque<(Command, Waiter)>,
     reads: Vec<(AccountId, PendingRequest)>,
-    /// When the first of those must go. None if there are none.
+    /// The earliest deadline of any queued command or read. None if nothing is queued.
     due: Option<Duration>,
     in_flight: VecDeque<Proposal>,
     last_entry: Duration,
-    /// The last of the audit's cuts that was proposed.
+    /// The number of the last audit cut that this leader proposed.
     cut: u64,
     own_steps: u64,
     credits: u64,
@@ -57,7 +59,8 @@ impl Proposals {
         self.push_by(Duration::ZERO, command, waiter);
     }
 
-    /// An entry costs a sync and two packets for each follower. Until `due`, this command only rides with others.
+    /// Queues a command that need not be proposed before `due`. Until then it only joins an entry that is made anyway,
+    /// since each entry costs a sync and two packets for each follower.
     pub fn push_by(&mut self, due: Duration, command: Command, waiter: Waiter) {
         self.due = Some(self.due.map_or(due, |other| other.min(due)));
         self.own_steps += u64::from(matches!(waiter, Waiter::Step));
@@ -80,7 +83,7 @@ impl Proposals {
         self.own_steps
     }
 
-    /// Receipts that have been delivered to this leader.
+    /// A running count of the receipts that have been delivered to this leader.
     pub fn credits(&self) -> u64 {
         self.credits
     }
@@ -104,11 +107,12 @@ impl Proposals {
             return;
         }
 
-        // One at a time, as a replica applies no less than an entry in a turn. And in order, which `intake` counts on.
+        // One step goes in each entry, because a replica applies a whole entry in one turn and a step may be large.
+        // Steps keep their order, which `ParcelDedup` relies on.
         if let Some(step) = self.steps.pop_front() {
             self.commands.push_front(step);
         }
-        // Anything queued may have been caused after another shard took this cut.
+        // Anything queued may have been caused after another shard took this cut, so the cut goes first.
         if std::mem::replace(&mut self.cut, cx.cut) < cx.cut {
             self.commands.push_front((Command::Cut(cx.cut), Waiter::Nobody));
             self.len += 1;
@@ -121,7 +125,8 @@ impl Proposals {
                 Command::Archived(_, Collected { spans, .. }) | Command::Forget(spans) => {
                     spans.iter().map(|span| (span.end - span.start) as usize).sum()
                 }
-                // A cut must not crowd out the step behind it, or the next would overtake that.
+                // A cut counts as no work. Otherwise it could push the step behind it into the next entry, where the
+                // following step would overtake it.
                 Command::Cut(_) => 0,
                 _ => 1,
             };
@@ -144,7 +149,8 @@ impl Proposals {
         }
     }
 
-    /// Every batch that a leader applies is its own: it began only after applying an entry of its term.
+    /// Takes the proposal for the entry just applied. Every batch that a `Leader` applies is its own, since it is
+    /// created only after an entry of its term has been applied.
     pub fn applied(&mut self, index: u64, cx: &mut Context) -> Proposal {
         let proposal = self.in_flight.pop_front().filter(|proposal| proposal.index == index);
         let proposal = proposal.expect("a leader applied an entry that is not its oldest proposal");

@@ -19,8 +19,9 @@ use super::{
 };
 use crate::{context::Context, env::Env, group::Group};
 
-/// The pause between invitations, and between attempts to place a replacement.
+/// The pause between `Create` messages to silent members, and between attempts to place a replacement.
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// A learner may be promoted once it lacks no more than this many committed entries.
 const CAUGHT_UP_ENTRIES: u64 = 16;
 
 /// A sound voter, and the replica that is to take its place.
@@ -59,12 +60,12 @@ impl Repair {
             && all_answer(group, env)
     }
 
-    /// Its learner is then removed, unless it has been promoted.
+    /// Gives up the move. Its learner will be removed, unless it has already been promoted.
     pub fn abandon_move(&mut self) {
         self.moving = None;
     }
 
-    /// It must be idle.
+    /// Begins a move by adding its learner. The group must be [idle](Repair::is_idle).
     pub fn begin_move(&mut self, wanted: Move, group: &mut Group, cx: &mut Context) {
         let roster = group.consensus.roster();
         let roster = Roster { version: roster.version + 1, learners: vec![wanted.to.clone()], ..roster.clone() };
@@ -94,7 +95,8 @@ impl Repair {
         }
         let has_ended = |it: &mut Move| !group.consensus.roster().learners.contains(&it.to);
         self.moving.take_if(has_ended);
-        // It is moving, or was taken for lost and then won an election. Its successor will remove it.
+        // This leader is the voter being replaced: it is moving, or it was thought lost and then won an election. A
+        // leader never removes itself, so it leaves that to its successor.
         if group.consensus.roster().leaving == Some(group.consensus.id()) {
             return balance::abdicate("it is being replaced", group, cx);
         }
@@ -123,8 +125,9 @@ impl Repair {
         };
 
         if let Some(leaving) = roster.leaving.and_then(|leaving| roster.member(leaving)) {
-            // A removed replica leaves a tombstone, which no unanimous election can get past. So it is a learner
-            // first: by the time that its removal commits, a majority has on disk that it no longer votes.
+            // A removed replica is deleted and can never vote again, which would block a unanimous election under an
+            // old roster. So it is demoted to a learner first: by the time that its removal commits, a majority has on
+            // disk that it no longer votes.
             let reason = format!("demote the voter on {}: it has been replaced", leaving.name);
             return Some((
                 Roster { leaving: None, learners: vec![leaving.clone()], ..without(roster, leaving) },
@@ -197,7 +200,8 @@ fn without(roster: &Roster, member: &Member) -> Roster {
     Roster { voters: others(&roster.voters), learners: others(&roster.learners), ..*roster }
 }
 
-/// Creates the members that do not answer, in case they do not exist. A node that cannot hold one says so.
+/// Sends `Create` to the members that do not answer, in case they do not exist yet. A node that cannot hold the
+/// replica, because it has another disk or a tombstone, answers `Unvouched`.
 pub(crate) fn invite(group: &Group, env: &mut Env) {
     let (roster, (anchor, epoch)) = (group.consensus.roster(), group.shard.anchor());
     for member in roster.members() {

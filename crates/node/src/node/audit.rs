@@ -1,9 +1,10 @@
-//! Runs audits: picks a cut's number, and gathers every shard's cut.
+//! Runs audits. An audit is a consistent global snapshot of the shards' sums, in the manner of Lai and Yang: each shard
+//! takes a numbered *cut*, and the number rides on every packet.
 //!
-//! **Invariant:** a shard takes cut n before it applies anything that was caused after another shard took it. The
-//! number spreads as a logical clock does. A node's number is at least that of each of its shards, and of each packet
-//! that it has heard; every packet carries it; and a leader puts a `Cut` of it ahead of whatever else it proposes.
-//! So nothing pauses, and deliveries, acknowledgements and parcels need no rules of their own.
+//! **Invariant:** a shard takes cut n before it applies anything that was caused after another shard took cut n. The
+//! number spreads like a Lamport clock. A node's number is at least that of each of its shards and of each packet that
+//! it has received; every packet carries it; and a leader proposes a `Cut` with that number ahead of anything else. So
+//! nothing pauses, and deliveries, acknowledgements and parcels need no rules of their own.
 //!
 //! An audit goes in rounds, and each asks the owner of every key. The first asks for cut 0, which nobody has. That
 //! brings this node's number up to every shard's, so the next cut is a new one, and it finds a shard that cannot be
@@ -20,15 +21,17 @@ use crate::{
     env::output::Caller,
 };
 
-/// A round fails only if it meets a sealed range, a merge's end, a restored replica or a long backlog.
+/// An audit gives up after this many rounds. A round fails only if it meets a sealed range, the end of a merge, a
+/// replica restored from a snapshot, or a long backlog of receipts.
 const MAX_ROUNDS: u32 = 8;
+/// The most callers that may wait for the next audit.
 const MAX_CALLERS: usize = 1024;
 
-/// One audit at a time.
+/// Runs one audit at a time. All the callers that are waiting when it starts share its result.
 #[derive(Default)]
 pub(crate) struct Auditor {
     running: Option<Audit>,
-    /// They came after the running audit began, so it may be too old for them.
+    /// Callers that arrived after the running audit began. Its result may be too old for them, so they get the next.
     next: Vec<Caller>,
 }
 
@@ -43,7 +46,7 @@ struct Round {
     number: u64,
     open_calls: usize,
     has_failed: bool,
-    /// What the shards that answered serve now.
+    /// The prefixes that the shards that answered are serving now.
     heard: Vec<Prefix>,
     cuts: BTreeMap<GroupId, Arc<Cut>>,
 }
@@ -76,7 +79,7 @@ impl Auditor {
 }
 
 impl Audit {
-    /// Gives the result, once there is one.
+    /// Once every call of the round is answered, either returns the audit's result or makes more calls.
     fn advance(&mut self, cx: &mut Context) -> Option<Answer> {
         let round = &mut self.round;
         if round.open_calls > 0 {
@@ -117,7 +120,7 @@ impl Round {
     }
 }
 
-/// How the hints divide `prefix`.
+/// The shards under `prefix`, as far as the known routes say, and the parts of it that have no route.
 fn shards_in(prefix: Prefix, cx: &Context) -> Vec<Prefix> {
     let mut shards: Vec<_> = cx.hints.routes().spans().filter_map(|(span, _)| span.intersection(prefix)).collect();
     shards.extend(gaps(prefix, &shards));

@@ -1,4 +1,4 @@
-//! Keeps the log bounded.
+//! Checkpoints, which keep the write-ahead log bounded.
 //!
 //! **Invariant:** the log is trimmed only when nothing before the trim is needed. A checkpoint first *restates*
 //! all that the node knows, except applied entries, in one write. It then snapshots each replica in turn, at or
@@ -17,8 +17,9 @@ impl Node {
     /// Runs last in a turn, when everything that the replicas have is in the log.
     pub(crate) fn advance_checkpoint(&mut self) {
         let Some(Checkpoint(needed)) = &mut self.checkpoint else {
-            // This spends about as many bytes on snapshots as on the log. The last snapshots' size would mislead:
-            // a shard shrinks to a third once it has forgotten the opening of its accounts.
+            // Checkpoint when the log is as large as the snapshots would be, so that about as many bytes go to each.
+            // The size of the last snapshots would mislead: a shard shrinks to a third once it has forgotten the
+            // opening of its accounts.
             let snapshot_bytes = self.replicas.values().map(|replica| replica.group.shard.copy_bytes()).sum();
             if self.cx.env.wal.bytes() > self.cx.env.config.limits.log_bytes.max(snapshot_bytes) {
                 self.restate();
@@ -37,7 +38,8 @@ impl Node {
 
     fn restate(&mut self) {
         let cx = &mut self.cx;
-        // A trim still waiting for its sync would take this write for the one that it is meant to stop at.
+        // A trim deletes everything before the last restating write. One that is still held back would mistake this
+        // write for its own, and delete too much.
         if cx.env.wal.holds_effects() {
             return;
         }

@@ -1,7 +1,8 @@
-//! When a replica leaves its node.
+//! Garbage collection of replicas: when a node may delete one.
 //!
-//! **Invariant:** a replica leaves only when a committed fact shows that it will never be needed again: another group
-//! has its anchor in a later epoch, or a roster of its own group lacks it. Its tombstone keeps it from coming back.
+//! **Invariant:** a replica is deleted only when a committed fact shows that it will never be needed again: another
+//! group owns its anchor in a later epoch, or a roster of its own group no longer lists it. A tombstone keeps it from
+//! being created again.
 
 use wire::{Note, Roster, Stage};
 
@@ -28,14 +29,16 @@ impl Node {
         }
     }
 
-    /// Whether a twin knows of its removal. A group with no leader has no route to say so, and an operator who then
-    /// trusts the replacement must not be trusting this one too.
+    /// Whether another replica of the same group on this node has a roster that removes this one. A group with no
+    /// leader publishes no route to say so, and an operator who then trusts the replacement must not thereby trust this
+    /// one too.
     fn is_replaced(&self, replica: &Replica) -> bool {
         self.twins(replica).any(|twin| twin.keeps_roster(&self.cx.env) && replica.is_removed_by(twin.roster()))
     }
 
-    /// Whether a later group with its anchor is here too, which was made only after the anchor had left this one. `trust`
-    /// could not tell the two apart. A leader waits for the route, by which it reports the end of its merge.
+    /// Whether this node also holds a later group with the same anchor. That group can only have been made after this
+    /// one gave the anchor up, and `trust` could not tell the two apart. A leader is kept until the route arrives,
+    /// since it needs that to report the end of its merge.
     fn is_outlived(&self, replica: &Replica) -> bool {
         let (anchor, epoch) = replica.group.shard.anchor();
         let others = self.replicas.values().filter(|other| other.group.id != replica.group.id);
@@ -61,7 +64,7 @@ impl Replica {
         })
     }
 
-    /// Whether a drill keeps it, as the giver of a merge.
+    /// Whether this is the giver of a merge that a failpoint keeps from being released.
     fn is_held(&self, env: &Env) -> bool {
         self.group.shard.giving().is_some_and(|giving| env.is_held(giving.handoff(), Stage::Activated))
     }
@@ -71,7 +74,7 @@ impl Replica {
         roster.version >= consensus.roster().version && roster.member(consensus.id()).is_none()
     }
 
-    /// Its tombstone must be in the log already.
+    /// Deletes the replica's files and frees its shard. Its tombstone must be in the log already.
     fn discard(mut self, cx: &mut Context) {
         if let Some(leader) = self.leader.take() {
             let merged = self.group.shard.giving().map(|giving| giving.handoff());
@@ -80,7 +83,7 @@ impl Replica {
                 cx.env.output.note(Note::Handoff { handoff, stage: Stage::Activated });
                 cx.env.output.note(Note::Handoff { handoff, stage: Stage::Released });
             }
-            // Its followers would otherwise elect another.
+            // Tell the followers that the group has ended, or they would elect another leader.
             if let Some(route) = cx.hints.routes().get(self.group.shard.anchor().0).cloned() {
                 self.group
                     .consensus

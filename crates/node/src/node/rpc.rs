@@ -1,4 +1,4 @@
-//! This node's own calls to other nodes. `routing` finds the owner and tries again; the answer goes to whoever asked.
+//! Hands the answer to each of this node's own calls, or its timeout, to the part of the node that made the call.
 
 use wire::{Addr, Answer, Response, Unavailable};
 

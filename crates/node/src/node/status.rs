@@ -1,4 +1,4 @@
-//! What a node shows of itself, to operators and to the simulator. Looking changes nothing.
+//! Read-only views of a node, for operators and for the simulator.
 
 use ledger::{GroupId, Shard};
 use wire::{NodeStatus, ReplicaId, ReplicaStatus, Stage};

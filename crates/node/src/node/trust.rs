@@ -1,7 +1,7 @@
 //! The operator's last resort for a group that can elect nobody: to vouch for a disk on the operator's own word.
 //!
-//! Nothing here can check that word, so as little as possible rests on it. Where a group has a leader, that replaces
-//! its unvouched replicas, and none is trusted.
+//! Nothing here can check that the operator is right, so as few replicas as possible are trusted. A group that has a
+//! leader replaces its unvouched replicas instead, and none of those is trusted.
 
 use ledger::Prefix;
 
@@ -22,7 +22,8 @@ impl Node {
         trusted.len() as u32
     }
 
-    /// Whether a twin knows that it no longer votes. It may be the very copy that was found wanting.
+    /// Whether another replica of the same group on this node has a later roster in which this one does not vote. This
+    /// one may be the very stale copy that was being replaced.
     fn is_demoted(&self, replica: &Replica) -> bool {
         let own = &replica.group.consensus;
         self.twins(replica).map(|twin| twin.roster()).any(|roster| {

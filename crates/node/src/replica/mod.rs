@@ -22,21 +22,22 @@ use crate::{
     leader::Leader,
 };
 
-/// Where a new group's log starts. A blank replica is before even this, so it always needs a snapshot.
+/// Where a new group's log starts. A blank replica starts before this, at index 0, so it always needs a snapshot.
 const GENESIS: Position = Position { index: 1, term: 1 };
 
 pub(crate) struct Replica {
     origin: Create,
     pub group: Group,
-    /// Present while it leads and has applied an entry of its own term, so that its shard is up to date.
+    /// Present while this replica leads and has applied an entry of its own term, so that its shard is up to date.
     pub leader: Option<Leader>,
     pub snapshot: Option<Saved>,
     pub saving: Option<Saving>,
     pub sending: Vec<Sending>,
     pub receiving: Option<Receiving>,
-    /// What the hints were last told: the term and leader, and the epoch and roster.
+    /// The term, leader, epoch and roster version of the route that this replica last published.
     published: Option<(u64, ReplicaId, ledger::Epoch, u64)>,
-    /// As last counted with no copy staged among them, so that a merge does not seem to add any.
+    /// The number of accounts when no incoming copy was last staged, so that status does not count a merge's accounts
+    /// twice.
     pub own_accounts: u64,
 }
 
@@ -66,7 +67,7 @@ impl Replica {
             receiving: None,
             published: None,
         };
-        // If its backlog broke the shard, the node stops before it says anything.
+        // If replaying the log left the shard inconsistent, this stops the node before it sends anything.
         replica.follow_log(cx);
         replica
     }
@@ -116,7 +117,8 @@ impl Replica {
     }
 
     fn follow_log(&mut self, cx: &mut Context) {
-        // A deposed leader must let go of its callers before another leader's entries take their places.
+        // A deposed leader must give up its waiting requests before another leader's entries are applied at their
+        // indexes.
         self.review_leadership(cx);
         let committed = self.group.consensus.advance(&mut cx.env);
         if self.group.consensus.is_due_vouching() {
@@ -163,10 +165,11 @@ impl Replica {
         }
     }
 
-    /// Any replica may publish what it has applied: it is committed in the group that the marker names.
+    /// Gossips this group's route if it has changed. A follower may do so too, since what it has applied is committed.
     fn publish(&mut self, cx: &mut Context) {
         let Group { consensus, shard, .. } = &self.group;
-        // A removed voter leaves on this news. If a power cut made all who stay forget it, they would wait for its vote.
+        // A removed voter deletes itself when it hears this route. So the roster must be synced here first, or a power
+        // cut could make the remaining voters forget it and wait for that voter for ever.
         if !consensus.keeps_roster(&cx.env) {
             return;
         }
@@ -180,7 +183,7 @@ impl Replica {
 
     pub fn vouch(&mut self, env: &mut Env) {
         self.group.consensus.vouch(env);
-        // Whoever hears this may take another disk away, so a crash must not undo it.
+        // An operator who sees this note may go on to take another disk away, so a crash must not be able to undo it.
         env.wal.after_sync(Effect::Note(Note::Vouched { group: self.group.id, replica: self.group.consensus.id() }));
     }
 
@@ -188,7 +191,7 @@ impl Replica {
         self.snapshot.as_ref().map_or(birth_position(self.origin.birth).index, |saved| saved.end.index)
     }
 
-    /// All that the log holds of this replica, except the entries that it has applied.
+    /// The records that a checkpoint writes for this replica: everything but the entries that it has applied.
     pub fn restate(&self, boot: Boot) -> impl Iterator<Item = Record> + use<> {
         let Group { consensus, applied, .. } = &self.group;
         let replica = consensus.id();

@@ -1,9 +1,10 @@
-//! Snapshots: to bound the log (`save`), and to bring a replica up to date that the log no longer can (`send`,
-//! `receive`).
+//! Snapshots. A replica saves one so that the log can be trimmed (`save`), and a leader streams one to a member that is
+//! too far behind for the log (`send` and `receive`).
 //!
-//! **Invariant:** a snapshot is the shard exactly as it was at one index, and counts only once its whole file is
-//! synced and the log names it. It is taken in small slices between other work: each slice carries some records,
-//! and the changes to those already taken, so the whole stands for the moment of the *last* slice.
+//! **Invariant:** a snapshot is the shard exactly as it was at one index, and it counts only once its whole file is
+//! synced and the log names it. It is taken in small slices between other work, like pre-copy in live migration: each
+//! slice carries some records, and the changes to the records already taken. So the whole stands for the moment of the
+//! *last* slice.
 
 mod receive;
 mod save;
@@ -27,12 +28,13 @@ use crate::{
 
 /// The pause between slices, which leaves most of the thread to payments.
 const SLICE_INTERVAL: Duration = Duration::from_millis(1);
-/// Slices that may be taken before the oldest is written.
+/// The sliding window: how many slices may be taken before the oldest is written or acknowledged.
 const WINDOW: u64 = 8;
 
 /// A snapshot file that is being written.
 struct File {
     id: SnapshotId,
+    /// Slices handed to the driver, and those of them that it has taken.
     appended: u64,
     written: u64,
 }

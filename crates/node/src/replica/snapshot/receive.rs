@@ -1,4 +1,4 @@
-//! Takes a snapshot from the leader, into memory and onto the disk at once, and then starts again from it.
+//! Receives a snapshot from the leader, into memory and onto the disk at once, and then restarts the replica from it.
 
 use std::time::Duration;
 
@@ -20,6 +20,7 @@ use crate::{
 pub(crate) struct Receiving {
     sender: (ReplicaId, Addr),
     term: u64,
+    /// The random id that the sender gave this copy.
     name: u64,
     heard_at: Duration,
     file: File,
@@ -39,7 +40,8 @@ impl Receiving {
         }
     }
 
-    /// The last slice is never acknowledged. It keeps coming, so the leader will hear if the copy is lost after all.
+    /// Sends a cumulative acknowledgement. The last slice is never acknowledged, so the leader keeps resending it and
+    /// finds out if the copy is lost before it is installed.
     fn acknowledge(&self, env: &mut Env) {
         let ((to, addr), is_whole) = (&self.sender, matches!(self.state, State::Syncing(..)));
         let next = self.file.written.min(self.file.appended - u64::from(is_whole));
@@ -119,7 +121,8 @@ impl Replica {
         self.group.consensus.report_snapshot(leader, term, position, &cx.env);
     }
 
-    /// The log does not lead to the snapshot, so none of it that lies beyond can have been committed.
+    /// Replaces the shard and the log with a snapshot. The log does not contain the snapshot's last entry, so no entry
+    /// that it has beyond that index can have been committed.
     fn restart_from(&mut self, shard: Shard, snapshot: Saved, cx: &mut Context) {
         self.abandon_snapshots(&mut cx.env);
         let SnapshotEnd { index, term, commands, roster } = snapshot.end.clone();

@@ -1,4 +1,4 @@
-//! Streams a leader's shard to one member, sending again what is not acknowledged.
+//! Streams a leader's shard to one member, with a sliding window and go-back-N retransmission.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -20,20 +20,22 @@ pub(crate) struct Sending {
     to: Member,
     term: u64,
     copy: CopyId,
-    /// Where in the log the snapshot stands, once the last slice is taken.
+    /// The log index that the snapshot stands for. It is known once the last slice is taken.
     index: Option<u64>,
+    /// A random id, by which the member tells this copy's slices from an earlier copy's.
     name: u64,
     taken: u64,
     unacknowledged: VecDeque<SnapshotSlice>,
     next_slice: Duration,
     resend_at: Duration,
     progress_at: Duration,
-    /// The member has lost the slices that it acknowledged.
+    /// Whether the member has lost slices that it had acknowledged.
     is_lost: bool,
 }
 
 impl Replica {
-    /// A leader sends snapshots before it has committed anything: the laggard may be the majority that it needs.
+    /// Starts and ends the sending of snapshots to members that need one. A new leader does this even before it has
+    /// committed anything, since it may need that member for a majority.
     pub(crate) fn review_snapshot_sends(&mut self, env: &mut Env) {
         let group = &mut self.group;
         let (consensus, term) = (&group.consensus, group.consensus.term());
@@ -76,7 +78,7 @@ impl Sending {
             self.unacknowledged.iter().for_each(|slice| self.send(slice, env));
         }
         if self.index.is_none() && (self.unacknowledged.len() as u64) < WINDOW && env.is_due(self.next_slice) {
-            // No shard is short of a copy during a move, so it goes at half the pace of a repair.
+            // During a move the group still has all its voters, so the snapshot goes at half the rate of a repair.
             self.next_slice = env.now + SLICE_INTERVAL * if is_move { 2 } else { 1 };
             env.wake_by(self.next_slice);
             let slice = group.shard.next_slice(self.copy, env.config.limits.slice_records);
@@ -107,7 +109,7 @@ impl Sending {
         }
     }
 
-    /// The changes that a stalled copy has yet to send pile up, so it is given up and started afresh.
+    /// Whether to abandon this copy and start another. While a copy is stalled, its unsent changes pile up in memory.
     fn has_stalled(&self, env: &Env) -> bool {
         self.is_lost || env.now - self.progress_at > env.config.limits.abort_after
     }
