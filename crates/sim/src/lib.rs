@@ -16,4 +16,4 @@ mod world;
 
 pub use coverage::{Coverage, Path};
 pub use failure::Failure;
-pub use world::{Call, Damage, Fault, FaultId, Group, Parties, Party, Shape, Weather, World};
+pub use world::{Call, Capacity, Damage, Fault, FaultId, Group, Parties, Party, Sent, Shape, Traffic, Weather, World};

@@ -29,7 +29,8 @@ pub struct Packet {
     pub messages: Vec<PeerMessage>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum PeerMessage {
     Raft(RaftMessage),
     /// To a leader: this replica is unvouched or gone. It will not follow, and must be replaced.

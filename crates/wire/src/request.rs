@@ -27,7 +27,8 @@ pub struct Response {
 
 /// Each variant names its answer. `Redirect`, `Retry`, `Invalid` and `Denied` can answer any.
 /// [`Grant::allows`](crate::Grant::allows) says who may ask it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum Op {
     /// `Paid`, once the transfer is committed or rejected.
     Pay(Transfer),
@@ -72,7 +73,8 @@ pub enum Op {
 const _: () = assert!(size_of::<Op>() == 64);
 
 /// What one shard asks of another.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum PeerOp {
     /// `Holds` from any replica that has the account. Otherwise it is a `Read`.
     CurrencyOf(AccountId),
@@ -117,7 +119,8 @@ impl Op {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum Answer {
     /// Try there. It says nothing about earlier attempts.
     Redirect(Arc<Route>),

@@ -9,7 +9,7 @@ use rand::{Rng, rngs::SmallRng};
 use wire::Policy;
 
 use super::pick;
-use crate::Shape;
+use crate::{Capacity, Shape};
 
 /// One that owes nothing but right answers.
 pub fn any(rng: &mut SmallRng) -> Shape {
@@ -70,5 +70,6 @@ pub fn healthy(rng: &mut SmallRng) -> Shape {
         network_latency: Duration::from_micros(pick(rng, &[50, 300, 1000])),
         disk_latency: Duration::from_micros(pick(rng, &[100, 1000])),
         event_cost: Duration::from_micros(pick(rng, &[10, 100])),
+        capacity: Capacity::default(),
     }
 }

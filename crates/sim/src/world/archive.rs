@@ -9,6 +9,12 @@ use rand::Rng;
 use super::{Fault, Party, World, network::up_to};
 use crate::Path;
 
+/// The simulator makes no Parquet, so it takes each row to be about as large as in a real file.
+const ROW_BYTES: u64 = 40;
+
+/// A read fetches one group of rows, which has this many at most.
+const GROUP_ROWS: usize = 4096;
+
 pub type Files = BTreeMap<FileId, Contents>;
 
 impl World {
@@ -19,7 +25,10 @@ impl World {
 
     pub(super) fn start_archive_task(&mut self, node: usize, task: ArchiveTask) {
         let slowest = self.archive_trouble(node).map_or(self.shape.disk_latency, |(delay, _)| delay);
-        let due = self.now + self.shape.network_latency + up_to(&mut self.rng, slowest);
+        let carried = self.shape.capacity.archive_bandwidth.map_or(self.now, |bandwidth| {
+            self.archive_pipe.carry(self.now, self.rows_moved(&task) as u64 * ROW_BYTES, bandwidth)
+        });
+        let due = carried + self.shape.network_latency + up_to(&mut self.rng, slowest);
         self.hosts[node].process.as_mut().expect("it has just had its turn").start_archive_task(due, task);
     }
 
@@ -45,6 +54,14 @@ impl World {
             }
         };
         self.hosts[node].tell(self.now, Event::Archive(result));
+    }
+
+    fn rows_moved(&self, task: &ArchiveTask) -> usize {
+        match task {
+            ArchiveTask::Check => 0,
+            ArchiveTask::Write { contents, .. } => contents.rows().count(),
+            ArchiveTask::Read { file, .. } => self.archive.get(file).map_or(0, |it| it.rows().take(GROUP_ROWS).count()),
+        }
     }
 
     fn archive_trouble(&self, node: usize) -> Option<(Duration, f64)> {

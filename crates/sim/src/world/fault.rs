@@ -49,6 +49,18 @@ pub enum Fault {
         node: usize,
         factor: u32,
     },
+    /// The whole process is stopped for this many milliseconds of every hundred, which must be fewer than all.
+    Stutter {
+        node: usize,
+        stopped_ms: u64,
+    },
+    /// This share, below 1, of the messages to and from the node is lost. With `resend_after`, each is sent again that much
+    /// later, and holds up those behind it on its link, as TCP would.
+    Lossy {
+        node: usize,
+        share: f64,
+        resend_after: Option<Duration>,
+    },
     /// No write or sync returns until the healing.
     HungDisk(usize),
     /// After this many more changes the disk fails, and the node must stop at that very step.
@@ -114,6 +126,7 @@ impl Fault {
             Fault::Cut { from, to, both_ways } => goes(from, to) || both_ways && goes(to, from),
             Fault::Stall { from, to } | Fault::Echo { from, to } => goes(from, to),
             Fault::Lag(node) => receiver == Party::Node(node),
+            Fault::Lossy { node, .. } => [sender, receiver].contains(&Party::Node(node)),
             Fault::Weather(_) | Fault::Garble(_) => true,
             _ => false,
         }

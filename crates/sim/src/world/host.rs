@@ -9,6 +9,7 @@ use wire::{Failpoint, Op, ReplicaStatus, Request};
 
 use super::{
     Damage, Fault, Party, World,
+    capacity::Stutter,
     clock::Clock,
     network::{Message, up_to},
     process::{Process, Thread},
@@ -31,6 +32,7 @@ pub struct Host {
     /// The process stopped on a disk error, and waits for the disk to be mended.
     has_failed: bool,
     is_paused: bool,
+    stutter: Option<Stutter>,
     is_hung: bool,
     clock: Clock,
     disk_delay: Duration,
@@ -53,6 +55,7 @@ impl Host {
             is_harmed: false,
             has_failed: false,
             is_paused: false,
+            stutter: None,
             is_hung: false,
             clock: Clock::start(Duration::ZERO),
             disk_delay: Duration::ZERO,
@@ -63,12 +66,13 @@ impl Host {
         }
     }
 
-    pub fn next(&self) -> (Duration, Thread) {
-        match self.process.as_ref().filter(|_| !self.is_paused) {
+    pub fn next(&self, now: Duration) -> (Duration, Thread) {
+        let (due, thread) = match self.process.as_ref().filter(|_| !self.is_paused) {
             Some(process) if self.is_hung => process.next_without_disk(),
             Some(process) => process.next(),
             None => (Duration::MAX, Thread::Node),
-        }
+        };
+        (self.stutter.map_or(due, |stutter| stutter.defer(due.max(now))), thread)
     }
 
     pub fn mend(&mut self) {
@@ -122,10 +126,12 @@ impl World {
         for me in 0..self.hosts.len() {
             let (mut is_down, mut is_paused, mut is_suspended) = (false, false, false);
             let (mut disk_delay, mut cpu_factor, mut clock) = (Duration::ZERO, 1, (100, 0));
+            let mut stutter = None;
             for fault in self.faults() {
                 match fault {
                     Fault::Crash { node, .. } | Fault::Stop(node) if node == me => is_down = true,
                     Fault::Pause { node, suspended } if node == me => (is_paused, is_suspended) = (true, suspended),
+                    Fault::Stutter { node, stopped_ms } if node == me => stutter = Some(Stutter::new(me, stopped_ms)),
                     Fault::SlowDisk { node, delay } if node == me => disk_delay += delay,
                     Fault::SlowCpu { node, factor } if node == me => cpu_factor *= factor,
                     Fault::Clock { node, skew_ms, rate } if node == me => clock = (rate, skew_ms),
@@ -140,6 +146,7 @@ impl World {
             let host = &mut self.hosts[me];
             (host.is_paused, host.is_hung, host.disk_delay, host.cpu_factor) =
                 (is_paused, is_hung, disk_delay, cpu_factor);
+            host.stutter = stutter;
             host.clock.set(self.now, if is_suspended { 0 } else { clock.0 }, shared_skew_ms + clock.1);
             if host.holds != holds {
                 host.holds = holds.clone();
@@ -233,7 +240,7 @@ impl World {
         let host = &mut self.hosts[node];
         let (now, busy) = (host.clock.now(self.now), host.busy_report(self.now));
         let process = host.process.as_mut().expect("it was due");
-        let work = self.shape.event_cost * host.cpu_factor * (1 + process.inbox.len() as u32);
+        let mut work = self.shape.event_cost * host.cpu_factor * (1 + process.inbox.len() as u32);
         for event in process.inbox.drain(..).chain(busy) {
             let is_trust = matches!(event, Event::Request(_, Request { op: Op::Trust(_), .. }));
             let before = is_trust.then(|| process.node.status().replicas);
@@ -243,6 +250,11 @@ impl World {
             }
         }
         let effects: Vec<Effect> = process.node.turn(now).collect();
+        // Packets leave one after another, and the node's next turn waits for the last.
+        let (start, packet_cost, receivers) =
+            (self.now, self.shape.capacity.packet_cost * host.cpu_factor, receivers(&effects));
+        let departure = |to| start + packet_cost * (1 + receivers.iter().take_while(|it| **it != to).count() as u32);
+        work += packet_cost * receivers.len() as u32;
         (host.free_at, host.worked.1) = (self.now + work, host.worked.1 + work);
         process.sleep(Thread::Node);
         process.wake(Thread::Node, host.clock.when(process.node.next_turn()).max(host.free_at));
@@ -259,10 +271,12 @@ impl World {
             }
             match self.hosts[node].process.as_mut().expect("it was due").queue(effect) {
                 Some(Effect::Respond(client, response)) => {
-                    self.send(from, Party::Client(client.0 as usize), Message::Response(response));
+                    let to = Party::Client(client.0 as usize);
+                    self.send_at(departure(to), from, to, Message::Response(response));
                 }
                 Some(Effect::Send(to, packet)) => {
-                    self.send(from, Party::Node(Party::node_at(&to)), Message::Packet(packet));
+                    let to = Party::Node(Party::node_at(&to));
+                    self.send_at(departure(to), from, to, Message::Packet(packet));
                 }
                 Some(Effect::Archive(_, task)) => self.start_archive_task(node, task),
                 Some(Effect::Note(note)) => self.note(node, note)?,
@@ -272,4 +286,20 @@ impl World {
         }
         Ok(())
     }
+}
+
+/// Those to whom a turn sends a packet, in order. All of a turn's answers to one client share a packet.
+fn receivers(effects: &[Effect]) -> Vec<Party> {
+    let mut receivers = Vec::new();
+    for effect in effects {
+        let to = match effect {
+            Effect::Respond(client, _) => Party::Client(client.0 as usize),
+            Effect::Send(to, _) => Party::Node(Party::node_at(to)),
+            _ => continue,
+        };
+        if !receivers.contains(&to) {
+            receivers.push(to);
+        }
+    }
+    receivers
 }

@@ -1,6 +1,7 @@
 //! A cluster and its clients. Time passes only from one thing that happens to the next.
 
 mod archive;
+mod capacity;
 mod clients;
 mod clock;
 mod fault;
@@ -11,6 +12,7 @@ mod network;
 mod overhearing;
 mod party;
 mod process;
+mod traffic;
 
 use std::{collections::BTreeMap, hash::Hasher, time::Duration};
 
@@ -24,12 +26,15 @@ use rustc_hash::FxHasher;
 use wire::{Addr, ClusterConfig, ClusterId, Condition, Note, PeerMessage, Policy, ReplicaStatus};
 
 pub use self::{
+    capacity::Capacity,
     clients::Call,
     fault::{Damage, Fault, FaultId, Weather},
     invariants::Group,
     party::{Parties, Party},
+    traffic::{Sent, Traffic},
 };
 use self::{
+    capacity::Pipe,
     clients::Client,
     harm::Harm,
     host::Host,
@@ -55,6 +60,7 @@ pub struct Shape {
     pub disk_latency: Duration,
     /// The time that a node's thread spends on a turn, and on each event in it.
     pub event_cost: Duration,
+    pub capacity: Capacity,
 }
 
 pub struct World {
@@ -68,6 +74,9 @@ pub struct World {
     clients: Vec<Client>,
     network: Network,
     archive: archive::Files,
+    archive_pipe: Pipe,
+    /// Of each node, once it is being counted.
+    traffic: Option<Vec<Traffic>>,
     faults: Vec<(FaultId, Fault)>,
     faults_injected: u64,
     harm: Harm,
@@ -91,9 +100,11 @@ impl World {
             skipped: Duration::ZERO,
             hosts: (0..shape.nodes).map(|_| Host::new()).collect(),
             clients: (0..shape.clients).map(|_| Session::new(rng.random(), addrs.clone())).collect(),
-            network: Network::new(shape.network_latency, SmallRng::from_rng(&mut rng)),
+            network: Network::new(shape.network_latency, shape.capacity.link_bandwidth, SmallRng::from_rng(&mut rng)),
             addrs,
             archive: archive::Files::new(),
+            archive_pipe: Pipe::default(),
+            traffic: None,
             shape,
             rng,
             faults: Vec::new(),
@@ -121,7 +132,7 @@ impl World {
     /// Does the next thing that is due by `until`, and says whether there was one. If not, it is then `until`.
     pub fn step(&mut self, until: Duration) -> Result<bool, Failure> {
         let arrival = self.network.next_arrival();
-        let threads = self.hosts.iter().map(Host::next).enumerate();
+        let threads = self.hosts.iter().map(|host| host.next(self.now)).enumerate();
         let (node, (work, thread)) = threads.min_by_key(|(_, (due, _))| *due).expect("there are nodes");
         let ticks = self.clients.iter().map(|client| client.next_tick().unwrap_or(Duration::MAX)).enumerate();
         let (client, tick) = ticks.min_by_key(|(_, due)| *due).expect("there are clients");
@@ -247,12 +258,17 @@ impl World {
     }
 
     fn send(&mut self, from: Party, to: Party, message: Message) {
-        if let (Party::Node(from), Party::Node(to), Message::Packet(packet)) = (from, to, &message)
-            && packet.messages.iter().any(|it| matches!(it, PeerMessage::Raft(raft) if raft.run.is_some()))
-        {
-            self.last_ballot = Some([from, to]);
+        self.send_at(self.now, from, to, message);
+    }
+
+    fn send_at(&mut self, departure: Duration, from: Party, to: Party, message: Message) {
+        if let (Party::Node(from), Party::Node(to), Message::Packet(packet)) = (from, to, &message) {
+            self.count_packet(from, to, packet);
+            if packet.messages.iter().any(|it| matches!(it, PeerMessage::Raft(raft) if raft.run.is_some())) {
+                self.last_ballot = Some([from, to]);
+            }
         }
-        self.network.send(self.now, &self.faults, Envelope { from, to, message });
+        self.network.send(departure, &self.faults, Envelope { from, to, message });
     }
 
     fn deliver(&mut self, Envelope { from, to, message }: Envelope) -> Result<(), Failure> {

@@ -3,9 +3,10 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use rand::{Rng, rngs::SmallRng};
+use rustc_hash::FxHashMap;
 use wire::{Op, Packet, PeerMessage, PeerOp, Request, Response};
 
-use super::{Fault, FaultId, Party};
+use super::{Fault, FaultId, Party, capacity::Pipe};
 
 #[derive(Clone, Debug)]
 pub enum Message {
@@ -14,6 +15,20 @@ pub enum Message {
     Response(Response),
     /// The machine is up, but nothing listens.
     Refused,
+}
+
+impl Message {
+    /// Its size on the wire.
+    fn bytes(&self) -> u64 {
+        let mut frame = Vec::new();
+        match self {
+            Message::Packet(packet) => wire::encode(packet, &mut frame),
+            Message::Request(request) => wire::encode(request, &mut frame),
+            Message::Response(response) => wire::encode(response, &mut frame),
+            Message::Refused => {}
+        }
+        frame.len() as u64
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -31,17 +46,31 @@ pub struct Network {
     kept: Vec<(FaultId, Envelope)>,
     pub has_garbled: bool,
     latency: Duration,
+    bandwidth: Option<u64>,
+    /// By sender and receiver.
+    links: FxHashMap<(Party, Party), Link>,
     rng: SmallRng,
 }
 
+#[derive(Default)]
+struct Link {
+    pipe: Pipe,
+    /// When the last message that had to be sent again arrives.
+    blocked_until: Duration,
+}
+
 impl Network {
-    pub fn new(latency: Duration, rng: SmallRng) -> Network {
-        Network { in_flight: BTreeMap::new(), sent: 0, kept: Vec::new(), has_garbled: false, latency, rng }
+    pub fn new(latency: Duration, bandwidth: Option<u64>, rng: SmallRng) -> Network {
+        let (in_flight, kept, links) = Default::default();
+        Network { in_flight, sent: 0, kept, has_garbled: false, latency, bandwidth, links, rng }
     }
 
     pub fn send(&mut self, now: Duration, faults: &[(FaultId, Fault)], mut envelope: Envelope) {
         let (from, to) = (envelope.from, envelope.to);
-        let mut arrival = now + self.latency + up_to(&mut self.rng, self.latency / 4);
+        let departure = self.bandwidth.map_or(now, |bandwidth| {
+            self.links.entry((from, to)).or_default().pipe.carry(now, envelope.message.bytes(), bandwidth)
+        });
+        let mut arrival = departure + self.latency + up_to(&mut self.rng, self.latency / 4);
         let faults = faults.iter().filter(|(_, fault)| fault.covers(from, to));
         if faults.clone().any(|(_, fault)| matches!(fault, Fault::Cut { .. })) {
             return;
@@ -53,6 +82,15 @@ impl Network {
                 (Fault::Lag(_), Message::Packet(packet)) => packet.messages.retain(|it| !it.is_replication()),
                 (Fault::Garble(share), Message::Packet(packet)) => {
                     self.has_garbled |= garble(packet, share, &mut self.rng)
+                }
+                (Fault::Lossy { share, resend_after, .. }, _) => {
+                    let link = self.links.entry((from, to)).or_default();
+                    while self.rng.random_bool(share) {
+                        let Some(delay) = resend_after else { return };
+                        arrival += delay;
+                        link.blocked_until = link.blocked_until.max(arrival);
+                    }
+                    arrival = arrival.max(link.blocked_until);
                 }
                 (Fault::Weather(weather), _) => {
                     if self.rng.random_bool(weather.loss) {

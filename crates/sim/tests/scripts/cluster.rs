@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use disk::Sizes;
 use node::Limits;
-use sim::Shape;
+use sim::{Capacity, Shape};
 use wire::Policy;
 
 use crate::{Result, command::Command};
@@ -22,6 +22,9 @@ pub fn shape(command: &Command) -> Result<Shape> {
         accounts,
         gathered_accounts,
         cost,
+        packet_cost,
+        link_bandwidth,
+        archive_bandwidth,
     } = command
     else {
         return Err("a script starts with `cluster`".into());
@@ -50,5 +53,10 @@ pub fn shape(command: &Command) -> Result<Shape> {
         network_latency: Duration::from_micros(200),
         disk_latency: Duration::from_micros(200),
         event_cost: cost.map_or(Duration::from_micros(2), Duration::from),
+        capacity: Capacity {
+            packet_cost: packet_cost.map_or(Duration::ZERO, Duration::from),
+            link_bandwidth,
+            archive_bandwidth,
+        },
     })
 }

@@ -35,6 +35,15 @@ pub enum Command {
         /// The time that a node spends on each message.
         #[arg(key)]
         cost: Option<Duration>,
+        /// The time that a node spends on each packet that it sends.
+        #[arg(key)]
+        packet_cost: Option<Duration>,
+        /// Bytes a second, each way between any two nodes or clients.
+        #[arg(key)]
+        link_bandwidth: Option<u64>,
+        /// Bytes a second, for all nodes together.
+        #[arg(key)]
+        archive_bandwidth: Option<u64>,
     },
     /// Turns autoscaling on with no threshold for a split. Replicas move, and shards merge only if `merges`.
     Policy {
@@ -164,6 +173,19 @@ pub enum Command {
         #[arg(key, optional)]
         merges: u64,
     },
+    /// Starts to count, from zero, what nodes send each other.
+    CountTraffic,
+    /// Prints the most packets of this kind that any of these nodes has sent since, and the most nodes that any has sent
+    /// them to; without a kind, of every kind. It prints the bounds instead, unless the true figures are higher.
+    Traffic {
+        name: String,
+        #[arg(key)]
+        kind: Option<String>,
+        #[arg(key, optional)]
+        packets: u64,
+        #[arg(key, optional)]
+        peers: usize,
+    },
     BackUp(String),
     /// Heals the faults that this command made, or all; or only the `oldest` of them.
     Heal(Option<String>, #[arg(key = "oldest", optional)] bool),
@@ -190,6 +212,10 @@ pub enum Command {
     SlowDisk(String, Duration),
     /// By this factor.
     SlowCpu(String, u32),
+    /// Stopped for this many milliseconds of every hundred.
+    Stutter(String, Percent),
+    /// This percentage of the messages to and from it is lost, or with `resend_after` delayed as over TCP.
+    Lossy(String, Percent, #[arg(key = "resend_after")] Option<Duration>),
     HangDisk(String),
     FailDisk(String),
     Kill(String),
@@ -226,5 +252,17 @@ impl FromStr for StageName {
         let stages = [Stage::Begun, Stage::Copying, Stage::Sealed, Stage::Activated];
         let stage = stages.into_iter().find(|stage| format!("{stage:?}").eq_ignore_ascii_case(text));
         stage.map(StageName).ok_or(Invalid("a stage is begun, copying, sealed or activated"))
+    }
+}
+
+/// From 0 to 99.
+#[derive(Clone, Copy)]
+pub struct Percent(pub u8);
+
+impl FromStr for Percent {
+    type Err = Invalid;
+
+    fn from_str(text: &str) -> Result<Percent, Invalid> {
+        text.parse().ok().filter(|it| *it < 100).map(Percent).ok_or(Invalid("a percentage is from 0 to 99"))
     }
 }

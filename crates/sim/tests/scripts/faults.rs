@@ -39,6 +39,13 @@ pub fn of(command: &Command, cast: &Cast) -> Result<(&'static str, Vec<Fault>)> 
         Command::Pause(name) => ("pause", each(name, &|node| Fault::Pause { node, suspended: true })?),
         Command::SlowDisk(name, delay) => ("slow_disk", each(name, &|node| Fault::SlowDisk { node, delay: **delay })?),
         &Command::SlowCpu(ref name, factor) => ("slow_cpu", each(name, &|node| Fault::SlowCpu { node, factor })?),
+        Command::Stutter(name, stopped) => {
+            ("stutter", each(name, &|node| Fault::Stutter { node, stopped_ms: stopped.0.into() })?)
+        }
+        Command::Lossy(name, lost, resend_after) => {
+            let (share, resend_after) = (f64::from(lost.0) / 100.0, resend_after.map(Duration::from));
+            ("lossy", each(name, &|node| Fault::Lossy { node, share, resend_after })?)
+        }
         Command::HangDisk(name) => ("hang_disk", each(name, &Fault::HungDisk)?),
         Command::FailDisk(name) => {
             ("fail_disk", each(name, &|node| Fault::FailingDisk { node, after: 1, loses_power: false })?)

@@ -157,6 +157,21 @@ pub fn node(world: &World, name: &str, node: usize) -> String {
     format!("{name}: {}\n", replicas.join("; "))
 }
 
+/// A line for the kind, or for each that was sent. No figure is printed lower than its bound.
+pub fn traffic(name: &str, nodes: &[&sim::Traffic], kind: Option<&String>, packets: u64, peers: usize) -> String {
+    let sent_kinds = nodes.iter().flat_map(|node| node.keys()).filter(|_| kind.is_none());
+    let line = |kind: &String| {
+        let sent = Vec::from_iter(nodes.iter().filter_map(|node| node.get(kind)));
+        if sent.is_empty() {
+            return format!("{name}: no {kind}\n");
+        }
+        let packets = sent.iter().map(|it| it.packets).fold(packets, u64::max);
+        let peers = sent.iter().map(|it| it.peers.len()).fold(peers, usize::max);
+        format!("{name}: {kind} in at most {packets} packets, to at most {peers} peers\n")
+    };
+    std::collections::BTreeSet::from_iter(sent_kinds.chain(kind)).into_iter().map(line).collect()
+}
+
 fn marker(marker: Marker) -> String {
     format!("{} in epoch {}", bits(marker.prefix), marker.epoch.0)
 }

@@ -151,6 +151,12 @@ impl Theatre {
                     return Err(format!("only {done:?} splits and merges have finished").into());
                 }
             }
+            Command::CountTraffic => self.world.count_traffic(),
+            Command::Traffic { name, kind, packets, peers } => {
+                let nodes = self.cast.nodes(name)?.into_iter().map(|node| self.world.traffic(node));
+                let nodes: Vec<_> = nodes.collect::<Option<_>>().ok_or("`count_traffic` must come first")?;
+                said = story::traffic(name, &nodes, kind.as_ref(), *packets, *peers);
+            }
             Command::BackUp(name) => self.cast.nodes(name)?.into_iter().for_each(|node| self.world.back_up(node)),
             Command::Heal(kind, oldest) => {
                 let healed =

@@ -1,0 +1,56 @@
+//! Counts of what each node sends to other nodes, by kind of message. A packet counts whether or not it arrives.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use wire::{Op, Packet, PeerMessage, Request};
+
+use super::World;
+
+/// What one node has sent of one kind.
+#[derive(Clone, Debug, Default)]
+pub struct Sent {
+    /// Those that held at least one such message.
+    pub packets: u64,
+    pub messages: u64,
+    pub peers: BTreeSet<usize>,
+}
+
+/// By kind. Each message counts under `all`, under its own name, such as `request`, and for some under a closer one, such
+/// as `request.deliver`.
+pub type Traffic = BTreeMap<String, Sent>;
+
+impl World {
+    /// Starts to count, from zero.
+    pub fn count_traffic(&mut self) {
+        self.traffic = Some(vec![Traffic::new(); self.hosts.len()]);
+    }
+
+    /// What the node has sent since [`World::count_traffic`]. None if that was never called.
+    pub fn traffic(&self, node: usize) -> Option<&Traffic> {
+        self.traffic.as_ref().map(|nodes| &nodes[node])
+    }
+
+    pub(super) fn count_packet(&mut self, from: usize, to: usize, packet: &Packet) {
+        let Some(nodes) = &mut self.traffic else { return };
+        let mut messages = BTreeMap::from([("all".to_owned(), packet.messages.len() as u64)]);
+        packet.messages.iter().flat_map(kinds).for_each(|kind| *messages.entry(kind).or_default() += 1);
+        for (kind, count) in messages {
+            let sent = nodes[from].entry(kind).or_default();
+            sent.packets += 1;
+            sent.messages += count;
+            sent.peers.insert(to);
+        }
+    }
+}
+
+fn kinds(message: &PeerMessage) -> impl Iterator<Item = String> + use<> {
+    let name: &str = message.into();
+    let detail: Option<&str> = match message {
+        PeerMessage::Raft(raft) => (!raft.entries.is_empty()).then_some("entries"),
+        PeerMessage::Request(Request { op: Op::Peer(op), .. }) => Some(op.into()),
+        PeerMessage::Request(request) => Some((&request.op).into()),
+        PeerMessage::Response(response) => Some((&response.answer).into()),
+        _ => None,
+    };
+    detail.map(|detail| format!("{name}.{detail}")).into_iter().chain([name.to_owned()])
+}
