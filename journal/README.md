@@ -15,6 +15,7 @@ the simulator. [ARCHITECTURE.md](../ARCHITECTURE.md#words) has the other words, 
 - [idempotency.md](decisions/idempotency.md): at most once, for ever, in bounded memory.
 - [reads.md](decisions/reads.md): why a read rides on a log entry.
 - [vouching.md](decisions/vouching.md): why an old disk cannot vote.
+- [witnesses.md](decisions/witnesses.md): how nodes threw out good disks, and what a witness may say of a disk that has been away.
 - [hung-disks.md](decisions/hung-disks.md): telling one hung disk from three, and a flaky test that was right.
 - [store.md](decisions/store.md): how a shard keeps its records, so that no step grows with it.
 - [log.md](decisions/log.md): the shared log, torn tails, and the threads around it.

@@ -473,3 +473,10 @@ Not yet checked by anyone but its author. None of these came after a failure of 
 - `outside-check` no longer counts a 400 as an outcome, so its clients retry after one. A 400 to a well-formed transfer used to break the
   rule on reasons by being an outcome. It now breaks that rule directly, whichever attempt gets it. A 400 to bad input must also say to keep the key.
 - The simulator's and the drill's recorders take a conflict from `PayError::rejection`, and record what they did before.
+
+## A disk that returns after another has run in its place
+
+`a_disk_that_was_wiped_cannot_come_back` required that a sound disk be set aside because an empty folder had been started in its place. That
+was the fault itself: see [witnesses.md](../decisions/witnesses.md). `another_disks_witness_neither_accuses_nor_vouches` replaces it, and requires that the
+disk keep its data and start unvouched, in a new boot. The simulator also has a new rule for all seeds and scripts: no witness may vouch for
+a boot that the node has since left. **Not yet checked by anyone else.**

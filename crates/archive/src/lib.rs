@@ -6,6 +6,7 @@
 
 mod columns;
 mod file;
+mod folder;
 mod location;
 
 use std::{ffi::OsString, sync::Arc};
@@ -16,7 +17,7 @@ use object_store::{ObjectStore, ObjectStoreExt, PutMode, path::Path};
 use quick_cache::{Weighter, sync::Cache};
 
 use crate::file::Footer;
-pub use crate::location::Location;
+pub use crate::{folder::make_folder, location::Location};
 
 /// Holds the id of the cluster that the archive belongs to.
 const OWNER: &str = "cluster";

@@ -1,17 +1,11 @@
 //! Where an archive is.
 
-use std::{
-    fmt, fs, io,
-    path::{self, Path, PathBuf},
-    str::FromStr,
-    sync::Arc,
-    time::Duration,
-};
+use std::{fmt, path::PathBuf, str::FromStr, sync::Arc, time::Duration};
 
 use ledger::Invalid;
 use object_store::{ObjectStore, RetryConfig, aws::AmazonS3Builder, local::LocalFileSystem, prefix::PrefixStore};
 
-use crate::Error;
+use crate::{Error, make_folder};
 
 /// A folder, `s3://BUCKET/PREFIX`, or `http(s)://HOST/BUCKET/PREFIX` for any other server that speaks S3.
 /// Credentials and the region come from the usual `AWS_*` variables.
@@ -48,14 +42,6 @@ impl Location {
             }
         })
     }
-}
-
-/// The store syncs what it makes inside the folder. A power cut could still take the folder's own name, and all with it.
-fn make_folder(folder: &Path) -> io::Result<()> {
-    let folder = path::absolute(folder)?;
-    let missing = folder.ancestors().take_while(|path| !path.exists()).count();
-    fs::create_dir_all(&folder)?;
-    folder.ancestors().skip(1).take(missing).try_for_each(|parent| fs::File::open(parent)?.sync_all())
 }
 
 impl FromStr for Location {

@@ -6,58 +6,74 @@
 use std::{
     fs,
     io::{self, ErrorKind},
-    os::unix::fs::{FileExt, OpenOptionsExt},
-    path::PathBuf,
+    os::unix::fs::{FileExt, MetadataExt},
+    sync::Arc,
+    time::UNIX_EPOCH,
 };
 
-use rustix::fs::OFlags;
+use rustix::{
+    fs::{AtFlags, Dir, Mode, OFlags, major, minor, mkdirat, openat, renameat, unlinkat},
+    io::Errno,
+};
 
-use crate::{File, Folder, shredder::shred};
+use crate::{File, Folder, Stamp, shredder::shred};
 
-/// A folder of the operating system.
+/// A folder of the operating system. It is held open and never looked up by its path, because a volume may be mounted
+/// on that path while the node runs, and the node would then write over another disk's files.
 #[derive(Clone, Debug)]
-pub struct Directory(pub PathBuf);
+pub struct Directory(Arc<fs::File>);
+
+impl From<fs::File> for Directory {
+    fn from(folder: fs::File) -> Directory {
+        Directory(Arc::new(folder))
+    }
+}
+
+impl Directory {
+    fn open_with(&self, name: &str, flags: OFlags) -> io::Result<fs::File> {
+        Ok(openat(&self.0, name, flags | OFlags::CLOEXEC, Mode::from_raw_mode(0o666))?.into())
+    }
+}
 
 impl Folder for Directory {
     type File = LocalFile;
 
     fn list(&self) -> io::Result<Vec<String>> {
-        let names = fs::read_dir(&self.0)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
+        let names = Dir::read_from(&self.0)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
         let mut names = names.collect::<io::Result<Vec<_>>>()?;
+        names.retain(|name| name != "." && name != "..");
         names.sort();
         Ok(names)
     }
 
     fn create(&self, name: &str) -> io::Result<LocalFile> {
-        fs::File::create(self.0.join(name))?;
+        self.open_with(name, OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC)?;
         self.open(name)
     }
 
     fn open(&self, name: &str) -> io::Result<LocalFile> {
-        let (path, mut options) = (self.0.join(name), fs::File::options());
-        let cached = options.read(true).write(true).open(&path)?;
-        Ok(LocalFile { cached, direct: options.custom_flags(OFlags::DIRECT.bits() as i32).open(path).ok() })
+        let cached = self.open_with(name, OFlags::RDWR)?;
+        Ok(LocalFile { cached, direct: self.open_with(name, OFlags::RDWR | OFlags::DIRECT).ok() })
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        let subfolder = to.split_once('/').map(|(subfolder, _)| Directory(self.0.join(subfolder)));
-        if let Some(subfolder) = &subfolder {
-            fs::create_dir_all(&subfolder.0)?;
+        let subfolder = to.split_once('/').map(|(subfolder, _)| subfolder);
+        match subfolder.map(|subfolder| mkdirat(&self.0, subfolder, Mode::from_raw_mode(0o777))) {
+            Some(Err(error)) if error != Errno::EXIST => return Err(error.into()),
+            _ => renameat(&self.0, from, &self.0, to)?,
         }
-        fs::rename(self.0.join(from), self.0.join(to))?;
-        subfolder.map_or(Ok(()), |subfolder| subfolder.sync())
+        subfolder.map_or(Ok(()), |subfolder| self.open_with(subfolder, OFlags::RDONLY)?.sync_all())
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        let path = self.0.join(name);
-        let open = fs::File::options().write(true).open(&path);
-        fs::remove_file(path)?;
+        let open = self.open_with(name, OFlags::WRONLY);
+        unlinkat(&self.0, name, AtFlags::empty())?;
         open.into_iter().for_each(shred);
         Ok(())
     }
 
     fn sync(&self) -> io::Result<()> {
-        fs::File::open(&self.0)?.sync_all()
+        self.0.sync_all()
     }
 }
 
@@ -104,4 +120,20 @@ impl File for LocalFile {
     fn sync(&self) -> io::Result<()> {
         self.cached.sync_data()
     }
+
+    /// A copy of the file has another inode or time of birth. A snapshot of the whole volume keeps both, but it has to
+    /// be attached.
+    fn stamp(&self) -> io::Result<Stamp> {
+        let file = self.cached.metadata()?;
+        let born = file.created().ok().and_then(|born| born.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
+        Ok([file.dev(), attachment(file.dev()).unwrap_or(0), file.ino(), born.as_nanos() as u64])
+    }
+}
+
+/// The number that Linux 5.15 and later give a block device each time that one is attached. A partition has its disk's.
+fn attachment(device: u64) -> Option<u64> {
+    let device = format!("/sys/dev/block/{}:{}", major(device), minor(device));
+    ["diskseq", "../diskseq"]
+        .iter()
+        .find_map(|name| fs::read_to_string(format!("{device}/{name}")).ok()?.trim().parse().ok())
 }

@@ -2,6 +2,10 @@
 
 use std::io;
 
+/// Tells a file from its copies. It survives writes, renames and restarts of the process, and changes when the file's
+/// volume is attached anew.
+pub type Stamp = [u64; 4];
+
 /// One folder of files. A power cut may undo any change of names since the last [`Folder::sync`].
 pub trait Folder: Clone {
     type File: File;
@@ -28,6 +32,7 @@ pub trait File {
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
+    fn stamp(&self) -> io::Result<Stamp>;
 
     /// Up to `limit` bytes from `offset`: fewer where the file ends.
     fn read_up_to(&self, offset: u64, limit: u64) -> io::Result<Vec<u8>> {

@@ -3,7 +3,7 @@
 //!
 //! | file | holds |
 //! | --- | --- |
-//! | `head` | the disk's id, and which segments make up the log |
+//! | `head` | the disk's id, which segments make up the log, and its own [`Stamp`] |
 //! | `log-N` | a segment of the log |
 //! | `snapshot-N` | one replica's state, in slices |
 //! | `rejected-N/` | files that could not be trusted. They are never erased |
@@ -25,7 +25,7 @@ mod witness;
 
 pub use directory::{Directory, LocalFile};
 pub use error::{Error, Fault};
-pub use folder::{File, Folder};
+pub use folder::{File, Folder, Stamp};
 pub use log::{Chore, Log};
 pub use memory::{Memory, MemoryFile};
 pub use open::{Disk, Opened, Reader, Standing};

@@ -58,7 +58,7 @@ impl<F: Folder> Log<F> {
             sizes,
             witness,
             run,
-            testimony: Testimony { disk, nonce: run.nonce, synced: last_record },
+            testimony: Testimony { disk, boot: run.boot, nonce: run.nonce, synced: last_record },
             offset: 0,
             is_flushed: true,
             last_record,

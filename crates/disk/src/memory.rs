@@ -8,7 +8,7 @@ use std::{
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
-use crate::{File, Folder};
+use crate::{File, Folder, Stamp};
 
 /// A power cut keeps or loses each piece of this size on its own. Real sectors are larger, so tear less.
 const PIECE_BYTES: usize = 64;
@@ -24,6 +24,7 @@ struct State {
     name_changes: Vec<NameChange>,
     /// How many more changes succeed.
     fuse: Option<u32>,
+    attachment: u64,
 }
 
 /// The name that went, and the name that came.
@@ -100,7 +101,12 @@ impl Memory {
         *state = State { synced_names: names.clone(), names, ..State::default() };
     }
 
-    /// A separate folder with the same files, as a backup would see them now.
+    /// Says which attachment of the volume to a machine this is. The stamp of every file follows it.
+    pub fn attach(&self, attachment: u64) {
+        lock(&self.0).attachment = attachment;
+    }
+
+    /// A separate folder with the same files, as a snapshot of the volume would see them now. No stamp gives it away.
     pub fn copy(&self) -> Memory {
         let copy = |(name, inode): (&String, &Inode)| {
             let mut contents = lock(inode).clone();
@@ -229,5 +235,9 @@ impl File for MemoryFile {
             Err(_) => contents.cached.append(&mut contents.unsynced),
         }
         result
+    }
+
+    fn stamp(&self) -> io::Result<Stamp> {
+        Ok([1, lock(&self.folder.0).attachment, 0, 0])
     }
 }

@@ -4,8 +4,8 @@
 //! | --- | --- | --- |
 //! | none | any | a new disk, which can only join |
 //! | whole | agrees | itself, in the same [`Boot`]: it votes at once |
-//! | whole | none | itself, in a new [`Boot`]: its replicas are unvouched |
-//! | whole | disagrees | a new disk; the files are set aside |
+//! | whole | none, another disk's, or one from an earlier stay | itself, in a new [`Boot`]: its replicas are unvouched |
+//! | whole | saw this disk sync what the files lack | a new disk; the files are set aside |
 //! | damaged | any | a new disk; the files are set aside |
 //!
 //! A crash at any step leaves a folder that this table still judges rightly. The head is the last file to be
@@ -134,8 +134,9 @@ impl<F: Folder> Disk<F> {
         let head = Head::read(&self.folder)?;
         let tail = replay(&self.folder, &head, |write| reader.replay(write))?;
         let mut standing = Standing::Unvouched;
-        if let Some(testimony) = self.testimony()? {
-            testimony.vouch(head.disk, tail.run, tail.record)?;
+        if let Some(testimony) = self.testimony()?
+            && testimony.vouches_for(&head, &tail)?
+        {
             (run.boot, run.after, standing) = (tail.run.boot, testimony.nonce, Standing::Vouched);
         }
         let needed = reader.snapshots();

@@ -20,7 +20,9 @@ impl<F: Folder> Disk<F> {
 
     fn erase_unsynced(&self) -> Result<(), Fault> {
         let head = Head::read(&self.folder)?;
-        let Some(testimony) = self.testimony()?.filter(|testimony| testimony.disk == head.disk) else { return Ok(()) };
+        let Some(testimony) = self.testimony()?.filter(|it| it.disk == head.disk && head.has_stayed) else {
+            return Ok(());
+        };
         for number in head.segments().rev() {
             let segment = Segment::open(&self.folder, head.disk, number)?;
             let bytes = segment.file.read_up_to(0, segment.size)?;

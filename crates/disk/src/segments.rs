@@ -12,7 +12,7 @@ use rand::{Rng, rngs::SmallRng};
 use wire::DiskId;
 
 use crate::{
-    Fault, File, Folder,
+    Fault, File, Folder, Stamp,
     format::{self, Name},
 };
 
@@ -44,25 +44,34 @@ pub struct Head {
     pub disk: DiskId,
     pub start: Place,
     pub last_segment: u64,
+    /// Whether the files are the very ones that the log's last run wrote, on a volume that has stayed attached since.
+    /// The head's file shows that by holding its own [`Stamp`], after the label.
+    pub has_stayed: bool,
 }
 
 impl Head {
     pub fn empty(disk: DiskId) -> Head {
-        Head { disk, start: Place { segment: 1, record: 1 }, last_segment: 0 }
+        Head { disk, start: Place { segment: 1, record: 1 }, last_segment: 0, has_stayed: false }
     }
 
     pub fn read(folder: &impl Folder) -> Result<Head, Fault> {
-        let (_, [disk, segment, record, last_segment]) = Name::Head.open(folder)?;
+        let (file, [disk, segment, record, last_segment]) = Name::Head.open(folder)?;
         // No real count comes near this, and those that follow from these can then never overflow.
         if segment.max(record).max(last_segment) > u64::MAX / 2 {
             return Err(Fault::Rejected("`head` makes no sense".into()));
         }
-        Ok(Head { disk: DiskId(disk), start: Place { segment, record }, last_segment })
+        let written = file.read_up_to(format::LABEL_BYTES as u64, size_of::<Stamp>() as u64)?;
+        let has_stayed = format::words(&written) == Some(file.stamp()?);
+        Ok(Head { disk: DiskId(disk), start: Place { segment, record }, last_segment, has_stayed })
     }
 
     pub fn write(&self, folder: &impl Folder) -> io::Result<()> {
         let file = folder.create(&Name::NewHead.text())?;
-        file.write(0, &format::label([self.disk.0, self.start.segment, self.start.record, self.last_segment]))?;
+        let mut bytes = format::label([self.disk.0, self.start.segment, self.start.record, self.last_segment]);
+        if self.has_stayed {
+            bytes.extend(file.stamp()?.map(u64::to_le_bytes).as_flattened());
+        }
+        file.write(0, &bytes)?;
         file.sync()?;
         folder.rename(&Name::NewHead.text(), &Name::Head.text())?;
         folder.sync()
@@ -106,8 +115,9 @@ pub struct Segments<F: Folder> {
 }
 
 impl<F: Folder> Segments<F> {
+    /// For a new run, which must be in the log before the head is first published.
     pub fn new(folder: F, head: Head, rng: SmallRng) -> Segments<F> {
-        Segments { folder, head, rng, retired: Vec::new(), spare: None }
+        Segments { folder, head: Head { has_stayed: true, ..head }, rng, retired: Vec::new(), spare: None }
     }
 
     /// Makes the next segment, of at least `size` bytes. It is part of the log only after [`Segments::publish`].

@@ -7,12 +7,16 @@
 //!
 //! A run that dies between logging its nonce and writing the witness has said nothing. Its record names the nonce
 //! that it found in the witness, so the next run can still match the two.
+//!
+//! The first sentence holds only while the disk stays with this witness. Elsewhere it starts a new [`Boot`] and says
+//! things that this witness never hears of. So the witness has no opinion of a disk that is back from another boot,
+//! nor of files that have been copied or detached, which may have been away and then put back as they left.
 
 use std::io;
 
 use wire::{Boot, DiskId};
 
-use crate::{Fault, File, format};
+use crate::{Fault, File, format, replay::Tail, segments::Head};
 
 /// One start of a node on a disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +40,7 @@ impl Run {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Testimony {
     pub disk: DiskId,
+    pub boot: Boot,
     pub nonce: u64,
     /// The number of the last record synced.
     pub synced: u64,
@@ -45,7 +50,9 @@ impl Testimony {
     /// A witness that is empty or unreadable vouches for nothing, and accuses nothing.
     pub fn read(witness: &impl File) -> io::Result<Option<Testimony>> {
         match format::read_label(witness, "witness") {
-            Ok([disk, nonce, synced, _]) => Ok(Some(Testimony { disk: DiskId(disk), nonce, synced })),
+            Ok([disk, nonce, synced, boot]) => {
+                Ok(Some(Testimony { disk: DiskId(disk), boot: Boot(boot), nonce, synced }))
+            }
             Err(Fault::Stop(crate::Error::Io(error))) => Err(error),
             Err(_) => Ok(None),
         }
@@ -53,19 +60,22 @@ impl Testimony {
 
     /// One small write to memory, which the death of the process cannot tear.
     pub fn write(&self, witness: &impl File) -> io::Result<()> {
-        witness.write(0, &format::label([self.disk.0, self.nonce, self.synced, 0]))
+        witness.write(0, &format::label([self.disk.0, self.nonce, self.synced, self.boot.0]))
     }
 
-    /// Whether a log that ends at `last_record`, in `run`, holds all that the witness saw.
-    pub fn vouch(&self, disk: DiskId, run: Run, last_record: u64) -> Result<(), Fault> {
-        let reason = if disk != self.disk {
-            "another disk has been used in this folder since the machine started".into()
-        } else if self.nonce != run.nonce && self.nonce != run.after {
-            "the log lacks the node's last run: it is an old copy".into()
+    /// Whether the witness vouches for this log. It is an error if the witness knows that the log has lost something.
+    pub fn vouches_for(&self, head: &Head, tail: &Tail) -> Result<bool, Fault> {
+        let Tail { run, record: last_record, .. } = *tail;
+        let reason = if head.disk != self.disk {
+            return Ok(false);
         } else if last_record < self.synced {
             format!("the log ends at record {last_record}, but {} were synced: it is old or damaged", self.synced)
+        } else if run.boot != self.boot {
+            return Ok(false);
+        } else if self.nonce != run.nonce && self.nonce != run.after {
+            "the log lacks the node's last run: it is an old copy".into()
         } else {
-            return Ok(());
+            return Ok(head.has_stayed);
         };
         Err(Fault::Rejected(reason))
     }

@@ -89,10 +89,29 @@ fn disks_lost(status: &Status) -> Option<Finding> {
     let lost = shards(status, has_lost_its_disks)?;
     let wiped = names(status, has_lost_its_disks, |shard| shard.wiped.clone())?;
     let summary = format!("The folders on {wiped} are not those that held {lost}, and too few copies are left.");
-    let advice = "If an old folder is only unmounted or moved, start its node on it; never restore one from a backup. \
-                  If they are destroyed, those keys never serve again: keep the last copy, and read \"A lost majority\" \
-                  in docs/operations.md.";
+    let advice = format!(
+        "{} Never restore one from a backup. If they are destroyed, those keys never serve again: keep the last copy, \
+         and read \"A lost majority\" in docs/operations.md.",
+        put_folders_back(&status.shards, has_lost_its_disks)?
+    );
     finding(Severity::Critical, "disks_lost", summary, advice)
+}
+
+/// What to do about the nodes of such shards that run on other folders than before. None if there are none.
+fn put_folders_back(shards: &[Shard], is_such: fn(&Shard) -> bool) -> Option<String> {
+    let wiped = BTreeSet::from_iter(shards.iter().filter(|shard| is_such(shard)).flat_map(|shard| &shard.wiped));
+    let names = list(wiped.iter().map(|name| name.to_string()).collect())?;
+    let advice = format!("If the old folders of {names} are only unmounted or moved, put them back and restart.");
+    // Going back to an old folder takes away the replicas that the new one has been given since.
+    let needs_new_folders = |shard: &&Shard| {
+        let on_new_folders = shard.replicas.iter().filter(|name| wiped.contains(name) && !shard.wiped.contains(name));
+        2 * on_new_folders.count() > shard.replicas.len()
+    };
+    let at_risk = list(shards.iter().filter(needs_new_folders).map(|shard| format!("{}*", shard.prefix)).collect());
+    let care = at_risk.map_or(String::new(), |at_risk| {
+        format!(" Take one node at a time, and wait in between until no copy of {at_risk} is missing: most are in the new folders.")
+    });
+    Some(advice + &care)
 }
 
 fn no_majority(status: &Status) -> Option<Finding> {
@@ -101,9 +120,10 @@ fn no_majority(status: &Status) -> Option<Finding> {
     };
     let lost = shards(status, is_lost)?;
     let needed = awaited(status, is_lost).unwrap_or("the nodes that do not answer".into());
+    let folders = put_folders_back(&status.shards, is_lost).map_or(String::new(), |advice| advice + " ");
     let advice = format!(
-        "Bring back {needed}, with the same data folder. Nothing is lost while those disks exist; never restore \
-         one from a backup. If they are destroyed, read \"A lost majority\" in docs/operations.md."
+        "Bring back {needed}, with the same data folder. {folders}Nothing is lost while those disks exist; never \
+         restore one from a backup. If they are destroyed, read \"A lost majority\" in docs/operations.md."
     );
     finding(Severity::Critical, "no_majority", format!("No majority, and so no payments, for {lost}."), advice)
 }
@@ -111,10 +131,13 @@ fn no_majority(status: &Status) -> Option<Finding> {
 fn stranded(status: &Status) -> Option<Finding> {
     let is_stranded = |shard: &Shard| shard.state == ShardState::Stranded;
     let stranded = shards(status, is_stranded)?;
-    let summary = format!("After a power cut, nothing vouches for the disks of {stranded}, which cannot serve.");
-    let first = awaited(status, is_stranded).map_or("The disk that could is gone, so".into(), |awaited| {
-        format!("Bring back {awaited}. If that cannot be,")
-    });
+    let summary = format!("After a reboot or a move, nothing vouches for the disks of {stranded}, which cannot serve.");
+    let awaited = awaited(status, is_stranded).map(|awaited| format!("Bring back {awaited}."));
+    let cures = Vec::from_iter(awaited.into_iter().chain(put_folders_back(&status.shards, is_stranded)));
+    let first = match cures.join(" ") {
+        cures if cures.is_empty() => "No other disk can vouch for them, so".into(),
+        cures => format!("{cures} If that cannot be,"),
+    };
     let advice = format!("{first} stop any node whose folder may be an old copy, and run `pennyrail trust`.");
     finding(Severity::Critical, "needs_trust", summary, advice)
 }
@@ -261,4 +284,22 @@ fn list(mut names: Vec<String>) -> Option<String> {
     }
     let last = names.pop()?;
     Some(if names.is_empty() { last } else { format!("{} and {last}", names.join(", ")) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn old_folders_go_back_one_at_a_time_only_if_the_new_ones_hold_a_majority() {
+        let names = |names: &str| names.split_whitespace().map(String::from).collect();
+        let advice = |others| {
+            let (replicas, wiped, state) = (names("n1 n2 n3"), names("n1 n2"), ShardState::NoMajority);
+            let lost = Shard { prefix: "0".into(), replicas, wiped, state, ..Shard::default() };
+            let other = Shard { prefix: "1".into(), replicas: names(others), ..Shard::default() };
+            put_folders_back(&[lost, other], has_lost_its_disks).unwrap()
+        };
+        assert!(advice("n1 n4 n5").ends_with("n1 and n2 are only unmounted or moved, put them back and restart."));
+        assert!(advice("n1 n2 n5").contains("one node at a time, and wait in between until no copy of 1* is missing"));
+    }
 }

@@ -43,7 +43,7 @@ pub enum ShardState {
     Sealed,
     /// It has the voters to elect a leader.
     Leaderless,
-    /// A majority is there, but after a power cut it waits for the rest, or to be trusted.
+    /// A majority is there, but after a reboot it waits for the rest, or to be trusted.
     Stranded,
     NoMajority,
     /// The cluster has never had enough nodes to serve.
@@ -105,13 +105,16 @@ impl Shard {
                 |leader| matches!(leader.handoff, Some((handoff, Stage::Sealed)) if handoff.moving() == prefix),
             );
 
+        // Unvouched replicas elect a leader only if all of a full roster agree.
+        let can_be_unanimous = missing.is_empty() && voters.len() >= wanted;
+
         let state = match leader {
             Some(_) if voters.len() < wanted => ShardState::Forming,
             Some(_) if is_sealed => ShardState::Sealed,
             Some(_) if found < wanted => ShardState::Short,
             Some(_) => ShardState::Serving,
             None if 2 * found <= voters.len() => ShardState::NoMajority,
-            None if !missing.is_empty() && 2 * found.saturating_sub(unvouched) <= voters.len() => ShardState::Stranded,
+            None if !can_be_unanimous && 2 * found.saturating_sub(unvouched) <= voters.len() => ShardState::Stranded,
             None => ShardState::Leaderless,
         };
         let latest = leader.or(replicas.iter().max_by_key(|replica| replica.applied));

@@ -65,7 +65,7 @@ pub fn found(
 ) -> Result<()> {
     let cluster_config = ClusterConfig { cluster, replicas, max_depth: MAX_DEPTH };
     archive.claim(cluster)?;
-    folder.disk().found(config, cluster_config, policy).with_context(|| folder.unusable())
+    folder.disk(&config.addr).found(config, cluster_config, policy).with_context(|| folder.unusable())
 }
 
 /// Runs a node on this thread, until SIGINT or SIGTERM or until it cannot go on.
@@ -75,7 +75,7 @@ pub fn serve(folder: &DataFolder, config: &Config, options: &Options) -> Result<
     check_exposure(options, [&frames, &http_socket])?;
     // Without a handler, a write beyond the limit on file size would kill the process instead of failing.
     signal_hook::flag::register(SIGXFSZ, Arc::default())?;
-    let opened = folder.disk().open(config, options.cluster, clock::now(Duration::ZERO, 0));
+    let opened = folder.disk(&config.addr).open(config, options.cluster, clock::now(Duration::ZERO, 0));
     let Opened { mut node, standing, log, snapshots, .. } = opened.with_context(|| folder.unusable())?;
     report(&standing);
 
@@ -153,7 +153,8 @@ fn report(standing: &Standing) {
         Standing::New => tracing::info!("the data folder is empty: this is a new node, which waits to join"),
         Standing::Vouched => tracing::info!("the witness vouches for the data folder"),
         Standing::Unvouched => tracing::warn!(
-            "there is no witness, as after a power cut: replicas here count for nothing until the others vouch for them"
+            "no witness vouches for the data folder, as after a reboot or a move: replicas here count for nothing until \
+             the others vouch for them"
         ),
         Standing::SetAside { reason, place } => {
             tracing::warn!("{reason}. The files were moved to {place}/, and this is a new node, which waits to join");

@@ -24,6 +24,8 @@ pub enum Failure {
     Stopped(String),
     #[error("a sound disk was set aside: {0}")]
     Distrusted(String),
+    #[error("a witness vouched for the disk of n{0}, which had run elsewhere since")]
+    StaleWitness(usize),
     #[error("a harmed replica was taken on trust: {0:?}")]
     TrustedHarm(ReplicaId),
     #[error("a senseless answer: {0}")]

@@ -6,7 +6,7 @@ use client::{Ask, Wait};
 use disk::Sizes;
 use ledger::{AccountId, Transfer, TransferId};
 use node::Limits;
-use sim::{Capacity, Fault, Path, Shape, World};
+use sim::{Capacity, Fault, Shape, World};
 use wire::Policy;
 
 const MS: Duration = Duration::from_millis(1);
@@ -66,11 +66,11 @@ fn packets_cost_time_and_so_do_their_bytes() {
 }
 
 #[test]
-fn a_narrow_archive_delays_a_file() {
+fn a_narrow_archive_takes_longer_over_the_same_rows() {
     let written_at = |archive_bandwidth| {
         let mut world = cluster(1, Capacity { archive_bandwidth, ..Capacity::default() });
         pay(&mut world);
-        while world.coverage()[Path::FileWritten] == 0 {
+        while world.replicas(0)[0].unarchived > 0 {
             assert!(world.now() < 600_000 * MS);
             world.run_for(10 * MS).unwrap();
         }

@@ -34,6 +34,14 @@ fn nothing_waits_for_a_fault_that_lasts() {
 }
 
 #[test]
+fn volumes_may_be_mounted_late_and_moved() {
+    (0..150).into_par_iter().for_each(|seed| {
+        let hint = "to see why: cargo run --release -p sim -- trace --faults volumes";
+        seeded::run(Faults::Volumes, seed, 0).unwrap_or_else(|failure| panic!("seed {seed}: {failure}\n{hint} {seed}"));
+    });
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("failed-seeds.txt").lines().map(|line| line.split('#').next().unwrap_or_default());
     let seeds: Vec<u64> = lines.flat_map(str::split_whitespace).map(|seed| seed.parse().expect("a seed")).collect();

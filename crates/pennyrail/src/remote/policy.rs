@@ -81,6 +81,11 @@ impl Action for Trust {
             });
             nodes.push(json!({ "node": node, "trusted": trusted.ok() }));
         }
+        lines.push(
+            "A node trusts only replicas that have had no leader for a second. If `pennyrail status` still asks for \
+             trust, run this again."
+                .into(),
+        );
         Ok(Report::new(lines.join("\n"), json!({ "nodes": nodes })))
     }
 }

@@ -212,11 +212,13 @@ impl Up {
 impl Drop for Up {
     fn drop(&mut self) {
         self.stop();
-        for data in (1..=NODES).map(|node| self.dir.path().join(format!("n{node}"))) {
+        for (node, port) in (1..=NODES).zip((self.base_port..).step_by(2)) {
+            let (data, addr) = (self.dir.path().join(format!("n{node}")), format!("127.0.0.1:{port}"));
             // Shown only if the test has failed.
             println!("--- {}\n{}", data.display(), fs::read_to_string(data.with_extension("log")).unwrap_or_default());
             // Leaves no witness behind.
-            _ = DataFolder::lock(&data, WITNESS_DIR.as_ref()).and_then(|folder| folder.lose_power());
+            _ = DataFolder::lock(&data, WITNESS_DIR.as_ref())
+                .and_then(|folder| folder.lose_power(&addr.as_str().into()));
         }
     }
 }

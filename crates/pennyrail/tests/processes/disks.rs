@@ -2,6 +2,7 @@
 
 use std::{fs, io, time::Duration};
 
+use server::local::Process;
 use wire::{DiskId, Role};
 
 use crate::harness::{Bench, assert_fails, eventually, run};
@@ -136,4 +137,70 @@ fn after_a_power_cut_that_a_voter_does_not_survive_it_waits_for_trust() {
     assert!(trust.status.success(), "{trust:?}");
     bench.pay(1);
     assert_eq!(bench.balance(), 6);
+}
+
+/// Waits until the node answers, and every replica on it is vouched for.
+fn wait_until_vouched(node: &Process) {
+    eventually(|| node.remote().status().ok()?.replicas.iter().all(|replica| replica.vouched).then_some(()));
+}
+
+fn assert_none_set_aside(bench: &Bench) {
+    bench.cluster.nodes.iter().for_each(|node| assert!(!node.data.join("rejected-1").exists(), "{}", node.name));
+}
+
+/// Renaming stands in for mounting.
+#[test]
+fn two_nodes_that_started_before_their_volumes_were_mounted_serve_once_restarted() {
+    let mut bench = Bench::start(3);
+    bench.pay(5);
+    bench.cluster.nodes.iter_mut().for_each(|node| node.lose_power().unwrap());
+    for node in &bench.cluster.nodes[..2] {
+        fs::rename(&node.data, node.data.with_extension("volume")).unwrap();
+    }
+    bench.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+    eventually(|| {
+        String::from_utf8(bench.run(["status", "--json"]).stdout).ok().filter(|it| it.contains("disks_lost"))
+    });
+
+    for node in &mut bench.cluster.nodes[..2] {
+        fs::rename(&node.data, node.data.with_extension("hidden")).unwrap();
+        fs::rename(node.data.with_extension("volume"), &node.data).unwrap();
+        node.stop().and_then(|_| node.start()).unwrap();
+        eventually(|| node.remote().status().ok());
+    }
+    assert_none_set_aside(&bench);
+    bench.pay(1);
+    assert_eq!(bench.balance(), 6);
+}
+
+/// As in containers, every node finds its own folder at one path, and all are given one folder for their witnesses.
+#[test]
+fn nodes_with_the_same_path_and_witness_folder_are_each_vouched_for_after_a_restart() {
+    let mut bench = Bench::start(3);
+    bench.pay(5);
+    let (inner, witnesses) = (bench.dir.path().join("inner"), tempfile::tempdir().unwrap());
+    for node in &mut bench.cluster.nodes {
+        let flag = node.command.iter().position(|word| word == "--data").unwrap();
+        node.command[flag + 1] = inner.display().to_string();
+        node.command.extend(["--witness-dir".into(), witnesses.path().display().to_string()]);
+    }
+    let restart = |nodes: &mut [Process], count: usize| {
+        nodes.iter_mut().for_each(Process::kill);
+        for node in &mut nodes[..count] {
+            fs::rename(&node.data, &inner).unwrap();
+            node.start().unwrap();
+            eventually(|| node.remote().status().ok());
+            fs::rename(&inner, &node.data).unwrap();
+        }
+    };
+    restart(&mut bench.cluster.nodes, 3);
+    assert_none_set_aside(&bench);
+    bench.pay(1);
+    bench.cluster.nodes.iter().for_each(wait_until_vouched);
+    bench.pay(1);
+
+    // Two can elect a leader only if both are vouched for.
+    restart(&mut bench.cluster.nodes, 2);
+    assert_none_set_aside(&bench);
+    assert_eq!(bench.balance(), 7);
 }

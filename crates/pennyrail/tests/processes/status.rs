@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeSet,
+    fs,
     process::{Command, Stdio},
     time::Duration,
 };
@@ -143,6 +144,23 @@ fn it_asks_for_trust_after_a_power_cut_and_trust_helps() {
         bench.is_readable().then_some(())
     });
     expect(&bench, &["node_dead", "short_of_replicas"]);
+}
+
+#[test]
+fn it_asks_for_trust_when_the_founder_has_rebooted_before_others_joined() {
+    let mut bench = Bench::start(1);
+    let node = &mut bench.cluster.nodes[0];
+    node.wipe().unwrap();
+    let (addr, data) = (node.addr.to_string(), node.data.to_str().unwrap().to_owned());
+    let http = node.http.trim_start_matches("http://").to_owned();
+    fs::remove_dir_all(bench.dir.path().join("archive")).unwrap();
+    assert!(run(["init", "--data", &data, "--listen", &addr]).status.success());
+    node.lose_power().unwrap();
+    let command = ["node", "--data", &data, "--listen", &addr, "--http", &http];
+    let _founder = Running::spawn(Command::new(PROGRAM).args(command).stderr(Stdio::null()));
+    expect(&bench, &["needs_trust"]);
+    eventually(|| String::from_utf8(bench.run(["trust"]).stdout).ok().filter(|said| said.contains("1 replica may")));
+    expect(&bench, &["too_few_nodes"]);
 }
 
 #[test]

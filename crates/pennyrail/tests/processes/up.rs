@@ -76,7 +76,9 @@ fn it_starts_stops_and_starts_again_without_its_first_folder() {
     drop(second);
     for node in nodes {
         let data = Path::new(node["data"].as_str().unwrap());
-        eventually(|| DataFolder::lock(data, Path::new(server::WITNESS_DIR)).ok()).lose_power().unwrap();
+        eventually(|| DataFolder::lock(data, Path::new(server::WITNESS_DIR)).ok())
+            .lose_power(&node["addr"].as_str().unwrap().into())
+            .unwrap();
     }
 }
 

@@ -97,7 +97,7 @@ impl Process {
     /// Kills it, and loses what a machine loses with its power: unsynced writes and the witness.
     pub fn lose_power(&mut self) -> Result<()> {
         self.kill();
-        DataFolder::lock(&self.data, Path::new(WITNESS_DIR))?.lose_power()
+        DataFolder::lock(&self.data, Path::new(WITNESS_DIR))?.lose_power(&self.addr)
     }
 
     /// Kills it, and deletes its folder. The witness stays, as it would.
@@ -117,7 +117,7 @@ impl Process {
     }
 
     pub fn remove_witness(&self) -> Result<()> {
-        Ok(if_there(fs::remove_file(witness_path(&self.data, Path::new(WITNESS_DIR))))?)
+        Ok(if_there(fs::remove_file(witness_path(&self.data, &self.addr, Path::new(WITNESS_DIR))))?)
     }
 
     pub(super) fn destroy(&mut self) -> Result<()> {

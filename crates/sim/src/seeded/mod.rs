@@ -49,13 +49,15 @@ pub enum Faults {
     Passing,
     /// One, which lasts until the end of the load
     Lasting,
+    /// Volumes that are mounted late or move between machines, with crashes and rollbacks
+    Volumes,
 }
 
 /// Runs one seed. A panic is a failure like any other, in builds where panics unwind.
 pub fn run(faults: Faults, seed: u64, verbosity: u8) -> Result<Report, Failure> {
     let rng = &mut SmallRng::seed_from_u64(seed);
     let simulate = || match faults {
-        Faults::Passing => simulate(rng, verbosity),
+        Faults::Passing | Faults::Volumes => simulate(faults, rng, verbosity),
         Faults::Lasting => lasting::simulate(rng, verbosity),
     };
     panic::catch_unwind(AssertUnwindSafe(simulate)).unwrap_or_else(|panic| {
@@ -64,8 +66,8 @@ pub fn run(faults: Faults, seed: u64, verbosity: u8) -> Result<Report, Failure> 
     })
 }
 
-fn simulate(rng: &mut SmallRng, verbosity: u8) -> Result<Report, Failure> {
-    let is_timely = rng.random_ratio(1, 6);
+fn simulate(faults: Faults, rng: &mut SmallRng, verbosity: u8) -> Result<Report, Failure> {
+    let is_timely = matches!(faults, Faults::Passing) && rng.random_ratio(1, 6);
     let shape = if is_timely { shape::healthy(rng) } else { shape::any(rng) };
     let mut world = World::new(shape, rng.random(), verbosity)?;
     world.trace(|| format!("{:?}", world.shape()));
@@ -86,7 +88,11 @@ fn simulate(rng: &mut SmallRng, verbosity: u8) -> Result<Report, Failure> {
         if rng.random_ratio(9, 10) {
             world.settle()?;
         }
-        let make = if rng.random_ratio(1, 6) { Nemesis::of_elections } else { Nemesis::new };
+        let make = match faults {
+            Faults::Volumes => Nemesis::of_volumes,
+            _ if rng.random_ratio(1, 6) => Nemesis::of_elections,
+            _ => Nemesis::new,
+        };
         let mut nemesis = make(&world, SmallRng::from_rng(rng));
         contend(&mut world, &mut load, &mut nemesis, length)?;
         world.trace(|| "the calm begins".into());

@@ -43,6 +43,11 @@ enum Kind {
     Destroy,
     Hold,
     Archive,
+    /// This and the next are drawn only by [`Nemesis::of_volumes`].
+    #[strum(disabled)]
+    LateMount,
+    #[strum(disabled)]
+    Move,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -104,6 +109,18 @@ impl Nemesis {
         );
         let pace = (pick(&mut rng, &[500, 1000]), pick(&mut rng, &[1000, 2000]));
         Nemesis { kinds, pace, stalks_ballots: true, ..Nemesis::new(world, rng) }
+    }
+
+    /// One that parts disks from their witnesses, on any number of nodes at once.
+    pub fn of_volumes(world: &World, mut rng: SmallRng) -> Nemesis {
+        use Kind::*;
+        let mut kinds = vec![LateMount, Move];
+        kinds.extend(
+            [LateMount, Move, Rollback, Rollback, Kill, Reboot, PowerCut, FailingDisk, Wipe, Lag]
+                .iter()
+                .choose_multiple(&mut rng, 3),
+        );
+        Nemesis { kinds, ..Nemesis::new(world, rng) }
     }
 
     /// A node with a part in what was noted, if that is the moment awaited.
@@ -184,6 +201,19 @@ impl Nemesis {
             Kind::Rollback => crash(rng.random_ratio(3, 4), Some(Damage::Rollback)),
             Kind::FlipBits => crash(rng.random(), Some(Damage::FlipBits(pick(rng, &[1, 1, 8])))),
             Kind::Destroy => crash(true, Some(Damage::Destroy)),
+            Kind::LateMount => {
+                // A replica placed on the empty folder would be lost with it, beyond the bound on harm.
+                let until = world.now() + span(rng, 30, self.pace.1);
+                for fault in [Fault::Cut { from, to, both_ways: true }, Fault::Unmounted(node)] {
+                    self.healings.push((until, world.inject(fault)?));
+                }
+                return Ok(());
+            }
+            Kind::Move => {
+                // A rollback to this very moment gives the witness that stays behind just what it expects.
+                world.back_up(node);
+                Fault::Moved(node)
+            }
             Kind::Archive => Fault::Archive {
                 nodes: pick(rng, &[me, Parties::NODES, Parties::NODES]),
                 delay: span(rng, 1, 500),

@@ -88,6 +88,10 @@ pub enum Fault {
     },
     /// The process is asked to stop, does so in its own time, and starts again once healed.
     Stop(usize),
+    /// The node is restarted on an empty folder, as when its volume is not mounted yet, and at the healing on its own.
+    Unmounted(usize),
+    /// The node and its volume are moved to another machine, and at the healing back to the first, which has stayed up.
+    Moved(usize),
     Hold(Failpoint),
     /// For these nodes, the archive takes up to `delay` for each task, and fails this share of them.
     Archive {

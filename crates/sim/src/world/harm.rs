@@ -44,6 +44,11 @@ impl Harm {
         past.boots.push(identity.boot);
     }
 
+    /// Whether the node has run in this boot, and later in another.
+    pub fn has_booted_since(&self, node: usize, boot: Boot) -> bool {
+        self.0.get(&node).is_some_and(|past| past.boots.contains(&boot) && past.boots.last() != Some(&boot))
+    }
+
     pub fn note_created(&mut self, node: usize, replica: ReplicaId) {
         self.0.entry(node).or_default().created.push(replica);
     }

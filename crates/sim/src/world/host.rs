@@ -3,7 +3,7 @@
 use std::{hash::Hash, time::Duration};
 
 use disk::{Disk, Memory, Standing};
-use node::{Config, Effect, Event};
+use node::{Config, Effect, Event, Identity};
 use rand::Rng;
 use wire::{Failpoint, Op, ReplicaStatus, Request};
 
@@ -23,6 +23,12 @@ pub struct Host {
     pub folder: Memory,
     /// Memory-backed storage, which holds the witness.
     memory: Memory,
+    /// The empty folder that the node runs on while its volume is not mounted.
+    stand_in: Option<Memory>,
+    /// While the node runs on another machine, the memory of the one that it left.
+    left_behind: Option<Memory>,
+    /// How often its volume has been moved.
+    moves: u64,
     pub process: Option<Box<Process>>,
     /// What the process held when it died.
     pub last_replicas: Vec<ReplicaStatus>,
@@ -49,6 +55,9 @@ impl Host {
         Host {
             folder: Memory::default(),
             memory: Memory::default(),
+            stand_in: None,
+            left_behind: None,
+            moves: 0,
             process: None,
             last_replicas: Vec::new(),
             is_destroyed: false,
@@ -73,6 +82,31 @@ impl Host {
             None => (Duration::MAX, Thread::Node),
         };
         (self.stutter.map_or(due, |stutter| stutter.defer(due.max(now))), thread)
+    }
+
+    /// What the node's own volume holds.
+    pub fn replicas(&self) -> Vec<ReplicaStatus> {
+        let running = self.process.as_ref().filter(|_| self.stand_in.is_none());
+        running.map_or_else(|| self.last_replicas.clone(), |process| process.node.status().replicas)
+    }
+
+    fn kill(&mut self) {
+        self.last_replicas = self.replicas();
+        self.process = None;
+    }
+
+    /// Kills the process if its volume or its machine has to change.
+    fn place(&mut self, is_unmounted: bool, is_moved: bool) {
+        if is_unmounted != self.stand_in.is_some() {
+            self.kill();
+            self.stand_in = is_unmounted.then(Memory::default);
+        }
+        if is_moved != self.left_behind.is_some() {
+            self.kill();
+            let previous = std::mem::replace(&mut self.memory, self.left_behind.take().unwrap_or_default());
+            self.left_behind = is_moved.then_some(previous);
+            self.moves += 1;
+        }
     }
 
     pub fn mend(&mut self) {
@@ -100,7 +134,8 @@ impl World {
     pub(super) fn disk(&self, node: usize) -> Disk<Memory> {
         let host = &self.hosts[node];
         let witness = Some(host.memory.open_or_create("witness"));
-        Disk { folder: host.folder.clone(), witness, sizes: self.shape.sizes }
+        host.folder.attach(host.moves);
+        Disk { folder: host.stand_in.as_ref().unwrap_or(&host.folder).clone(), witness, sizes: self.shape.sizes }
     }
 
     pub(super) fn config(&mut self, node: usize) -> Config {
@@ -138,7 +173,10 @@ impl World {
                     _ => {}
                 }
             }
-            let host = &self.hosts[me];
+            let [is_unmounted, is_moved] =
+                [Fault::Unmounted(me), Fault::Moved(me)].map(|it| self.faults().any(|fault| fault == it));
+            let host = &mut self.hosts[me];
+            host.place(is_unmounted, is_moved);
             if host.process.is_none() && !is_down && !host.has_failed && !host.is_destroyed {
                 self.start(me)?;
             }
@@ -163,8 +201,18 @@ impl World {
             Err(error) => return self.fail_disk(node, &error),
         };
         self.trace(|| format!("n{node} starts: {:?}", opened.standing));
+        if self.hosts[node].stand_in.is_none() {
+            self.judge_start(node, opened.identity, &opened.standing)?;
+        }
+        let host = &mut self.hosts[node];
+        (host.clock, host.holds) = (clock, Vec::new());
+        host.process = Some(Box::new(Process::new(opened, config.entropy, self.now)));
+        Ok(())
+    }
+
+    fn judge_start(&mut self, node: usize, identity: Identity, standing: &Standing) -> Result<(), Failure> {
         let was_harmed = self.hosts[node].is_harmed;
-        match &opened.standing {
+        match standing {
             Standing::SetAside { reason, .. } if !was_harmed => {
                 return Err(Failure::Distrusted(format!("n{node}: {reason}")));
             }
@@ -172,20 +220,18 @@ impl World {
             Standing::Unvouched => self.coverage.count(Path::UnvouchedStart),
             Standing::New | Standing::Vouched => {}
         }
-        self.harm.note_start(node, opened.identity, &opened.standing, &mut self.coverage);
-        let host = &mut self.hosts[node];
+        if *standing == Standing::Vouched && self.harm.has_booted_since(node, identity.boot) {
+            return Err(Failure::StaleWitness(node));
+        }
+        self.harm.note_start(node, identity, standing, &mut self.coverage);
         // A flipped bit can lie unread for several runs.
-        host.is_harmed &= matches!(opened.standing, Standing::Vouched | Standing::Unvouched);
-        (host.clock, host.holds) = (clock, Vec::new());
-        host.process = Some(Box::new(Process::new(opened, config.entropy, self.now)));
+        self.hosts[node].is_harmed &= matches!(standing, Standing::Vouched | Standing::Unvouched);
         Ok(())
     }
 
     pub(super) fn crash(&mut self, node: usize, loses_power: bool, damage: Option<Damage>) {
         let host = &mut self.hosts[node];
-        if let Some(process) = host.process.take() {
-            host.last_replicas = process.node.status().replicas;
-        }
+        host.kill();
         if loses_power {
             host.folder.lose_power(self.rng.random());
             host.memory = Memory::default();

@@ -209,8 +209,7 @@ impl World {
 
     /// What the node holds, or held when it was last up.
     pub fn replicas(&self, node: usize) -> Vec<ReplicaStatus> {
-        let host = &self.hosts[node];
-        host.process.as_ref().map_or_else(|| host.last_replicas.clone(), |process| process.node.status().replicas)
+        self.hosts[node].replicas()
     }
 
     /// How many writes wait for the node's disk.

@@ -223,6 +223,10 @@ pub enum Command {
     Stop(String),
     /// The machine loses power, and has it back at the healing.
     Unplug(String),
+    /// The node restarts on an empty folder, and at the healing on its own again.
+    Unmount(String),
+    /// The node and its volume restart on another machine, and at the healing on the first, whose witness has stayed.
+    Relocate(String),
     /// These restart the node at once, through a power cut if `reboot`.
     Wipe(String),
     RollBack(String, #[arg(key = "reboot", optional)] bool),

@@ -52,6 +52,8 @@ pub fn of(command: &Command, cast: &Cast) -> Result<(&'static str, Vec<Fault>)> 
         }
         Command::Kill(name) => ("kill", crash(name, false, None)?),
         Command::Stop(name) => ("stop", each(name, &Fault::Stop)?),
+        Command::Unmount(name) => ("unmount", each(name, &Fault::Unmounted)?),
+        Command::Relocate(name) => ("relocate", each(name, &Fault::Moved)?),
         Command::Unplug(name) => ("unplug", crash(name, true, None)?),
         Command::Wipe(name) => ("wipe", crash(name, true, Some(Damage::Wipe))?),
         Command::RollBack(name, reboot) => ("roll_back", crash(name, *reboot, Some(Damage::Rollback))?),
