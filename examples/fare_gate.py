@@ -4,13 +4,12 @@
     export PENNYRAIL_TOKEN=...
     python3 fare_gate.py --merchant 1002 --fare 250 http://127.0.0.1:7101 http://127.0.0.1:7103
 
-It reads taps from its input, one account id a line. Four rules make it right:
+It reads taps from its input, one account id a line. Three rules make it right:
 
 1. A tap is on the disk before anything is sent, and its idempotency key follows from that record alone.
 2. Only a 201 or a 422 ends a tap. After anything else, a 400 included, the same key is sent again, to any node.
    After `idempotency_conflict` the key may have paid with other contents, so it is looked up.
 3. A rider is not kept waiting: with no outcome in time the gate opens on trust, and goes on asking afterwards.
-4. `id_too_old` proves that a key never paid and never will. Only then does the tap get a new date, and so a new key.
 """
 
 import argparse
@@ -61,9 +60,6 @@ class Taps:
         sql = "INSERT INTO taps (created_ms, transfer) VALUES (?, ?) RETURNING number, created_ms, transfer"
         return self.run(sql, now_ms(), json.dumps(transfer))[0]
 
-    def renew(self, number):
-        return self.run("UPDATE taps SET created_ms = ? WHERE number = ? RETURNING created_ms", now_ms(), number)[0][0]
-
     def unfinished(self):
         return self.run("SELECT number, created_ms, transfer FROM taps WHERE outcome IS NULL")
 
@@ -111,9 +107,7 @@ class Charge(threading.Thread):
         number, created_ms, transfer = self.tap
         order = f"{self.options.gate}/{number}"
         nodes, pause = itertools.cycle(random.sample(self.options.nodes, len(self.options.nodes))), 0.02
-        while (outcome := attempt(next(nodes), key_for(order, created_ms), transfer)) in (None, "id_too_old"):
-            if outcome:
-                created_ms = self.taps.renew(number)
+        while (outcome := attempt(next(nodes), key_for(order, created_ms), transfer)) is None:
             time.sleep(random.uniform(0, pause))
             pause = min(2 * pause, 2.0)
         self.taps.finish(number, outcome)

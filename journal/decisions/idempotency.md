@@ -1,5 +1,7 @@
 # At most once, for ever, in bounded memory
 
+*Refusing a late first attempt, as described here, was a mistake. [late-keys.md](late-keys.md) replaced that part.*
+
 **The problem.** A retry of any age must never be applied again, and must get its first outcome. A remembered transfer
 took about 210 bytes, and [now takes about half that](store.md#smaller-records). Either way, at 150,000 a second the ids outweigh
 40 million accounts within three minutes.

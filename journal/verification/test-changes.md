@@ -480,3 +480,16 @@ Not yet checked by anyone but its author. None of these came after a failure of 
 was the fault itself: see [witnesses.md](../decisions/witnesses.md). `another_disks_witness_neither_accuses_nor_vouches` replaces it, and requires that the
 disk keep its data and start unvouched, in a new boot. The simulator also has a new rule for all seeds and scripts: no witness may vouch for
 a boot that the node has since left. **Not yet checked by anyone else.**
+## Late keys
+
+`id_too_old` [was removed](../decisions/late-keys.md), and the tests that allowed it changed with it. None changed after a failure.
+**Nobody but their author has checked these yet.**
+
+| change | is it as strict? |
+| --- | --- |
+| `check` loses `floors.rs`, and the exceptions for that answer in `attempts.rs` | Stricter. The answer cannot be expressed, so every answered id needs one outcome. |
+| The simulator's check of the archive no longer accepts an answered transfer with no record | Stricter. |
+| Every seed gains late callers (`seeded/late.rs`) | They add load, from a generator of their own. They count toward the limit of open calls, and shift the timing, so a seed in `failed-seeds.txt` is no longer the run that once failed. |
+| The outside check calls `id_too_old` a false reason, in floods and tides too, and expects every key's look-up to find it | Stricter. Three doctored records that tried the floor's edges became one that must be refused. |
+| The client's test of a load no longer scripts that answer | The code that it tried has gone. |
+| The tests of history and of the fare gate, on real processes | They expected the refusal, and now expect one payment. The fare gate's waits until the shards hold no history. |

@@ -5,7 +5,6 @@ from collections import defaultdict
 from judge.stalls import HANDOFF, hit, wake
 
 ANSWER = 10  # the documents give "early" no figure. This is twice the time for which a caller retries by itself
-RETRY_WINDOW = 2
 DOWN = ("kill", "wipe", "power_cut")  # a node answers nothing while it is not running
 
 
@@ -22,8 +21,7 @@ def judge_batches(lines, verdicts):
     floods = defaultdict(list)
     for line in lines["flood"]:
         floods[line["sink"]].append(line)
-        # A key that waits for longer than the retry window can fall below its payer's floor.
-        answered = line["paid"] + line["put_off"] + line["too_old"] * outwaited(line) == line["sent"]
+        answered = line["paid"] + line["put_off"] == line["sent"]
         answered |= not line["status"] and any(f["do"] in DOWN and hit(line, f) for f in lines["fault"])
         verdicts.expect("overload", answered, "a batch was neither paid nor told to try again", line)
         verdicts.expect("overload", line["end"] - line["start"] <= ANSWER, "a batch was kept waiting", line)
@@ -31,7 +29,7 @@ def judge_batches(lines, verdicts):
     for sink, batches in floods.items():
         paid, put_off, sent = (sum(line[field] for line in batches) for field in ("paid", "put_off", "sent"))
         verdicts.expect("overload", put_off, "the flood was no overload, so it shows nothing", sink)
-        fits = paid <= counted.get(sink, -1) <= sent - sum(line["too_old"] for line in batches)
+        fits = paid <= counted.get(sink, -1) <= sent
         verdicts.expect("kept", fits, f"{sink} has {counted.get(sink)}, with {paid} of {sent} acknowledged")
 
 
@@ -47,10 +45,6 @@ def judge_handoffs(lines, verdicts):
                     if handoff["age_ms"] < 1000 * (line["end"] - flood["at"] + 1):
                         sealed = handoff["in_stage_ms"] if handoff["stage"] == "sealed" else handoff.get("gap_ms") or 0
                         verdicts.expect("handoff", sealed <= 1000 * HANDOFF, "a flooded range stayed sealed", handoff)
-
-
-def outwaited(line):
-    return line["end"] - line["start"] > RETRY_WINDOW
 
 
 def is_shed(batch, faults):

@@ -8,7 +8,7 @@ CODES = {
     400: {"invalid_request"},
     404: {"account_not_found", "not_found", "transfer_not_found"},
     409: {"conflict"},
-    422: {"insufficient_funds", "unknown_account", "currency_mismatch", "idempotency_conflict", "id_too_old"},
+    422: {"insufficient_funds", "unknown_account", "currency_mismatch", "idempotency_conflict"},
     503: {"outcome_unknown", "unavailable"},
 }
 

@@ -14,7 +14,6 @@ def judge(history, verdicts):
     counted, paid = sink_balances(lines), defaultdict(int)
     for line in lines["tide"]:
         paid[line["sink"]] += line["paid"]
-        known = line["paid"] + line["too_old"] == line["sent"]
-        verdicts.expect("mends", known, "a tide's batch never got all of its outcomes", line)
+        verdicts.expect("mends", line["paid"] == line["sent"], "a tide's batch never got all of its outcomes", line)
     for sink, total in paid.items():
         verdicts.expect("kept", counted.get(sink) == total, f"{sink} has {counted.get(sink)}, with {total} paid")

@@ -66,8 +66,7 @@ def judge_look_up(line, rivals, verdicts):
     first, reply = decided[0].answers[0], line["reply"]
     if line["status"] == 404:
         # A 404 promises nothing while things break. In the calm, every outcome must be found.
-        kept = first["reply"].get("code") != "id_too_old"
-        verdicts.expect("look_ups", not (line.get("last") and kept), "not found", first, line)
+        verdicts.expect("look_ups", not line.get("last"), "not found", first, line)
     elif line["status"] == 200:
         fields = ("to", "amount", "balance", "sequence") if first["status"] == 201 else ("code",)
         agrees = all(reply.get(field) == first["reply"][field] for field in fields)

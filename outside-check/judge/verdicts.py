@@ -37,7 +37,7 @@ PROMISES = {
 }
 EXCHANGES = ("transfer", "read", "open", "page", "look_up", "audit", "shards", "handoff", "nonsense")
 EXTRAS = ("batch", "bad_batch", "mint", "revoke", "door", "without_tls", "future", "status", "flood", "tide")
-FLOODED = ("sent", "paid", "put_off", "too_old")
+FLOODED = ("sent", "paid", "put_off")
 
 
 class Verdicts:

@@ -89,8 +89,8 @@ async def send(api, sink, body):
     """The reply is counted and not parsed, to keep up."""
     node, start = api.rng.choice(list(api.nodes)), time.time()
     status, reply, _ = await api.nodes[node].exchange("POST", batches.PATH, body, {}, PATIENCE)
-    paid, put_off, too_old = map(reply.count, (b'"status":201', b'"outcome_unknown"', b'"id_too_old"'))
-    heard = {"status": status, "paid": paid, "put_off": SIZE if status == 503 else put_off, "too_old": too_old}
+    paid, put_off = map(reply.count, (b'"status":201', b'"outcome_unknown"'))
+    heard = {"status": status, "paid": paid, "put_off": SIZE if status == 503 else put_off}
     return {"node": node, "start": start, "end": time.time(), "sink": sink, "sent": SIZE, **heard}
 
 

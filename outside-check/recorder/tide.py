@@ -35,7 +35,7 @@ class Tide:
         body = dated(stream.template, self.api.rng)
         for _ in range(TRIES):
             line = await send(self.api, stream.sink, body)
-            if line["paid"] + line["too_old"] == SIZE:
+            if line["paid"] == SIZE:
                 break
             await asyncio.sleep(0.25)
         self.api.writer.write("tide", **line)

@@ -105,30 +105,20 @@ class Money(Case):
         self.breaks("fresh")
 
     def test_false_reasons(self):
-        for code in ("insufficient_funds", "unknown_account", "currency_mismatch", "id_too_old"):
+        for code in ("insufficient_funds", "unknown_account", "currency_mismatch"):
             with self.subTest(code):
                 self.setUp()
                 self.ledger.note("transfer", *refusal(code), key="z", payer=ANN, payee=BOB, amount=100)
                 self.breaks("reasons")
 
-    def test_a_key_below_one_that_was_used_may_be_too_old(self):
+    def test_a_key_that_is_refused_for_its_age(self):
         self.ledger.pay("b", ANN, BOB, 1)
         self.ledger.note("transfer", *refusal("id_too_old"), key="a", payer=ANN, payee=BOB, amount=1)
-        self.holds()
-
-    def test_a_floor_covers_its_own_millisecond(self):
-        self.ledger.pay("01a2de3f-0005-7000", ANN, BOB, 1)
-        self.ledger.note("transfer", *refusal("id_too_old"), key="01a2de3f-0005-7fff", payer=ANN, payee=BOB, amount=1)
-        self.holds()
-
-    def test_a_floor_does_not_cover_the_next_millisecond(self):
-        self.ledger.pay("01a2de3f-0005-7fff", ANN, BOB, 1)
-        self.ledger.note("transfer", *refusal("id_too_old"), key="01a2de3f-0006-7000", payer=ANN, payee=BOB, amount=1)
         self.breaks("reasons")
 
-    def test_a_paid_key_that_is_later_too_old(self):
+    def test_a_paid_key_that_is_later_rejected(self):
         self.ledger.pay("a", ANN, BOB, 1)
-        self.ledger.note("transfer", *refusal("id_too_old"), key="a", payer=ANN, payee=BOB, amount=1)
+        self.ledger.note("transfer", *refusal("unknown_account"), key="a", payer=ANN, payee=BOB, amount=1)
         self.breaks("once")
 
     def test_a_forgotten_key_applied_again(self):

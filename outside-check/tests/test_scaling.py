@@ -16,7 +16,7 @@ class Scaling(Case):
 
     def tide(self, paid, balance):
         self.ledger.note("sink", 200, {"balance": balance}, sink="s")
-        self.ledger.note("tide", 200, None, sink="s", sent=10, paid=paid, put_off=10 - paid, too_old=0)
+        self.ledger.note("tide", 200, None, sink="s", sent=10, paid=paid, put_off=10 - paid)
 
     def test_an_honest_tide_passes(self):
         self.tide(10, balance=10)

@@ -41,7 +41,7 @@ class Service(Case):
 class Floods(Case):
     def flood(self, paid, put_off, balance):
         self.ledger.note("sink", 200, {"balance": balance}, sink="s")
-        return self.ledger.note("flood", 200, None, sink="s", sent=10, paid=paid, put_off=put_off, too_old=0)
+        return self.ledger.note("flood", 200, None, sink="s", sent=10, paid=paid, put_off=put_off)
 
     def test_an_honest_flood_passes(self):
         self.flood(4, 6, balance=5)

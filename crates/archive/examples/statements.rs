@@ -87,7 +87,9 @@ impl Ledger {
         self.now.0 += u64::from(self.transfers.is_multiple_of(16));
         let id = TransferId::new(self.now, self.rng.random());
         let transfer = Transfer { id, from, to, amount: amount.try_into().unwrap() };
-        self.timed(0, |ledger| ledger.apply(Command::Pay { transfer, payee: Payee::Unchecked }));
+        self.timed(0, |ledger| {
+            ledger.apply(Command::Pay { transfer, payee: Payee::Unchecked, absence: Absence::default() })
+        });
         self.samples.extend(self.transfers.is_multiple_of(1000).then_some(transfer));
         self.transfers += 1;
         if self.transfers.is_multiple_of(TRANSFERS_A_FILE) {
@@ -150,10 +152,11 @@ impl Ledger {
     }
 
     async fn find(&self, query: Query) -> (QueryResult, u32) {
-        let (mut progress, mut reads) = (self.shard.search(query).unwrap(), 0);
+        let (mut progress, mut reads) = (self.shard.search(query, Absence::default()).unwrap(), 0);
         loop {
             match progress.unwrap() {
                 Progress::Found(finding) => return (finding, reads),
+                Progress::Absent(_) => return (QueryResult::Outcome(None), reads),
                 Progress::Unfinished(search) => {
                     let (file, wanted) = search.wants();
                     (progress, reads) = (search.absorb(self.archive.read(file, wanted).await.unwrap()), reads + 1);

@@ -75,7 +75,6 @@ fn kind(fact: Fact) -> &'static str {
         Fact::Rejected(Rejection::UnknownPayee) => "unknown_payee",
         Fact::Rejected(Rejection::CurrencyMismatch) => "currency_mismatch",
         Fact::Rejected(Rejection::IdempotencyConflict) => "idempotency_conflict",
-        Fact::Rejected(Rejection::IdTooOld) => "id_too_old",
     }
 }
 
@@ -210,7 +209,6 @@ fn decode(mut reader: Reader) -> Result<Vec<Row>> {
             b"unknown_payee" => Fact::Rejected(Rejection::UnknownPayee),
             b"currency_mismatch" => Fact::Rejected(Rejection::CurrencyMismatch),
             b"idempotency_conflict" => Fact::Rejected(Rejection::IdempotencyConflict),
-            b"id_too_old" => Fact::Rejected(Rejection::IdTooOld),
             _ => return None,
         };
         let (account, other, amount) = (accounts[at].into(), counterparties[at].into(), amounts[at]?);

@@ -10,7 +10,6 @@ use ledger::{Outcome, Rejection, Transfer};
 use crate::{Paid, Payment, Promise, Settlement, Time, Verdict, Violation};
 
 const CONFLICT: Outcome = Outcome::Rejected(Rejection::IdempotencyConflict);
-pub const TOO_OLD: Outcome = Outcome::Rejected(Rejection::IdTooOld);
 
 /// What all attempts with the same contents show together.
 #[derive(Clone, Copy)]
@@ -84,16 +83,13 @@ pub fn judge<'a>(
         } else {
             verdict.transfers.rejected += 1;
         }
-        // An id that is too old is never recorded, so it is too old for any contents, and never a replay.
-        let recorded = outcome(winner) != Some(TOO_OLD);
-        let agrees =
-            |other: &Payment| outcome(other) == outcome(winner) && (!recorded || other.transfer == winner.transfer);
+        let agrees = |other: &Payment| outcome(other) == outcome(winner) && other.transfer == winner.transfer;
         let firsts = decided.clone().filter(|attempt| attempt.answer.is_some_and(|paid| !paid.replayed));
         if decided.clone().filter(is_commit).any(|other| !agrees(other)) {
             broken(verdict, Promise::AtMostOnce, "one id was committed in two ways");
         } else if !decided.clone().all(agrees) {
             broken(verdict, Promise::SameOutcome, "one id got two outcomes");
-        } else if recorded && firsts.count() > 1 {
+        } else if firsts.count() > 1 {
             broken(verdict, Promise::SameOutcome, "two answers to one id each claim to be the first");
         }
         fates.extend(
@@ -112,9 +108,7 @@ pub fn judge<'a>(
 
     let has_cause = |conflict: &Payment| {
         let by = conflict.answered().plus(clock_error);
-        fates[first_fate..].iter().any(|fate| {
-            fate.payment.transfer != conflict.transfer && fate.start <= by && fate.outcome() != Some(TOO_OLD)
-        })
+        fates[first_fate..].iter().any(|fate| fate.payment.transfer != conflict.transfer && fate.start <= by)
     };
     if !conflicts.clone().all(has_cause) {
         broken(verdict, Promise::SameOutcome, "a conflict was reported, but no other contents had taken the id");

@@ -3,7 +3,6 @@
 
 mod attempts;
 mod existence;
-mod floors;
 mod history;
 mod matching;
 mod mention;
@@ -19,7 +18,7 @@ use std::{borrow::Borrow, collections::BTreeMap, convert::Infallible};
 
 use ledger::AccountId;
 
-use crate::{attempts::Fate, floors::Newcomers, mention::Mention, progress::Ranges, timeline::Timeline, totals::Gains};
+use crate::{attempts::Fate, mention::Mention, progress::Ranges, timeline::Timeline, totals::Gains};
 pub use crate::{
     history::{Audit, History, Open, Paid, Payment, Read, Settlement, Time},
     run::{Outage, Run, TimedHandoff},
@@ -42,14 +41,13 @@ pub fn check_in_slices<H: Borrow<History>, E>(
     audits: &[Audit],
     mut load: impl FnMut(Slice) -> Result<H, E>,
 ) -> Result<Verdict, E> {
-    let (mut ranges, mut newcomers, mut gains) = (Ranges::new(run), Newcomers::default(), Gains::default());
+    let (mut ranges, mut gains) = (Ranges::new(run), Gains::default());
     let mut verdict = Verdict::default();
     for slice in (0..count).map(|index| Slice { index, count }) {
         let history = load(slice)?;
         let history = history.borrow();
         ranges.go_back_through(history.payments.iter().filter(|payment| slice.has_end(payment, run)));
         let fates = judge_ids(&history.payments, slice, run, &mut verdict);
-        floors::judge(&fates, slice, run, &mut newcomers, &mut verdict);
         gains.absorb(judge_accounts(history, &fates, slice, run, &mut verdict));
 
         let reads = history.reads.iter().filter(|it| it.answer.is_none() && slice.has_account(it.account));
@@ -58,7 +56,6 @@ pub fn check_in_slices<H: Borrow<History>, E>(
             verdict.report(Violation::new(Promise::Answered, "a request was left unanswered".into(), [mention]));
         }
     }
-    newcomers.judge(run, &mut verdict);
     gains.judge(&mut verdict);
     totals::judge_audits(audits, run, &mut verdict);
     let mut all = ranges.finish();
@@ -66,7 +63,7 @@ pub fn check_in_slices<H: Borrow<History>, E>(
     Ok(all)
 }
 
-/// Gives the fates that bear on the slice's accounts, in the order of their payers.
+/// Gives the fates that bear on the slice's accounts.
 fn judge_ids<'a>(payments: &'a [Payment], slice: Slice, run: &Run, verdict: &mut Verdict) -> Vec<Fate<'a>> {
     let attempts = payments.iter().filter(|payment| slice.has_either_account(payment));
     let mut attempts: Vec<_> = attempts.map(|it| ((it.transfer.from, it.transfer.id), it)).collect();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledger::{Account, AccountId, Currency, Handoff, Prefix, Timestamp};
+use ledger::{Account, AccountId, Currency, Handoff, Prefix};
 use serde::{Deserialize, Serialize};
 
 use crate::Time;
@@ -10,8 +10,6 @@ use crate::Time;
 pub struct Run<'a> {
     /// Each account as it was before the first operation, with no receipt in flight. `None` if it did not exist.
     pub opening: &'a (dyn Fn(AccountId) -> Option<Account> + Sync),
-    /// The date of the newest transfer id used before the run, as in funding the accounts.
-    pub newest_earlier_id: Timestamp,
     pub supplies: Vec<(Currency, u64)>,
     /// How far apart two clients' clocks may be. Zero on one machine.
     pub clock_error: Duration,

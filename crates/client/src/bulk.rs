@@ -6,7 +6,7 @@
 
 use std::{collections::HashMap, ops::Range, sync::Arc, thread, time::Duration};
 
-use ledger::{AccountId, Amount, Currency, Prefix, ReceiptId, Rejection, Stream, Transfer};
+use ledger::{AccountId, Amount, Currency, Prefix, ReceiptId, Stream, Transfer};
 use tokio::task::JoinSet;
 
 use crate::{Ask, Client, Error, PayError, Reply, Wait, brake::Brake, client::ask_all, new_transfer_id};
@@ -235,20 +235,15 @@ async fn open_all(client: &Client, ids: Vec<AccountId>, currency: Currency) -> R
     opened.map(|(opened, &id)| Ok(opened.map_err(|error| BulkError::Open(id, error))?.account.sequence == 0)).collect()
 }
 
-async fn pay_all(client: &Client, mut unpaid: Vec<Payment>) -> Result<Vec<Credit>, BulkError> {
+async fn pay_all(client: &Client, payments: Vec<Payment>) -> Result<Vec<Credit>, BulkError> {
+    let transfer = |Payment { from, to, amount }| Transfer { id: new_transfer_id(), from, to, amount };
+    let transfers: Vec<_> = payments.into_iter().map(transfer).collect();
     let mut credits = Vec::new();
-    while !unpaid.is_empty() {
-        let payments = std::mem::take(&mut unpaid);
-        let transfer = |&Payment { from, to, amount }| Transfer { id: new_transfer_id(), from, to, amount };
-        let transfers: Vec<_> = payments.iter().map(transfer).collect();
-        for (outcome, payment) in client.transfer_batch(&transfers, Wait::Committed).await.into_iter().zip(payments) {
-            match outcome {
-                Ok(commit) => credits.extend(commit.receipt.map(|receipt| (payment.to, receipt))),
-                // That id never moved money and never will, so a new one cannot pay twice.
-                Err(PayError::Rejected { reason: Rejection::IdTooOld, .. }) => unpaid.push(payment),
-                Err(error) => return Err(BulkError::Fund(payment.to, error)),
-            }
-        }
+    for (outcome, Transfer { to, .. }) in
+        client.transfer_batch(&transfers, Wait::Committed).await.into_iter().zip(transfers)
+    {
+        let commit = outcome.map_err(|error| BulkError::Fund(to, error))?;
+        credits.extend(commit.receipt.map(|receipt| (to, receipt)));
     }
     Ok(credits)
 }

@@ -164,9 +164,8 @@ async fn connecting_skips_a_dead_seed_and_names_it_if_there_is_no_other() {
 }
 
 #[tokio::test]
-async fn a_load_funds_each_new_account_once_even_when_ids_are_too_old() {
+async fn a_load_funds_each_new_account_once() {
     let funded = Arc::new(Mutex::new(HashSet::new()));
-    let mut refused = HashSet::new();
     let node = node({
         let funded = funded.clone();
         move |op| match op {
@@ -179,10 +178,6 @@ async fn a_load_funds_each_new_account_once_even_when_ids_are_too_old() {
                 Some(Answer::Account(id.is_reserve().then_some(reserve)))
             }
             Op::Pay(Transfer { to, .. }) if u128::from(to) >= 3000 => committed(0, None),
-            Op::Pay(Transfer { id, .. }) if refused.len() < 500 || refused.contains(&id) => {
-                refused.insert(id);
-                Some(Answer::Paid { outcome: Outcome::Rejected(Rejection::IdTooOld), replayed: false })
-            }
             Op::Pay(Transfer { id, to, .. }) => {
                 funded.lock().unwrap().insert((u128::from(to), id));
                 committed(0, None)

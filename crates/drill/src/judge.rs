@@ -10,7 +10,7 @@ use sysinfo::System;
 use wire::Stage;
 
 use crate::{
-    CALM, clock,
+    CALM,
     fleet::Packed,
     load::{Book, SUPPLY},
     operator::Operator,
@@ -43,7 +43,6 @@ pub fn judge(
     let batches: Vec<_> = batches.into_iter().flatten().collect();
     let run = Run {
         opening: &book.opening(),
-        newest_earlier_id: clock::date(start).minus(Duration::from_millis(1)),
         supplies: vec![(book.currency, SUPPLY.get())],
         clock_error,
         end,

@@ -118,7 +118,6 @@ pub(crate) fn code_of(reason: Rejection) -> &'static str {
         Rejection::UnknownPayer | Rejection::UnknownPayee => "unknown_account",
         Rejection::CurrencyMismatch => "currency_mismatch",
         Rejection::IdempotencyConflict => "idempotency_conflict",
-        Rejection::IdTooOld => "id_too_old",
     }
 }
 

@@ -45,7 +45,7 @@ fn main() {
     let mut pay = |from, to, amount: u64| {
         let transfer =
             Transfer { id: TransferId::new(NOW, rng.random()), from, to, amount: amount.try_into().unwrap() };
-        Command::Pay { transfer, payee: Payee::Unchecked }
+        Command::Pay { transfer, payee: Payee::Unchecked, absence: Absence::default() }
     };
     let funded = TRANSFERS.min(accounts);
     run(&mut shard, "pay from one account", funded, |number| pay(AccountId::reserve(currency), id(number), 1 << 24));

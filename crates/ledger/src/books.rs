@@ -8,8 +8,8 @@
 //! serves nothing has no `Books`.
 
 use crate::{
-    AccountId, Amount, Applied, Currency, Delivery, Entry, Fact, Key, Outcome, Payee, Prefix, Receipt, ReceiptId,
-    Record, Refusal, Rejection, Stream, Timestamp, Transfer, TransferId,
+    Absence, AccountId, Amount, Applied, Currency, Delivery, Entry, Fact, Key, Outcome, Payee, Prefix, Receipt,
+    ReceiptId, Record, Refusal, Rejection, Stream, Timestamp, Transfer, TransferId,
     cursors::Cursors,
     store::{Found, PREFETCHED, Store, StoredAccount, StoredRecord},
 };
@@ -52,7 +52,7 @@ impl Books<'_> {
         Ok(Applied::Opened { account: account.into(), created: found.is_none() })
     }
 
-    pub fn pay(&mut self, transfer: Transfer, payee: Payee) -> Result<Applied, Refusal> {
+    pub fn pay(&mut self, transfer: Transfer, payee: Payee, absence: Absence) -> Result<Applied, Refusal> {
         let key = transfer.from.key();
         self.own(key)?;
         if let Some(first) = self.store.outcome(transfer.from, transfer.id) {
@@ -60,7 +60,7 @@ impl Books<'_> {
             return Ok(Applied::Paid { outcome, replayed });
         }
         let payer = self.store.find(transfer.from);
-        if self.store.may_have_forgotten(key, payer.map(|payer| payer.account), transfer.id) {
+        if self.store.is_in_doubt(key, payer.map(|payer| payer.account), transfer.id, absence) {
             return Err(Refusal::Forgotten);
         }
         let verdict = match payer {

@@ -4,34 +4,27 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, AccountId, Amount, Collected, Currency, Delivery, FileId, Handoff, Marker, Outcome, Prefix, Span, Stream,
-    Transfer,
+    Absence, Account, AccountId, Amount, Collected, Currency, Delivery, FileId, Handoff, Marker, Outcome, Prefix, Span,
+    Stream, Transfer,
 };
 
 /// Any command may be applied late, twice, or in the wrong group: it is then refused, and changes nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
     /// Creates a currency's reserve, holding its whole supply.
-    Issue {
-        currency: Currency,
-        supply: Amount,
-    },
+    Issue { currency: Currency, supply: Amount },
     /// Opens an empty account. The proposer has seen that the currency exists.
-    Open {
-        account: AccountId,
-        currency: Currency,
-    },
+    Open { account: AccountId, currency: Currency },
     Pay {
         transfer: Transfer,
         payee: Payee,
+        /// What look-ups have proved of its id. An id that cannot have been forgotten needs none.
+        absence: Absence,
     },
     /// Credits the receipts that this shard serves and has not seen.
     Deliver(Delivery),
     /// Drops receipts that their payees' owners have credited.
-    Acknowledge {
-        stream: Stream,
-        numbers: Vec<u64>,
-    },
+    Acknowledge { stream: Stream, numbers: Vec<u64> },
     /// Boxed, so that it does not make every payment larger.
     Handoff(Box<Step>),
     /// Takes the audit's cut of this number, unless it has been taken.
@@ -123,7 +116,7 @@ pub enum Refusal {
     NotOwner,
     #[error("the payee is served elsewhere, and has not been checked")]
     PayeeUnchecked,
-    #[error("the id is not above the payer's floor, so only the archive can say what became of it")]
+    #[error("the id may be among the records that have been forgotten, so it must be looked up in the archive")]
     Forgotten,
     #[error("that id is reserved, or already exists with another currency or supply")]
     Taken,

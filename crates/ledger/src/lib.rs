@@ -29,8 +29,8 @@ pub use currency::Currency;
 pub use cut::{Cut, Total, audit};
 pub use handoff::{Giving, Taking};
 pub use history::{
-    Bookmark, Collected, Collecting, Contents, Entry, Excerpt, Fact, FileId, Fold, Forgetting, Link, Page, Progress,
-    Query, QueryResult, Record, Row, Rows, Search, Span, Wanted,
+    Absence, Bookmark, Collected, Collecting, Contents, Entry, Excerpt, Fact, FileId, Fold, Forgetting, Link, Page,
+    Progress, Query, QueryResult, Record, Row, Rows, Search, Span, Wanted,
 };
 pub use key::{Key, Prefix};
 pub use marker::{Epoch, GroupId, Handoff, Marker, Receiver};

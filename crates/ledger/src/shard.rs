@@ -6,8 +6,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, AccountId, Applied, Command, Currency, Epoch, Giving, GroupId, Handoff, HashSecret, Key, Marker, Outbox,
-    Prefix, ReceiptId, Refusal, Stream, Taking, Timestamp, TransferId,
+    Absence, Account, AccountId, Applied, Command, Currency, Epoch, Giving, GroupId, Handoff, HashSecret, Key, Marker,
+    Outbox, Prefix, ReceiptId, Refusal, Stream, Taking, Timestamp, TransferId,
     books::Books,
     cursors::Cursors,
     cut::Cuts,
@@ -106,7 +106,7 @@ impl Shard {
         let result = match command {
             Command::Issue { currency, supply } => self.books(at)?.issue(currency, supply),
             Command::Open { account, currency } => self.books(at)?.open(account, currency),
-            Command::Pay { transfer, payee } => self.books(at)?.pay(transfer, payee),
+            Command::Pay { transfer, payee, absence } => self.books(at)?.pay(transfer, payee, absence),
             Command::Deliver(delivery) => self.books(at)?.deliver(&delivery),
             Command::Acknowledge { stream, numbers } => self.books(at)?.acknowledge(stream, &numbers),
             Command::Archived(file, collected) => self.books(at)?.archived(file, &collected),
@@ -217,15 +217,14 @@ impl Shard {
     }
 
     /// Whether a transfer with this payer and id would add to the history.
-    pub fn is_new(&self, payer: AccountId, id: TransferId) -> bool {
+    pub fn is_new(&self, payer: AccountId, id: TransferId, absence: Absence) -> bool {
         self.store.outcome(payer, id).is_none()
-            && !self.store.may_have_forgotten(payer.key(), self.store.account(payer), id)
+            && !self.store.is_in_doubt(payer.key(), self.store.account(payer), id, absence)
     }
 
-    /// Whether this served payer's id can never be applied, and only the archive knows if it was. Floors never fall,
-    /// so that stays true however stale this replica.
-    pub fn has_forgotten(&self, payer: AccountId, id: TransferId) -> bool {
-        self.store.may_have_forgotten(payer.key(), self.store.account(payer), id)
+    /// Whether such a transfer would be refused as [`Refusal::Forgotten`].
+    pub fn needs_look_up(&self, payer: AccountId, id: TransferId, absence: Absence) -> bool {
+        self.store.is_in_doubt(payer.key(), self.store.account(payer), id, absence)
             && self.store.outcome(payer, id).is_none()
     }
 

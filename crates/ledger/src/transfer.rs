@@ -159,8 +159,6 @@ pub enum Rejection {
          look it up by this key before you pay again"
     )]
     IdempotencyConflict,
-    #[error("this key was never used, and is too old to be used now; pay with a new key")]
-    IdTooOld,
 }
 
 #[cfg(test)]

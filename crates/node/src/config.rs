@@ -52,7 +52,7 @@ pub struct Limits {
     pub tail_bytes: usize,
     /// A checkpoint starts when the log outgrows both this and the snapshots.
     pub log_bytes: u64,
-    /// How long a shard remembers an archived id. Until then, a late first attempt cannot be too old.
+    /// How long a shard remembers an archived id. After that, its payer's older ids must be looked up.
     pub retry_window: Duration,
     /// Records of history on one shard, 50 to 90 bytes each, beyond which it forgets archived ones early.
     pub remembered_records: u64,

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use check::{Outage, Run, Time};
 use client::{Ask, Reply};
-use ledger::{Account, AccountId, GroupId, Handoff, Marker, Prefix, Timestamp};
+use ledger::{Account, AccountId, GroupId, Handoff, Marker, Prefix};
 use rustc_hash::FxHashMap;
 use wire::{Member, ReplicaId, ReplicaStatus, Role};
 
@@ -83,7 +83,6 @@ impl World {
 
         let run = Run {
             opening: &|id| reserves.iter().copied().find(|reserve| reserve.id == id),
-            newest_earlier_id: Timestamp(0),
             supplies,
             clock_error: Duration::ZERO,
             end: self.now().into(),

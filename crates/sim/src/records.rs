@@ -6,7 +6,7 @@ use std::{
 };
 
 use client::{Ask, Reply};
-use ledger::{AccountId, Fact, Outcome, Page, Query, Record, Rejection, TransferId};
+use ledger::{AccountId, Fact, Page, Query, Record, TransferId};
 
 use crate::{Call, Failure, World};
 
@@ -69,8 +69,7 @@ impl Records {
         match (&call.ask, call.reply.as_ref().map(|(_, reply)| reply)) {
             (Ask::Pay(transfer, _), _) => {
                 let first = self.outcomes.get(&(transfer.from, transfer.id));
-                let owed = first.map_or(Outcome::Rejected(Rejection::IdTooOld), |first| first.answer(transfer).0);
-                call.paid().is_some_and(|paid| paid.outcome == owed)
+                call.paid().zip(first).is_some_and(|(paid, first)| paid.outcome == first.answer(transfer).0)
             }
             (Ask::Read(_), Some(Reply::Read(Ok(Some(account))))) => {
                 account.sequence == 0 || self.balance(account.id, account.sequence) == Some(account.balance)

@@ -71,7 +71,6 @@ fn oddities() -> Contents {
         Fact::Rejected(Rejection::UnknownPayee),
         Fact::Rejected(Rejection::CurrencyMismatch),
         Fact::Rejected(Rejection::IdempotencyConflict),
-        Fact::Rejected(Rejection::IdTooOld),
     ];
     let row = |(fact, n): (Fact, u128)| {
         let transfer = Transfer { id: (!n).into(), from: n.into(), to: (!n).into(), amount: ledger::Amount::MAX };

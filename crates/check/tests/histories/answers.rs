@@ -194,9 +194,8 @@ fn a_credit_of_the_wrong_amount() {
 
 #[test]
 fn retries_that_disagree() {
-    let changes: [fn(&mut Transfer, &mut Paid); 4] = [
+    let changes: [fn(&mut Transfer, &mut Paid); 3] = [
         |_, paid| paid.outcome = Outcome::Rejected(Rejection::UnknownPayee),
-        |_, paid| paid.outcome = Outcome::Rejected(Rejection::IdTooOld),
         |_, paid| paid.outcome = Outcome::Rejected(Rejection::IdempotencyConflict),
         |_, paid| paid.replayed = false,
     ];
@@ -218,9 +217,7 @@ fn other_contents_that_get_no_conflict() {
 
 #[test]
 fn rejections_without_cause() {
-    for rejection in
-        [Rejection::UnknownPayer, Rejection::UnknownPayee, Rejection::CurrencyMismatch, Rejection::IdTooOld]
-    {
+    for rejection in [Rejection::UnknownPayer, Rejection::UnknownPayee, Rejection::CurrencyMismatch] {
         caught(Promise::JustRejection, |history| _ = answer_late(history, 0, 1, 7, Outcome::Rejected(rejection)));
     }
     // The true balance, which is enough; and a balance that is too low, but false.
@@ -231,14 +228,6 @@ fn rejections_without_cause() {
             answer_late(history, 0, 1, 7, Outcome::Rejected(Rejection::InsufficientFunds { sequence, balance }));
         });
     }
-}
-
-#[test]
-fn an_id_behind_a_newer_one_may_be_too_old() {
-    let mut history = generate(Shape::SMALL, 1);
-    pay_late(&mut history);
-    answer_late(&mut history, 0, 1, 7, Outcome::Rejected(Rejection::IdTooOld));
-    assert_eq!(Shape::SMALL.check(&history, Duration::ZERO).violations, []);
 }
 
 #[test]

@@ -70,7 +70,6 @@ pub fn check_both_ways(history: &History, run: &Run) -> Verdict {
 pub fn run(opening: &(dyn Fn(AccountId) -> Option<Account> + Sync)) -> Run<'_> {
     Run {
         opening,
-        newest_earlier_id: Timestamp(0),
         supplies: Vec::new(),
         clock_error: Duration::ZERO,
         end: Duration::from_secs(1_000).into(),

@@ -13,6 +13,7 @@
 
 mod catalogue;
 mod file;
+mod look_up;
 mod record;
 mod search;
 mod walks;
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 pub use self::{
     catalogue::{Fold, Link},
     file::{Contents, Excerpt, FileId, Row, Rows, Wanted},
+    look_up::Absence,
     record::{Entry, Fact, Record},
     search::{Bookmark, Page, Progress, Query, QueryResult, Search},
     walks::{Collecting, Forgetting},

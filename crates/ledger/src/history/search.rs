@@ -7,7 +7,7 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Excerpt, FileId, Link, Record, Rows, Wanted, catalogue};
+use super::{Absence, Excerpt, FileId, Link, Record, Rows, Wanted, catalogue, look_up::LookUp};
 use crate::{AccountId, Invalid, Key, Refusal, Shard, TransferId, account::mix};
 
 /// Files of rows that a page may read. Each but the first gives it an entry at least, so only a long page ends short.
@@ -51,8 +51,11 @@ enum Place {
     Archive(FileId),
 }
 
+#[derive(Debug)]
 pub enum Progress {
     Found(QueryResult),
+    /// The id had no outcome when the search began. It may have been given one since.
+    Absent(Absence),
     Unfinished(Search),
 }
 
@@ -71,8 +74,8 @@ enum Goal {
     Position(Draft, u64, Link),
     /// A page, on the account's chain.
     Entries(Draft, FileId),
-    /// The link to follow now, and the others that may lead to the id.
-    Outcome(TransferId, Link, Vec<Link>),
+    /// A look-up, and the link that it follows now.
+    Outcome(LookUp, Link),
 }
 
 /// A page that is being filled.
@@ -99,14 +102,14 @@ impl Query {
 }
 
 impl Shard {
-    /// Answers as of now, as far as the shard alone can.
-    pub fn search(&self, query: Query) -> Result<Result<Progress, Invalid>, Refusal> {
+    /// Answers as of now, as far as the shard alone can. A look-up reads none of the files that `known` covers.
+    pub fn search(&self, query: Query, known: Absence) -> Result<Result<Progress, Invalid>, Refusal> {
         if !self.serves(query.account().key()) {
             return Err(Refusal::NotOwner);
         }
         Ok(match query {
             Query::Statement { account, limit, from } => self.statement(account, limit, from),
-            Query::Outcome { payer, id } => Ok(self.outcome(payer, id)),
+            Query::Outcome { payer, id } => Ok(self.outcome(payer, id, known)),
         })
     }
 
@@ -149,18 +152,21 @@ impl Shard {
         Ok(Progress::Unfinished(Search { query, bucket: self.store.prefix_of(id.key()).first(), goal }))
     }
 
-    fn outcome(&self, payer: AccountId, id: TransferId) -> Progress {
-        let (key, remembered) = (payer.key(), self.store.outcome(payer, id));
-        if remembered.is_some() || !self.store.may_have_forgotten(key, self.store.account(payer), id) {
-            return Progress::Found(QueryResult::Outcome(remembered.map(Box::new)));
+    fn outcome(&self, payer: AccountId, id: TransferId, known: Absence) -> Progress {
+        let key = payer.key();
+        if let Some(remembered) = self.store.outcome(payer, id) {
+            return Progress::Found(QueryResult::Outcome(Some(Box::new(remembered))));
+        }
+        if !self.store.is_in_doubt(key, self.store.account(payer), id, known) {
+            return Progress::Absent(Absence::as_of(&self.store, key));
         }
         let (query, bucket) = (Query::Outcome { payer, id }, self.store.prefix_of(key).first());
-        look_up(query, bucket, id, self.store.catalogue(key), Vec::new())
+        follow(query, bucket, LookUp::new(&self.store, key, id, known))
     }
 }
 
 impl Search {
-    /// The question, put so that its answer can never change.
+    /// The question, put so that what the search finds can never change.
     pub fn query(&self) -> Query {
         self.query
     }
@@ -169,8 +175,8 @@ impl Search {
     pub fn wants(&self) -> (FileId, Wanted) {
         let rows = |which| Wanted::Rows(self.query.account(), which);
         match &self.goal {
-            Goal::Outcome(id, Link { file, level: 0, .. }, _) => (*file, rows(Rows::Outcome(*id))),
-            Goal::Outcome(_, link, _) | Goal::Position(_, _, link) => (link.file, Wanted::Fork(self.bucket)),
+            Goal::Outcome(look_up, Link { file, level: 0, .. }) => (*file, rows(Rows::Outcome(look_up.id))),
+            Goal::Outcome(_, link) | Goal::Position(_, _, link) => (link.file, Wanted::Fork(self.bucket)),
             // The entry after the next is asked for too: it may be all that the file has, and it names the file before.
             Goal::Entries(Draft { found, sequence, limit, .. }, file) => {
                 let after = sequence + 1;
@@ -196,13 +202,14 @@ impl Search {
                 }
                 Goal::Entries(draft, previous.ok_or(BROKEN)?)
             }
-            (Goal::Outcome(id, _, others), Excerpt::Fork(fork)) if !fork.is_empty() => {
-                return Ok(look_up(query, bucket, id, &fork, others));
+            (Goal::Outcome(mut look_up, _), Excerpt::Fork(fork)) if !fork.is_empty() => {
+                look_up.descend(&fork);
+                return Ok(follow(query, bucket, look_up));
             }
-            (Goal::Outcome(id, _, others), Excerpt::Rows(rows)) => {
+            (Goal::Outcome(look_up, _), Excerpt::Rows(rows)) => {
                 return Ok(match rows.first() {
                     Some(row) => Progress::Found(QueryResult::Outcome(Some(Box::new(row.record)))),
-                    None => look_up(query, bucket, id, &[], others),
+                    None => follow(query, bucket, look_up),
                 });
             }
             _ => return Err(BROKEN),
@@ -211,12 +218,10 @@ impl Search {
     }
 }
 
-/// Goes on with the oldest link that may lead to the id. Later ones cover its date only because of late first attempts.
-fn look_up(query: Query, bucket: Key, id: TransferId, links: &[Link], mut others: Vec<Link>) -> Progress {
-    others.extend(links.iter().rev().filter(|link| link.may_hold(id.date())));
-    match others.pop() {
-        Some(link) => Progress::Unfinished(Search { query, bucket, goal: Goal::Outcome(id, link, others) }),
-        None => Progress::Found(QueryResult::Outcome(None)),
+fn follow(query: Query, bucket: Key, mut look_up: LookUp) -> Progress {
+    match look_up.next_link() {
+        Some(link) => Progress::Unfinished(Search { query, bucket, goal: Goal::Outcome(look_up, link) }),
+        None => Progress::Absent(look_up.absence),
     }
 }
 

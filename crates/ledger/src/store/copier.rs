@@ -4,12 +4,12 @@
 //! the copier's place. Each step extends that by walking on. Each change before the place, deletions included,
 //! joins the backlog; a change at or after it needs nothing, as the walk will find its result.
 
-use std::{collections::VecDeque, num::Wrapping};
+use std::collections::VecDeque;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Change, Part, Place, Store};
+use super::{Change, Part, Place, Store, combine};
 use crate::{Invalid, Prefix};
 
 /// The backlog is cut at this size, so that a copier that was left waiting makes many batches, not a huge one.
@@ -164,6 +164,6 @@ impl Store {
 
     fn check(&self, prefix: Prefix, buckets: usize) -> Option<Check> {
         let digests = self.digests[self.numbers(prefix)].get(..buckets)?;
-        Some(Check { buckets, digest: digests.iter().sum::<Wrapping<u64>>().0 })
+        Some(Check { buckets, digest: combine(digests) })
     }
 }

@@ -32,7 +32,7 @@ pub(crate) use self::{
     record::StoredRecord,
 };
 use self::{bucket::Part, change::Change};
-use crate::{AccountId, HashSecret, Key, Link, Outbox, Prefix, Record, Stream, TransferId};
+use crate::{Absence, AccountId, HashSecret, Key, Link, Outbox, Prefix, Record, Stream, TransferId};
 
 /// Allocations that one sweep frees.
 const SWEEP: usize = 512;
@@ -97,7 +97,7 @@ impl Store {
     }
 
     pub fn digest(&self) -> u64 {
-        self.digests.iter().sum::<Wrapping<u64>>().0
+        combine(&self.digests)
     }
 
     pub fn bucket(&self, key: Key) -> Option<&Bucket> {
@@ -147,6 +147,11 @@ impl Store {
     pub fn may_have_forgotten(&self, key: Key, payer: Option<StoredAccount>, id: TransferId) -> bool {
         id.date() <= payer.map_or_else(|| self.header(key).floor, |payer| payer.floor)
             && self.bucket(key).is_some_and(|bucket| bucket.forgotten_dates.covers(id.date()))
+    }
+
+    /// Whether an id that is not remembered may still have been used, for all that `absence` proves.
+    pub fn is_in_doubt(&self, key: Key, payer: Option<StoredAccount>, id: TransferId, absence: Absence) -> bool {
+        self.may_have_forgotten(key, payer, id) && !absence.is_current(self, key)
     }
 
     pub fn outbox(&self, stream: Stream) -> Option<&Outbox> {
@@ -202,4 +207,10 @@ impl Store {
     fn key(&self, number: usize) -> Key {
         Key((number as u64).checked_shl(64 - u32::from(self.depth)).unwrap_or(0))
     }
+}
+
+/// The digest of a run of buckets. A link or a header does not name its bucket, so each bucket has its own odd weight:
+/// a plain sum would stay the same if one of them were filed under another bucket.
+fn combine(digests: &[Wrapping<u64>]) -> u64 {
+    digests.iter().zip((1..).step_by(2)).map(|(digest, weight)| digest * Wrapping(weight)).sum::<Wrapping<u64>>().0
 }

@@ -37,7 +37,7 @@ impl StoredRecord {
                 Rejection::UnknownPayer => (UNKNOWN_PAYER, (0, 0, 0), None),
                 Rejection::UnknownPayee => (UNKNOWN_PAYEE, (0, 0, 0), None),
                 Rejection::CurrencyMismatch => (CURRENCY_MISMATCH, (0, 0, 0), None),
-                Rejection::IdempotencyConflict | Rejection::IdTooOld => {
+                Rejection::IdempotencyConflict => {
                     unreachable!("a rejection that is derived from the history was stored")
                 }
             },

@@ -11,10 +11,13 @@ impl Archive {
         FileId((self.0.len() as u64).try_into().unwrap())
     }
 
-    pub fn outcome(&self, shard: &Shard, transfer: Transfer) -> Option<Record> {
-        let (result, _) = self.answer(shard, Query::Outcome { payer: transfer.from, id: transfer.id });
-        let QueryResult::Outcome(record) = result else { panic!("{result:?}") };
-        record.map(|record| *record)
+    /// The first outcome of the transfer's id, or the proof that it has none.
+    pub fn look_up(&self, shard: &Shard, transfer: Transfer, known: Absence) -> Result<Record, Absence> {
+        match self.search(shard, Query::Outcome { payer: transfer.from, id: transfer.id }, known).0 {
+            Progress::Found(QueryResult::Outcome(Some(record))) => Ok(*record),
+            Progress::Absent(absence) => Err(absence),
+            other => panic!("{other:?}"),
+        }
     }
 
     /// Page by page, the entries must lead from the account as it is now back to an empty one.
@@ -22,8 +25,8 @@ impl Archive {
         let Account { mut sequence, mut balance, currency, .. } = shard.account(account).unwrap().unwrap();
         let mut from = None;
         loop {
-            let (result, reads) = self.answer(shard, Query::Statement { account, limit, from });
-            let QueryResult::Statement(Some(page)) = result else { panic!("{result:?}") };
+            let (result, reads) = self.search(shard, Query::Statement { account, limit, from }, Absence::default());
+            let Progress::Found(QueryResult::Statement(Some(page))) = result else { panic!("{result:?}") };
             assert_eq!(page.entries.len() as u64, sequence.min(limit.into()));
             assert!(u32::from(reads) <= u32::from(limit) + 1 + self.0.len().max(1).ilog(8));
             for record in page.entries {
@@ -37,16 +40,13 @@ impl Archive {
     }
 
     /// With the number of reads that it took.
-    fn answer(&self, shard: &Shard, query: Query) -> (QueryResult, u16) {
-        let (mut progress, mut reads) = (shard.search(query).unwrap(), 0);
-        loop {
-            let search = match progress.unwrap() {
-                Progress::Found(result) => return (result, reads),
-                Progress::Unfinished(search) => search,
-            };
+    fn search(&self, shard: &Shard, query: Query, known: Absence) -> (Progress, u16) {
+        let (mut progress, mut reads) = (shard.search(query, known).unwrap().unwrap(), 0);
+        while let Progress::Unfinished(search) = progress {
             let (file, wanted) = search.wants();
-            progress = search.absorb(self.0[file.0.get() as usize - 1].excerpt(wanted));
+            progress = search.absorb(self.0[file.0.get() as usize - 1].excerpt(wanted)).unwrap();
             reads += 1;
         }
+        (progress, reads)
     }
 }

@@ -1,6 +1,6 @@
 //! What the answers so far imply, with no notion of shards.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use ledger::*;
 
@@ -9,14 +9,12 @@ pub struct Model {
     /// With every committed transfer counted on both sides, whether or not its credit has arrived.
     pub accounts: BTreeMap<AccountId, Account>,
     pub outcomes: BTreeMap<(AccountId, TransferId), (Transfer, Outcome)>,
-    too_old: BTreeSet<(AccountId, TransferId)>,
 }
 
 impl Model {
-    pub fn looked_up(&mut self, Transfer { from, id, .. }: Transfer, first: Option<Record>) {
+    pub fn looked_up(&self, Transfer { from, id, .. }: Transfer, first: Option<Record>) {
         let found = first.map(|record| (record.transfer, record.outcome().unwrap()));
         assert_eq!(found, self.outcomes.get(&(from, id)).copied());
-        self.too_old.extend(found.is_none().then_some((from, id)));
     }
 
     pub fn paid(&mut self, transfer: Transfer, outcome: Outcome, replayed: bool) {
@@ -25,7 +23,7 @@ impl Model {
             assert_eq!((outcome, replayed), if first == transfer { (first_outcome, true) } else { (conflict, false) });
             return;
         }
-        assert!(!replayed && !self.too_old.contains(&(transfer.from, transfer.id)));
+        assert!(!replayed);
         self.outcomes.insert((transfer.from, transfer.id), (transfer, outcome));
         let amount = transfer.amount.get();
         match outcome {

@@ -18,7 +18,9 @@ pub const EVENTS: &[&str] = &[
     "restore",
     "partial delivery",
     "forgotten outcome",
-    "id too old",
+    "late first attempt",
+    "outdated proof of an unused id",
+    "outdated proof of an id used since",
 ];
 
 pub struct World<'a> {
@@ -28,6 +30,8 @@ pub struct World<'a> {
     /// Finished groups stay, to be sent late commands like any other.
     groups: BTreeMap<GroupId, Group>,
     sent: Vec<(GroupId, Command)>,
+    /// Transfers with a proof of their own, which go on to whoever owns the payer much later.
+    proved: Vec<(Key, Command)>,
     markers: Vec<Marker>,
     model: Model,
     archive: Archive,
@@ -46,9 +50,20 @@ impl<'a> World<'a> {
         let depth = rng.random_range(1..=4);
         let groups =
             BTreeMap::from([(GroupId(0), Group::new(Shard::root(GroupId(0), depth, HashSecret::new(0)), depth))]);
-        let (sent, markers, model, archive) = Default::default();
-        let mut world =
-            World { rng, depth, now: Timestamp(1000), groups, sent, markers, model, archive, calm: false, reached };
+        let (sent, proved, markers, model, archive) = Default::default();
+        let mut world = World {
+            rng,
+            depth,
+            now: Timestamp(1000),
+            groups,
+            sent,
+            proved,
+            markers,
+            model,
+            archive,
+            calm: false,
+            reached,
+        };
         world.send(GroupId(0), Command::Issue { currency: pny(), supply: 1000.try_into().unwrap() });
         world
     }
@@ -56,7 +71,7 @@ impl<'a> World<'a> {
     pub fn stir(&mut self) {
         self.now.0 += 1;
         let group = self.any_group();
-        match self.rng.random_range(0..120) {
+        match self.rng.random_range(0..122) {
             0..2 => self.open(),
             2..20 => self.pay(),
             20..27 => self.deliver(group),
@@ -70,6 +85,7 @@ impl<'a> World<'a> {
             80..92 => self.collect(group),
             92..97 => self.forget(group),
             97 => self.check_statement(),
+            98..100 => self.pay_with_old_proof(),
             _ => {
                 let age = self.rng.random_range(0..self.sent.len()) >> self.rng.random_range(0..8);
                 let (meant, command) = self.sent[self.sent.len() - 1 - age].clone();
@@ -102,7 +118,7 @@ impl<'a> World<'a> {
             self.archive.check_statement(shard, id, 7);
         }
         for (transfer, _) in self.model.outcomes.clone().into_values() {
-            let retry = Command::Pay { transfer, payee: Payee::Unchecked };
+            let retry = Command::Pay { transfer, payee: Payee::Unchecked, absence: Absence::default() };
             let result = self.send(self.owner(transfer.from.key()).unwrap(), retry);
             assert!(matches!(result, Some(Ok(_) | Err(Refusal::Forgotten))), "{result:?}");
         }
@@ -150,8 +166,13 @@ impl<'a> World<'a> {
         let transfer = Transfer { id, from, to, amount: self.rng.random_range(1..30).try_into().unwrap() };
         let payee = if self.model.accounts.contains_key(&to) { Payee::Holds(pny()) } else { Payee::Missing };
         if let Some(owner) = self.owner(from.key()).filter(|_| from != to) {
-            self.send(owner, Command::Pay { transfer, payee });
+            self.send(owner, Command::Pay { transfer, payee, absence: Absence::default() });
         }
+    }
+
+    fn pay_with_old_proof(&mut self) {
+        let Some((key, command)) = self.proved.iter().choose(&mut self.rng).cloned() else { return };
+        self.owner(key).map(|owner| self.send(owner, command));
     }
 
     /// The courier's map may be any map at all, so it may pick any prefix.
@@ -247,13 +268,24 @@ impl<'a> World<'a> {
                 assert_eq!(created, !self.model.accounts.contains_key(&account.id));
                 self.model.accounts.entry(account.id).or_insert(account);
             }
-            (&Command::Pay { transfer, .. }, &Ok(Applied::Paid { outcome, replayed })) => {
+            (&Command::Pay { transfer, absence, .. }, &Ok(Applied::Paid { outcome, replayed })) => {
+                self.count("late first attempt", absence != Absence::default() && !replayed);
                 self.model.paid(transfer, outcome, replayed)
             }
-            (&Command::Pay { transfer, .. }, Err(Refusal::Forgotten)) => {
-                let first = self.archive.outcome(self.shard(group), transfer);
-                self.count(if first.is_some() { "forgotten outcome" } else { "id too old" }, true);
-                self.model.looked_up(transfer, first);
+            (&Command::Pay { transfer, payee, absence: known }, Err(Refusal::Forgotten)) => {
+                let first = self.archive.look_up(self.shard(group), transfer, known);
+                self.model.looked_up(transfer, first.ok());
+                let is_outdated = known != Absence::default();
+                self.count("forgotten outcome", first.is_ok());
+                self.count("outdated proof of an id used since", is_outdated && first.is_ok());
+                self.count("outdated proof of an unused id", is_outdated && first.is_err());
+                if let Err(absence) = first {
+                    let proved = Command::Pay { transfer, payee, absence };
+                    self.proved.push((transfer.from.key(), proved.clone()));
+                    if self.rng.random() {
+                        assert_ne!(self.send(group, proved), Some(Err(Refusal::Forgotten)), "a new proof is enough");
+                    }
+                }
             }
             (Command::Handoff(step), Ok(Applied::Done)) => match **step {
                 Step::Import { handoff, .. } => self.count(if handoff.is_split() { "split" } else { "merge" }, true),

@@ -34,21 +34,49 @@ fn forget_all(shard: &mut Shard) {
 }
 
 fn start(shard: &Shard, query: Query) -> Search {
-    let Ok(Ok(Progress::Unfinished(search))) = shard.search(query) else { panic!("it needs no file") };
+    let Ok(Ok(Progress::Unfinished(search))) = shard.search(query, Absence::default()) else {
+        panic!("it needs no file")
+    };
     search
 }
 
-/// With the number of reads that it took. The files are numbered from 1.
-fn find(shard: &Shard, files: &[Contents], query: Query) -> (QueryResult, u32) {
-    let (mut progress, mut reads) = (shard.search(query).unwrap().unwrap(), 0);
-    loop {
-        let search = match progress {
-            Progress::Found(result) => return (result, reads),
-            Progress::Unfinished(search) => search,
-        };
+/// Runs a search to its end, and counts its reads. The files are numbered from 1.
+fn search(shard: &Shard, files: &[Contents], query: Query, known: Absence) -> (Progress, u32) {
+    let (mut progress, mut reads) = (shard.search(query, known).unwrap().unwrap(), 0);
+    while let Progress::Unfinished(search) = progress {
         let (file, wanted) = search.wants();
         (progress, reads) = (search.absorb(files[file.0.get() as usize - 1].excerpt(wanted)).unwrap(), reads + 1);
     }
+    (progress, reads)
+}
+
+fn find(shard: &Shard, files: &[Contents], query: Query) -> (QueryResult, u32) {
+    match search(shard, files, query, Absence::default()) {
+        (Progress::Found(result), reads) => (result, reads),
+        (_, reads) => (QueryResult::Outcome(None), reads),
+    }
+}
+
+/// The proof that the transfer's id is unused, or None if it has been used; and the number of reads.
+fn prove(shard: &Shard, files: &[Contents], transfer: Transfer, known: Absence) -> (Option<Absence>, u32) {
+    match search(shard, files, Query::Outcome { payer: transfer.from, id: transfer.id }, known) {
+        (Progress::Absent(absence), reads) => (Some(absence), reads),
+        (_, reads) => (None, reads),
+    }
+}
+
+/// Whether it was a replay.
+fn pay_late(shard: &mut Shard, transfer: Transfer, absence: Absence) -> Result<bool, Refusal> {
+    match shard.run(Command::Pay { transfer, payee: Payee::Holds(pny()), absence })? {
+        Applied::Paid { outcome: Outcome::Committed { .. }, replayed } => Ok(replayed),
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Archives all that the shard holds in one more file, and forgets it.
+fn retire(shard: &mut Shard, files: &mut Vec<Contents>) {
+    files.push(archive(shard, files.len() as u64 + 1));
+    forget_all(shard);
 }
 
 fn page(shard: &Shard, files: &[Contents], account: AccountId, from: Option<Bookmark>) -> (Page, u32) {
@@ -112,7 +140,7 @@ fn an_id_from_a_wrong_clock_is_kept_apart_through_a_split_and_a_merge() {
 
     let check = |shard: &mut Shard, id| {
         for transfer in early {
-            assert!(shard.has_forgotten(transfer.from, transfer.id));
+            assert!(shard.needs_look_up(transfer.from, transfer.id, Absence::default()));
         }
         for payer in [rider, ghost] {
             assert!(matches!(shard.pay(transfer(id, payer, gate, 1)), Ok((_, false))));
@@ -122,6 +150,76 @@ fn an_id_from_a_wrong_clock_is_kept_apart_through_a_split_and_a_merge() {
     check(&mut high, 100);
     merge(high, &mut low);
     check(&mut low, 101);
+}
+
+#[test]
+fn a_late_id_is_applied_once_however_long_its_duplicate_keeps_its_proof() {
+    let (a, b) = (under("1", 0), under("1", 1));
+    let (mut low, mut files, late) = (funded(&[a, b]), Vec::new(), transfer(5, a, b, 10));
+    [1, 9].into_iter().for_each(|id| _ = low.pay(transfer(id, a, b, 1)));
+    retire(&mut low, &mut files);
+    assert_eq!(low.pay(late), Err(Refusal::Forgotten));
+    let absence = prove(&low, &files, late, Absence::default()).0.unwrap();
+
+    let mut high = split(&mut low, 2);
+    assert_eq!([(); 2].map(|()| pay_late(&mut high, late, absence)), [Ok(false), Ok(true)]);
+    retire(&mut high, &mut files);
+    assert_eq!(pay_late(&mut high, late, absence), Err(Refusal::Forgotten));
+    merge(high, &mut low);
+    assert_eq!(pay_late(&mut low, late, absence), Err(Refusal::Forgotten));
+    assert_eq!((prove(&low, &files, late, absence), low.balance(a)), ((None, 1), 88));
+}
+
+#[test]
+fn a_stream_of_late_ids_cannot_starve_a_slow_look_up() {
+    let (a, b) = (under("1", 0), under("1", 1));
+    let (mut shard, mut files, slow) = (funded(&[a, b]), Vec::new(), transfer(500, a, b, 1));
+    [0, 1000].into_iter().for_each(|id| _ = shard.pay(transfer(id, a, b, 1)));
+    retire(&mut shard, &mut files);
+    // Each round leaves a file whose dates span that of the slow id, so none can be passed over.
+    let stream = |shard: &mut Shard, files: &mut Vec<Contents>, round: u64| {
+        for late in [1 + round, 999 - round].map(|id| transfer(id, a, b, 1)) {
+            let absence = prove(shard, files, late, Absence::default()).0.unwrap();
+            assert_eq!(pay_late(shard, late, absence), Ok(false));
+        }
+    };
+    for round in 0..30 {
+        stream(&mut shard, &mut files, round);
+        retire(&mut shard, &mut files);
+    }
+
+    // Forgetting what was remembered when the look-up began does not outdate it.
+    stream(&mut shard, &mut files, 30);
+    let (absence, reads) = prove(&shard, &files, slow, Absence::default());
+    retire(&mut shard, &mut files);
+    assert!(reads >= 30 && shard.is_new(a, slow.id, absence.unwrap()), "{reads}");
+
+    // Forgetting what came later does, but then only that is read.
+    stream(&mut shard, &mut files, 31);
+    retire(&mut shard, &mut files);
+    assert_eq!(pay_late(&mut shard, slow, absence.unwrap()), Err(Refusal::Forgotten));
+    let (absence, reads) = prove(&shard, &files, slow, absence.unwrap());
+    assert_eq!((reads, pay_late(&mut shard, slow, absence.unwrap())), (1, Ok(false)));
+}
+
+#[test]
+fn no_damage_to_a_parcel_hides_a_used_id() {
+    let (a, b) = (under("1", 0), under("0", 0));
+    let (mut low, mut files, paid) = (funded(&[a, b]), Vec::new(), transfer(1, a, b, 1));
+    low.pay(paid).unwrap();
+    retire(&mut low, &mut files);
+    let (handoff, _) = begin_split(&mut low, 2);
+    let opening = low.pack(u32::MAX);
+    low.step(Step::Seal(handoff)).unwrap();
+    for bit in 0..opening.contents.len() * 8 {
+        let (mut high, mut parcels, mut contents) =
+            (Shard::waiting(handoff, DEPTH, SECRET), low.parcels(), opening.contents.to_vec());
+        contents[bit / 8] ^= 1 << (bit % 8);
+        parcels[0].contents = contents.into();
+        if high.import(handoff, parcels) == Ok(Applied::Done) {
+            assert_eq!(prove(&high, &files, paid, Absence::default()).0, None, "bit {bit}");
+        }
+    }
 }
 
 #[test]

@@ -55,7 +55,8 @@ fn a_payee_served_elsewhere_is_taken_as_the_proposer_found_it() {
     let (a, b) = (under("0", 0), under("1", 0));
     let mut low = funded(&[a, b]);
     split(&mut low, 2);
-    let mut pay = |id, payee| low.run(Command::Pay { transfer: transfer(id, a, b, 1), payee });
+    let mut pay =
+        |id, payee| low.run(Command::Pay { transfer: transfer(id, a, b, 1), payee, absence: Absence::default() });
     let paid = |rejection, replayed| Ok(Applied::Paid { outcome: Outcome::Rejected(rejection), replayed });
     assert_eq!(pay(1, Payee::Unchecked), Err(Refusal::PayeeUnchecked));
     assert_eq!(pay(1, Payee::Missing), paid(Rejection::UnknownPayee, false));
@@ -67,6 +68,8 @@ fn a_payee_served_elsewhere_is_taken_as_the_proposer_found_it() {
 fn a_payee_served_here_is_looked_up_whatever_the_proposer_found() {
     let (a, b) = (under("", 0), under("", 1));
     let mut shard = funded(&[a, b]);
-    shard.run(Command::Pay { transfer: transfer(1, a, b, 100), payee: Payee::Missing }).unwrap();
+    shard
+        .run(Command::Pay { transfer: transfer(1, a, b, 100), payee: Payee::Missing, absence: Absence::default() })
+        .unwrap();
     assert_eq!((shard.balance(a), shard.balance(b)), (0, 200));
 }

@@ -4,14 +4,16 @@
 //! **Invariant:** a file that cannot be read is "try again", never "there is no such record".
 //!
 //! A search may take longer than a caller waits. It goes on meanwhile, and its finding is kept for the retry. That
-//! is safe, because a search's question is put so that its answer can never change.
+//! is safe, because what a search finds can never change. That an id has no outcome can change, so a look-up that finds
+//! nothing answers nobody: its requests are dispatched again with its [`Absence`], and the shard judges whether that
+//! still covers all that it has forgotten.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use ledger::{Excerpt, Invalid, Outcome, Progress, Query, QueryResult, Rejection, Search};
+use ledger::{Absence, Excerpt, Invalid, Progress, Query, QueryResult, Search};
 use wire::{Answer, Op, Unavailable};
 
-use super::PendingRequest;
+use super::{HOLD_TIMEOUT, PendingRequest};
 use crate::{ArchiveTask, env::Env};
 
 /// Searches that are under way, or whose findings are kept.
@@ -27,6 +29,8 @@ const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct Archive {
     health: Health,
     searches: BTreeMap<Query, Job>,
+    /// Requests whose id was not found. They are dispatched again at the end of the turn.
+    pub not_found: Vec<PendingRequest>,
 }
 
 #[derive(Default)]
@@ -47,16 +51,24 @@ enum Job {
         asked: Duration,
     },
     Ended {
-        result: Result<QueryResult, Failure>,
+        ending: Ending,
         at: Duration,
     },
 }
 
-#[derive(Clone, Copy)]
-enum Failure {
+#[derive(Clone)]
+enum Ending {
+    Found(QueryResult),
+    Absent(Absence),
     Unreadable,
     /// The file did not have what the link or the bookmark promised.
     Broken(Invalid),
+}
+
+impl Ending {
+    fn is_failure(&self) -> bool {
+        matches!(self, Ending::Unreadable | Ending::Broken(_))
+    }
 }
 
 impl Archive {
@@ -105,8 +117,13 @@ impl Archive {
     /// Finishes a search that a shard has begun in memory, and answers `request` with its result.
     pub fn search(&mut self, progress: Result<Progress, Invalid>, request: PendingRequest, env: &mut Env) {
         let search = match progress {
-            Err(invalid) => return self.conclude_search(request, Err(Failure::Broken(invalid)), env),
-            Ok(Progress::Found(result)) => return self.conclude_search(request, Ok(result), env),
+            Err(invalid) => return self.conclude_search(request, Ending::Broken(invalid), env),
+            Ok(Progress::Found(result)) => return self.conclude_search(request, Ending::Found(result), env),
+            // The shard alone shows it, and is up to date for a query.
+            Ok(Progress::Absent(_)) if matches!(request.op, Op::Search(_)) => {
+                return env.output.answer(request.caller, Answer::Found(QueryResult::Outcome(None)));
+            }
+            Ok(Progress::Absent(absence)) => return self.conclude_search(request, Ending::Absent(absence), env),
             Ok(Progress::Unfinished(search)) => search,
         };
         let is_full = self.searches.len() >= MAX_SEARCHES;
@@ -115,13 +132,13 @@ impl Archive {
                 *asked = env.now;
                 requests.push(request);
             }
-            Some(Job::Ended { result, .. }) => {
-                let result = result.clone();
+            Some(Job::Ended { ending, .. }) => {
+                let ending = ending.clone();
                 // A finding that has been fetched makes room for another search.
-                if result.is_ok() {
+                if !ending.is_failure() {
                     self.searches.remove(&search.query());
                 }
-                self.conclude_search(request, result, env);
+                self.conclude_search(request, ending, env);
             }
             None if is_full => env.output.answer(request.caller, Answer::Retry(Unavailable::SearchesFull)),
             None => self.read_for(search, vec![request], env.now, env),
@@ -130,21 +147,22 @@ impl Archive {
 
     pub fn read(&mut self, query: Query, excerpt: Option<Excerpt>, env: &mut Env) {
         let Some(Job::Reading { search, requests, asked }) = self.searches.remove(&query) else { return };
-        let result = match excerpt.map(|excerpt| search.absorb(excerpt)) {
+        let ending = match excerpt.map(|excerpt| search.absorb(excerpt)) {
             None => {
                 self.health.missed_until = env.now + 3 * RECHECK_INTERVAL;
-                Err(Failure::Unreadable)
+                Ending::Unreadable
             }
-            Some(Err(invalid)) => Err(Failure::Broken(invalid)),
-            Some(Ok(Progress::Found(result))) => Ok(result),
+            Some(Err(invalid)) => Ending::Broken(invalid),
+            Some(Ok(Progress::Found(result))) => Ending::Found(result),
+            Some(Ok(Progress::Absent(absence))) => Ending::Absent(absence),
             Some(Ok(Progress::Unfinished(_))) if env.now - asked > IDLE_SEARCH_TIMEOUT => return,
             Some(Ok(Progress::Unfinished(search))) => return self.read_for(search, requests, asked, env),
         };
         // Keeping a failure spares a store in trouble from every retry.
-        if requests.is_empty() || result.is_err() {
-            self.searches.insert(query, Job::Ended { result: result.clone(), at: env.now });
+        if requests.is_empty() || ending.is_failure() {
+            self.searches.insert(query, Job::Ended { ending: ending.clone(), at: env.now });
         }
-        requests.into_iter().for_each(|request| self.conclude_search(request, result.clone(), env));
+        requests.into_iter().for_each(|request| self.conclude_search(request, ending.clone(), env));
     }
 
     fn read_for(&mut self, search: Search, requests: Vec<PendingRequest>, asked: Duration, env: &mut Env) {
@@ -153,18 +171,22 @@ impl Archive {
         self.searches.insert(query, Job::Reading { search, requests, asked });
     }
 
-    fn conclude_search(&mut self, request: PendingRequest, result: Result<QueryResult, Failure>, env: &mut Env) {
-        let answer = match (result, &request.op) {
-            (Ok(QueryResult::Outcome(first)), Op::Pay(transfer)) => {
-                let too_old = (Outcome::Rejected(Rejection::IdTooOld), false);
-                let (outcome, replayed) = first.map_or(too_old, |first| first.answer(transfer));
+    fn conclude_search(&mut self, request: PendingRequest, ending: Ending, env: &mut Env) {
+        let answer = match (ending, &request.op) {
+            (Ending::Absent(absence), _) => {
+                // It arrives afresh, so that a slow archive is not taken for a slow node.
+                let (absence, deadline) = (absence.max(request.absence), env.now + HOLD_TIMEOUT);
+                return self.not_found.push(PendingRequest { absence, deadline, ..request });
+            }
+            (Ending::Found(QueryResult::Outcome(Some(first))), Op::Pay(transfer)) => {
+                let (outcome, replayed) = first.answer(transfer);
                 Answer::Paid { outcome, replayed }
             }
-            (Ok(result), _) => Answer::Found(result),
-            (Err(Failure::Broken(why)), Op::Search(Query::Statement { from: Some(_), .. })) => {
+            (Ending::Found(result), _) => Answer::Found(result),
+            (Ending::Broken(why), Op::Search(Query::Statement { from: Some(_), .. })) => {
                 Answer::Invalid(why.to_string())
             }
-            (Err(_), _) => Answer::Retry(Unavailable::ArchiveUnreadable),
+            (Ending::Unreadable | Ending::Broken(_), _) => Answer::Retry(Unavailable::ArchiveUnreadable),
         };
         env.output.answer(request.caller, answer);
     }

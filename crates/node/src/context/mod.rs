@@ -38,10 +38,10 @@ impl Context {
         self.calls.start(now, self.hints.routes(), Op::Peer(op), target, now + RPC_TIMEOUT, tag);
     }
 
-    /// Answers a query, or a transfer whose id may have been forgotten, reading the archive if need be.
-    /// `shard` must be up to date, unless it has forgotten that id.
+    /// Answers a query, or looks up a transfer's id, reading the archive if need be.
+    /// For a query, `shard` must be up to date.
     pub fn search(&mut self, query: Query, request: PendingRequest, shard: &Shard) {
-        match shard.search(query) {
+        match shard.search(query, request.absence) {
             Ok(progress) => self.archive.search(progress, request, &mut self.env),
             Err(_not_owner) => self.returned.push(request),
         }

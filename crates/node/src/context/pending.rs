@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use ledger::{AccountId, Delivery, Handoff, Payee};
+use ledger::{Absence, AccountId, Delivery, Handoff, Payee};
 use wire::{Op, ReplicaId};
 
 use crate::env::output::Caller;
@@ -24,6 +24,8 @@ pub(crate) struct PendingRequest {
     pub deadline: Duration,
     /// The result of looking up its payee or currency, once that is done. `Unchecked` means that nobody answered.
     pub checked: Option<Payee>,
+    /// What look-ups in the archive have proved of its id.
+    pub absence: Absence,
 }
 
 impl PendingRequest {

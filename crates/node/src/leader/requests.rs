@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use ledger::{Applied, Command, Giving, Payee, Query, Refusal, Shard, Step, Transfer};
+use ledger::{Absence, Applied, Command, Giving, Payee, Query, Refusal, Shard, Step, Transfer};
 use wire::{Answer, Note, Op, PeerOp, Stage, Unavailable};
 
 use super::{Leader, proposals::Waiter, receipts, scaler};
@@ -28,9 +28,13 @@ impl Leader {
             _ if group.consensus.roster().voters.len() < cx.env.cluster_config().replicas.into() => {
                 Err(Answer::Retry(Unavailable::TooFewNodes))
             }
-            &Op::Pay(transfer) => match self.reason_to_defer(transfer, shard, cx) {
+            &Op::Pay(transfer) => match self.reason_to_defer(transfer, request.absence, shard, cx) {
                 Some(reason) => Err(Answer::Retry(reason)),
-                None => Ok(Command::Pay { transfer, payee: request.checked.unwrap_or(Payee::Unchecked) }),
+                None => Ok(Command::Pay {
+                    transfer,
+                    payee: request.checked.unwrap_or(Payee::Unchecked),
+                    absence: request.absence,
+                }),
             },
             &Op::Open { account, currency } => match request.checked {
                 Some(Payee::Holds(_)) => Ok(Command::Open { account, currency }),
@@ -83,9 +87,15 @@ impl Leader {
     }
 
     /// Why a transfer must be tried again later. A repeat adds nothing to a lane or to the history.
-    fn reason_to_defer(&mut self, transfer: Transfer, shard: &Shard, cx: &Context) -> Option<Unavailable> {
+    fn reason_to_defer(
+        &mut self,
+        transfer: Transfer,
+        absence: Absence,
+        shard: &Shard,
+        cx: &Context,
+    ) -> Option<Unavailable> {
         let (limits, payee) = (&cx.env.config.limits, transfer.to.key());
-        let is_new = || shard.is_new(transfer.from, transfer.id);
+        let is_new = || shard.is_new(transfer.from, transfer.id, absence);
         let mut has_no_room_for_receipt =
             || shard.receipts() >= limits.outbox_receipts || !self.receipts.admits(payee, &cx.env) && is_new();
         if transfer.id.date() > cx.peers.latest_time(cx.env.now).plus(FUTURE_TOLERANCE) && is_new() {

@@ -2,11 +2,11 @@
 //!
 //! **Invariant:** nothing decided here is final. Dispatch goes by hints, and can only pass a request on, redirect
 //! it, or say "try again". The owner checks for itself when it applies the entry. The one exception is a fact
-//! that stays true once it is: that an id is forgotten, so that the archive must answer for it.
+//! that stays true once it is: the outcome that the archive holds for an id.
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use ledger::{AccountId, GroupId, Handoff, Key, Query, Shard, Transfer};
+use ledger::{Absence, AccountId, GroupId, Handoff, Key, Query, Shard, Transfer};
 use routing::Target;
 use wire::{Answer, Op, PeerOp, ReplicaId, Unavailable};
 
@@ -36,7 +36,8 @@ impl Waiting {
 impl Node {
     pub(crate) fn dispatch_new(&mut self, caller: Caller, op: Op, relay: bool) {
         self.waiting.open += 1;
-        self.dispatch(PendingRequest { caller, op, relay, deadline: self.cx.env.now + HOLD_TIMEOUT, checked: None });
+        let deadline = self.cx.env.now + HOLD_TIMEOUT;
+        self.dispatch(PendingRequest { caller, op, relay, deadline, checked: None, absence: Absence::default() });
     }
 
     pub(crate) fn dispatch(&mut self, request: PendingRequest) {
@@ -56,10 +57,10 @@ impl Node {
         let is_for_operator = matches!(request.op, Op::Split(_) | Op::Merge(_));
         let can_answer = |shard: &Shard| shard.serves(key) || is_for_operator && shard.marker().is_some();
         if let Some(replica) = local.filter(|replica| replica.leader.is_some() && can_answer(&replica.group.shard)) {
-            // Such a retry needs neither its payee nor the log, so a flood of them costs payments little.
+            // A retry that the archive answers needs neither its payee nor the log, so a flood of them costs little.
             if let Op::Pay(Transfer { from: payer, id, .. }) = request.op
                 && id.date() < self.cx.peers.time(self.cx.env.now).minus(self.cx.env.config.limits.retry_window)
-                && replica.group.shard.has_forgotten(payer, id)
+                && replica.group.shard.needs_look_up(payer, id, request.absence)
             {
                 return self.cx.search(Query::Outcome { payer, id }, request, &replica.group.shard);
             }
@@ -133,6 +134,7 @@ impl Node {
 
     /// Runs at the end of each turn, so it also recounts what is open.
     pub(crate) fn dispatch_returned(&mut self) {
+        self.cx.returned.append(&mut self.cx.archive.not_found);
         for request in std::mem::take(&mut self.cx.returned) {
             self.dispatch(request);
             self.cx.env.wake_by(self.cx.env.now);

@@ -7,10 +7,12 @@ use std::{
     path::Path,
     process::{Child, Command, Stdio},
     thread,
-    time::SystemTime,
 };
 
-use crate::up::{PROGRAM, Up, eventually, new_key};
+use crate::{
+    history::wait_until_forgotten,
+    up::{PROGRAM, Up, eventually, new_key},
+};
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 const README: &str = include_str!("../../../../README.md");
@@ -72,7 +74,7 @@ fn the_fare_gate_charges_each_tap_once_through_lost_answers_and_a_crash() {
 
 #[test]
 #[ignore = "needs Python"]
-fn the_fare_gate_charges_a_tap_whose_key_grew_too_old_while_it_was_offline() {
+fn the_fare_gate_charges_a_tap_from_before_its_riders_forgotten_payments() {
     let up = Up::start_with(1, vec![("PENNYRAIL_RETRY_WINDOW", "500ms".into())]);
     up.says("currency PNY 1000");
     up.says("load 3 PNY --balance 100");
@@ -80,11 +82,8 @@ fn the_fare_gate_charges_a_tap_whose_key_grew_too_old_while_it_was_offline() {
     assert_eq!(BufReader::new(offline.stdout.take().unwrap()).lines().next().unwrap().unwrap(), "1 open on trust");
     offline.kill().and_then(|()| offline.wait()).unwrap();
 
-    // The rider pays elsewhere, and in time the shard takes no key of theirs from before that.
-    let tapped = SystemTime::now();
     assert_eq!(up.pay(&new_key(), 1, 2, 1).status, 201);
-    let overdraw = || up.pay(&client::transfer_id_for(new_key(), tapped).to_string(), 1, 2, 1000);
-    eventually("such a key is too old", || (overdraw().body["code"] == "id_too_old").then_some(()));
+    wait_until_forgotten(&up);
     assert!(gate(&up, &[up.url(0)], "").wait().unwrap().success());
     assert_eq!([up.balance(1), up.balance(3)], [69, 130]);
 }

@@ -23,7 +23,7 @@ fn forgetful(store: Vec<(&'static str, String)>) -> Up {
     up
 }
 
-fn wait_until_forgotten(up: &Up) {
+pub fn wait_until_forgotten(up: &Up) {
     for node in 0..NODES {
         eventually("the shards hold no history", || {
             match server::local::ask(&up.addr(node).into(), &up.credentials(), Op::Status) {
@@ -85,7 +85,6 @@ fn history_outlives_the_shards_that_made_it() {
     up.pay(&rejected, 1, 2, 101).assert_problem(422, "insufficient_funds");
     up.pay(&strangers, 77, 2, 1).assert_problem(422, "unknown_account");
     assert!(up.says(&format!("transfer 1 {rejected}")).ends_with("rejected (insufficient_funds)\n"));
-    up.pay(&unused, 1, 2, 1).assert_problem(422, "id_too_old");
     up.get(&format!("/v1/accounts/1/transfers/{unused}")).assert_problem(404, "transfer_not_found");
     assert_eq!(up.balance(1), 112);
 
@@ -93,6 +92,28 @@ fn history_outlives_the_shards_that_made_it() {
     assert_eq!(up.pay(&yesterdays.to_string(), 3, 4, 1).status, 201, "account 3 has forgotten no id");
     up.get("/v1/accounts/78/entries").assert_problem(404, "account_not_found");
     up.get("/v1/accounts/1/entries?cursor=99p0.74d31fe2").assert_problem(400, "invalid_request");
+}
+
+#[test]
+fn a_key_older_than_its_payers_forgotten_payments_is_applied_exactly_once() {
+    let up = forgetful(Vec::new());
+    assert_eq!(up.pay(&new_key(), 1, 2, 1).status, 201);
+    let (fare, overdraft) = (new_key(), new_key());
+    assert_eq!(up.pay(&new_key(), 1, 2, 1).status, 201);
+    wait_until_forgotten(&up);
+
+    let first = up.pay(&fare, 1, 2, 30);
+    assert!(first.status == 201 && !first.is_replayed(), "{first:?}");
+    up.pay(&overdraft, 1, 2, 69).assert_problem(422, "insufficient_funds");
+    assert_eq!(up.pay(&new_key(), 3, 1, 50).status, 201);
+    up.reshape("split", "", &["0", "1"]);
+    wait_until_forgotten(&up);
+
+    let retry = up.pay(&fare, 1, 2, 30);
+    assert!(retry.is_replayed() && retry.body == first.body, "{retry:?}");
+    up.pay(&fare, 1, 2, 31).assert_problem(422, "idempotency_conflict");
+    up.pay(&overdraft, 1, 2, 69).assert_problem(422, "insufficient_funds");
+    assert_eq!(up.balance(1), 118);
 }
 
 #[test]

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use client::{Ask, Reply, Wait};
 use ledger::{AccountId, Amount, Currency, Key, Prefix, Query, Transfer, TransferId};
-use rand::{Rng, rngs::SmallRng, seq::IteratorRandom};
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 
-use super::{pick, span};
+use super::{late::LateCallers, pick, span};
 use crate::{Failure, World};
 
 const SUPPLY: u64 = 1_000_000;
@@ -21,6 +21,7 @@ pub struct Load {
     accounts: Vec<(AccountId, Currency)>,
     opened: usize,
     sent: Vec<Transfer>,
+    late: LateCallers,
     /// The longest time between two bursts of calls, and between two handoffs, in milliseconds.
     pace: (u64, u64),
     calls_due: Duration,
@@ -40,11 +41,24 @@ impl Load {
         let accounts = currencies.iter().cycle().take(count).map(|it| (rng.random::<u128>().into(), *it)).collect();
         let pace = (pick(&mut rng, &[200, 400]), pick(&mut rng, &[500, 1000]));
         let (calls_due, handoff_due, audit_due) = Default::default();
-        Ok(Load { rng, currencies, accounts, opened: 0, sent: Vec::new(), pace, calls_due, handoff_due, audit_due })
+        // From a copy, so that the other callers draw the same numbers with or without these.
+        let late = LateCallers::new(SmallRng::from_rng(&mut rng.clone()));
+        Ok(Load {
+            rng,
+            currencies,
+            accounts,
+            opened: 0,
+            sent: Vec::new(),
+            late,
+            pace,
+            calls_due,
+            handoff_due,
+            audit_due,
+        })
     }
 
     pub fn due(&self) -> Duration {
-        self.calls_due.min(self.handoff_due).min(self.audit_due)
+        self.calls_due.min(self.handoff_due).min(self.audit_due).min(self.late.due())
     }
 
     pub fn act(&mut self, world: &mut World) -> Result<(), Failure> {
@@ -63,6 +77,11 @@ impl Load {
                     };
                     world.ask(self.client(world), ask)?;
                 }
+            }
+        }
+        while let Some((client, ask)) = self.late.call(now, &self.sent, world.shape().clients) {
+            if world.open_calls() < MAX_OPEN_CALLS {
+                world.ask(client, ask)?;
             }
         }
         if now >= self.handoff_due {

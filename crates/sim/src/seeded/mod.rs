@@ -1,6 +1,7 @@
 //! Runs in which one seed picks everything: the cluster, its limits, the load and the faults.
 
 mod lasting;
+mod late;
 mod load;
 mod nemesis;
 mod shape;

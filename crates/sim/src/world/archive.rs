@@ -1,8 +1,11 @@
 //! The object store. Tasks take time, end in any order, and are lost with the process that started them.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use ledger::{Contents, FileId, Row};
+use ledger::{Contents, FileId, Query, Row, Transfer};
 use node::{ArchiveResult, ArchiveTask, Event};
 use rand::Rng;
 
@@ -17,7 +20,21 @@ const GROUP_ROWS: usize = 4096;
 
 pub type Files = BTreeMap<FileId, Contents>;
 
+/// The queries that files were read for, and which of them a first attempt has been committed after.
+#[derive(Default)]
+pub struct LookUps {
+    asked: BTreeSet<Query>,
+    late: BTreeSet<Query>,
+}
+
 impl World {
+    pub(super) fn count_late_key(&mut self, transfer: Transfer, replayed: bool) {
+        let (LookUps { asked, late }, query) =
+            (&mut self.look_ups, Query::Outcome { payer: transfer.from, id: transfer.id });
+        self.coverage.count_if(replayed && late.contains(&query), Path::LateKeyReplayed);
+        self.coverage.count_if(!replayed && asked.contains(&query) && late.insert(query), Path::LateFirstAttempt);
+    }
+
     /// Every row of every file, whether or not a shard ever named it.
     pub(crate) fn archived_rows(&self) -> impl Iterator<Item = &Row> {
         self.archive.values().flat_map(Contents::rows)
@@ -48,6 +65,7 @@ impl World {
             }
             ArchiveTask::Read { query, file, wanted } => {
                 self.coverage.count_if(result.is_ok(), Path::FileRead);
+                self.look_ups.asked.insert(query);
                 let contents =
                     self.archive.get(&file).unwrap_or_else(|| panic!("a link names the missing file {file}"));
                 ArchiveResult::Read(query, result.is_ok().then(|| contents.excerpt(wanted)))

@@ -101,6 +101,9 @@ impl World {
     }
 
     fn count_reply(&mut self, call: usize, reply: &Reply) -> Result<(), Failure> {
+        if let (&Ask::Pay(transfer, _), Reply::Paid(Ok(commit))) = (&self.calls[call].ask, reply) {
+            self.count_late_key(transfer, commit.replayed);
+        }
         let path = match reply {
             Reply::Paid(Ok(Commit { replayed: true, .. })) => Path::Replayed,
             Reply::Paid(Ok(_)) if self.calls[call].is_early => Path::EarlyKeyCommitted,
@@ -111,7 +114,6 @@ impl World {
                 Rejection::UnknownPayee => Path::UnknownPayee,
                 Rejection::CurrencyMismatch => Path::CurrencyMismatch,
                 Rejection::IdempotencyConflict => Path::IdempotencyConflict,
-                Rejection::IdTooOld => Path::IdTooOld,
             },
             Reply::Paid(Err(PayError::Unknown(_))) if self.calls[call].is_early => Path::EarlyKeyGivenUp,
             Reply::Audited(Ok(totals)) if totals.iter().any(|total| total.in_flight > 0) => Path::AuditedInFlight,

@@ -77,6 +77,7 @@ pub struct World {
     archive_pipe: Pipe,
     /// Of each node, once it is being counted.
     traffic: Option<Vec<Traffic>>,
+    look_ups: archive::LookUps,
     faults: Vec<(FaultId, Fault)>,
     faults_injected: u64,
     harm: Harm,
@@ -105,6 +106,7 @@ impl World {
             archive: archive::Files::new(),
             archive_pipe: Pipe::default(),
             traffic: None,
+            look_ups: archive::LookUps::default(),
             shape,
             rng,
             faults: Vec::new(),

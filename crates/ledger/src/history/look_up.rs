@@ -1,0 +1,69 @@
+//! Finds a payer's id in its bucket's history, or proves that it is not there.
+//!
+//! **Invariant:** an [`Absence`] is true when it is made, and so for ever: a bucket's history only grows at its end, and
+//! keeps its positions when it moves to another shard. So it does not matter which replica made one, or how long ago.
+//!
+//! That is how an id of any age is applied exactly once. The bucket remembers every record from its `forgotten`
+//! position on. If an absence reaches that position, and the id is not remembered, the id has never been used. If the
+//! bucket has forgotten more meanwhile, a second look-up covers only those records. No clock takes part.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::Link;
+use crate::{Key, TransferId, store::Store};
+
+/// Proof that one payer's id has no outcome before some position in the history of the payer's bucket. It is good for
+/// that payer and id only. The default proves nothing, and only a look-up makes any other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Absence {
+    before: u64,
+}
+
+impl Absence {
+    /// Whether it covers every record that the bucket at this key has forgotten.
+    pub(crate) fn is_current(self, store: &Store, key: Key) -> bool {
+        self.before >= store.header(key).forgotten
+    }
+
+    /// For an id that is not remembered now, and is not among the records that have been forgotten.
+    pub(super) fn as_of(store: &Store, key: Key) -> Absence {
+        Absence { before: store.bucket(key).map_or(0, |bucket| bucket.history.positions().end) }
+    }
+}
+
+/// A walk down a bucket's catalogue to each file that may hold an id.
+#[derive(Debug)]
+pub(super) struct LookUp {
+    pub id: TransferId,
+    /// What it has proved if no file has the id.
+    pub absence: Absence,
+    /// The positions that neither memory nor an earlier look-up has ruled out.
+    unknown: Range<u64>,
+    /// The links that it has yet to follow, the oldest last.
+    pending: Vec<Link>,
+}
+
+impl LookUp {
+    /// For an id that the bucket at this key does not remember.
+    pub fn new(store: &Store, key: Key, id: TransferId, known: Absence) -> LookUp {
+        let unknown = known.before..store.header(key).forgotten;
+        let mut look_up = LookUp { id, absence: Absence::as_of(store, key), unknown, pending: Vec::new() };
+        look_up.descend(store.catalogue(key));
+        look_up
+    }
+
+    /// Takes the links of a catalogue or a fork. This is the only place that decides which files are read: a filter
+    /// added here may pass any link, but must never drop one that leads to the id.
+    pub fn descend(&mut self, links: &[Link]) {
+        let first = links.iter().rposition(|link| link.start <= self.unknown.start).unwrap_or(0);
+        let may_hold = |link: &&Link| link.start < self.unknown.end && link.may_hold(self.id.date());
+        self.pending.extend(links[first..].iter().rev().filter(may_hold));
+    }
+
+    /// The oldest first, since most ids are used soon after their date.
+    pub fn next_link(&mut self) -> Option<Link> {
+        self.pending.pop()
+    }
+}
