@@ -8,13 +8,18 @@ Each was shown by a failing test before it was mended.
 | --- | --- | --- |
 | Two nodes start before their volumes are mounted, and are restarted on them. | The empty folders' witnesses rejected both disks. | Another disk's witness says nothing. |
 | Containers have the same path and share `--witness-dir`. | They shared one witness. | Its name includes the node's address, and it is locked. |
-| A disk runs on another machine, and returns. | It was rejected as an old copy. | A witness says nothing of a log that is long enough and ends in another boot. |
+| A disk runs on another machine, and returns. | It was rejected as an old copy. | A witness says nothing of a log that ends in another boot. |
 | The same, but it is put back as it left. | **The old witness vouched for it.** | The head holds its own stamp; see below. |
 | A volume is mounted while its node runs. | **The node wrote its own head over the volume's**, as it opened files by path. | It holds its folder open. |
 | The founder reboots before others join. | Status said to wait for an election, for ever. | It asks for `trust`. |
 
-"Says nothing" is the state after a reboot, so the rules of voting and their waits are unchanged. A witness still rejects its own
-disk if the log is shorter than it saw, or lacks a run of the same boot.
+"Says nothing" is the state after a reboot, so the rules of voting and their waits are unchanged. A witness still rejects a log of
+its own boot that is shorter than it saw, or lacks a run.
+
+**A wrong guess.** The first version ("Keep sound disks that meet another's witness, and never vouch for one that has been away") still rejected
+a log of *any* boot that was shorter than the witness had seen, which seemed proof of loss. Seed 1115 of `--faults volumes` rolled a disk back, ran it
+elsewhere until a unanimous election had vouched for it, and brought it home. Its old witness threw it out, and the shard never served again. The price
+of the mend: a copy from before the last reboot now starts unvouched, where it used to be set aside, so `trust` could be given for it.
 
 ## Naming the witness
 

@@ -493,3 +493,5 @@ a boot that the node has since left. **Not yet checked by anyone else.**
 | The outside check calls `id_too_old` a false reason, in floods and tides too, and expects every key's look-up to find it | Stricter. Three doctored records that tried the floor's edges became one that must be refused. |
 | The client's test of a load no longer scripts that answer | The code that it tried has gone. |
 | The tests of history and of the fare gate, on real processes | They expected the refusal, and now expect one payment. The fare gate's waits until the shards hold no history. |
+a boot that the node has since left. `a_copy_from_an_earlier_boot_is_set_aside`, which was new, became `..._is_unvouched` when seed 1115 showed that
+rule to throw out sound disks. **That is looser**, as the rule is. **Not yet checked by anyone else.**

@@ -4,8 +4,8 @@
 //! | --- | --- | --- |
 //! | none | any | a new disk, which can only join |
 //! | whole | agrees | itself, in the same [`Boot`]: it votes at once |
-//! | whole | none, another disk's, or one from an earlier stay | itself, in a new [`Boot`]: its replicas are unvouched |
-//! | whole | saw this disk sync what the files lack | a new disk; the files are set aside |
+//! | whole | none, another disk's or boot's, or one from an earlier stay | itself, in a new [`Boot`]: its replicas are unvouched |
+//! | whole | saw this boot sync what the files lack | a new disk; the files are set aside |
 //! | damaged | any | a new disk; the files are set aside |
 //!
 //! A crash at any step leaves a folder that this table still judges rightly. The head is the last file to be

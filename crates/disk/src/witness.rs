@@ -8,9 +8,9 @@
 //! A run that dies between logging its nonce and writing the witness has said nothing. Its record names the nonce
 //! that it found in the witness, so the next run can still match the two.
 //!
-//! The first sentence holds only while the disk stays with this witness. Elsewhere it starts a new [`Boot`] and says
-//! things that this witness never hears of. So the witness has no opinion of a disk that is back from another boot,
-//! nor of files that have been copied or detached, which may have been away and then put back as they left.
+//! **A witness judges only its own disk, in its own [`Boot`].** Elsewhere the disk starts another boot, says things that
+//! this witness never hears of, and may be vouched for again by its shards, so it can be neither trusted nor accused.
+//! Nor is a disk trusted once it has been copied or detached: it may have been away, and then put back as it left.
 
 use std::io;
 
@@ -66,12 +66,10 @@ impl Testimony {
     /// Whether the witness vouches for this log. It is an error if the witness knows that the log has lost something.
     pub fn vouches_for(&self, head: &Head, tail: &Tail) -> Result<bool, Fault> {
         let Tail { run, record: last_record, .. } = *tail;
-        let reason = if head.disk != self.disk {
+        let reason = if (head.disk, run.boot) != (self.disk, self.boot) {
             return Ok(false);
         } else if last_record < self.synced {
             format!("the log ends at record {last_record}, but {} were synced: it is old or damaged", self.synced)
-        } else if run.boot != self.boot {
-            return Ok(false);
         } else if self.nonce != run.nonce && self.nonce != run.after {
             "the log lacks the node's last run: it is an old copy".into()
         } else {

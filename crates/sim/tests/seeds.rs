@@ -35,7 +35,8 @@ fn nothing_waits_for_a_fault_that_lasts() {
 
 #[test]
 fn volumes_may_be_mounted_late_and_moved() {
-    (0..150).into_par_iter().for_each(|seed| {
+    // The last once failed.
+    (0..150).into_par_iter().chain([1115]).for_each(|seed| {
         let hint = "to see why: cargo run --release -p sim -- trace --faults volumes";
         seeded::run(Faults::Volumes, seed, 0).unwrap_or_else(|failure| panic!("seed {seed}: {failure}\n{hint} {seed}"));
     });

@@ -69,14 +69,30 @@ fn a_disk_that_has_run_elsewhere_comes_back_unvouched() {
 }
 
 #[test]
-fn a_copy_from_an_earlier_boot_is_set_aside() {
+fn a_copy_from_an_earlier_boot_is_unvouched() {
     let mut machine = Machine::default();
-    commit(&mut machine.start(), 1..=3);
+    let mut first = machine.start();
+    commit(&mut first, 1..=3);
     let old = machine.folder.copy();
     machine.lose_power(0);
     commit(&mut machine.start(), [4]);
     machine.folder = old;
-    assert_set_aside(&machine.start());
+    assert_unvouched(&machine.start(), &first, 3);
+}
+
+/// Elsewhere its shard may have vouched for it again, and may now depend on it.
+#[test]
+fn a_copy_that_has_run_elsewhere_is_not_accused_by_the_witness_of_a_longer_log() {
+    let mut machine = Machine::default();
+    let mut first = machine.start();
+    commit(&mut first, 1..=3);
+    let old = machine.folder.copy();
+    commit(&mut first, 4..=9);
+    let left_behind = std::mem::take(&mut machine.ram);
+    machine.folder = old;
+    commit(&mut machine.start(), [4]);
+    machine.ram = left_behind;
+    assert_unvouched(&machine.start(), &first, 4);
 }
 
 #[test]
