@@ -13,6 +13,7 @@ the simulator. [ARCHITECTURE.md](../ARCHITECTURE.md#words) has the other words, 
 - [handoff.md](decisions/handoff.md): one protocol for split and merge, and what real systems taught.
 - [receipts.md](decisions/receipts.md): crediting exactly once between shards that keep changing.
 - [idempotency.md](decisions/idempotency.md): at most once, for ever, in bounded memory.
+- [wrong-clocks.md](decisions/wrong-clocks.md): keeping keys from a wrong date apart, with no clock to say which date is wrong.
 - [reads.md](decisions/reads.md): why a read rides on a log entry.
 - [vouching.md](decisions/vouching.md): why an old disk cannot vote.
 - [witnesses.md](decisions/witnesses.md): how nodes threw out good disks, and what a witness may say of a disk that has been away.

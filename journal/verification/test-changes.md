@@ -495,3 +495,15 @@ a boot that the node has since left. **Not yet checked by anyone else.**
 | The tests of history and of the fare gate, on real processes | They expected the refusal, and now expect one payment. The fare gate's waits until the shards hold no history. |
 a boot that the node has since left. `a_copy_from_an_earlier_boot_is_set_aside`, which was new, became `..._is_unvouched` when seed 1115 showed that
 rule to throw out sound disks. **That is looser**, as the rule is. **Not yet checked by anyone else.**
+
+## Wrong clocks
+
+See [wrong-clocks.md](../decisions/wrong-clocks.md). **Not yet checked by anyone else.** No rule of the history checker changed.
+
+- Half of the simulator's clock faults now step every node's clock, and usually the callers' too. Seeds that draw a clock fault take
+  another course than they did, those in `failed-seeds.txt` included. A run uses at most three such skews, since the ledger promises no more.
+- Every seed and script now ends with a payment from each funded account, which must need no read of the archive. It may try for a minute.
+- A caller whose key is dated in the true future gives up after 2 s. The call is resumed when its date comes, and must then get a final answer.
+  The first draft sent it again as a new call and left the old one unanswered. The checker objected, and the draft was changed, not the checker.
+- `a_floor_is_its_payers_own_and_moves_with_it` failed, since a key older than all that its bucket has forgotten is now known to be new.
+  Its payer now forgets an older key too, and its assertions are the same. The pinned digest of a snapshot changed with the format.

@@ -12,6 +12,8 @@
 //! four are together longer than it is. If a clock jumped over the gap and then made them by running on, true time has
 //! crossed the gap meanwhile. Older dates, which any caller can choose, have no say in whether a gap is closed.
 
+use std::cmp::Reverse;
+
 use serde::{Deserialize, Serialize};
 
 use crate::Timestamp;
@@ -24,10 +26,21 @@ const GAPS_PER_CLASS: u64 = 4;
 const CLASSES: usize = (u64::MAX / MIN_GAP_MS).ilog(GAPS_PER_CLASS) as usize + 1;
 
 /// Both ends are included.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct DateSpan {
     pub first: Timestamp,
     pub last: Timestamp,
+}
+
+impl DateSpan {
+    /// Zero for a date inside it.
+    fn distance_ms(self, date: Timestamp) -> u64 {
+        self.first.0.saturating_sub(date.0).max(date.0.saturating_sub(self.last.0))
+    }
+
+    fn extend_to(&mut self, date: Timestamp) {
+        *self = DateSpan { first: self.first.min(date), last: self.last.max(date) };
+    }
 }
 
 /// Spans that do not overlap, oldest first.
@@ -45,18 +58,24 @@ impl ForgottenDates {
 
     /// The spans once these dates are forgotten too.
     pub fn with(&self, dates: impl Iterator<Item = Timestamp>) -> ForgottenDates {
-        let uncovered = dates.filter(|&date| !self.covers(date)).map(|date| DateSpan { first: date, last: date });
-        let mut spans = Vec::from_iter(self.0.iter().copied().chain(uncovered));
-        spans.sort_unstable_by(|a, b| b.cmp(a));
+        let mut spans = self.0.clone();
+        for date in dates {
+            match spans.last_mut() {
+                // Nearly every date is near the one before, which leaves little to sort.
+                Some(span) if span.distance_ms(date) < MIN_GAP_MS => span.extend_to(date),
+                _ => spans.push(DateSpan { first: date, last: date }),
+            }
+        }
+        spans.sort_unstable_by_key(|span| Reverse(span.last));
         let mut later_gaps = [0; CLASSES];
         spans.dedup_by(|earlier, later| {
-            let gap = later.first.0.saturating_sub(earlier.last.0);
+            let gap = later.distance_ms(earlier.last);
             let is_closed = (gap / MIN_GAP_MS).checked_ilog(GAPS_PER_CLASS).is_none_or(|class| {
                 later_gaps[class as usize] += 1;
                 later_gaps[class as usize] > GAPS_PER_CLASS
             });
             if is_closed {
-                later.first = earlier.first;
+                later.extend_to(earlier.first);
             }
             is_closed
         });

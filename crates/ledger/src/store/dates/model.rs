@@ -142,6 +142,21 @@ fn a_caller_that_chooses_old_dates_can_neither_close_that_gap_nor_grow_the_list(
     assert!((40..=69).contains(&dates.spans().len()), "{}", dates.spans().len());
 }
 
+/// One `Forget` brings many dates, in any order, and they may surround a span that is there already.
+#[test]
+fn any_batch_leaves_ordered_spans_that_cover_it_and_all_before() {
+    let grid = [0, 10, 20, 30, 60, 200].map(|seconds| NOW + seconds * 1000);
+    for earlier in subsets(&grid) {
+        let before = forget_each(earlier.clone());
+        for number in 0..grid.len().pow(4) {
+            let batch = [0, 1, 2, 3].map(|digit| grid[number / grid.len().pow(digit) % grid.len()]);
+            let after = before.with(batch.into_iter().map(Timestamp));
+            assert!(earlier.iter().chain(&batch).all(|&date| after.covers(Timestamp(date))));
+            assert!(after.spans().is_sorted_by(|one, next| one.last.0 + MIN_GAP_MS <= next.first.0));
+        }
+    }
+}
+
 #[test]
 fn a_busy_bucket_has_one_span() {
     assert_eq!(forget_each((0..10_000).map(|second| NOW + second * 1000)).spans().len(), 1);
