@@ -658,3 +658,25 @@ Each has a test that failed first.
   reported it as `Rejected`. The fare gate took both to mean "not paid". The README's example dated its order by the clock, so each run paid again.
 - **Fix:** only a 422 is final. Every 400 to a transfer says to keep the key, a conflict says to look it up and has a type of its own, and the example's order has a stored date.
   The tests are `no_error_to_a_retry_of_a_paid_transfer_advises_another_key`, `the_fare_gate_takes_neither_a_400_nor_a_conflict_to_mean_unpaid`, and the README's, which now runs the example twice.
+
+## Two answers showed more than their callers may see
+
+- **Found:** by an attack from outside on `224d617`. The tests are in `tests/processes/signals.rs`, and each failed before its fix.
+- **`/healthz` needs no token, and repeated the object store's error,** with its URL and the body of its response. S3 puts the access key and the session token in some.
+  Status and the log had the same text. Now the body is dropped where the error is made, the URL stays in the log, and only one of a few fixed phrases leaves the node.
+- **Opening an account that exists showed its balance** to a token without `read`. So did the same request as a frame, which the attack had not tried.
+  We took the balance out of the node's answer, and did not filter it at each port: HTTP now reads the account, if the token may.
+- **Left as it is:** `insufficient_funds` shows the balance of an account that the token may pay from. Such a token could find it by paying anyway, and the attempt is recorded.
+
+## Three signals were wrong
+
+- **Found:** by the same attack. The tests are in the same file.
+- **`/healthz` was 200 with two nodes of three down,** and nothing else could gate a rolling restart. `/readyz` now can. It asks the leaders of the node's shards, because
+  a follower cannot tell that it is behind. It starts from the routes, and not from the node's replicas, because a node with an empty disk has no replica that could look unwell.
+- **Status said `ok` 18 s into an archive outage.** A node checked the archive only after a failure, so one with nothing to write never did, and a write that hung had 30 s.
+  We also found that a store which could be read but not written was called well again 1 s after each failed write. Now every node checks every 3 s, and after a write
+  that failed or is overdue, the check is a write. At 1,000 nodes that is 333 reads a second.
+  The timer was first in the `node` crate. There its extra events shifted the simulator's random draws, and the scripts `slow-rise` and `strain` ended with other placements.
+  It now sits with the archive's I/O in `server`, and wakes the node only on a failure. So only tests on real processes cover it.
+- **A version mismatch was reported as a wrong port or wrong credentials.** The other end did explain, but in a frame of its own version, and the decoder's error was thrown away.
+  It now reaches the client's error, the dialling node's log, and status, which used to call such a node dead.

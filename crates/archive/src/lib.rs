@@ -5,6 +5,7 @@
 //! exactly the rows that were written or fails. It never gives fewer, for "no such row" is an answer about money.
 
 mod columns;
+mod error;
 mod file;
 mod folder;
 mod location;
@@ -17,7 +18,7 @@ use object_store::{ObjectStore, ObjectStoreExt, PutMode, path::Path};
 use quick_cache::{Weighter, sync::Cache};
 
 use crate::file::Footer;
-pub use crate::{folder::make_folder, location::Location};
+pub use crate::{error::Error, folder::make_folder, location::Location};
 
 /// Holds the id of the cluster that the archive belongs to.
 const OWNER: &str = "cluster";
@@ -27,27 +28,6 @@ const TAIL_BYTES: u64 = 128 << 10;
 
 /// Memory for the footers of the files that were read lately: those of 100 full files, or thousands of small ones.
 const FOOTER_BYTES: u64 = 32 << 20;
-
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    #[error(
-        "the archive at {0} is not the one that this cluster was founded with; \
-         give every node the same S3 URL, or a folder that all the machines share"
-    )]
-    NotShared(Location),
-    #[error("the archive at {0} belongs to another cluster; give this one an empty folder or prefix of its own")]
-    Foreign(Location),
-    #[error("archive file {0} is missing; restore it from a backup")]
-    Missing(FileId),
-    #[error("archive file {0} is damaged ({1}); restore it from a backup")]
-    Damaged(FileId, String),
-    #[error("archive file {0} already exists with other contents")]
-    Taken(FileId),
-    #[error("the archive cannot be reached: {0}")]
-    Unreachable(#[from] object_store::Error),
-    #[error("the archive's folder cannot be made: {0}")]
-    Folder(#[from] std::io::Error),
-}
 
 /// One cluster's archive.
 pub struct Archive {
@@ -100,6 +80,14 @@ impl Archive {
         }
     }
 
+    /// Checks that a file could be written, as a store that is full or read-only passes [`Archive::verify`].
+    /// It leaves one small object, under `history/probes/`, which nothing reads.
+    pub async fn probe(&self, name: u64) -> Result<(), Error> {
+        self.verify().await?;
+        self.create(&format!("history/probes/{name:016x}").into(), self.owner.clone()).await?;
+        Ok(())
+    }
+
     /// Writes a new file, and gives its size. It is safe to repeat with the same contents.
     pub async fn write(&self, id: FileId, contents: Contents) -> Result<u64, Error> {
         let contents = compute(|| file::encode(contents)).await;
@@ -150,7 +138,7 @@ impl Archive {
 fn failed(id: FileId) -> impl Fn(object_store::Error) -> Error {
     move |error| match error {
         object_store::Error::NotFound { .. } => Error::Missing(id),
-        error => Error::Unreachable(error),
+        error => error.into(),
     }
 }
 

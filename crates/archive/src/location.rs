@@ -54,6 +54,9 @@ impl FromStr for Location {
             Some(("s3", path)) => (None, path),
             Some((scheme @ ("http" | "https"), rest)) => {
                 let (host, path) = rest.split_once('/').filter(|(host, _)| !host.is_empty()).ok_or(invalid)?;
+                if host.contains('@') {
+                    return Err(Invalid("an archive's URL is logged, so give its credentials in the AWS_* variables"));
+                }
                 (Some(format!("{scheme}://{host}")), path)
             }
             _ => return Err(invalid),
@@ -83,7 +86,8 @@ mod tests {
         for text in ["data/archive", "/srv/archive", "s3://ledger/eu/1", "http://127.0.0.1:9000/ledger/"] {
             assert_eq!(text.parse::<Location>().unwrap().to_string(), text);
         }
-        for text in ["", "s3://", "gs://ledger", "http://host", "http:///ledger", "https://host/"] {
+        for text in ["", "s3://", "gs://ledger", "http://host", "http:///ledger", "https://host/", "https://a:b@host/c"]
+        {
             assert!(text.parse::<Location>().is_err(), "{text}");
         }
     }

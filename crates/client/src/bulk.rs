@@ -232,7 +232,16 @@ async fn fund_chunk(
 /// Says of each whether its balance has never changed.
 async fn open_all(client: &Client, ids: Vec<AccountId>, currency: Currency) -> Result<Vec<bool>, BulkError> {
     let opened = ask_all!(client, ids.iter().map(|&id| Ask::Open(id, currency)), Reply::Opened).zip(&ids);
-    opened.map(|(opened, &id)| Ok(opened.map_err(|error| BulkError::Open(id, error))?.account.sequence == 0)).collect()
+    let is_new = opened.map(|(opened, &id)| Ok(opened.map_err(|error| BulkError::Open(id, error))?.created));
+    let mut is_unchanged = is_new.collect::<Result<Vec<bool>, BulkError>>()?;
+
+    let (places, old): (Vec<usize>, Vec<AccountId>) =
+        ids.into_iter().enumerate().filter(|&(place, _)| !is_unchanged[place]).unzip();
+    for ((place, &id), found) in places.into_iter().zip(&old).zip(client.account_batch(&old).await) {
+        let found = found.map_err(|error| BulkError::Open(id, error))?;
+        is_unchanged[place] = found.is_some_and(|account| account.sequence == 0);
+    }
+    Ok(is_unchanged)
 }
 
 async fn pay_all(client: &Client, payments: Vec<Payment>) -> Result<Vec<Credit>, BulkError> {

@@ -7,7 +7,7 @@ use ledger::{Account, AccountId, Amount, Currency, Transfer};
 use tokio::time::Instant;
 use wire::{Addr, Denial};
 
-use crate::{Ask, Commit, Error, Opened, PayError, Reply, Wait, driver, link};
+use crate::{Ask, Commit, Error, Opened, PayError, Reply, Unknown, Wait, driver, link};
 
 /// Outlasts any failover or handoff in which the shards keep their majorities.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -24,6 +24,8 @@ pub enum ConnectError {
          that the node has joined its cluster, and that PENNYRAIL_CA is set if the cluster has certificates"
     )]
     Mute(Addr),
+    #[error("cannot talk to {node}: {}", wire::FrameError::Version(*version))]
+    Version { node: Addr, version: u8 },
     #[error("{0}")]
     Denied(Denial),
 }
@@ -81,6 +83,7 @@ impl Client {
                     return match client.routes(None).await {
                         Ok(_) => Ok(client.clone()),
                         Err(Error::Denied(denial)) => Err(ConnectError::Denied(denial)),
+                        Err(Error::Unknown(Unknown::Version(version))) => Err(ConnectError::Version { node, version }),
                         Err(_) => Err(ConnectError::Mute(node)),
                     };
                 }
@@ -155,7 +158,7 @@ impl Client {
         ask!(self, Ask::Open(id, currency), Reply::Opened)
     }
 
-    /// Creates a currency, unless it exists with this supply. Gives the reserve account, where the supply starts.
+    /// Creates a currency, unless it exists with this supply. The supply starts in [`AccountId::reserve`].
     pub async fn issue(&self, currency: Currency, supply: Amount) -> Result<Opened, Error> {
         ask!(self, Ask::Issue(currency, supply), Reply::Opened)
     }

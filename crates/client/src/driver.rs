@@ -197,6 +197,10 @@ impl Driver {
                 self.links.remove(node);
                 self.session.unreachable(now, node);
             }
+            Heard::OtherVersion(version) => {
+                self.links.remove(node);
+                self.session.other_version(now, node, version);
+            }
         }
     }
 

@@ -11,7 +11,7 @@ use tokio::{
     time::timeout,
 };
 use tokio_rustls::TlsConnector;
-use wire::{Addr, Hello, MAX_FRAME_BYTES, Request, Response, Secret};
+use wire::{Addr, FrameError, Hello, MAX_FRAME_BYTES, Request, Response, Secret};
 
 /// A request takes under 100 bytes, so this keeps a frame well below the 1 MiB that nodes accept.
 const REQUESTS_PER_FRAME: usize = 4096;
@@ -30,6 +30,8 @@ type Writer = Box<dyn AsyncWrite + Send + Unpin>;
 pub(crate) enum Heard {
     Responses(Vec<Response>),
     Broken,
+    /// It is broken because the node speaks this version of the wire format.
+    OtherVersion(u8),
 }
 
 /// Dropping it closes the connection.
@@ -58,9 +60,12 @@ impl Link {
     pub fn open(node: Addr, credentials: Credentials, heard: mpsc::Sender<(Addr, Heard)>) -> Link {
         let (sender, queue) = mpsc::channel(QUEUED_SENDS);
         tokio::spawn(async move {
-            if talk(&node, &credentials, queue, &heard).await.is_err() {
-                _ = heard.send((node, Heard::Broken)).await;
-            }
+            let Err(error) = talk(&node, &credentials, queue, &heard).await else { return };
+            let news = match error.downcast() {
+                Ok(FrameError::Version(version)) => Heard::OtherVersion(version),
+                _ => Heard::Broken,
+            };
+            _ = heard.send((node, news)).await;
         });
         Link(sender)
     }

@@ -44,7 +44,6 @@ pub struct Commit {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Opened {
-    pub account: Account,
     /// False if it existed just so, perhaps through an earlier attempt of this same call.
     pub created: bool,
 }
@@ -109,6 +108,9 @@ pub enum Unknown {
     /// This attempt at a transfer was not looked at, but an earlier one may have been.
     #[error("{0}")]
     Denied(Denial),
+    /// No node answered, and one that was asked speaks this other version of the wire format.
+    #[error("{}", wire::FrameError::Version(*.0))]
+    Version(u8),
     #[error("a node's answer did not fit the question")]
     Misunderstood,
     #[error("the client has stopped")]
@@ -149,7 +151,7 @@ impl Kind {
             (Kind::Read, Answer::Account(account)) => Reply::Read(Ok(account)),
             (Kind::Statement, Answer::Found(QueryResult::Statement(page))) => Reply::Statement(Ok(page)),
             (Kind::LookedUp, Answer::Found(QueryResult::Outcome(record))) => Reply::LookedUp(Ok(record)),
-            (Kind::Opened, Answer::Opened { account, created }) => Reply::Opened(Ok(Opened { account, created })),
+            (Kind::Opened, Answer::Opened { created }) => Reply::Opened(Ok(Opened { created })),
             (Kind::Opened, Answer::UnknownCurrency) => self.failed(Error::UnknownCurrency),
             (Kind::Begun, Answer::Begun(handoff)) => Reply::Begun(Ok(*handoff)),
             (Kind::Routes, Answer::Routes(routes)) => Reply::Routes(Ok(routes)),

@@ -3,7 +3,7 @@
 //! To drive it: feed it calls, responses and broken connections, `tick` it by `next_tick`, and after any of those
 //! drain `requests` and `replies`. A connection opens with `Hello::Client`, then carries `Vec<Request>` frames.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use ledger::{AccountId, Amount, Currency, Prefix, Query, ReceiptId, Transfer};
 use routing::{Calls, Routes, Target};
@@ -33,7 +33,7 @@ pub enum Ask {
     Search(Query),
     /// `Opened`.
     Open(AccountId, Currency),
-    /// `Opened`, with the currency's reserve.
+    /// `Opened`.
     Issue(Currency, Amount),
     /// `Begun`.
     Split(Prefix),
@@ -110,11 +110,16 @@ pub struct Session<T> {
     routes: Routes,
     calls: Calls<Pending<T>>,
     replies: Vec<(T, Reply)>,
+    /// The nodes that have spoken another version of the wire format: which one, and when they last did.
+    other_versions: BTreeMap<Addr, (u8, Duration)>,
 }
 
 struct Pending<T> {
     tag: T,
     kind: Kind,
+    started: Duration,
+    /// The node that must answer, unless any may.
+    node: Option<Addr>,
     /// The payee whose credit is to be awaited after a commit, and until when.
     settle: Option<(AccountId, Duration)>,
 }
@@ -124,7 +129,7 @@ impl<T: Clone> Session<T> {
     pub fn new(entropy: u64, seeds: Vec<Addr>) -> Self {
         let mut calls = Calls::new(entropy);
         calls.set_seeds(seeds);
-        Session { routes: Routes::default(), calls, replies: Vec::new() }
+        Session { routes: Routes::default(), calls, replies: Vec::new(), other_versions: BTreeMap::new() }
     }
 
     pub fn start(&mut self, now: Duration, ask: Ask, deadline: Duration, tag: T) {
@@ -136,13 +141,13 @@ impl<T: Clone> Session<T> {
             settle = (*wait == Wait::Settled).then_some((transfer.to, deadline));
         }
         let (kind, (op, node)) = (ask.kind(), ask.into_call());
-        let target = node.map_or(Target::Owner, Target::Node);
-        self.calls.start(now, &self.routes, op, target, deadline, Pending { tag, kind, settle });
+        let target = node.clone().map_or(Target::Owner, Target::Node);
+        self.calls.start(now, &self.routes, op, target, deadline, Pending { tag, kind, started: now, node, settle });
     }
 
     pub fn handle(&mut self, now: Duration, from: &Addr, response: Response) {
         let Some((pending, answer)) = self.calls.handle(now, &mut self.routes, from, response) else { return };
-        let Pending { tag, kind, settle } = pending;
+        let Pending { tag, kind, settle, .. } = pending;
         let reply = kind.answered(answer);
         if let Reply::Routes(Ok(routes)) = &reply {
             routes.iter().for_each(|route| _ = self.routes.learn(route.clone()));
@@ -164,14 +169,24 @@ impl<T: Clone> Session<T> {
         self.calls.unreachable(now, &self.routes, node);
     }
 
+    /// `node` answered in another version of the wire format. Calls that then end in silence say so.
+    pub fn other_version(&mut self, now: Duration, node: &Addr, version: u8) {
+        self.other_versions.insert(node.clone(), (version, now));
+        self.unreachable(now, node);
+    }
+
     /// Ends the call that this request is for at the next tick, as its deadline would have.
     pub fn give_up(&mut self, now: Duration, request: u64) {
         self.calls.give_up(now, request);
     }
 
     pub fn tick(&mut self, now: Duration) {
-        for (Pending { tag, kind, .. }, reason) in self.calls.tick(now, &self.routes) {
-            self.replies.push((tag, kind.failed(reason.map_or(Unknown::Silence, Unknown::Unavailable).into())));
+        for (Pending { tag, kind, started, node, .. }, reason) in self.calls.tick(now, &self.routes) {
+            let other_version = self.other_versions.iter().find_map(|(addr, &(version, at))| {
+                (at >= started && node.as_ref().is_none_or(|node| node == addr)).then_some(Unknown::Version(version))
+            });
+            let why = reason.map(Unknown::Unavailable).or(other_version).unwrap_or(Unknown::Silence);
+            self.replies.push((tag, kind.failed(why.into())));
         }
     }
 

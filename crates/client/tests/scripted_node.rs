@@ -169,9 +169,10 @@ async fn a_load_funds_each_new_account_once() {
     let node = node({
         let funded = funded.clone();
         move |op| match op {
-            Op::Open { account: id, currency } => {
-                let account = Account { id, currency, balance: 0, sequence: u64::from(u128::from(id) < 100) };
-                Some(Answer::Opened { account, created: false })
+            Op::Open { account, .. } => Some(Answer::Opened { created: u128::from(account) >= 200 }),
+            Op::Read(id) if u128::from(id) < 200 => {
+                let (currency, sequence) = ("PNY".parse().unwrap(), u64::from(u128::from(id) < 100));
+                Some(Answer::Account(Some(Account { id, currency, balance: 0, sequence })))
             }
             Op::Read(id) => {
                 let reserve = Account { id, currency: "PNY".parse().unwrap(), balance: 2900 * 7, sequence: 1 };

@@ -115,9 +115,10 @@ impl Operator {
             }
         }
 
-        let reserve = self.block_on(self.client.issue(book.currency, SUPPLY)).context("cannot create the currency")?;
+        self.block_on(self.client.issue(book.currency, SUPPLY)).context("cannot create the currency")?;
+        let reserve = self.block_on(self.client.account(AccountId::reserve(book.currency)))?;
         ensure!(
-            reserve.account.sequence == 1,
+            reserve.is_some_and(|reserve| reserve.sequence == 1),
             "this cluster already has the accounts of this seed; give another --seed"
         );
         self.open_accounts(book)

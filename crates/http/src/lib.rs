@@ -30,7 +30,7 @@ use axum::{
     routing::{delete, get, post, put},
 };
 use client::Client;
-use monitor::Monitor;
+use monitor::{Monitor, Readiness};
 use utoipa::OpenApi;
 
 use crate::guard::Description;
@@ -71,6 +71,7 @@ type Segment = Result<Path<String>, PathRejection>;
         tokens::get_tokens,
         tokens::delete_token,
         status::health,
+        status::ready,
         status::status,
         status::metrics,
     ),
@@ -79,7 +80,7 @@ type Segment = Result<Path<String>, PathRejection>;
 )]
 struct Api;
 
-/// The client's first seed should be the node that serves this: `/healthz` reports on it. It must be [`guarded`].
+/// The client's first seed should be the node that serves this: `/healthz` and `/readyz` report on it. It must be [`guarded`].
 pub fn router(client: Client) -> Router {
     Router::new()
         .route("/v1/currencies/{code}", put(money::put_currency))
@@ -101,6 +102,7 @@ pub fn router(client: Client) -> Router {
         .route("/v1/tokens", post(tokens::post_token).get(tokens::get_tokens))
         .route("/v1/tokens/{id}", delete(tokens::delete_token))
         .route("/healthz", get(status::health))
+        .route("/readyz", get(status::ready).layer(Extension(Readiness::default())))
         .route("/", get(dashboard::page))
         .route("/dashboard/{file}", get(dashboard::file))
         .route("/openapi.json", get(async || Json(Api::openapi())))

@@ -55,7 +55,14 @@ pub async fn put_account(
     let (account, currency) = (parse::text("id", &id?)?, parse::currency(&body?)?);
     caller.permit(&Op::Open { account, currency })?;
     let opened = client.open(account, currency).await?;
-    Ok((status_of(opened), Json(opened.account.into())))
+    let view = if !caller.grant.allows(&Op::Read(account)) {
+        view::Account::without_balance(account, currency)
+    } else if opened.created {
+        ledger::Account { id: account, currency, balance: 0, sequence: 0 }.into()
+    } else {
+        client.account(account).await?.ok_or_else(|| Problem::no_such_account(account))?.into()
+    };
+    Ok((status_of(opened), Json(view)))
 }
 
 /// Read a balance

@@ -1,4 +1,4 @@
-//! The cluster's status, and this node's health and metrics.
+//! The cluster's status, and this node's health, readiness and metrics.
 
 use std::time::Duration;
 
@@ -9,12 +9,12 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use client::Client;
-use monitor::{METRICS_MEDIA_TYPE, Monitor, Status};
+use monitor::{METRICS_MEDIA_TYPE, Monitor, Readiness, Status};
 use wire::Unavailable;
 
 use crate::{Problem, problem::MEDIA_TYPE, view};
 
-/// A node that takes longer than this to speak of itself is not ready for work.
+/// A node that takes longer than this to speak of itself is not healthy.
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Say what is wrong, and what to do
@@ -32,14 +32,14 @@ pub async fn status(State(client): State<Client>, monitor: Extension<Monitor>) -
     Ok(Json(monitor.status(&client).await?).into_response())
 }
 
-/// Whether this node is ready
+/// Whether this node is alive
 ///
-/// It is, once it has joined a cluster that has enough nodes to serve.
+/// It is 200 once the node has joined a cluster, whatever becomes of the other nodes. See also `/readyz`.
 #[utoipa::path(
     get, path = "/healthz",
     responses(
-        (status = 200, description = "Ready", body = view::Health),
-        (status = 503, description = "Not ready, and why", body = Problem, content_type = MEDIA_TYPE),
+        (status = 200, description = "Alive", body = view::Health),
+        (status = 503, description = "It has not joined yet", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
 pub async fn health(State(client): State<Client>) -> Result<Json<view::Health>, Problem> {
@@ -55,6 +55,25 @@ pub async fn health(State(client): State<Client>) -> Result<Json<view::Health>, 
     } else {
         Ok(Json(view::Health::from(&status)))
     }
+}
+
+/// Whether this node is ready
+///
+/// It is while every shard that counts on it has a leader with a majority, and its own replica of that shard votes.
+/// In a rolling restart, wait for it before restarting the next node.
+#[utoipa::path(
+    get, path = "/readyz",
+    responses(
+        (status = 200, description = "Ready", body = view::Ready),
+        (status = 503, description = "Not ready, and why", body = Problem, content_type = MEDIA_TYPE),
+    )
+)]
+pub async fn ready(
+    State(client): State<Client>,
+    readiness: Extension<Readiness>,
+) -> Result<Json<view::Ready>, Problem> {
+    readiness.get(&client).await.map_err(Problem::unavailable)?;
+    Ok(Json(view::Ready { status: "ready" }))
 }
 
 /// This node's metrics, for Prometheus

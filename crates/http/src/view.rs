@@ -25,16 +25,29 @@ impl Currency {
 pub struct Account {
     pub id: String,
     pub currency: String,
-    pub balance: u64,
+    /// Left out, with `sequence`, when a token without the `read` scope opens the account.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub balance: Option<u64>,
     /// How many times the balance has changed.
-    pub sequence: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub sequence: Option<u64>,
     /// The hash of the id, in 16 hex digits. The shard whose prefix it starts with owns the account.
     pub key: String,
 }
 
+impl Account {
+    /// Only what its opener already knows.
+    pub fn without_balance(id: ledger::AccountId, currency: ledger::Currency) -> Account {
+        let (id, key) = (id.to_string(), id.key().to_string());
+        Account { id, currency: currency.to_string(), balance: None, sequence: None, key }
+    }
+}
+
 impl From<ledger::Account> for Account {
     fn from(ledger::Account { id, currency, balance, sequence }: ledger::Account) -> Account {
-        Account { id: id.to_string(), currency: currency.to_string(), balance, sequence, key: id.key().to_string() }
+        Account { balance: Some(balance), sequence: Some(sequence), ..Account::without_balance(id, currency) }
     }
 }
 
@@ -122,8 +135,14 @@ pub struct Health {
 }
 
 #[derive(Debug, Serialize, ToSchema)]
+pub struct Ready {
+    #[schema(example = "ready")]
+    pub status: &'static str,
+}
+
+#[derive(Debug, Serialize, ToSchema)]
 pub struct ArchiveHealth {
-    /// Why this node cannot use the archive, or null.
+    /// Why this node cannot use the archive, or null. Only the node's log names the store.
     pub trouble: Option<String>,
     /// The most unarchived records that any shard here holds. A transfer makes two.
     pub backlog: u64,

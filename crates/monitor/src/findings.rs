@@ -55,7 +55,8 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         no_majority(status),
         stranded(status),
         leaderless(status),
-        dead(status),
+        other_versions(status, survey),
+        dead(status, survey),
         short(status, survey),
         stuck_handoffs(status),
         archive(status),
@@ -148,8 +149,20 @@ fn leaderless(status: &Status) -> Option<Finding> {
     finding(Severity::Warning, "no_leader", format!("No leader just now for {leaderless}."), advice)
 }
 
-fn dead(status: &Status) -> Option<Finding> {
-    let dead = nodes(status, |node| node.state == NodeState::Dead)?;
+fn other_version(node: &Node, survey: &Survey) -> Option<u8> {
+    survey.other_versions.get(&node.address.as_str().into()).copied()
+}
+
+fn other_versions(status: &Status, survey: &Survey) -> Option<Finding> {
+    let others =
+        status.nodes.iter().filter_map(|node| Some(format!("{} ({})", node.name, other_version(node, survey)?)));
+    let summary = format!("The cluster speaks wire version {}, but not {}.", wire::VERSION, list(others.collect())?);
+    let advice = "Nodes with different versions cannot talk. Run the same release on every machine.";
+    finding(Severity::Warning, "version_mismatch", summary, advice)
+}
+
+fn dead(status: &Status, survey: &Survey) -> Option<Finding> {
+    let dead = nodes(status, |node| node.state == NodeState::Dead && other_version(node, survey).is_none())?;
     let advice = "Check the machine and the end of its log, and start it again. Any way of stopping a node is safe.";
     finding(Severity::Warning, "node_dead", format!("No answer from {dead}."), advice)
 }
@@ -195,7 +208,7 @@ fn archive(status: &Status) -> Option<Finding> {
     let (code, cure) = match troubled.zip(status.nodes.iter().find_map(|node| node.archive_trouble.as_ref())) {
         Some((troubled, trouble)) => {
             summary = format!("The archive fails on {troubled}: {}. {summary}", trouble.trim_end_matches('.'));
-            ("archive_down", "Mend the archive: its store, its credentials, or each node's --archive.")
+            ("archive_down", "Mend its store, its credentials, or each node's --archive. The nodes' logs say more.")
         }
         None if held > budget / 2 => ("archive_behind", "The archive is slower than the payments: check its store."),
         None => return None,

@@ -1,4 +1,4 @@
-//! What operators see: a cluster's status and what is wrong with it, and a node's metrics.
+//! What operators see: a cluster's status and what is wrong with it, and a node's readiness and metrics.
 //!
 //! **Invariant:** it only reads, as any client may. A `survey` asks each node about itself, and all the rest is a
 //! pure function of the answers. They come from slightly different moments, so a finding is advice, never a verdict.
@@ -7,6 +7,7 @@ mod findings;
 mod handoffs;
 mod metrics;
 mod nodes;
+mod readiness;
 mod shards;
 mod shared;
 mod status;
@@ -17,6 +18,7 @@ pub use findings::{Finding, Severity};
 pub use handoffs::Handoff;
 pub use metrics::{METRICS_MEDIA_TYPE, metrics};
 pub use nodes::{Node, NodeState};
+pub use readiness::{NotReady, Readiness};
 pub use shards::{Shard, ShardState};
 pub use shared::Monitor;
 pub use status::Status;

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use client::{Client, Error};
+use client::{Client, Error, Unknown};
 use tokio::task::JoinSet;
 use wire::{Addr, ClusterConfig, Member, NodeRecord, NodeStatus, ReplicaStatus, Route};
 
@@ -15,6 +15,8 @@ pub struct Survey {
     pub node_records: Vec<NodeRecord>,
     /// Of the nodes that answered.
     pub statuses: BTreeMap<Addr, NodeStatus>,
+    /// The nodes that answered in another version of the wire format, and so count as silent, with that version.
+    pub other_versions: BTreeMap<Addr, u8>,
     /// One node's hints. They place the shards of which no replica answered.
     pub routes: Vec<Arc<Route>>,
 }
@@ -24,15 +26,19 @@ impl Survey {
     pub async fn take(client: &Client) -> Result<Survey, Error> {
         let (node_records, routes) = tokio::try_join!(client.node_records(), client.routes(None))?;
         let (mut unasked, mut asking, mut statuses) = (node_records.iter(), JoinSet::new(), BTreeMap::new());
+        let mut other_versions = BTreeMap::new();
         loop {
             for node_record in unasked.by_ref().take(AT_ONCE - asking.len()) {
                 let (client, addr) = (client.with_timeout(STATUS_TIMEOUT), node_record.addr.clone());
-                asking.spawn(async move { client.status(Some(addr)).await });
+                asking.spawn(async move { (client.status(Some(addr.clone())).await, addr) });
             }
             match asking.join_next().await {
-                Some(Ok(Ok(status))) => _ = statuses.insert(status.addr.clone(), status),
+                Some(Ok((Ok(status), _))) => _ = statuses.insert(status.addr.clone(), status),
+                Some(Ok((Err(Error::Unknown(Unknown::Version(version))), addr))) => {
+                    other_versions.insert(addr, version);
+                }
                 Some(_dead) => {}
-                None => return Ok(Survey { node_records, statuses, routes }),
+                None => return Ok(Survey { node_records, statuses, other_versions, routes }),
             }
         }
     }

@@ -16,7 +16,7 @@ use mio::Registry;
 use node::Event;
 use rustc_hash::FxHashMap;
 use slab::Slab;
-use wire::{Addr, Hello, Packet};
+use wire::{Addr, FrameError, Hello, Packet};
 
 use crate::{
     inbox::{InboxSender, Message},
@@ -254,7 +254,10 @@ impl Links {
         let Some(link) = self.links.get_mut(&to).filter(|link| link.state == State::Through(slot)) else { return };
         if error.kind() == ErrorKind::InvalidData && link.last_warning.is_none_or(|at| now > at + WARNING_INTERVAL) {
             link.last_warning = Some(now);
-            tracing::warn!("cannot link to {to}: {error}; give every node the same --credentials");
+            match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+                Some(FrameError::Version(_)) => tracing::warn!("cannot link to {to}: {error}"),
+                _ => tracing::warn!("cannot link to {to}: {error}; give every node the same --credentials"),
+            }
         }
         link.fail(now);
     }

@@ -40,7 +40,7 @@ pub enum Op {
     Search(Query),
     /// `Opened`, `UnknownCurrency`, or `Conflict` if it exists with another currency.
     Open { account: AccountId, currency: Currency },
-    /// `Opened` with the reserve, or `Conflict` if the currency exists with another supply.
+    /// `Opened`, or `Conflict` if the currency exists with another supply.
     Issue { currency: Currency, supply: Amount },
     /// `Begun` or `Conflict`. The prefix must be exactly a shard's.
     Split(Prefix),
@@ -138,8 +138,8 @@ pub enum Answer {
     },
     Account(Option<Account>),
     Found(QueryResult),
+    /// It has no balance, since a token may open accounts that it may not read.
     Opened {
-        account: Account,
         created: bool,
     },
     UnknownCurrency,

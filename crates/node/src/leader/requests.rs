@@ -153,7 +153,7 @@ fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Gro
             cx.env.metrics.paid(outcome, replayed, cx.env.now - request.arrival());
             Answer::Paid { outcome, replayed }
         }
-        (Ok(Applied::Opened { account, created }), _) => Answer::Opened { account, created },
+        (Ok(Applied::Opened { created, .. }), _) => Answer::Opened { created },
         (Ok(Applied::Delivered(prefix)), _) => Answer::Delivered(prefix),
         (Ok(Applied::Staged { next }), _) => Answer::Staged { next, ready: group.keeps_up(&cx.env) },
         (Ok(Applied::Done), Op::Peer(PeerOp::Import { handoff, .. })) => {

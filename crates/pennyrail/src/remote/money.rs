@@ -37,7 +37,7 @@ impl Action for Open {
         let opened = client.open(self.account, self.currency).await?;
         let state = if opened.created { "opened" } else { "is already open" };
         let text = format!("account {} {state}, in {}", self.account, self.currency);
-        Ok(Report::new(text, view::Account::from(opened.account)))
+        Ok(Report::new(text, view::Account::without_balance(self.account, self.currency)))
     }
 }
 

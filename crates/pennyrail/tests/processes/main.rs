@@ -13,6 +13,7 @@ mod links;
 mod logs;
 mod nodes;
 mod overload;
+mod signals;
 mod sockets;
 mod status;
 mod tokens;

@@ -12,7 +12,7 @@ use std::{
 use access::Tls;
 use mio::{Interest, Registry, net::TcpStream};
 use node::Event;
-use wire::{Addr, Answer, MAX_FRAME_BYTES, Packet, PeerMessage, Response};
+use wire::{Addr, Answer, FrameError, MAX_FRAME_BYTES, Packet, PeerMessage, Response};
 
 use crate::{
     net::bulk_limit::BulkLimit,
@@ -175,7 +175,10 @@ impl PeerConnection {
 /// A node that was dialled first says its name, or else why it refuses the link.
 fn take_name(bytes: &mut &[u8]) -> io::Result<Option<Addr>> {
     let mut said = *bytes;
-    wire::decode(bytes, NAME_BYTES).map_err(|_| {
+    wire::decode(bytes, NAME_BYTES).map_err(|error| {
+        if let FrameError::Version(_) = error {
+            return io::Error::new(ErrorKind::InvalidData, error);
+        }
         let why = match wire::decode::<Vec<Response>>(&mut said, NAME_BYTES).ok().flatten().as_deref() {
             Some([Response { answer: Answer::Denied(denial), .. }]) => denial.to_string(),
             Some([Response { answer: Answer::Invalid(why), .. }]) => why.clone(),

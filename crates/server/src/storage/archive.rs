@@ -8,7 +8,7 @@
 use std::{
     io,
     path::PathBuf,
-    sync::{Arc, Mutex, OnceLock},
+    sync::{Arc, Mutex, MutexGuard, Once, OnceLock},
     time::{Duration, Instant},
 };
 
@@ -17,13 +17,15 @@ use node::{ArchiveResult, ArchiveTask, Event};
 use tokio::{
     runtime::{Builder, Runtime},
     sync::Semaphore,
-    time::timeout,
+    time::{sleep, timeout},
 };
 use wire::ClusterId;
 
 use crate::inbox::{InboxSender, Message};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
+/// Between checks that nobody asked for. Without them, a node with nothing to write would never notice an outage.
+const WATCH_INTERVAL: Duration = Duration::from_secs(3);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Other reads wait their turn. With no such limit a slow store was sent thousands, and could then take no write.
 const MAX_CONCURRENT_READS: usize = 16;
@@ -62,6 +64,7 @@ impl ArchivePlace {
 pub struct Archiver {
     writing: WorkerPool,
     searching: WorkerPool,
+    watching: Once,
 }
 
 /// Threads with their own connections to the archive.
@@ -78,6 +81,8 @@ struct Store {
     to_loop: InboxSender,
     /// When it last logged a failure, unless it has written a file since.
     last_warning: Mutex<Option<Instant>>,
+    /// From this time a check must also write, since the last write has failed or is overdue. None once one succeeds.
+    probe_from: Mutex<Option<Instant>>,
     reads: Semaphore,
 }
 
@@ -90,10 +95,13 @@ impl Archiver {
         Ok(Archiver {
             writing: WorkerPool::spawn(writing, place.clone(), to_loop.clone())?,
             searching: WorkerPool::spawn(searching, place, to_loop)?,
+            watching: Once::new(),
         })
     }
 
     pub fn start(&self, cluster: ClusterId, task: ArchiveTask) {
+        // A node's first task comes as soon as it knows its cluster.
+        self.watching.call_once(|| drop(self.writing.runtime.spawn(self.writing.store.clone().watch(cluster))));
         let pool = if matches!(task, ArchiveTask::Read { .. }) { &self.searching } else { &self.writing };
         pool.start(cluster, task);
     }
@@ -107,6 +115,7 @@ impl WorkerPool {
             archive: OnceLock::new(),
             to_loop,
             last_warning: Mutex::default(),
+            probe_from: Mutex::default(),
             reads: Semaphore::new(MAX_CONCURRENT_READS),
         });
         Ok(WorkerPool { runtime: Box::leak(Box::new(runtime)), store })
@@ -122,15 +131,30 @@ impl WorkerPool {
 }
 
 impl Store {
+    /// Tells the node of a failure, after which the node checks for itself until the archive is back.
+    async fn watch(self: Arc<Store>, cluster: ClusterId) {
+        loop {
+            sleep(WATCH_INTERVAL).await;
+            if let failed @ ArchiveResult::Checked(Err(_)) = self.run(cluster, ArchiveTask::Check).await {
+                self.to_loop.post(Message::Event(Event::Archive(failed)));
+            }
+        }
+    }
+
     async fn run(&self, cluster: ClusterId, task: ArchiveTask) -> ArchiveResult {
         match task {
+            ArchiveTask::Check if self.probe_from().is_some_and(|from| from <= Instant::now()) => {
+                let probe = async { self.archive(cluster)?.probe(rand::random()).await };
+                ArchiveResult::Checked(self.note_write(self.within(READ_TIMEOUT, probe).await))
+            }
             ArchiveTask::Check => {
                 let check = async { self.archive(cluster)?.verify().await };
                 ArchiveResult::Checked(self.within(READ_TIMEOUT, check).await)
             }
             ArchiveTask::Write { file, contents } => {
+                self.probe_from().get_or_insert(Instant::now() + READ_TIMEOUT);
                 let write = async { self.archive(cluster)?.write(file, contents).await.map(drop) };
-                ArchiveResult::Written(file, self.within(WRITE_TIMEOUT, write).await.inspect(|()| self.note_working()))
+                ArchiveResult::Written(file, self.note_write(self.within(WRITE_TIMEOUT, write).await))
             }
             ArchiveTask::Read { query, file, wanted } => {
                 // Its time starts with its turn, or under a long queue every read would be given up half done.
@@ -149,30 +173,39 @@ impl Store {
         Ok(self.archive.get_or_init(|| archive))
     }
 
+    /// Logs a failure in full, and gives only its summary: whoever can reach the node may be shown that.
     async fn within<T>(
         &self,
         limit: Duration,
         work: impl Future<Output = Result<T, archive::Error>>,
     ) -> Result<T, String> {
         let result = match timeout(limit, work).await {
-            Ok(result) => result.map_err(|error| error.to_string()),
-            Err(_) => Err(format!("the archive did not answer within {limit:?}")),
+            Ok(result) => result.map_err(|error| (error.summary(), error.to_string())),
+            Err(_) => Err(("the archive does not answer", format!("the archive did not answer within {limit:?}"))),
         };
         // An outage fails every retry alike, and must not flood the log.
         let mut last_warning = self.last_warning.lock().expect("a thread panicked while it held this lock");
-        if let Err(reason) = &result
+        if let Err((_, reason)) = &result
             && last_warning.is_none_or(|at| at.elapsed() >= WARNING_INTERVAL)
         {
             tracing::warn!(event = "archive_failed", "{reason}");
             *last_warning = Some(Instant::now());
         }
+        result.map_err(|(summary, _)| summary.into())
+    }
+
+    /// Only a write shows that the archive works again: a store that is full or read-only can still be read.
+    fn note_write(&self, result: Result<(), String>) -> Result<(), String> {
+        *self.probe_from() = result.is_err().then(Instant::now);
+        if result.is_ok()
+            && self.last_warning.lock().expect("a thread panicked while it held this lock").take().is_some()
+        {
+            tracing::info!(event = "archive_works", "the archive takes files again");
+        }
         result
     }
 
-    /// Only a write shows it: a store that is full or read-only passes every check.
-    fn note_working(&self) {
-        if self.last_warning.lock().expect("a thread panicked while it held this lock").take().is_some() {
-            tracing::info!(event = "archive_works", "the archive takes files again");
-        }
+    fn probe_from(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.probe_from.lock().expect("a thread panicked while it held this lock")
     }
 }

@@ -1,0 +1,66 @@
+//! What can go wrong with the archive, and how much of it may be told.
+//!
+//! **Invariant:** no error holds the body of a store's response, in which S3 repeats the request's access key and
+//! session token. An error's text is for the node's log. Only its [`Error::summary`] may leave the node.
+
+use ledger::FileId;
+
+use crate::Location;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(
+        "the archive at {0} is not the one that this cluster was founded with; \
+         give every node the same S3 URL, or a folder that all the machines share"
+    )]
+    NotShared(Location),
+    #[error("the archive at {0} belongs to another cluster; give this one an empty folder or prefix of its own")]
+    Foreign(Location),
+    #[error("archive file {0} is missing; restore it from a backup")]
+    Missing(FileId),
+    #[error("archive file {0} is damaged ({1}); restore it from a backup")]
+    Damaged(FileId, String),
+    #[error("archive file {0} already exists with other contents")]
+    Taken(FileId),
+    #[error("the archive refuses this node's credentials: {0}")]
+    Denied(String),
+    #[error("the archive cannot be reached: {0}")]
+    Unreachable(String),
+    #[error("the archive's folder cannot be made: {0}")]
+    Folder(#[from] std::io::Error),
+}
+
+impl Error {
+    /// The kind of trouble, with nothing that comes from the configuration or from the store.
+    pub fn summary(&self) -> &'static str {
+        match self {
+            Error::NotShared(_) => "the archive is not the one that this cluster was founded with",
+            Error::Foreign(_) => "the archive belongs to another cluster",
+            Error::Missing(_) => "an archive file is missing",
+            Error::Damaged(..) => "an archive file is damaged",
+            Error::Taken(_) => "an archive file already exists with other contents",
+            Error::Denied(_) => "the archive refuses this node's credentials",
+            Error::Unreachable(_) => "the archive cannot be reached, or fails requests",
+            Error::Folder(_) => "the archive's folder cannot be made",
+        }
+    }
+}
+
+impl From<object_store::Error> for Error {
+    fn from(error: object_store::Error) -> Error {
+        use object_store::Error::{PermissionDenied, Unauthenticated};
+        let text = without_body(&error.to_string());
+        match error {
+            PermissionDenied { .. } | Unauthenticated { .. } => Error::Denied(text),
+            _ => Error::Unreachable(text),
+        }
+    }
+}
+
+/// Replaces the body of a response with S3's error code. The library's error type is private, so this goes by its text.
+fn without_body(text: &str) -> String {
+    let Some((request, response)) = text.split_once("Server returned ") else { return text.into() };
+    let status = response.strip_prefix("non-2xx status code: ").and_then(|rest| rest.split(':').next());
+    let code = response.split_once("<Code>").and_then(|(_, rest)| rest.split_once("</Code>")).map(|(code, _)| code);
+    format!("{request}{}: {}", status.unwrap_or("an error"), code.unwrap_or("no error code"))
+}

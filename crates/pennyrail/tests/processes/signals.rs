@@ -1,0 +1,181 @@
+//! What a node reveals about itself, and whether that is true: health, readiness, the archive's state and versions.
+
+use std::{
+    fs,
+    io::{Read, Write},
+    net::{TcpListener, TcpStream},
+    thread,
+    time::{Duration, Instant},
+};
+
+use access::Credentials;
+use serde_json::Value;
+use server::local::ask;
+use wire::{Addr, Op};
+
+use crate::{
+    harness::{Bench, assert_fails, currency, eventually, wallet},
+    tokens::grant,
+};
+
+/// Starts a server that gives `reply` to whatever it is sent, and hangs up.
+fn server_that_replies(reply: Vec<u8>) -> Addr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let addr = listener.local_addr().unwrap().to_string().as_str().into();
+    thread::spawn(move || reply_to_all(listener, reply));
+    addr
+}
+
+fn reply_to_all(listener: TcpListener, reply: Vec<u8>) {
+    let serve = |mut socket: TcpStream| socket.read(&mut [0; 64 << 10]).and_then(|_| socket.write_all(&reply));
+    for socket in listener.incoming().flatten() {
+        _ = serve(socket);
+    }
+}
+
+fn probe(bench: &Bench, node: usize, path: &str) -> (u16, Value) {
+    bench.http(node, &Credentials::default(), &format!("GET {path}"), "")
+}
+
+fn wait_for_readiness(bench: &Bench, node: usize, status: u16) {
+    eventually(|| bench.cluster.nodes[node].remote().status().ok());
+    eventually(|| (probe(bench, node, "/readyz").0 == status).then_some(()));
+}
+
+fn has_finding(bench: &Bench, code: &str) -> bool {
+    let (_, status) = bench.http(0, &bench.cluster.admin, "GET /v1/status", "");
+    status["findings"].as_array().is_some_and(|findings| findings.iter().any(|finding| finding["code"] == code))
+}
+
+#[test]
+fn an_object_stores_error_body_is_repeated_nowhere_and_its_url_only_in_the_log() {
+    let body = "<Error><Code>SignatureDoesNotMatch</Code><Token>SECRET</Token></Error>";
+    let reply = format!("HTTP/1.1 403 Forbidden\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{body}", body.len());
+    let url = format!("http://{}/private-bucket/eu", server_that_replies(reply.into()));
+
+    let mut bench = Bench::start(1);
+    let node = &mut bench.cluster.nodes[0];
+    node.kill();
+    let flag = node.command.iter().position(|word| word == "--archive").unwrap();
+    node.command[flag + 1] = url;
+    node.command.splice(..0, ["env", "AWS_ACCESS_KEY_ID=id", "AWS_SECRET_ACCESS_KEY=key"].map(String::from));
+    node.start().unwrap();
+    eventually(|| bench.cluster.nodes[0].remote().status().ok()?.archive_trouble);
+
+    let health = eventually(|| Some(probe(&bench, 0, "/healthz")).filter(|(status, _)| *status == 200)).1;
+    let status = bench.http(0, &bench.cluster.admin, "GET /v1/status", "").1;
+    for shown in [health.to_string(), status.to_string()] {
+        assert!(!shown.contains("SECRET") && !shown.contains("private-bucket"), "{shown}");
+        assert!(shown.contains("refuses this node's credentials"), "{shown}");
+    }
+    let log = fs::read_to_string(&bench.cluster.nodes[0].log).unwrap();
+    assert!(!log.contains("SECRET"), "{log}");
+    assert!(log.contains("private-bucket") && log.contains("403 Forbidden: SignatureDoesNotMatch"), "{log}");
+}
+
+#[test]
+fn opening_an_account_shows_its_balance_only_to_a_token_that_may_read() {
+    let bench = Bench::start(1);
+    bench.pay(777);
+    let (payer, reader) = (bench.token(grant(&["pay"], None)).0, bench.token(grant(&["pay", "read"], None)).0);
+    let open = |token| bench.http(0, token, "PUT /v1/accounts/1001", r#"{"currency": "PNY"}"#);
+
+    let (status, account) = open(&payer);
+    assert_eq!((status, &account["currency"]), (200, &"PNY".into()));
+    assert_eq!((account.get("balance"), account.get("sequence")), (None, None));
+    let frame = ask(&bench.cluster.nodes[0].addr, &payer, Op::Open { account: wallet(), currency: currency() });
+    let frame = format!("{:?}", frame.unwrap());
+    assert!(frame.contains("created: false") && !frame.contains("777"), "{frame}");
+
+    assert_eq!(open(&reader), bench.http(0, &reader, "GET /v1/accounts/1001", ""));
+}
+
+#[test]
+fn a_node_is_ready_only_while_its_replicas_vote_in_a_majority() {
+    let mut bench = Bench::start(3);
+    assert_ne!(probe(&bench, 0, "/readyz").0, 404);
+    (0..3).for_each(|node| wait_for_readiness(&bench, node, 200));
+
+    bench.cluster.nodes[1..].iter_mut().for_each(|node| node.kill());
+    wait_for_readiness(&bench, 0, 503);
+    assert_eq!(probe(&bench, 0, "/healthz").0, 200, "it is still alive");
+
+    bench.cluster.nodes[1].start().unwrap();
+    (0..2).for_each(|node| wait_for_readiness(&bench, node, 200));
+}
+
+/// A node that comes back without its disk, or without its witness, runs for a while before it can vote.
+#[test]
+fn a_rolling_restart_that_waits_for_readiness_never_costs_the_majority() {
+    let mut bench = Bench::start(3);
+    bench.pay(10);
+    for (round, index) in [1, 2, 0].into_iter().enumerate() {
+        let node = &mut bench.cluster.nodes[index];
+        node.kill();
+        match round {
+            0 => node.wipe().unwrap(),
+            1 => node.remove_witness().unwrap(),
+            _ => {}
+        }
+        node.start().unwrap();
+        wait_for_readiness(&bench, index, 200);
+    }
+    bench.cluster.nodes[1].kill();
+    bench.pay(10);
+    assert_eq!(bench.balance(), 20);
+}
+
+#[test]
+fn status_reports_an_archive_outage_even_if_nothing_is_being_archived() {
+    let bench = Bench::start(1);
+    let (archive, away) = (bench.dir.path().join("archive"), bench.dir.path().join("away"));
+    eventually(|| (bench.cluster.statuses()[0].replicas[0].unarchived == 0).then_some(()));
+    fs::rename(&archive, &away).unwrap();
+    eventually(|| has_finding(&bench, "archive_down").then_some(()));
+    fs::rename(&away, &archive).unwrap();
+    eventually(|| (!has_finding(&bench, "archive_down")).then_some(()));
+}
+
+#[test]
+fn an_archive_that_can_be_read_but_not_written_is_down_until_it_can() {
+    let bench = Bench::start(1);
+    eventually(|| (bench.cluster.statuses()[0].replicas[0].unarchived == 0).then_some(()));
+    let (history, away) = (bench.dir.path().join("archive/history"), bench.dir.path().join("away"));
+    fs::rename(&history, &away).and_then(|()| fs::write(&history, "a file in the folder's place")).unwrap();
+    bench.pay(1);
+
+    let is_down = || bench.cluster.statuses()[0].archive_trouble.is_some();
+    eventually(|| is_down().then_some(()));
+    let since = Instant::now();
+    while since.elapsed() < Duration::from_secs(4) {
+        assert!(is_down(), "the outage was forgotten after {:?}", since.elapsed());
+        thread::sleep(Duration::from_millis(50));
+    }
+    fs::remove_file(&history).and_then(|()| fs::rename(&away, &history)).unwrap();
+    eventually(|| (!is_down()).then_some(()));
+}
+
+/// A frame of one byte, in wire version 200.
+const OTHER_VERSION: [u8; 6] = [2, 0, 0, 0, 200, 0];
+
+#[test]
+fn a_client_names_the_version_of_a_node_that_it_cannot_understand() {
+    let (bench, node) = (Bench::start(1), server_that_replies(OTHER_VERSION.into()));
+    let output = bench.run(["balance", "1001", "--node", node.as_str()]);
+    assert_fails(&output, &format!("wire version 200, and this program speaks version {}", wire::VERSION));
+}
+
+#[test]
+fn a_node_that_comes_back_with_another_version_is_named_in_status_and_in_the_log() {
+    let mut bench = Bench::start(3);
+    bench.cluster.nodes[2].kill();
+    let listener = eventually(|| TcpListener::bind(bench.cluster.nodes[2].addr.as_str()).ok());
+    thread::spawn(move || reply_to_all(listener, OTHER_VERSION.into()));
+
+    let complaint = eventually(|| {
+        let logs: String = bench.cluster.nodes[..2].iter().map(|node| fs::read_to_string(&node.log).unwrap()).collect();
+        logs.lines().find(|line| line.contains("cannot link to")).map(String::from)
+    });
+    assert!(complaint.contains("wire version 200") && !complaint.contains("credentials"), "{complaint}");
+    eventually(|| has_finding(&bench, "version_mismatch").then_some(()));
+}
