@@ -6,6 +6,7 @@ mod controls;
 mod dashboard;
 mod disks;
 mod doors;
+mod fairness;
 mod faulty_disk;
 mod harness;
 mod limits;

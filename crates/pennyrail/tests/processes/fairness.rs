@@ -1,0 +1,282 @@
+//! One token takes all that it can of something that callers share, and another token is still served.
+
+use std::{
+    fs,
+    io::{Read, Write},
+    net::{Shutdown, TcpStream},
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    thread,
+    time::{Duration, Instant},
+};
+
+use client::{Credentials, Error, Unknown};
+use ledger::Transfer;
+use serde_json::json;
+use server::local::ask;
+use wire::{Answer, Grant, Hello, MAX_FRAME_BYTES, Op, Request, Response, Unavailable};
+
+use crate::{
+    faulty_disk::Disk,
+    harness::{Bench, PATIENCE, currency, eventually, top_up, wallet},
+    tokens::grant,
+};
+
+fn connect(bench: &Bench, is_http: bool) -> TcpStream {
+    let node = &bench.cluster.nodes[0];
+    let socket = TcpStream::connect(if is_http { node.http.trim_start_matches("http://") } else { node.addr.as_str() });
+    let socket = socket.unwrap();
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    socket
+}
+
+fn hello(credentials: &Credentials) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    wire::encode(&Hello::Client(credentials.secret().clone()), &mut bytes);
+    bytes
+}
+
+fn frame(ops: impl Iterator<Item = Op>) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    wire::encode(&Vec::from_iter(ops.zip(1..).map(|(op, id)| Request { id, relay: false, op })), &mut bytes);
+    bytes
+}
+
+fn head(request: &str, credentials: &Credentials, body_bytes: usize) -> String {
+    let token = credentials.secret().reveal();
+    format!("{request} HTTP/1.1\r\nAuthorization: Bearer {token}\r\nContent-Length: {body_bytes}\r\n\r\n")
+}
+
+fn batch(transfers: usize) -> String {
+    let transfer = |_| {
+        let Transfer { id, from, to, .. } = top_up();
+        json!({ "id": id.to_string(), "from": from.to_string(), "to": to.to_string(), "amount": 1 })
+    };
+    json!({ "transfers": Vec::from_iter((0..transfers).map(transfer)) }).to_string()
+}
+
+/// The CPU time that the first node has used.
+fn cpu_time(bench: &Bench) -> Duration {
+    let stat = fs::read_to_string(format!("/proc/{}/stat", bench.cluster.nodes[0].pid().unwrap())).unwrap();
+    let ticks: u64 = stat.split(' ').skip(13).take(2).map(|field| field.parse::<u64>().unwrap()).sum();
+    Duration::from_millis(ticks * 10)
+}
+
+/// Sends `opening` on each socket, and then `repeated` as fast as the node takes it, while another token pays over
+/// HTTP. The flood must cost the node little CPU time: unlike latency, that does not depend on what else is running.
+fn assert_flood_is_cheap(bench: &Bench, sockets: Vec<TcpStream>, opening: &[u8], repeated: &[u8]) {
+    const FLOOD_LASTS: Duration = Duration::from_secs(4);
+    for mut socket in &sockets {
+        socket.write_all(opening).unwrap();
+        socket.set_nonblocking(true).unwrap();
+    }
+    let (began, cpu_before) = (Instant::now(), cpu_time(bench));
+    let slowest = thread::scope(|scope| {
+        scope.spawn(|| {
+            let (mut sent, mut answers) = (vec![0; sockets.len()], vec![0; 1 << 20]);
+            while began.elapsed() < FLOOD_LASTS {
+                for (mut socket, sent) in sockets.iter().zip(&mut sent) {
+                    *sent += socket.write(&repeated[*sent % repeated.len()..]).unwrap_or(0);
+                    _ = socket.read(&mut answers);
+                }
+                thread::sleep(Duration::from_millis(10));
+            }
+            sockets.iter().for_each(|socket| _ = socket.shutdown(Shutdown::Both));
+        });
+        let (mut web, mut slowest) = (bench.web(0, &bench.cluster.admin), Duration::ZERO);
+        while began.elapsed() < FLOOD_LASTS {
+            let sent = Instant::now();
+            let (status, answer) = web.send("POST /v1/transfers/batch", &batch(1)).unwrap();
+            assert_eq!((status, &answer["outcomes"][0]["status"]), (200, &json!(201)), "{answer}");
+            slowest = slowest.max(sent.elapsed());
+            thread::sleep(Duration::from_millis(100));
+        }
+        slowest
+    });
+    let cpu = cpu_time(bench) - cpu_before;
+    println!("the node used {cpu:?} of CPU time, and the slowest payment took {slowest:?}");
+    assert!(cpu < FLOOD_LASTS / 4, "the flood took {cpu:?} of CPU time");
+}
+
+fn slow_token(bench: &Bench) -> Credentials {
+    bench.token(Grant { rate: Some(1), ..grant(&["read"], None) }).0
+}
+
+#[test]
+fn requests_that_need_no_token_are_not_free_on_a_connection_that_has_shown_one() {
+    let bench = Bench::start(1);
+    let (opening, sockets) = (head("GET /metrics", &slow_token(&bench), 0), (0..200).map(|_| connect(&bench, true)));
+    let repeated = "HEAD /openapi.json HTTP/1.1\r\n\r\n".repeat(100);
+    assert_flood_is_cheap(&bench, sockets.collect(), opening.as_bytes(), repeated.as_bytes());
+}
+
+#[test]
+fn refused_http_requests_are_not_free() {
+    let bench = Bench::start(1);
+    let (request, sockets) = (head("GET /metrics", &slow_token(&bench), 0), (0..200).map(|_| connect(&bench, true)));
+    let repeated = format!("{request}GET /metrics HTTP/1.1\r\n\r\nGET /nowhere HTTP/1.1\r\n\r\n").repeat(30);
+    assert_flood_is_cheap(&bench, sockets.collect(), request.as_bytes(), repeated.as_bytes());
+}
+
+#[test]
+fn refused_frames_are_not_free() {
+    let bench = Bench::start(1);
+    let token = slow_token(&bench);
+    let too_fast = frame((0..1000).map(|_| Op::Read(wallet())));
+    let forbidden = frame((0..1000).map(|_| Op::Tokens));
+    let empty = frame(std::iter::empty()).repeat(10_000);
+    for repeated in [too_fast, forbidden, empty] {
+        let sockets = Vec::from_iter((0..100).map(|_| connect(&bench, false)));
+        assert_flood_is_cheap(&bench, sockets, &hello(&token), &repeated);
+    }
+}
+
+#[test]
+fn a_batch_is_paid_for_before_it_is_parsed() {
+    let bench = Bench::start(1);
+    let (token, _) = bench.token(Grant { rate: Some(10), ..grant(&["reserve"], None) });
+    let mut web = bench.web(0, &token);
+    let malformed = batch(1000).replace("]}", "]");
+    assert_eq!(web.send("POST /v1/transfers/batch", &malformed).unwrap().0, 400);
+    assert_eq!(web.send("POST /v1/transfers/batch", &batch(1)).unwrap().0, 429);
+}
+
+#[test]
+fn one_tokens_unanswered_batches_leave_room_for_anothers() {
+    let mut bench = Bench::start(3);
+    let (greedy, _) = bench.token(grant(&["reserve"], None));
+    // With no majority, whatever the first node takes in stays unanswered, as old keys do with a slow archive.
+    (1..3).for_each(|node| bench.cluster.nodes[node].kill());
+    let (body, refused) = (batch(1000), AtomicUsize::new(0));
+    thread::scope(|scope| {
+        for mut web in Vec::from_iter((0..48).map(|_| bench.web(0, &greedy))) {
+            let (body, refused) = (&body, &refused);
+            scope.spawn(move || {
+                let (status, _) = web.send("POST /v1/transfers/batch", body).unwrap();
+                refused.fetch_add(usize::from(status == 503), Relaxed);
+            });
+        }
+        eventually(|| (refused.load(Relaxed) > 0).then_some(()));
+        assert_eq!(bench.http(0, &bench.cluster.admin, "POST /v1/transfers/batch", &body).0, 200);
+    });
+    assert!(refused.into_inner() <= 16, "a token that is alone may have 32 batches unanswered");
+}
+
+#[test]
+fn one_tokens_open_requests_leave_room_for_anothers() {
+    let bench = Bench::with_faulty_disks(1);
+    let (greedy, _) = bench.token(grant(&["reserve"], None));
+    let (node, stop) = (&bench.cluster.nodes[0], AtomicBool::new(false));
+    Disk::Slow.put_under(node);
+    let (socket, repeated) = (connect(&bench, false), frame((0..4000).map(|_| Op::Pay(top_up()))));
+    let greedy_refusals = AtomicUsize::new(0);
+    let answers = thread::scope(|scope| {
+        scope.spawn(|| {
+            (&socket).write_all(&hello(&greedy)).unwrap();
+            while !stop.load(Relaxed) {
+                (&socket).write_all(&repeated).unwrap();
+                thread::sleep(Duration::from_millis(5));
+            }
+            socket.shutdown(Shutdown::Both).unwrap();
+        });
+        scope.spawn(|| count_overloaded(&socket, &greedy_refusals));
+        eventually(|| (greedy_refusals.load(Relaxed) > 0).then_some(()));
+        let answers = Vec::from_iter((0..20).map(|_| ask(&node.addr, &bench.cluster.admin, Op::Pay(top_up()))));
+        stop.store(true, Relaxed);
+        answers
+    });
+    let refused = answers.iter().filter(|answer| matches!(answer, Ok(Answer::Retry(_))));
+    assert_eq!(refused.count(), 0, "{answers:?}");
+    assert!(answers.iter().any(|answer| matches!(answer, Ok(Answer::Paid { .. }))), "{answers:?}");
+}
+
+fn count_overloaded(mut socket: &TcpStream, count: &AtomicUsize) {
+    let (mut bytes, mut buffer) = (Vec::new(), [0; 64 << 10]);
+    while let Ok(read @ 1..) = socket.read(&mut buffer) {
+        bytes.extend_from_slice(&buffer[..read]);
+        let mut rest = &bytes[..];
+        while let Some(responses) = wire::decode::<Vec<Response>>(&mut rest, MAX_FRAME_BYTES).unwrap() {
+            let refused = responses.iter().filter(|it| it.answer == Answer::Retry(Unavailable::Overloaded));
+            count.fetch_add(refused.count(), Relaxed);
+        }
+        bytes = rest.to_vec();
+    }
+}
+
+#[test]
+fn one_tokens_connections_leave_room_for_anothers() {
+    let mut bench = Bench::start(1);
+    let (greedy, _) = bench.token(grant(&["read"], None));
+    let _limited = bench.limit("-n 256");
+    bench.pay(1);
+    let is_served = |web: &mut crate::web::Web| matches!(web.send("GET /v1/accounts/1001", ""), Some((200, _)));
+    let held = Vec::from_iter((0..256).map_while(|_| {
+        let mut web = bench.web(0, &greedy);
+        is_served(&mut web).then_some(web)
+    }));
+    assert!((136..160).contains(&held.len()), "it got {} of the 160 connections that clients may have", held.len());
+    assert!(is_served(&mut bench.web(0, &bench.cluster.admin)));
+    assert!(ask(&bench.cluster.nodes[0].addr, &bench.cluster.admin, Op::Read(wallet())).is_ok());
+}
+
+#[test]
+fn one_tokens_unfinished_frames_leave_memory_for_anothers() {
+    let bench = Bench::start(1);
+    let (greedy, _) = bench.token(grant(&["read"], None));
+    let large = frame((0..15_000).map(|_| Op::Pay(top_up())));
+    let unfinished = [&hello(&greedy), &large[..large.len() - 1]].concat();
+    let sockets = Vec::from_iter((0..(300 << 20) / large.len()).map(|_| connect(&bench, false)));
+    sockets.iter().for_each(|mut socket| _ = socket.write_all(&unfinished));
+    thread::sleep(Duration::from_secs(1));
+
+    let mut honest = connect(&bench, false);
+    let answered = honest.write_all(&[hello(&bench.cluster.admin), large].concat());
+    assert!(answered.and_then(|()| honest.read_exact(&mut [0])).is_ok(), "the other token's connection was closed");
+}
+
+/// A load generator with one thread opens all its connections before it writes to the first.
+#[test]
+fn thousands_of_connections_that_open_at_once_are_all_answered() {
+    const CONNECTIONS: usize = 3000;
+    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
+    let limit = rustix::process::Rlimit { current: limit.maximum, ..limit };
+    rustix::process::setrlimit(rustix::process::Resource::Nofile, limit).unwrap();
+    let bench = Bench::start(1);
+    let admin = &bench.cluster.admin;
+    let by_http = head("GET /v1/accounts/1001", admin, 0).into_bytes();
+    let by_frames = [hello(admin), frame([Op::Read(wallet())].into_iter())].concat();
+    for (is_http, request) in [(true, by_http), (false, by_frames)] {
+        let sockets = Vec::from_iter((0..CONNECTIONS).map(|_| connect(&bench, is_http)));
+        sockets.iter().for_each(|mut socket| _ = socket.write_all(&request));
+        let answered = sockets.iter().filter(|&(mut socket)| socket.read_exact(&mut [0]).is_ok());
+        assert_eq!(answered.count(), CONNECTIONS, "over HTTP: {is_http}");
+    }
+}
+
+#[test]
+fn a_shard_with_a_node_that_is_out_of_memory_opens_no_more_accounts_and_still_pays() {
+    const ACCOUNTS_THAT_FIT: u128 = 100;
+    let mut bench = Bench::start(3);
+    // Only a follower is short of memory, and it cannot refuse an entry.
+    let follower = (bench.leader() + 1) % 3;
+    let node = &mut bench.cluster.nodes[follower];
+    node.kill();
+    let flag = node.command.iter().position(|word| word == "--memory").unwrap();
+    node.command[flag + 1] = (ACCOUNTS_THAT_FIT * 128).to_string();
+    node.start().unwrap();
+    eventually(|| (bench.cluster.statuses().len() == 3).then_some(()));
+
+    let client = bench.client.with_timeout(Duration::from_secs(3));
+    let open = |id: u128| bench.runtime.block_on(client.open(id.into(), currency()));
+    let refusal = (2000..2000 + 10 * ACCOUNTS_THAT_FIT).find_map(|id| {
+        thread::sleep(Duration::from_millis(5));
+        open(id).err().map(|error| (id - 2000, error))
+    });
+    let (opened, error) = refusal.expect("it opened ten times as many accounts as fit");
+    assert!(matches!(error, Error::Unknown(Unknown::Unavailable(_))) && error.to_string().contains("memory"));
+    assert!(opened >= ACCOUNTS_THAT_FIT - 2, "{opened}");
+
+    let (status, problem) = bench.http(0, &bench.cluster.admin, "PUT /v1/accounts/7", r#"{"currency":"PNY"}"#);
+    assert_eq!((status, &problem["code"]), (507, &json!("out_of_memory")));
+    assert!(!open(2000).unwrap().created);
+    bench.pay(10);
+}
