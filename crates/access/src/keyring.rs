@@ -7,16 +7,19 @@ use std::{
     collections::HashMap,
     sync::{
         Arc, RwLock,
-        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst},
+        atomic::{AtomicBool, Ordering::SeqCst},
     },
-    time::Instant,
+    time::Duration,
 };
 
-use wire::{Denial, Fingerprint, Grant, Op, Secret, Token};
+use wire::{Claim, Denial, Fingerprint, Grant, Op, Secret, Share, Token};
 
-use crate::{Membership, fingerprint};
+use crate::{Membership, fingerprint, rate::RateLimit};
 
-const SECOND_NANOS: u64 = 1_000_000_000;
+/// A refusal takes the node's time too, so a token may be refused only 1,000 messages or 100,000 requests a second.
+/// That is a few percent of a core. Beyond it, the token's connections are made to wait.
+const REFUSED_MESSAGE_COST: Duration = Duration::from_millis(1);
+const REFUSED_REQUEST_COST: Duration = Duration::from_micros(10);
 
 pub struct Keyring {
     /// The fingerprint of the nodes' secret. With none, anybody may do anything.
@@ -62,8 +65,8 @@ impl Keyring {
         self.nodes.is_none_or(|nodes| nodes == fingerprint(secret))
     }
 
-    /// Lets one connection in.
-    pub fn admit(&self, secret: &Secret) -> Result<ConnectionPermit, Refusal> {
+    /// Lets one connection in. The node has room for `free_connections` besides this one.
+    pub fn admit(&self, secret: &Secret, free_connections: usize) -> Result<ConnectionPermit, Refusal> {
         let states = self.states.read().expect("a thread panicked while it held this lock");
         let state = match states.get(&fingerprint(secret)) {
             Some(state) => state,
@@ -72,10 +75,11 @@ impl Keyring {
             None if self.is_current.load(SeqCst) => return Err(Refusal::Denied(Denial::UnknownToken)),
             None => return Err(Refusal::CannotTell),
         };
-        let (others, permit) = (state.connections.fetch_add(1, SeqCst), ConnectionPermit(state.clone()));
+        let permit = ConnectionPermit { token: state.clone(), _claim: state.connections.claim(1) };
+        let is_over_grant = state.connections.held() > state.grant.connections as usize;
         if state.is_revoked() {
             Err(Refusal::Denied(Denial::Revoked))
-        } else if others >= state.grant.connections {
+        } else if is_over_grant || !state.connections.is_within(free_connections) {
             Err(Refusal::Denied(Denial::TooManyConnections))
         } else {
             Ok(permit)
@@ -86,17 +90,27 @@ impl Keyring {
 /// One token at one node.
 pub struct TokenState {
     pub grant: Grant,
+    /// The transfers of its HTTP batches that have no answer yet.
+    pub unanswered_transfers: Share,
+    /// What its connections to the binary port hold in memory.
+    pub buffered_bytes: Share,
+    connections: Share,
     revoked: AtomicBool,
-    connections: AtomicU32,
-    made: Instant,
-    /// Nanoseconds from `made` until all its requests so far are paid for, at its rate.
-    paid_until: AtomicU64,
+    requests: RateLimit,
+    refusals: RateLimit,
 }
 
 impl TokenState {
     fn new(grant: Grant) -> Arc<TokenState> {
-        let (revoked, connections, paid_until) = Default::default();
-        Arc::new(TokenState { grant, revoked, connections, made: Instant::now(), paid_until })
+        Arc::new(TokenState {
+            grant,
+            unanswered_transfers: Share::default(),
+            buffered_bytes: Share::default(),
+            connections: Share::default(),
+            revoked: AtomicBool::new(false),
+            requests: RateLimit::new(),
+            refusals: RateLimit::new(),
+        })
     }
 
     pub fn is_revoked(&self) -> bool {
@@ -113,24 +127,41 @@ impl TokenState {
 
     /// Counts requests against the token's rate. They may run a second ahead of it, and the last of them further.
     pub fn spend(&self, requests: u32) -> Result<(), Denial> {
-        let Some(rate) = self.grant.rate else { return Ok(()) };
-        let (now, cost) = (self.made.elapsed().as_nanos() as u64, SECOND_NANOS * u64::from(requests) / u64::from(rate));
-        let spend = |until: u64| (until < now + SECOND_NANOS).then(|| until.max(now) + cost);
-        self.paid_until.fetch_update(SeqCst, SeqCst, spend).map(drop).map_err(|_| Denial::TooFast)
+        let is_allowed = self.cost(requests).is_none_or(|cost| self.requests.try_charge(cost));
+        if is_allowed { Ok(()) } else { Err(Denial::TooFast) }
+    }
+
+    /// Adds to the last [`spend`](Self::spend), when a request turns out to hold more than was paid for.
+    pub fn spend_more(&self, requests: u32) {
+        if let Some(cost) = self.cost(requests) {
+            self.requests.charge(cost);
+        }
+    }
+
+    /// Counts one HTTP request or frame, in which this many requests were refused.
+    pub fn count_refusal(&self, requests: u32) {
+        self.refusals.charge(REFUSED_MESSAGE_COST + REFUSED_REQUEST_COST * requests);
+    }
+
+    /// How long its connections must wait, because it has been refused too often. It is usually zero.
+    pub fn refusal_delay(&self) -> Duration {
+        self.refusals.delay()
+    }
+
+    /// None if the token has no rate.
+    fn cost(&self, requests: u32) -> Option<Duration> {
+        self.grant.rate.map(|rate| Duration::from_secs(requests.into()) / rate)
     }
 }
 
 /// Counts against a token's connections until it is dropped.
-pub struct ConnectionPermit(Arc<TokenState>);
+pub struct ConnectionPermit {
+    token: Arc<TokenState>,
+    _claim: Claim,
+}
 
 impl ConnectionPermit {
     pub fn token(&self) -> &Arc<TokenState> {
-        &self.0
-    }
-}
-
-impl Drop for ConnectionPermit {
-    fn drop(&mut self) {
-        self.0.connections.fetch_sub(1, SeqCst);
+        &self.token
     }
 }

@@ -5,6 +5,7 @@
 //! | `authority` | makes a cluster's secrets and certificates |
 //! | `membership`, `credentials` | what a node shows, and what a client shows |
 //! | `keyring` | checks a token, and holds its caller to its grant |
+//! | `rate` | a rate limit |
 //! | `secret` | makes one secret, and its fingerprint |
 //! | `tls` | encryption, for any kind of socket |
 
@@ -12,6 +13,7 @@ mod authority;
 mod credentials;
 mod keyring;
 mod membership;
+mod rate;
 mod secret;
 mod tls;
 

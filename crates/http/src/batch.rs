@@ -15,11 +15,12 @@ use crate::{Body, LagMonitor, Problem, guard::Caller, money::is_replayed, parse,
 pub(crate) const MAX_TRANSFERS: usize = 1000;
 
 /// Room for the most transfers, with the longest ids and any usual indentation.
-pub(crate) const MAX_BODY_BYTES: usize = MAX_TRANSFERS * 256;
+pub(crate) const MAX_BODY_BYTES: usize = MAX_TRANSFERS * MAX_TRANSFER_BYTES;
+const MAX_TRANSFER_BYTES: usize = 256;
 
-/// With this many calls unanswered, a batch is refused unparsed. It is less than a client keeps open, so single
-/// requests never queue behind batches.
-const MAX_UNANSWERED: usize = 32 * MAX_TRANSFERS;
+/// The unanswered calls that all tokens share. A token that is alone gets 32 full batches, and a batch beyond its
+/// token's share is refused unparsed. It is less than a client keeps open, so single requests never queue behind batches.
+const MAX_UNANSWERED: usize = 35 * MAX_TRANSFERS;
 
 #[derive(Serialize, ToSchema)]
 pub(crate) struct Outcomes {
@@ -74,13 +75,17 @@ pub(crate) async fn post_batch(
     lag: Option<Extension<LagMonitor>>,
     body: Body,
 ) -> Result<Json<Outcomes>, Problem> {
-    if client.unanswered() >= MAX_UNANSWERED || lag.is_some_and(|lag| lag.is_late()) {
-        caller.spend(1)?;
+    // Reading and parsing take time by the byte, so the size is paid for first, and the rest once it is known.
+    let prepaid = body.as_ref().map_or(MAX_BODY_BYTES, |body| body.len()).div_ceil(MAX_TRANSFER_BYTES).max(1);
+    caller.spend(prepaid as u32)?;
+    let is_late = lag.is_some_and(|lag| lag.is_late());
+    let free = if is_late { 0 } else { MAX_UNANSWERED.saturating_sub(client.unanswered()) };
+    if !caller.unanswered_transfers.is_within(free) {
         return Err(PayError::Unknown(Unknown::Unavailable(Unavailable::Overloaded)).into());
     }
-    let batch = body.map_err(Problem::from).and_then(|body| parse::batch(&body));
-    caller.spend(batch.as_ref().map_or(1, |(transfers, _)| transfers.len().max(1) as u32))?;
-    let (transfers, wait) = batch?;
+    let (transfers, wait) = parse::batch(&body?)?;
+    caller.spend_more(transfers.len().saturating_sub(prepaid) as u32);
+    let _claim = caller.unanswered_transfers.claim(transfers.len());
     transfers.iter().try_for_each(|&transfer| caller.permit(&Op::Pay(transfer)))?;
     let results = client.transfer_batch(&transfers, wait).await;
     let outcomes = transfers.into_iter().zip(results).map(|(transfer, result)| Outcome::new(transfer, wait, result));

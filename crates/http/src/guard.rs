@@ -1,6 +1,7 @@
 //! Who may make which request.
 //!
-//! **Invariant:** a path needs an admin's token unless [`need`] says less, so a forgotten one is shut, not open.
+//! **Invariant:** a path needs an admin's token unless [`need`] says less, so a forgotten one is shut, not open. And
+//! once a connection has shown a token, each of its requests costs that token something, whatever its path or answer.
 
 use std::{
     sync::{Arc, Mutex, MutexGuard},
@@ -11,9 +12,9 @@ use access::{ConnectionPermit, Keyring, Refusal, TokenState};
 use axum::{
     Extension, Router,
     extract::{MatchedPath, Request},
-    http::{HeaderMap, Method, header::AUTHORIZATION},
+    http::{HeaderMap, Method, StatusCode, header::AUTHORIZATION},
     middleware::{self, Next},
-    response::Response,
+    response::{IntoResponse, Response},
 };
 use utoipa::openapi::{
     Content, OpenApi, Ref, ResponseBuilder,
@@ -58,6 +59,7 @@ fn weight(need: &Need, path: Option<&str>) -> u32 {
         // Its handler spends for all its transfers at once: a part spent here could leave nothing for the rest.
         (Need::Token, Some("/v1/transfers/batch")) => 0,
         (Need::Scope(Scope::Read), path) if path != Some("/v1/accounts/{id}") => Op::HEAVY,
+        (Need::Nothing, _) => Op::HEAVY,
         _ => 1,
     }
 }
@@ -99,19 +101,41 @@ pub fn guarded(routes: Router) -> Router {
     routes.layer(middleware::from_fn(guard))
 }
 
-async fn guard(mut request: Request, next: Next) -> Result<Response, Problem> {
-    let extensions = request.extensions();
+async fn guard(request: Request, next: Next) -> Response {
+    let Some(connection) = request.extensions().get::<Arc<ConnectionAuth>>().cloned() else {
+        return Problem::from(Denial::NoToken).into_response();
+    };
+    let response = authorize_and_run(&connection, request, next).await.into_response();
+    let refusals = [StatusCode::UNAUTHORIZED, StatusCode::FORBIDDEN, StatusCode::TOO_MANY_REQUESTS];
+    if refusals.contains(&response.status())
+        && let Some(token) = connection.token()
+    {
+        // A connection's next request is not read until this one is answered, so the delay is backpressure.
+        token.count_refusal(1);
+        let delay = token.refusal_delay();
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
+    }
+    response
+}
+
+async fn authorize_and_run(connection: &ConnectionAuth, mut request: Request, next: Next) -> Result<Response, Problem> {
     // With no route, there is only a 404 to be had.
-    let path = extensions.get().map(MatchedPath::as_str);
+    let path = request.extensions().get().map(MatchedPath::as_str);
     let need = path.map_or(Need::Nothing, |path| need(request.method(), path));
-    if !matches!(need, Need::Nothing) {
-        let caller: &Arc<ConnectionAuth> = extensions.get().ok_or(Denial::NoToken)?;
-        let token = caller.admit(bearer(request.headers())).await?;
+    let token = match need {
+        Need::Nothing => connection.token(),
+        Need::Token | Need::Scope(_) => Some(connection.admit(bearer(request.headers())).await?),
+    };
+    if let Some(token) = token {
         token.spend(weight(&need, path))?;
         if matches!(need, Need::Scope(scope) if !token.grant.has(scope)) {
             return Err(Denial::Forbidden.into());
         }
-        request.extensions_mut().insert(token);
+        if !matches!(need, Need::Nothing) {
+            request.extensions_mut().insert(token);
+        }
     }
     tokio::time::timeout(REQUEST_TIMEOUT, next.run(request)).await.map_err(|_| Problem::incomplete())
 }
@@ -124,12 +148,14 @@ fn bearer(headers: &HeaderMap) -> Secret {
 /// One connection, which counts against the last valid token that it showed.
 pub struct ConnectionAuth {
     keyring: Arc<Keyring>,
+    /// How many more connections the node had room for when it accepted this one.
+    free_connections: usize,
     permit: Mutex<Option<(Fingerprint, ConnectionPermit)>>,
 }
 
 impl ConnectionAuth {
-    pub fn new(keyring: Arc<Keyring>) -> ConnectionAuth {
-        ConnectionAuth { keyring, permit: Mutex::default() }
+    pub fn new(keyring: Arc<Keyring>, free_connections: usize) -> ConnectionAuth {
+        ConnectionAuth { keyring, free_connections, permit: Mutex::default() }
     }
 
     pub fn is_known(&self) -> bool {
@@ -138,6 +164,10 @@ impl ConnectionAuth {
 
     pub fn is_revoked(&self) -> bool {
         self.permit().as_ref().is_some_and(|(_, permit)| permit.token().is_revoked())
+    }
+
+    fn token(&self) -> Option<Arc<TokenState>> {
+        self.permit().as_ref().map(|(_, permit)| permit.token().clone())
     }
 
     async fn admit(&self, secret: Secret) -> Result<Arc<TokenState>, Problem> {
@@ -162,7 +192,7 @@ impl ConnectionAuth {
         {
             return Ok(permit.token().clone());
         }
-        Ok(last.insert((fingerprint, self.keyring.admit(secret)?)).1.token().clone())
+        Ok(last.insert((fingerprint, self.keyring.admit(secret, self.free_connections)?)).1.token().clone())
     }
 
     fn permit(&self) -> MutexGuard<'_, Option<(Fingerprint, ConnectionPermit)>> {

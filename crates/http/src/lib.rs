@@ -20,13 +20,17 @@ mod status;
 pub mod tokens;
 pub mod view;
 
+use std::sync::LazyLock;
+
 use axum::{
-    Extension, Json, Router,
+    Extension, Router,
     body::Bytes,
     extract::{
         DefaultBodyLimit, Path,
         rejection::{BytesRejection, PathRejection},
     },
+    http::header::CONTENT_TYPE,
+    response::IntoResponse,
     routing::{delete, get, post, put},
 };
 use client::Client;
@@ -80,6 +84,12 @@ type Segment = Result<Path<String>, PathRejection>;
 )]
 struct Api;
 
+/// Anybody may ask for it, so it is built only once.
+async fn description() -> impl IntoResponse {
+    static JSON: LazyLock<String> = LazyLock::new(|| Api::openapi().to_json().expect("the description is JSON"));
+    ([(CONTENT_TYPE, "application/json")], JSON.as_str())
+}
+
 /// The client's first seed should be the node that serves this: `/healthz` and `/readyz` report on it. It must be [`guarded`].
 pub fn router(client: Client) -> Router {
     Router::new()
@@ -105,7 +115,7 @@ pub fn router(client: Client) -> Router {
         .route("/readyz", get(status::ready).layer(Extension(Readiness::default())))
         .route("/", get(dashboard::page))
         .route("/dashboard/{file}", get(dashboard::file))
-        .route("/openapi.json", get(async || Json(Api::openapi())))
+        .route("/openapi.json", get(description))
         .fallback(async || Problem::no_such_path())
         .method_not_allowed_fallback(async || Problem::wrong_method())
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))

@@ -1,4 +1,4 @@
-//! What clients and nodes say to each other, and how it is framed. It has no state and does no I/O.
+//! What clients and nodes say to each other, and how it is framed. It does no I/O.
 //!
 //! Any request may be sent again, to any node. The few rules here are those that both ends must agree on: whose key
 //! a request is for, who may ask it, which of two routes is later, and what makes a quorum.
@@ -11,6 +11,7 @@ mod note;
 mod peer;
 mod request;
 mod settings;
+mod share;
 mod status;
 mod token;
 
@@ -22,5 +23,6 @@ pub use note::{Failpoint, Note, Stage};
 pub use peer::{Birth, Create, Gossip, Packet, PeerMessage, RaftEntry, RaftMessage, SnapshotEnd, SnapshotSlice};
 pub use request::{Answer, Op, PeerOp, Request, Response, Room, Unavailable};
 pub use settings::{ClusterConfig, DEFAULT_RETRY_WINDOW, Policy};
+pub use share::{Claim, Share};
 pub use status::{NodeStatus, ReplicaStatus, Role};
 pub use token::{Denial, Fingerprint, Grant, Scope, Secret, Token, TokensVersion};

@@ -6,13 +6,12 @@
 use std::{
     collections::VecDeque,
     io::{self, ErrorKind},
-    sync::Arc,
 };
 
-use access::{ConnectionPermit, Keyring, Refusal, Tls};
+use access::{ConnectionPermit, Refusal, Tls, TokenState};
 use mio::{Interest, Registry, net::TcpStream};
 use node::{ClientId, Event};
-use wire::{Addr, Answer, Denial, FrameError, Hello, Request, Response, Unavailable};
+use wire::{Addr, Answer, Claim, Denial, FrameError, Hello, Request, Response, Unavailable};
 
 use crate::{
     clients::auth::Auth,
@@ -30,11 +29,14 @@ const RESPONSES_PER_FRAME: usize = 4096;
 pub const SHARE_BYTES: usize = 64 << 10;
 const SHARE_REQUESTS: usize = 4096;
 
+/// A refused frame counts as one request for each of these, if that is more than the requests that it held.
+const BYTES_PER_REQUEST: usize = 64;
+
 /// A client has this many reviews, a second apart, to finish a frame that it has begun.
 const REVIEWS_PER_FRAME: u8 = 10;
 
 pub enum Caller {
-    Unknown(Arc<Keyring>),
+    Unknown,
     Client(ConnectionPermit),
     Node(Addr),
 }
@@ -51,8 +53,12 @@ pub struct Connection {
     reviews: u8,
     /// Read, but beyond this connection's share of a pass.
     backlog: VecDeque<Request>,
+    /// Bytes read since a request was last passed on or refused.
+    uncounted_bytes: usize,
     pub responses: Vec<Response>,
     unsent: Unsent,
+    /// What [`Connection::held_bytes`] last came to, as a part of its token's share.
+    buffer_claim: Option<Claim>,
 }
 
 /// Why a connection must close, as its caller is told.
@@ -69,7 +75,7 @@ impl Connection {
         socket.set_nodelay(true)?;
         Ok(Connection {
             id,
-            caller: Caller::Unknown(auth.keyring.clone()),
+            caller: Caller::Unknown,
             socket,
             tls: auth.tls.as_ref().map(|tls| Tls::server(&tls.frames)).transpose()?,
             fd,
@@ -79,6 +85,8 @@ impl Connection {
             backlog: VecDeque::new(),
             responses: Vec::new(),
             unsent: Unsent::default(),
+            uncounted_bytes: 0,
+            buffer_claim: None,
         })
     }
 
@@ -109,26 +117,43 @@ impl Connection {
         self.unsent.len() + self.partial.len() + self.backlog.len() * size_of::<Request>()
     }
 
+    pub fn token(&self) -> Option<&TokenState> {
+        match &self.caller {
+            Caller::Client(permit) => Some(permit.token()),
+            Caller::Unknown | Caller::Node(_) => None,
+        }
+    }
+
+    /// Brings its token's share of the buffers up to date.
+    pub fn claim_held_bytes(&mut self) {
+        let held = self.held_bytes();
+        self.buffer_claim = self.token().filter(|_| held > 0).map(|token| token.buffered_bytes.claim(held));
+    }
+
     /// Once a second. Returns whether it must be closed: it is too slow to send a frame, or its token has been revoked.
     pub fn review(&mut self) -> bool {
         self.reviews = self.reviews.saturating_add(u8::from(!self.partial.is_empty()));
-        self.reviews > REVIEWS_PER_FRAME
-            || matches!(&self.caller, Caller::Client(permit) if permit.token().is_revoked())
+        self.reviews > REVIEWS_PER_FRAME || self.token().is_some_and(TokenState::is_revoked)
     }
 
     /// Delivers this connection's share of a pass. After an error it must be closed.
-    pub fn receive(&mut self, buffer: &mut [u8], deliver: &mut impl FnMut(Event)) -> io::Result<()> {
+    pub fn receive(&mut self, auth: &Auth, buffer: &mut [u8], deliver: &mut impl FnMut(Event)) -> io::Result<()> {
         if self.backlog.is_empty() {
             let bytes = self.unread.read(&self.socket, buffer)?;
+            self.uncounted_bytes += bytes.len();
             let bytes = self.decrypt(bytes)?;
-            if let Err(CloseReason(answer)) = self.absorb(bytes) {
+            if let Err(CloseReason(answer)) = self.absorb(auth, bytes) {
                 self.responses.push(Response { id: 0, answer });
                 return self.send(&mut Vec::new()).and(Err(ErrorKind::InvalidData.into()));
             }
         }
         let Caller::Client(permit) = &self.caller else { return Ok(()) };
-        let answered = self.responses.len();
-        for request in self.backlog.drain(..self.backlog.len().min(SHARE_REQUESTS)) {
+        let (answered, taken) = (self.responses.len(), self.backlog.len().min(SHARE_REQUESTS));
+        if taken == 0 {
+            return Ok(());
+        }
+        let size_in_requests = taken.max(std::mem::take(&mut self.uncounted_bytes) / BYTES_PER_REQUEST);
+        for request in self.backlog.drain(..taken) {
             let id = request.id;
             match permit.token().permit(&request.op).and_then(|()| permit.token().spend(request.op.weight())) {
                 Ok(()) => deliver(Event::Request(self.id, request)),
@@ -141,7 +166,12 @@ impl Connection {
         if self.backlog.is_empty() {
             self.backlog = VecDeque::new();
         }
-        if self.responses.len() > answered { self.send(&mut Vec::new()) } else { Ok(()) }
+        let refused = self.responses.len() - answered;
+        if refused == 0 {
+            return Ok(());
+        }
+        permit.token().count_refusal((refused * size_in_requests / taken) as u32);
+        self.send(&mut Vec::new())
     }
 
     /// Writes all of a pass's responses at once.
@@ -169,27 +199,31 @@ impl Connection {
     }
 
     /// Takes whole frames straight from the shared buffer, and keeps only what is left over.
-    fn absorb(&mut self, bytes: &[u8]) -> Result<(), CloseReason> {
+    fn absorb(&mut self, auth: &Auth, bytes: &[u8]) -> Result<(), CloseReason> {
         if self.partial.is_empty() {
-            self.partial = self.take_frames(bytes)?.to_vec();
+            self.partial = self.take_frames(auth, bytes)?.to_vec();
         } else {
             let mut joined = std::mem::take(&mut self.partial);
             joined.extend_from_slice(bytes);
-            let rest = self.take_frames(&joined)?;
+            let rest = self.take_frames(auth, &joined)?;
             (self.partial, self.reviews) =
                 if rest.len() == joined.len() { (joined, self.reviews) } else { (rest.to_vec(), 0) };
         }
         Ok(())
     }
 
-    fn take_frames<'a>(&mut self, mut bytes: &'a [u8]) -> Result<&'a [u8], CloseReason> {
+    fn take_frames<'a>(&mut self, auth: &Auth, mut bytes: &'a [u8]) -> Result<&'a [u8], CloseReason> {
         loop {
             match &self.caller {
-                Caller::Unknown(keyring) => match wire::decode(&mut bytes, HELLO_BYTES)? {
-                    Some(hello) => self.caller = identify(hello, keyring, self.tls.as_ref()).map_err(CloseReason)?,
+                Caller::Unknown => match wire::decode(&mut bytes, HELLO_BYTES)? {
+                    Some(hello) => self.caller = identify(hello, auth, self.tls.as_ref()).map_err(CloseReason)?,
                     None => return Ok(bytes),
                 },
                 Caller::Client(_) => match wire::decode::<Vec<Request>>(&mut bytes, CLIENT_FRAME_BYTES)? {
+                    // It would cost its token nothing.
+                    Some(requests) if requests.is_empty() => {
+                        return Err(CloseReason(Answer::Invalid("a frame must hold at least one request".into())));
+                    }
                     Some(requests) if self.backlog.is_empty() => self.backlog = requests.into(),
                     Some(requests) => self.backlog.extend(requests),
                     None => return Ok(bytes),
@@ -201,13 +235,14 @@ impl Connection {
 }
 
 /// A node must have the cluster's secret, and over TLS its certificate too.
-fn identify(hello: Hello, keyring: &Keyring, tls: Option<&Tls>) -> Result<Caller, Answer> {
+fn identify(hello: Hello, auth: &Auth, tls: Option<&Tls>) -> Result<Caller, Answer> {
+    let (keyring, free) = (&auth.keyring, auth.fds.free_for_clients());
     match hello {
         Hello::Node(addr, secret) if keyring.is_nodes_secret(&secret) && tls.is_none_or(Tls::is_from_a_node) => {
             Ok(Caller::Node(addr))
         }
         Hello::Node(..) => Err(Answer::Denied(Denial::NotAMember)),
-        Hello::Client(secret) => keyring.admit(&secret).map(Caller::Client).map_err(|refusal| match refusal {
+        Hello::Client(secret) => keyring.admit(&secret, free).map(Caller::Client).map_err(|refusal| match refusal {
             Refusal::Denied(denial) => Answer::Denied(denial),
             Refusal::CannotTell => Answer::Retry(Unavailable::NoOwner),
         }),

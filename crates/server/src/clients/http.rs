@@ -6,6 +6,7 @@ use std::{
     collections::HashMap,
     convert::Infallible,
     io,
+    net::SocketAddr,
     pin::pin,
     rc::Rc,
     sync::Arc,
@@ -35,11 +36,12 @@ use tokio::{
 use tokio_rustls::TlsAcceptor;
 use wire::Addr;
 
-use crate::{clients::auth::Auth, clients::unauthenticated::Unauthenticated, net::fd_budget::FdPermit};
+use crate::{clients::auth::Auth, clients::unauthenticated::{ACCEPT_RETRY_INTERVAL, Unauthenticated}, net::fd_budget::FdPermit};
 
 /// From the end of one request to the end of the next one's head.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const HEAD_BYTES: usize = 32 << 10;
+const MAX_ACCEPTS_AT_ONCE: usize = 256;
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 
 /// For the requests that are under way when the node stops. A transfer waits a second at most to settle.
@@ -95,13 +97,13 @@ impl HttpServer {
     async fn run(self: Rc<HttpServer>, mut listener: TcpListener, mut closing: watch::Receiver<()>) {
         let mut reviews = tokio::time::interval(REVIEW_INTERVAL);
         // A crowd that came in one at a time would be served so, and queue at the port, where nothing can refuse it.
-        let at_once = self.auth.fds.max_unauthenticated().div_ceil(8) as u64;
+        let at_once = self.auth.fds.max_unauthenticated().div_ceil(8).min(MAX_ACCEPTS_AT_ONCE) as u64;
         for id in 0.. {
             tokio::select! {
-                (socket, from) = Listener::accept(&mut listener) => {
+                (socket, from) = self.accept(&mut listener) => {
                     let fds = &self.auth.fds;
                     let Some(fd) = fds.take().filter(|_| !fds.are_scarce()) else { continue };
-                    let caller = Arc::new(ConnectionAuth::new(self.auth.keyring.clone()));
+                    let caller = Arc::new(ConnectionAuth::new(self.auth.keyring.clone(), fds.free_for_clients()));
                     let task = spawn_local(self.clone().serve_connection(id, socket, fd, caller.clone(), closing.clone()));
                     self.open.borrow_mut().insert(id, (task.abort_handle(), caller));
                     let displaced = self.unauthenticated.borrow_mut().enter(id, from.ip(), Instant::now());
@@ -118,6 +120,13 @@ impl HttpServer {
         }
         drop((listener, closing));
         tokio::time::sleep(SHUTDOWN_GRACE).await;
+    }
+
+    async fn accept(&self, listener: &mut TcpListener) -> (TcpStream, SocketAddr) {
+        while !self.unauthenticated.borrow().is_open(Instant::now()) {
+            tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
+        }
+        Listener::accept(listener).await
     }
 
     fn review(&self) {
@@ -147,10 +156,10 @@ impl HttpServer {
     ) {
         let _ = socket.set_nodelay(true);
         match &self.auth.tls {
-            None => self.serve_requests(socket, caller, closing).await,
+            None => self.serve_requests(id, socket, caller, closing).await,
             Some(tls) => {
                 if let Ok(stream) = TlsAcceptor::from(tls.http.clone()).accept(socket).await {
-                    self.serve_requests(stream, caller, closing).await;
+                    self.serve_requests(id, stream, caller, closing).await;
                 }
             }
         }
@@ -160,6 +169,7 @@ impl HttpServer {
 
     async fn serve_requests(
         &self,
+        id: u64,
         stream: impl AsyncRead + AsyncWrite + Unpin,
         caller: Arc<ConnectionAuth>,
         mut closing: watch::Receiver<()>,
@@ -170,8 +180,10 @@ impl HttpServer {
             let answer = routes.call(request);
             async {
                 let mut response = answer.await?;
-                // Otherwise a caller with no token could keep this thread busy from one connection.
-                if !caller.is_known() {
+                if caller.is_known() {
+                    self.unauthenticated.borrow_mut().leave(id);
+                } else {
+                    // Otherwise a caller with no token could keep this thread busy from one connection.
                     response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
                 }
                 Ok::<_, Infallible>(response)
@@ -179,6 +191,9 @@ impl HttpServer {
         });
         let mut http = http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(HEAD_BYTES);
+        // A request runs to its end even if its caller hangs up. Its calls to the cluster go on in any case, and must
+        // count against the token's share for as long as they do.
+        http.half_close(true);
         let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
         // However it ends, there is nobody left to tell.
         tokio::select! {

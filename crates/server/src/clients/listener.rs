@@ -21,7 +21,7 @@ use wire::Response;
 use crate::{
     clients::auth::Auth,
     clients::connection::{Caller, Connection, SHARE_BYTES},
-    clients::unauthenticated::Unauthenticated,
+    clients::unauthenticated::{ACCEPT_RETRY_INTERVAL, Unauthenticated},
     net::fd_budget::MAX_FDS,
     net::peer_connection::PeerConnection,
     net::source::Source,
@@ -38,7 +38,8 @@ const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 /// A client that leaves this much unread is closed.
 const MAX_UNSENT_BYTES: usize = 16 << 20;
 
-/// The limit on all clients' buffers together. Beyond it, any that holds more than `SMALL_BUFFER_BYTES` is closed.
+/// The limit on all clients' buffers together. A connection that holds more than `SMALL_BUFFER_BYTES` is closed
+/// if its token is beyond its share of this.
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
 const SMALL_BUFFER_BYTES: usize = 16 << 10;
 
@@ -49,7 +50,7 @@ pub struct Clients {
     listener: TcpListener,
     accepting: bool,
     accepted: u64,
-    auth: Auth,
+    shared: Shared,
     unauthenticated: Unauthenticated,
     next_review: Instant,
     connections: Slab<Connection>,
@@ -57,8 +58,15 @@ pub struct Clients {
     /// The connections that have input, each once.
     ready: VecDeque<ClientId>,
     ready_unauthenticated: VecDeque<ClientId>,
+    /// Those that have input, but are not read until the next review because their token has been refused too often.
+    paused: Vec<ClientId>,
     /// Those that have responses.
     answered: Vec<ClientId>,
+}
+
+/// What each connection borrows while it is worked on.
+struct Shared {
+    auth: Auth,
     read_buffer: Vec<u8>,
     write_buffer: Vec<u8>,
 }
@@ -72,20 +80,25 @@ impl Clients {
             accepting: false,
             accepted: 0,
             unauthenticated: Unauthenticated::new(auth.fds.max_unauthenticated()),
-            auth,
+            shared: Shared { auth, read_buffer: vec![0; SHARE_BYTES], write_buffer: Vec::new() },
             next_review: Instant::now(),
             connections: Slab::new(),
             held_bytes: 0,
             ready: VecDeque::new(),
             ready_unauthenticated: VecDeque::new(),
+            paused: Vec::new(),
             answered: Vec::new(),
-            read_buffer: vec![0; SHARE_BYTES],
-            write_buffer: Vec::new(),
         })
     }
 
-    pub fn has_input(&self) -> bool {
-        self.accepting || !self.ready.is_empty() || !self.ready_unauthenticated.is_empty()
+    /// How long until there is more to do. None if only a new event can bring any.
+    pub fn next_pass(&self) -> Option<Duration> {
+        let may_accept = self.accepting && self.unauthenticated.is_open(Instant::now());
+        if may_accept || !self.ready.is_empty() || !self.ready_unauthenticated.is_empty() {
+            Some(Duration::ZERO)
+        } else {
+            self.accepting.then_some(ACCEPT_RETRY_INTERVAL)
+        }
     }
 
     pub fn wake_listener(&mut self) {
@@ -97,7 +110,7 @@ impl Clients {
         let (id, queued) = (connection.id, connection.has_input());
         connection.wake(event);
         if connection.unsent_bytes() > 0 && event.is_writable() {
-            self.serve(id, |connection, _, _| connection.flush());
+            self.serve(id, |connection, _| connection.flush());
         }
         if !queued {
             self.enqueue(id);
@@ -110,7 +123,7 @@ impl Clients {
         self.review(now);
         self.accept(registry, now);
         let mut peers = Vec::new();
-        for _ in 0..self.ready_unauthenticated.len().min(if self.auth.tls.is_some() { HANDSHAKES } else { ACCEPTS }) {
+        for _ in 0..self.ready_unauthenticated.len().min(if self.shared.auth.tls.is_some() { HANDSHAKES } else { ACCEPTS }) {
             let id = self.ready_unauthenticated.pop_front().expect("counted");
             peers.extend(self.authenticate(registry, id, events));
             if events.len() >= CLIENT_REQUESTS {
@@ -138,15 +151,15 @@ impl Clients {
 
     pub fn flush(&mut self) {
         let mut answered = std::mem::take(&mut self.answered);
-        answered.drain(..).for_each(|id| self.serve(id, |connection, _, buffer| connection.send(buffer)));
+        answered.drain(..).for_each(|id| self.serve(id, |connection, shared| connection.send(&mut shared.write_buffer)));
         self.answered = answered;
     }
 
     /// Accepts no faster than connections are authenticated. The rest wait in the kernel's backlog, at no cost.
     fn accept(&mut self, registry: &Registry, now: Instant) {
-        let room = ACCEPTS.min(self.auth.fds.max_unauthenticated() / 2);
+        let room = ACCEPTS.min(self.shared.auth.fds.max_unauthenticated() / 2);
         for _ in self.ready_unauthenticated.len()..room {
-            if !self.accepting {
+            if !self.accepting || !self.unauthenticated.is_open(now) {
                 return;
             }
             match self.listener.accept() {
@@ -160,11 +173,11 @@ impl Clients {
 
     /// Closes the socket if there is no room for it.
     fn add(&mut self, registry: &Registry, socket: TcpStream, from: IpAddr, now: Instant) {
-        let Some(fd) = self.auth.fds.take() else { return };
+        let Some(fd) = self.shared.auth.fds.take() else { return };
         let entry = self.connections.vacant_entry();
         self.accepted += 1;
         let (slot, id) = (entry.key(), ClientId(self.accepted << SLOT_BITS | entry.key() as u64));
-        let Ok(mut connection) = Connection::new(id, socket, fd, &self.auth) else { return };
+        let Ok(mut connection) = Connection::new(id, socket, fd, &self.shared.auth) else { return };
         if connection.register(registry, Source::Connection(slot)).is_ok() {
             entry.insert(connection);
             self.unauthenticated.enter(id.0, from, now).and_then(|displaced| self.remove(ClientId(displaced)));
@@ -172,7 +185,13 @@ impl Clients {
     }
 
     fn read(&mut self, id: ClientId, events: &mut Vec<Event>) {
-        self.serve(id, |connection, buffer, _| connection.receive(buffer, &mut |event| events.push(event)));
+        let token = find(&mut self.connections, id).and_then(|connection| connection.token());
+        if token.is_some_and(|token| !token.refusal_delay().is_zero()) {
+            return self.paused.push(id);
+        }
+        self.serve(id, |connection, shared| {
+            connection.receive(&shared.auth, &mut shared.read_buffer, &mut |event| events.push(event))
+        });
         self.enqueue(id);
     }
 
@@ -180,8 +199,7 @@ impl Clients {
     fn authenticate(&mut self, registry: &Registry, id: ClientId, events: &mut Vec<Event>) -> Option<PeerConnection> {
         self.read(id, events);
         match find(&mut self.connections, id)?.caller {
-            Caller::Unknown(_) => {}
-            Caller::Client(_) if self.auth.fds.are_scarce() => drop(self.remove(id)),
+            Caller::Unknown => {}
             Caller::Client(_) => self.unauthenticated.leave(id.0),
             Caller::Node(_) => return self.remove(id)?.into_peer_connection(registry),
         }
@@ -191,6 +209,7 @@ impl Clients {
     fn review(&mut self, now: Instant) {
         if now >= self.next_review {
             self.next_review = now + REVIEW_INTERVAL;
+            self.ready.extend(self.paused.drain(..));
             let mut unwanted = Vec::from_iter(std::iter::from_fn(|| self.unauthenticated.overdue(now)).map(ClientId));
             unwanted.extend(self.connections.iter_mut().filter_map(|(_, it)| it.review().then_some(it.id)));
             unwanted.into_iter().for_each(|id| drop(self.remove(id)));
@@ -199,22 +218,23 @@ impl Clients {
 
     fn enqueue(&mut self, id: ClientId) {
         match find(&mut self.connections, id).filter(|connection| connection.has_input()) {
-            Some(Connection { caller: Caller::Unknown(_), .. }) => self.ready_unauthenticated.push_back(id),
+            Some(Connection { caller: Caller::Unknown, .. }) => self.ready_unauthenticated.push_back(id),
             Some(_) => self.ready.push_back(id),
             None => {}
         }
     }
 
-    /// Works on a connection, with the shared buffers. Closes it if that fails or leaves it holding too much.
-    fn serve(&mut self, id: ClientId, work: impl FnOnce(&mut Connection, &mut [u8], &mut Vec<u8>) -> io::Result<()>) {
+    /// Works on a connection. Closes it if that fails or leaves it holding too much.
+    fn serve(&mut self, id: ClientId, work: impl FnOnce(&mut Connection, &mut Shared) -> io::Result<()>) {
         let Some(connection) = find(&mut self.connections, id) else { return };
         self.held_bytes -= connection.held_bytes();
-        let result = work(connection, &mut self.read_buffer, &mut self.write_buffer);
-        let held = connection.held_bytes();
-        let crowding = held > SMALL_BUFFER_BYTES && self.held_bytes + held > MAX_BUFFERED_BYTES;
-        let greedy =
-            connection.unsent_bytes() > MAX_UNSENT_BYTES || (crowding && !matches!(connection.caller, Caller::Node(_)));
-        self.held_bytes += held;
+        let result = work(connection, &mut self.shared);
+        connection.claim_held_bytes();
+        self.held_bytes += connection.held_bytes();
+        let free = MAX_BUFFERED_BYTES.saturating_sub(self.held_bytes);
+        let is_over_share = connection.token().is_some_and(|token| !token.buffered_bytes.is_within(free));
+        let greedy = connection.unsent_bytes() > MAX_UNSENT_BYTES
+            || (is_over_share && connection.held_bytes() > SMALL_BUFFER_BYTES);
         if result.is_err() || greedy {
             self.remove(id);
         }

@@ -95,7 +95,7 @@ impl Work {
     /// Until the event loop has gone.
     fn run(mut self) {
         loop {
-            let wait = if self.clients.has_input() { Duration::ZERO } else { MAX_SLEEP };
+            let wait = self.clients.next_pass().unwrap_or(MAX_SLEEP);
             if let Some(share) = self.poller.wait(wait).expect("polling the clients' sockets failed") {
                 self.busy.store(share.to_bits(), Ordering::Relaxed);
             }

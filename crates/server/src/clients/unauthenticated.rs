@@ -2,6 +2,8 @@
 //!
 //! **Invariant:** they hold few file descriptors, and none for long. When there are too many, the oldest is closed, never
 //! the newest: a real caller needs only a round trip or two, so a flood of silent connections cannot keep it out.
+//! But the oldest is first given a grace period, during which newcomers wait in the kernel's backlog. Otherwise a client
+//! that opens many connections at once would have each push out an earlier one, reconnect those, and never be served.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
@@ -12,6 +14,13 @@ use std::{
 /// For the handshake and the token.
 const AUTH_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// The grace period is this much for each place. So however few places there are, silent connections are cleared at
+/// 4,000 a second, which empties the kernel's usual backlog in one.
+const GRACE_PER_PLACE: Duration = Duration::from_micros(250);
+
+/// How often a listener looks again while it may not accept.
+pub const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(5);
+
 /// Connections go by numbers, which must rise.
 pub struct Unauthenticated {
     capacity: usize,
@@ -20,19 +29,27 @@ pub struct Unauthenticated {
 }
 
 impl Unauthenticated {
-    /// One address may have half of the capacity.
     pub fn new(capacity: usize) -> Unauthenticated {
         Unauthenticated { capacity, waiting: BTreeMap::new(), by_address: HashMap::new() }
     }
 
-    /// Returns the connection to close, if one must make way.
+    /// Whether another connection may be accepted: there is room, or the oldest has had its grace period.
+    pub fn is_open(&self, now: Instant) -> bool {
+        let grace = GRACE_PER_PLACE * self.capacity as u32;
+        self.waiting.len() < self.capacity || self.waiting.values().next().is_none_or(|&(_, since)| now >= since + grace)
+    }
+
+    /// Returns the connection to close, if one must make way. An address with over half of the places loses its own.
     pub fn enter(&mut self, connection: u64, from: IpAddr, now: Instant) -> Option<u64> {
         self.waiting.insert(connection, (from, now));
         let same_address = self.by_address.entry(from).or_default();
         same_address.insert(connection);
+        if self.waiting.len() <= self.capacity {
+            return None;
+        }
         let oldest = match same_address.first() {
             Some(&oldest) if same_address.len() > self.capacity / 2 => oldest,
-            _ => *self.waiting.keys().next().filter(|_| self.waiting.len() > self.capacity)?,
+            _ => *self.waiting.keys().next()?,
         };
         self.leave(oldest);
         Some(oldest)
@@ -65,8 +82,10 @@ mod tests {
             (Unauthenticated::new(4), Instant::now(), |last| IpAddr::from([10, 0, 0, last]));
         let closed =
             [1, 2, 2, 2, 2, 3, 4].into_iter().zip(0..).map(|(last, id)| unauthenticated.enter(id, host(last), now));
-        assert_eq!(Vec::from_iter(closed), [None, None, None, Some(1), Some(2), None, Some(0)]);
+        assert_eq!(Vec::from_iter(closed), [None, None, None, None, Some(1), Some(0), Some(2)]);
+        assert!(!unauthenticated.is_open(now) && unauthenticated.is_open(now + 4 * GRACE_PER_PLACE));
         unauthenticated.leave(3);
+        assert!(unauthenticated.is_open(now));
         assert_eq!(
             (unauthenticated.overdue(now + AUTH_TIMEOUT), unauthenticated.overdue(now + 2 * AUTH_TIMEOUT)),
             (None, Some(4))

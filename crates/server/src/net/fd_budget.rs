@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use rustix::process::{Resource, getrlimit};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use wire::Share;
 
 /// Each leader delivers receipts to every other in turn. With more leaders than links, each delivery connects anew.
 const MAX_LINKS: usize = 4096;
@@ -12,7 +13,7 @@ const MAX_LINKS: usize = 4096;
 pub const MAX_FDS: usize = 1 << 22;
 
 /// The most unauthenticated connections at each port.
-const MAX_UNAUTHENTICATED: usize = 2048;
+const MAX_UNAUTHENTICATED: usize = 8192;
 
 /// Held for as long as a connection is open.
 pub type FdPermit = OwnedSemaphorePermit;
@@ -40,16 +41,21 @@ impl FdBudget {
         (self.count / 4).clamp(2, MAX_UNAUTHENTICATED)
     }
 
+    /// How many more connections clients may open.
+    pub fn free_for_clients(&self) -> usize {
+        self.free.available_permits().saturating_sub(self.kept_for_nodes)
+    }
+
     /// Whether only the descriptors reserved for other nodes are left, so that a new client must be closed.
     pub fn are_scarce(&self) -> bool {
         self.free.available_permits() < self.kept_for_nodes
     }
 }
 
-/// How many connections a node keeps before it turns clients away, under this process's limit on open files.
+/// How many connections a node keeps for one token that is alone, under this process's limit on open files.
 pub fn max_client_connections() -> usize {
     let FdBudget { count, kept_for_nodes, .. } = FdBudget::new();
-    count - kept_for_nodes
+    Share::max_alone(count - kept_for_nodes)
 }
 
 pub fn max_links() -> usize {
