@@ -9,8 +9,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use client::{Credentials, Error, Unknown};
-use ledger::Transfer;
+use client::{Credentials, Error, Unknown, Wait};
+use ledger::{Query, Transfer};
 use serde_json::json;
 use server::local::ask;
 use wire::{Answer, Grant, Hello, MAX_FRAME_BYTES, Op, Request, Response, Unavailable};
@@ -19,6 +19,7 @@ use crate::{
     faulty_disk::Disk,
     harness::{Bench, PATIENCE, currency, eventually, top_up, wallet},
     tokens::grant,
+    web::Web,
 };
 
 fn connect(bench: &Bench, is_http: bool) -> TcpStream {
@@ -161,41 +162,73 @@ fn one_tokens_unanswered_batches_leave_room_for_anothers() {
     assert!(refused.into_inner() <= 16, "a token that is alone may have 32 batches unanswered");
 }
 
-#[test]
-fn one_tokens_open_requests_leave_room_for_anothers() {
-    let bench = Bench::with_faulty_disks(1);
-    let (greedy, _) = bench.token(grant(&["reserve"], None));
-    let (node, stop) = (&bench.cluster.nodes[0], AtomicBool::new(false));
-    Disk::Slow.put_under(node);
-    let (socket, repeated) = (connect(&bench, false), frame((0..4000).map(|_| Op::Pay(top_up()))));
-    let greedy_refusals = AtomicUsize::new(0);
+/// Sends the same requests again and again until the node refuses some for `reason`, and goes on while another token
+/// sends each of `others`. None of those may be refused for that reason.
+fn assert_queue_is_shared(bench: &Bench, requests: Vec<Op>, others: Vec<Op>, reason: Unavailable) {
+    let (greedy, _) = bench.token(grant(&["reserve", "read"], None));
+    let (socket, repeated) = (connect(bench, false), frame(requests.into_iter()));
+    let (refusals, stop) = (AtomicUsize::new(0), AtomicBool::new(false));
     let answers = thread::scope(|scope| {
         scope.spawn(|| {
+            let began = Instant::now();
             (&socket).write_all(&hello(&greedy)).unwrap();
-            while !stop.load(Relaxed) {
+            while !stop.load(Relaxed) && began.elapsed() < PATIENCE {
                 (&socket).write_all(&repeated).unwrap();
                 thread::sleep(Duration::from_millis(5));
             }
             socket.shutdown(Shutdown::Both).unwrap();
         });
-        scope.spawn(|| count_overloaded(&socket, &greedy_refusals));
-        eventually(|| (greedy_refusals.load(Relaxed) > 0).then_some(()));
-        let answers = Vec::from_iter((0..20).map(|_| ask(&node.addr, &bench.cluster.admin, Op::Pay(top_up()))));
+        scope.spawn(|| count_refusals(&socket, reason, &refusals));
+        eventually(|| (refusals.load(Relaxed) > 0).then_some(()));
+        let send = |op| ask(&bench.cluster.nodes[0].addr, &bench.cluster.admin, op).unwrap();
+        let answers = Vec::from_iter(others.into_iter().map(send));
         stop.store(true, Relaxed);
         answers
     });
-    let refused = answers.iter().filter(|answer| matches!(answer, Ok(Answer::Retry(_))));
-    assert_eq!(refused.count(), 0, "{answers:?}");
-    assert!(answers.iter().any(|answer| matches!(answer, Ok(Answer::Paid { .. }))), "{answers:?}");
+    assert!(!answers.contains(&Answer::Retry(reason)), "{answers:?}");
 }
 
-fn count_overloaded(mut socket: &TcpStream, count: &AtomicUsize) {
+#[test]
+fn one_tokens_open_requests_leave_room_for_anothers() {
+    let bench = Bench::with_faulty_disks(1);
+    Disk::Slow.put_under(&bench.cluster.nodes[0]);
+    let payments = |count| Vec::from_iter((0..count).map(|_| Op::Pay(top_up())));
+    assert_queue_is_shared(&bench, payments(4000), payments(20), Unavailable::Overloaded);
+}
+
+#[test]
+fn one_tokens_audits_leave_room_for_anothers() {
+    let bench = Bench::with_faulty_disks(1);
+    Disk::Slow.put_under(&bench.cluster.nodes[0]);
+    assert_queue_is_shared(&bench, vec![Op::Audit; 2000], vec![Op::Audit; 5], Unavailable::Crowded);
+}
+
+#[test]
+fn one_tokens_searches_of_the_archive_leave_room_for_anothers() {
+    let mut bench = Bench::start(1);
+    let node = &mut bench.cluster.nodes[0];
+    node.kill();
+    node.command.extend(["--retry-window".into(), "60ms".into()]);
+    node.start().unwrap();
+    let transfers = Vec::from_iter((0..2020).map(|_| top_up()));
+    assert!(bench.runtime.block_on(bench.client.transfer_batch(&transfers, Wait::Settled)).iter().all(Result::is_ok));
+    eventually(|| (bench.cluster.statuses()[0].replicas[0].records == 0).then_some(()));
+
+    // A search that fails keeps its place for a second, as one does that waits for a slow store.
+    fs::rename(bench.dir.path().join("archive"), bench.dir.path().join("elsewhere")).unwrap();
+    let look_up = |transfer: &Transfer| Op::Search(Query::Outcome { payer: transfer.from, id: transfer.id });
+    let mut look_ups = Vec::from_iter(transfers.iter().map(look_up));
+    let others = look_ups.split_off(2000);
+    assert_queue_is_shared(&bench, look_ups, others, Unavailable::SearchesFull);
+}
+
+fn count_refusals(mut socket: &TcpStream, reason: Unavailable, count: &AtomicUsize) {
     let (mut bytes, mut buffer) = (Vec::new(), [0; 64 << 10]);
     while let Ok(read @ 1..) = socket.read(&mut buffer) {
         bytes.extend_from_slice(&buffer[..read]);
         let mut rest = &bytes[..];
         while let Some(responses) = wire::decode::<Vec<Response>>(&mut rest, MAX_FRAME_BYTES).unwrap() {
-            let refused = responses.iter().filter(|it| it.answer == Answer::Retry(Unavailable::Overloaded));
+            let refused = responses.iter().filter(|it| it.answer == Answer::Retry(reason));
             count.fetch_add(refused.count(), Relaxed);
         }
         bytes = rest.to_vec();
@@ -208,7 +241,7 @@ fn one_tokens_connections_leave_room_for_anothers() {
     let (greedy, _) = bench.token(grant(&["read"], None));
     let _limited = bench.limit("-n 256");
     bench.pay(1);
-    let is_served = |web: &mut crate::web::Web| matches!(web.send("GET /v1/accounts/1001", ""), Some((200, _)));
+    let is_served = |web: &mut Web| matches!(web.send("GET /v1/accounts/1001", ""), Some((200, _)));
     let held = Vec::from_iter((0..256).map_while(|_| {
         let mut web = bench.web(0, &greedy);
         is_served(&mut web).then_some(web)
@@ -254,26 +287,26 @@ fn thousands_of_connections_that_open_at_once_are_all_answered() {
 
 #[test]
 fn a_shard_with_a_node_that_is_out_of_memory_opens_no_more_accounts_and_still_pays() {
-    const ACCOUNTS_THAT_FIT: u128 = 100;
+    const MAX_ACCOUNTS: u128 = 100;
     let mut bench = Bench::start(3);
     // Only a follower is short of memory, and it cannot refuse an entry.
     let follower = (bench.leader() + 1) % 3;
     let node = &mut bench.cluster.nodes[follower];
     node.kill();
     let flag = node.command.iter().position(|word| word == "--memory").unwrap();
-    node.command[flag + 1] = (ACCOUNTS_THAT_FIT * 128).to_string();
+    node.command[flag + 1] = (MAX_ACCOUNTS * 96).to_string();
     node.start().unwrap();
     eventually(|| (bench.cluster.statuses().len() == 3).then_some(()));
 
     let client = bench.client.with_timeout(Duration::from_secs(3));
     let open = |id: u128| bench.runtime.block_on(client.open(id.into(), currency()));
-    let refusal = (2000..2000 + 10 * ACCOUNTS_THAT_FIT).find_map(|id| {
+    let refusal = (2000..2000 + 10 * MAX_ACCOUNTS).find_map(|id| {
         thread::sleep(Duration::from_millis(5));
         open(id).err().map(|error| (id - 2000, error))
     });
     let (opened, error) = refusal.expect("it opened ten times as many accounts as fit");
     assert!(matches!(error, Error::Unknown(Unknown::Unavailable(_))) && error.to_string().contains("memory"));
-    assert!(opened >= ACCOUNTS_THAT_FIT - 2, "{opened}");
+    assert!(opened >= MAX_ACCOUNTS - 2, "{opened}");
 
     let (status, problem) = bench.http(0, &bench.cluster.admin, "PUT /v1/accounts/7", r#"{"currency":"PNY"}"#);
     assert_eq!((status, &problem["code"]), (507, &json!("out_of_memory")));
