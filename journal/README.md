@@ -31,6 +31,7 @@ the simulator. [ARCHITECTURE.md](../ARCHITECTURE.md#words) has the other words, 
 - [archive-files.md](decisions/archive-files.md): Parquet at under 100 bytes a transfer.
 - [monitoring.md](decisions/monitoring.md): seeing a whole cluster from any node, at a bounded cost.
 - [security.md](decisions/security.md): tokens that need no leader, and TLS for 120,000 connections.
+- [fair-shares.md](decisions/fair-shares.md): how one token stopped the others, and the one rule that divides every queue.
 - [placement.md](decisions/placement.md): draining, gathering at night, how a node knows what it can carry, and the race at dusk.
 - [dependencies.md](decisions/dependencies.md): what we build on, and the traps in `raft`.
 

@@ -40,7 +40,7 @@ impl Keyring {
     pub fn new(membership: &Membership) -> Keyring {
         Keyring {
             nodes: membership.secret().map(fingerprint),
-            unlimited: TokenState::new(Grant::unlimited("nodes")),
+            unlimited: TokenState::new(0, Grant::unlimited("nodes")),
             states: RwLock::default(),
             is_current: AtomicBool::new(false),
         }
@@ -53,7 +53,9 @@ impl Keyring {
             if states.get(&token.fingerprint).map(|state| state.is_revoked()) != Some(token.revoked) {
                 let (id, Grant { name, scopes, .. }) = (format!("{:016x}", token.fingerprint.id()), &token.grant);
                 tracing::info!(id, name, ?scopes, "a token is {}", if token.revoked { "revoked" } else { "valid" });
-                let state = states.entry(token.fingerprint).or_insert_with(|| TokenState::new(token.grant.clone()));
+                let state = states
+                    .entry(token.fingerprint)
+                    .or_insert_with(|| TokenState::new(token.fingerprint.id(), token.grant.clone()));
                 state.revoked.fetch_or(token.revoked, SeqCst);
             }
         }
@@ -89,6 +91,8 @@ impl Keyring {
 
 /// One token at one node.
 pub struct TokenState {
+    /// 0 for the nodes' secret.
+    pub id: u64,
     pub grant: Grant,
     /// The transfers of its HTTP batches that have no answer yet.
     pub unanswered_transfers: Share,
@@ -101,8 +105,9 @@ pub struct TokenState {
 }
 
 impl TokenState {
-    fn new(grant: Grant) -> Arc<TokenState> {
+    fn new(id: u64, grant: Grant) -> Arc<TokenState> {
         Arc::new(TokenState {
+            id,
             grant,
             unanswered_transfers: Share::default(),
             buffered_bytes: Share::default(),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use disk::{Disk, Memory, Opened, Sizes};
 use ledger::Timestamp;
-use node::{ClientId, Config, Effect, Event, Limits, Node, Now};
+use node::{ClientId, Config, Effect, Event, Limits, Node, Now, TokenId};
 use wire::{ClusterConfig, ClusterId, Op, Policy, Request};
 
 pub const MAX_DEPTH: u8 = 3;
@@ -50,7 +50,7 @@ impl Rig {
     }
 
     pub fn request(&mut self, request: Request) {
-        self.nodes[0].1.node.handle(self.now, Event::Request(ClientId(1), request));
+        self.nodes[0].1.node.handle(self.now, Event::Request(ClientId(1), TokenId(1), request));
     }
 
     pub fn ask(&mut self, op: Op) {

@@ -128,6 +128,9 @@ impl From<Error> for Problem {
             Error::Denied(denial) => denial.into(),
             Error::Conflict(_) => Problem::new(StatusCode::CONFLICT, "conflict", error),
             Error::UnknownCurrency => Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "unknown_currency", error),
+            Error::Unknown(Unknown::Unavailable(reason @ Unavailable::OutOfMemory)) => {
+                Problem::new(StatusCode::INSUFFICIENT_STORAGE, "out_of_memory", reason)
+            }
             Error::Unknown(_) | Error::Unaudited(_) => Problem::unavailable(error),
         }
     }

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use serde::Serialize;
 use utoipa::ToSchema;
-use wire::{Condition, Intent, NodeRecord, NodeStatus, Role};
+use wire::{Intent, NodeRecord, NodeStatus, Role};
 
 use crate::{Shard, Survey};
 
@@ -70,7 +70,7 @@ impl Node {
                 _ => NodeState::Serving,
             },
             drained,
-            strained: status.is_some_and(|status| status.condition == Condition::Strained),
+            strained: status.is_some_and(|status| status.condition.is_strained()),
             busy: status.map_or(0.0, |status| status.busy),
             replicas,
             leads: held.iter().filter(|replica| replica.role == Role::Leader).count(),

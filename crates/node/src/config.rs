@@ -63,6 +63,8 @@ pub struct Limits {
     /// Accounts beyond which replicas do not gather on a node. A slow machine of 2 cores hands over half of these in
     /// about 5 seconds, which is what a steep dusk allows.
     pub gathered_accounts: u64,
+    /// Accounts on one node, at which no shard with a replica there opens another. See [`max_accounts`](crate::max_accounts).
+    pub max_accounts: u64,
     /// Payees whose currency is remembered.
     pub cached_payees: usize,
     /// A member that is silent for this long is replaced.
@@ -88,6 +90,7 @@ impl Default for Limits {
             unarchived_records: 8_000_000,
             file_rows: 1 << 18,
             gathered_accounts: 24_000_000,
+            max_accounts: u64::MAX,
             cached_payees: 1 << 19,
             replace_after: Duration::from_secs(10),
             abort_after: Duration::from_secs(5),

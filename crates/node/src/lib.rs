@@ -21,7 +21,8 @@ mod testing;
 
 pub use cluster::tokens::Tokens;
 pub use config::{Config, Identity, Limits};
-pub use io::{ArchiveResult, ArchiveTask, ClientId, Effect, Event, LogWrite, Now, SnapshotId, SnapshotWrite};
+pub use io::{ArchiveResult, ArchiveTask, ClientId, Effect, Event, LogWrite, Now, SnapshotId, SnapshotWrite, TokenId};
+pub use load::max_accounts;
 pub use node::Node;
 pub use replica::{
     recovery::{Damaged, Recovery, found},

@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use wire::{Condition, Intent, Room};
+use wire::{Addr, Condition, Intent, Room};
 
 use crate::{Config, Node, context::Context, env::Env, replica::Replica};
 
@@ -31,6 +31,12 @@ pub(crate) fn together(heat: f32, other: f32) -> f32 {
 /// An account takes 64 bytes. As much again is left for its history, and for a copy on its way in.
 pub(crate) fn accounts_that_fit(config: &Config) -> u64 {
     config.memory_bytes / 128
+}
+
+/// The accounts at which a node with this much memory refuses more. It is a third above `accounts_that_fit`, so that a
+/// node that has grown too full has time to move a replica away before any caller is refused.
+pub fn max_accounts(memory_bytes: u64) -> u64 {
+    memory_bytes / 96
 }
 
 #[derive(Default)]
@@ -122,9 +128,20 @@ impl Context {
         self.load.accounts > accounts_that_fit(&self.env.config)
     }
 
+    /// Whether this node, or another that it has heard from lately, can hold no more accounts.
+    pub fn is_out_of_memory(&self, node: &Addr) -> bool {
+        if *node == self.env.config.addr {
+            self.load.accounts >= self.env.config.limits.max_accounts
+        } else {
+            self.peers.condition(node) == Some(Condition::OutOfMemory)
+        }
+    }
+
     pub fn condition(&self) -> Condition {
         if self.load.stopping.is_some() || self.hints.intent(&self.env.config.addr) == Intent::Drain {
             Condition::Leaving
+        } else if self.is_out_of_memory(&self.env.config.addr) {
+            Condition::OutOfMemory
         } else if self.load.is_overworked() || self.is_full() {
             Condition::Strained
         } else {

@@ -34,6 +34,14 @@ pub enum Condition {
     Fit,
     /// It has had too much work for some seconds, or holds more than its memory should.
     Strained,
+    /// It is strained, and holds so many accounts that its shards must open no more.
+    OutOfMemory,
     /// It is drained or about to stop, and takes no lead and no replica.
     Leaving,
+}
+
+impl Condition {
+    pub fn is_strained(self) -> bool {
+        matches!(self, Condition::Strained | Condition::OutOfMemory)
+    }
 }

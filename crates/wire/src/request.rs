@@ -229,6 +229,8 @@ pub enum Unavailable {
     TooFast,
     #[error("the node has as many searches of the archive under way as it can take")]
     SearchesFull,
+    #[error("a node of the account's shard has no memory for more accounts; add machines, or raise its --memory")]
+    OutOfMemory,
 }
 
 /// A node's answer to "could you hold another replica?"

@@ -11,10 +11,10 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use ledger::{Absence, Excerpt, Invalid, Progress, Query, QueryResult, Search};
-use wire::{Answer, Op, Unavailable};
+use wire::{Answer, Claim, Op, Unavailable};
 
 use super::{HOLD_TIMEOUT, PendingRequest};
-use crate::{ArchiveTask, env::Env};
+use crate::{ArchiveTask, env::Env, flow::shares::Shares};
 
 /// Searches that are under way, or whose findings are kept.
 const MAX_SEARCHES: usize = 1024;
@@ -28,7 +28,9 @@ const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(crate) struct Archive {
     health: Health,
-    searches: BTreeMap<Query, Job>,
+    /// Each counts against the share of the token that began it.
+    searches: BTreeMap<Query, (Job, Claim)>,
+    shares: Shares,
     /// Requests whose id was not found. They are dispatched again at the end of the turn.
     pub not_found: Vec<PendingRequest>,
 }
@@ -94,7 +96,7 @@ impl Archive {
             health.is_checking = true;
             env.use_archive(ArchiveTask::Check);
         }
-        self.searches.retain(|_, job| match job {
+        self.searches.retain(|_, (job, _)| match job {
             Job::Reading { requests, .. } => {
                 let impatient = requests.extract_if(.., |request| request.deadline <= now);
                 impatient.for_each(|request| env.output.answer(request.caller, Answer::Retry(Unavailable::Searching)));
@@ -126,8 +128,8 @@ impl Archive {
             Ok(Progress::Absent(absence)) => return self.conclude_search(request, Ending::Absent(absence), env),
             Ok(Progress::Unfinished(search)) => search,
         };
-        let is_full = self.searches.len() >= MAX_SEARCHES;
-        match self.searches.get_mut(&search.query()) {
+        let free = MAX_SEARCHES - self.searches.len();
+        match self.searches.get_mut(&search.query()).map(|(job, _)| job) {
             Some(Job::Reading { requests, asked, .. }) => {
                 *asked = env.now;
                 requests.push(request);
@@ -140,13 +142,15 @@ impl Archive {
                 }
                 self.conclude_search(request, ending, env);
             }
-            None if is_full => env.output.answer(request.caller, Answer::Retry(Unavailable::SearchesFull)),
-            None => self.read_for(search, vec![request], env.now, env),
+            None => match self.shares.claim(request.token, free) {
+                Some(claim) => self.read_for(search, claim, vec![request], env.now, env),
+                None => env.output.answer(request.caller, Answer::Retry(Unavailable::SearchesFull)),
+            },
         }
     }
 
     pub fn read(&mut self, query: Query, excerpt: Option<Excerpt>, env: &mut Env) {
-        let Some(Job::Reading { search, requests, asked }) = self.searches.remove(&query) else { return };
+        let Some((Job::Reading { search, requests, asked }, claim)) = self.searches.remove(&query) else { return };
         let ending = match excerpt.map(|excerpt| search.absorb(excerpt)) {
             None => {
                 self.health.missed_until = env.now + 3 * RECHECK_INTERVAL;
@@ -156,19 +160,26 @@ impl Archive {
             Some(Ok(Progress::Found(result))) => Ending::Found(result),
             Some(Ok(Progress::Absent(absence))) => Ending::Absent(absence),
             Some(Ok(Progress::Unfinished(_))) if env.now - asked > IDLE_SEARCH_TIMEOUT => return,
-            Some(Ok(Progress::Unfinished(search))) => return self.read_for(search, requests, asked, env),
+            Some(Ok(Progress::Unfinished(search))) => return self.read_for(search, claim, requests, asked, env),
         };
         // Keeping a failure spares a store in trouble from every retry.
         if requests.is_empty() || ending.is_failure() {
-            self.searches.insert(query, Job::Ended { ending: ending.clone(), at: env.now });
+            self.searches.insert(query, (Job::Ended { ending: ending.clone(), at: env.now }, claim));
         }
         requests.into_iter().for_each(|request| self.conclude_search(request, ending.clone(), env));
     }
 
-    fn read_for(&mut self, search: Search, requests: Vec<PendingRequest>, asked: Duration, env: &mut Env) {
+    fn read_for(
+        &mut self,
+        search: Search,
+        claim: Claim,
+        requests: Vec<PendingRequest>,
+        asked: Duration,
+        env: &mut Env,
+    ) {
         let (query, (file, wanted)) = (search.query(), search.wants());
         env.use_archive(ArchiveTask::Read { query, file, wanted });
-        self.searches.insert(query, Job::Reading { search, requests, asked });
+        self.searches.insert(query, (Job::Reading { search, requests, asked }, claim));
     }
 
     fn conclude_search(&mut self, request: PendingRequest, ending: Ending, env: &mut Env) {

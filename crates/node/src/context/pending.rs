@@ -3,9 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use ledger::{Absence, AccountId, Delivery, Handoff, Payee};
-use wire::{Op, ReplicaId};
+use wire::{Claim, Op, ReplicaId};
 
-use crate::env::output::Caller;
+use crate::{TokenId, env::output::Caller};
 
 /// How long a node holds a request that is waiting for an owner or for a credit, before it answers "try again".
 /// The gap after a seal, and a leadership transfer, normally end well within this.
@@ -17,6 +17,9 @@ pub(crate) const RPC_TIMEOUT: Duration = Duration::from_secs(1);
 /// A request that has been admitted and not yet answered.
 pub(crate) struct PendingRequest {
     pub caller: Caller,
+    pub token: TokenId,
+    /// Its place in that token's share of the open requests.
+    pub claim: Option<Claim>,
     pub op: Op,
     /// Whether this node may forward it to another, rather than redirect the caller.
     pub relay: bool,
@@ -40,7 +43,10 @@ pub(crate) type Check = (AccountId, PendingRequest);
 /// Says which part of the node made a call, and so gets its answer.
 pub(crate) enum RpcTag {
     /// A request that was forwarded for this caller.
-    Relay(Caller),
+    Relay {
+        caller: Caller,
+        _claim: Option<Claim>,
+    },
     Audit,
     /// A confirmed read of one account, from its owner.
     Check(Box<Check>),

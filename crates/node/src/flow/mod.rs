@@ -4,3 +4,4 @@
 pub(crate) mod backpressure;
 pub(crate) mod batching;
 pub(crate) mod pacer;
+pub(crate) mod shares;

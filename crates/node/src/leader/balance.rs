@@ -41,7 +41,7 @@ pub(super) fn review(weight: u32, led_besides: u32, group: &mut Group, cx: &mut 
     };
     // With less of a gap, the move would only swap which node is the busier. What a strained node gets done wavers, and
     // says too little of its load.
-    let is_strained = cx.peers.condition(&successor.addr) == Some(Condition::Strained);
+    let is_strained = cx.peers.condition(&successor.addr).is_some_and(Condition::is_strained);
     if led_besides.saturating_sub(led) > weight / 2 + if is_strained { led } else { 0 } {
         cx.load.next_handover = cx.env.now + HANDOVER_INTERVAL;
         let reason = format!("its node leads a weight of {led} against {} here", cx.load.led);

@@ -131,7 +131,7 @@ fn is_strained(voter: &Member, cx: &Context) -> bool {
     if voter.addr == cx.env.config.addr {
         cx.is_full()
     } else {
-        cx.peers.condition(&voter.addr) == Some(Condition::Strained)
+        cx.peers.condition(&voter.addr).is_some_and(Condition::is_strained)
     }
 }
 
@@ -161,5 +161,5 @@ fn relief(source: &Room, need: &Need, mut others: Vec<Room>) -> Option<Room> {
         }
     };
     others.retain(|room| room.accounts + need.accounts <= room.accounts_that_fit && is_better(room));
-    need.emptiest(&others).ok()?.pop().filter(|_| source.condition == Condition::Strained)
+    need.emptiest(&others).ok()?.pop().filter(|_| source.condition.is_strained())
 }

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use ledger::{Absence, Applied, Command, Giving, Payee, Query, Refusal, Shard, Step, Transfer};
+use ledger::{Absence, AccountId, Applied, Command, Giving, Payee, Query, Refusal, Shard, Step, Transfer};
 use wire::{Answer, Note, Op, PeerOp, Stage, Unavailable};
 
 use super::{Leader, proposals::Waiter, receipts, scaler};
@@ -37,6 +37,9 @@ impl Leader {
                 }),
             },
             &Op::Open { account, currency } => match request.checked {
+                Some(Payee::Holds(_)) if !has_memory_for(account, group, cx) => {
+                    Err(Answer::Retry(Unavailable::OutOfMemory))
+                }
                 Some(Payee::Holds(_)) => Ok(Command::Open { account, currency }),
                 Some(Payee::Missing) => Err(Answer::UnknownCurrency),
                 Some(Payee::Unchecked) | None => Err(Answer::Retry(Unavailable::Unreachable)),
@@ -143,6 +146,12 @@ impl Leader {
                 .for_each(|request| cx.env.output.answer(request.caller, Answer::Done));
         }
     }
+}
+
+/// A follower must apply whatever is committed, so the leader refuses for it. Opening an account again takes no memory.
+fn has_memory_for(account: AccountId, group: &Group, cx: &Context) -> bool {
+    !group.consensus.roster().members().any(|member| cx.is_out_of_memory(&member.addr))
+        || group.shard.currency_of(account).is_some()
 }
 
 /// Turns the result of a command into its caller's answer.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use wire::{Answer, Op, PeerOp, Request, Response, Unavailable};
 
-use crate::{Effect, Node, env::output::Caller};
+use crate::{Effect, Node, TokenId, env::output::Caller};
 
 /// A node counts as overloaded for this long after it has had to refuse a request.
 const OVERLOAD_DURATION: Duration = Duration::from_secs(2);
@@ -16,7 +16,7 @@ impl Node {
         self.cx.env.now < self.overloaded_until
     }
 
-    pub(crate) fn admit(&mut self, caller: Caller, Request { relay, op, .. }: Request) {
+    pub(crate) fn admit(&mut self, caller: Caller, token: TokenId, Request { relay, op, .. }: Request) {
         // Handoffs and deliveries are how an overloaded node gets out of it, so they are refused last.
         let limit = self.cx.env.config.limits.open_requests
             * match op {
@@ -51,7 +51,7 @@ impl Node {
             (_, Op::PutToken(token)) => {
                 return self.tokens.put(caller, token.clone(), &self.cx.hints, &mut self.cx.env);
             }
-            (_, Op::Audit) => return self.auditor.request(caller, &mut self.cx),
+            (_, Op::Audit) => return self.auditor.request(caller, token, &mut self.cx),
             (_, &Op::Peer(PeerOp::CurrencyOf(account)))
                 if let Some(currency) = self.tell_currencies(&caller, &[account])[0] =>
             {
@@ -60,11 +60,13 @@ impl Node {
             (_, Op::Peer(PeerOp::CurrenciesOf(accounts))) => {
                 Answer::Currencies(self.tell_currencies(&caller, accounts))
             }
-            _ if self.waiting.open() >= limit => {
-                self.overloaded_until = self.cx.env.now + OVERLOAD_DURATION;
-                Answer::Retry(Unavailable::Overloaded)
-            }
-            _ => return self.dispatch_new(caller, op, relay),
+            _ => match self.waiting.take_place(token, &op, limit) {
+                Ok(claim) => return self.dispatch_new(caller, token, claim, op, relay),
+                Err(reason) => {
+                    self.overloaded_until = self.cx.env.now + OVERLOAD_DURATION;
+                    Answer::Retry(reason)
+                }
+            },
         };
         self.cx.env.output.answer(caller, answer);
     }

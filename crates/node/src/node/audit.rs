@@ -14,11 +14,13 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use ledger::{Cut, GroupId, Prefix};
 use routing::Target;
-use wire::{Answer, PeerOp, Unavailable};
+use wire::{Answer, Claim, PeerOp, Unavailable};
 
 use crate::{
+    TokenId,
     context::{Context, RpcTag},
     env::output::Caller,
+    flow::shares::Shares,
 };
 
 /// An audit gives up after this many rounds. A round fails only if it meets a sealed range, the end of a merge, a
@@ -32,7 +34,8 @@ const MAX_CALLERS: usize = 1024;
 pub(crate) struct Auditor {
     running: Option<Audit>,
     /// Callers that arrived after the running audit began. Its result may be too old for them, so they get the next.
-    next: Vec<Caller>,
+    next: Vec<(Caller, Claim)>,
+    shares: Shares,
 }
 
 struct Audit {
@@ -52,11 +55,11 @@ struct Round {
 }
 
 impl Auditor {
-    pub fn request(&mut self, caller: Caller, cx: &mut Context) {
-        if self.next.len() >= MAX_CALLERS {
+    pub fn request(&mut self, caller: Caller, token: TokenId, cx: &mut Context) {
+        let Some(claim) = self.shares.claim(token, MAX_CALLERS - self.next.len()) else {
             return cx.env.output.answer(caller, Answer::Retry(Unavailable::Crowded));
-        }
-        self.next.push(caller);
+        };
+        self.next.push((caller, claim));
         self.start_next(cx);
     }
 
@@ -72,7 +75,8 @@ impl Auditor {
 
     fn start_next(&mut self, cx: &mut Context) {
         if self.running.is_none() && !self.next.is_empty() {
-            let audit = Audit { callers: std::mem::take(&mut self.next), rounds: 1, round: Round::default() };
+            let callers = self.next.drain(..).map(|(caller, _claim)| caller).collect();
+            let audit = Audit { callers, rounds: 1, round: Round::default() };
             self.running.insert(audit).round.ask(Prefix::ROOT, cx);
         }
     }

@@ -8,12 +8,13 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use ledger::{Absence, AccountId, GroupId, Handoff, Key, Query, Shard, Transfer};
 use routing::Target;
-use wire::{Answer, Op, PeerOp, ReplicaId, Unavailable};
+use wire::{Answer, Claim, Op, PeerOp, ReplicaId, Unavailable};
 
 use crate::{
-    Node,
+    Node, TokenId,
     context::{HOLD_TIMEOUT, PendingRequest, RPC_TIMEOUT, RpcTag},
     env::output::Caller,
+    flow::shares::Shares,
     replica::Replica,
 };
 
@@ -25,19 +26,38 @@ pub(crate) struct Waiting {
     relayed: usize,
     /// About how many requests the whole node holds. Its own errands do not count.
     open: usize,
+    shares: Shares,
 }
 
 impl Waiting {
     pub fn open(&self) -> usize {
         self.open
     }
+
+    /// Finds room for a request among `limit` open ones. What shards ask of each other belongs to no token's share.
+    pub fn take_place(&mut self, token: TokenId, op: &Op, limit: usize) -> Result<Option<Claim>, Unavailable> {
+        let free = limit.saturating_sub(self.open);
+        match op {
+            Op::Peer(_) if free > 0 => Ok(None),
+            _ => self.shares.claim(token, free).map(Some).ok_or(Unavailable::Overloaded),
+        }
+    }
 }
 
 impl Node {
-    pub(crate) fn dispatch_new(&mut self, caller: Caller, op: Op, relay: bool) {
+    pub(crate) fn dispatch_new(&mut self, caller: Caller, token: TokenId, claim: Option<Claim>, op: Op, relay: bool) {
         self.waiting.open += 1;
         let deadline = self.cx.env.now + HOLD_TIMEOUT;
-        self.dispatch(PendingRequest { caller, op, relay, deadline, checked: None, absence: Absence::default() });
+        self.dispatch(PendingRequest {
+            caller,
+            token,
+            claim,
+            op,
+            relay,
+            deadline,
+            checked: None,
+            absence: Absence::default(),
+        });
     }
 
     pub(crate) fn dispatch(&mut self, request: PendingRequest) {
@@ -119,7 +139,7 @@ impl Node {
             request.op,
             target,
             cx.env.now + RPC_TIMEOUT,
-            RpcTag::Relay(request.caller),
+            RpcTag::Relay { caller: request.caller, _claim: request.claim },
         );
     }
 

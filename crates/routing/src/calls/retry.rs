@@ -59,7 +59,10 @@ impl<T> Calls<T> {
             if matches!(reason, Unavailable::NoOwner | Unavailable::TooFewNodes) {
                 call.search.move_on_from(from);
             }
-            let is_lasting = matches!(reason, Unavailable::ArchiveBehind | Unavailable::Crowded | Unavailable::TooFast);
+            let is_lasting = matches!(
+                reason,
+                Unavailable::ArchiveBehind | Unavailable::Crowded | Unavailable::TooFast | Unavailable::OutOfMemory
+            );
             self.pause(now, if is_lasting { OVERLOAD_BACKOFF } else { BACKOFF }, call);
         }
     }

@@ -36,7 +36,11 @@ use tokio::{
 use tokio_rustls::TlsAcceptor;
 use wire::Addr;
 
-use crate::{clients::auth::Auth, clients::unauthenticated::{ACCEPT_RETRY_INTERVAL, Unauthenticated}, net::fd_budget::FdPermit};
+use crate::{
+    clients::auth::Auth,
+    clients::unauthenticated::{ACCEPT_RETRY_INTERVAL, Unauthenticated},
+    net::fd_budget::FdPermit,
+};
 
 /// From the end of one request to the end of the next one's head.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);

@@ -123,7 +123,9 @@ impl Clients {
         self.review(now);
         self.accept(registry, now);
         let mut peers = Vec::new();
-        for _ in 0..self.ready_unauthenticated.len().min(if self.shared.auth.tls.is_some() { HANDSHAKES } else { ACCEPTS }) {
+        for _ in
+            0..self.ready_unauthenticated.len().min(if self.shared.auth.tls.is_some() { HANDSHAKES } else { ACCEPTS })
+        {
             let id = self.ready_unauthenticated.pop_front().expect("counted");
             peers.extend(self.authenticate(registry, id, events));
             if events.len() >= CLIENT_REQUESTS {
@@ -151,7 +153,9 @@ impl Clients {
 
     pub fn flush(&mut self) {
         let mut answered = std::mem::take(&mut self.answered);
-        answered.drain(..).for_each(|id| self.serve(id, |connection, shared| connection.send(&mut shared.write_buffer)));
+        answered
+            .drain(..)
+            .for_each(|id| self.serve(id, |connection, shared| connection.send(&mut shared.write_buffer)));
         self.answered = answered;
     }
 

@@ -36,7 +36,8 @@ impl Unauthenticated {
     /// Whether another connection may be accepted: there is room, or the oldest has had its grace period.
     pub fn is_open(&self, now: Instant) -> bool {
         let grace = GRACE_PER_PLACE * self.capacity as u32;
-        self.waiting.len() < self.capacity || self.waiting.values().next().is_none_or(|&(_, since)| now >= since + grace)
+        self.waiting.len() < self.capacity
+            || self.waiting.values().next().is_none_or(|&(_, since)| now >= since + grace)
     }
 
     /// Returns the connection to close, if one must make way. An address with over half of the places loses its own.

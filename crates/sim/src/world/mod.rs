@@ -20,7 +20,7 @@ use check::TimedHandoff;
 use client::Session;
 use disk::{Folder, Sizes};
 use ledger::{GroupId, Timestamp};
-use node::{ClientId, Event, Limits};
+use node::{ClientId, Event, Limits, TokenId};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHasher;
 use wire::{Addr, ClusterConfig, ClusterId, Condition, Note, PeerMessage, Policy, ReplicaStatus};
@@ -290,7 +290,8 @@ impl World {
                 if !self.is_running(node) && self.faults().any(is_killed) {
                     self.send(to, from, Message::Refused);
                 }
-                self.hosts[node].tell(self.now, Event::Request(ClientId(client as u64), request));
+                let (connection, token) = (ClientId(client as u64), TokenId(client as u64));
+                self.hosts[node].tell(self.now, Event::Request(connection, token, request));
             }
             (Party::Node(node), Party::Client(client), message) => {
                 match message {
