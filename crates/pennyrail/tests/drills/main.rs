@@ -97,7 +97,7 @@ fn more_clients_than_a_node_can_seat_are_refused_with_what_to_do() {
     let script = "ulimit -n 1024; exec \"$0\" drill crowd.toml";
     let output = Command::new("sh").args(["-c", script, PROGRAM]).current_dir(dir.path()).output().unwrap();
     let said = String::from_utf8_lossy(&output.stderr);
-    assert!(!output.status.success() && said.contains("633 clients, not 700; raise `ulimit -Hn`"), "{said}");
+    assert!(!output.status.success() && said.contains("561 clients, not 700; raise `ulimit -Hn`"), "{said}");
 }
 
 #[test]
