@@ -507,3 +507,13 @@ See [wrong-clocks.md](../decisions/wrong-clocks.md). **Not yet checked by anyone
   The first draft sent it again as a new call and left the old one unanswered. The checker objected, and the draft was changed, not the checker.
 - `a_floor_is_its_payers_own_and_moves_with_it` failed, since a key older than all that its bucket has forgotten is now known to be new.
   Its payer now forgets an older key too, and its assertions are the same. The pinned digest of a snapshot changed with the format.
+## Each token has a share
+
+Not yet checked by anyone but its author. Each follows a deliberate change of behaviour.
+
+- `more_clients_than_a_node_can_seat_are_refused_with_what_to_do` failed, and now expects room for 561 clients where it
+  expected 633. A token that is alone gets eight ninths of a node's connections.
+- The unit test in `server/src/clients/unauthenticated.rs` expects nobody to be closed until all the places are taken. An
+  address used to lose its oldest connection at half of them.
+- The planted bug `queues-too-long` follows its code, and still multiplies the same limit by 100.
+- Each client in the simulator has a token of its own, so an overloaded node refuses the busiest a little sooner, and seeds that reach that take another course.
