@@ -17,7 +17,7 @@ use wire::{Answer, Grant, Hello, MAX_FRAME_BYTES, Op, Request, Response, Unavail
 
 use crate::{
     faulty_disk::Disk,
-    harness::{Bench, PATIENCE, currency, eventually, top_up, wallet},
+    harness::{Bench, TEST_TIMEOUT, currency, eventually, top_up, wallet},
     tokens::grant,
     web::Web,
 };
@@ -26,7 +26,7 @@ fn connect(bench: &Bench, is_http: bool) -> TcpStream {
     let node = &bench.cluster.nodes[0];
     let socket = TcpStream::connect(if is_http { node.http.trim_start_matches("http://") } else { node.addr.as_str() });
     let socket = socket.unwrap();
-    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    socket.set_read_timeout(Some(TEST_TIMEOUT)).unwrap();
     socket
 }
 
@@ -172,7 +172,7 @@ fn assert_queue_is_shared(bench: &Bench, requests: Vec<Op>, others: Vec<Op>, rea
         scope.spawn(|| {
             let began = Instant::now();
             (&socket).write_all(&hello(&greedy)).unwrap();
-            while !stop.load(Relaxed) && began.elapsed() < PATIENCE {
+            while !stop.load(Relaxed) && began.elapsed() < TEST_TIMEOUT {
                 (&socket).write_all(&repeated).unwrap();
                 thread::sleep(Duration::from_millis(5));
             }
