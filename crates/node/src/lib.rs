@@ -2,7 +2,7 @@
 //!
 //! A payment enters at `admission`, finds its leader by `dispatch`, is batched by `leader::proposals`, committed by
 //! `consensus`, applied by `replica`, and answered by `leader::requests`. Its receipt leaves by `leader::receipts`.
-//! A split is decided in `leader::scaler`, begun by `leader::planner`, and driven to its end by `leader::giver`.
+//! A split is decided by the `placement` crate, begun by `leader::planner`, and driven to its end by `leader::giver`.
 
 mod cluster;
 mod config;
@@ -13,7 +13,6 @@ mod flow;
 mod group;
 mod io;
 mod leader;
-mod load;
 mod node;
 mod replica;
 #[cfg(test)]
@@ -22,8 +21,8 @@ mod testing;
 pub use cluster::tokens::Tokens;
 pub use config::{Config, Identity, Limits};
 pub use io::{ArchiveResult, ArchiveTask, ClientId, Effect, Event, LogWrite, Now, SnapshotId, SnapshotWrite, TokenId};
-pub use load::max_accounts;
 pub use node::Node;
+pub use placement::node_load::max_accounts;
 pub use replica::{
     recovery::{Damaged, Recovery, found},
     replay::{CaughtUp, Replay},

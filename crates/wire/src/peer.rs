@@ -18,8 +18,8 @@ pub struct Packet {
     pub cluster: Option<ClusterId>,
     /// The sender's wall clock. Nodes go by the median, so that one wrong clock costs nothing.
     pub clock: Timestamp,
-    /// The weight of the shards that the sender leads.
-    pub led: u32,
+    /// The load of the shards that the sender leads, as in [`NodeCapacity`](crate::NodeCapacity).
+    pub leader_load: u32,
     pub condition: Condition,
     /// Whether the sender has found the cluster's archive.
     pub reaches_archive: bool,

@@ -91,8 +91,8 @@ pub enum PeerOp {
     Load(Key),
     /// `Cut` of the shard that owns this key.
     Cut { key: Key, number: u64 },
-    /// `Room` on this node.
-    Room,
+    /// Asks for this node's [`NodeCapacity`].
+    Capacity,
 }
 
 impl Op {
@@ -114,7 +114,7 @@ impl Op {
             Op::Peer(PeerOp::Load(key) | PeerOp::Cut { key, .. }) => Some(*key),
             Op::Routes | Op::Status | Op::NodeRecords | Op::Audit | Op::Tokens => None,
             Op::SetPolicy(_) | Op::Assign(..) | Op::Trust(_) | Op::PutToken(_) => None,
-            Op::Peer(PeerOp::Expect(_) | PeerOp::Import { .. } | PeerOp::Room) => None,
+            Op::Peer(PeerOp::Expect(_) | PeerOp::Import { .. } | PeerOp::Capacity) => None,
         }
     }
 }
@@ -177,7 +177,7 @@ pub enum Answer {
         accounts: u64,
         is_at_rest: bool,
     },
-    Room(Box<Room>),
+    Capacity(Box<NodeCapacity>),
     /// What the shard serves now, and its cut if it has that one.
     Cut {
         serves: Prefix,
@@ -235,7 +235,7 @@ pub enum Unavailable {
 
 /// A node's answer to "could you hold another replica?"
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Room {
+pub struct NodeCapacity {
     pub name: Arc<str>,
     pub addr: Addr,
     pub machine: Arc<str>,
@@ -248,8 +248,8 @@ pub struct Room {
     pub replicas: u32,
     /// The handoffs and snapshots that it takes part in.
     pub copies: u32,
-    /// The weight of the shards that it leads.
-    pub led: u32,
+    /// The load of the shards that it leads: their transfers and reads a second, and 1,000 more for each.
+    pub leader_load: u32,
     /// In all of its replicas, and the most that its memory should hold.
     pub accounts: u64,
     pub accounts_that_fit: u64,

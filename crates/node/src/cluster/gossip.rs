@@ -94,14 +94,6 @@ impl Hints {
         self.node_records.insert(node_record.addr.clone(), node_record);
     }
 
-    /// How many replicas each node has, if it has any.
-    pub fn replicas_by_node(&self) -> BTreeMap<&Addr, u32> {
-        let mut counts = BTreeMap::new();
-        let members = self.routes.spans().flat_map(|(_, route)| route.roster.members());
-        members.for_each(|member| *counts.entry(&member.addr).or_default() += 1);
-        counts
-    }
-
     pub fn routes(&self) -> &Routes {
         &self.routes
     }

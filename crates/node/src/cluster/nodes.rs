@@ -79,7 +79,8 @@ impl Hints {
     }
 
     fn why_not_remove(&self, node_record: &NodeRecord) -> Option<String> {
-        let has_replicas = self.replicas_by_node().contains_key(&node_record.addr);
+        let has_replicas =
+            self.routes().spans().any(|(_, route)| route.roster.members().any(|it| it.addr == node_record.addr));
         has_replicas
             .then(|| format!("{} still has replicas; drain it, or wait until they are replaced", node_record.name))
     }

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use ledger::Timestamp;
+use placement::PeerReport;
 use rustc_hash::FxHashMap;
-use wire::{Addr, Condition, Packet};
+use wire::{Addr, Packet};
 
 use super::clock::ClusterClock;
 use crate::Now;
@@ -20,9 +21,7 @@ struct Peer {
     heard: Duration,
     /// What its clock said when this run's `elapsed` was zero.
     origin: Timestamp,
-    led: u32,
-    condition: Condition,
-    reaches_archive: bool,
+    report: PeerReport,
 }
 
 impl Peers {
@@ -31,8 +30,9 @@ impl Peers {
     }
 
     pub fn hear(&mut self, from: &Addr, packet: &Packet, now: Duration) {
-        let &Packet { clock, led, condition, reaches_archive, .. } = packet;
-        self.nodes.insert(from.clone(), Peer { heard: now, origin: clock.minus(now), led, condition, reaches_archive });
+        let &Packet { clock, leader_load, condition, reaches_archive, .. } = packet;
+        let report = PeerReport { leader_load, condition, reaches_archive };
+        self.nodes.insert(from.clone(), Peer { heard: now, origin: clock.minus(now), report });
     }
 
     /// `quorum` is the size of a shard's majority.
@@ -46,7 +46,7 @@ impl Peers {
     }
 
     pub fn reaches_archive(&self, node: &Addr) -> bool {
-        self.nodes.get(node).is_some_and(|node| node.reaches_archive)
+        self.nodes.get(node).is_some_and(|node| node.report.reaches_archive)
     }
 
     /// The latest that it might be.
@@ -58,20 +58,14 @@ impl Peers {
     pub fn clock_error_ms(&self) -> i64 {
         self.clock.error_ms()
     }
+}
 
-    /// None if it has not been heard lately.
-    pub fn condition(&self, node: &Addr) -> Option<Condition> {
-        self.nodes.get(node).map(|node| node.condition)
+impl placement::Peers for Peers {
+    fn report(&self, node: &Addr) -> Option<PeerReport> {
+        self.nodes.get(node).map(|node| node.report)
     }
 
-    /// Among those that lead anything.
-    pub fn median_led(&self) -> Option<u32> {
-        let mut led = Vec::from_iter(self.nodes.values().map(|node| node.led).filter(|&led| led > 0));
-        led.sort_unstable();
-        led.get(led.len() / 2).copied()
-    }
-
-    pub fn led(&self, node: &Addr) -> Option<u32> {
-        self.nodes.get(node).map(|node| node.led)
+    fn reports(&self) -> Vec<PeerReport> {
+        self.nodes.values().map(|node| node.report).collect()
     }
 }

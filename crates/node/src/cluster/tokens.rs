@@ -185,7 +185,7 @@ mod tests {
         let packet = |message| Packet {
             cluster: Some(cluster_config.cluster),
             clock: Now::default().wall,
-            led: 0,
+            leader_load: 0,
             condition: wire::Condition::Fit,
             reaches_archive: true,
             cut: 0,

@@ -2,8 +2,10 @@
 
 pub(crate) mod archive;
 mod pending;
+mod placement_view;
 
 use ledger::{GroupId, Query, Shard};
+use placement::NodeLoad;
 use routing::{Calls, Target};
 use wire::{Note, Op, PeerOp};
 
@@ -13,7 +15,6 @@ use crate::{
     cluster::{gossip::Hints, peers::Peers},
     env::Env,
     flow::batching::BatchTimer,
-    load::Load,
 };
 
 pub(crate) struct Context {
@@ -23,7 +24,7 @@ pub(crate) struct Context {
     /// This node's open calls to other nodes.
     pub calls: Calls<RpcTag>,
     pub archive: Archive,
-    pub load: Load,
+    pub load: NodeLoad,
     pub batch_timer: BatchTimer,
     /// The highest audit cut that this node has heard of. It spreads like a Lamport clock: see `node::audit`.
     pub cut: u64,

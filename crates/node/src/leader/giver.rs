@@ -13,7 +13,7 @@ use ledger::{Giving, Handoff, Receiver, Step};
 use routing::Target;
 use wire::{Addr, Answer, Birth, Create, Note, PeerMessage, PeerOp, Roster, Stage};
 
-use super::{proposals::Proposals, urge};
+use super::proposals::Proposals;
 use crate::{
     context::{Context, LeaderRpc},
     env::Env,
@@ -90,7 +90,8 @@ impl Giver {
             if stage == Stage::Begun { ReceiverState::Unasked } else { ReceiverState::Staging { ready: false } };
         let (now, mut pacer) = (cx.env.now, CopyPacer::new(handoff, group.commands, cx.env.now));
         // A new leader has not measured the load yet, and the copy may already have been falling behind it.
-        if stage == Stage::Copying && handoff.is_split() && cx.hints.policy().autoscale && urge::goes_by_heat(cx) {
+        let policy = cx.hints.policy();
+        if stage == Stage::Copying && handoff.is_split() && policy.autoscale && policy.split_above.is_none() {
             pacer.make_urgent();
         }
         Giver {

@@ -4,23 +4,15 @@
 //! deliveries, repairs) is worked out afresh from committed state by whoever leads next.
 
 mod archiving;
-mod balance;
-mod crest;
-mod gathering;
 mod giver;
-mod meter;
-mod mover;
 mod parcel_dedup;
-mod placement;
+mod placement_driver;
 mod planner;
 mod proposals;
 mod receipts;
 mod repair;
 mod requests;
-mod scaler;
-mod spreading;
 mod survey;
-mod urge;
 
 use ledger::{FileId, Step};
 use wire::{Answer, Note, ReplicaId, Unavailable};
@@ -28,16 +20,14 @@ use wire::{Answer, Note, ReplicaId, Unavailable};
 use self::{
     archiving::Archiving,
     giver::Giver,
-    meter::Meter,
-    mover::Mover,
     parcel_dedup::ParcelDedup,
+    placement_driver::Placement,
     planner::Planner,
     proposals::{Proposals, Waiter},
     receipts::ReceiptSender,
     repair::Repair,
-    scaler::Scaler,
 };
-pub(crate) use self::{balance::abdicate, giver::stage, repair::invite};
+pub(crate) use self::{giver::stage, placement_driver::abdicate, repair::invite};
 use crate::{
     context::{Context, LeaderRpc, PendingRequest},
     env::Env,
@@ -51,13 +41,11 @@ pub(crate) struct Leader {
     awaiting_credit: Vec<PendingRequest>,
     receipts: ReceiptSender,
     archiving: Archiving,
-    meter: Meter,
-    scaler: Scaler,
+    placement: Placement,
     planner: Planner,
     giver: Option<Giver>,
     parcel_dedup: ParcelDedup,
     repair: Repair,
-    mover: Mover,
 }
 
 impl Leader {
@@ -70,13 +58,11 @@ impl Leader {
             awaiting_credit: Vec::new(),
             receipts: ReceiptSender::default(),
             archiving: Archiving::new(cx.env.now),
-            meter: Meter::new(group, cx),
-            scaler: Scaler::default(),
+            placement: Placement::new(group, &mut cx.env),
             planner: Planner::default(),
             giver: None,
             parcel_dedup: ParcelDedup::default(),
             repair: Repair::default(),
-            mover: Mover::default(),
         }
     }
 
@@ -92,11 +78,7 @@ impl Leader {
     }
 
     pub fn ops(&self) -> u32 {
-        self.meter.ops()
-    }
-
-    pub fn weight(&self) -> u32 {
-        balance::weight(self.ops())
+        self.placement.load.ops()
     }
 
     pub fn is_moving(&self) -> bool {
@@ -115,9 +97,9 @@ impl Leader {
                 .iter_mut()
                 .filter(|giver| giver.handoff() == handoff)
                 .for_each(|giver| giver.answered(&answer, &cx.env)),
-            LeaderRpc::SiblingLoad => self.scaler.sibling_answered(answer, &self.meter, &mut self.planner, group, cx),
+            LeaderRpc::SiblingLoad => self.sibling_answered(answer, group, cx),
             LeaderRpc::Survey(name) => {
-                let surveys = [self.planner.survey(), self.repair.survey(), self.mover.survey()];
+                let surveys = [self.planner.survey(), self.repair.survey(), self.placement.survey()];
                 surveys.into_iter().flatten().for_each(|survey| survey.answered(name, &answer));
             }
         }
@@ -136,41 +118,7 @@ impl Leader {
             cx.env.output.answer(request.caller, Answer::Retry(Unavailable::NotCredited));
         }
         self.repair.tick(group, cx);
-        self.review_moves(group, cx);
-        balance::leave(group, cx);
-        balance::seek_archive(group, cx);
-        if let Some(giver) = self.giver.as_mut().filter(|_| urge::is_racing(&self.meter, cx)) {
-            giver.make_urgent();
-        }
-        // The node's count is from before the new sample, so its own weight must be too.
-        let led_besides = cx.load.led.saturating_sub(self.weight());
-        if !self.meter.tick(self.proposals.len(), group, cx) {
-            return;
-        }
-        if let Some(giver) = self.giver.as_mut().filter(|giver| self.scaler.regrets(giver.handoff(), &self.meter, cx)) {
-            giver.withdraw("the load has come back");
-        }
-        if self.planner.is_idle(group) {
-            self.scaler.review(&self.meter, &mut self.planner, group, cx);
-        }
-        if self.planner.is_idle(group) {
-            balance::review(self.weight(), led_besides, group, cx);
-        }
-    }
-
-    fn review_moves(&mut self, group: &mut Group, cx: &mut Context) {
-        let is_giving = group.shard.giving().is_some();
-        if is_giving {
-            self.scaler.rest();
-        }
-        if self.repair.is_moving() && self.mover.regrets(is_giving, &self.meter, cx) {
-            self.repair.abandon_move();
-        }
-        if !self.planner.is_idle(group) || !self.repair.is_idle(group, &cx.env) {
-            self.mover.interrupt();
-        } else if let Some(wanted) = self.mover.tick(&self.meter, group, cx) {
-            self.repair.begin_move(wanted, group, cx);
-        }
+        self.tick_placement(group, cx);
     }
 
     pub fn advance(&mut self, group: &mut Group, cx: &mut Context) {

@@ -1,59 +1,18 @@
-//! Turns a wish to split or merge, an operator's or the scaler's, into a `Begin`.
+//! Turns a plan to split or merge, an operator's or the `placement` crate's, into a `Begin`.
 //! Its checks only give a good reason early: the ledger makes them again when it applies the entry.
 
 use bytes::Bytes;
 use ledger::{GroupId, Handoff, Marker, Receiver, Refusal, Step};
+use placement::{Constraints, Need, Reshard, ReshardPlan, targets::new_member};
 use rand::Rng;
-use wire::{Answer, Op, Room, Roster, Unavailable};
+use wire::{Answer, NodeCapacity, Op, Roster, Unavailable};
 
-use super::{
-    placement::{Need, member},
-    survey::Survey,
-};
+use super::survey::Survey;
 use crate::{
     context::{Context, PendingRequest},
     env::wal::encode,
     group::Group,
 };
-
-#[derive(Clone, Copy)]
-pub(super) enum Wish {
-    Split,
-    /// Into the sibling with this marker.
-    Merge(Marker),
-}
-
-/// A wish is dropped if the nodes turn out to have more than this.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) struct Tolerance {
-    /// On the node that is to lead a new group: its heat, and the weight that it leads already.
-    pub heat: f32,
-    pub led: u32,
-    /// On any node of either group.
-    pub copies: u32,
-}
-
-impl Tolerance {
-    pub const ANY: Tolerance = Tolerance { heat: f32::INFINITY, led: u32::MAX, copies: u32::MAX };
-
-    fn check<'a>(
-        self,
-        wish: Wish,
-        mut givers: impl Iterator<Item = &'a Room>,
-        receivers: Vec<Room>,
-        accounts: u64,
-    ) -> Result<Vec<Room>, String> {
-        let is_busy = |room: &Room| room.copies > self.copies;
-        let is_loaded = |room: &Room| room.heat > self.heat || room.led > self.led;
-        let is_full = |room: &Room| room.accounts + accounts > room.accounts_that_fit;
-        match wish {
-            _ if givers.any(is_busy) || receivers.iter().any(is_busy) => Err("its nodes are in other copies".into()),
-            Wish::Split if is_loaded(&receivers[0]) => Err("no node has room to lead another shard".into()),
-            Wish::Merge(_) if receivers.iter().any(is_full) => Err("the sibling's nodes are short of memory".into()),
-            _ => Ok(receivers),
-        }
-    }
-}
 
 #[derive(Default)]
 pub(super) struct Planner {
@@ -69,7 +28,7 @@ struct Plan {
 }
 
 enum State {
-    Placing { wish: Wish, tolerance: Tolerance, survey: Survey },
+    Placing { reshard: Reshard, constraints: Constraints, survey: Survey },
     Decided { receiver: Receiver, address: Bytes },
     Proposed(Handoff),
 }
@@ -77,7 +36,7 @@ enum State {
 impl Plan {
     fn is_split(&self) -> bool {
         match self.state {
-            State::Placing { wish, .. } => matches!(wish, Wish::Split),
+            State::Placing { reshard, .. } => matches!(reshard, Reshard::Split),
             State::Decided { receiver, .. } | State::Proposed(Handoff { receiver, .. }) => {
                 matches!(receiver, Receiver::New(_))
             }
@@ -112,7 +71,7 @@ impl Planner {
             self.plan.as_ref().map(Plan::is_split).or(giving.map(|handoff| handoff.is_split())) == Some(is_split);
         let beside = prefix.sibling().and_then(|sibling| cx.hints.routes().get(sibling.first()));
         let sibling = beside.filter(|route| Some(route.marker.prefix) == prefix.sibling());
-        let wish = match ask.op {
+        let reshard = match ask.op {
             Op::Split(named) if named != prefix => {
                 Err(format!("no shard has the prefix \"{named}\"; its first key is in \"{prefix}\""))
             }
@@ -129,18 +88,19 @@ impl Planner {
             }
             _ if !self.is_idle(group) => Err(Refusal::Busy.to_string()),
             Op::Split(_) if prefix.depth() >= cx.env.cluster_config().max_depth => Err(Refusal::TooDeep.to_string()),
-            Op::Split(_) => Ok(Wish::Split),
+            Op::Split(_) => Ok(Reshard::Split),
             // After a restart it may not have heard of its sibling yet, which is no sign that that is split.
             _ if beside.is_none_or(|route| route.marker.prefix.depth() < prefix.depth()) => {
                 return cx.env.output.answer(ask.caller, Answer::Retry(Unavailable::NoOwner));
             }
             _ => sibling
-                .map(|route| Wish::Merge(route.marker))
+                .map(|route| Reshard::Merge(route.marker))
                 .ok_or(format!("the sibling of \"{prefix}\" is split; merge its parts first")),
         };
-        match wish {
-            Ok(wish) => {
-                self.plan(wish, Tolerance::ANY, "an operator asked".into(), group, cx);
+        match reshard {
+            Ok(reshard) => {
+                let plan = ReshardPlan { reshard, constraints: Constraints::NONE, reason: "an operator asked".into() };
+                self.plan(plan, group, cx);
                 self.operators.push(ask);
             }
             Err(reason) => cx.env.output.answer(ask.caller, Answer::Conflict(reason)),
@@ -148,17 +108,18 @@ impl Planner {
     }
 
     /// The planner must be idle.
-    pub fn plan(&mut self, wish: Wish, tolerance: Tolerance, reason: String, group: &Group, cx: &mut Context) {
+    pub fn plan(&mut self, plan: ReshardPlan, group: &Group, cx: &mut Context) {
+        let ReshardPlan { reshard, constraints, reason } = plan;
         let Some(giver) = group.shard.marker() else { return };
-        let state = match wish {
-            Wish::Split => State::Placing { wish, tolerance, survey: Survey::of_cluster(group, cx) },
-            Wish::Merge(sibling) if tolerance == Tolerance::ANY => {
+        let state = match reshard {
+            Reshard::Split => State::Placing { reshard, constraints, survey: Survey::of_cluster(group, cx) },
+            Reshard::Merge(sibling) if constraints == Constraints::NONE => {
                 State::Decided { receiver: Receiver::Sibling(sibling), address: Bytes::new() }
             }
-            Wish::Merge(sibling) => {
+            Reshard::Merge(sibling) => {
                 let route = cx.hints.routes().get(sibling.prefix.first());
                 let nodes = route.iter().flat_map(|route| &route.roster.voters).map(|voter| voter.addr.clone());
-                State::Placing { wish, tolerance, survey: Survey::of(nodes.collect(), group, cx) }
+                State::Placing { reshard, constraints, survey: Survey::of(nodes.collect(), group, cx) }
             }
         };
         self.plan = Some(Plan { giver, reason, state });
@@ -179,15 +140,20 @@ impl Planner {
             avoid: Vec::new(),
         };
         let outcome = match &mut plan.state {
-            &mut State::Placing { wish, tolerance, ref survey } => {
-                let receivers = survey.conclude(cx, |rooms| match wish {
-                    Wish::Split => need.emptiest(rooms),
-                    Wish::Merge(_) => Ok(rooms.iter().filter(|room| !is_member(room, group)).cloned().collect()),
+            &mut State::Placing { reshard, constraints, ref survey } => {
+                let answers = survey.answers(&mut cx.env)?;
+                let receivers = survey.conclude(match reshard {
+                    Reshard::Split => need.least_loaded(answers),
+                    Reshard::Merge(_) => Ok(answers.iter().filter(|node| !is_member(node, group)).cloned().collect()),
                 })?;
-                let givers = survey.rooms().iter().filter(|room| is_member(room, group));
-                match receivers.and_then(|receivers| tolerance.check(wish, givers, receivers, group.shard.accounts())) {
+                let givers = answers.iter().filter(|node| is_member(node, group));
+                let checked = receivers.and_then(|receivers| {
+                    constraints.check(reshard, group.shard.accounts(), givers, &receivers)?;
+                    Ok(receivers)
+                });
+                match checked {
                     Ok(receivers) => {
-                        plan.state = decide(wish, receivers, cx);
+                        plan.state = decide(reshard, receivers, cx);
                         cx.env.wake_by(cx.env.now);
                         return None;
                     }
@@ -217,15 +183,15 @@ impl Planner {
     }
 }
 
-fn is_member(room: &Room, group: &Group) -> bool {
-    group.consensus.roster().voters.iter().any(|voter| voter.addr == room.addr)
+fn is_member(node: &NodeCapacity, group: &Group) -> bool {
+    group.consensus.roster().voters.iter().any(|voter| voter.addr == node.addr)
 }
 
-fn decide(wish: Wish, chosen: Vec<Room>, cx: &mut Context) -> State {
-    match wish {
-        Wish::Merge(sibling) => State::Decided { receiver: Receiver::Sibling(sibling), address: Bytes::new() },
-        Wish::Split => {
-            let roster = Roster::of(chosen.into_iter().map(|room| member(room, cx)).collect());
+fn decide(reshard: Reshard, chosen: Vec<NodeCapacity>, cx: &mut Context) -> State {
+    match reshard {
+        Reshard::Merge(sibling) => State::Decided { receiver: Receiver::Sibling(sibling), address: Bytes::new() },
+        Reshard::Split => {
+            let roster = Roster::of(chosen.into_iter().map(|node| new_member(node, &mut cx.env.rng)).collect());
             State::Decided { receiver: Receiver::New(GroupId(cx.env.rng.random())), address: encode(&roster).into() }
         }
     }

@@ -1,4 +1,4 @@
-//! Keeps a group at full strength: replaces the members that are lost, and those that `mover` wants moved.
+//! Keeps a group at full strength: replaces the members that are lost, and those that placement wants moved.
 //!
 //! **Invariant:** a repair never makes a group depend on more than it did. A replacement joins as a learner under a
 //! new id. Once it has caught up it takes the lost voter's place through Raft's joint consensus, so the sound
@@ -10,13 +10,10 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use placement::{Need, targets::new_member};
 use wire::{Birth, Create, Member, PeerMessage, ReplicaId, Roster};
 
-use super::{
-    balance,
-    placement::{Need, member},
-    survey::Survey,
-};
+use super::{placement_driver::abdicate, survey::Survey};
 use crate::{context::Context, env::Env, group::Group};
 
 /// The pause between `Create` messages to silent members, and between attempts to place a replacement.
@@ -98,7 +95,7 @@ impl Repair {
         // This leader is the voter being replaced: it is moving, or it was thought lost and then won an election. A
         // leader never removes itself, so it leaves that to its successor.
         if group.consensus.roster().leaving == Some(group.consensus.id()) {
-            return balance::abdicate("it is being replaced", group, cx);
+            return abdicate("it is being replaced", group, cx);
         }
         if let Some((mut roster, reason)) = self.next_roster(may_retry, group, cx) {
             roster.version += 1;
@@ -169,9 +166,10 @@ impl Repair {
             self.survey = Some(Survey::of_cluster(group, cx));
         }
         let need = Need { replicas: 1, accounts: group.shard.accounts(), avoid };
-        let chosen = self.survey.as_ref()?.conclude(cx, |rooms| need.emptiest(rooms))?;
+        let survey = self.survey.as_ref()?;
+        let chosen = survey.conclude(need.least_loaded(survey.answers(&mut cx.env)?))?;
         self.survey = None;
-        let learners: Vec<_> = chosen.ok()?.into_iter().map(|room| member(room, cx)).collect();
+        let learners: Vec<_> = chosen.ok()?.into_iter().map(|node| new_member(node, &mut cx.env.rng)).collect();
         let reason = format!("add a learner on {}: {}", learners[0].name, self.shortfall(group, &cx.env));
         Some((Roster { learners, ..roster.clone() }, reason))
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use ledger::{Absence, AccountId, Applied, Command, Giving, Payee, Query, Refusal, Shard, Step, Transfer};
 use wire::{Answer, Note, Op, PeerOp, Stage, Unavailable};
 
-use super::{Leader, proposals::Waiter, receipts, scaler};
+use super::{Leader, proposals::Waiter, receipts};
 use crate::{
     context::{Context, PendingRequest},
     group::Group,
@@ -46,11 +46,11 @@ impl Leader {
             },
             &Op::Issue { currency, supply } => Ok(Command::Issue { currency, supply }),
             Op::Read(account) | Op::Peer(PeerOp::CurrencyOf(account)) => {
-                self.meter.count_read(account.key(), &request);
+                self.placement.count_read(account.key(), &request);
                 return self.proposals.read(*account, request);
             }
             Op::Search(query) => {
-                self.meter.count_read(query.account().key(), &request);
+                self.placement.count_read(query.account().key(), &request);
                 return self.proposals.read(query.account(), request);
             }
             &Op::AwaitCredit { payee, receipt } if shard.is_credited(payee, receipt) => Err(Answer::Done),
@@ -68,7 +68,7 @@ impl Leader {
                     taking.map_or_else(|| parcel.clone(), |it| self.parcel_dedup.admit(handoff, it.next(), parcel));
                 Ok(Step::Import { handoff, parcel }.into())
             }
-            Op::Peer(PeerOp::Load(_)) => Err(scaler::report_load(&self.meter, group, cx)),
+            Op::Peer(PeerOp::Load(_)) => Err(self.placement.report_load(group, cx)),
             &Op::Peer(PeerOp::Cut { number, .. }) => Ok(Command::Cut(number)),
             Op::Routes
             | Op::Audit
@@ -79,7 +79,7 @@ impl Leader {
             | Op::NodeRecords
             | Op::Assign(..)
             | Op::Trust(_)
-            | Op::Peer(PeerOp::Room | PeerOp::CurrenciesOf(_)) => {
+            | Op::Peer(PeerOp::Capacity | PeerOp::CurrenciesOf(_)) => {
                 unreachable!("a leader was given a request that admission should have answered")
             }
         };
@@ -119,7 +119,7 @@ impl Leader {
             self.archiving.applied(&waiter);
             if let Waiter::Caller(request) = waiter {
                 if let (Op::Pay(transfer), Ok(Applied::Paid { replayed: false, .. })) = (&request.op, &result) {
-                    self.meter.count_transfer(transfer.from.key(), &request);
+                    self.placement.load.count_transfer(transfer.from.key(), request.arrival());
                 }
                 answer(request, result, group, cx);
             }
@@ -158,7 +158,7 @@ fn has_memory_for(account: AccountId, group: &Group, cx: &Context) -> bool {
 fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Group, cx: &mut Context) {
     let answer = match (result, &request.op) {
         (Ok(Applied::Paid { outcome, replayed }), _) => {
-            cx.load.paid(cx.env.now - request.arrival());
+            cx.load.record_payment(cx.env.now - request.arrival());
             cx.env.metrics.paid(outcome, replayed, cx.env.now - request.arrival());
             Answer::Paid { outcome, replayed }
         }

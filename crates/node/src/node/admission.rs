@@ -37,7 +37,7 @@ impl Node {
             (_, Op::Routes) => Answer::Routes(self.cx.hints.routes().spans().map(|(_, route)| route.clone()).collect()),
             (_, Op::NodeRecords) => Answer::NodeRecords(self.cx.hints.current_node_records().cloned().collect()),
             (_, &Op::Trust(prefix)) => Answer::Trusted(self.trust(prefix)),
-            (_, Op::Peer(PeerOp::Room)) => Answer::Room(Box::new(self.room())),
+            (_, Op::Peer(PeerOp::Capacity)) => Answer::Capacity(Box::new(self.capacity())),
             _ if self.cx.env.cluster_config.is_none() => Answer::Retry(Unavailable::NoOwner),
             (_, Op::SetPolicy(policy)) => {
                 self.cx.hints.set_policy(*policy, &mut self.cx.env);

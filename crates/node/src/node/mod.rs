@@ -4,6 +4,7 @@ mod admission;
 mod audit;
 mod checkpoint;
 mod dispatch;
+mod load;
 mod payees;
 mod replica_gc;
 mod rpc;
@@ -16,6 +17,7 @@ use std::{
     time::Duration,
 };
 
+use placement::NodeLoad;
 use routing::Calls;
 use wire::{Addr, Birth, Create, Note, Op, Packet, PeerMessage, PeerOp, ReplicaId, Request, Token};
 
@@ -31,7 +33,6 @@ use crate::{
         wal::{Record, Wal},
     },
     flow::batching::BatchTimer,
-    load::Load,
     replica::{Replica, recovery::Recovered},
 };
 
@@ -77,7 +78,7 @@ impl Node {
             peers: Peers::new(now),
             calls,
             archive: Archive::default(),
-            load: Load::default(),
+            load: NodeLoad::default(),
             batch_timer: BatchTimer::default(),
             cut: 0,
             returned: Vec::new(),
@@ -151,13 +152,13 @@ impl Node {
             cx.env.wake_by(cx.env.now);
         }
         cx.env.wal.flush(false, &mut cx.env.output.effects);
-        let (cluster, led, cut) =
-            (cx.env.cluster_config.map(|cluster_config| cluster_config.cluster), cx.load.led, cx.cut);
+        let (cluster, leader_load, cut) =
+            (cx.env.cluster_config.map(|cluster_config| cluster_config.cluster), cx.load.leader_load, cx.cut);
         let (reaches_archive, condition, tokens) = (cx.archive.is_reached(), cx.condition(), self.tokens.version());
         cx.env.output.flush(|messages| Packet {
             cluster,
             clock: now.wall,
-            led,
+            leader_load,
             condition,
             reaches_archive,
             cut,
@@ -203,7 +204,7 @@ impl Node {
         self.ticks += 1;
         cx.env.disk_stall.tick(&cx.env.wal, self.replicas.values().any(|replica| replica.group.consensus.is_outrun()));
 
-        cx.load.recount(self.replicas.values());
+        cx.load.recount(self.replicas.values().map(load::replica_load));
         self.replicas.values_mut().for_each(|replica| replica.tick(cx));
         cx.archive.tick(&mut cx.env);
         self.expire_waiting();
@@ -242,7 +243,7 @@ impl Node {
             PeerMessage::Raft(_)
             | PeerMessage::Snapshot(_)
             | PeerMessage::Create(_)
-            | PeerMessage::Request(Request { op: Op::Peer(PeerOp::Room), .. })
+            | PeerMessage::Request(Request { op: Op::Peer(PeerOp::Capacity), .. })
                 if cx.env.disk_stall.must_go_silent() => {}
             PeerMessage::Raft(message) => {
                 let Some(replica) = self.replicas.get_mut(&message.to) else { return };

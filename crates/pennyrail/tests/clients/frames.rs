@@ -55,7 +55,7 @@ fn a_bad_frame_is_explained_and_stops_no_node() {
             let answer = first_answer(up.addr(node), bytes);
             assert!(matches!(&answer, Answer::Invalid(why) if why.contains(hint)), "{bytes:?} got {answer:?}");
         }
-        let of_a_node = [&hello[..], &request(Op::Peer(PeerOp::Room))].concat();
+        let of_a_node = [&hello[..], &request(Op::Peer(PeerOp::Capacity))].concat();
         assert_eq!(first_answer(up.addr(node), &of_a_node), Answer::Denied(Denial::Forbidden));
         assert_eq!(up.request(node, "GET", "/healthz", None, "").status, 200);
     }

@@ -119,7 +119,7 @@ fn only_a_node_of_the_cluster_is_heard_as_one() {
             fs::copy(ours.join("ca.pem"), theirs.join("ca.pem")).unwrap();
             assert!(!pose_as_node(&bench, &Membership::read(&theirs).unwrap(), secret, 4));
         }
-        let node_only = ask(&bench.cluster.nodes[0].addr, admin, Op::Peer(PeerOp::Room));
+        let node_only = ask(&bench.cluster.nodes[0].addr, admin, Op::Peer(PeerOp::Capacity));
         assert_eq!(node_only.unwrap(), Answer::Denied(Denial::Forbidden));
         assert!(pose_as_node(&bench, &member, secret, 5));
     }

@@ -241,7 +241,7 @@ impl Group {
         env.output.flush(|messages| Packet {
             cluster: None,
             clock,
-            led: 0,
+            leader_load: 0,
             reaches_archive: false,
             cut: 0,
             tokens: <_>::default(),

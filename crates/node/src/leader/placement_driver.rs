@@ -1,0 +1,198 @@
+//! Feeds a leader's measurements to the `placement` crate, and carries out what that decides.
+//!
+//! There is no policy here. Splits and merges go to `planner`, moves to `repair`, and handovers to Raft.
+
+use std::hash::BuildHasher;
+
+use ledger::Key;
+use placement::{
+    GroupView, Handover, MoveProposal, Rebalancer, ScaleAction, Scaler, ShardLoad, ShardView, SiblingLoad, VoterView,
+    leaders::{self, ArchiveView},
+    targets::new_member,
+};
+use routing::Target;
+use rustc_hash::FxBuildHasher;
+use wire::{Answer, Op, PeerOp};
+
+use super::{Leader, repair::Move, survey::Survey};
+use crate::{
+    context::{Context, LeaderRpc, PendingRequest},
+    env::{Env, output::Caller},
+    group::Group,
+};
+
+/// The policy's state for one shard.
+pub(super) struct Placement {
+    pub load: ShardLoad,
+    scaler: Scaler,
+    rebalancer: Rebalancer,
+    /// A move that waits for its survey.
+    proposed_move: Option<(MoveProposal, Survey)>,
+}
+
+impl Placement {
+    pub fn new(group: &Group, env: &mut Env) -> Placement {
+        let load = ShardLoad::new(&shard_view(group), env.now, &mut env.rng);
+        Placement { load, scaler: Scaler::default(), rebalancer: Rebalancer::default(), proposed_move: None }
+    }
+
+    pub fn survey(&mut self) -> Option<&mut Survey> {
+        self.proposed_move.as_mut().map(|(_, survey)| survey)
+    }
+
+    /// Every attempt at a read carries the same id, unless it was relayed, and a first attempt seldom is.
+    pub fn count_read(&mut self, key: Key, request: &PendingRequest) {
+        let is_relayed = matches!(request.caller, Caller::Node(..)) && !matches!(request.op, Op::Peer(_));
+        if !is_relayed {
+            self.load.count_read(key, FxBuildHasher.hash_one(&request.caller));
+        }
+    }
+
+    /// The answer to a sibling that is considering a merge.
+    pub fn report_load(&self, group: &Group, cx: &mut Context) -> Answer {
+        let is_in_handoff = group.shard.giving().is_some() || group.shard.taking().is_some();
+        let load = SiblingLoad::measure(&self.load, is_in_handoff, &shard_view(group), &cx.placement_view().0);
+        let SiblingLoad { marker, peak_ops, heat, accounts, is_at_rest } =
+            load.expect("a request reached a shard that has no marker");
+        Answer::Load { marker, peak_ops, heat, accounts, is_at_rest }
+    }
+
+    /// Proposes a move, surveys the nodes that might take it, and returns it once it may begin.
+    fn next_move(&mut self, group: &Group, cx: &mut Context) -> Option<Move> {
+        let shard = shard_view(group);
+        let Some((proposal, survey)) = &self.proposed_move else {
+            let (view, rng) = cx.placement_view();
+            let proposal = self.rebalancer.look(&self.load, &shard, &view, rng)?;
+            let survey = Survey::of(proposal.candidates.clone(), group, cx);
+            self.proposed_move = Some((proposal, survey));
+            return None;
+        };
+        let answers = survey.answers(&mut cx.env)?;
+        let (view, rng) = cx.placement_view();
+        let target = survey.conclude(proposal.target(answers, &shard, &view).ok_or(()))?;
+        let (proposal, _) = self.proposed_move.take()?;
+        let target = target.ok().filter(|target| self.rebalancer.try_begin(&proposal, target, &view))?;
+        Some(Move { from: proposal.from.replica, to: new_member(target, rng), reason: proposal.explain() })
+    }
+}
+
+impl Leader {
+    pub(super) fn tick_placement(&mut self, group: &mut Group, cx: &mut Context) {
+        self.review_moves(group, cx);
+        let archive = archive_view(group, cx);
+        if let Some(handover) = leaders::evacuate(&group_view(group, &cx.env), archive, &cx.placement_view().0) {
+            hand_over(handover, group, cx);
+        }
+
+        let Placement { load, scaler, .. } = &mut self.placement;
+        let (view, rng) = cx.placement_view();
+        if let Some(giver) = self.giver.as_mut().filter(|_| placement::is_split_urgent(load, &view)) {
+            giver.make_urgent();
+        }
+        // The node's total is from before the new sample, so this shard's part of it must be too.
+        let other_load = view.load.leader_load.saturating_sub(load.leader_load());
+        if !load.tick(self.proposals.len(), &shard_view(group), &view, rng) {
+            return;
+        }
+        if let Some(giver) = self.giver.as_mut().filter(|giver| scaler.should_abort(giver.handoff(), load, &view)) {
+            giver.withdraw("the load has come back");
+        }
+        if !self.planner.is_idle(group) {
+            return;
+        }
+        match scaler.review(load, &shard_view(group), &view) {
+            Some(ScaleAction::Begin(plan)) => return self.planner.plan(plan, group, cx),
+            Some(ScaleAction::AskSibling(sibling)) => {
+                group.call(PeerOp::Load(sibling.first()), Target::Owner, LeaderRpc::SiblingLoad, cx);
+            }
+            None => {}
+        }
+        let replication = group_view(group, &cx.env);
+        let (view, rng) = cx.placement_view();
+        if let Some(handover) = leaders::balance(load.leader_load(), other_load, &replication, archive, &view, rng) {
+            hand_over(handover, group, cx);
+        }
+    }
+
+    pub(super) fn sibling_answered(&mut self, answer: Answer, group: &Group, cx: &mut Context) {
+        let sibling = match answer {
+            Answer::Load { marker, peak_ops, heat, accounts, is_at_rest } if self.planner.is_idle(group) => {
+                Some(SiblingLoad { marker, peak_ops, heat, accounts, is_at_rest })
+            }
+            _ => None,
+        };
+        let Placement { load, scaler, .. } = &mut self.placement;
+        if let Some(plan) = scaler.sibling_answered(sibling, load, &shard_view(group), &cx.placement_view().0) {
+            self.planner.plan(plan, group, cx);
+        }
+    }
+
+    fn review_moves(&mut self, group: &mut Group, cx: &mut Context) {
+        let Placement { load, scaler, rebalancer, .. } = &mut self.placement;
+        let is_giving = group.shard.giving().is_some();
+        if is_giving {
+            scaler.reset();
+        }
+        if self.repair.is_moving() && rebalancer.should_abort(is_giving, load, &cx.placement_view().0) {
+            self.repair.abandon_move();
+        }
+        if !self.planner.is_idle(group) || !self.repair.is_idle(group, &cx.env) {
+            // A survey would go stale while the group does something else.
+            self.placement.proposed_move = None;
+        } else if let Some(wanted) = self.placement.next_move(group, cx) {
+            self.repair.begin_move(wanted, group, cx);
+        }
+    }
+}
+
+/// Hands the lead to the follower that is furthest on, if this replica leads and any answers.
+pub(crate) fn abdicate(reason: &str, group: &mut Group, cx: &mut Context) {
+    if !group.consensus.leads() {
+        return;
+    }
+    if let Some(handover) = leaders::abdicate(reason, &group_view(group, &cx.env), &cx.placement_view().0) {
+        hand_over(handover, group, cx);
+    }
+}
+
+fn hand_over(Handover { to, reason, next_handover }: Handover, group: &mut Group, cx: &mut Context) {
+    cx.load.next_handover = next_handover.unwrap_or(cx.load.next_handover);
+    cx.decided(group.id, format!("hand the lead to {}: {reason}", to.name));
+    group.consensus.hand_over(to.replica);
+}
+
+fn shard_view(Group { shard, consensus, .. }: &Group) -> ShardView<'_> {
+    ShardView {
+        marker: shard.marker(),
+        served: shard.served(),
+        epoch: shard.anchor().1,
+        accounts: shard.accounts(),
+        roster: consensus.roster(),
+    }
+}
+
+/// The replica must lead.
+fn group_view<'a>(group: &'a Group, env: &Env) -> GroupView<'a> {
+    let consensus = &group.consensus;
+    let voters = consensus.roster().voters.iter().map(|member| VoterView {
+        member,
+        silence: consensus.silence(member.replica, env),
+        is_responsive: group.is_responsive(member, env),
+        entries_behind: consensus.progress(member.replica).entries_behind,
+    });
+    GroupView {
+        leader: consensus.id(),
+        roster: consensus.roster(),
+        voters: voters.collect(),
+        is_handing_over: !consensus.can_propose(),
+        has_pending_change: !consensus.can_change_roster(),
+    }
+}
+
+fn archive_view(group: &Group, cx: &Context) -> ArchiveView {
+    ArchiveView {
+        is_reached: cx.archive.is_reached(),
+        is_missed: cx.archive.is_missed(cx.env.now),
+        unarchived: group.shard.unarchived(),
+    }
+}

@@ -1,0 +1,42 @@
+//! Adds up what this node's replicas carry, for the `placement` crate and for other nodes that ask.
+
+use placement::{ReplicaLoad, node_load::accounts_that_fit};
+use wire::NodeCapacity;
+
+use super::Node;
+use crate::{context::Context, env::Env, leader::Leader, replica::Replica};
+
+impl Node {
+    /// The answer to another node's survey.
+    pub(super) fn capacity(&self) -> NodeCapacity {
+        let Context { env: Env { config, identity, .. }, load, .. } = &self.cx;
+        NodeCapacity {
+            name: config.name.clone(),
+            addr: config.addr.clone(),
+            machine: config.machine.clone(),
+            disk: identity.disk,
+            boot: identity.boot,
+            condition: self.cx.condition(),
+            heat: load.heat,
+            steady_heat: load.steady_heat(),
+            replicas: self.replicas.len() as u32,
+            copies: load.copies,
+            leader_load: load.leader_load,
+            accounts: load.accounts,
+            accounts_that_fit: accounts_that_fit(config.memory_bytes),
+        }
+    }
+}
+
+pub(super) fn replica_load(Replica { group, leader, .. }: &Replica) -> ReplicaLoad {
+    let is_pending = group.shard.marker().is_none();
+    let is_in_handoff = group.shard.giving().is_some() || group.shard.taking().is_some();
+    let has_learner = !group.consensus.roster().learners.is_empty();
+    let feeds_learner = leader.as_ref().is_some_and(|leader| leader.is_moving() || has_learner);
+    ReplicaLoad {
+        led_ops: leader.as_ref().map(Leader::ops),
+        is_pending,
+        is_copying: is_pending || is_in_handoff || feeds_learner,
+        accounts: group.shard.accounts(),
+    }
+}

@@ -1,0 +1,199 @@
+//! Decides when a leader hands over: because its node is unfit to lead, or to a follower whose node leads clearly less.
+
+use std::time::Duration;
+
+use rand::Rng;
+use wire::{Condition, Member, ReplicaId, Roster};
+
+use crate::{
+    View,
+    params::{HANDOVER_INTERVAL, MAX_SUCCESSOR_LAG},
+};
+
+/// A group's replication, as its leader sees it.
+pub struct GroupView<'a> {
+    pub leader: ReplicaId,
+    pub roster: &'a Roster,
+    /// One for each of the roster's voters, the leader included.
+    pub voters: Vec<VoterView<'a>>,
+    pub is_handing_over: bool,
+    /// Whether a change of the roster has been proposed, and is not yet applied.
+    pub has_pending_change: bool,
+}
+
+pub struct VoterView<'a> {
+    pub member: &'a Member,
+    /// How long ago the leader last heard from it.
+    pub silence: Duration,
+    pub is_responsive: bool,
+    /// The committed entries that it lacks.
+    pub entries_behind: u64,
+}
+
+/// What a leader knows of its node's access to the archive.
+#[derive(Clone, Copy)]
+pub struct ArchiveView {
+    pub is_reached: bool,
+    /// Whether a caller has lately needed the archive, and gone without.
+    pub is_missed: bool,
+    /// The shard's records that have yet to be archived.
+    pub unarchived: u64,
+}
+
+/// A decision to transfer the lead.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Handover {
+    pub to: Member,
+    pub reason: String,
+    /// The node's new `next_handover`, if this one should hold back the next.
+    pub next_handover: Option<Duration>,
+}
+
+/// Hands over if this node is unfit to lead, and a follower could take over without a pause.
+pub fn evacuate(group: &GroupView, archive: ArchiveView, view: &View) -> Option<Handover> {
+    leave(group, view).or_else(|| seek_archive(group, archive, view))
+}
+
+/// A node that is drained or stopping gives up all its leads at once.
+fn leave(group: &GroupView, view: &View) -> Option<Handover> {
+    if view.condition != Condition::Leaving {
+        return None;
+    }
+    let successor = group.ready_successors(view).min_by_key(|voter| leader_load(voter, view))?;
+    Some(Handover { to: successor.clone(), reason: "this node is leaving".into(), next_handover: None })
+}
+
+/// Only a leader writes and searches the archive. If its node cannot, it gives way to one that can: once a search has
+/// failed, or well before the shard refuses transfers.
+fn seek_archive(group: &GroupView, archive: ArchiveView, view: &View) -> Option<Handover> {
+    let is_pressing = archive.is_missed || archive.unarchived >= view.limits.unarchived_records / 4;
+    if !is_pressing || archive.is_reached || view.now < view.load.next_handover {
+        return None;
+    }
+    let successor = group.ready_successors(view).find(|voter| reaches_archive(voter, view))?;
+    Some(paced(successor, "this node cannot reach the archive".into(), view))
+}
+
+/// Hands over to even out leader load. `shard_load` is this shard's, and `other_load` is the rest of this node's.
+pub fn balance(
+    shard_load: u32,
+    other_load: u32,
+    group: &GroupView,
+    archive: ArchiveView,
+    view: &View,
+    rng: &mut impl Rng,
+) -> Option<Handover> {
+    // Leaders on several nodes see the same idle node. A coin keeps them from all moving there at once.
+    if view.now < view.load.next_handover || group.is_handing_over || group.has_pending_change || rng.random_bool(0.5) {
+        return None;
+    }
+    // A successor would count a lost voter's silence from zero, and so replace it late.
+    let is_being_timed = |voter: &VoterView| !voter.is_responsive && voter.silence < 2 * view.limits.replace_after;
+    if group.voters.iter().any(is_being_timed) {
+        return None;
+    }
+    // A snapshot on its way to a learner would start again.
+    if !group.roster.learners.is_empty() {
+        return None;
+    }
+    let fit = group.ready_successors(view).filter(|voter| reaches_archive(voter, view) || !archive.is_reached);
+    let (load, successor) = fit.filter_map(|voter| Some((leader_load(voter, view)?, voter))).min_by_key(|it| it.0)?;
+    // With a smaller gap, the move would only swap which node is the busier. A strained node's throughput wavers and
+    // understates its load, so there the gap must be wider.
+    let is_strained = view.condition_of(&successor.addr).is_some_and(Condition::is_strained);
+    let min_gap = shard_load / 2 + if is_strained { load } else { 0 };
+    let reason = || format!("its node leads a weight of {load} against {} here", view.load.leader_load);
+    (other_load.saturating_sub(load) > min_gap).then(|| paced(successor, reason(), view))
+}
+
+/// Hands over to the follower that is furthest on, for a leader that must go whether or not one is ready.
+pub fn abdicate(reason: &str, group: &GroupView, view: &View) -> Option<Handover> {
+    let successor = group.successors().min_by_key(|voter| (is_leaving(voter.member, view), voter.entries_behind))?;
+    Some(Handover { to: successor.member.clone(), reason: reason.into(), next_handover: None })
+}
+
+fn paced(to: &Member, reason: String, view: &View) -> Handover {
+    Handover { to: to.clone(), reason, next_handover: Some(view.now + HANDOVER_INTERVAL) }
+}
+
+impl GroupView<'_> {
+    /// The voters that could take the lead. There are none while it is being handed over.
+    fn successors(&self) -> impl Iterator<Item = &VoterView<'_>> {
+        let stays = |replica| replica != self.leader && Some(replica) != self.roster.leaving;
+        self.voters.iter().filter(move |it| stays(it.member.replica) && it.is_responsive && !self.is_handing_over)
+    }
+
+    /// Those of them that could take it without a pause, and would keep it.
+    fn ready_successors(&self, view: &View) -> impl Iterator<Item = &Member> {
+        let caught_up = self.successors().filter(|voter| voter.entries_behind < MAX_SUCCESSOR_LAG);
+        caught_up.map(|voter| voter.member).filter(|voter| !is_leaving(voter, view))
+    }
+}
+
+fn is_leaving(voter: &Member, view: &View) -> bool {
+    view.condition_of(&voter.addr) == Some(Condition::Leaving)
+}
+
+fn leader_load(voter: &Member, view: &View) -> Option<u32> {
+    view.peers.report(&voter.addr).map(|report| report.leader_load)
+}
+
+fn reaches_archive(voter: &Member, view: &View) -> bool {
+    view.peers.report(&voter.addr).is_some_and(|report| report.reaches_archive)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{Fixture, rng};
+
+    const ARCHIVE: ArchiveView = ArchiveView { is_reached: true, is_missed: false, unarchived: 0 };
+
+    /// Who is handed a shard of load 2,000 for balance, however the coin falls.
+    fn balanced_to(other_load: u32, group: &GroupView, it: &Fixture) -> Option<String> {
+        let mut rng = rng();
+        let handover = (0..20).find_map(|_| balance(2_000, other_load, group, ARCHIVE, &it.view(), &mut rng));
+        handover.map(|handover| handover.to.name.to_string())
+    }
+
+    fn evacuated_to(archive: ArchiveView, it: &Fixture) -> Option<String> {
+        evacuate(&it.world.group(), archive, &it.view()).map(|handover| handover.to.name.to_string())
+    }
+
+    #[test]
+    fn a_lead_moves_only_if_that_narrows_the_gap() {
+        let mut it = Fixture::new();
+        it.world.peer("b").leader_load = 3_000;
+        it.world.peer("c").leader_load = 2_000;
+        assert_eq!(balanced_to(3_000, &it.world.group(), &it), None);
+        assert_eq!(balanced_to(3_001, &it.world.group(), &it).unwrap(), "c");
+    }
+
+    #[test]
+    fn balance_passes_over_a_lagging_voter_and_waits_for_a_lost_one() {
+        let it = Fixture::new();
+        let mut group = it.world.group();
+        group.voters[1].entries_behind = MAX_SUCCESSOR_LAG;
+        assert_eq!(balanced_to(9_000, &group, &it).unwrap(), "c");
+        group.voters[1].is_responsive = false;
+        assert_eq!(balanced_to(9_000, &group, &it), None);
+    }
+
+    #[test]
+    fn a_leaving_node_hands_over_to_one_that_stays() {
+        let mut it = Fixture::new();
+        assert_eq!(evacuated_to(ARCHIVE, &it), None);
+        it.world.drain("a");
+        it.world.peer("b").condition = Condition::Leaving;
+        assert_eq!(evacuated_to(ARCHIVE, &it).unwrap(), "c");
+    }
+
+    #[test]
+    fn a_leader_without_the_archive_gives_way_once_it_is_needed() {
+        let mut it = Fixture::new();
+        it.world.peer("b").reaches_archive = false;
+        let unreached = ArchiveView { is_reached: false, ..ARCHIVE };
+        assert_eq!(evacuated_to(unreached, &it), None);
+        assert_eq!(evacuated_to(ArchiveView { is_missed: true, ..unreached }, &it).unwrap(), "c");
+    }
+}

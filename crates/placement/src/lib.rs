@@ -1,0 +1,43 @@
+//! The policy for splitting, merging, moving and leading shards: measurements in, decisions out.
+//!
+//! **Invariant:** nothing here affects safety. A decision is a value that the node may carry out, through steps that
+//! the ledger or Raft checks again. A bad decision costs time or machines, and never money.
+//!
+//! There is no central scheduler. Each shard's leader decides for its own shard, from a [`View`] of what its node
+//! knows. The crate has no I/O and no clock, and takes its randomness as an argument.
+//!
+//! | module | question | answer |
+//! | --- | --- | --- |
+//! | [`node_load`] | How near is this node to its limit? | [`NodeLoad`] |
+//! | [`shard_load`] | How busy is this shard, and where is that heading? | [`ShardLoad`] |
+//! | [`scaler`], with `split` and `merge` | Should the shard split or merge? | [`ReshardPlan`] |
+//! | [`rebalance`], with `consolidate` | Should one of its replicas move? | [`MoveProposal`] |
+//! | [`leaders`] | Should another replica lead it? | [`Handover`] |
+//! | [`targets`] | Which nodes should hold new replicas? | [`wire::NodeCapacity`] |
+//!
+//! Every threshold is in [`params`]. `docs/internals/placement.md` describes the whole.
+
+mod consolidate;
+pub mod leaders;
+mod merge;
+pub mod node_load;
+pub mod params;
+pub mod rebalance;
+pub mod scaler;
+pub mod shard_load;
+mod split;
+pub mod targets;
+#[cfg(test)]
+mod testing;
+mod view;
+
+pub use crate::{
+    leaders::{GroupView, Handover, VoterView},
+    node_load::{NodeLoad, ReplicaLoad},
+    rebalance::{MoveProposal, Rebalancer},
+    scaler::{Constraints, Reshard, ReshardPlan, ScaleAction, Scaler, SiblingLoad},
+    shard_load::ShardLoad,
+    split::is_urgent as is_split_urgent,
+    targets::Need,
+    view::{Limits, PeerReport, Peers, ShardView, View},
+};

@@ -1,0 +1,210 @@
+//! Measures what a node carries, and how near that is to its limit.
+//!
+//! A node's **heat** is the share of time that it works, counted up to twice over if its payments are slow. Latency
+//! stands in for what its threads cannot see: on a small machine, the kernel's network stack takes most of the CPU.
+
+use std::{collections::VecDeque, time::Duration};
+
+use wire::{Condition, Intent};
+
+use crate::Limits;
+use crate::params::{
+    BYTES_PER_ACCOUNT, IDLE_LEADER_LOAD, MAX_STEADY_REPORTS, MIN_BYTES_PER_ACCOUNT, MIN_STEADY_REPORTS,
+    PENDING_LEADER_LOAD, SATURATED_BUSY, SLOW_LATENCY, SLOW_SHARE, STRAINED_HEAT,
+};
+
+/// The accounts that a node with this much memory should hold at most.
+pub fn accounts_that_fit(memory_bytes: u64) -> u64 {
+    memory_bytes / BYTES_PER_ACCOUNT
+}
+
+/// The accounts at which a node with this much memory refuses more.
+pub fn max_accounts(memory_bytes: u64) -> u64 {
+    memory_bytes / MIN_BYTES_PER_ACCOUNT
+}
+
+/// The leader load of one shard that takes `ops` transfers and reads a second.
+pub fn leader_load(ops: u32) -> u32 {
+    ops.saturating_add(IDLE_LEADER_LOAD)
+}
+
+/// The heat of one node that does the work of two. Much of a light load's cost is shared, so it is less than the sum.
+/// The sum is at most 1.42 times this, which every limit on heat allows for.
+pub(crate) fn combined_heat(heat: f32, other: f32) -> f32 {
+    (heat * heat + other * other).sqrt()
+}
+
+/// One replica's part in its node's load.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ReplicaLoad {
+    /// Its shard's transfers and reads a second, if it leads.
+    pub led_ops: Option<u32>,
+    /// Whether its group has yet to be activated.
+    pub is_pending: bool,
+    /// Whether it takes part in a handoff or a snapshot.
+    pub is_copying: bool,
+    pub accounts: u64,
+}
+
+/// The load on one node.
+#[derive(Default)]
+pub struct NodeLoad {
+    /// The share of its time that it works.
+    pub busy: f32,
+    pub heat: f32,
+    /// Transfers and reads a second on all the shards that it leads.
+    pub ops: u32,
+    /// The same, on the busiest of them.
+    pub hottest_ops: u32,
+    /// The sum of [`leader_load`] over the shards that it leads.
+    pub leader_load: u32,
+    /// The handoffs and snapshots that it takes part in.
+    pub copies: u32,
+    /// The accounts in all of its replicas.
+    pub accounts: u64,
+    /// When it was asked to stop.
+    pub stopping: Option<Duration>,
+    /// It hands over one lead at a time, and sees the effect before this time comes.
+    pub next_handover: Duration,
+    replicas: usize,
+    /// Its heat in each report since its last copy, newest first. A copy takes all spare time, which hides the load.
+    undisturbed_heat: VecDeque<f32>,
+    is_disturbed: bool,
+    /// The reports in a row in which it was saturated, with or without a copy.
+    saturated_reports: usize,
+    /// Payments since the last report, and how many of them were slow.
+    payments: u32,
+    slow_payments: u32,
+}
+
+impl NodeLoad {
+    /// Counts a payment that was answered this long after it reached the node.
+    pub fn record_payment(&mut self, latency: Duration) {
+        self.payments = self.payments.saturating_add(1);
+        self.slow_payments = self.slow_payments.saturating_add(u32::from(latency > SLOW_LATENCY));
+    }
+
+    /// Takes the share of time that the node has worked since the last report. Reports come about twice a second.
+    pub fn report(&mut self, busy: f32) {
+        let payments = std::mem::take(&mut self.payments);
+        let slow_share = std::mem::take(&mut self.slow_payments) as f32 / payments.max(1) as f32;
+        self.busy = busy;
+        self.heat = (busy * (1.0 + (slow_share / SLOW_SHARE).min(1.0))).min(1.0);
+
+        let answers_nobody = self.leader_load > 0 && payments == 0;
+        let is_saturated = busy > SATURATED_BUSY && (slow_share > 0.5 || answers_nobody);
+        self.saturated_reports = if is_saturated { self.saturated_reports + 1 } else { 0 };
+
+        if std::mem::take(&mut self.is_disturbed) {
+            self.undisturbed_heat.clear();
+        } else {
+            self.undisturbed_heat.push_front(self.heat);
+            self.undisturbed_heat.truncate(MAX_STEADY_REPORTS);
+        }
+    }
+
+    /// Adds up all of the node's replicas afresh.
+    pub fn recount(&mut self, replicas: impl ExactSizeIterator<Item = ReplicaLoad>) {
+        self.is_disturbed |= self.replicas != replicas.len();
+        self.replicas = replicas.len();
+        (self.ops, self.hottest_ops, self.leader_load, self.copies, self.accounts) = (0, 0, 0, 0, 0);
+        for replica in replicas {
+            self.accounts += replica.accounts;
+            self.copies += u32::from(replica.is_copying);
+            if let Some(ops) = replica.led_ops {
+                self.ops += ops;
+                self.hottest_ops = self.hottest_ops.max(ops);
+                self.leader_load += leader_load(ops) + if replica.is_pending { PENDING_LEADER_LOAD } else { 0 };
+            }
+        }
+        self.is_disturbed |= self.copies > 0;
+    }
+
+    /// Whether `heat` comes from the load alone, with no copy in it.
+    pub fn is_undisturbed(&self) -> bool {
+        !self.undisturbed_heat.is_empty()
+    }
+
+    /// Whether the node works all the time and still falls behind.
+    pub fn is_saturated(&self) -> bool {
+        self.saturated_reports > 0
+    }
+
+    /// The mean heat of the last few seconds. None during a copy, and for a moment after it.
+    pub fn steady_heat(&self) -> Option<f32> {
+        let reports = self.undisturbed_heat.len();
+        (reports >= MIN_STEADY_REPORTS).then(|| self.undisturbed_heat.iter().sum::<f32>() / reports as f32)
+    }
+
+    /// What the node tells others of itself. `intent` is the operator's for this node.
+    pub fn condition(&self, intent: Intent, limits: &Limits) -> Condition {
+        if self.stopping.is_some() || intent == Intent::Drain {
+            Condition::Leaving
+        } else if self.accounts >= limits.max_accounts {
+            Condition::OutOfMemory
+        } else if self.is_overworked() || self.accounts > limits.accounts_that_fit {
+            Condition::Strained
+        } else {
+            Condition::Fit
+        }
+    }
+
+    fn is_overworked(&self) -> bool {
+        let has_stayed_hot = self.undisturbed_heat.len() == MAX_STEADY_REPORTS
+            && self.steady_heat().is_some_and(|heat| heat > STRAINED_HEAT);
+        has_stayed_hot || self.saturated_reports >= MAX_STEADY_REPORTS
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::LIMITS;
+
+    fn condition(load: &NodeLoad) -> Condition {
+        load.condition(Intent::Serve, &LIMITS)
+    }
+
+    #[test]
+    fn slow_payments_count_work_up_to_twice() {
+        let mut load = NodeLoad::default();
+        load.record_payment(SLOW_LATENCY);
+        load.report(0.3);
+        assert_eq!(load.heat, 0.3);
+        load.record_payment(SLOW_LATENCY * 2);
+        load.report(0.3);
+        assert_eq!(load.heat, 0.6);
+    }
+
+    #[test]
+    fn a_node_is_strained_only_by_heat_that_lasts() {
+        let mut load = NodeLoad::default();
+        for _ in 0..MAX_STEADY_REPORTS {
+            assert_eq!(condition(&load), Condition::Fit);
+            load.report(0.85);
+        }
+        assert_eq!(condition(&load), Condition::Strained);
+        assert_eq!(load.condition(Intent::Drain, &LIMITS), Condition::Leaving);
+    }
+
+    #[test]
+    fn heat_during_a_copy_is_no_strain() {
+        let mut load = NodeLoad::default();
+        for _ in 0..2 * MAX_STEADY_REPORTS {
+            load.recount([ReplicaLoad { is_copying: true, ..ReplicaLoad::default() }].into_iter());
+            load.report(0.85);
+        }
+        assert_eq!((load.steady_heat(), condition(&load)), (None, Condition::Fit));
+    }
+
+    #[test]
+    fn a_recount_weighs_leaders_and_pending_groups() {
+        let follower = ReplicaLoad { accounts: 600_000, ..ReplicaLoad::default() };
+        let leader = ReplicaLoad { led_ops: Some(500), ..follower };
+        let pending = ReplicaLoad { led_ops: Some(0), is_pending: true, ..ReplicaLoad::default() };
+        let mut load = NodeLoad::default();
+        load.recount([follower, leader, pending].into_iter());
+        assert_eq!(load.leader_load, 500 + 2 * IDLE_LEADER_LOAD + PENDING_LEADER_LOAD);
+        assert_eq!(condition(&load), Condition::Strained, "1,200,000 accounts do not fit");
+    }
+}

@@ -1,0 +1,135 @@
+//! Every threshold of the policy, with its unit and its reason.
+//!
+//! The units are:
+//! - **ops**: transfers and reads a second.
+//! - **heat**: how near a node is to its limit, from 0 to 1. See [`crate::node_load`].
+//! - **leader load**: ops, plus [`IDLE_LEADER_LOAD`] for each shard that is led.
+//! - **a factor**: a ratio of two loads, where 1 means no change.
+
+use std::{ops::Range, time::Duration};
+
+// ---- Measuring a node
+
+/// A node's heat is steady once this many reports, at about two a second, have had no copy to disturb them.
+pub const MIN_STEADY_REPORTS: usize = 3;
+/// The steady heat is the mean of at most this many reports. A node is strained only after this many.
+pub const MAX_STEADY_REPORTS: usize = 8;
+/// A node that stays above this heat is strained: splits and handovers have not helped it.
+pub const STRAINED_HEAT: f32 = 0.8;
+/// A node that works for more than this share of its time, and still answers most payments slowly, is saturated.
+pub const SATURATED_BUSY: f32 = 0.9;
+/// A payment is slow if its latency within the node is over this: half of the 25 ms target for callers.
+pub const SLOW_LATENCY: Duration = Duration::from_millis(12);
+/// When this share of payments is slow, the node's working time counts double in its heat.
+pub const SLOW_SHARE: f32 = 0.2;
+/// Memory for each account. It takes 64 bytes, and as much again is left for its history and for an incoming copy.
+pub const BYTES_PER_ACCOUNT: u64 = 128;
+/// A node refuses more accounts when it has only this much memory for each. That is a third more accounts than
+/// [`BYTES_PER_ACCOUNT`] allows, so a node that has grown too full can move a replica away before any caller is refused.
+pub const MIN_BYTES_PER_ACCOUNT: u64 = 96;
+/// The leader load of an idle shard. It is above zero so that leaders are spread out before load arrives.
+pub const IDLE_LEADER_LOAD: u32 = 1_000;
+/// The leader load assumed for the new half of a split until it serves, so that one node is not promised several.
+pub const PENDING_LEADER_LOAD: u32 = 4_000;
+
+// ---- Measuring a shard
+
+/// The length of one sample of a shard's load.
+pub const SAMPLE_PERIOD: Duration = Duration::from_millis(500);
+/// The number of samples that count as recent. A stall and its backlog seldom fill most of five.
+pub const RECENT_SAMPLES: usize = 5;
+/// Samples are kept for `merge_after`, and at least this long, which is enough to show a slow rise.
+pub const MIN_SAMPLE_HISTORY: Duration = Duration::from_secs(15);
+/// A load that has grown by less than this factor may have done so by chance.
+pub const MIN_RISE: f32 = 1.04;
+/// A trend is measured over three steps, each of this many samples.
+pub const TREND_STEP_SAMPLES: usize = 3;
+/// This share of growth in each step of a trend is taken for noise.
+pub const TREND_NOISE: f32 = 0.02;
+/// How far ahead a trend is extrapolated: as long as a large shard may take to split.
+pub const FORECAST_HORIZON: Duration = Duration::from_secs(15);
+/// The number of recent keys from which a shard tells whether a split would divide its load.
+pub const SAMPLED_KEYS: usize = 256;
+/// The number of reads remembered so that a retry is not counted again: a second or two of a busy shard's reads.
+pub const REMEMBERED_READS: usize = 1 << 14;
+
+// ---- Splitting
+
+/// Above this heat queues grow quickly, and a shard splits.
+pub const HOT: f32 = 0.65;
+/// Up to this heat a node has time to spare, and may be given a new shard to lead.
+pub const COOL: f32 = 0.45;
+/// A shard with fewer ops than this is not what keeps its node busy.
+pub const MIN_HOT_OPS: u32 = 4_000;
+/// A shard with fewer open requests is not blamed for saturating its node.
+/// It is [`MIN_HOT_OPS`] times 32 ms, just over the 25 ms latency target.
+pub const MIN_OPEN_REQUESTS_TO_SPLIT: usize = 128;
+/// A load forecast to grow by this factor could outrun a paced copy, so its split is urgent.
+pub const STEEP_GROWTH: f32 = 1.3;
+/// Two shards whose loads differ by this factor are taken to be one split apart.
+pub const UNEVEN_LOAD: f32 = 1.5;
+/// How long heat must last before a shard splits for it. A copy or a checkpoint heats a node too.
+pub const SPLIT_DELAY: Duration = Duration::from_millis(1500);
+/// The same delay on a node that leads less than most, so that the largest shards split first.
+pub const LIGHT_SPLIT_DELAY: Duration = Duration::from_secs(6);
+/// A split or merge waits for its nodes to finish other copies, but accepts one more each time that this passes.
+pub const COPY_WAIT: Duration = Duration::from_secs(5);
+/// The same wait, on a node that is hot.
+pub const HOT_COPY_WAIT: Duration = Duration::from_secs(2);
+/// No split divides one account, so at least this share of a shard's load must lie outside its hottest bucket.
+pub const MIN_DIVISIBLE_SHARE: f32 = 0.3;
+/// The most accounts in one shard: as many as can be moved in a few seconds.
+pub const MAX_SHARD_ACCOUNTS: u64 = 16_000_000;
+/// A shard is kept small enough that a node's memory holds this many like it.
+pub const MIN_SHARDS_PER_NODE: u64 = 4;
+
+// ---- Merging
+
+/// Two siblings are cold if one node that led both would be below this heat.
+pub const COLD: f32 = 0.4;
+/// Two siblings are also cold below these ops. A node's time then goes on log entries however little they hold, and a
+/// merge saves that.
+pub const COLD_OPS: u32 = 3_000;
+/// A load that changes by this factor has climbed or fallen. A climb starts the merge cooldown, and a fall ends it.
+pub const COOLDOWN_LOAD_CHANGE: f32 = 1.2;
+/// How long the merge cooldown lasts at a level load, as a multiple of `merge_after`.
+pub const COOLDOWN_MERGE_AFTERS: u32 = 4;
+
+// ---- Moving replicas
+
+/// The random pause, in milliseconds, between looks for a replica to move. Leaders hear of a drain at the same
+/// moment, and must not all act at once.
+pub const MOVE_PAUSE_MS: Range<u64> = 100..900;
+/// Consolidation fills a node up to this heat. The rest is for the load to grow while shards split again.
+pub const CONSOLIDATED_HEAT: f32 = 0.4;
+/// With fewer ops than this on all of a node's replicas, its heat is overhead that hardly grows with the load.
+pub const LIGHT_OPS: u32 = 8_000;
+/// Consolidation fills a node with only [`LIGHT_OPS`] up to this heat.
+pub const LIGHT_CONSOLIDATED_HEAT: f32 = 0.55;
+/// Consolidation fills this share of a node's memory. The rest is for a merge, or the replicas of a node that fails.
+pub const CONSOLIDATED_MEMORY: f64 = 0.75;
+/// A load that has grown by this factor is no longer the one that a consolidating move was planned for.
+pub const OUTGROWN: f32 = 1.5;
+
+// ---- Choosing nodes
+
+/// How many nodes are sampled and asked for their capacity.
+pub const SURVEY_SIZE: usize = 12;
+/// If the nodes that have answered a survey will do, the rest are waited for this long. A slow node is a poor choice.
+pub const SURVEY_TIMEOUT: Duration = Duration::from_millis(30);
+/// A candidate's work is counted in replicas, and a copy counts as this many. It must not outweigh a busy leader,
+/// whose payments an import would delay.
+pub const REPLICAS_PER_COPY: u32 = 2;
+/// A heat of 1 counts as this many replicas.
+pub const REPLICAS_PER_HEAT: f32 = 5.0;
+/// This much leader load counts as one replica, on a node that is to follow.
+pub const LEADER_LOAD_PER_REPLICA: u32 = 2_000;
+/// The same, on the node that is to lead a new group. Leading costs several times what following does.
+pub const LEADER_LOAD_PER_REPLICA_TO_LEAD: u32 = 500;
+
+// ---- Moving leaders
+
+/// The least time between a node's handovers: long enough for both nodes' leader loads to show the last one.
+pub const HANDOVER_INTERVAL: Duration = Duration::from_secs(2);
+/// A follower that lacks this many committed entries could not take the lead without a pause.
+pub const MAX_SUCCESSOR_LAG: u64 = 4;

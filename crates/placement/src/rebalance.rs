@@ -1,0 +1,239 @@
+//! Decides when one of a group's healthy replicas moves to another node, and where to.
+//!
+//! A replica leaves a node that is drained, strained or short of headroom, or that a low load can do without
+//! (`consolidate`). A move copies a whole shard, so it waits until the two nodes that do the work are in no other
+//! copy. Every move but a drain's gives way to a handoff.
+//!
+//! A move is decided in two steps. [`Rebalancer::look`] proposes a replica, the node surveys the candidates, and
+//! [`MoveProposal::target`] picks one from their answers.
+
+use std::time::Duration;
+
+use rand::Rng;
+use wire::{Addr, Condition, Intent, Member, NodeCapacity, Roster};
+
+use crate::{
+    Need, ShardLoad, ShardView, View,
+    consolidate::{self, Consolidation},
+    node_load::combined_heat,
+    params::MOVE_PAUSE_MS,
+    targets,
+};
+
+#[derive(Clone, Copy, Debug)]
+enum MoveReason {
+    Drain,
+    Strain,
+    Headroom,
+    Consolidate(Consolidation),
+}
+
+/// A move that has no target yet.
+#[derive(Clone, Debug)]
+pub struct MoveProposal {
+    reason: MoveReason,
+    pub from: Member,
+    /// The nodes to survey, besides the group's own.
+    pub candidates: Vec<Addr>,
+}
+
+impl MoveProposal {
+    /// The best node for the replica, among those that have answered the survey.
+    pub fn target(&self, answers: &[NodeCapacity], shard: &ShardView, view: &View) -> Option<NodeCapacity> {
+        let staying = shard.roster.voters.iter().filter(|voter| **voter != self.from);
+        let avoid = staying.map(|voter| voter.machine.clone()).collect();
+        let need = Need { replicas: 1, accounts: shard.accounts, avoid };
+        let (source, others): (Vec<_>, Vec<_>) = answers.iter().cloned().partition(|it| it.addr == self.from.addr);
+        match self.reason {
+            MoveReason::Drain => need.least_loaded(&others).ok()?.pop(),
+            MoveReason::Strain => relief_target(source.first()?, &need, others),
+            MoveReason::Headroom => consolidate::headroom_target(source.first()?, &need, others, view),
+            MoveReason::Consolidate(consolidation) => consolidation.target(source.first()?, &need, &others),
+        }
+    }
+
+    /// The reason in words, for the log and for operators.
+    pub fn explain(&self) -> String {
+        let name = &self.from.name;
+        match self.reason {
+            MoveReason::Drain => format!("{name} is being drained"),
+            MoveReason::Strain => format!("{name} has too much to carry"),
+            MoveReason::Headroom => format!("{name} holds too many accounts to follow a rush"),
+            MoveReason::Consolidate(_) => format!("the load is low, and {name} can be done without"),
+        }
+    }
+}
+
+/// One leader's decisions to move its group's replicas.
+#[derive(Default)]
+pub struct Rebalancer {
+    next_look: Duration,
+    /// Why the last move began.
+    begun: Option<MoveReason>,
+}
+
+impl Rebalancer {
+    /// Proposes a move, at most once after each random pause. The group must be in no handoff, repair or move.
+    pub fn look(
+        &mut self,
+        load: &ShardLoad,
+        shard: &ShardView,
+        view: &View,
+        rng: &mut impl Rng,
+    ) -> Option<MoveProposal> {
+        if view.now < self.next_look {
+            return None;
+        }
+        self.next_look = view.now + Duration::from_millis(rng.random_range(MOVE_PAUSE_MS));
+
+        let voters = &shard.roster.voters;
+        let drained = voters.iter().find(|voter| view.intent(&voter.addr) == Intent::Drain);
+        if view.load.copies > 0 || drained.is_none() && !view.policy.autoscale {
+            return None;
+        }
+        // One replica leaves a node at a time, since that may be enough.
+        let undisturbed = || voters.iter().filter(|voter| !is_in_a_move(&voter.addr, view));
+        let (reason, from) = if let Some(drained) = drained {
+            (MoveReason::Drain, drained)
+        } else if let Some(strained) = undisturbed().find(|voter| is_strained(voter, view)) {
+            (MoveReason::Strain, strained)
+        } else if let Some(full) = undisturbed().find(|voter| consolidate::lacks_headroom(voter, load, shard, view)) {
+            (MoveReason::Headroom, full)
+        } else {
+            let (consolidation, from, candidates) = Consolidation::find(load, shard, view, rng)?;
+            return Some(MoveProposal {
+                reason: MoveReason::Consolidate(consolidation),
+                from: from.clone(),
+                candidates,
+            });
+        };
+        Some(MoveProposal { reason, from: from.clone(), candidates: targets::sample(view, rng) })
+    }
+
+    /// Whether the move may begin now. It may not while this node or the target is in another copy.
+    pub fn try_begin(&mut self, proposal: &MoveProposal, target: &NodeCapacity, view: &View) -> bool {
+        // Another leader may have chosen the target since it answered the survey.
+        let awaits_learner = changing_rosters(view).flat_map(|it| &it.learners).any(|it| it.addr == target.addr);
+        let may_begin = target.copies == 0 && view.load.copies == 0 && !awaits_learner;
+        if may_begin {
+            self.begun = Some(proposal.reason);
+        }
+        may_begin
+    }
+
+    /// Whether the move that it began should be given up. `is_giving` says that the shard has begun a handoff.
+    pub fn should_abort(&self, is_giving: bool, load: &ShardLoad, view: &View) -> bool {
+        match self.begun {
+            None | Some(MoveReason::Drain) => false,
+            Some(_) if is_giving || !view.policy.autoscale => true,
+            Some(MoveReason::Strain | MoveReason::Headroom) => false,
+            Some(MoveReason::Consolidate(consolidation)) => consolidation.is_outgrown(load),
+        }
+    }
+}
+
+/// A leader would take its heat with it from node to node, so its own replica leaves only for want of memory.
+fn is_strained(voter: &Member, view: &View) -> bool {
+    if voter.addr == *view.addr {
+        view.load.accounts > view.limits.accounts_that_fit
+    } else {
+        view.condition_of(&voter.addr).is_some_and(Condition::is_strained)
+    }
+}
+
+fn is_in_a_move(node: &Addr, view: &View) -> bool {
+    changing_rosters(view).flat_map(Roster::members).any(|member| member.addr == *node)
+}
+
+fn changing_rosters<'a>(view: &'a View) -> impl Iterator<Item = &'a Roster> {
+    view.rosters().filter(|roster| roster.is_changing())
+}
+
+/// Where a strained node sends a replica. For heat, that is only a node that holds under half as many, and that would
+/// stay cooler than the source is now. A node's only replica stays, because it would strain the next node as much.
+fn relief_target(source: &NodeCapacity, need: &Need, mut others: Vec<NodeCapacity>) -> Option<NodeCapacity> {
+    let share = source.heat / source.replicas as f32;
+    let is_better = |node: &NodeCapacity| {
+        if source.accounts > source.accounts_that_fit {
+            node.condition == Condition::Fit
+        } else {
+            (node.replicas * 2).max(1) < source.replicas
+                && node.steady_heat.is_some_and(|heat| combined_heat(heat, share) < source.heat)
+        }
+    };
+    others.retain(|node| node.accounts + need.accounts <= node.accounts_that_fit && is_better(node));
+    need.least_loaded(&others).ok()?.pop().filter(|_| source.condition.is_strained())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{Fixture, capacity, rng};
+
+    fn look(it: &Fixture) -> Option<MoveProposal> {
+        Rebalancer::default().look(&it.load, &it.world.shard(), &it.view(), &mut rng())
+    }
+
+    fn target(proposal: &MoveProposal, answers: &[NodeCapacity], it: &Fixture) -> Option<String> {
+        proposal.target(answers, &it.world.shard(), &it.view()).map(|node| node.name.to_string())
+    }
+
+    #[test]
+    fn a_drain_moves_a_replica_even_without_autoscale() {
+        let mut it = Fixture::new();
+        it.world.policy.autoscale = false;
+        assert!(look(&it).is_none());
+        it.world.drain("b");
+        let proposal = look(&it).unwrap();
+        assert_eq!(proposal.explain(), "b is being drained");
+        assert_eq!(target(&proposal, &["a", "b", "c", "d"].map(capacity), &it).unwrap(), "d");
+
+        let mut rebalancer = Rebalancer::default();
+        assert!(!rebalancer.try_begin(&proposal, &NodeCapacity { copies: 1, ..capacity("d") }, &it.view()));
+        assert!(rebalancer.try_begin(&proposal, &capacity("d"), &it.view()));
+        assert!(!rebalancer.should_abort(true, &it.load, &it.view()));
+    }
+
+    #[test]
+    fn a_strained_node_gives_up_any_replica_but_its_last() {
+        let mut it = Fixture::new();
+        it.world.peer("b").condition = Condition::Strained;
+        let proposal = look(&it).unwrap();
+        let b = |replicas| NodeCapacity { condition: Condition::Strained, heat: 0.9, replicas, ..capacity("b") };
+        assert_eq!(target(&proposal, &[b(4), capacity("d")], &it).unwrap(), "d");
+        assert_eq!(target(&proposal, &[b(1), capacity("d")], &it), None);
+    }
+
+    #[test]
+    fn a_low_load_moves_replicas_only_to_a_fuller_cool_node() {
+        let mut it = Fixture::new();
+        it.world.place("0", "def");
+        it.run(5, 100, 0.1);
+        assert!(look(&it).is_none(), "the load has not been low for long");
+        it.run(10, 100, 0.1);
+        let proposal = look(&it).unwrap();
+        assert_eq!(proposal.explain(), "the load is low, and a can be done without");
+
+        let node = |name, replicas, heat| NodeCapacity { replicas, steady_heat: Some(heat), ..capacity(name) };
+        let answers = [node("a", 2, 0.1), node("d", 3, 0.1), node("e", 4, 0.6), node("f", 1, 0.1)];
+        assert_eq!(target(&proposal, &answers, &it).unwrap(), "d");
+        assert_eq!(target(&proposal, &[answers[0].clone(), answers[3].clone()], &it), None);
+
+        let mut rebalancer = Rebalancer::default();
+        assert!(rebalancer.try_begin(&proposal, &answers[1], &it.view()));
+        it.run(2, 2_000, 0.2);
+        assert!(rebalancer.should_abort(false, &it.load, &it.view()));
+    }
+
+    #[test]
+    fn a_node_over_the_cap_on_accounts_gives_a_replica_away() {
+        let mut it = Fixture::new();
+        it.world.accounts = it.view().limits.consolidated_accounts / 2 + 1;
+        it.run(11, 100, 0.1);
+        let proposal = look(&it).unwrap();
+        assert_eq!(proposal.explain(), "a holds too many accounts to follow a rush");
+        let source = NodeCapacity { accounts: it.world.accounts * 2, ..capacity("a") };
+        let full = NodeCapacity { accounts: it.world.accounts, ..capacity("d") };
+        assert_eq!(target(&proposal, &[source, full, capacity("e")], &it).unwrap(), "e");
+    }
+}

@@ -1,0 +1,205 @@
+//! Why a shard should split, and what it will accept of the nodes that are to take its half.
+//!
+//! An operator's threshold and a shard's size are simply obeyed. With no threshold it goes by the node's heat, which
+//! suits any size of machine.
+//!
+//! **Invariant:** splits for heat end, however slow the cluster is. Each needs a load or a queue of the shard's own,
+//! and a node that would lead less with the half than this one leads now. That node must be cool, unless this one is
+//! saturated.
+//!
+//! Keys are hashed, so shards of one depth all grow hot together. Each waits for its nodes to finish the copies that
+//! they are in, but accepts one more for every few seconds that it has waited. Only an urgent split does not wait.
+
+use std::time::Duration;
+
+use crate::{
+    Constraints, ShardLoad, ShardView, View,
+    node_load::leader_load,
+    params::{
+        COOL, COPY_WAIT, HOT, HOT_COPY_WAIT, LIGHT_SPLIT_DELAY, MAX_SHARD_ACCOUNTS, MIN_DIVISIBLE_SHARE, MIN_HOT_OPS,
+        MIN_OPEN_REQUESTS_TO_SPLIT, MIN_SHARDS_PER_NODE, SPLIT_DELAY, STEEP_GROWTH, UNEVEN_LOAD,
+    },
+    shard_load::Sample,
+};
+
+/// The most accounts that one shard should hold.
+pub(crate) fn max_accounts(view: &View) -> u64 {
+    MAX_SHARD_ACCOUNTS.min(view.limits.accounts_that_fit / MIN_SHARDS_PER_NODE)
+}
+
+/// Whether a split cannot afford to be paced: the load is growing steeply, or has saturated the node. A saturated
+/// node's throughput is level or falling, however fast the offered load grows.
+pub fn is_urgent(load: &ShardLoad, view: &View) -> bool {
+    let is_steep = load.ops() >= MIN_HOT_OPS && load.growth() >= STEEP_GROWTH;
+    view.splits_by_heat() && (is_steep || saturates_node(load, view))
+}
+
+/// This goes by the shard's queue, because a saturated node may get less done than a warm one.
+fn saturates_node(load: &ShardLoad, view: &View) -> bool {
+    load.is_recently(|sample| sample.is_saturated && sample.open_requests >= MIN_OPEN_REQUESTS_TO_SPLIT)
+        && is_among_hottest(load, view)
+}
+
+fn is_among_hottest(load: &ShardLoad, view: &View) -> bool {
+    load.ops() as f32 * UNEVEN_LOAD >= view.load.hottest_ops as f32
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum SplitReason {
+    /// The shard holds too many accounts.
+    Size,
+    /// It takes more than the operator's `split_above`.
+    Threshold(u32),
+    /// Its node is hot, or soon will be.
+    Heat,
+    /// The same, and the split [is urgent](is_urgent).
+    Urgent,
+    /// Other shards have split at less load, and this one's is still rising. On a small machine, heat can stay level
+    /// right up to the limit.
+    Outlier,
+}
+
+impl SplitReason {
+    pub fn find(load: &ShardLoad, shard: &ShardView, view: &View) -> Option<SplitReason> {
+        let max_depth = view.cluster.max_depth;
+        if shard.marker?.prefix.depth() >= max_depth {
+            return None;
+        }
+        if shard.accounts > max_accounts(view) {
+            return Some(SplitReason::Size);
+        }
+        let reason = match view.policy.split_above {
+            Some(limit) => {
+                let is_over = load.ops() > limit && load.is_recently(|sample| sample.ops > limit);
+                is_over.then_some(SplitReason::Threshold(limit))
+            }
+            None => SplitReason::by_heat(load, view),
+        };
+        reason.filter(|_| load.divisible_share(max_depth) >= MIN_DIVISIBLE_SHARE)
+    }
+
+    fn by_heat(load: &ShardLoad, view: &View) -> Option<SplitReason> {
+        // If the node was cool under as much load, then a copy, a disk, the network or a crowded machine is to blame
+        // for any latency. Only its working time counts then.
+        let has_carried_it = !load.has_risen() && load.was_at_first(|sample| sample.node_heat < COOL);
+        let heat = |sample: &Sample| match has_carried_it {
+            false => sample.node_heat,
+            true if sample.is_undisturbed => sample.node_busy,
+            true => 0.0,
+        };
+        let growth = load.growth();
+        let is_to_blame = load.ops() >= MIN_HOT_OPS || saturates_node(load, view);
+        let is_over = |limit| is_to_blame && load.is_recently(|sample| heat(sample) * growth > limit);
+        let is_heavy =
+            |sample: &Sample| leader_load(sample.ops) as f32 > view.typical_leader_load() as f32 * UNEVEN_LOAD;
+
+        if is_over(HOT) && is_urgent(load, view) {
+            Some(SplitReason::Urgent)
+        } else if is_over(HOT) && is_among_hottest(load, view) {
+            Some(SplitReason::Heat)
+        } else {
+            (is_over(COOL) && load.has_risen() && load.is_recently(is_heavy)).then_some(SplitReason::Outlier)
+        }
+    }
+
+    /// What the split will accept, once this reason has held for `waited`. None while it is too soon to split.
+    pub fn constraints(self, waited: Duration, load: &ShardLoad, view: &View) -> Option<Constraints> {
+        let copies = |delay, wait_per_copy| Some(waited.checked_sub(delay)?.div_duration_f32(wait_per_copy) as u32);
+        let max_leader_load = view.load.leader_load.saturating_sub(leader_load(load.ops() / 2));
+        let on_a_cool_node = |max_copies| Constraints { max_heat: COOL, max_leader_load, max_copies };
+        match self {
+            SplitReason::Size | SplitReason::Threshold(_) => {
+                let is_hot = load.is_recently(|sample| sample.is_undisturbed && sample.node_heat > HOT);
+                let max_copies = copies(Duration::ZERO, if is_hot { HOT_COPY_WAIT } else { COPY_WAIT })?;
+                Some(Constraints { max_copies, ..Constraints::NONE })
+            }
+            // In a full cluster every node is warm, and any that leads less is better than one that cannot keep up.
+            SplitReason::Urgent if saturates_node(load, view) => {
+                Some(Constraints { max_leader_load, ..Constraints::NONE })
+            }
+            SplitReason::Urgent => Some(on_a_cool_node(u32::MAX)),
+            SplitReason::Heat | SplitReason::Outlier => {
+                let is_light = view.load.leader_load as f32 * UNEVEN_LOAD < view.typical_leader_load() as f32;
+                copies(if is_light { LIGHT_SPLIT_DELAY } else { SPLIT_DELAY }, HOT_COPY_WAIT).map(on_a_cool_node)
+            }
+        }
+    }
+
+    /// The reason in words, for the log and for operators.
+    pub fn explain(self, load: &ShardLoad, shard: &ShardView, view: &View) -> String {
+        let (ops, heat) = (load.ops(), view.load.heat);
+        match self {
+            SplitReason::Size => format!("it holds {} accounts", shard.accounts),
+            SplitReason::Threshold(limit) => format!("it takes {ops} a second, over {limit}"),
+            SplitReason::Heat => format!("it takes {ops} a second, and its node's heat is {heat:.2}"),
+            SplitReason::Urgent if saturates_node(load, view) => {
+                format!("it takes {ops} a second, and its node cannot keep up")
+            }
+            SplitReason::Urgent => {
+                let forecast = ops as f32 * load.growth();
+                format!("it takes {ops} a second and is heading for {forecast:.0}, and its node's heat is {heat:.2}")
+            }
+            SplitReason::Outlier => {
+                format!("it takes {ops} a second, far more than most, and its node's heat is {heat:.2}")
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::Fixture;
+
+    fn reason(it: &Fixture) -> Option<SplitReason> {
+        SplitReason::find(&it.load, &it.world.shard(), &it.view())
+    }
+
+    #[test]
+    fn a_busy_shard_on_a_hot_node_splits() {
+        let mut it = Fixture::new();
+        it.run(5, 10_000, 0.7);
+        assert_eq!(reason(&it), Some(SplitReason::Heat));
+    }
+
+    #[test]
+    fn a_quiet_shard_is_not_blamed_for_its_nodes_heat() {
+        let mut it = Fixture::new();
+        it.run(5, MIN_HOT_OPS / 2, 0.7);
+        assert_eq!(reason(&it), None);
+    }
+
+    #[test]
+    fn one_hot_account_splits_nothing() {
+        let mut it = Fixture::new();
+        it.has_one_payer = true;
+        it.run(5, 10_000, 0.7);
+        assert_eq!(reason(&it), None);
+    }
+
+    #[test]
+    fn a_steep_rise_splits_before_the_node_is_hot_and_does_not_wait() {
+        let mut it = Fixture::new();
+        (0..12).for_each(|step| it.sample(4_000 + step * 500, 0.4));
+        assert_eq!(reason(&it), Some(SplitReason::Urgent));
+        let constraints = SplitReason::Urgent.constraints(Duration::ZERO, &it.load, &it.view());
+        assert_eq!(constraints.map(|it| it.max_copies), Some(u32::MAX));
+    }
+
+    #[test]
+    fn a_threshold_replaces_heat() {
+        let mut it = Fixture::new();
+        it.world.policy.split_above = Some(20_000);
+        it.run(5, 10_000, 0.9);
+        assert_eq!(reason(&it), None);
+        it.run(3, 21_000, 0.1);
+        assert_eq!(reason(&it), Some(SplitReason::Threshold(20_000)));
+    }
+
+    #[test]
+    fn a_large_shard_splits_with_no_load() {
+        let mut it = Fixture::new();
+        it.world.accounts = max_accounts(&it.view()) + 1;
+        assert_eq!(reason(&it), Some(SplitReason::Size));
+    }
+}

@@ -1,0 +1,202 @@
+//! A cluster for unit tests. Node "a" leads shard "1", and "a", "b" and "c" hold both it and its sibling.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use ledger::{Epoch, GroupId, Key, Marker};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use routing::Routes;
+use wire::{
+    Addr, Boot, ClusterConfig, ClusterId, Condition, DiskId, Intent, Member, NodeCapacity, NodeRecord, Policy,
+    ReplicaId, Roster, Route,
+};
+
+use crate::{
+    GroupView, Limits, NodeLoad, PeerReport, Peers, ReplicaLoad, ShardLoad, ShardView, View, VoterView,
+    params::SAMPLE_PERIOD, targets::new_member,
+};
+
+pub const MERGE_AFTER: Duration = Duration::from_secs(10);
+pub const LIMITS: Limits = Limits {
+    accounts_that_fit: 1_000_000,
+    max_accounts: 1_333_333,
+    consolidated_accounts: 100_000,
+    unarchived_records: 1_000,
+    replace_after: Duration::from_secs(10),
+};
+
+pub fn rng() -> SmallRng {
+    SmallRng::seed_from_u64(1)
+}
+
+pub fn marker(prefix: &str) -> Marker {
+    let prefix: ledger::Prefix = prefix.parse().unwrap();
+    Marker { prefix, epoch: Epoch(1), group: GroupId(prefix.first().0) }
+}
+
+/// An idle, empty node on a machine of its own.
+pub fn capacity(name: &str) -> NodeCapacity {
+    NodeCapacity {
+        name: name.into(),
+        addr: name.into(),
+        machine: name.into(),
+        disk: DiskId(0),
+        boot: Boot(0),
+        condition: Condition::Fit,
+        heat: 0.0,
+        steady_heat: Some(0.0),
+        replicas: 0,
+        copies: 0,
+        leader_load: 0,
+        accounts: 0,
+        accounts_that_fit: LIMITS.accounts_that_fit,
+    }
+}
+
+/// Each letter names a node.
+fn roster(nodes: &str) -> Roster {
+    let member =
+        |name: char| Member { replica: ReplicaId(name as u64), ..new_member(capacity(&name.to_string()), &mut rng()) };
+    Roster::of(nodes.chars().map(member).collect())
+}
+
+/// Everything that the views borrow.
+pub struct World {
+    pub policy: Policy,
+    pub accounts: u64,
+    pub node: NodeLoad,
+    addr: Addr,
+    roster: Roster,
+    nodes: BTreeSet<Addr>,
+    records: BTreeMap<Addr, NodeRecord>,
+    routes: Routes,
+    peers: BTreeMap<Addr, PeerReport>,
+    term: u64,
+}
+
+impl World {
+    /// Puts a shard on the nodes with these letters. The first leads.
+    pub fn place(&mut self, prefix: &str, nodes: &str) {
+        let roster = roster(nodes);
+        self.term += 1;
+        let leader = roster.voters[0].replica;
+        self.routes.learn(Arc::new(Route { marker: marker(prefix), roster, term: self.term, leader }));
+    }
+
+    pub fn drain(&mut self, name: &str) {
+        let record = NodeRecord {
+            addr: name.into(),
+            version: 1,
+            intent: Intent::Drain,
+            name: name.into(),
+            machine: name.into(),
+        };
+        self.records.insert(name.into(), record);
+    }
+
+    pub fn peer(&mut self, name: &str) -> &mut PeerReport {
+        self.peers.get_mut(&name.into()).unwrap()
+    }
+
+    pub fn shard(&self) -> ShardView<'_> {
+        let marker = marker("1");
+        let (served, epoch) = (Some(marker.prefix), marker.epoch);
+        ShardView { marker: Some(marker), served, epoch, accounts: self.accounts, roster: &self.roster }
+    }
+
+    /// Every voter answers, and has caught up.
+    pub fn group(&self) -> GroupView<'_> {
+        let voter = |member| VoterView { member, silence: Duration::ZERO, is_responsive: true, entries_behind: 0 };
+        GroupView {
+            leader: self.roster.voters[0].replica,
+            roster: &self.roster,
+            voters: self.roster.voters.iter().map(voter).collect(),
+            is_handing_over: false,
+            has_pending_change: false,
+        }
+    }
+
+    fn view(&self, now: Duration) -> View<'_> {
+        let intent = self.records.get(&self.addr).map_or(Intent::Serve, |record| record.intent);
+        View {
+            now,
+            addr: &self.addr,
+            condition: self.node.condition(intent, &LIMITS),
+            load: &self.node,
+            limits: LIMITS,
+            cluster: ClusterConfig { cluster: ClusterId(1), replicas: 3, max_depth: 12 },
+            policy: self.policy,
+            nodes: &self.nodes,
+            records: &self.records,
+            routes: &self.routes,
+            peers: &self.peers,
+        }
+    }
+}
+
+impl Peers for BTreeMap<Addr, PeerReport> {
+    fn report(&self, node: &Addr) -> Option<PeerReport> {
+        self.get(node).copied()
+    }
+
+    fn reports(&self) -> Vec<PeerReport> {
+        self.values().copied().collect()
+    }
+}
+
+pub struct Fixture {
+    pub now: Duration,
+    pub world: World,
+    pub load: ShardLoad,
+    pub has_one_payer: bool,
+}
+
+impl Fixture {
+    pub fn new() -> Fixture {
+        let nodes = ["a", "b", "c", "d", "e", "f"].map(Addr::from);
+        let idle = PeerReport { leader_load: 0, condition: Condition::Fit, reaches_archive: true };
+        let mut world = World {
+            policy: Policy { merge_after: MERGE_AFTER, min_nodes: 3, ..Policy::default() },
+            accounts: 100,
+            node: NodeLoad::default(),
+            addr: nodes[0].clone(),
+            roster: roster("abc"),
+            peers: nodes[1..].iter().map(|node| (node.clone(), idle)).collect(),
+            nodes: nodes.into(),
+            records: BTreeMap::new(),
+            routes: Routes::default(),
+            term: 0,
+        };
+        world.place("0", "abc");
+        world.place("1", "abc");
+        let load = ShardLoad::new(&world.shard(), Duration::ZERO, &mut rng());
+        // The first sample has a random length, so it is taken here, with no load.
+        let mut fixture = Fixture { now: SAMPLE_PERIOD, world, load, has_one_payer: false };
+        fixture.sample(0, 0.0);
+        fixture
+    }
+
+    pub fn view(&self) -> View<'_> {
+        self.world.view(self.now)
+    }
+
+    /// One period in which the shard takes `ops` a second, and its node works for a share `busy` of the time.
+    pub fn sample(&mut self, ops: u32, busy: f32) {
+        let mut rng = rng();
+        self.now += SAMPLE_PERIOD;
+        for _ in 0..ops / 2 {
+            self.load.count_transfer(Key(if self.has_one_payer { 0 } else { rng.random() }), self.now);
+        }
+        self.world.node.recount([ReplicaLoad { led_ops: Some(ops), ..ReplicaLoad::default() }].into_iter());
+        self.world.node.record_payment(Duration::ZERO);
+        self.world.node.report(busy);
+        assert!(self.load.tick(0, &self.world.shard(), &self.world.view(self.now), &mut rng));
+    }
+
+    pub fn run(&mut self, seconds: u32, ops: u32, busy: f32) {
+        (0..seconds * 2).for_each(|_| self.sample(ops, busy));
+    }
+}

@@ -1,0 +1,109 @@
+//! What a decision is made from. All of it is local to one node, and any of it may be stale.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use ledger::{Epoch, Marker, Prefix};
+use routing::Routes;
+use wire::{Addr, ClusterConfig, Condition, Intent, NodeRecord, Policy, Roster};
+
+use crate::NodeLoad;
+
+/// What the deciding node knows of itself and of the cluster.
+#[derive(Clone, Copy)]
+pub struct View<'a> {
+    pub now: Duration,
+    /// The deciding node's own address, condition and load.
+    pub addr: &'a Addr,
+    pub condition: Condition,
+    pub load: &'a NodeLoad,
+    pub limits: Limits,
+    pub cluster: ClusterConfig,
+    pub policy: Policy,
+    /// Every node that has not been removed.
+    pub nodes: &'a BTreeSet<Addr>,
+    pub records: &'a BTreeMap<Addr, NodeRecord>,
+    pub routes: &'a Routes,
+    pub peers: &'a dyn Peers,
+}
+
+/// The parts of a node's configuration that placement goes by.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// The accounts that the node's memory should hold, over all of its replicas.
+    pub accounts_that_fit: u64,
+    /// The accounts at which it refuses more.
+    pub max_accounts: u64,
+    /// The accounts beyond which replicas are not consolidated on a node.
+    pub consolidated_accounts: u64,
+    /// The unarchived records at which a shard refuses transfers.
+    pub unarchived_records: u64,
+    /// The silence after which a member is replaced.
+    pub replace_after: Duration,
+}
+
+/// What a node says of itself in every packet.
+#[derive(Clone, Copy, Debug)]
+pub struct PeerReport {
+    pub leader_load: u32,
+    pub condition: Condition,
+    pub reaches_archive: bool,
+}
+
+/// The other nodes that have been heard in the last few seconds.
+pub trait Peers {
+    fn report(&self, node: &Addr) -> Option<PeerReport>;
+    fn reports(&self) -> Vec<PeerReport>;
+}
+
+/// The shard that a decision is about, as its leader sees it.
+#[derive(Clone, Copy)]
+pub struct ShardView<'a> {
+    /// None until a new group has been activated.
+    pub marker: Option<Marker>,
+    /// The keys that it answers for, which leaves out any that it has sealed.
+    pub served: Option<Prefix>,
+    pub epoch: Epoch,
+    pub accounts: u64,
+    pub roster: &'a Roster,
+}
+
+impl View<'_> {
+    pub(crate) fn intent(&self, node: &Addr) -> Intent {
+        self.records.get(node).map_or(Intent::Serve, |record| record.intent)
+    }
+
+    /// None if the node has not been heard lately.
+    pub(crate) fn condition_of(&self, node: &Addr) -> Option<Condition> {
+        self.peers.report(node).map(|report| report.condition)
+    }
+
+    /// Whether the operator has left it to the ledger to tell when a shard is hot.
+    pub(crate) fn splits_by_heat(&self) -> bool {
+        self.policy.split_above.is_none()
+    }
+
+    /// The median leader load of the peers that lead anything. With none, it is this node's own.
+    pub(crate) fn typical_leader_load(&self) -> u32 {
+        let loads = self.peers.reports().into_iter().map(|report| report.leader_load);
+        let mut loads: Vec<u32> = loads.filter(|&load| load > 0).collect();
+        loads.sort_unstable();
+        loads.get(loads.len() / 2).copied().unwrap_or(self.load.leader_load)
+    }
+
+    /// The roster of each shard, in key order.
+    pub(crate) fn rosters(&self) -> impl Iterator<Item = &Roster> {
+        self.routes.spans().map(|(_, route)| &route.roster)
+    }
+
+    /// How many replicas each node holds, if it holds any.
+    pub(crate) fn replicas_by_node(&self) -> BTreeMap<&Addr, u32> {
+        let mut counts = BTreeMap::new();
+        for member in self.rosters().flat_map(Roster::members) {
+            *counts.entry(&member.addr).or_default() += 1;
+        }
+        counts
+    }
+}
