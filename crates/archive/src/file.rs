@@ -5,6 +5,8 @@
 //! footer lists the keys, place and checksum of each group and block, which spares a column of keys; and the sequence
 //! numbers and ids' dates in each group, so that a busy account's many groups need not all be read. The four bytes
 //! before the footer are the footer's checksum, so nothing is parsed or believed before it has been checked.
+//! The footer also names the file. One that was restored under another's name would otherwise be read without error,
+//! and report that a key which has paid was never used.
 
 use std::{
     ops::{Range, RangeInclusive},
@@ -12,7 +14,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use ledger::{Contents, Excerpt, Key, Link, Record, Row, Rows, Wanted};
+use ledger::{AccountId, Contents, Excerpt, FileId, Key, Link, Record, Row, Rows, Wanted};
 use parquet::{
     errors::{ParquetError, Result},
     file::{
@@ -33,16 +35,25 @@ const BLOCK_FORKS: usize = 128;
 /// At 1 a transfer can take over 100 bytes.
 const ZSTD_LEVEL: i32 = 2;
 
-/// The keys of the two indexes in the footer. The number is the format's version.
-const GROUPS: &str = "pennyrail.groups.2";
-const BLOCKS: &str = "pennyrail.forks.2";
+/// The footer's keys for the file's id and the two indexes. The number is the format's version.
+const ID: &str = "pennyrail.id.3";
+const GROUPS: &str = "pennyrail.groups.3";
+const BLOCKS: &str = "pennyrail.forks.3";
 
 /// The footer's length, and "PAR1".
 const TRAILER: usize = 8;
 const CHECKSUM: usize = 4;
 
-pub fn encode(Contents { pieces, forks }: Contents) -> Bytes {
-    let mut file = write(&in_order(&pieces), &Vec::from_iter(forks)).expect("rows could not be encoded as Parquet");
+/// Where an account's rows come in a file: by its key, and then by the high half of its id. Those two determine the id.
+/// The key alone would not do, because a caller can give any number of accounts the key of another.
+type Rank = (Key, u64);
+
+fn rank(account: AccountId) -> Rank {
+    (account.key(), (u128::from(account) >> 64) as u64)
+}
+
+pub fn encode(id: FileId, Contents { pieces, forks }: Contents) -> Bytes {
+    let mut file = write(id, &in_order(&pieces), &Vec::from_iter(forks)).expect("rows could not be encoded as Parquet");
     let footer = file.len() + CHECKSUM
         - Footer::size(&file).expect("a Parquet file that was just written has no footer") as usize;
     file.splice(footer..footer, crc32fast::hash(&file[footer..]).to_le_bytes());
@@ -62,31 +73,32 @@ fn in_order(pieces: &[Vec<Row>]) -> Vec<&Row> {
     keyed.into_iter().map(|(_, row)| row).collect()
 }
 
-fn write(rows: &[&Row], forks: &[(Key, Vec<Link>)]) -> Result<Vec<u8>> {
+fn write(id: FileId, rows: &[&Row], forks: &[(Key, Vec<Link>)]) -> Result<Vec<u8>> {
     let schema = parse_message_type(columns::SCHEMA)?;
     let mut writer = SerializedFileWriter::new(Vec::new(), schema.into(), columns::properties().into())?;
     let (schema, mut zstd) = (writer.schema_descr().clone(), Compressor::new(ZSTD_LEVEL)?);
     let (mut groups, mut blocks) = (Vec::new(), Vec::new());
-    let describe =
-        |writer: &mut SerializedFileWriter<Vec<u8>>, [first, last]: [Key; 2], start: usize, rows: &[&Row]| {
-            writer.flush()?;
-            let (end, checksum) = (writer.bytes_written(), crc32fast::hash(&writer.inner()[start..]));
-            let sequences = extremes(rows, |record| Some(record.entry()?.sequence));
-            let dates = extremes(rows, |record| record.outcome().map(|_| record.transfer.id.date().0));
-            Ok::<_, ParquetError>(format!("{first}-{last}-{start:x}-{end:x}-{checksum:x}-{sequences}-{dates}"))
-        };
+    let describe = |writer: &mut SerializedFileWriter<Vec<u8>>, ranks: [Rank; 2], start: usize, rows: &[&Row]| {
+        writer.flush()?;
+        let (end, checksum) = (writer.bytes_written(), crc32fast::hash(&writer.inner()[start..]));
+        let sequences = extremes(rows, |record| Some(record.entry()?.sequence));
+        let dates = extremes(rows, |record| record.outcome().map(|_| record.transfer.id.date().0));
+        let [first, last] = ranks.map(|(key, high)| format!("{key}-{high:x}"));
+        Ok::<_, ParquetError>(format!("{first}-{last}-{start:x}-{end:x}-{checksum:x}-{sequences}-{dates}"))
+    };
     for rows in rows.chunks(GROUP_ROWS) {
         let start = writer.bytes_written();
         let mut group = writer.next_row_group()?;
         columns::write(&mut group, &schema, &mut zstd, rows)?;
         group.close()?;
-        groups.push(describe(&mut writer, [0, rows.len() - 1].map(|at| rows[at].record.account().key()), start, rows)?);
+        groups.push(describe(&mut writer, [0, rows.len() - 1].map(|at| rank(rows[at].record.account())), start, rows)?);
     }
     for forks in forks.chunks(BLOCK_FORKS) {
         let start = writer.bytes_written();
         writer.write_all(&zstd.compress(&postcard::to_stdvec(forks).expect("a file's links could not be encoded"))?)?;
-        blocks.push(describe(&mut writer, [0, forks.len() - 1].map(|at| forks[at].0), start, &[])?);
+        blocks.push(describe(&mut writer, [0, forks.len() - 1].map(|at| (forks[at].0, 0)), start, &[])?);
     }
+    writer.append_key_value_metadata(KeyValue::new(ID.into(), id.to_string()));
     writer.append_key_value_metadata(KeyValue::new(GROUPS.into(), groups.join(" ")));
     writer.append_key_value_metadata(KeyValue::new(BLOCKS.into(), blocks.join(" ")));
     writer.into_inner()
@@ -106,7 +118,7 @@ pub struct Footer {
 
 /// A row group, or a block of forks.
 struct Indexed {
-    keys: RangeInclusive<Key>,
+    ranks: RangeInclusive<Rank>,
     sequences: RangeInclusive<u64>,
     dates: RangeInclusive<u64>,
     span: Range<u64>,
@@ -124,7 +136,8 @@ impl Footer {
         }
     }
 
-    pub fn parse(tail: &[u8]) -> Result<Footer> {
+    /// `id` is the name under which the file was found.
+    pub fn parse(id: FileId, tail: &[u8]) -> Result<Footer> {
         let start = tail.len().checked_sub(Footer::size(tail)? as usize).ok_or_else(|| malformed("it is cut short"))?;
         let (checksum, footer) = tail[start..].split_at(CHECKSUM);
         if checksum != crc32fast::hash(footer).to_le_bytes() {
@@ -134,6 +147,11 @@ impl Footer {
         let groups = index(&metadata, GROUPS).filter(|groups| groups.len() == metadata.num_row_groups());
         let indexes = groups.zip(index(&metadata, BLOCKS));
         let (groups, blocks) = indexes.ok_or_else(|| malformed("it has no index that this version can read"))?;
+        match value(&metadata, ID) {
+            Some(own) if own == id.to_string() => {}
+            Some(own) => return Err(ParquetError::General(format!("it holds the contents of file {own}"))),
+            None => return Err(malformed("it does not hold its own id")),
+        }
         Ok(Footer { metadata, groups, blocks })
     }
 
@@ -144,9 +162,9 @@ impl Footer {
     /// The groups or blocks that may hold it, with their numbers.
     fn holders(&self, wanted: Wanted) -> impl Iterator<Item = (usize, &Indexed)> {
         let index = if matches!(wanted, Wanted::Fork(_)) { &self.blocks } else { &self.groups };
-        index.iter().enumerate().filter(move |(_, Indexed { keys, sequences, dates, .. })| match wanted {
-            Wanted::Fork(bucket) => keys.contains(&bucket),
-            Wanted::Rows(account, _) if !keys.contains(&account.key()) => false,
+        index.iter().enumerate().filter(move |(_, Indexed { ranks, sequences, dates, .. })| match wanted {
+            Wanted::Fork(bucket) => ranks.contains(&(bucket, 0)),
+            Wanted::Rows(account, _) if !ranks.contains(&rank(account)) => false,
             Wanted::Rows(_, Rows::Entries(first, last)) => first <= *sequences.end() && *sequences.start() <= last,
             Wanted::Rows(_, Rows::Outcome(id)) => dates.contains(&id.date().0),
         })
@@ -187,15 +205,20 @@ impl Footer {
     }
 }
 
+fn value<'a>(metadata: &'a ParquetMetaData, name: &str) -> Option<&'a str> {
+    metadata.file_metadata().key_value_metadata()?.iter().find(|pair| pair.key == name)?.value.as_deref()
+}
+
 fn index(metadata: &ParquetMetaData, name: &str) -> Option<Vec<Indexed>> {
-    let pair = metadata.file_metadata().key_value_metadata()?.iter().find(|pair| pair.key == name)?;
     let indexed = |text: &str| {
         let numbers: Option<Vec<_>> = text.split('-').map(|hex| u64::from_str_radix(hex, 16).ok()).collect();
-        let [first, last, start, end, checksum, lowest, highest, oldest, newest] = numbers?.try_into().ok()?;
-        let (keys, sequences, dates) = (Key(first)..=Key(last), lowest..=highest, oldest..=newest);
-        Some(Indexed { keys, sequences, dates, span: start..end, checksum: checksum.try_into().ok()? })
+        let [first, first_high, last, last_high, start, end, checksum, lowest, highest, oldest, newest] =
+            numbers?.try_into().ok()?;
+        let ranks = (Key(first), first_high)..=(Key(last), last_high);
+        let (sequences, dates) = (lowest..=highest, oldest..=newest);
+        Some(Indexed { ranks, sequences, dates, span: start..end, checksum: checksum.try_into().ok()? })
     };
-    pair.value.as_deref()?.split_whitespace().map(indexed).collect()
+    value(metadata, name)?.split_whitespace().map(indexed).collect()
 }
 
 /// Some of a file's bytes, at their places in it.
@@ -219,5 +242,45 @@ impl ChunkReader for Part {
 
     fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes> {
         self.bytes.get_bytes(start - self.start, length)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::num::NonZeroU64;
+
+    use ledger::{Amount, Fact, Rejection, Timestamp, Transfer, TransferId};
+
+    use super::*;
+
+    /// The formula of a key is public, so a caller can give its own accounts the key of someone else's.
+    #[test]
+    fn accounts_that_share_a_key_do_not_lengthen_each_others_reads() {
+        let mix = |word: u64| {
+            let word = word.wrapping_add(0x9e37_79b9_7f4a_7c15);
+            let word = (word ^ word >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+            let word = (word ^ word >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+            word ^ word >> 31
+        };
+        let id = TransferId::new(Timestamp(1), 0);
+        let row = |high: u64| {
+            let from = AccountId::from(u128::from(high) << 64 | u128::from(mix(high)));
+            let transfer = Transfer { id, from, to: 1.into(), amount: Amount::MAX };
+            let record = Record { at: Timestamp(1), transfer, fact: Fact::Rejected(Rejection::UnknownPayer) };
+            Row { record, previous: None }
+        };
+        let rows = Vec::from_iter((0..4 * GROUP_ROWS as u64).map(row));
+        assert!(rows.iter().all(|row| row.record.account().key() == rows[0].record.account().key()));
+        let name = FileId(NonZeroU64::MIN);
+        let file = encode(name, Contents { pieces: vec![rows.clone()], ..Contents::default() });
+        let footer = Footer::parse(name, &file).unwrap();
+
+        for row in [0, GROUP_ROWS - 1, GROUP_ROWS, rows.len() - 1].map(|at| rows[at]) {
+            let wanted = Wanted::Rows(row.record.account(), Rows::Outcome(id));
+            assert_eq!(footer.holders(wanted).count(), 1);
+            let Range { start, end } = footer.span(wanted).unwrap();
+            let bytes = file.slice(start as usize..end as usize);
+            assert_eq!(footer.decode(wanted, bytes).unwrap(), Excerpt::Rows(vec![row]));
+        }
     }
 }

@@ -90,7 +90,7 @@ impl Archive {
 
     /// Writes a new file, and gives its size. It is safe to repeat with the same contents.
     pub async fn write(&self, id: FileId, contents: Contents) -> Result<u64, Error> {
-        let contents = compute(|| file::encode(contents)).await;
+        let contents = compute(move || file::encode(id, contents)).await;
         let size = contents.len() as u64;
         // A shared folder that was unmounted since the start looks just like an empty one.
         self.verify().await?;
@@ -119,7 +119,7 @@ impl Archive {
         if wanted > tail.len() as u64 {
             tail = last(wanted).await?;
         }
-        Footer::parse(&tail).map(Arc::new).map_err(damaged(id))
+        Footer::parse(id, &tail).map(Arc::new).map_err(damaged(id))
     }
 
     async fn get(&self, path: &Path) -> object_store::Result<Bytes> {

@@ -200,6 +200,22 @@ async fn damage_anywhere_is_an_error_and_never_other_rows() {
     }
 }
 
+/// Otherwise it would say that a key which has paid was never used.
+#[tokio::test]
+async fn a_file_under_another_files_name_is_an_error() {
+    let folder = tempfile::tempdir().unwrap();
+    let (archive, contents) = (in_folder(folder.path(), CLUSTER), fares(10, 1));
+    let [paid, ..] = around(&contents.pieces[0][0]);
+    archive.claim().await.unwrap();
+    archive.write(file(1), contents).await.unwrap();
+    archive.write(file(2), fares(10, 2)).await.unwrap();
+    let path = |number| folder.path().join(format!("history/00/{}.parquet", file(number)));
+    std::fs::copy(path(2), path(1)).unwrap();
+
+    let error = archive.read(file(1), paid).await.unwrap_err();
+    assert!(matches!(&error, Error::Damaged(_, why) if why.contains(&file(2).to_string())), "{error}");
+}
+
 #[tokio::test]
 async fn a_transfer_takes_at_most_100_bytes() {
     const FARES: u64 = 100_000;
