@@ -10,6 +10,8 @@
 //! | `judge`, `outside`, `report` | its check, the faults that others caused, and its figures |
 //! | `bench` | not a scenario: the most transfers that a cluster will take |
 
+#![expect(clippy::disallowed_types, reason = "no caller reaches the drill's own tables")]
+
 mod audits;
 mod bench;
 mod clock;

@@ -1,5 +1,7 @@
 //! What a caller has noticed about each node. All of its calls share it, so only the first has to find out.
 
+#![expect(clippy::disallowed_types, reason = "the keys are nodes' addresses, which no caller chooses")]
+
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;

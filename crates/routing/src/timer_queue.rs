@@ -3,6 +3,8 @@
 //! A batch of calls starts at one instant, and nearly all end before they are due. So the ids of one instant share a
 //! list, and an item that leaves only lowers its count.
 
+#![expect(clippy::disallowed_types, reason = "the keys are call numbers, which this crate assigns")]
+
 use std::{
     collections::{BTreeMap, VecDeque, btree_map::Entry},
     time::Duration,

@@ -4,6 +4,8 @@
 //! Two nodes share one connection, so that TCP's acknowledgements ride on answers. Whoever first has a packet dials, and
 //! closes the connection when it is idle. Every connection is read, so nothing but that saving depends on their choosing alike.
 
+#![expect(clippy::disallowed_types, reason = "the keys are nodes' addresses, which no caller chooses")]
+
 use std::{
     io::{self, ErrorKind},
     net::{SocketAddr, ToSocketAddrs},

@@ -5,6 +5,8 @@
 //!
 //! Nothing here reads a real clock or iterates over a randomly seeded map, so a run replays exactly.
 
+#![expect(clippy::disallowed_types, reason = "no caller reaches the simulator's own tables")]
+
 mod calm;
 mod coverage;
 mod dates;

@@ -3,6 +3,8 @@
 //! The index hashes the id with a secret. An account's key would not do: its formula is public, so a caller can give
 //! any number of accounts the same key.
 
+#![expect(clippy::disallowed_types, reason = "the index is keyed with a `HashSecret`")]
+
 use std::hash::BuildHasher;
 
 use hashbrown::HashTable;

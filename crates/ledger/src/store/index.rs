@@ -1,6 +1,8 @@
 //! A hash index that grows and shrinks one small table at a time (linear hashing), so that no insert pays for
 //! the millions before it.
 
+#![expect(clippy::disallowed_types, reason = "`History` gives it keyed hashes")]
+
 use hashbrown::HashTable;
 
 use crate::account::mix;

@@ -24,6 +24,7 @@ use std::{
 use ledger::{Handoff, Prefix};
 use rand::{Rng, seq::IndexedRandom};
 use routing::Routes;
+#[expect(clippy::disallowed_types, reason = "it only summarizes what nodes know, and indexes no table")]
 use rustc_hash::FxBuildHasher;
 use wire::{Addr, Gossip, Intent, NodeRecord, PeerMessage, Policy, Route};
 

@@ -1,5 +1,7 @@
 //! What the nodes that wrote lately said of themselves: the time, their load, and whether they reach the archive.
 
+#![expect(clippy::disallowed_types, reason = "the keys are nodes' addresses, which no caller chooses")]
+
 use std::time::Duration;
 
 use ledger::Timestamp;

@@ -24,7 +24,6 @@ use raft::{
     eraftpb::{self, Message, MessageType},
 };
 use rand::Rng;
-use rustc_hash::FxHashMap;
 use wire::{Addr, PeerMessage, RaftEntry, RaftMessage, ReplicaId, Role, Roster};
 
 pub(crate) use self::tail::Position;
@@ -76,7 +75,8 @@ pub(crate) struct Consensus {
     /// The latest run of empty entries that this leader proposed to find out whether the others' disks still work.
     disk_probes: Range<u64>,
     /// The last message from each replica. It includes replicas that this one's roster is too old to name.
-    heard: FxHashMap<ReplicaId, Heard>,
+    #[expect(clippy::disallowed_types, reason = "the keys are replica ids, which no caller chooses")]
+    heard: rustc_hash::FxHashMap<ReplicaId, Heard>,
     /// When this replica last started, or won an election.
     since: Duration,
     /// When this replica last refused to follow a leader.
@@ -126,7 +126,7 @@ impl Consensus {
             unsynced: VecDeque::new(),
             suspected_at: None,
             disk_probes: 0..0,
-            heard: FxHashMap::default(),
+            heard: Default::default(),
             since: env.now,
             refused_at: None,
             replicated: 0,

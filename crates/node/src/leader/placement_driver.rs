@@ -11,6 +11,7 @@ use placement::{
     targets::new_member,
 };
 use routing::Target;
+#[expect(clippy::disallowed_types, reason = "among the recent reads, a collision only overwrites one slot")]
 use rustc_hash::FxBuildHasher;
 use wire::{Answer, Op, PeerOp};
 
