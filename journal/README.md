@@ -19,6 +19,7 @@ the simulator. [ARCHITECTURE.md](../ARCHITECTURE.md#words) has the other words, 
 - [witnesses.md](decisions/witnesses.md): how nodes threw out good disks, and what a witness may say of a disk that has been away.
 - [hung-disks.md](decisions/hung-disks.md): telling one hung disk from three, and a flaky test that was right.
 - [store.md](decisions/store.md): how a shard keeps its records, so that no step grows with it.
+- [keyed-hashes.md](decisions/keyed-hashes.md): tables that a caller cannot flood, and digests that outlive a compiler.
 - [log.md](decisions/log.md): the shared log, torn tails, and the threads around it.
 - [clients.md](decisions/clients.md): finding the leader, and loading forty million accounts.
 - [retries.md](decisions/retries.md): how a crowd of callers kept a slow cluster down, and what stops it.

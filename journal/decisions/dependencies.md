@@ -9,6 +9,7 @@ the project began, on the same kind of machine.
 | wire | length-prefixed `postcard` frames on `mio` | 4 to 5 µs a request, nearly all in the kernel, against 28 to 40 for unary gRPC†. Postcard has no field tags, so frames and files carry a version. |
 | HTTP | `axum` | About 11 µs a request†. It sits outside the node, as an ordinary client. |
 | account table | `hashbrown`, one small table a bucket | One big table stalled 2 s when it grew†. See [store.md](store.md). |
+| keyed hash | `ahash` | SipHash made a payment 30% dearer in the ledger. See [keyed-hashes.md](keyed-hashes.md). |
 | log | our own | `raft-engine` and `fjall` both kept half a log without a word when its middle was damaged†, and neither runs on a fake disk. See [log.md](log.md). |
 | gossip | our own, in one file | See below. |
 | history check | our own | A general linearizability search gave no verdict at 20 concurrent operations on one account†. Sequence numbers remove the search. See [checker.md](../verification/checker.md). |

@@ -9,7 +9,7 @@ millions of recent records.
 
 - *One store over the whole key space*, in 16,384 buckets. Served, frozen and staged records lie at their own keys, and
   the marker alone tells them apart. Sealing and activating move nothing. Dropped buckets are freed a little at a time.
-- *Accounts* are 52-byte records in chunks of 32, with a table of 4-byte slots beside them. The same trial put them in
+- *Accounts* are 52-byte records in chunks of 32, with a table of 4-byte slots beside them ([since replaced](keyed-hashes.md#a-crowded-bucket)). The same trial put them in
   per-bucket hash maps, which was simpler, and took 90 bytes an account.
 - *History* was a chunked queue of 96-byte records, and [is now packed](#smaller-records). Its index is linear hashing over tables of about 1,000 slots that keep
   their hashes, so growth never reads a record.
