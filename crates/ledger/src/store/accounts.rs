@@ -1,17 +1,15 @@
 //! One bucket's accounts: dense, in the order that they were opened, with a hash index beside them.
 //!
 //! The index hashes the id with a secret. An account's key would not do: its formula is public, so a caller can give
-//! any number of accounts the same key.
-
-#![expect(clippy::disallowed_types, reason = "the index is keyed with a `HashSecret`")]
+//! any number of accounts the same key. It can also crowd them all into one bucket, so the index grows in small steps.
 
 use std::hash::BuildHasher;
 
-use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 
 use super::{
     chunks::Chunks,
+    index::{Index, Probe},
     narrow::{U48, U56},
 };
 use crate::{Account, AccountId, Currency, FileId, HashSecret, Key, Timestamp};
@@ -74,7 +72,7 @@ pub(crate) struct Found {
 
 pub(super) struct Accounts {
     slots: Chunks<Packed>,
-    index: HashTable<u32>,
+    index: Index,
     secret: HashSecret,
     /// The sum of the balances in `slots`, in order of currency. It follows what is stored, and knows nothing of why.
     pub balances: Vec<(Currency, u128)>,
@@ -82,12 +80,12 @@ pub(super) struct Accounts {
 
 impl Accounts {
     pub fn new(secret: HashSecret) -> Accounts {
-        Accounts { slots: Chunks::default(), index: HashTable::new(), secret, balances: Vec::new() }
+        Accounts { slots: Chunks::default(), index: Index::default(), secret, balances: Vec::new() }
     }
 
     #[inline]
-    pub fn hash(&self, id: AccountId) -> u64 {
-        hash(self.secret, id)
+    pub fn hash(&self, id: AccountId) -> u32 {
+        self.secret.hash_one(u128::from(id)) as u32
     }
 
     pub fn len(&self) -> usize {
@@ -96,18 +94,22 @@ impl Accounts {
 
     #[inline]
     pub fn get(&self, key: Key, id: AccountId) -> Option<Found> {
-        let slot = *self.index.find(self.hash(id), |&slot| { self.slots[slot as usize].id } == id)?;
+        let slot = self.index.find(self.hash(id), |slot| { self.slots[slot as usize].id } == id)?;
         Some(Found { key, slot, account: self.slots[slot as usize].get() })
     }
 
     /// Loads its own fields.
     pub fn touch(&self) -> usize {
-        self.slots.len() ^ self.index.len() ^ self.balances.len()
+        self.slots.len() ^ self.index.touch() ^ self.balances.len()
     }
 
     /// By the index alone, which is seldom wrong.
-    pub fn likely_slot(&self, hash: u64) -> Option<u32> {
-        self.index.iter_hash(hash).next().copied()
+    pub fn likely_slot(&self, hash: u32) -> Option<u32> {
+        self.index.find(hash, |_| true)
+    }
+
+    pub fn probe(&self, hash: u32) -> Option<Probe<'_>> {
+        self.index.probe(hash)
     }
 
     /// Loads both ends of an account.
@@ -119,8 +121,7 @@ impl Accounts {
     pub fn push(&mut self, account: &StoredAccount) -> u32 {
         let slot = u32::try_from(self.slots.len()).expect("a bucket has more than 2^32 accounts");
         self.slots.push(Packed::new(account));
-        let rehash = |&slot: &u32| hash(self.secret, self.slots[slot as usize].id);
-        self.index.insert_unique(hash(self.secret, account.id), slot, rehash);
+        self.index.insert(self.hash(account.id), slot);
         *self.sum(account.currency) += u128::from(account.balance);
         slot
     }
@@ -144,7 +145,7 @@ impl Accounts {
     }
 
     pub fn shed(&mut self) -> bool {
-        self.slots.shed()
+        self.slots.shed() || self.index.shed()
     }
 
     fn sum(&mut self, currency: Currency) -> &mut u128 {
@@ -155,9 +156,4 @@ impl Accounts {
         });
         &mut self.balances[place].1
     }
-}
-
-#[inline]
-fn hash(secret: HashSecret, id: AccountId) -> u64 {
-    secret.hash_one(u128::from(id))
 }

@@ -1,7 +1,7 @@
 //! A hash index that grows and shrinks one small table at a time (linear hashing), so that no insert pays for
 //! the millions before it.
 
-#![expect(clippy::disallowed_types, reason = "`History` gives it keyed hashes")]
+#![expect(clippy::disallowed_types, reason = "its users give it keyed hashes")]
 
 use hashbrown::HashTable;
 
@@ -47,6 +47,11 @@ impl Probe<'_> {
 }
 
 impl Index {
+    /// Loads its own fields.
+    pub fn touch(&self) -> usize {
+        self.len
+    }
+
     pub fn probe(&self, hash: u32) -> Option<Probe<'_>> {
         Some(Probe(self.tables.get(self.table_of(hash)).filter(|table| !table.is_empty())?, mix(hash.into())))
     }

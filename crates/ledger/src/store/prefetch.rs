@@ -49,6 +49,7 @@ pub(super) fn load_places<'a>(probes: impl Iterator<Item = Probe<'a>>) {
 fn load_accounts(filed: &[(AccountId, &Bucket)]) {
     each(filed, |_, bucket| bucket.accounts.touch());
     let hashes = Vec::from_iter(filed.iter().map(|&(id, bucket)| bucket.accounts.hash(id)));
+    load_places(filed.iter().zip(&hashes).filter_map(|((_, bucket), &hash)| bucket.accounts.probe(hash)));
     let slots = Vec::from_iter(filed.iter().zip(hashes).map(|((_, bucket), hash)| bucket.accounts.likely_slot(hash)));
     for ((_, bucket), slot) in filed.iter().zip(slots) {
         black_box(slot.map(|slot| bucket.accounts.touch_slot(slot)));
