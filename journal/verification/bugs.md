@@ -680,3 +680,13 @@ Each has a test that failed first.
   It now sits with the archive's I/O in `server`, and wakes the node only on a failure. So only tests on real processes cover it.
 - **A version mismatch was reported as a wrong port or wrong credentials.** The other end did explain, but in a frame of its own version, and the decoder's error was thrown away.
   It now reaches the client's error, the dialling node's log, and status, which used to call such a node dead.
+
+## A merge overran the archive's budget
+
+- **Symptom:** shards that merged during an outage of the archive held 2.5 times `--archive-budget`. In our script, two that were both serving became one that refused every transfer.
+- **Found:** by an attack from outside on `224d617`. The scripts `merge-keeps-to-the-archive-budget` and `merge-outgrows-the-archive-budget` fail without the fix.
+- **Cause:** only a new transfer was compared with the budget. A merge adds two backlogs.
+- **Fix:** each of the receiver's answers says how many unarchived records it holds, and the giver withdraws from the merge if the sum is over the budget.
+  That covers an operator's merge and the ledger's own, and an outage that begins during the copy. A check in the scaler alone would have missed two of those three.
+- **What is left:** the parcels in flight and the last changes before the seal can still add to a full budget. So can credits, which a shard never refuses.
+  In a long outage the scaler proposes the merge again after each `merge_after`, and it is refused before anything is copied.

@@ -165,6 +165,8 @@ pub enum Answer {
     Staged {
         next: u64,
         ready: bool,
+        /// The receiver's unarchived records, including those that it has imported.
+        unarchived: u64,
     },
     Spoiled {
         parcel: u64,

@@ -137,7 +137,8 @@ impl Giver {
     pub fn consent(&self) -> Option<Result<(), &str>> {
         match &self.receiver {
             ReceiverState::Refused(reason) => Some(Err(reason)),
-            _ => (self.stage >= Stage::Copying).then_some(Ok(())),
+            _ if self.stage >= Stage::Copying => Some(Ok(())),
+            _ => self.withdrawn.map(Err),
         }
     }
 
@@ -182,12 +183,17 @@ impl Giver {
         }
     }
 
-    pub fn answered(&mut self, answer: &Answer, env: &Env) {
+    pub fn answered(&mut self, answer: &Answer, group: &Group, env: &Env) {
         self.calls -= 1;
         match answer {
-            &Answer::Staged { next, ready } => {
+            &Answer::Staged { next, ready, unarchived } => {
                 (self.receiver, self.heard_at) = (ReceiverState::Staging { ready }, env.now);
                 self.imported = self.imported.max(next);
+                // Once the copy has begun, the receiver's count includes the giver's records as they arrive.
+                let merged = unarchived + if next == 0 { group.shard.unarchived() } else { 0 };
+                if !self.handoff.is_split() && merged > env.config.limits.unarchived_records {
+                    self.withdraw("the merged shard would hold more unarchived records than --archive-budget");
+                }
                 return;
             }
             &Answer::Spoiled { parcel } => self.receiver = ReceiverState::Spoiled { parcel },

@@ -96,7 +96,7 @@ impl Leader {
                 .giver
                 .iter_mut()
                 .filter(|giver| giver.handoff() == handoff)
-                .for_each(|giver| giver.answered(&answer, &cx.env)),
+                .for_each(|giver| giver.answered(&answer, group, &cx.env)),
             LeaderRpc::SiblingLoad => self.sibling_answered(answer, group, cx),
             LeaderRpc::Survey(name) => {
                 let surveys = [self.planner.survey(), self.repair.survey(), self.placement.survey()];
