@@ -47,6 +47,6 @@ tested on a real file system; attaching a device again is tested only in the sim
 
 ## Evidence
 
-`crates/disk/tests/recovery/witness.rs`, `crates/pennyrail/tests/processes/disks.rs`, four scripts in `crates/sim/scripts/disks`, five planted bugs, and
+`crates/disk/tests/recovery/witness.rs`, `crates/pennyrail/tests/processes/disks.rs`, four scripts in `crates/sim/scripts/disks`, six planted bugs, and
 `sim seeds --faults volumes`. That is a family of its own, so older seeds keep their draws. In it a node on an empty folder is cut off from
 the others, since a replica placed there would be a lost disk beyond the bound; the scripts leave it connected.
