@@ -1,0 +1,138 @@
+//! Keeps `node` and `server` in layers. Each crate's `lib.rs` documents its layers in a table, top first, and a module
+//! may refer only to modules in the rows below its own. Unit tests and comments are exempt.
+//!
+//! The check reads source text. It relies on `rustfmt`'s layout, and on unit tests being last in their file.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    path::Path,
+};
+
+/// The text of each source file, by its path under `src`.
+type Sources = BTreeMap<String, String>;
+
+#[test]
+fn the_node_imports_only_downward() {
+    assert_eq!(violations(&read_crate("node")), [""; 0]);
+}
+
+#[test]
+fn the_server_imports_only_downward() {
+    assert_eq!(violations(&read_crate("server")), [""; 0]);
+}
+
+#[test]
+fn every_way_of_reaching_upward_is_found() {
+    let lib = "//! | layer | modules |\n//! | --- | --- |\n//! | top | `high` |\n//! | bottom | `low`, `peer` |\n\
+               pub use high::{Exported, inner::Nested};";
+    let count = |path: &str, text: &str| {
+        violations(&Sources::from([("lib.rs".into(), lib.into()), (path.into(), text.into())])).len()
+    };
+    assert_eq!(count("high.rs", "use crate::{low::{A, high}, peer};"), 0);
+    assert_eq!(count("low/part.rs", "use super::Exported; // crate::high"), 0);
+    assert_eq!(count("low.rs", "use crate::{\n    low::{A, B},\n    high::C,\n};"), 1);
+    assert_eq!(count("low.rs", "fn f() { crate::high::g() }"), 1);
+    assert_eq!(count("low.rs", "use crate::{Exported, Nested};"), 2);
+    assert_eq!(count("low.rs", "use crate::peer;"), 1);
+    assert_eq!(count("low.rs", "use crate::*;"), 1);
+    assert_eq!(count("low/mod.rs", "use super::high;"), 1);
+    assert_eq!(count("low/part.rs", "use super::super::high;"), 1);
+    assert_eq!(count("unlisted.rs", ""), 1);
+}
+
+fn violations(sources: &Sources) -> Vec<String> {
+    let lib = &sources["lib.rs"];
+    let rows = rows(lib);
+    let exports = exports(lib);
+    let mut violations = BTreeSet::new();
+    for (path, text) in sources.iter().filter(|(path, _)| *path != "lib.rs") {
+        let module_path = Vec::from_iter(path.trim_end_matches(".rs").trim_end_matches("/mod").split('/'));
+        let module = module_path[0];
+        let Some(own_row) = rows.get(module) else {
+            violations.insert(format!("`{module}` is missing from the table of layers in lib.rs"));
+            continue;
+        };
+        let code = without_comments_or_tests(text);
+        for name in names_from_root(&code, module_path.len()) {
+            let target = exports.get(name).copied().unwrap_or(name);
+            if name == "*" || target != module && rows.get(target).is_some_and(|row| row <= own_row) {
+                violations.insert(format!("{path} uses `crate::{name}`, which is not in a layer below `{module}`"));
+            }
+        }
+    }
+    Vec::from_iter(violations)
+}
+
+/// Each module's row in the table whose heading starts with "layer". The modules are in its second column.
+fn rows(lib: &str) -> BTreeMap<&str, usize> {
+    let table = lib.lines().skip_while(|line| !line.starts_with("//! | layer |"));
+    let mut rows = BTreeMap::new();
+    for (row, line) in table.take_while(|line| line.starts_with("//! |")).enumerate() {
+        let modules = line.split('|').nth(2).expect("a row of the table of layers has no second column");
+        rows.extend(modules.split('`').skip(1).step_by(2).map(|module| (module, row)));
+    }
+    rows
+}
+
+/// The module that each name re-exported by `lib.rs` comes from.
+fn exports(lib: &str) -> BTreeMap<&str, &str> {
+    let mut exports = BTreeMap::new();
+    for statement in lib.split("\npub use ").skip(1).filter_map(|rest| rest.split(';').next()) {
+        let module = first_name(statement);
+        let leaves = statement.split([',', '{', '}']).filter_map(|path| path.rsplit("::").next());
+        exports.extend(leaves.map(|leaf| (leaf.trim(), module)));
+    }
+    exports
+}
+
+/// The names that code takes from the crate's root. `depth` is the number of `super`s that lead there.
+fn names_from_root(code: &str, depth: usize) -> BTreeSet<&str> {
+    let up_to_root = "super::".repeat(depth);
+    let paths = code.split("crate::").skip(1).chain(code.split(up_to_root.as_str()).skip(1));
+    let mut names = BTreeSet::new();
+    for path in paths {
+        if !path.starts_with('{') {
+            names.insert(first_name(path));
+            continue;
+        }
+        let mut nesting = 0;
+        for (at, character) in path.char_indices() {
+            nesting += i32::from(character == '{') - i32::from(character == '}');
+            match (nesting, character) {
+                (0, _) => break,
+                (1, '{' | ',') => _ = names.insert(first_name(&path[at + 1..])),
+                _ => {}
+            }
+        }
+    }
+    // A trailing comma gives an empty name.
+    names.remove("");
+    names
+}
+
+fn first_name(path: &str) -> &str {
+    path.trim_start().split(|it: char| !it.is_alphanumeric() && it != '_' && it != '*').next().unwrap_or("")
+}
+
+fn without_comments_or_tests(text: &str) -> String {
+    let code = text.split("#[cfg(test)]\nmod tests {").next().unwrap_or(text);
+    Vec::from_iter(code.lines().filter_map(|line| line.split("//").next())).join("\n")
+}
+
+fn read_crate(name: &str) -> Sources {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("..").join(name).join("src");
+    let mut sources = Sources::new();
+    let mut unread = vec![root.clone()];
+    while let Some(path) = unread.pop() {
+        if ["tests", "tests.rs", "testing.rs"].iter().any(|for_tests| path.ends_with(for_tests)) {
+            continue;
+        } else if path.is_dir() {
+            unread.extend(fs::read_dir(&path).unwrap().map(|entry| entry.unwrap().path()));
+        } else if path.extension().is_some_and(|extension| extension == "rs") {
+            let name = path.strip_prefix(&root).unwrap().display().to_string();
+            sources.insert(name, fs::read_to_string(&path).unwrap());
+        }
+    }
+    sources
+}
