@@ -14,41 +14,43 @@ pub struct Config {
     pub machine: Arc<str>,
     /// Nodes to join through.
     pub seeds: Vec<Addr>,
-    /// What this node may use.
+    /// The memory that this node may use.
     pub memory_bytes: u64,
-    /// Decides all of this run's random choices, ids among them. No two runs may share one.
+    /// The seed of every random choice that the node makes, ids included. No two starts of any node may share one.
     pub entropy: u64,
     /// Keys the tables whose keys callers choose. It must not derive from `entropy`, which the ids that are drawn reveal.
     pub hash_secret: HashSecret,
     pub limits: Limits,
 }
 
-/// What the disk says about itself.
+/// Which disk this is, and which boot of it. A replica is vouched for only within one boot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Identity {
     pub disk: DiskId,
     pub boot: Boot,
 }
 
-/// The simulator shrinks these, so that small runs reach what only large ones would.
+/// Sizes and timeouts. The simulator shrinks them, so that small runs reach the cases that only large ones would.
 #[derive(Clone, Debug)]
 pub struct Limits {
-    /// Raft's unit of time. Heartbeats take 5, and an election starts after 27 to 40 without one.
+    /// Raft's unit of time. A heartbeat goes every 5 ticks, and an election starts after 27 to 40 ticks without one.
     pub tick: Duration,
-    /// Requests that one node holds unanswered. Beyond this it says "try again". They are about 100 ms of work:
-    /// callers who waited longer would send them again, and add to the load.
+    /// The admission limit: how many requests one node holds unanswered before it says "try again". It is about 100 ms
+    /// of work. Callers who waited longer would resend their requests, and add to the load.
     pub open_requests: usize,
-    /// Commands in one log entry.
+    /// The most commands in one log entry.
     pub batch_commands: usize,
-    /// Receipts in one delivery.
+    /// The most receipts in one delivery.
     pub delivery_receipts: usize,
-    /// Shards that one round of deliveries goes to. More take turns, so that no payment queues behind a long burst.
+    /// The most shards that one round of deliveries goes to. Any more take turns, so that no payment queues behind a
+    /// long burst.
     pub round_prefixes: usize,
     /// Unacknowledged receipts on one shard, beyond which it refuses transfers to other shards.
     pub outbox_receipts: u64,
-    /// Records in one parcel or one slice of a snapshot. This is how long a copy can hold the thread.
+    /// The records in one parcel, or one slice of a snapshot. This bounds how long a copy blocks the event loop.
     pub slice_records: u32,
-    /// Applied entries that a replica keeps in memory for a member that lags. One further behind needs a snapshot.
+    /// The bytes of applied entries that a replica keeps in memory for members that lag. A member further behind needs
+    /// a snapshot.
     pub tail_bytes: usize,
     /// A checkpoint starts when the log outgrows both this and the snapshots.
     pub log_bytes: u64,
@@ -65,7 +67,7 @@ pub struct Limits {
     pub gathered_accounts: u64,
     /// Accounts on one node, at which no shard with a replica there opens another. See [`max_accounts`](crate::max_accounts).
     pub max_accounts: u64,
-    /// Payees whose currency is remembered.
+    /// How many payees' currencies a node caches.
     pub cached_payees: usize,
     /// A member that is silent for this long is replaced.
     pub replace_after: Duration,

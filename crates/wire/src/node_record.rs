@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Addr;
 
-/// Of two cards for one address, the greater is the later.
+/// Of two records for one address, the one that compares greater is the later.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeRecord {
     pub addr: Addr,

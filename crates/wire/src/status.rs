@@ -25,7 +25,7 @@ pub struct NodeStatus {
     pub archive_trouble: Option<String>,
     /// The unarchived records at which a shard that it leads refuses new transfers.
     pub archive_budget: u64,
-    /// How many nodes it has a card of, itself included. Were they listed, asking every node would cost their square.
+    /// How many nodes it has a record of, itself included. They are not listed, or surveying n nodes would cost n².
     pub known_nodes: u32,
     pub replicas: Vec<ReplicaStatus>,
     pub counters: Counters,

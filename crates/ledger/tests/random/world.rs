@@ -175,7 +175,7 @@ impl<'a> World<'a> {
         self.owner(key).map(|owner| self.send(owner, command));
     }
 
-    /// The courier's map may be any map at all, so it may pick any prefix.
+    /// The sender's map may be any map at all, so it may pick any prefix.
     fn deliver(&mut self, group: GroupId) {
         let Some((stream, outbox)) = self.groups[&group].shard.outboxes().choose(&mut self.rng) else { return };
         let key = outbox.after(0).choose(&mut self.rng).map_or(Key(self.rng.random()), |receipt| receipt.to.key());

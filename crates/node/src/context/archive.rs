@@ -1,5 +1,5 @@
-//! The node's dealings with the archive, other than what its leaders write: whether it can be reached, and the
-//! searches that read it.
+//! Reads the archive for queries, and keeps track of whether it can be reached. Leaders write it in
+//! `leader::archiving`.
 //!
 //! **Invariant:** a file that cannot be read is "try again", never "there is no such record".
 //!
@@ -16,13 +16,13 @@ use wire::{Answer, Claim, Op, Unavailable};
 use super::{HOLD_TIMEOUT, PendingRequest};
 use crate::{ArchiveTask, env::Env, flow::shares::Shares};
 
-/// Searches that are under way, or whose findings are kept.
+/// The most searches that may be under way or have their results kept.
 const MAX_SEARCHES: usize = 1024;
 /// A search that nobody has asked after for this long is dropped.
 const IDLE_SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
-/// So is a finding. Callers retry sooner.
+/// How long a result that nobody has fetched is kept. Callers retry sooner than this.
 const RESULT_TTL: Duration = Duration::from_secs(1);
-/// Between checks of an archive that is in trouble.
+/// The pause between health checks of an archive that is failing.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -41,7 +41,7 @@ struct Health {
     last: Option<Result<(), String>>,
     is_checking: bool,
     next_check: Duration,
-    /// Until then, a read has lately failed. That may be the fault of one file, so it only calls for a check.
+    /// A read failed shortly before this time. The fault may lie in one file, so it only prompts a health check.
     missed_until: Duration,
 }
 
@@ -79,7 +79,7 @@ impl Archive {
         self.health.last == Some(Ok(()))
     }
 
-    /// Whether some caller has lately had to do without it.
+    /// Whether a read has failed in the last few seconds.
     pub fn is_missed(&self, now: Duration) -> bool {
         now < self.health.missed_until
     }
@@ -162,7 +162,7 @@ impl Archive {
             Some(Ok(Progress::Unfinished(_))) if env.now - asked > IDLE_SEARCH_TIMEOUT => return,
             Some(Ok(Progress::Unfinished(search))) => return self.read_for(search, claim, requests, asked, env),
         };
-        // Keeping a failure spares a store in trouble from every retry.
+        // Failures are cached too (negative caching), so that a failing store is not hit by every retry.
         if requests.is_empty() || ending.is_failure() {
             self.searches.insert(query, (Job::Ended { ending: ending.clone(), at: env.now }, claim));
         }

@@ -1,4 +1,4 @@
-//! A request's way into the log, and its answer's way out.
+//! Turns each request into a command for the log, and the command's result into an answer.
 //!
 //! **Invariant:** every answer about money comes from an entry that was proposed after the request arrived, at the
 //! moment that it is applied. A leader that has been deposed without knowing it can commit nothing, so it can answer
@@ -19,7 +19,7 @@ use crate::{
 const FUTURE_TOLERANCE: Duration = Duration::from_secs(10);
 
 impl Leader {
-    /// Takes a request that this shard seems to own.
+    /// Takes a request that the routes say this shard owns. Ownership is checked for real when the entry is applied.
     pub fn take(&mut self, request: PendingRequest, group: &Group, cx: &mut Context) {
         let shard = &group.shard;
         // An `Err` is an answer that needs no entry.
@@ -181,7 +181,7 @@ fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Gro
         }
         (Err(Refusal::Spoiled { parcel }), _) => Answer::Spoiled { parcel },
         (Err(Refusal::PayeeUnchecked), _) if request.checked.is_some() => Answer::Retry(Unavailable::Unreachable),
-        // A seal came first, and took the payer or the payee with it.
+        // A seal was applied first, and the payer or the payee has moved to another shard.
         (Err(Refusal::NotOwner | Refusal::PayeeUnchecked), _) => return cx.returned.push(request),
         (Err(refusal), _) => Answer::Conflict(refusal.to_string()),
     };

@@ -24,7 +24,7 @@ pub(crate) struct Waiting {
     requests: Vec<PendingRequest>,
     /// Requests that have been passed on to another node.
     relayed: usize,
-    /// About how many requests the whole node holds. Its own errands do not count.
+    /// Roughly how many requests the whole node holds unanswered. The node's own calls do not count.
     open: usize,
     shares: Shares,
 }
@@ -73,7 +73,7 @@ impl Node {
         let Some(route) = self.cx.hints.routes().get(key) else { return self.waiting.requests.push(request) };
         let group = route.marker.group;
         let local = replica_of(&self.replicas, group);
-        // An operator gets a refusal from a sealed shard. Everybody else waits for the new owner.
+        // A sealed shard refuses an operator's split or merge. Every other request waits for the new owner.
         let is_for_operator = matches!(request.op, Op::Split(_) | Op::Merge(_));
         let can_answer = |shard: &Shard| shard.serves(key) || is_for_operator && shard.marker().is_some();
         if let Some(replica) = local.filter(|replica| replica.leader.is_some() && can_answer(&replica.group.shard)) {
@@ -103,7 +103,7 @@ impl Node {
         }
     }
 
-    /// A new group has no marker to be found by, so the giver writes to its members.
+    /// Dispatches a step of a handoff by its group. A new group has no marker yet, so no route leads to it.
     fn dispatch_to_receiver(&mut self, handoff: Handoff, request: PendingRequest) {
         if let Some(route) = self.cx.hints.ending(handoff) {
             return self.cx.env.output.answer(request.caller, Answer::Routes(vec![route.clone()]));
@@ -112,7 +112,8 @@ impl Node {
             return self.waiting.requests.push(request);
         };
         let consensus = &replica.group.consensus;
-        // A relay to a dead leader would outlast the election, and the range may be sealed all that time.
+        // Do not forward to a silent leader. The call would outlast the election, and the range may be sealed all that
+        // time.
         let leader = consensus.leader().filter(|&leader| consensus.silence(leader, &self.cx.env) < HOLD_TIMEOUT);
         let leader = leader.and_then(|leader| consensus.addr_of(leader));
         match leader.filter(|&addr| request.relay && *addr != self.cx.env.config.addr) {
@@ -152,7 +153,8 @@ impl Node {
         std::mem::take(&mut self.waiting.requests).into_iter().for_each(|request| self.dispatch(request));
     }
 
-    /// Runs at the end of each turn, so it also recounts what is open.
+    /// Dispatches the requests that replicas have handed back. It runs at the end of each turn, so it also recounts the
+    /// open requests.
     pub(crate) fn dispatch_returned(&mut self) {
         self.cx.returned.append(&mut self.cx.archive.not_found);
         for request in std::mem::take(&mut self.cx.returned) {
@@ -172,13 +174,13 @@ impl Node {
     }
 }
 
-/// Of twins, the one that knows a leader counts.
+/// This node's replica of a group. If it has two, the one that leads or knows a leader is chosen.
 fn replica_of(replicas: &BTreeMap<ReplicaId, Replica>, group: GroupId) -> Option<&Replica> {
     let replicas = replicas.values().filter(|replica| replica.group.id == group);
     replicas.max_by_key(|replica| (replica.leader.is_some(), replica.group.consensus.leader().is_some()))
 }
 
-/// The account that must be known to exist before the request is proposed, if the shard cannot see to that itself.
+/// The account that must be looked up before the request is proposed, if it may lie outside this shard.
 fn must_check(request: &PendingRequest, shard: &Shard) -> Option<AccountId> {
     match request.op {
         _ if request.checked.is_some() => None,

@@ -1,4 +1,4 @@
-//! The node: hands each event to the part that it is for, and gives every part its turn.
+//! The node itself. It hands each event to the part that it is for, and runs every part once in each turn.
 
 mod admission;
 mod audit;
@@ -42,7 +42,8 @@ const GOSSIP_TICKS: u64 = 20;
 pub struct Node {
     pub(crate) cx: Context,
     pub(crate) replicas: BTreeMap<ReplicaId, Replica>,
-    /// Replicas that were here. A late `Create` must not bring one back without its promises.
+    /// Replicas that this node has deleted. A late `Create` must not bring one back without the votes and entries that
+    /// it had.
     pub(crate) tombstones: BTreeSet<ReplicaId>,
     pub(crate) waiting: Waiting,
     pub(crate) overloaded_until: Duration,
@@ -58,7 +59,8 @@ pub struct Node {
 }
 
 impl Node {
-    /// `apply` must [apply](Replay::apply) every backlog, in any order or all at once.
+    /// Starts a node from what was read off its disk. `apply` must [apply](Replay::apply) every replay, in any order or
+    /// in parallel.
     pub fn start(
         config: Config,
         identity: Identity,
@@ -67,7 +69,7 @@ impl Node {
         apply: impl FnOnce(Vec<Replay>) -> Result<Vec<CaughtUp>, Damaged>,
     ) -> Result<Node, Damaged> {
         let mut replicas = apply(recovery.take_replays(config.hash_secret)?)?;
-        // Each draws from the node's generator as it starts, and a seed must replay exactly.
+        // Each replica draws random numbers as it starts, so the order must be fixed for a seed to replay exactly.
         replicas.sort_by_key(|replica| replica.origin.member.replica);
         let mut calls = Calls::new(config.entropy);
         calls.set_seeds(config.seeds.clone());
@@ -169,24 +171,26 @@ impl Node {
         cx.env.output.effects.drain(..)
     }
 
-    /// The `elapsed` by which to call [`turn`](Node::turn) again.
+    /// The monotonic time by which the driver must call [`turn`](Node::turn) again.
     pub fn next_turn(&self) -> Duration {
         self.cx.env.next_turn.min(self.next_tick).min(self.cx.calls.next_tick().unwrap_or(Duration::MAX))
     }
 
-    /// The tokens that it knows, and whether it has reason to think that they are all.
+    /// The tokens that this node knows, and whether it has caught up with its peers' since it started.
     pub fn tokens(&self) -> (&Tokens, bool) {
         (&self.tokens, self.tokens.are_current(&self.cx.hints, &self.cx.env))
     }
 
-    /// For the token that the cluster was made with. If that has been revoked, it stays so.
+    /// Adds the token that the cluster was founded with. If that token has been revoked, it stays revoked.
     pub fn learn_token(&mut self, token: Token) {
         self.tokens.learn(token.into(), &mut self.cx.env);
     }
 
-    /// Ticks missed in a pause are not made up: a node that wakes has no cause to suspect everybody at once.
+    /// Runs the timers. Ticks missed during a pause are not made up, or a node that woke would suspect every peer at
+    /// once.
     fn tick(&mut self, now: Now) {
-        // A replica may turn out to be replaced with no news of any owner, as after a power cut.
+        // A replica can become garbage without any route changing, as after a power cut, so this is also checked on a
+        // timer.
         if self.ticks.is_multiple_of(GOSSIP_TICKS) {
             self.drop_ended_replicas();
         }
@@ -282,7 +286,8 @@ impl Node {
         }
     }
 
-    /// A replica meant for this disk in another boot may have lived here and been forgotten, so it starts unvouched.
+    /// Creates a replica, unless it exists, was deleted, or is meant for another disk. One that was meant for an
+    /// earlier boot of this disk may have run here and been lost in a rollback, so it starts unvouched.
     fn create(&mut self, from: &Addr, create: Create) {
         let (cx, id, group) = (&mut self.cx, create.member.replica, create.group);
         if create.member.disk != cx.env.identity.disk || self.tombstones.contains(&id) {
@@ -308,7 +313,7 @@ impl Node {
         cx.hints.owners_changed = true;
     }
 
-    /// The other replicas of this one's group that are here. There is one only while a replica replaces another.
+    /// The other replicas of the same group on this node. There is one only while a replica replaces another.
     pub(crate) fn twins(&self, of: &Replica) -> impl Iterator<Item = &Consensus> {
         let (group, id) = (of.group.id, of.group.consensus.id());
         let groups = self.replicas.values().map(|replica| &replica.group);

@@ -1,7 +1,7 @@
 //! Rebuilds a node's state from its log and snapshots.
 //!
-//! **Invariant:** a node starts with everything that it ever acknowledged, or not at all. Whatever does not add
-//! up is [`Damaged`], and the caller starts again as a new, empty node.
+//! **Invariant:** a node starts with everything that it ever acknowledged, or not at all. Any inconsistency in its
+//! files is reported as [`Damaged`], and the caller then starts as a new, empty node.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -14,13 +14,14 @@ use crate::{
     env::wal::{HardState, Record, Saved, encode},
 };
 
+/// The node's files are inconsistent. The text says how.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct Damaged(pub String);
 
 /// The first write to the log of the node that founds a cluster: one group, whose only voter owns every key.
 pub fn found(config: &Config, identity: Identity, cluster_config: ClusterConfig, policy: Policy) -> Vec<u8> {
-    // The same entropy may go on to start the node, which must not draw these ids again.
+    // The node may be started with the same entropy, and must not draw these ids again. So the seed is inverted.
     let mut rng = SmallRng::seed_from_u64(!config.entropy);
     let member = Member {
         replica: ReplicaId(rng.random_range(1..=u64::MAX)),
@@ -35,6 +36,7 @@ pub fn found(config: &Config, identity: Identity, cluster_config: ClusterConfig,
     [Record::Joined(cluster_config), Record::Policy(1, policy), Record::Created(root)].iter().flat_map(encode).collect()
 }
 
+/// A node's state, as it is rebuilt from its files.
 #[derive(Default)]
 pub struct Recovery {
     pub(crate) cluster_config: Option<ClusterConfig>,
@@ -77,7 +79,7 @@ impl Recovery {
         self.cluster_config
     }
 
-    /// Takes each write of the log, oldest first.
+    /// Reads one write of the log. Call it for each, oldest first.
     pub fn replay(&mut self, mut write: &[u8]) -> Result<(), Damaged> {
         self.log_bytes += write.len() as u64;
         while !write.is_empty() {
@@ -126,12 +128,12 @@ impl Recovery {
         }
     }
 
-    /// The files that the log relies on. Any other is left over from a crash.
+    /// The snapshot files that the log refers to. Any other is left over from a crash.
     pub fn snapshots(&self) -> Vec<SnapshotId> {
         self.replicas.values().filter_map(|replica| Some(replica.snapshot.as_ref()?.file)).collect()
     }
 
-    /// Takes each slice of each of those files, in order.
+    /// Reads one slice of a file that [`snapshots`](Recovery::snapshots) names. Call it for each slice, in order.
     pub fn load(&mut self, file: SnapshotId, slice: &[u8], secret: HashSecret) -> Result<(), Damaged> {
         let damaged = |problem: &str| Damaged(format!("snapshot {:016x}: {problem}", file.0));
         let max_depth = self.cluster_config.ok_or_else(|| damaged("the log names no cluster"))?.max_depth;
@@ -158,7 +160,7 @@ impl Recovery {
     }
 }
 
-/// Finds now what could not be used later, when there is no way left to refuse it.
+/// Rejects a record that would cause a panic later. After start-up there is no way left to set the disk aside.
 fn check(record: &Record) -> Result<(), Damaged> {
     match record {
         Record::Joined(cluster_config) if cluster_config.max_depth > MAX_DEPTH => {

@@ -1,9 +1,9 @@
-//! The step between reading a node's files and starting it: each shard applies what its log says was committed.
+//! Log replay at start-up: each shard applies the entries that its log says were committed.
 //!
 //! **Invariant:** a replica starts with every entry that it knew to be committed applied, and every other readable.
 //!
-//! This is most of a restart, and a node that is silent for long is replaced. Shards share nothing, so the driver may
-//! apply their backlogs side by side, and the result does not depend on how it does.
+//! Replay is most of the time that a restart takes, and a node that is silent for long is replaced. Shards share
+//! nothing, so the driver may replay them in parallel, and the result does not depend on the order.
 
 use ledger::{HashSecret, Shard};
 use wire::{Birth, Boot, Create, RaftEntry, Roster};
@@ -32,15 +32,15 @@ pub struct CaughtUp {
     pub(crate) vouched_in: Boot,
     pub(crate) snapshot: Option<Saved>,
     pub(crate) hard_state: HardState,
-    /// Where its snapshot or its birth left it, and the roster there.
+    /// The log position of its snapshot, or of its creation if it has none. `roster` is as of this position.
     pub(crate) base: Position,
     pub(crate) roster: Roster,
-    /// All that follow `base`. Those applied are kept for members that lag.
+    /// Every entry after `base`. The applied ones are kept for members that lag.
     pub(crate) entries: Vec<RaftEntry>,
     pub(crate) shard: Shard,
     pub(crate) applied: Position,
     pub(crate) commands: u64,
-    /// Those among the applied entries, in order. Raft has yet to hear of them.
+    /// The rosters among the applied entries, in order. Raft has not been told of them yet.
     pub(crate) later_rosters: Vec<Roster>,
 }
 
@@ -71,7 +71,7 @@ impl Replay {
 
         let (mut applied, mut later_rosters) = (base, Vec::new());
         for entry in &entries {
-            // One that is not committed yet is read too: later there would be no way left to refuse it.
+            // Uncommitted entries are decoded too, since an unreadable one could not be refused after start-up.
             let change = Change::of(entry).map_err(|_| damaged("an unreadable entry"))?;
             if entry.index > hard_state.commit {
                 continue;

@@ -1,7 +1,8 @@
-//! How a caller that an overload has made patient still leaves a failed leader within a second.
+//! Lets a caller leave a failed leader within a second, even when an overload has stretched its timeouts.
 //!
-//! It goes on waiting, but asks another node who leads. Any node can tell, so it asks one that has time. The copy is
-//! never relayed, and so costs a leader that is only slow nothing.
+//! The caller goes on waiting, but sends a copy of the call to another node to learn who leads. Any node can tell, so
+//! it picks one that has been answering promptly. The copy is never relayed, so it costs a leader that is only slow
+//! nothing.
 
 use std::time::Duration;
 
@@ -27,7 +28,7 @@ impl<T> Calls<T> {
         }
     }
 
-    /// If the leader has lost its place, no call is patient with its node any longer.
+    /// If the answer shows that the leader has been replaced, every call stops waiting for that node.
     pub(super) fn end_leader_probe(&mut self, call: &Call<T>, answer: &Answer) {
         if let Some(attempt) = call.attempt.as_ref().filter(|attempt| deposes(answer, &attempt.node)) {
             self.health.note_deposed(&attempt.node);

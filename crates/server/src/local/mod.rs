@@ -152,7 +152,7 @@ impl Cluster {
         self.wait(timeout, Cluster::shards_at_rest)
     }
 
-    /// Splits the widest shards until there are `count`. `patience` is for each round of splits.
+    /// Splits the widest shards until there are `count`. `timeout` is for each round of splits.
     pub fn split_to(&mut self, count: usize, timeout: Duration) -> Result<()> {
         ensure!(count <= 1 << MAX_DEPTH, "there can be at most {} shards", 1 << MAX_DEPTH);
         let mut have = self.wait_until_serving(timeout)?.len();
