@@ -208,7 +208,8 @@ impl Hints {
 
     fn adopt(&mut self, policy: (u64, Policy), env: &mut Env) {
         if policy > self.policy {
-            (self.policy, self.news.policy) = (policy, Some(policy));
+            self.policy = policy;
+            self.news.policy = Some(policy);
             env.wal.append(&Record::Policy(policy.0, policy.1));
         }
     }
@@ -217,7 +218,9 @@ impl Hints {
         gossip.node_records.into_iter().for_each(|node_record| self.adopt_node_record(node_record, env));
         gossip.nodes.iter().chain([from]).for_each(|node| self.meet(node, env));
         gossip.routes.into_iter().for_each(|route| self.learn(route, env));
-        gossip.policy.into_iter().for_each(|policy| self.adopt(policy, env));
+        if let Some(policy) = gossip.policy {
+            self.adopt(policy, env);
+        }
         if !gossip.summary.is_empty() && gossip.summary != self.summary() {
             env.output.send(from, PeerMessage::Gossip(Box::new(self.differences(&gossip.summary))));
         }

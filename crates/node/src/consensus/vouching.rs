@@ -161,14 +161,17 @@ impl Vouching {
         envelope.vouched = self.vouched;
         match message.msg_type {
             MsgRequestPreVoteResponse => envelope.run = Some(self.run),
-            MsgRequestVote => (envelope.run, envelope.echo) = (Some(self.run), self.poll.run_of(message.to)),
+            MsgRequestVote => {
+                envelope.run = Some(self.run);
+                envelope.echo = self.poll.run_of(message.to);
+            }
             MsgRequestVoteResponse => {
                 let last_request = self
                     .last_request
                     .as_ref()
                     .filter(|last_request| (last_request.term, last_request.replica) == (message.term, message.to));
-                (envelope.run, envelope.echo) =
-                    (Some(self.run), last_request.and_then(|last_request| last_request.run));
+                envelope.run = Some(self.run);
+                envelope.echo = last_request.and_then(|last_request| last_request.run);
             }
             MsgAppend | MsgHeartbeat if self.won_unanimously(message.term) => {
                 envelope.echo = self.poll.run_of(message.to);

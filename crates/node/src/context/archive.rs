@@ -108,12 +108,15 @@ impl Archive {
 
     pub fn checked(&mut self, result: Result<(), String>, env: &Env) {
         let health = &mut self.health;
-        (health.last, health.is_checking, health.next_check) = (Some(result), false, env.now + RECHECK_INTERVAL);
+        health.last = Some(result);
+        health.is_checking = false;
+        health.next_check = env.now + RECHECK_INTERVAL;
     }
 
     pub fn write_failed(&mut self, reason: String, env: &Env) {
         let health = &mut self.health;
-        (health.last, health.next_check) = (Some(Err(reason)), env.now + RECHECK_INTERVAL);
+        health.last = Some(Err(reason));
+        health.next_check = env.now + RECHECK_INTERVAL;
     }
 
     /// Finishes a search that a shard has begun in memory, and answers `request` with its result.

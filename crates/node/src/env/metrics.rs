@@ -67,12 +67,15 @@ impl Metrics {
         if seen.stage == Stage::Sealed {
             seen.gap = Some(now - seen.stage_reached);
         }
-        (seen.stage, seen.stage_reached) = (stage, now);
+        seen.stage = stage;
+        seen.stage_reached = now;
         // Only the giver's leader reports an end.
         match stage {
             Stage::Released => {
                 *if handoff.is_split() { &mut self.counters.splits } else { &mut self.counters.merges } += 1;
-                seen.gap.into_iter().for_each(|gap| self.counters.gaps.record(gap));
+                if let Some(gap) = seen.gap {
+                    self.counters.gaps.record(gap);
+                }
             }
             Stage::Aborted => self.counters.aborts += 1,
             _ => {}

@@ -100,7 +100,8 @@ impl Archiving {
                 if !is_due || shard.unarchived() == 0 || self.marks > 0 || !is_archive_shared(group, cx) {
                     return false;
                 }
-                (self.state, self.next_file) = (State::Collecting, cx.env.now + limits.retry_window / FILES_A_WINDOW);
+                self.state = State::Collecting;
+                self.next_file = cx.env.now + limits.retry_window / FILES_A_WINDOW;
             }
             State::Collecting => {
                 let has_more = self.collecting.step(shard, step_size(shard.unarchived(), self.inflow, &cx.env));

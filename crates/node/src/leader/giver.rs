@@ -187,7 +187,8 @@ impl Giver {
         self.calls -= 1;
         match answer {
             &Answer::Staged { next, ready, unarchived } => {
-                (self.receiver, self.heard_at) = (ReceiverState::Staging { ready }, env.now);
+                self.receiver = ReceiverState::Staging { ready };
+                self.heard_at = env.now;
                 self.imported = self.imported.max(next);
                 // Once the copy has begun, the receiver's count includes the giver's records as they arrive.
                 let merged = unarchived + if next == 0 { group.shard.unarchived() } else { 0 };

@@ -92,11 +92,11 @@ impl Leader {
     pub fn answered(&mut self, rpc: LeaderRpc, answer: Answer, group: &Group, cx: &mut Context) {
         match rpc {
             LeaderRpc::Deliver(delivery) => self.receipts.answered(&delivery, answer, &cx.env),
-            LeaderRpc::Give(handoff) => self
-                .giver
-                .iter_mut()
-                .filter(|giver| giver.handoff() == handoff)
-                .for_each(|giver| giver.answered(&answer, group, &cx.env)),
+            LeaderRpc::Give(handoff) => {
+                if let Some(giver) = self.giver.as_mut().filter(|giver| giver.handoff() == handoff) {
+                    giver.answered(&answer, group, &cx.env);
+                }
+            }
             LeaderRpc::SiblingLoad => self.sibling_answered(answer, group, cx),
             LeaderRpc::Survey(name) => {
                 let surveys = [self.planner.survey(), self.repair.survey(), self.placement.survey()];
@@ -138,7 +138,9 @@ impl Leader {
         Giver::follow(&mut self.giver, group, cx);
         let has_step = self.proposals.own_steps() > 0;
         let begin = self.planner.advance(self.giver.as_ref().and_then(Giver::consent), has_step, group, cx);
-        self.giver.iter_mut().for_each(|giver| giver.send(group, cx));
+        if let Some(giver) = &mut self.giver {
+            giver.send(group, cx);
+        }
         match &mut self.giver {
             Some(giver) if has_step => giver.pack_ahead(&self.proposals, group, &mut cx.env),
             None if has_step => None,

@@ -62,16 +62,16 @@ impl Planner {
     }
 
     /// Asking again for the handoff under way is no error: the first answer may have been lost.
-    pub fn request(&mut self, ask: PendingRequest, group: &Group, cx: &mut Context) {
+    pub fn request(&mut self, request: PendingRequest, group: &Group, cx: &mut Context) {
         let giving = group.shard.giving().map(|giving| giving.handoff());
         let marker = giving.map(|handoff| handoff.giver).or(group.shard.marker());
         let prefix = marker.expect("a request reaches a shard by its marker").prefix;
-        let is_split = matches!(ask.op, Op::Split(_));
+        let is_split = matches!(request.op, Op::Split(_));
         let is_under_way =
             self.plan.as_ref().map(Plan::is_split).or(giving.map(|handoff| handoff.is_split())) == Some(is_split);
         let beside = prefix.sibling().and_then(|sibling| cx.hints.routes().get(sibling.first()));
         let sibling = beside.filter(|route| Some(route.marker.prefix) == prefix.sibling());
-        let reshard = match ask.op {
+        let reshard = match request.op {
             Op::Split(named) if named != prefix => {
                 Err(format!("no shard has the prefix \"{named}\"; its first key is in \"{prefix}\""))
             }
@@ -84,14 +84,14 @@ impl Planner {
                     self.plan =
                         Some(Plan { giver: handoff.giver, reason: String::new(), state: State::Proposed(handoff) });
                 }
-                return self.operators.push(ask);
+                return self.operators.push(request);
             }
             _ if !self.is_idle(group) => Err(Refusal::Busy.to_string()),
             Op::Split(_) if prefix.depth() >= cx.env.cluster_config().max_depth => Err(Refusal::TooDeep.to_string()),
             Op::Split(_) => Ok(Reshard::Split),
             // After a restart it may not have heard of its sibling yet, which is no sign that that is split.
             _ if beside.is_none_or(|route| route.marker.prefix.depth() < prefix.depth()) => {
-                return cx.env.output.answer(ask.caller, Answer::Retry(Unavailable::NoOwner));
+                return cx.env.output.answer(request.caller, Answer::Retry(Unavailable::NoOwner));
             }
             _ => sibling
                 .map(|route| Reshard::Merge(route.marker))
@@ -101,9 +101,9 @@ impl Planner {
             Ok(reshard) => {
                 let plan = ReshardPlan { reshard, constraints: Constraints::NONE, reason: "an operator asked".into() };
                 self.plan(plan, group, cx);
-                self.operators.push(ask);
+                self.operators.push(request);
             }
-            Err(reason) => cx.env.output.answer(ask.caller, Answer::Conflict(reason)),
+            Err(reason) => cx.env.output.answer(request.caller, Answer::Conflict(reason)),
         }
     }
 
@@ -178,7 +178,7 @@ impl Planner {
         };
         self.plan = None;
         let answer = outcome.map_or_else(Answer::Conflict, |handoff| Answer::Begun(Box::new(handoff)));
-        self.operators.drain(..).for_each(|ask| cx.env.output.answer(ask.caller, answer.clone()));
+        self.operators.drain(..).for_each(|request| cx.env.output.answer(request.caller, answer.clone()));
         None
     }
 }

@@ -100,7 +100,8 @@ impl Audit {
         } else if self.rounds == MAX_ROUNDS {
             return Some(Answer::Unaudited(uncut.into_iter().flat_map(|gap| shards_in(gap, cx)).collect()));
         } else {
-            (self.rounds, cx.cut) = (self.rounds + 1, cx.cut + 1);
+            self.rounds += 1;
+            cx.cut += 1;
             *round = Round { number: cx.cut, ..Round::default() };
             round.ask(Prefix::ROOT, cx);
         }

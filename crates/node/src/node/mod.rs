@@ -122,14 +122,16 @@ impl Node {
             Event::Busy(share) => self.cx.load.report(share),
             Event::Stop => _ = self.cx.load.stopping.get_or_insert(now.elapsed),
             Event::Failpoints(failpoints) => {
-                (self.cx.env.failpoints, self.cx.hints.owners_changed) = (failpoints, true)
+                self.cx.env.failpoints = failpoints;
+                self.cx.hints.owners_changed = true;
             }
         }
     }
 
     /// Does the work that events and time have made due.
     pub fn turn(&mut self, now: Now) -> std::vec::Drain<'_, Effect> {
-        (self.cx.env.now, self.cx.env.next_turn) = (now.elapsed, Duration::MAX);
+        self.cx.env.now = now.elapsed;
+        self.cx.env.next_turn = Duration::MAX;
         let own = self.cx.env.config.addr.clone();
         std::mem::take(&mut self.own_messages).into_iter().for_each(|message| self.receive(&own, message));
         if now.elapsed >= self.next_tick {

@@ -177,7 +177,9 @@ impl Replica {
         let view = consensus.leader().map(|leader| (consensus.term(), leader, epoch, consensus.roster().version));
         if std::mem::replace(&mut self.published, view) != view {
             cx.hints.owners_changed = true;
-            self.group.route().into_iter().for_each(|route| cx.hints.learn(route, &mut cx.env));
+            if let Some(route) = self.group.route() {
+                cx.hints.learn(route, &mut cx.env);
+            }
         }
     }
 

@@ -61,8 +61,12 @@ impl File {
 
 impl Replica {
     pub(crate) fn snapshot_appended(&mut self, file: SnapshotId, env: &mut Env) {
-        self.saving.iter_mut().for_each(|saving| saving.appended(file));
-        self.receiving.iter_mut().for_each(|receiving| receiving.appended(file, env));
+        if let Some(saving) = &mut self.saving {
+            saving.appended(file);
+        }
+        if let Some(receiving) = &mut self.receiving {
+            receiving.appended(file, env);
+        }
     }
 
     pub(crate) fn snapshot_finished(&mut self, file: SnapshotId, cx: &mut Context) {
@@ -71,9 +75,13 @@ impl Replica {
     }
 
     pub(crate) fn abandon_snapshots(&mut self, env: &mut Env) {
-        self.saving.take().into_iter().for_each(|saving| saving.abandon(&mut self.group.shard, env));
+        if let Some(saving) = self.saving.take() {
+            saving.abandon(&mut self.group.shard, env);
+        }
         self.sending.drain(..).for_each(|sending| sending.end(&mut self.group));
-        self.receiving.take().into_iter().for_each(|receiving| receiving.abandon(env));
+        if let Some(receiving) = self.receiving.take() {
+            receiving.abandon(env);
+        }
     }
 
     fn adopt_snapshot(&mut self, snapshot: Saved, replaces_log: bool, env: &mut Env) {

@@ -71,7 +71,9 @@ impl Replica {
                 file: File::new(env),
                 state,
             };
-            self.receiving.replace(fresh).into_iter().for_each(|old| old.abandon(env));
+            if let Some(old) = self.receiving.replace(fresh) {
+                old.abandon(env);
+            }
         }
         let Some(receiving) = self.receiving.as_mut().filter(|receiving| receiving.name == slice.copy) else {
             return env.output.send(from, PeerMessage::SnapshotAck { to: slice.from, copy: slice.copy, next: 0 });
@@ -88,7 +90,11 @@ impl Replica {
                 receiving.state = State::Syncing(Box::new(shard), end);
             }
             // The leader will hear that this copy is lost, and start another.
-            _ => self.receiving.take().into_iter().for_each(|receiving| receiving.abandon(env)),
+            _ => {
+                if let Some(receiving) = self.receiving.take() {
+                    receiving.abandon(env);
+                }
+            }
         }
     }
 
@@ -97,7 +103,9 @@ impl Replica {
             matches!(receiving.state, State::Copying(_))
                 && env.now - receiving.heard_at > 2 * env.config.limits.abort_after
         };
-        self.receiving.take_if(is_silent).into_iter().for_each(|receiving| receiving.abandon(env));
+        if let Some(receiving) = self.receiving.take_if(is_silent) {
+            receiving.abandon(env);
+        }
     }
 
     pub(super) fn finish_receiving(&mut self, file: SnapshotId, cx: &mut Context) {
@@ -131,7 +139,8 @@ impl Replica {
         cx.env.wal.append(&Record::Appended { replica, hard_state, entries: Vec::new() });
 
         let group = &mut self.group;
-        (group.applied, group.commands) = (Position { index, term }, commands);
+        group.applied = Position { index, term };
+        group.commands = commands;
         let start = Start {
             base: group.applied,
             roster,

@@ -105,7 +105,8 @@ impl Sending {
     pub fn acknowledged(&mut self, name: u64, next: u64, env: &Env) {
         self.is_lost |= name == self.name && next == 0 && self.unacknowledged.len() < self.taken as usize;
         while self.unacknowledged.pop_front_if(|slice| name == self.name && slice.number < next).is_some() {
-            (self.progress_at, self.resend_at) = (env.now, resend_time(env));
+            self.progress_at = env.now;
+            self.resend_at = resend_time(env);
         }
     }
 
