@@ -1,8 +1,25 @@
-//! One node's logic. It does no I/O and reads no clock: events go in, effects come out.
+//! One node's logic. It does no I/O and reads no clock: [`Event`]s go in, and [`Effect`]s come out.
 //!
-//! A payment enters at `admission`, finds its leader by `dispatch`, is batched by `leader::proposals`, committed by
-//! `consensus`, applied by `replica`, and answered by `leader::requests`. Its receipt leaves by `leader::receipts`.
-//! A split is decided by the `placement` crate, begun by `leader::planner`, and driven to its end by `leader::giver`.
+//! A payment enters at `node::admission`, and `node::dispatch` finds its leader. It is batched by `leader::proposals`,
+//! committed by `consensus`, applied by `replica`, and answered by `leader::requests`. Its receipt leaves by
+//! `leader::receipts`. The `placement` crate decides on a split, `leader::planner` begins it, and `leader::giver`
+//! drives it to its end.
+//!
+//! Each module imports only from the rows below its own. A test in `server/tests/layers.rs` reads this table.
+//!
+//! | layer | modules | holds |
+//! | --- | --- | --- |
+//! | the node | `node` | the event handlers, and whatever spans replicas |
+//! | a replica | `replica` | applying the log, snapshots, and recovery |
+//! | a leader | `leader` | requests, batching, handoffs, receipts, repair and archiving |
+//! | a group | `group` | one replica's Raft state and shard |
+//! | shared state | `context` | `Context`: the `Env`, routes, load, and calls to other nodes |
+//! | protocols | `consensus`, `cluster`, `flow` | Raft; gossip and tokens; flow control |
+//! | environment | `env` | `Env`: the time, randomness, the write-ahead log and the output |
+//! | interface | `io`, `config` | what passes between a node and its driver |
+//!
+//! So a signature shows what a function can touch: `&mut Env` is the log and the output, `&mut Context` adds what all
+//! replicas share, and only the methods of [`Node`] see more than one replica.
 
 mod cluster;
 mod config;

@@ -18,7 +18,7 @@
 //! disk and the archive, to `links` for other nodes, and back to `clients` for the answer. Other threads report to the
 //! event loop through the `inbox`.
 //!
-//! Each module imports only from the rows below its own:
+//! Each module imports only from the rows below its own. A test in `tests/layers.rs` reads this table.
 //!
 //! | layer | modules |
 //! | --- | --- |

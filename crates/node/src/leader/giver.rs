@@ -10,7 +10,7 @@
 use std::{sync::Arc, time::Duration};
 
 use ledger::{Giving, Handoff, Receiver, Step};
-use routing::Target;
+use routing::{Routes, Target};
 use wire::{Addr, Answer, Birth, Create, Note, PeerMessage, PeerOp, Roster, Stage};
 
 use super::proposals::Proposals;
@@ -176,7 +176,7 @@ impl Giver {
     }
 
     fn call(&mut self, op: PeerOp, giving: &Giving, group: &Group, cx: &mut Context) {
-        let members = receiver_members(giving, cx);
+        let members = receiver_members(giving, cx.hints.routes());
         if !members.is_empty() {
             self.calls += 1;
             group.call(op, Target::Group(members), LeaderRpc::Give(self.handoff), cx);
@@ -306,11 +306,11 @@ fn create_receiver(giving: &Giving, env: &mut Env) {
 }
 
 /// The addresses of the receiver's voters, with the likeliest leader first.
-fn receiver_members(giving: &Giving, cx: &Context) -> Arc<[Addr]> {
+fn receiver_members(giving: &Giving, routes: &Routes) -> Arc<[Addr]> {
     match giving.handoff().receiver {
         Receiver::New(_) => first_roster(giving).voters.into_iter().map(|member| member.addr).collect(),
         Receiver::Sibling(marker) => {
-            let Some(route) = cx.hints.routes().get(marker.prefix.first()) else { return Arc::default() };
+            let Some(route) = routes.get(marker.prefix.first()) else { return Arc::default() };
             let followers = route.roster.voters.iter().filter(|member| member.replica != route.leader);
             route.leader().into_iter().chain(followers).map(|member| member.addr.clone()).collect()
         }

@@ -66,7 +66,8 @@ impl Leader {
         }
     }
 
-    /// Its open requests may yet be committed. Each is safe to repeat, so all go to whoever leads next.
+    /// Ends this leadership. Its open requests may yet be committed, but each is idempotent, so all are dispatched
+    /// again.
     pub fn resign(self, cx: &mut Context) {
         cx.returned
             .extend(self.proposals.into_requests().chain(self.awaiting_credit).chain(self.planner.into_requests()));
@@ -150,7 +151,8 @@ impl Leader {
     }
 }
 
-/// A sibling whose merge was aborted frees itself. A new group whose split was aborted is simply dropped.
+/// The step by which the receiver of an aborted merge drops what it had imported. The receiver of an aborted split
+/// needs none, since its whole group is deleted.
 fn drop_staging(group: &Group, cx: &Context) -> Option<Step> {
     let handoff = group.shard.taking().map(|taking| taking.handoff()).filter(|handoff| !handoff.is_split())?;
     cx.hints.ending(handoff).map(|route| Step::Release(route.marker))

@@ -17,7 +17,7 @@ use crate::{
 #[derive(Default)]
 pub(super) struct Planner {
     plan: Option<Plan>,
-    /// Operators hear once both groups are busy with their handoff, or it has failed.
+    /// Operators' requests. They are answered once both groups have taken up the handoff, or it has failed.
     operators: Vec<PendingRequest>,
 }
 
@@ -61,11 +61,12 @@ impl Planner {
         self.operators
     }
 
-    /// Asking again for the handoff under way is no error: the first answer may have been lost.
+    /// Takes an operator's request to split or merge. A repeat for the handoff under way is not an error, since the
+    /// first answer may have been lost.
     pub fn request(&mut self, request: PendingRequest, group: &Group, cx: &mut Context) {
         let giving = group.shard.giving().map(|giving| giving.handoff());
         let marker = giving.map(|handoff| handoff.giver).or(group.shard.marker());
-        let prefix = marker.expect("a request reaches a shard by its marker").prefix;
+        let prefix = marker.expect("a request reached a shard that has no marker").prefix;
         let is_split = matches!(request.op, Op::Split(_));
         let is_under_way =
             self.plan.as_ref().map(Plan::is_split).or(giving.map(|handoff| handoff.is_split())) == Some(is_split);
@@ -89,7 +90,8 @@ impl Planner {
             _ if !self.is_idle(group) => Err(Refusal::Busy.to_string()),
             Op::Split(_) if prefix.depth() >= cx.env.cluster_config().max_depth => Err(Refusal::TooDeep.to_string()),
             Op::Split(_) => Ok(Reshard::Split),
-            // After a restart it may not have heard of its sibling yet, which is no sign that that is split.
+            // After a restart this node may not have the sibling's route yet. That does not mean that the sibling is
+            // split.
             _ if beside.is_none_or(|route| route.marker.prefix.depth() < prefix.depth()) => {
                 return cx.env.output.answer(request.caller, Answer::Retry(Unavailable::NoOwner));
             }
@@ -107,7 +109,7 @@ impl Planner {
         }
     }
 
-    /// The planner must be idle.
+    /// Starts work on a plan. The planner must be [idle](Planner::is_idle).
     pub fn plan(&mut self, plan: ReshardPlan, group: &Group, cx: &mut Context) {
         let ReshardPlan { reshard, constraints, reason } = plan;
         let Some(giver) = group.shard.marker() else { return };
@@ -125,7 +127,8 @@ impl Planner {
         self.plan = Some(Plan { giver, reason, state });
     }
 
-    /// Returns the `Begin` once it is ready and no other step is in flight. `consent` is the receiver's, after that.
+    /// Returns the `Begin` step once it is ready and no other step is in flight. After that, `consent` says whether the
+    /// receiver has agreed.
     pub fn advance(
         &mut self,
         consent: Option<Result<(), &str>>,

@@ -13,7 +13,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use ledger::{Cut, GroupId, Prefix};
-use routing::Target;
+use routing::{Routes, Target};
 use wire::{Answer, Claim, PeerOp, Unavailable};
 
 use crate::{
@@ -94,11 +94,15 @@ impl Audit {
         if uncut.is_empty() {
             return Some(Answer::Audited(ledger::audit(round.cuts.values().map(Arc::as_ref))));
         } else if !unheard.is_empty() && round.has_failed {
-            return Some(Answer::Unaudited(unheard.into_iter().flat_map(|gap| shards_in(gap, cx)).collect()));
+            return Some(Answer::Unaudited(
+                unheard.into_iter().flat_map(|gap| shards_in(gap, cx.hints.routes())).collect(),
+            ));
         } else if !unheard.is_empty() {
             unheard.into_iter().for_each(|gap| round.ask(gap, cx));
         } else if self.rounds == MAX_ROUNDS {
-            return Some(Answer::Unaudited(uncut.into_iter().flat_map(|gap| shards_in(gap, cx)).collect()));
+            return Some(Answer::Unaudited(
+                uncut.into_iter().flat_map(|gap| shards_in(gap, cx.hints.routes())).collect(),
+            ));
         } else {
             self.rounds += 1;
             cx.cut += 1;
@@ -111,7 +115,7 @@ impl Audit {
 
 impl Round {
     fn ask(&mut self, prefix: Prefix, cx: &mut Context) {
-        for shard in shards_in(prefix, cx) {
+        for shard in shards_in(prefix, cx.hints.routes()) {
             cx.call(PeerOp::Cut { key: shard.first(), number: self.number }, Target::Owner, RpcTag::Audit);
             self.open_calls += 1;
         }
@@ -126,8 +130,8 @@ impl Round {
 }
 
 /// The shards under `prefix`, as far as the known routes say, and the parts of it that have no route.
-fn shards_in(prefix: Prefix, cx: &Context) -> Vec<Prefix> {
-    let mut shards: Vec<_> = cx.hints.routes().spans().filter_map(|(span, _)| span.intersection(prefix)).collect();
+fn shards_in(prefix: Prefix, routes: &Routes) -> Vec<Prefix> {
+    let mut shards: Vec<_> = routes.spans().filter_map(|(span, _)| span.intersection(prefix)).collect();
     shards.extend(gaps(prefix, &shards));
     shards
 }
