@@ -44,3 +44,17 @@ Each bucket now has its own weight in the sum. `no_damage_to_a_parcel_hides_a_us
 **What it still costs.** A late key widens the range of dates on its file's link, so later look-ups in that bucket read that file too,
 one file after another. With a steady stream of keys an hour old, a look-up for an unused key reads every file of that hour in which its bucket
 had one. `LookUp::descend` is the only place that chooses files, so a filter for each link belongs there.
+
+**Evidence.** The times were taken on 32 cores that other builds shared, with a load average near 50.
+
+| test | result |
+| --- | --- |
+| The benchmark above | Passed three times out of three, at 199,000 to 236,000 transfers a second. |
+| 2,200 seeds, with late callers whose duplicates race forgetting and handoffs | All passed. 16,963 first attempts were committed after a read of the archive, and 10,839 duplicates of them were replayed. |
+| 3,000 seeds of the ledger's random test | All passed. 78,385 outdated proofs were of a key that had been used since, and none paid again. |
+| `pennyrail drill scenarios/late-keys.toml`: 12 handoffs, and 8 seconds without the archive | Every promise held. Late keys waited up to 8.1 s, and fresh keys 370 ms at most, when a leader was paused. |
+| The script `hard-cases/late-keys`, where a look-up outlasts the retry window | All 440 transfers are paid within 25 s. The script fails if look-ups do not resume. |
+
+Eight planted bugs are aimed at this rule, and all are caught. The seeds catch four within the first 22, and the ledger's own tests catch three.
+The eighth answers a look-up from a search that began before it was asked, and **survived 6,000 seeds**. It needs a key to leave a node, be paid
+and forgotten elsewhere, and come back while that node still searches. `hard-cases/look-up-outlasts-its-key` stages that.

@@ -482,7 +482,7 @@ disk keep its data and start unvouched, in a new boot. The simulator also has a 
 a boot that the node has since left. **Not yet checked by anyone else.**
 ## Late keys
 
-`id_too_old` [was removed](../decisions/late-keys.md), and the tests that allowed it changed with it. None changed after a failure.
+`id_too_old` [was removed](../decisions/late-keys.md), and the tests that allowed it changed with it.
 **Nobody but their author has checked these yet.**
 
 | change | is it as strict? |
@@ -491,6 +491,7 @@ a boot that the node has since left. **Not yet checked by anyone else.**
 | The simulator's check of the archive no longer accepts an answered transfer with no record | Stricter. |
 | Every seed gains late callers (`seeded/late.rs`) | They add load, from a generator of their own. They count toward the limit of open calls, and shift the timing, so a seed in `failed-seeds.txt` is no longer the run that once failed. |
 | The outside check calls `id_too_old` a false reason, in floods and tides too, and expects every key's look-up to find it | Stricter. Three doctored records that tried the floor's edges became one that must be refused. |
+| The ledger's random test sends transfers with old proofs, and its model no longer holds a refused id to be dead | Its draws changed. Seed 109 failed first, and [the ledger was mended](../decisions/late-keys.md); that case is now a test of its own. Old proofs were then made more frequent, because a new count of coverage was too low. |
 | The client's test of a load no longer scripts that answer | The code that it tried has gone. |
 | The tests of history and of the fare gate, on real processes | They expected the refusal, and now expect one payment. The fare gate's waits until the shards hold no history. |
 a boot that the node has since left. `a_copy_from_an_earlier_boot_is_set_aside`, which was new, became `..._is_unvouched` when seed 1115 showed that

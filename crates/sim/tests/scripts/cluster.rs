@@ -18,6 +18,7 @@ pub fn shape(command: &Command) -> Result<Shape> {
         outbox_receipts,
         delivery_receipts,
         unarchived_records,
+        retry_window,
         split_above,
         accounts,
         gathered_accounts,
@@ -47,6 +48,7 @@ pub fn shape(command: &Command) -> Result<Shape> {
             delivery_receipts: delivery_receipts.unwrap_or(usual.delivery_receipts),
             unarchived_records: unarchived_records.unwrap_or(usual.unarchived_records),
             gathered_accounts: gathered_accounts.unwrap_or(usual.gathered_accounts),
+            retry_window: retry_window.map_or(usual.retry_window, Duration::from),
             ..usual
         },
         sizes: Sizes::default(),

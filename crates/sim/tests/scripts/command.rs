@@ -24,6 +24,8 @@ pub enum Command {
         outbox_receipts: Option<u64>,
         #[arg(key)]
         delivery_receipts: Option<usize>,
+        #[arg(key)]
+        retry_window: Option<Duration>,
         /// Turns autoscaling on.
         #[arg(key)]
         split_above: Option<u32>,
@@ -82,12 +84,17 @@ pub enum Command {
         /// Its key is dated so far in the future.
         #[arg(key)]
         ahead: Option<Duration>,
+        /// Or so far in the past.
+        #[arg(key)]
+        age: Option<Duration>,
     },
     Retry {
         name: String,
         #[arg(key, optional)]
         client: usize,
     },
+    /// Asks what became of a transfer.
+    LookUp(String),
     Read {
         account: String,
         #[arg(key, optional)]
@@ -111,6 +118,9 @@ pub enum Command {
         /// Also says how many took longer than this.
         #[arg(key)]
         within: Option<Duration>,
+        /// Its keys are of every age up to this.
+        #[arg(key)]
+        oldest: Option<Duration>,
     },
     /// Like `flood`, but with reads, and it does not wait for their answers.
     Poll {
@@ -202,6 +212,8 @@ pub enum Command {
     Lag(String),
     /// All that these nodes ask of the archive fails.
     CutArchive(String),
+    /// Each thing that these nodes ask of the archive takes up to this long.
+    SlowArchive(String, Duration),
     /// These nodes' wall clocks are so far ahead, or `behind`.
     Clock(String, Duration, #[arg(key = "behind", optional)] bool),
     /// So are those of all nodes and all callers.

@@ -35,6 +35,9 @@ pub fn of(command: &Command, cast: &Cast) -> Result<(&'static str, Vec<Fault>)> 
         Command::TimeServer(by, behind) => {
             ("time_server", vec![Fault::TimeServer { skew_ms: skew_ms(**by, *behind), callers: true }])
         }
+        Command::SlowArchive(name, delay) => {
+            ("slow_archive", vec![Fault::Archive { nodes: cast.parties(name)?, delay: **delay, failing: 0.0 }])
+        }
         Command::Garble => ("garble", vec![Fault::Garble(1.0)]),
         Command::Pause(name) => ("pause", each(name, &|node| Fault::Pause { node, suspended: true })?),
         Command::SlowDisk(name, delay) => ("slow_disk", each(name, &|node| Fault::SlowDisk { node, delay: **delay })?),

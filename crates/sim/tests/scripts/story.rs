@@ -103,6 +103,7 @@ fn state_of(call: &Call) -> Option<String> {
             "refused for now, as its key is dated in the future".into()
         }
         Some(Reply::Read(Ok(Some(account)))) => format!("balance {}", account.balance),
+        Some(Reply::LookedUp(Ok(record))) => if record.is_some() { "found" } else { "not found" }.into(),
         Some(Reply::Begun(Err(error))) => format!("refused: {error}"),
         Some(Reply::Done(Ok(()))) => "done".into(),
         Some(Reply::Done(Err(_))) => "refused".into(),

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use client::{Ask, Wait};
-use ledger::{AccountId, Currency, Prefix, Transfer, TransferId};
+use ledger::{AccountId, Currency, Prefix, Query, Timestamp, Transfer, TransferId};
 use sim::{Fault, FaultId, Party, Path, World};
 use wire::{Intent, Policy, Stage};
 
@@ -54,15 +54,14 @@ impl Theatre {
 
     pub fn perform(&mut self, command: &Command) -> Result<String> {
         let patience = |wait: &Option<humantime::Duration>| wait.map_or(SECOND, Duration::from);
+        let or_zero = |span: &Option<humantime::Duration>| span.map_or(Duration::ZERO, Duration::from);
         let mut said = String::new();
         match command {
             Command::Name(name, part, prefix) => self.cast.name(&self.world, name, part, prefix.0)?,
             Command::Open { name, under, balance, count } => self.open_accounts(name, under.0, *balance, count)?,
-            Command::Pay { name, from, to, amount, settled, client, wait, ahead } => {
-                let mut transfer = self.transfer(self.accounts(from)?[0], self.accounts(to)?[0], *amount)?;
-                if let Some(ahead) = ahead {
-                    transfer.id = TransferId::new(transfer.id.date().plus(**ahead), self.last_id);
-                }
+            Command::Pay { name, from, to, amount, settled, client, wait, ahead, age } => {
+                let date = self.world.callers_date().plus(or_zero(ahead)).minus(or_zero(age));
+                let transfer = self.transfer(self.accounts(from)?[0], self.accounts(to)?[0], *amount, date)?;
                 self.transfers.insert(name.clone(), transfer);
                 let until = if *settled { Wait::Settled } else { Wait::Committed };
                 self.call(name.clone(), *client, Ask::Pay(transfer, until), patience(wait))?;
@@ -71,12 +70,16 @@ impl Theatre {
                 let transfer = *self.transfers.get(name).ok_or("no transfer has that name")?;
                 self.call(format!("{name} again"), *client, Ask::Pay(transfer, Wait::Committed), SECOND)?;
             }
+            Command::LookUp(name) => {
+                let Transfer { from: payer, id, .. } = *self.transfers.get(name).ok_or("no transfer has that name")?;
+                self.call(format!("look-up of {name}"), 0, Ask::Search(Query::Outcome { payer, id }), SECOND)?;
+            }
             Command::Read { account, client, wait } => {
                 self.call(account.clone(), *client, Ask::Read(self.accounts(account)?[0]), patience(wait))?;
             }
-            Command::Flood { from, to, rate, rising_to, length, wait, within } => {
+            Command::Flood { from, to, rate, rising_to, length, wait, within, oldest } => {
                 let first = self.world.calls().len();
-                said = self.flood(from, to, gaps(*rate, *rising_to, **length), patience(wait))?;
+                said = self.flood(from, to, gaps(*rate, *rising_to, **length), or_zero(oldest), patience(wait))?;
                 said.extend(within.map(|limit| story::slow_calls(&self.world.calls()[first..], limit)));
             }
             Command::Poll { accounts, rate, rising_to, length } => {
@@ -230,14 +233,9 @@ impl Theatre {
         Ok(self.accounts.get(name).ok_or(format!("no account is called {name}"))?.clone())
     }
 
-    fn transfer(&mut self, from: AccountId, to: AccountId, amount: u64) -> Result<Transfer> {
+    fn transfer(&mut self, from: AccountId, to: AccountId, amount: u64, date: Timestamp) -> Result<Transfer> {
         self.last_id += 1;
-        Ok(Transfer {
-            id: TransferId::new(self.world.callers_date(), self.last_id),
-            from,
-            to,
-            amount: amount.try_into()?,
-        })
+        Ok(Transfer { id: TransferId::new(date, self.last_id), from, to, amount: amount.try_into()? })
     }
 
     fn open_accounts(&mut self, name: &str, under: Prefix, balance: u64, count: &Option<usize>) -> Result<()> {
@@ -245,7 +243,8 @@ impl Theatre {
         let accounts: Vec<AccountId> = ids.take(count.unwrap_or(1)).collect();
         for &account in &accounts {
             self.last_id = self.last_id.max(account.into());
-            let funding = self.transfer(AccountId::reserve(self.currency), account, balance.max(1))?;
+            let funding =
+                self.transfer(AccountId::reserve(self.currency), account, balance.max(1), self.world.callers_date())?;
             let funding = (balance > 0).then_some(Ask::Pay(funding, Wait::Settled));
             for ask in [Ask::Open(account, self.currency)].into_iter().chain(funding) {
                 let call = self.world.ask(0, ask)?;
@@ -256,13 +255,21 @@ impl Theatre {
         Ok(())
     }
 
-    fn flood(&mut self, from: &str, to: &str, gaps: Vec<Duration>, patience: Duration) -> Result<String> {
+    fn flood(
+        &mut self,
+        from: &str,
+        to: &str,
+        gaps: Vec<Duration>,
+        oldest: Duration,
+        patience: Duration,
+    ) -> Result<String> {
         let pairs = self.accounts(from)?.into_iter().cycle().zip(self.accounts(to)?.into_iter().cycle());
         let count = gaps.len();
         let (first, open) = (self.world.calls().len(), self.world.open_calls());
         let (elections, refusals) = (self.story.elections, self.world.coverage()[Path::Overloaded]);
-        for ((from, to), gap) in pairs.zip(gaps) {
-            let transfer = self.transfer(from, to, 1)?;
+        let ages = (0..=10).cycle().map(|tenths| oldest * tenths / 10);
+        for (((from, to), gap), age) in pairs.zip(gaps).zip(ages) {
+            let transfer = self.transfer(from, to, 1, self.world.callers_date().minus(age))?;
             self.world.ask(0, Ask::Pay(transfer, Wait::Committed))?;
             self.run_until(gap, |_| false)?;
         }
