@@ -48,11 +48,12 @@ fn head(request: &str, credentials: &Credentials, body_bytes: usize) -> String {
 }
 
 fn batch(transfers: usize) -> String {
-    let transfer = |_| {
-        let Transfer { id, from, to, .. } = top_up();
-        json!({ "id": id.to_string(), "from": from.to_string(), "to": to.to_string(), "amount": 1 })
-    };
-    json!({ "transfers": Vec::from_iter((0..transfers).map(transfer)) }).to_string()
+    batch_of(&Vec::from_iter((0..transfers).map(|_| top_up())))
+}
+
+fn batch_of(transfers: &[Transfer]) -> String {
+    let view = |Transfer { id, from, to, .. }: &Transfer| json!({ "id": id.to_string(), "from": from.to_string(), "to": to.to_string(), "amount": 1 });
+    json!({ "transfers": Vec::from_iter(transfers.iter().map(view)) }).to_string()
 }
 
 /// The CPU time that the first node has used.
@@ -203,23 +204,50 @@ fn one_tokens_audits_leave_room_for_anothers() {
     assert_queue_is_shared(&bench, vec![Op::Audit; 2000], vec![Op::Audit; 5], Unavailable::Crowded);
 }
 
-#[test]
-fn one_tokens_searches_of_the_archive_leave_room_for_anothers() {
+/// A node that has forgotten these transfers and cannot read its archive. A search that fails keeps its place for a
+/// second, as one does that waits for a slow store.
+fn with_old_transfers(count: usize) -> (Bench, Vec<Transfer>) {
     let mut bench = Bench::start(1);
     let node = &mut bench.cluster.nodes[0];
     node.kill();
     node.command.extend(["--retry-window".into(), "60ms".into()]);
     node.start().unwrap();
-    let transfers = Vec::from_iter((0..2020).map(|_| top_up()));
+    let transfers = Vec::from_iter((0..count).map(|_| top_up()));
     assert!(bench.runtime.block_on(bench.client.transfer_batch(&transfers, Wait::Settled)).iter().all(Result::is_ok));
     eventually(|| (bench.cluster.statuses()[0].replicas[0].records == 0).then_some(()));
-
-    // A search that fails keeps its place for a second, as one does that waits for a slow store.
     fs::rename(bench.dir.path().join("archive"), bench.dir.path().join("elsewhere")).unwrap();
+    (bench, transfers)
+}
+
+#[test]
+fn one_tokens_searches_of_the_archive_leave_room_for_anothers() {
+    let (bench, transfers) = with_old_transfers(2020);
     let look_up = |transfer: &Transfer| Op::Search(Query::Outcome { payer: transfer.from, id: transfer.id });
     let mut look_ups = Vec::from_iter(transfers.iter().map(look_up));
     let others = look_ups.split_off(2000);
     assert_queue_is_shared(&bench, look_ups, others, Unavailable::SearchesFull);
+}
+
+#[test]
+fn one_tokens_old_keys_over_http_leave_room_for_anothers_old_and_new_keys() {
+    let (bench, transfers) = with_old_transfers(30_020);
+    let (greedy, _) = bench.token(grant(&["reserve"], None));
+    let (floods, others) = transfers.split_at(30_000);
+    let send = |body: &str| bench.http(0, &bench.cluster.admin, "POST /v1/transfers/batch", body).1;
+    let (new, old) = thread::scope(|scope| {
+        for chunk in floods.chunks(1000) {
+            let (mut web, body) = (bench.web(0, &greedy), batch_of(chunk));
+            scope.spawn(move || (0..2).for_each(|_| _ = web.send("POST /v1/transfers/batch", &body)));
+        }
+        thread::sleep(Duration::from_secs(1));
+        (send(&batch(1000)), send(&batch_of(others)))
+    });
+    assert!(new["outcomes"].as_array().unwrap().iter().all(|outcome| outcome["status"] == 201));
+    for outcome in old["outcomes"].as_array().unwrap() {
+        let detail = outcome["problem"]["detail"].as_str().unwrap();
+        let is_searched = |reason: Unavailable| detail.contains(&reason.to_string());
+        assert!(is_searched(Unavailable::ArchiveUnreadable) || is_searched(Unavailable::Searching), "{detail}");
+    }
 }
 
 fn count_refusals(mut socket: &TcpStream, reason: Unavailable, count: &AtomicUsize) {
