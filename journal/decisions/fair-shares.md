@@ -5,7 +5,7 @@ showed that it was not. A `read` token with a rate of 1 stopped every payment ov
 had a third of honest batches refused. 3,000 connections from `wrk` got no answer at all. And a `pay` token opened accounts
 until nodes with `--memory 64MiB` held 500 MiB.
 
-We then listed everything that callers share, and wrote a test on real processes for each. All twelve failed. They are
+We then listed everything that callers share, and wrote a test on real processes for each. All thirteen failed. They are
 `crates/pennyrail/tests/processes/fairness.rs`. Both columns were taken on a shared 32-core machine at a load of about 18,
 so the floods are judged by the node's CPU time, which depends little on that.
 
@@ -17,6 +17,7 @@ so the floods are judged by the node's CPU time, which depends little on that.
 | sends a malformed batch of 1,000 | it cost 1 request | it costs by its size, before it is parsed |
 | leaves batches unanswered | another's batch got 503 | it is taken |
 | fills the open requests, the searches of the archive, or the queue for an audit | another token was refused | it never is |
+| sends 30,000 old keys over HTTP | another token's old keys never reached the archive | they do, and its new keys are paid |
 | takes every connection | another was closed | it is served |
 | leaves 300 MiB of frames unfinished | another's large frame was closed | it is answered |
 | opens 3,000 connections, and only then writes | 1,024 answered | all, at both ports |
@@ -40,6 +41,11 @@ The rule is `wire::Share`, and it takes the free amount as an argument, so admis
 Its price is that a lone token gets eight ninths: 14,564 open requests where it had 16,384. A claim is released when it is
 dropped, so no path through the node can forget to. Counting requests and responses on the thread that reads the sockets
 would have kept the node out of it, but a drill drops requests between that thread and the node, and the count would have leaked.
+
+At first a node knew only the token of each connection. But the HTTP server reaches the cluster as one client, so all its
+callers were one token beyond it, and they also waited in one line in that client. A client for each token would have
+multiplied its connections by the number of tokens. So each request now names its token, which costs it 1 to 5 bytes. The
+node that reads it from a client overwrites that name, unless the client has the nodes' secret.
 
 A caller over HTTP could have shed its claim by hanging up, while its transfers stayed in the queue. So a request now runs to its end.
 
@@ -69,8 +75,6 @@ was empty. The allocator may keep up to 128 MiB in reserve. So the growth is bou
 
 ## What is left
 
-- The HTTP server reaches the cluster as one client, so beyond it all its callers are one token. A client for each token would
-  multiply its connections by the number of tokens. The better cure is for each request to name its token.
 - Tokens have no quota of what the ledger stores: accounts, receipts and unarchived history.
 - Callers without a token are bounded in number, but not in how often they connect.
 - The simulator gives each client its own token, but sets no limit on accounts. That refusal is tested only on real processes.

@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use wire::{Claim, Denial, Fingerprint, Grant, Op, Secret, Share, Token};
+use wire::{Claim, Denial, Fingerprint, Grant, Op, Request, Secret, Share, Token, TokenId};
 
 use crate::{Membership, fingerprint, rate::RateLimit};
 
@@ -40,7 +40,7 @@ impl Keyring {
     pub fn new(membership: &Membership) -> Keyring {
         Keyring {
             nodes: membership.secret().map(fingerprint),
-            unlimited: TokenState::new(0, Grant::unlimited("nodes")),
+            unlimited: TokenState::new(TokenId::NONE, Grant::unlimited("nodes")),
             states: RwLock::default(),
             is_current: AtomicBool::new(false),
         }
@@ -55,7 +55,7 @@ impl Keyring {
                 tracing::info!(id, name, ?scopes, "a token is {}", if token.revoked { "revoked" } else { "valid" });
                 let state = states
                     .entry(token.fingerprint)
-                    .or_insert_with(|| TokenState::new(token.fingerprint.id(), token.grant.clone()));
+                    .or_insert_with(|| TokenState::new(token.fingerprint.into(), token.grant.clone()));
                 state.revoked.fetch_or(token.revoked, SeqCst);
             }
         }
@@ -91,8 +91,8 @@ impl Keyring {
 
 /// One token at one node.
 pub struct TokenState {
-    /// 0 for the nodes' secret.
-    pub id: u64,
+    /// [`TokenId::NONE`] for the nodes' secret.
+    pub id: TokenId,
     pub grant: Grant,
     /// The transfers of its HTTP batches that have no answer yet.
     pub unanswered_transfers: Share,
@@ -105,7 +105,7 @@ pub struct TokenState {
 }
 
 impl TokenState {
-    fn new(id: u64, grant: Grant) -> Arc<TokenState> {
+    fn new(id: TokenId, grant: Grant) -> Arc<TokenState> {
         Arc::new(TokenState {
             id,
             grant,
@@ -120,6 +120,11 @@ impl TokenState {
 
     pub fn is_revoked(&self) -> bool {
         self.revoked.load(SeqCst)
+    }
+
+    /// Whose share a request on this token's connection takes. Only the nodes' secret may speak for another token.
+    pub fn owner_of(&self, request: &Request) -> TokenId {
+        if self.id == TokenId::NONE { request.token } else { self.id }
     }
 
     pub fn permit(&self, op: &Op) -> Result<(), Denial> {

@@ -5,7 +5,7 @@ use std::{io, sync::Arc, time::Duration};
 use access::Credentials;
 use ledger::{Account, AccountId, Amount, Currency, Transfer};
 use tokio::time::Instant;
-use wire::{Addr, Denial};
+use wire::{Addr, Denial, TokenId};
 
 use crate::{Ask, Commit, Error, Opened, PayError, Reply, Unknown, Wait, driver, link};
 
@@ -40,6 +40,7 @@ pub struct Client {
     credentials: Credentials,
     pub(crate) timeout: Duration,
     settle_timeout: Duration,
+    on_behalf_of: TokenId,
 }
 
 /// Makes calls that all end in one kind of [`Reply`], and unwraps it from each.
@@ -69,6 +70,7 @@ impl Client {
             credentials,
             timeout: DEFAULT_TIMEOUT,
             settle_timeout: DEFAULT_SETTLE_TIMEOUT,
+            on_behalf_of: TokenId::NONE,
         }
     }
 
@@ -114,6 +116,11 @@ impl Client {
     /// A handle that waits this long after a commit for its credit, instead of 1 s.
     pub fn with_settle_timeout(&self, settle_timeout: Duration) -> Client {
         Client { settle_timeout, ..self.clone() }
+    }
+
+    /// A handle whose calls take that token's share of each node's queues. Nodes heed it only from the nodes' secret.
+    pub fn on_behalf_of(&self, token: TokenId) -> Client {
+        Client { on_behalf_of: token, ..self.clone() }
     }
 
     /// Pays, at most once for this payer and id, however often it is called.
@@ -170,7 +177,7 @@ impl Client {
         let kinds: Vec<_> = asks.iter().map(Ask::kind).collect();
         // The clamp lets a caller say "for ever" with `Duration::MAX`.
         let deadline = Instant::now() + self.timeout.min(Duration::from_secs(u32::MAX.into()));
-        let replies = self.driver.call(asks, deadline).await;
+        let replies = self.driver.call(self.on_behalf_of, asks, deadline).await;
         replies.unwrap_or_else(|why| kinds.into_iter().map(|kind| kind.failed(why.into())).collect())
     }
 }

@@ -19,7 +19,7 @@ use tokio::{
     sync::{mpsc, oneshot},
     time::{Instant, sleep_until, timeout, timeout_at},
 };
-use wire::{Addr, Answer, Denial, Request, Response, Unavailable};
+use wire::{Addr, Answer, Denial, Request, Response, TokenId, Unavailable};
 
 use crate::{
     Ask, Reply, Session, Unknown,
@@ -43,6 +43,7 @@ const NO_ROOM: Unknown = Unknown::Unavailable(Unavailable::Overloaded);
 enum Job {
     /// Calls that give one reply each.
     Calls {
+        token: TokenId,
         asks: Vec<Ask>,
         deadline: Instant,
         caller: oneshot::Sender<Vec<Reply>>,
@@ -59,12 +60,12 @@ pub(crate) struct Handle {
 }
 
 impl Handle {
-    pub async fn call(&self, asks: Vec<Ask>, deadline: Instant) -> Result<Vec<Reply>, Unknown> {
+    pub async fn call(&self, token: TokenId, asks: Vec<Ask>, deadline: Instant) -> Result<Vec<Reply>, Unknown> {
         let place = timeout_at(deadline, self.jobs.reserve()).await.map_err(|_| NO_ROOM)?;
         let (place, (caller, replies)) = (place.map_err(|_| Unknown::Stopped)?, oneshot::channel());
         let count = asks.len();
         self.unanswered.fetch_add(count, Relaxed);
-        place.send(Job::Calls { asks, deadline, caller });
+        place.send(Job::Calls { token, asks, deadline, caller });
         // Counted only now, since another caller may have slipped in before.
         let ahead = self.unanswered().saturating_sub(count);
         // The task sees a deadline only once it starts the job, and those ahead may have all the time in the world.
@@ -166,14 +167,14 @@ impl Driver {
         match job {
             Job::Map(caller) => _ = caller.send(self.session.routes().clone()),
             // Its caller gave up while it queued, and may have done other things since.
-            Job::Calls { asks, deadline, caller } if caller.is_closed() && deadline <= Instant::now() => {
+            Job::Calls { asks, deadline, caller, .. } if caller.is_closed() && deadline <= Instant::now() => {
                 self.unanswered.fetch_sub(asks.len(), Relaxed);
             }
-            Job::Calls { asks, deadline, caller } => {
+            Job::Calls { token, asks, deadline, caller } => {
                 let (now, deadline) = (self.now(), deadline - self.started);
                 let batch = self.batches.insert(Batch { replies: vec![None; asks.len()], missing: asks.len(), caller });
                 for (place, ask) in asks.into_iter().enumerate() {
-                    self.session.start(now, ask, deadline, (batch, place));
+                    self.session.start_for(token, now, ask, deadline, (batch, place));
                 }
             }
         }

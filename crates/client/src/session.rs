@@ -6,8 +6,8 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use ledger::{AccountId, Amount, Currency, Prefix, Query, ReceiptId, Transfer};
-use routing::{Calls, Routes, Target};
-use wire::{Addr, Intent, Op, Policy, Request, Response, Token};
+use routing::{Calls, Routes, Target, Work};
+use wire::{Addr, Intent, Op, Policy, Request, Response, Token, TokenId};
 
 use crate::{Commit, Error, Reply, Unknown, reply::Kind};
 
@@ -133,6 +133,10 @@ impl<T: Clone> Session<T> {
     }
 
     pub fn start(&mut self, now: Duration, ask: Ask, deadline: Duration, tag: T) {
+        self.start_for(TokenId::NONE, now, ask, deadline, tag);
+    }
+
+    pub(crate) fn start_for(&mut self, token: TokenId, now: Duration, ask: Ask, deadline: Duration, tag: T) {
         let mut settle = None;
         if let Ask::Pay(transfer, wait) = &ask {
             if let Err(invalid) = transfer.validate() {
@@ -142,7 +146,14 @@ impl<T: Clone> Session<T> {
         }
         let (kind, (op, node)) = (ask.kind(), ask.into_call());
         let target = node.clone().map_or(Target::Owner, Target::Node);
-        self.calls.start(now, &self.routes, op, target, deadline, Pending { tag, kind, started: now, node, settle });
+        self.calls.start(
+            now,
+            &self.routes,
+            Work { op, token },
+            target,
+            deadline,
+            Pending { tag, kind, started: now, node, settle },
+        );
     }
 
     pub fn handle(&mut self, now: Duration, from: &Addr, response: Response) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use disk::{Disk, Memory, Opened, Sizes};
 use ledger::Timestamp;
-use node::{ClientId, Config, Effect, Event, Limits, Node, Now, TokenId};
+use node::{ClientId, Config, Effect, Event, Limits, Node, Now};
 use wire::{ClusterConfig, ClusterId, Op, Policy, Request};
 
 pub const MAX_DEPTH: u8 = 3;
@@ -50,11 +50,11 @@ impl Rig {
     }
 
     pub fn request(&mut self, request: Request) {
-        self.nodes[0].1.node.handle(self.now, Event::Request(ClientId(1), TokenId(1), request));
+        self.nodes[0].1.node.handle(self.now, Event::Request(ClientId(1), request));
     }
 
     pub fn ask(&mut self, op: Op) {
-        self.request(Request { id: 1, relay: true, op });
+        self.request(Request::new(1, true, op));
     }
 
     pub fn run(&mut self, ticks: u32, mut watch: impl FnMut(&Effect)) {

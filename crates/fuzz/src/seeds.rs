@@ -31,7 +31,7 @@ impl Seeds {
         let (mut requests, mut slices) = (Vec::new(), BTreeMap::new());
         rig.run(200, |effect| seeds.watch(effect, &mut slices));
         for op in script() {
-            requests.push(Request { id: 1, relay: false, op: op.clone() });
+            requests.push(Request::new(1, false, op.clone()));
             seeds.frames.push(frame(&requests[requests.len() - 1..]));
             seeds.requests.push(postcard::to_stdvec(&requests).unwrap());
             rig.ask(op);

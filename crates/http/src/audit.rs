@@ -1,11 +1,10 @@
 //! Where all the money is.
 
-use axum::{Json, extract::State};
-use client::Client;
+use axum::Json;
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use crate::{Problem, problem::MEDIA_TYPE};
+use crate::{Problem, guard::CallersClient, problem::MEDIA_TYPE};
 
 #[derive(Debug, Serialize, ToSchema)]
 pub struct Audit {
@@ -47,6 +46,6 @@ impl From<&[ledger::Total]> for Audit {
         (status = 503, description = "Which shards could not be counted", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
-pub(crate) async fn audit(State(client): State<Client>) -> Result<Json<Audit>, Problem> {
+pub(crate) async fn audit(CallersClient(client): CallersClient) -> Result<Json<Audit>, Problem> {
     Ok(Json(client.audit().await?[..].into()))
 }

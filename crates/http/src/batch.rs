@@ -3,14 +3,21 @@
 //! Invariant: each outcome means what the answer to that transfer alone would have meant. A problem with the request
 //! as a whole is no outcome: some of its transfers may have been made by an earlier one.
 
-use axum::{Extension, Json, extract::State};
-use client::{Client, Commit, PayError, Unknown, Wait};
+use axum::{Extension, Json};
+use client::{Commit, PayError, Unknown, Wait};
 use ledger::Transfer;
 use serde::Serialize;
 use utoipa::ToSchema;
 use wire::{Op, Unavailable};
 
-use crate::{Body, LagMonitor, Problem, guard::Caller, money::is_replayed, parse, problem::MEDIA_TYPE, view};
+use crate::{
+    Body, LagMonitor, Problem,
+    guard::{Caller, CallersClient},
+    money::is_replayed,
+    parse,
+    problem::MEDIA_TYPE,
+    view,
+};
 
 pub(crate) const MAX_TRANSFERS: usize = 1000;
 
@@ -70,7 +77,7 @@ impl Outcome {
     )
 )]
 pub(crate) async fn post_batch(
-    State(client): State<Client>,
+    CallersClient(client): CallersClient,
     caller: Caller,
     lag: Option<Extension<LagMonitor>>,
     body: Body,

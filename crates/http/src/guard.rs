@@ -11,11 +11,12 @@ use std::{
 use access::{ConnectionPermit, Keyring, Refusal, TokenState};
 use axum::{
     Extension, Router,
-    extract::{MatchedPath, Request},
-    http::{HeaderMap, Method, StatusCode, header::AUTHORIZATION},
+    extract::{FromRequestParts, MatchedPath, Request},
+    http::{HeaderMap, Method, StatusCode, header::AUTHORIZATION, request::Parts},
     middleware::{self, Next},
     response::{IntoResponse, Response},
 };
+use client::Client;
 use utoipa::openapi::{
     Content, OpenApi, Ref, ResponseBuilder,
     security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme},
@@ -33,6 +34,18 @@ const TOKENS_POLL: Duration = Duration::from_millis(10);
 
 /// The token that a request came with.
 pub(crate) type Caller = Extension<Arc<TokenState>>;
+
+/// The server's client of the cluster, acting on behalf of the request's token.
+pub(crate) struct CallersClient(pub Client);
+
+impl FromRequestParts<Client> for CallersClient {
+    type Rejection = Problem;
+
+    async fn from_request_parts(request: &mut Parts, client: &Client) -> Result<CallersClient, Problem> {
+        let token: &Arc<TokenState> = request.extensions.get().ok_or(Denial::NoToken)?;
+        Ok(CallersClient(client.on_behalf_of(token.id)))
+    }
+}
 
 enum Need {
     Nothing,

@@ -2,13 +2,18 @@
 
 use axum::{
     Json,
-    extract::{Path, RawQuery, State, rejection::PathRejection},
+    extract::{Path, RawQuery, rejection::PathRejection},
 };
-use client::Client;
 use ledger::Query;
 use wire::Op;
 
-use crate::{Problem, Segment, guard::Caller, parse, problem::MEDIA_TYPE, schema, view};
+use crate::{
+    Problem, Segment,
+    guard::{Caller, CallersClient},
+    parse,
+    problem::MEDIA_TYPE,
+    schema, view,
+};
 
 /// List an account's entries
 ///
@@ -27,7 +32,7 @@ use crate::{Problem, Segment, guard::Caller, parse, problem::MEDIA_TYPE, schema,
     )
 )]
 pub async fn get_entries(
-    State(client): State<Client>,
+    CallersClient(client): CallersClient,
     id: Segment,
     RawQuery(query): RawQuery,
 ) -> Result<Json<view::Statement>, Problem> {
@@ -52,7 +57,7 @@ pub async fn get_entries(
     )
 )]
 pub async fn get_transfer(
-    State(client): State<Client>,
+    CallersClient(client): CallersClient,
     caller: Caller,
     segments: Result<Path<(String, String)>, PathRejection>,
 ) -> Result<Json<view::PastTransfer>, Problem> {

@@ -2,14 +2,19 @@
 
 use axum::{
     Json,
-    extract::State,
     http::{HeaderMap, HeaderValue, StatusCode},
     response::{IntoResponse, Response},
 };
-use client::{Client, Commit, Opened, PayError};
+use client::{Commit, Opened, PayError};
 use wire::Op;
 
-use crate::{Body, Problem, Segment, guard::Caller, parse, problem::MEDIA_TYPE, schema, view};
+use crate::{
+    Body, Problem, Segment,
+    guard::{Caller, CallersClient},
+    parse,
+    problem::MEDIA_TYPE,
+    schema, view,
+};
 
 /// Create a currency
 #[utoipa::path(
@@ -24,7 +29,7 @@ use crate::{Body, Problem, Segment, guard::Caller, parse, problem::MEDIA_TYPE, s
     )
 )]
 pub async fn put_currency(
-    State(client): State<Client>,
+    CallersClient(client): CallersClient,
     code: Segment,
     body: Body,
 ) -> Result<(StatusCode, Json<view::Currency>), Problem> {
@@ -48,7 +53,7 @@ pub async fn put_currency(
     )
 )]
 pub async fn put_account(
-    State(client): State<Client>,
+    CallersClient(client): CallersClient,
     caller: Caller,
     id: Segment,
     body: Body,
@@ -78,7 +83,7 @@ pub async fn put_account(
         (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
-pub async fn get_account(State(client): State<Client>, id: Segment) -> Result<Json<view::Account>, Problem> {
+pub async fn get_account(CallersClient(client): CallersClient, id: Segment) -> Result<Json<view::Account>, Problem> {
     let id = parse::text("id", &id?)?;
     let account = client.account(id).await?.ok_or_else(|| Problem::no_such_account(id))?;
     Ok(Json(account.into()))
@@ -102,7 +107,7 @@ pub async fn get_account(State(client): State<Client>, id: Segment) -> Result<Js
     )
 )]
 pub async fn post_transfer(
-    State(client): State<Client>,
+    CallersClient(client): CallersClient,
     caller: Caller,
     headers: HeaderMap,
     body: Body,

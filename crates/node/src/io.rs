@@ -19,22 +19,13 @@ pub struct Now {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ClientId(pub u64);
 
-/// Whose share of the node's queues a request takes: the id of its token.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct TokenId(pub u64);
-
-impl TokenId {
-    /// Requests from other nodes carry no token, so all that they relay counts as one caller's.
-    pub(crate) const PEERS: TokenId = TokenId(u64::MAX);
-}
-
 /// One snapshot file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SnapshotId(pub u64);
 
 #[derive(Debug)]
 pub enum Event {
-    Request(ClientId, TokenId, Request),
+    Request(ClientId, Request),
     Packet(Addr, Packet),
     /// Every [`LogWrite`] up to this number is synced, and the witness says so.
     Logged(u64),

@@ -11,6 +11,6 @@ mod search;
 mod throttle;
 mod timer_queue;
 
-pub use calls::Calls;
+pub use calls::{Calls, Work};
 pub use routes::Routes;
 pub use search::Target;

@@ -6,7 +6,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use wire::Unavailable;
+use wire::{TokenId, Unavailable};
 
 /// Calls let through after each pause.
 const TRIAL: usize = 4;
@@ -16,12 +16,12 @@ pub(crate) fn is_full(reason: Unavailable) -> bool {
     matches!(reason, Unavailable::Overloaded | Unavailable::SearchesFull)
 }
 
-/// Which of a node's calls a throttle holds.
+/// Which of a node's calls a throttle holds. A node refuses each token beyond its own share, so each has its own queues.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Queue {
-    All,
+    All(TokenId),
     /// Only those that found no room for a search. They queue apart, so that no payment waits behind them.
-    Searches,
+    Searches(TokenId),
 }
 
 #[derive(Default)]

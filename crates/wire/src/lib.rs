@@ -23,6 +23,6 @@ pub use note::{Failpoint, Note, Stage};
 pub use peer::{Birth, Create, Gossip, Packet, PeerMessage, RaftEntry, RaftMessage, SnapshotEnd, SnapshotSlice};
 pub use request::{Answer, NodeCapacity, Op, PeerOp, Request, Response, Unavailable};
 pub use settings::{ClusterConfig, DEFAULT_RETRY_WINDOW, Policy};
-pub use share::{Claim, Share};
+pub use share::{Claim, Share, TokenId};
 pub use status::{NodeStatus, ReplicaStatus, Role};
 pub use token::{Denial, Fingerprint, Grant, Scope, Secret, Token, TokensVersion};

@@ -8,7 +8,7 @@ use ledger::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Addr, Boot, Condition, Denial, DiskId, Intent, NodeRecord, NodeStatus, Policy, Route, Token};
+use crate::{Addr, Boot, Condition, Denial, DiskId, Intent, NodeRecord, NodeStatus, Policy, Route, Token, TokenId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Request {
@@ -16,7 +16,15 @@ pub struct Request {
     pub id: u64,
     /// The caller cannot reach the leader: pass the request on, instead of redirecting it.
     pub relay: bool,
+    /// Only a node is believed, when it passes on a request that came over HTTP or that it relays.
+    pub token: TokenId,
     pub op: Op,
+}
+
+impl Request {
+    pub fn new(id: u64, relay: bool, op: Op) -> Request {
+        Request { id, relay, token: TokenId::NONE, op }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

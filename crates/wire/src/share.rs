@@ -10,6 +10,25 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
+use serde::{Deserialize, Serialize};
+
+use crate::Fingerprint;
+
+/// Names the token whose share a request takes. It allows nothing, so two tokens with the same id only have less room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TokenId(pub u32);
+
+impl TokenId {
+    /// For a node's own requests, and for a client's until the node that reads them fills in the connection's token.
+    pub const NONE: TokenId = TokenId(0);
+}
+
+impl From<Fingerprint> for TokenId {
+    fn from(fingerprint: Fingerprint) -> TokenId {
+        TokenId((fingerprint.id() as u32).max(1))
+    }
+}
+
 const HELD_PER_FREE: usize = 8;
 
 /// What one token holds of one resource. The resource's owner knows how much of it is free.

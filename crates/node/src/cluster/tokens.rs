@@ -201,8 +201,8 @@ mod tests {
         assert!(!unsynced.iter().any(tells) && turn(&mut node, &mut disk).iter().any(tells));
 
         let mut node = testing::start(config, disk).unwrap();
-        let revoke = Request { id: 1, relay: false, op: Op::PutToken(token(1, true).into()) };
-        node.handle(Now::default(), Event::Request(ClientId(1), crate::TokenId(1), revoke));
+        let revoke = Request::new(1, false, Op::PutToken(token(1, true).into()));
+        node.handle(Now::default(), Event::Request(ClientId(1), revoke));
         let names_it = |effect: &Effect| matches!(effect, Effect::Respond(_, Response { answer: Answer::TokenPut(nodes), .. }) if nodes.contains(&"new".into()));
         assert!((0..2).any(|_| turn(&mut node, &mut Recovery::default()).iter().any(names_it)));
     }

@@ -3,9 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use ledger::{Absence, AccountId, Delivery, Handoff, Payee};
-use wire::{Claim, Op, ReplicaId};
+use wire::{Claim, Op, ReplicaId, TokenId};
 
-use crate::{TokenId, env::output::Caller};
+use crate::env::output::Caller;
 
 /// How long a node holds a request that is waiting for an owner or for a credit, before it answers "try again".
 /// The gap after a seal, and a leadership transfer, normally end well within this.

@@ -4,9 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use wire::{Claim, Share};
-
-use crate::TokenId;
+use wire::{Claim, Share, TokenId};
 
 /// It has an entry for each token that has used the queue, and a cluster has a bounded number of tokens.
 #[derive(Default)]

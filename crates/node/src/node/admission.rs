@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use wire::{Answer, Op, PeerOp, Request, Response, Unavailable};
 
-use crate::{Effect, Node, TokenId, env::output::Caller};
+use crate::{Effect, Node, env::output::Caller};
 
 /// A node counts as overloaded for this long after it has had to refuse a request.
 const OVERLOAD_DURATION: Duration = Duration::from_secs(2);
@@ -16,7 +16,7 @@ impl Node {
         self.cx.env.now < self.overloaded_until
     }
 
-    pub(crate) fn admit(&mut self, caller: Caller, token: TokenId, Request { relay, op, .. }: Request) {
+    pub(crate) fn admit(&mut self, caller: Caller, Request { relay, token, op, .. }: Request) {
         // Handoffs and deliveries are how an overloaded node gets out of it, so they are refused last.
         let limit = self.cx.env.config.limits.open_requests
             * match op {

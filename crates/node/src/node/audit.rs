@@ -14,10 +14,9 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use ledger::{Cut, GroupId, Prefix};
 use routing::{Routes, Target};
-use wire::{Answer, Claim, PeerOp, Unavailable};
+use wire::{Answer, Claim, PeerOp, TokenId, Unavailable};
 
 use crate::{
-    TokenId,
     context::{Context, RpcTag},
     env::output::Caller,
     flow::shares::Shares,

@@ -7,11 +7,11 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use ledger::{Absence, AccountId, GroupId, Handoff, Key, Query, Shard, Transfer};
-use routing::Target;
-use wire::{Answer, Claim, Op, PeerOp, ReplicaId, Unavailable};
+use routing::{Target, Work};
+use wire::{Answer, Claim, Op, PeerOp, ReplicaId, TokenId, Unavailable};
 
 use crate::{
-    Node, TokenId,
+    Node,
     context::{HOLD_TIMEOUT, PendingRequest, RPC_TIMEOUT, RpcTag},
     env::output::Caller,
     flow::shares::Shares,
@@ -137,7 +137,7 @@ impl Node {
         cx.calls.start_direct(
             cx.env.now,
             cx.hints.routes(),
-            request.op,
+            Work { op: request.op, token: request.token },
             target,
             cx.env.now + RPC_TIMEOUT,
             RpcTag::Relay { caller: request.caller, _claim: request.claim },

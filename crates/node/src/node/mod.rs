@@ -23,7 +23,7 @@ use wire::{Addr, Birth, Create, Note, Op, Packet, PeerMessage, PeerOp, ReplicaId
 
 use self::{audit::Auditor, checkpoint::Checkpoint, dispatch::Waiting, payees::Payees};
 use crate::{
-    ArchiveResult, CaughtUp, Config, Damaged, Effect, Event, Identity, Now, Recovery, Replay, TokenId, Tokens,
+    ArchiveResult, CaughtUp, Config, Damaged, Effect, Event, Identity, Now, Recovery, Replay, Tokens,
     cluster::{gossip::Hints, join::Joining, peers::Peers},
     consensus::Consensus,
     context::{Context, archive::Archive},
@@ -109,7 +109,7 @@ impl Node {
         self.cx.env.now = now.elapsed;
         self.cx.env.wake_by(now.elapsed);
         match event {
-            Event::Request(client, token, request) => self.admit(Caller::Client(client, request.id), token, request),
+            Event::Request(client, request) => self.admit(Caller::Client(client, request.id), request),
             Event::Packet(from, packet) => self.receive_packet(&from, packet),
             Event::Logged(write) => self.cx.env.wal.synced(write),
             Event::SnapshotAppended(file) => {
@@ -270,9 +270,7 @@ impl Node {
                 replica.sending.iter_mut().for_each(|sending| sending.acknowledged(copy, next, &cx.env));
             }
             PeerMessage::Create(create) => self.create(from, *create),
-            PeerMessage::Request(request) => {
-                self.admit(Caller::Node(from.clone(), request.id), TokenId::PEERS, request)
-            }
+            PeerMessage::Request(request) => self.admit(Caller::Node(from.clone(), request.id), request),
             PeerMessage::Response(response) => self.answered(from, response),
             PeerMessage::Payees(payees) => self.payees.learn(payees),
             PeerMessage::Join => {

@@ -35,7 +35,7 @@ fn first_answer(node: &str, bytes: &[u8]) -> Answer {
 #[test]
 fn a_bad_frame_is_explained_and_stops_no_node() {
     let up = Up::with_accounts(1, 2);
-    let request = |op| frame(&vec![Request { id: 1, relay: true, op }]);
+    let request = |op| frame(&vec![Request::new(1, true, op)]);
     let to_itself =
         Transfer { id: new_key().parse().unwrap(), from: 1.into(), to: 1.into(), amount: 1.try_into().unwrap() };
     // An amount is the last field, and the type cannot hold this one.

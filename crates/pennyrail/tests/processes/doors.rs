@@ -78,7 +78,7 @@ fn every_path_is_as_shut_as_its_description_says() {
 fn pose_as_node(bench: &Bench, shown: &Membership, secret: &Secret, mark: u32) -> bool {
     let status = || bench.cluster.nodes[0].remote().status().unwrap();
     let op = Op::SetPolicy(Policy { split_above: Some(mark), ..status().policy });
-    let request = PeerMessage::Request(Request { id: 1, relay: false, op });
+    let request = PeerMessage::Request(Request::new(1, false, op));
     let packet = crate::links::packet(status().cluster_config.map(|cluster_config| cluster_config.cluster), request);
     let mut bytes = Vec::new();
     wire::encode(&Hello::Node("127.0.0.1:1".into(), secret.clone()), &mut bytes);

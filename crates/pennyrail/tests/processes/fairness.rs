@@ -38,7 +38,7 @@ fn hello(credentials: &Credentials) -> Vec<u8> {
 
 fn frame(ops: impl Iterator<Item = Op>) -> Vec<u8> {
     let mut bytes = Vec::new();
-    wire::encode(&Vec::from_iter(ops.zip(1..).map(|(op, id)| Request { id, relay: false, op })), &mut bytes);
+    wire::encode(&Vec::from_iter(ops.zip(1..).map(|(op, id)| Request::new(id, false, op))), &mut bytes);
     bytes
 }
 

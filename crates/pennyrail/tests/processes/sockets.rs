@@ -24,7 +24,7 @@ pub fn hello(bench: &Bench) -> Vec<u8> {
 
 fn frame(ids: std::ops::Range<u64>, op: &Op) -> Vec<u8> {
     let mut bytes = Vec::new();
-    wire::encode(&ids.map(|id| Request { id, relay: false, op: op.clone() }).collect::<Vec<_>>(), &mut bytes);
+    wire::encode(&ids.map(|id| Request::new(id, false, op.clone())).collect::<Vec<_>>(), &mut bytes);
     bytes
 }
 

@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
-use wire::{Addr, Op, PeerOp, Unavailable};
+use wire::{Addr, Op, PeerOp, Request, TokenId, Unavailable};
 
+use super::Work;
 use crate::{attempt::Attempt, search::Search, throttle::Queue};
 
 /// Out of `Calls::open` and without a timer while it is being worked on, until `park` puts it back.
 pub(super) struct Call<T> {
     pub id: u64,
     pub op: Op,
+    pub token: TokenId,
     pub tag: T,
     pub search: Search,
     pub may_relay: bool,
@@ -33,11 +35,12 @@ pub(super) struct Call<T> {
 }
 
 impl<T> Call<T> {
-    pub fn new(id: u64, op: Op, search: Search, deadline: Duration, tag: T) -> Self {
+    pub fn new(id: u64, Work { op, token }: Work, search: Search, deadline: Duration, tag: T) -> Self {
         Call {
             id,
             search,
             op,
+            token,
             tag,
             may_relay: true,
             deadline,
@@ -53,12 +56,16 @@ impl<T> Call<T> {
         }
     }
 
+    pub fn request(&self, relay: bool) -> Request {
+        Request { id: self.id, relay, token: self.token, op: self.op.clone() }
+    }
+
     pub fn is_asking(&self, node: &Addr) -> bool {
         self.attempt.as_ref().is_some_and(|attempt| attempt.node == *node)
     }
 
     pub fn queue_at(&self, node: &Addr) -> Queue {
-        if self.searches_full.as_ref() == Some(node) { Queue::Searches } else { Queue::All }
+        if self.searches_full.as_ref() == Some(node) { Queue::Searches(self.token) } else { Queue::All(self.token) }
     }
 
     /// When the attempt that `node` has just answered was sent, if that tells how long the node takes.

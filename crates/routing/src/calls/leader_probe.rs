@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use wire::{Addr, Answer, Request, Unavailable};
+use wire::{Addr, Answer, Unavailable};
 
 use super::{Call, Calls};
 use crate::Routes;
@@ -23,7 +23,7 @@ impl<T> Calls<T> {
         let others = call.search.other_choices(routes, &self.seeds, &self.health);
         let other = others.into_iter().find(|node| !self.health.is_silent(node));
         if let Some(node) = self.health.last_prompt(now, &attempt.node).or(other) {
-            self.outgoing.push((node.clone(), Request { id: call.id, relay: false, op: call.op.clone() }));
+            self.outgoing.push((node.clone(), call.request(false)));
             call.leader_probe = Some(node.clone());
         }
     }

@@ -16,7 +16,7 @@ mod throttled;
 use std::{collections::BTreeMap, time::Duration};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use wire::{Addr, Answer, Op, Request, Response, Unavailable};
+use wire::{Addr, Answer, Op, Request, Response, TokenId, Unavailable};
 
 use self::call::Call;
 use crate::{
@@ -27,6 +27,19 @@ use crate::{
     throttle::{Queue, Throttle, is_full},
     timer_queue::TimerQueue,
 };
+
+/// What a call asks, and on which token's behalf.
+pub struct Work {
+    pub op: Op,
+    pub token: TokenId,
+}
+
+/// The caller's own.
+impl From<Op> for Work {
+    fn from(op: Op) -> Work {
+        Work { op, token: TokenId::NONE }
+    }
+}
 
 /// Calls under way. `T` is the caller's tag for each.
 pub struct Calls<T> {
@@ -64,14 +77,30 @@ impl<T> Calls<T> {
     }
 
     /// `deadline` is a time, like `now`.
-    pub fn start(&mut self, now: Duration, routes: &Routes, op: Op, target: Target, deadline: Duration, tag: T) {
-        let call = self.new_call(op, target, deadline, tag);
+    pub fn start(
+        &mut self,
+        now: Duration,
+        routes: &Routes,
+        work: impl Into<Work>,
+        target: Target,
+        deadline: Duration,
+        tag: T,
+    ) {
+        let call = self.new_call(work.into(), target, deadline, tag);
         self.send(now, routes, call);
     }
 
     /// Like `start`, but never asks a node to relay. For calls that are themselves relays, so that none loops.
-    pub fn start_direct(&mut self, now: Duration, routes: &Routes, op: Op, target: Target, deadline: Duration, tag: T) {
-        let mut call = self.new_call(op, target, deadline, tag);
+    pub fn start_direct(
+        &mut self,
+        now: Duration,
+        routes: &Routes,
+        work: impl Into<Work>,
+        target: Target,
+        deadline: Duration,
+        tag: T,
+    ) {
+        let mut call = self.new_call(work.into(), target, deadline, tag);
         call.may_relay = false;
         self.send(now, routes, call);
     }
@@ -197,10 +226,10 @@ impl<T> Calls<T> {
         }
     }
 
-    fn new_call(&mut self, op: Op, target: Target, deadline: Duration, tag: T) -> Box<Call<T>> {
+    fn new_call(&mut self, work: Work, target: Target, deadline: Duration, tag: T) -> Box<Call<T>> {
         self.last_id += 1;
-        let search = Search::new(target, op.key(), self.rng.random());
-        Box::new(Call::new(self.last_id, op, search, deadline, tag))
+        let search = Search::new(target, work.op.key(), self.rng.random());
+        Box::new(Call::new(self.last_id, work, search, deadline, tag))
     }
 
     fn park(&mut self, until: Duration, mut call: Box<Call<T>>) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use wire::{Addr, Request};
+use wire::Addr;
 
 use super::{Call, Calls, retry::BACKOFF};
 use crate::{
@@ -32,7 +32,7 @@ impl<T> Calls<T> {
             let has_it = call.first_overdue.as_ref().is_some_and(|attempt| attempt.node == *passed);
             let is_spared = has_other_way && self.health.is_spared(now, passed);
             if passed != node && !has_it && !is_spared && self.health.take_probe(now, passed) {
-                self.outgoing.push((passed.clone(), Request { id: call.id, relay: is_for_group, op: call.op.clone() }));
+                self.outgoing.push((passed.clone(), call.request(is_for_group)));
             }
         }
         let is_cut_off = search.leader().is_some_and(|leader| self.health.needs_relay(now, leader));
@@ -48,7 +48,7 @@ impl<T> Calls<T> {
         }
         // With two attempts there, an answer would not say how long either took.
         call.first_overdue.take_if(|attempt| attempt.node == node);
-        self.outgoing.push((node.clone(), Request { id: call.id, relay, op: call.op.clone() }));
+        self.outgoing.push((node.clone(), call.request(relay)));
         let is_held = relay && call.search.target == Target::Owner;
         call.attempt = Some(Attempt { node, sent: now, relay, is_held, behind: self.open.len() as u32 });
         self.park(now + SILENCE, call);

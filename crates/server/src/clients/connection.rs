@@ -10,7 +10,7 @@ use std::{
 
 use access::{ConnectionPermit, Refusal, Tls, TokenState};
 use mio::{Interest, Registry, net::TcpStream};
-use node::{ClientId, Event, TokenId};
+use node::{ClientId, Event};
 use wire::{Addr, Answer, Claim, Denial, FrameError, Hello, Request, Response, Unavailable};
 
 use crate::{
@@ -156,7 +156,9 @@ impl Connection {
         for request in self.backlog.drain(..taken) {
             let id = request.id;
             match permit.token().permit(&request.op).and_then(|()| permit.token().spend(request.op.weight())) {
-                Ok(()) => deliver(Event::Request(self.id, TokenId(permit.token().id), request)),
+                Ok(()) => {
+                    deliver(Event::Request(self.id, Request { token: permit.token().owner_of(&request), ..request }))
+                }
                 Err(Denial::TooFast) => {
                     self.responses.push(Response { id, answer: Answer::Retry(Unavailable::TooFast) })
                 }

@@ -28,7 +28,7 @@ pub fn ask(node: &Addr, credentials: &Credentials, op: Op) -> Result<Answer> {
     socket.set_nodelay(true)?;
     let (mut socket, mut bytes) = (credentials.wrap(socket)?, Vec::new());
     wire::encode(&Hello::Client(credentials.secret().clone()), &mut bytes);
-    wire::encode(&vec![Request { id: 1, relay: false, op }], &mut bytes);
+    wire::encode(&vec![Request::new(1, false, op)], &mut bytes);
     socket.write_all(&bytes)?;
     bytes.clear();
     loop {

@@ -288,7 +288,7 @@ impl World {
         let process = host.process.as_mut().expect("it was due");
         let mut work = self.shape.event_cost * host.cpu_factor * (1 + process.inbox.len() as u32);
         for event in process.inbox.drain(..).chain(busy) {
-            let is_trust = matches!(event, Event::Request(_, _, Request { op: Op::Trust(_), .. }));
+            let is_trust = matches!(event, Event::Request(_, Request { op: Op::Trust(_), .. }));
             let before = is_trust.then(|| process.node.status().replicas);
             process.node.handle(now, event);
             if let Some(before) = before {

@@ -20,10 +20,10 @@ use check::TimedHandoff;
 use client::Session;
 use disk::{Folder, Sizes};
 use ledger::{GroupId, Timestamp};
-use node::{ClientId, Event, Limits, TokenId};
+use node::{ClientId, Event, Limits};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHasher;
-use wire::{Addr, ClusterConfig, ClusterId, Condition, Note, PeerMessage, Policy, ReplicaStatus};
+use wire::{Addr, ClusterConfig, ClusterId, Condition, Note, PeerMessage, Policy, ReplicaStatus, Request, TokenId};
 
 pub use self::{
     capacity::Capacity,
@@ -290,8 +290,8 @@ impl World {
                 if !self.is_running(node) && self.faults().any(is_killed) {
                     self.send(to, from, Message::Refused);
                 }
-                let (connection, token) = (ClientId(client as u64), TokenId(client as u64));
-                self.hosts[node].tell(self.now, Event::Request(connection, token, request));
+                let request = Request { token: TokenId(client as u32 + 1), ..request };
+                self.hosts[node].tell(self.now, Event::Request(ClientId(client as u64), request));
             }
             (Party::Node(node), Party::Client(client), message) => {
                 match message {
