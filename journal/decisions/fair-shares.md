@@ -38,7 +38,12 @@ Only the last of these was built. The others lost on paper.
 | **A token may take more while it holds at most eight times what is free** | One counter for each token and one comparison, whatever the resource. Some room is always free |
 
 The rule is `wire::Share`, and it takes the free amount as an argument, so admission control can change without touching it.
-Its price is that a lone token gets eight ninths: 14,564 open requests where it had 16,384. A claim is released when it is
+Its price is that a lone token gets eight ninths. At first we took the ninth out of the node's existing limits, and thought
+that harmless. But behind a slow disk, throughput is the open requests divided by the latency, and the script
+`flood-meets-a-merge` then committed only 19,895 of its 20,000 transfers in time. So the node's three queues were each made an
+eighth longer, and a lone token has what it had before. The script is unchanged.
+
+A claim is released when it is
 dropped, so no path through the node can forget to. Counting requests and responses on the thread that reads the sockets
 would have kept the node out of it, but a drill drops requests between that thread and the node, and the count would have leaked.
 

@@ -517,4 +517,4 @@ Not yet checked by anyone but its author. Each follows a deliberate change of be
 - The unit test in `server/src/clients/unauthenticated.rs` expects nobody to be closed until all the places are taken. An
   address used to lose its oldest connection at half of them.
 - The planted bug `queues-too-long` follows its code, and still multiplies the same limit by 100.
-- Each client in the simulator has a token of its own, so an overloaded node refuses the busiest a little sooner, and seeds that reach that take another course.
+- Each client in the simulator has a token of its own, so seeds in which a node is overloaded take another course.

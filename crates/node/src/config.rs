@@ -37,6 +37,7 @@ pub struct Limits {
     pub tick: Duration,
     /// The admission limit: how many requests one node holds unanswered before it says "try again". It is about 100 ms
     /// of work. Callers who waited longer would resend their requests, and add to the load.
+    /// An eighth more is kept for other tokens, when one has taken all of these.
     pub open_requests: usize,
     /// The most commands in one log entry.
     pub batch_commands: usize,

@@ -41,6 +41,11 @@ impl Share {
         capacity * HELD_PER_FREE / (HELD_PER_FREE + 1)
     }
 
+    /// The capacity of which a token that is alone gets `max_alone`.
+    pub const fn capacity_for(max_alone: usize) -> usize {
+        max_alone + max_alone / HELD_PER_FREE
+    }
+
     pub fn held(&self) -> usize {
         self.0.load(Relaxed)
     }

@@ -16,7 +16,7 @@ use wire::{Answer, Claim, Op, Unavailable};
 use super::{HOLD_TIMEOUT, PendingRequest};
 use crate::{ArchiveTask, env::Env, flow::shares::Shares};
 
-/// The most searches that may be under way or have their results kept.
+/// The most searches that one token may have under way, or whose results are kept for it.
 const MAX_SEARCHES: usize = 1024;
 /// A search that nobody has asked after for this long is dropped.
 const IDLE_SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
@@ -131,7 +131,7 @@ impl Archive {
             Ok(Progress::Absent(absence)) => return self.conclude_search(request, Ending::Absent(absence), env),
             Ok(Progress::Unfinished(search)) => search,
         };
-        let free = MAX_SEARCHES - self.searches.len();
+        let taken = self.searches.len();
         match self.searches.get_mut(&search.query()).map(|(job, _)| job) {
             Some(Job::Reading { requests, asked, .. }) => {
                 *asked = env.now;
@@ -145,7 +145,7 @@ impl Archive {
                 }
                 self.conclude_search(request, ending, env);
             }
-            None => match self.shares.claim(request.token, free) {
+            None => match self.shares.claim(request.token, taken, MAX_SEARCHES) {
                 Some(claim) => self.read_for(search, claim, vec![request], env.now, env),
                 None => env.output.answer(request.caller, Answer::Retry(Unavailable::SearchesFull)),
             },

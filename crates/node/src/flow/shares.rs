@@ -1,6 +1,6 @@
 //! Divides one of the node's bounded queues among tokens, by the rule of [`wire::Share`].
 //!
-//! It decides only whose request takes a free place. How many places are free is up to the queue.
+//! A queue's limit is what one busy token may have. An eighth more is kept beyond it, so that other tokens find room.
 
 use std::collections::BTreeMap;
 
@@ -11,8 +11,9 @@ use wire::{Claim, Share, TokenId};
 pub(crate) struct Shares(BTreeMap<TokenId, Share>);
 
 impl Shares {
-    /// Takes one place, unless none is free or the token is beyond its share.
-    pub fn claim(&mut self, token: TokenId, free: usize) -> Option<Claim> {
+    /// Takes one place, unless none is free or the token is beyond its share. `taken` counts all tokens' places.
+    pub fn claim(&mut self, token: TokenId, taken: usize, limit: usize) -> Option<Claim> {
+        let free = Share::capacity_for(limit).saturating_sub(taken);
         let share = self.0.entry(token).or_default();
         (free > 0 && share.is_within(free)).then(|| share.claim(1))
     }

@@ -25,7 +25,7 @@ use crate::{
 /// An audit gives up after this many rounds. A round fails only if it meets a sealed range, the end of a merge, a
 /// replica restored from a snapshot, or a long backlog of receipts.
 const MAX_ROUNDS: u32 = 8;
-/// The most callers that may wait for the next audit.
+/// The most callers with one token that may wait for the next audit.
 const MAX_CALLERS: usize = 1024;
 
 /// Runs one audit at a time. All the callers that are waiting when it starts share its result.
@@ -55,7 +55,7 @@ struct Round {
 
 impl Auditor {
     pub fn request(&mut self, caller: Caller, token: TokenId, cx: &mut Context) {
-        let Some(claim) = self.shares.claim(token, MAX_CALLERS - self.next.len()) else {
+        let Some(claim) = self.shares.claim(token, self.next.len(), MAX_CALLERS) else {
             return cx.env.output.answer(caller, Answer::Retry(Unavailable::Crowded));
         };
         self.next.push((caller, claim));

@@ -36,10 +36,10 @@ impl Waiting {
 
     /// Finds room for a request among `limit` open ones. What shards ask of each other belongs to no token's share.
     pub fn take_place(&mut self, token: TokenId, op: &Op, limit: usize) -> Result<Option<Claim>, Unavailable> {
-        let free = limit.saturating_sub(self.open);
         match op {
-            Op::Peer(_) if free > 0 => Ok(None),
-            _ => self.shares.claim(token, free).map(Some).ok_or(Unavailable::Overloaded),
+            Op::Peer(_) if self.open < limit => Ok(None),
+            Op::Peer(_) => Err(Unavailable::Overloaded),
+            _ => self.shares.claim(token, self.open, limit).map(Some).ok_or(Unavailable::Overloaded),
         }
     }
 }
