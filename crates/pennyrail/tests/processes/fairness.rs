@@ -13,7 +13,7 @@ use client::{Credentials, Error, Unknown, Wait};
 use ledger::{Query, Transfer};
 use serde_json::json;
 use server::local::ask;
-use wire::{Answer, Grant, Hello, MAX_FRAME_BYTES, Op, Request, Response, Unavailable};
+use wire::{Answer, Grant, Hello, MAX_FRAME_BYTES, Op, Request, Response, TokenId, Unavailable};
 
 use crate::{
     faulty_disk::Disk,
@@ -36,9 +36,11 @@ fn hello(credentials: &Credentials) -> Vec<u8> {
     bytes
 }
 
+/// Each request claims to be another token's, which the node must not believe.
 fn frame(ops: impl Iterator<Item = Op>) -> Vec<u8> {
+    let request = |(op, id)| Request { token: TokenId(id as u32), ..Request::new(id, false, op) };
     let mut bytes = Vec::new();
-    wire::encode(&Vec::from_iter(ops.zip(1..).map(|(op, id)| Request::new(id, false, op))), &mut bytes);
+    wire::encode(&Vec::from_iter(ops.zip(1..).map(request)), &mut bytes);
     bytes
 }
 
