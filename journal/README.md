@@ -5,7 +5,7 @@ won. Wrong guesses stay in, and so do figures that later builds have overtaken: 
 
 The load throughout is a transit wallet's day. *Riders* pay *merchants* a fare for each *tap*; the *night* is 4,000 transfers a
 second, the *rush* 150,000, and *dusk* is the minute between them. A *drill* runs real processes, and a *seed* or a *script* runs in
-the simulator. [ARCHITECTURE.md](../ARCHITECTURE.md#words) has the other words, and promises go by [their numbers](../docs/promises.md).
+the simulator. [ARCHITECTURE.md](../ARCHITECTURE.md#words) has the other words, and promises go by [their numbers](../docs/concepts/guarantees.md).
 
 ## The design
 

@@ -1,4 +1,4 @@
-"""Account ids, their keys as docs/api.md defines them, and idempotency keys."""
+"""Account ids, their keys as docs/concepts/accounts-and-transfers.md defines them, and idempotency keys."""
 
 import time
 import uuid

@@ -1,4 +1,4 @@
-"""What a token allows, as docs/security.md has it."""
+"""What a token allows, as docs/guides/secure.md has it."""
 
 NEEDS = {
     "read": "read",

@@ -57,7 +57,7 @@ table for each bucket, which doubled all at once. It is now the same linear hash
 | one table of 4-byte slots | 151 ms | 66 | 1,571 ns |
 | **linear hashing, 8-byte slots** | 4 ms | 73 | 1,502 ns |
 
-What remains is that no split divides a bucket. [security.md](../../docs/security.md) says so.
+What remains is that no split divides a bucket. [secure.md](../../docs/guides/secure.md) says so.
 
 ## The digest
 

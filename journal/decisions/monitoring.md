@@ -31,7 +31,7 @@ no lock: the counts are plain fields, and the Prometheus client sees them only w
 **Not shown.** The page has been run on 1,000 real shards of one node, and on made-up data for 1,000 nodes, but not on
 1,000 real nodes.
 
-**The alerts.** A test finds each metric that they name, and `docs/alerts.test.yml` fires all twelve on made-up series, and none
+**The alerts.** A test finds each metric that they name, and `docs/guides/alerts.test.yml` fires all twelve on made-up series, and none
 just short of their thresholds. `.ci/run` does not run that file. Five were also seen to fire once, in Prometheus 2.42 on a real
 cluster of three that lost its archive and then two nodes: `ArchiveDown`, `ArchiveBudgetHalfSpent`, `NodeDead`, `ShortOfReplicas`
 and `KeysNotServed`.

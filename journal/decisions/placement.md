@@ -2,7 +2,7 @@
 
 **The problem.** Replicas moved only when a repair replaced a lost one. So a node could be emptied only by killing it, and
 merging saved nothing: each split went to the emptiest nodes, and the four shards left at night could hold twelve machines.
-[docs/nodes.md](../../docs/nodes.md) says how it behaves now.
+[docs/guides/scale.md](../../docs/guides/scale.md) says how it behaves now.
 
 ## A move is a repair
 

@@ -1,7 +1,7 @@
 # Keeping strangers out
 
 **The problem.** At first, whoever reached a node's port could say "I am a node" and send Raft messages. That had to end
-without adding to what a payment costs. [docs/security.md](../../docs/security.md) describes the result.
+without adding to what a payment costs. [docs/guides/secure.md](../../docs/guides/secure.md) describes the result.
 
 ## Where tokens live
 

@@ -320,7 +320,7 @@ A *seed* is one run of the [simulator](simulator.md), and its *calm* is the end,
 
 - **Symptom:** none in a payment. But a restart of every node in turn waits on `status`, and would have stopped the next node
   while the last was still catching up, or had been rebooted and could not vote.
-- **Found:** by rehearsing [operations.md](../../docs/operations.md): all was well 0.4 s after a node had lost its witness. We then read why.
+- **Found:** by rehearsing [deploy.md](../../docs/guides/deploy.md): all was well 0.4 s after a node had lost its witness. We then read why.
 - **Cause:** a voter was missing only once its leader had not heard from it for a second.
 - **Fix:** so is one that is unvouched, needs a snapshot, or is 512 entries behind.
 
@@ -362,7 +362,7 @@ A *seed* is one run of the [simulator](simulator.md), and its *calm* is the end,
 ## The fare gate lost a fare that had waited too long
 
 - **Symptom:** a tap that could not be sent for over a minute was never charged, if its rider had paid elsewhere meanwhile.
-- **Found:** by reading the example beside [history.md](../../docs/history.md#old-keys).
+- **Found:** by reading the example beside [history.md](../../docs/concepts/history.md#old-keys).
 - **Cause:** it took `id_too_old` as the end of the tap. That is the end only of the key.
 - **Fix:** it stores a new date, which gives a new key, and goes on.
 
@@ -640,7 +640,7 @@ Each has a test that failed first.
 - **Symptom:** a dead node kept its place in one shard for 16 s, where promise 11 says 10.
 - **Found:** by [the independent check](independent-check.md), seed 313, on `4726587`. That seed had passed on earlier builds, by the luck of when leaders were balanced.
 - **Cause:** six seconds after the death the lead was handed over for balance, and a new leader counts a member's silence from its own election.
-- **Fix:** a leader does not hand over for balance while it is timing a silent voter. The script `balance-while-a-voter-is-lost` fails without that. Any other change of leader still starts the count again, which [the promises](../../docs/promises.md#others) now say.
+- **Fix:** a leader does not hand over for balance while it is timing a silent voter. The script `balance-while-a-voter-is-lost` fails without that. Any other change of leader still starts the count again, which [the promises](../../docs/concepts/guarantees.md#others) now say.
 
 ## Not mended: a call relied on a relay that could not send
 

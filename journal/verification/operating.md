@@ -1,6 +1,6 @@
 # Following the operator's guide
 
-**The question.** Does [operations.md](../../docs/operations.md) work as it is written? We ran its shell blocks, cut from the file by a script,
+**The question.** Does [deploy.md](../../docs/guides/deploy.md) work as it is written? We ran its shell blocks, cut from the file by a script,
 once, at `1568dde`: five virtual machines of 2 cores, and one of 4 as the workstation, with `s3s-fs` as the bucket. Only addresses,
 node names and the bucket were replaced.
 

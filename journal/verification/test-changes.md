@@ -15,7 +15,7 @@ again, and three had hidden a fault in the ledger, which was then mended (the [f
 | On separate machines the outside check gives a fault the benefit of its clock's doubt, of 5 ms at most. Earlier runs dated a kill 30 ms early | [the twelfth](#the-twelfth-check) |
 | A new check of the archive gives scripts 120 s, after two failed it at the 30 that seeds have | [the change](#the-simulator-asks-which-replica-was-trusted) |
 
-Runs that failed on overloaded machines are [among the known limits](../../docs/promises.md#on-machines-with-no-time-to-spare).
+Runs that failed on overloaded machines are [among the known limits](../../docs/concepts/guarantees.md#on-machines-with-no-time-to-spare).
 
 ## The first check
 
@@ -37,7 +37,7 @@ It was made by reading the code and its history up to `0d26e16`. Nothing was run
 
 The harm in such a seed is within the promises, and the group can never serve again without a risk to committed
 transfers. That is a gap in the ledger: a voter that never returns was to cost one safe command. It is now a stated
-[limit](../../docs/promises.md#known-limits), which is honest, but is no fix. Trust for a named replica would be one.
+[limit](../../docs/concepts/guarantees.md#known-limits), which is honest, but is no fix. Trust for a named replica would be one.
 
 The excuse is also wider than the gap. It covers any `Stuck`, whichever group is stuck. The clients' history of such a
 seed is never checked, though these are among the worst runs that there are. And the seed is counted as passed, with no
@@ -78,7 +78,7 @@ none was made, since no release had written a snapshot. That reason ends with th
 - Its nodes could not write to the archive, so nothing was ever forgotten. Mending that, with a 2-second retry window and
   late first attempts, made it harder.
 - `id_too_old` now needs a newer key that could have raised the floor. Before, any answer that took over a second could say so.
-- An empty page with a `next` was in [the documents](../../docs/history.md) before the judge accepted it. The page after it must
+- An empty page with a `next` was in [the documents](../../docs/concepts/history.md) before the judge accepted it. The page after it must
   still follow on, and each whole statement must still equal the committed transfers.
 - Its limits on stalls were not touched. **Seeds 3 and 4 broke promises 7, 8 and 9 on an overloaded machine, and that
   stands.** Seed 5 had fewer faults and a quieter machine, so it does not clear them. The limit about CPU and disk was
@@ -89,7 +89,7 @@ none was made, since no release had written a snapshot. That reason ends with th
 The first three came after the judge had objected to an answer. The limits, timing, workload and faults of seeds 3, 4 and 6 are as they were.
 
 - **A floor is a date.** Seed 4 on `c952119` flagged one `id_too_old`, for a key in the same millisecond as one that its payer
-  had used. [history.md](../../docs/history.md#old-keys) said then, as now, that only a key dated *after* the floor is new, so the
+  had used. [history.md](../../docs/concepts/history.md#old-keys) said then, as now, that only a key dated *after* the floor is new, so the
   ledger was right. `judge/outcomes.py` compared whole keys, and now compares their milliseconds. That admits this case
   alone: two unit tests pin the same millisecond and the next.
 - **A node that has just started may answer 503 before it looks at a token.** The first trial of the new `judge/doors.py`
@@ -191,7 +191,7 @@ It covers the outside judge's two changes as they were committed, and was made b
 **Both are right, and neither excuses anything that the documents forbid.**
 
 - **`b4412b3`, an unconfirmed node by its address.** The rule is the same, and so are its 2 s. The old code could never find a node in
-  the list, so it failed what [security.md](../../docs/security.md#how-fast-a-revocation-takes-effect) allows. The three refusals came from `n2`
+  the list, so it failed what [secure.md](../../docs/guides/secure.md#how-fast-a-revocation-takes-effect) allows. The three refusals came from `n2`
   while it was isolated, within 40 ms of an answer that listed its address.
   - When seed 8 ran, the documents did not say in what form a node is listed: "addresses" was added afterwards. The allowance itself was there.
   - In the records of seeds 7 and 8, those three are the only answers that it turns from a breach into none. It lets off no revoked token that
@@ -375,7 +375,7 @@ operator asked for three. Load and timing are unchanged, and it still fails when
 
 The second test in `routing/tests/calls/crowd.rs` (`6e6e341`) was drafted for a longer wait on relays. It allowed the busiest node 12 s, and one slow node under a thin crowd 20 s. That wait was
 [taken out](../decisions/retries.md#sparing-a-slow-leader) for promise 8's sake, and the two cases then took 13 s and over 40. The test now allows 15 s for the first, and slows half of the nodes in the second. The code before fails both.
-**The dropped case still fails**, and is among the [known limits](../../docs/promises.md#known-limits). No older test changed.
+**The dropped case still fails**, and is among the [known limits](../../docs/concepts/guarantees.md#known-limits). No older test changed.
 
 ## The tenth check
 

@@ -1,1 +1,1 @@
-"""Starts a cluster on this machine and breaks it, within the faults that docs/promises.md allows."""
+"""Starts a cluster on this machine and breaks it, within the faults that docs/concepts/guarantees.md allows."""

@@ -65,7 +65,7 @@ def found(binary, folder, witnesses, writer):
 
 
 def secure(binary, folder, cluster, nodes, tls):
-    """With `tls`, changes the nodes' credentials as docs/security.md says. It also makes another cluster's."""
+    """With `tls`, changes the nodes' credentials as docs/guides/secure.md says. It also makes another cluster's."""
     for name in ("keys", "foreign"):
         command = [binary, "credentials", folder / name, "--hosts", "127.0.0.1"]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)

@@ -1,4 +1,4 @@
-"""Bad input is refused, no node stops by itself, and answers have the form in docs/api.md."""
+"""Bad input is refused, no node stops by itself, and answers have the form in docs/reference/http.md."""
 
 from ids import key_of
 from judge.floods import is_shed

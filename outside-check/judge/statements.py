@@ -6,7 +6,7 @@ That a first page is fresh is judged with the balances, as a read.
 from collections import Counter, defaultdict
 from itertools import pairwise
 
-ALWAYS_FULL = 63  # docs/history.md lets a longer page be short, but none be empty
+ALWAYS_FULL = 63  # docs/concepts/history.md lets a longer page be short, but none be empty
 
 
 def judge(history, verdicts):

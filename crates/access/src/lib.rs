@@ -1,4 +1,4 @@
-//! Who may come in. `docs/security.md` has the threat model.
+//! Who may come in. `docs/guides/secure.md` has the threat model.
 //!
 //! | module | |
 //! | --- | --- |

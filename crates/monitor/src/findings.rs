@@ -92,7 +92,7 @@ fn disks_lost(status: &Status) -> Option<Finding> {
     let summary = format!("The folders on {wiped} are not those that held {lost}, and too few copies are left.");
     let advice = format!(
         "{} Never restore one from a backup. If they are destroyed, those keys never serve again: keep the last copy, \
-         and read \"A lost majority\" in docs/operations.md.",
+         and read \"A lost majority\" in docs/guides/recover.md.",
         put_folders_back(&status.shards, has_lost_its_disks)?
     );
     finding(Severity::Critical, "disks_lost", summary, advice)
@@ -124,7 +124,7 @@ fn no_majority(status: &Status) -> Option<Finding> {
     let folders = put_folders_back(&status.shards, is_lost).map_or(String::new(), |advice| advice + " ");
     let advice = format!(
         "Bring back {needed}, with the same data folder. {folders}Nothing is lost while those disks exist; never \
-         restore one from a backup. If they are destroyed, read \"A lost majority\" in docs/operations.md."
+         restore one from a backup. If they are destroyed, read \"A lost majority\" in docs/guides/recover.md."
     );
     finding(Severity::Critical, "no_majority", format!("No majority, and so no payments, for {lost}."), advice)
 }

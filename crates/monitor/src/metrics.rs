@@ -1,5 +1,5 @@
 //! One node's status, as Prometheus metrics. Each node speaks only of itself, and of a shard only if it leads it, so
-//! sums over a cluster count nothing twice. `docs/alerts.yml` has alerts on them.
+//! sums over a cluster count nothing twice. `docs/guides/alerts.yml` has alerts on them.
 
 use std::fmt;
 

@@ -82,7 +82,7 @@ enum Step {
 
 #[derive(Args)]
 struct Scenario {
-    /// The scenario, as docs/drills.md describes it
+    /// The scenario, as docs/reference/scenarios.md describes it
     file: PathBuf,
     /// Multiplies rates, thresholds, accounts, clients and `entries`
     #[arg(long, value_name = "F", default_value_t = 1.0)]

@@ -1,4 +1,4 @@
-//! The report of a run. `docs/drills.md` defines each field. Times are seconds from the start of the load.
+//! The report of a run. `docs/reference/scenarios.md` defines each field. Times are seconds from the start of the load.
 
 mod failovers;
 mod latencies;

@@ -1,4 +1,4 @@
-//! A scenario: who sends what, how fast, and what goes wrong meanwhile. `docs/drills.md` describes the format.
+//! A scenario: who sends what, how fast, and what goes wrong meanwhile. `docs/reference/scenarios.md` describes the format.
 //!
 //! A [`Scenario`] that exists makes sense: every rule of the format is checked while it is read.
 

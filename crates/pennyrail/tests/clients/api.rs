@@ -28,7 +28,7 @@ fn money_moves_once_through_any_node() {
         assert_eq!((&read["id"], &read["currency"], &read["balance"]), (&json!(account), &json!("PNY"), &json!(250)));
     }
     assert_eq!(up.get(&format!("/v1/accounts/{reserve}")).body["balance"], 4000);
-    // The example in docs/api.md.
+    // The example in docs/concepts/accounts-and-transfers.md.
     assert_eq!(up.get("/v1/accounts/1001").body["key"], "dcd5b6702d42b3f2");
 
     let body = r#"{"from": "1001", "to": "1002", "amount": 50, "wait": "committed"}"#;

@@ -1,4 +1,4 @@
-//! The query in `docs/history.md`, on the archive that a drill with faults has left.
+//! The query in `docs/guides/analytics.md`, on the archive that a drill with faults has left.
 
 use std::{
     fs,
@@ -13,7 +13,7 @@ use server::local::{Cluster, Plan};
 
 use crate::{PROGRAM, SHORT, python::python_with, report};
 
-const DOCUMENT: &str = include_str!("../../../../docs/history.md");
+const DOCUMENT: &str = include_str!("../../../../docs/guides/analytics.md");
 const DUCKDB: &str = "2.0.1";
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 

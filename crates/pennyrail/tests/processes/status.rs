@@ -15,7 +15,7 @@ use wire::{Failpoint, Stage};
 
 use crate::harness::{Bench, PROGRAM, Running, TEST_TIMEOUT, currency, eventually, run};
 
-const ALERTS: &str = include_str!("../../../../docs/alerts.yml");
+const ALERTS: &str = include_str!("../../../../docs/guides/alerts.yml");
 
 /// The last node is the one that these tests keep up.
 fn status(bench: &Bench, flags: &[&str]) -> (bool, String) {

@@ -1,4 +1,4 @@
-# Shows that each of alerts.yml fires, and that a healthy cluster fires none: promtool test rules docs/alerts.test.yml
+# Shows that each of alerts.yml fires, and that a healthy cluster fires none: promtool test rules docs/guides/alerts.test.yml
 rule_files: [alerts.yml]
 evaluation_interval: 1m
 
