@@ -37,6 +37,7 @@ mod testing;
 
 pub use cluster::tokens::Tokens;
 pub use config::{Config, Identity, Limits};
+pub use env::profile::Profile;
 pub use io::{ArchiveResult, ArchiveTask, ClientId, Effect, Event, LogWrite, Now, SnapshotId, SnapshotWrite};
 pub use node::Node;
 pub use placement::node_load::max_accounts;

@@ -26,6 +26,7 @@ use crate::{
     net::source::Source,
     storage::archive::Archiver,
     storage::writers::{LogTask, Writers},
+    trace::Trace,
 };
 
 /// Links retry and signals are noticed at least this often.
@@ -44,6 +45,7 @@ pub struct EventLoop {
     pub gate: Gate,
     pub notes: broadcast::Sender<Noted>,
     pub is_overloaded: &'static AtomicBool,
+    pub trace: Trace,
 }
 
 impl EventLoop {
@@ -51,8 +53,11 @@ impl EventLoop {
     /// all that anyone was told is on the disk.
     pub fn run(mut self, stop: &AtomicBool) -> Result<()> {
         let (start, cores) = (Instant::now(), std::thread::available_parallelism().map_or(1, usize::from));
+        self.node.start_profiling(Instant::now);
         while !(self.node.may_stop() && self.http.is_closed()) {
-            let busy = self.poller.wait(self.wait(start, Instant::now())).context("cannot poll sockets")?;
+            let timeout = self.wait(start, Instant::now());
+            let busy = self.poller.wait(timeout).context("cannot poll sockets")?;
+            self.trace.woke(timeout);
             let instant = Instant::now();
             let now = clock::now(instant - start, self.gate.skew_ms());
             if let Some(own) = busy {
@@ -66,10 +71,12 @@ impl EventLoop {
             }
             self.wake_links();
             self.read_inbox(instant, now)?;
+            self.trace.lap("inbox");
             self.read_sockets(instant, now);
             self.turn(instant, now)?;
             self.is_overloaded.store(self.node.is_overloaded(), Ordering::Relaxed);
-            clock::report_if_slow("a pass of the event loop", instant);
+            self.trace.synced(self.writers.take_slowest_sync());
+            self.trace.end_pass();
         }
         Ok(())
     }
@@ -117,7 +124,9 @@ impl EventLoop {
         self.gate.released().for_each(|event| self.node.handle(now, event));
         let mut deliver = |event| self.gate.admit(event).into_iter().for_each(|event| self.node.handle(now, event));
         self.links.receive(instant, &mut deliver);
+        self.trace.lap("packets");
         self.clients.requests().for_each(deliver);
+        self.trace.lap("requests");
     }
 
     fn turn(&mut self, instant: Instant, now: Now) -> Result<()> {
@@ -141,9 +150,14 @@ impl EventLoop {
                 None => {}
             }
         }
+        let profile = self.node.take_profile();
+        profile.spent().for_each(|(work, spent)| self.trace.charge(work, spent));
+        self.trace.delayed("a commit", profile.slowest_commit);
         self.auth.follow(&self.node);
+        self.trace.lap("effects");
         self.clients.flush()?;
         self.links.flush(instant);
+        self.trace.lap("send");
         Ok(())
     }
 }

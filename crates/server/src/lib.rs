@@ -26,7 +26,7 @@
 //! | the loop | `event_loop` |
 //! | I/O | `clients`, `links`, `storage`, `drill` |
 //! | messages to the loop | `inbox` |
-//! | leaves | `net`, `control`, `clock`, `logging`, `machine` |
+//! | leaves | `net`, `control`, `clock`, `logging`, `trace`, `machine` |
 
 mod clients;
 mod clock;
@@ -41,6 +41,7 @@ mod machine;
 mod net;
 mod start;
 mod storage;
+mod trace;
 
 pub use machine::{host_name, memory_bytes};
 pub use net::{fd_budget::max_client_connections, socket::send_unpaced};

@@ -31,6 +31,7 @@ use crate::{
     storage::archive::Archiver,
     storage::data_folder::once_released,
     storage::writers::Writers,
+    trace::Trace,
 };
 
 /// Notes that wait for a drill to read them.
@@ -99,7 +100,8 @@ pub fn serve(folder: &DataFolder, config: &Config, options: &Options) -> Result<
     let stop = stop_signal()?;
     tracing::info!("{} serves on {}, and HTTP on {}", config.name, config.addr, options.http);
     let (poller, gate, is_overloaded) = (Poller::new(poll), Gate::default(), options.is_overloaded);
-    EventLoop { node, poller, inbox, clients, links, writers, archiver, http, auth, gate, notes, is_overloaded }
+    let trace = Trace::new("event loop");
+    EventLoop { node, poller, inbox, clients, links, writers, archiver, http, auth, gate, notes, is_overloaded, trace }
         .run(&stop)
 }
 

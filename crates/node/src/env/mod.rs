@@ -6,6 +6,7 @@
 pub(crate) mod disk_stall;
 pub(crate) mod metrics;
 pub(crate) mod output;
+pub(crate) mod profile;
 pub(crate) mod wal;
 
 use std::time::Duration;
@@ -14,7 +15,7 @@ use ledger::Handoff;
 use rand::{SeedableRng, rngs::SmallRng};
 use wire::{ClusterConfig, Failpoint, Stage};
 
-use self::{disk_stall::DiskStall, metrics::Metrics, output::Output, wal::Wal};
+use self::{disk_stall::DiskStall, metrics::Metrics, output::Output, profile::Profiler, wal::Wal};
 use crate::{ArchiveTask, Config, Effect, Identity};
 
 pub(crate) struct Env {
@@ -30,6 +31,7 @@ pub(crate) struct Env {
     pub disk_stall: DiskStall,
     pub output: Output,
     pub metrics: Metrics,
+    pub profiler: Profiler,
     /// Where a drill or a test has told handoffs to stop.
     pub failpoints: Vec<Failpoint>,
     /// The earliest time at which any part of the node has asked to be run again.
@@ -54,6 +56,7 @@ impl Env {
             disk_stall: DiskStall::default(),
             output: Output::default(),
             metrics: Metrics::default(),
+            profiler: Profiler::default(),
             failpoints: Vec::new(),
             next_turn: now,
         }

@@ -30,7 +30,7 @@ use self::{
 pub(crate) use self::{giver::stage, placement_driver::abdicate, repair::invite};
 use crate::{
     context::{Context, LeaderRpc, PendingRequest},
-    env::Env,
+    env::{Env, profile::Work},
     group::Group,
 };
 
@@ -127,11 +127,14 @@ impl Leader {
             self.proposals.push(step.into(), Waiter::Step);
         }
         self.receipts.advance(&mut self.proposals, group, cx);
+        cx.env.profiler.charge(Work::Lead);
         if !self.giver.as_ref().is_some_and(|giver| giver.is_about_to_seal(&cx.env)) {
             self.archiving.advance(&mut self.proposals, group, cx);
         }
+        cx.env.profiler.charge(Work::Archive);
         let is_throttled = self.giver.as_ref().is_some_and(|giver| giver.needs_backpressure(group, &cx.env));
         self.proposals.propose(is_throttled, group, cx);
+        cx.env.profiler.charge(Work::Lead);
     }
 
     /// Returns the next step for this shard's own log, if one is due.

@@ -155,6 +155,7 @@ impl Proposals {
         let proposal = self.in_flight.pop_front().filter(|proposal| proposal.index == index);
         let proposal = proposal.expect("a leader applied an entry that is not its oldest proposal");
         cx.batch_timer.committed(cx.env.now - proposal.proposed);
+        cx.env.profiler.committed(cx.env.now - proposal.proposed);
         self.own_steps -= proposal.waiters.iter().filter(|waiter| matches!(waiter, Waiter::Step)).count() as u64;
         self.len -= proposal.waiters.len() + proposal.reads.len();
         proposal

@@ -14,7 +14,7 @@ mod trust;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use placement::NodeLoad;
@@ -30,6 +30,7 @@ use crate::{
     env::{
         Env,
         output::Caller,
+        profile::{Profile, Profiler, Work},
         wal::{Record, Wal},
     },
     flow::batching::BatchTimer,
@@ -132,6 +133,7 @@ impl Node {
     pub fn turn(&mut self, now: Now) -> std::vec::Drain<'_, Effect> {
         self.cx.env.now = now.elapsed;
         self.cx.env.next_turn = Duration::MAX;
+        self.cx.env.profiler.resume();
         let own = self.cx.env.config.addr.clone();
         std::mem::take(&mut self.own_messages).into_iter().for_each(|message| self.receive(&own, message));
         if now.elapsed >= self.next_tick {
@@ -142,9 +144,12 @@ impl Node {
             self.drop_ended_replicas();
             self.retry_waiting();
         }
+        self.cx.env.profiler.charge(Work::Timers);
         self.check_payees();
+        self.cx.env.profiler.charge(Work::Payees);
         self.replicas.values_mut().for_each(|replica| replica.advance(&mut self.cx));
         self.advance_checkpoint();
+        self.cx.env.profiler.charge(Work::Snapshot);
         self.dispatch_returned();
 
         let cx = &mut self.cx;
@@ -176,6 +181,15 @@ impl Node {
     /// The monotonic time by which the driver must call [`turn`](Node::turn) again.
     pub fn next_turn(&self) -> Duration {
         self.cx.env.next_turn.min(self.next_tick).min(self.cx.calls.next_tick().unwrap_or(Duration::MAX))
+    }
+
+    /// Makes the node time its work by this clock, for [`take_profile`](Node::take_profile) alone.
+    pub fn start_profiling(&mut self, clock: fn() -> Instant) {
+        self.cx.env.profiler = Profiler::new(clock);
+    }
+
+    pub fn take_profile(&mut self) -> Profile {
+        self.cx.env.profiler.take()
     }
 
     /// The tokens that this node knows, and whether it has caught up with its peers' since it started.

@@ -7,6 +7,7 @@ pub(crate) mod recovery;
 pub(crate) mod replay;
 mod snapshot;
 
+use ledger::Command;
 use wire::{Birth, Boot, Create, Note, RaftEntry, ReplicaId};
 
 use self::snapshot::{Receiving, Saving, Sending};
@@ -16,6 +17,7 @@ use crate::{
     context::Context,
     env::{
         Env,
+        profile::Work,
         wal::{Record, Saved},
     },
     group::{Change, Group},
@@ -111,9 +113,11 @@ impl Replica {
         }
         let is_move = self.leader.as_ref().is_some_and(Leader::is_moving);
         self.sending.iter_mut().for_each(|sending| sending.advance(is_move, &mut self.group, &mut cx.env));
+        cx.env.profiler.charge(Work::Snapshot);
         if self.group.shard.sweep() || self.group.consensus.has_work() {
             cx.env.wake_by(cx.env.now);
         }
+        cx.env.profiler.charge(Work::Free);
     }
 
     fn follow_log(&mut self, cx: &mut Context) {
@@ -124,6 +128,7 @@ impl Replica {
         if self.group.consensus.is_due_vouching() {
             self.vouch(&mut cx.env);
         }
+        cx.env.profiler.charge(Work::Raft);
         if !committed.is_empty() {
             committed.into_iter().for_each(|entry| self.apply(entry, cx));
             self.group.consensus.applied(self.group.applied.index, &cx.env);
@@ -146,10 +151,15 @@ impl Replica {
             Change::Batch(batch) => batch,
         };
         group.commands += batch.commands.len() as u64;
-        let Some(leader) = &mut self.leader else { return group.shard.apply_all(batch.at, batch.commands, drop) };
-        let mut results = Vec::with_capacity(batch.commands.len());
-        group.shard.apply_all(batch.at, batch.commands, |result| results.push(result));
-        leader.applied(results, group, cx);
+        let has_step = batch.commands.iter().any(|command| matches!(command, Command::Handoff(_)));
+        if let Some(leader) = &mut self.leader {
+            let mut results = Vec::with_capacity(batch.commands.len());
+            group.shard.apply_all(batch.at, batch.commands, |result| results.push(result));
+            leader.applied(results, group, cx);
+        } else {
+            group.shard.apply_all(batch.at, batch.commands, drop);
+        }
+        cx.env.profiler.charge(if has_step { Work::Handoff } else { Work::Apply });
     }
 
     fn review_leadership(&mut self, cx: &mut Context) {

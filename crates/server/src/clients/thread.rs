@@ -22,6 +22,7 @@ use crate::{
     inbox::{InboxSender, Message},
     net::poller::Poller,
     net::source::Source,
+    trace::Trace,
 };
 
 /// Batches of requests that may wait for the event loop. Beyond this, requests wait in their sockets.
@@ -94,11 +95,13 @@ struct Work {
 impl Work {
     /// Until the event loop has gone.
     fn run(mut self) {
+        let mut trace = Trace::new("clients");
         loop {
             let wait = self.clients.next_pass().unwrap_or(MAX_SLEEP);
             if let Some(share) = self.poller.wait(wait).expect("polling the clients' sockets failed") {
                 self.busy.store(share.to_bits(), Ordering::Relaxed);
             }
+            trace.woke(wait);
             for event in self.poller.events() {
                 match event.token().into() {
                     Source::Listener => self.clients.wake_listener(),
@@ -109,12 +112,16 @@ impl Work {
             let mut requests = Vec::new();
             let peers = self.clients.receive(self.poller.registry(), &mut requests);
             peers.into_iter().for_each(|peer| self.to_loop.post(Message::Peer(Box::new(peer))));
+            trace.lap("receive");
             if !requests.is_empty() {
                 let Ok(()) = self.requests.send(requests) else { return };
                 self.to_loop.wake();
             }
+            trace.lap("enqueue");
             self.responses.try_iter().flatten().for_each(|(client, response)| self.clients.respond(client, response));
             self.clients.flush();
+            trace.lap("send");
+            trace.end_pass();
         }
     }
 }

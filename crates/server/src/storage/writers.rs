@@ -7,7 +7,11 @@
 use std::{
     any::Any,
     io,
-    sync::mpsc::{self, Receiver, Sender},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+        mpsc::{self, Receiver, Sender},
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -16,8 +20,8 @@ use disk::{Chore, Directory, Log, Snapshots};
 use node::{Event, LogWrite, SnapshotId, SnapshotWrite};
 
 use crate::{
-    clock::report_if_slow,
     inbox::{InboxSender, Message},
+    trace::Trace,
 };
 
 /// Syncs are at least this far apart. Each costs about 50 µs of CPU, and nodes may share a disk.
@@ -32,13 +36,19 @@ pub struct Writers {
     log: Sender<LogTask>,
     snapshots: Sender<(SnapshotId, SnapshotWrite)>,
     garbage: Sender<Box<dyn Any + Send>>,
+    /// In microseconds.
+    slowest_sync: Arc<AtomicU64>,
 }
 
 impl Writers {
     pub fn spawn(log: Log<Directory>, snapshots: Snapshots<Directory>, to_loop: &InboxSender) -> io::Result<Writers> {
         let chores = spawn("log-chores", to_loop, |chores, _| chores.into_iter().try_for_each(Chore::run))?;
+        let slowest_sync = Arc::<AtomicU64>::default();
         Ok(Writers {
-            log: spawn("log", to_loop, move |tasks, to_loop| commit_groups(log, &tasks, &chores, to_loop))?,
+            slowest_sync: slowest_sync.clone(),
+            log: spawn("log", to_loop, move |tasks, to_loop| {
+                commit_groups(log, &tasks, &chores, &slowest_sync, to_loop)
+            })?,
             snapshots: spawn("snapshots", to_loop, |writes, to_loop| write_snapshots(snapshots, writes, to_loop))?,
             garbage: spawn("free", to_loop, |shards, _| {
                 shards.into_iter().for_each(drop);
@@ -54,6 +64,11 @@ impl Writers {
 
     pub fn snapshot(&self, id: SnapshotId, write: SnapshotWrite) {
         let _ = self.snapshots.send((id, write));
+    }
+
+    /// The longest sync that has ended since the last call.
+    pub fn take_slowest_sync(&self) -> Duration {
+        Duration::from_micros(self.slowest_sync.swap(0, Ordering::Relaxed))
     }
 
     pub fn free(&self, shard: Box<dyn Any + Send>) {
@@ -80,13 +95,16 @@ fn commit_groups(
     mut log: Log<Directory>,
     tasks: &Receiver<LogTask>,
     chores: &Sender<Chore<Directory>>,
+    slowest_sync: &AtomicU64,
     to_loop: &InboxSender,
 ) -> io::Result<()> {
+    let mut trace = Trace::new("log");
     loop {
         if let Some(chore) = log.chore() {
             let _ = chores.send(chore);
         }
         let Ok(first) = tasks.recv() else { return Ok(()) };
+        trace.woke(Duration::MAX);
         let began = Instant::now();
         for task in [first].into_iter().chain(tasks.try_iter()) {
             match task {
@@ -94,10 +112,15 @@ fn commit_groups(
                 LogTask::Trim => log.trim(),
             }
         }
+        trace.lap("append");
+        log.flush()?;
+        trace.lap("write");
         if let Some(number) = log.sync()? {
+            slowest_sync.fetch_max(began.elapsed().as_micros() as u64, Ordering::Relaxed);
             to_loop.post(Message::Event(Event::Logged(number)));
         }
-        report_if_slow("a sync of the log", began);
+        trace.lap("sync");
+        trace.end_pass();
         thread::sleep(SYNC_INTERVAL.saturating_sub(began.elapsed()));
     }
 }
