@@ -5,7 +5,21 @@ won. Wrong guesses stay in, and so do figures that later builds have overtaken: 
 
 The load throughout is a transit wallet's day. *Riders* pay *merchants* a fare for each *tap*; the *night* is 4,000 transfers a
 second, the *rush* 150,000, and *dusk* is the minute between them. A *drill* runs real processes, and a *seed* or a *script* runs in
-the simulator. [ARCHITECTURE.md](../ARCHITECTURE.md#words) has the other words, and promises go by [their numbers](../docs/concepts/guarantees.md).
+the simulator. The [glossary](../docs/reference/glossary.md) has the other words, and promises go by [their numbers](../docs/concepts/guarantees.md).
+
+Older entries use words that the code has since dropped:
+
+| older word | now |
+| --- | --- |
+| a wait; an aim to *reach* or to *go for* | latency; a target or a stretch goal |
+| core thread, porter, door | event loop, client thread, HTTP server |
+| lobby, stranger, seat, badge | unauthenticated connections, one of them, a file descriptor, a token's state |
+| beat, brake, hurry, patience | batch timer, backpressure, urgent, timeout |
+| courier, lane, archivist | receipt sender, delivery queue, archiving |
+| gathering, swamped | consolidation, saturated |
+| charter, card, tally | cluster configuration, node record, counters |
+| a note; the calm | an event that a node reports; the end of a test, with every fault healed |
+| a twin | another replica of the same group on the same node |
 
 ## The design
 
@@ -51,6 +65,7 @@ the simulator. [ARCHITECTURE.md](../ARCHITECTURE.md#words) has the other words, 
 ## The figures
 
 - [baseline.md](measurements/baseline.md): the first complete version, which later ones are measured against.
+- [earlier-builds.md](measurements/earlier-builds.md): every headline run of earlier builds, side by side.
 - [small-machines.md](measurements/small-machines.md): the day on machines of 2 cores: 32 carry the rush, and miss two to four of the six aims for its waits.
 - [scenarios.md](measurements/scenarios.md): every scenario at full size.
 - [long-run.md](measurements/long-run.md): half an hour, and what stayed flat.

@@ -1,4 +1,4 @@
-//! The README's own commands and the programs in `examples/`, on a real cluster.
+//! The commands in the README and the tutorial, and the programs in `examples/`, on a real cluster.
 
 use std::{
     env,
@@ -16,35 +16,51 @@ use crate::{
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 const README: &str = include_str!("../../../../README.md");
+const TUTORIAL: &str = include_str!("../../../../docs/start.md");
 
-/// The blocks in one language, of the section on a first payment.
-fn blocks(language: &str) -> Vec<&'static str> {
-    let section = README.split("\n## ").find(|section| section.starts_with("A first payment")).unwrap();
-    section.split("```").skip(1).step_by(2).filter_map(|block| block.strip_prefix(language)).collect()
+/// A document's code blocks in one language.
+fn blocks<'a>(document: &'a str, language: &str) -> Vec<&'a str> {
+    document.split("```").skip(1).step_by(2).filter_map(|block| block.strip_prefix(language)).collect()
 }
 
-#[test]
-fn the_readme_shows_the_rust_example_as_it_is() {
-    assert_eq!(blocks("rust\n"), [include_str!("../../../../examples/pay.rs")]);
-}
-
-#[test]
-#[ignore = "needs curl, jq and Python"]
-fn the_readme_pays_by_curl_the_command_line_rust_and_python() {
-    // The first block installs the program and starts a cluster. This one has other ports and another folder.
-    let (up, blocks) = (Up::start(1), blocks("sh\n"));
-    let script = blocks[1..]
-        .concat()
+/// Runs a document's shell commands against `up`, which has other ports and another folder than the document's cluster.
+fn run_commands(up: &Up, script: &str) {
+    let script = script
         .replace("http://127.0.0.1:7101", up.url(0))
         .replace("data/", up.path("").to_str().unwrap())
         .replace("examples/", &format!("{ROOT}/examples/"))
         .replace("cargo run", &format!("cargo run --manifest-path {ROOT}/Cargo.toml"));
-    // The Rust example runs twice, and must pay its order once.
-    let script = format!("{script}{}", script.lines().find(|line| line.starts_with("cargo run")).unwrap());
     let path = format!("{}:{}", Path::new(PROGRAM).parent().unwrap().display(), env::var("PATH").unwrap());
     let mut bash = Command::new("bash");
     bash.args(["-exo", "pipefail", "-c", &script]).env("PATH", path).env("PENNYRAIL_NODE", up.addr(0));
     assert!(bash.current_dir(up.path("")).status().unwrap().success());
+}
+
+#[test]
+fn the_tutorial_shows_the_rust_example_as_it_is() {
+    assert_eq!(blocks(TUTORIAL, "rust\n"), [include_str!("../../../../examples/pay.rs")]);
+}
+
+#[test]
+#[ignore = "needs curl"]
+fn the_readme_makes_a_first_payment() {
+    let section = README.split("\n## ").find(|section| section.starts_with("A first payment")).unwrap();
+    // The first block installs the program and starts a cluster.
+    let up = Up::start(1);
+    run_commands(&up, &blocks(section, "sh\n")[1..].concat());
+
+    eventually("the fare has arrived", || (up.balance(1002) == 250).then_some(()));
+    assert_eq!(up.balance(1001), 4750);
+}
+
+#[test]
+#[ignore = "needs curl, jq and Python"]
+fn the_tutorial_pays_by_curl_the_command_line_rust_and_python() {
+    // The first block installs the program and starts a cluster.
+    let (up, script) = (Up::start(1), blocks(TUTORIAL, "sh\n")[1..].concat());
+    // The Rust example runs twice, and must pay its order once.
+    let rust_example = script.lines().find(|line| line.starts_with("cargo run")).unwrap();
+    run_commands(&up, &format!("{script}{rust_example}"));
 
     eventually("four fares have arrived", || (up.balance(1002) == 1000).then_some(()));
     assert_eq!(up.balance(1001), 4000);

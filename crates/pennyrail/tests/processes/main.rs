@@ -1,11 +1,11 @@
 //! Real processes, sockets and files: what an operator or a bad client can do to them.
 
 mod archives;
+mod authentication;
 mod browser;
 mod controls;
 mod dashboard;
 mod disks;
-mod doors;
 mod fairness;
 mod faulty_disk;
 mod harness;
