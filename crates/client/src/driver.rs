@@ -183,7 +183,9 @@ impl Driver {
     fn hear(&mut self, node: &Addr, news: Heard) {
         let now = self.now();
         match news {
-            Heard::Responses(responses) if let [Response { id: 0, answer: Answer::Denied(denial) }] = responses[..] => {
+            Heard::Responses(responses)
+                if let [Response { id: 0, answer: Answer::Denied(denial), .. }] = responses[..] =>
+            {
                 self.refusals.insert(node.clone(), (denial, now + REFUSAL_LASTS));
             }
             Heard::Responses(responses) => {
@@ -214,7 +216,7 @@ impl Driver {
         }
         for (node, requests) in by_node {
             if let Some(&(denial, _)) = self.refusals.get(&node).filter(|(_, until)| self.now() < *until) {
-                let refuse = |Request { id, .. }| Response { id, answer: Answer::Denied(denial) };
+                let refuse = |Request { id, .. }| Response::new(id, Answer::Denied(denial));
                 self.hear(&node, Heard::Responses(requests.into_iter().map(refuse).collect()));
                 continue;
             }

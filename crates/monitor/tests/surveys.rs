@@ -60,7 +60,7 @@ async fn serve(mut stream: TcpStream, node: usize, node_records: Arc<Vec<NodeRec
                     Answer::Status(Box::new(status(&node_records[node])))
                 }
             };
-            Response { id, answer }
+            Response::new(id, answer)
         };
         let mut bytes = Vec::new();
         wire::encode(&Vec::from_iter(requests.into_iter().map(respond)), &mut bytes);

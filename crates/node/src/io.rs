@@ -36,6 +36,8 @@ pub enum Event {
     Archive(ArchiveResult),
     /// The fraction of recent time for which the driver's thread was busy. It is sent about twice a second.
     Busy(f32),
+    /// How long the oldest input of this turn has waited, in sockets and between threads. It is sent before every turn.
+    Waited(Duration),
     /// Begins a graceful shutdown. The driver keeps running the node until [`Node::may_stop`](crate::Node::may_stop).
     Stop,
     /// Replaces the failpoints. Only a drill or a test sends it.

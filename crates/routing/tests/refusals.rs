@@ -10,7 +10,7 @@ fn next_call_goes_at_once_after(reason: Unavailable) -> bool {
     let (mut calls, mut routes) = (Calls::new(1), Routes::default());
     calls.start(now, &routes, Op::Audit, Target::Node(node.clone()), deadline, ());
     let (_, refused) = calls.drain().next().unwrap();
-    calls.handle(now, &mut routes, &node, Response { id: refused.id, answer: Answer::Retry(reason) });
+    calls.handle(now, &mut routes, &node, Response::new(refused.id, Answer::Retry(reason)));
 
     calls.start(now, &routes, Op::Status, Target::Node(node), deadline, ());
     calls.drain().any(|(_, request)| request.op == Op::Status)
@@ -33,7 +33,7 @@ fn searches_that_found_no_room_are_sent_again_a_few_at_a_time_until_there_is_som
         calls.tick(now, &routes);
         for (_, request) in Vec::from_iter(calls.drain()) {
             let answer = if now.as_secs() < 10 { Answer::Retry(Unavailable::SearchesFull) } else { Answer::Done };
-            calls.handle(now, &mut routes, &node, Response { id: request.id, answer });
+            calls.handle(now, &mut routes, &node, Response::new(request.id, answer));
             sent += 1;
         }
     }

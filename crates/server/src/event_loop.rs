@@ -65,6 +65,7 @@ impl EventLoop {
                 let share = if cores == 1 { own + self.clients.busy() } else { own.max(self.clients.busy()) };
                 self.node.handle(now, Event::Busy(share.min(1.0)));
             }
+            self.node.handle(now, Event::Waited(self.clients.waited() + self.poller.waited()));
             if stop.swap(false, Ordering::Relaxed) {
                 self.http.close();
                 self.node.handle(now, Event::Stop);

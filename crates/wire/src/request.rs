@@ -31,6 +31,14 @@ impl Request {
 pub struct Response {
     pub id: u64,
     pub answer: Answer,
+    /// A congested node asks the caller to send it nothing for this long, and then all that has gathered in one frame.
+    pub pause_ms: u16,
+}
+
+impl Response {
+    pub fn new(id: u64, answer: Answer) -> Response {
+        Response { id, answer, pause_ms: 0 }
+    }
 }
 
 /// Each variant names its answer. `Redirect`, `Retry`, `Invalid` and `Denied` can answer any.

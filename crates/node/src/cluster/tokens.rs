@@ -131,7 +131,7 @@ impl Tokens {
             (_, &Caller::Client(client, id)) => {
                 self.learn(token, env);
                 let answer = Answer::TokenPut(hints.nodes().iter().cloned().collect());
-                return env.wal.after_sync(Effect::Respond(client, Response { id, answer }));
+                return env.wal.after_sync(Effect::Respond(client, Response::new(id, answer)));
             }
         };
         env.output.answer(caller, refusal);

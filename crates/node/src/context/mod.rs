@@ -14,7 +14,7 @@ pub(crate) use self::pending::{Check, HOLD_TIMEOUT, LeaderRpc, PendingRequest, R
 use crate::{
     cluster::{gossip::Hints, peers::Peers},
     env::Env,
-    flow::batching::BatchTimer,
+    flow::{batching::BatchTimer, delay::QueueingDelay},
 };
 
 pub(crate) struct Context {
@@ -26,6 +26,7 @@ pub(crate) struct Context {
     pub archive: Archive,
     pub load: NodeLoad,
     pub batch_timer: BatchTimer,
+    pub delay: QueueingDelay,
     /// The highest audit cut that this node has heard of. It spreads like a Lamport clock: see `node::audit`.
     pub cut: u64,
     /// Requests that a replica could not answer after all. They are dispatched again at the end of the turn.

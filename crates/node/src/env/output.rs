@@ -35,8 +35,8 @@ impl Output {
 
     pub fn answer(&mut self, caller: Caller, answer: Answer) {
         match caller {
-            Caller::Client(client, id) => self.responses.push(Effect::Respond(client, Response { id, answer })),
-            Caller::Node(addr, id) => self.send(&addr, PeerMessage::Response(Response { id, answer })),
+            Caller::Client(client, id) => self.responses.push(Effect::Respond(client, Response::new(id, answer))),
+            Caller::Node(addr, id) => self.send(&addr, PeerMessage::Response(Response::new(id, answer))),
         }
     }
 

@@ -13,7 +13,7 @@ const OVERLOAD_DURATION: Duration = Duration::from_secs(2);
 
 impl Node {
     pub fn is_overloaded(&self) -> bool {
-        self.cx.env.now < self.overloaded_until
+        self.cx.env.now < self.overloaded_until || self.cx.delay.is_congested()
     }
 
     pub(crate) fn admit(&mut self, caller: Caller, Request { relay, token, op, .. }: Request) {
@@ -74,7 +74,9 @@ impl Node {
     /// An operator who has heard "done" may cut the power.
     fn answer_once_synced(&mut self, caller: Caller, answer: Answer) {
         match caller {
-            Caller::Client(client, id) => self.cx.env.wal.after_sync(Effect::Respond(client, Response { id, answer })),
+            Caller::Client(client, id) => {
+                self.cx.env.wal.after_sync(Effect::Respond(client, Response::new(id, answer)))
+            }
             Caller::Node(..) => self.cx.env.output.answer(caller, answer),
         }
     }

@@ -33,7 +33,7 @@ use crate::{
         profile::{Profile, Profiler, Work},
         wal::{Record, Wal},
     },
-    flow::batching::BatchTimer,
+    flow::{batching::BatchTimer, delay::QueueingDelay},
     replica::{Replica, recovery::Recovered},
 };
 
@@ -83,6 +83,7 @@ impl Node {
             archive: Archive::default(),
             load: NodeLoad::default(),
             batch_timer: BatchTimer::default(),
+            delay: QueueingDelay::default(),
             cut: 0,
             returned: Vec::new(),
         };
@@ -121,6 +122,7 @@ impl Node {
             }
             Event::Archive(result) => self.hear_archive(result),
             Event::Busy(share) => self.cx.load.report(share),
+            Event::Waited(waited) => self.cx.delay.record(now.elapsed, waited),
             Event::Stop => _ = self.cx.load.stopping.get_or_insert(now.elapsed),
             Event::Failpoints(failpoints) => {
                 self.cx.env.failpoints = failpoints;

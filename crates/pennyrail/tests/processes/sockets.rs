@@ -56,7 +56,9 @@ fn a_bad_frame_is_told_what_is_wrong_and_closed() {
         let mut socket = connect(&bench);
         socket.write_all(&bytes).unwrap();
         let responses = responses(&mut socket, 1);
-        assert!(matches!(&responses[..], [Response { id: 0, answer: Answer::Invalid(said) }] if said.contains(advice)));
+        assert!(
+            matches!(&responses[..], [Response { id: 0, answer: Answer::Invalid(said), .. }] if said.contains(advice))
+        );
         assert_eq!(socket.read(&mut [0]).unwrap(), 0);
     }
     bench.pay(1);

@@ -87,10 +87,8 @@ impl Crowd {
                 self.nodes[leader].queue.push_back((caller, asked, request));
                 continue;
             }
-            let response = Response {
-                id: request.id,
-                answer: if leader == index { Answer::Done } else { Answer::Redirect(route) },
-            };
+            let response =
+                Response::new(request.id, if leader == index { Answer::Done } else { Answer::Redirect(route) });
             let ended =
                 self.callers[caller].handle(Duration::from_millis(self.now), &mut self.routes, &addr(asked), response);
             if ended.is_some_and(|(started, _)| self.now - started > 150) {

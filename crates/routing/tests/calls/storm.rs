@@ -79,7 +79,7 @@ fn every_call_ends_once_and_none_is_forgotten_until_its_deadline() {
                         true => (rng.random_range(0..1000) >> rng.random_range(0..10), any_answer(&mut rng, millis)),
                         false => (0, Answer::Done),
                     };
-                    let response = Response { id: request.id, answer };
+                    let response = Response::new(request.id, answer);
                     arriving.entry(millis + 1 + delay).or_default().push((node.clone(), response));
                 }
             }

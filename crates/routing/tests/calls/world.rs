@@ -150,6 +150,6 @@ impl World {
     }
 
     fn answer(&mut self, node: usize, id: u64, answer: Answer) {
-        self.arriving.entry(self.now + self.round_trip).or_default().push((node, Some(Response { id, answer })));
+        self.arriving.entry(self.now + self.round_trip).or_default().push((node, Some(Response::new(id, answer))));
     }
 }

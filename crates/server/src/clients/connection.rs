@@ -143,7 +143,7 @@ impl Connection {
             self.uncounted_bytes += bytes.len();
             let bytes = self.decrypt(bytes)?;
             if let Err(CloseReason(answer)) = self.absorb(auth, bytes) {
-                self.responses.push(Response { id: 0, answer });
+                self.responses.push(Response::new(0, answer));
                 return self.send(&mut Vec::new()).and(Err(ErrorKind::InvalidData.into()));
             }
         }
@@ -159,10 +159,8 @@ impl Connection {
                 Ok(()) => {
                     deliver(Event::Request(self.id, Request { token: permit.token().owner_of(&request), ..request }))
                 }
-                Err(Denial::TooFast) => {
-                    self.responses.push(Response { id, answer: Answer::Retry(Unavailable::TooFast) })
-                }
-                Err(denial) => self.responses.push(Response { id, answer: Answer::Denied(denial) }),
+                Err(Denial::TooFast) => self.responses.push(Response::new(id, Answer::Retry(Unavailable::TooFast))),
+                Err(denial) => self.responses.push(Response::new(id, Answer::Denied(denial))),
             }
         }
         if self.backlog.is_empty() {

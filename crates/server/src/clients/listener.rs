@@ -55,8 +55,9 @@ pub struct Clients {
     next_review: Instant,
     connections: Slab<Connection>,
     held_bytes: usize,
-    /// The connections that have input, each once.
-    ready: VecDeque<ClientId>,
+    /// The connections that have input, each once, and since when.
+    ready: VecDeque<(ClientId, Instant)>,
+    pass_began: Instant,
     ready_unauthenticated: VecDeque<ClientId>,
     /// Those that have input, but are not read until the next review because their token has been refused too often.
     paused: Vec<ClientId>,
@@ -85,6 +86,7 @@ impl Clients {
             connections: Slab::new(),
             held_bytes: 0,
             ready: VecDeque::new(),
+            pass_began: Instant::now(),
             ready_unauthenticated: VecDeque::new(),
             paused: Vec::new(),
             answered: Vec::new(),
@@ -99,6 +101,15 @@ impl Clients {
         } else {
             self.accepting.then_some(ACCEPT_RETRY_INTERVAL)
         }
+    }
+
+    /// How long the connection that is next to be read has had input.
+    pub fn longest_wait(&self) -> Duration {
+        self.ready.front().map_or(Duration::ZERO, |(_, since)| since.elapsed())
+    }
+
+    pub fn begin_pass(&mut self, now: Instant) {
+        self.pass_began = now;
     }
 
     pub fn wake_listener(&mut self) {
@@ -119,7 +130,7 @@ impl Clients {
 
     /// Adds one pass's requests to `events`, and returns the connections that are other nodes'.
     pub fn receive(&mut self, registry: &Registry, events: &mut Vec<Event>) -> Vec<PeerConnection> {
-        let now = Instant::now();
+        let now = self.pass_began;
         self.review(now);
         self.accept(registry, now);
         let mut peers = Vec::new();
@@ -133,7 +144,7 @@ impl Clients {
             }
         }
         for _ in 0..self.ready.len().min(CLIENT_READS) {
-            let id = self.ready.pop_front().expect("counted");
+            let (id, _) = self.ready.pop_front().expect("counted");
             self.read(id, events);
             if events.len() >= CLIENT_REQUESTS {
                 break;
@@ -213,7 +224,7 @@ impl Clients {
     fn review(&mut self, now: Instant) {
         if now >= self.next_review {
             self.next_review = now + REVIEW_INTERVAL;
-            self.ready.extend(self.paused.drain(..));
+            self.ready.extend(self.paused.drain(..).map(|id| (id, now)));
             let mut unwanted = Vec::from_iter(std::iter::from_fn(|| self.unauthenticated.overdue(now)).map(ClientId));
             unwanted.extend(self.connections.iter_mut().filter_map(|(_, it)| it.review().then_some(it.id)));
             unwanted.into_iter().for_each(|id| drop(self.remove(id)));
@@ -223,7 +234,7 @@ impl Clients {
     fn enqueue(&mut self, id: ClientId) {
         match find(&mut self.connections, id).filter(|connection| connection.has_input()) {
             Some(Connection { caller: Caller::Unknown, .. }) => self.ready_unauthenticated.push_back(id),
-            Some(_) => self.ready.push_back(id),
+            Some(_) => self.ready.push_back((id, self.pass_began)),
             None => {}
         }
     }

@@ -9,7 +9,7 @@ use std::{
         mpsc::{self, Receiver, Sender, SyncSender},
     },
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use mio::{Poll, Waker};
@@ -37,8 +37,16 @@ pub struct ClientThread {
     responses: Sender<Vec<(ClientId, Response)>>,
     unsent: Vec<(ClientId, Response)>,
     waker: Waker,
+    gauges: Arc<Gauges>,
+}
+
+/// What the client thread tells the event loop of itself.
+#[derive(Default)]
+struct Gauges {
     /// The bits of an `f32`.
-    busy: Arc<AtomicU32>,
+    busy: AtomicU32,
+    /// How long input that it has yet to read has waited.
+    backlog_micros: AtomicU32,
 }
 
 impl ClientThread {
@@ -48,17 +56,17 @@ impl ClientThread {
         let clients = Clients::new(listener, poll.registry(), auth)?;
         let (request_sender, requests) = mpsc::sync_channel(QUEUED_BATCHES);
         let (responses, response_receiver) = mpsc::channel();
-        let busy = Arc::new(AtomicU32::new(0));
+        let gauges = Arc::new(Gauges::default());
         let work = Work {
             poller: Poller::new(poll),
             clients,
             requests: request_sender,
             responses: response_receiver,
             to_loop,
-            busy: busy.clone(),
+            gauges: gauges.clone(),
         };
         thread::Builder::new().name("clients".into()).spawn(|| work.run())?;
-        Ok(ClientThread { requests, responses, unsent: Vec::new(), waker, busy })
+        Ok(ClientThread { requests, responses, unsent: Vec::new(), waker, gauges })
     }
 
     pub fn requests(&self) -> impl Iterator<Item = Event> {
@@ -79,7 +87,12 @@ impl ClientThread {
 
     /// The share of its time that it works.
     pub fn busy(&self) -> f32 {
-        f32::from_bits(self.busy.load(Ordering::Relaxed))
+        f32::from_bits(self.gauges.busy.load(Ordering::Relaxed))
+    }
+
+    /// How long requests wait in their sockets for this thread.
+    pub fn waited(&self) -> Duration {
+        Duration::from_micros(self.gauges.backlog_micros.load(Ordering::Relaxed).into())
     }
 }
 
@@ -89,7 +102,7 @@ struct Work {
     requests: SyncSender<Vec<Event>>,
     responses: Receiver<Vec<(ClientId, Response)>>,
     to_loop: InboxSender,
-    busy: Arc<AtomicU32>,
+    gauges: Arc<Gauges>,
 }
 
 impl Work {
@@ -99,8 +112,9 @@ impl Work {
         loop {
             let wait = self.clients.next_pass().unwrap_or(MAX_SLEEP);
             if let Some(share) = self.poller.wait(wait).expect("polling the clients' sockets failed") {
-                self.busy.store(share.to_bits(), Ordering::Relaxed);
+                self.gauges.busy.store(share.to_bits(), Ordering::Relaxed);
             }
+            self.clients.begin_pass(Instant::now());
             trace.woke(wait);
             for event in self.poller.events() {
                 match event.token().into() {
@@ -120,6 +134,8 @@ impl Work {
             trace.lap("enqueue");
             self.responses.try_iter().flatten().for_each(|(client, response)| self.clients.respond(client, response));
             self.clients.flush();
+            let waited = self.clients.longest_wait().as_micros().try_into().unwrap_or(u32::MAX);
+            self.gauges.backlog_micros.store(waited, Ordering::Relaxed);
             trace.lap("send");
             trace.end_pass();
         }

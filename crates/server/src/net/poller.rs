@@ -1,4 +1,4 @@
-//! Waits for a thread's sockets, and measures the thread's utilization.
+//! Waits for a thread's sockets, and measures the thread's utilization and how long events wait for it.
 
 use std::{
     io::{self, ErrorKind},
@@ -19,12 +19,14 @@ pub struct Poller {
     pass_began: Instant,
     window_began: Instant,
     idle: Duration,
+    waited: Duration,
 }
 
 impl Poller {
     pub fn new(poll: Poll) -> Poller {
         let now = Instant::now();
-        Poller { poll, events: Events::with_capacity(4096), pass_began: now, window_began: now, idle: Duration::ZERO }
+        let (idle, waited) = Default::default();
+        Poller { poll, events: Events::with_capacity(4096), pass_began: now, window_began: now, idle, waited }
     }
 
     pub fn registry(&self) -> &Registry {
@@ -35,16 +37,25 @@ impl Poller {
         &self.events
     }
 
+    /// How long this pass's events may have waited for the thread. The kernel does not say when they came. If the
+    /// thread had no time to sleep, they came during its last pass; if it overslept, it was kept from running.
+    pub fn waited(&self) -> Duration {
+        self.waited
+    }
+
     /// Waits for events, for about `limit` at most. Twice a second, returns the share of time spent not waiting.
     pub fn wait(&mut self, limit: Duration) -> io::Result<Option<f32>> {
         let before = Instant::now();
-        let rest = PASS_INTERVAL.saturating_sub(before - self.pass_began).min(limit);
+        let worked = before - self.pass_began;
+        let rest = PASS_INTERVAL.saturating_sub(worked).min(limit);
         std::thread::sleep(rest);
         match self.poll.poll(&mut self.events, Some(limit - rest)) {
             Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
             _ => self.pass_began = Instant::now(),
         }
-        self.idle += self.pass_began - before;
+        let slept = self.pass_began - before;
+        self.waited = worked.saturating_sub(slept) + slept.saturating_sub(limit);
+        self.idle += slept;
         let window = self.pass_began - self.window_began;
         Ok((window >= BUSY_WINDOW).then(|| {
             self.window_began = self.pass_began;

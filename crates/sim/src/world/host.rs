@@ -116,6 +116,9 @@ impl Host {
 
     pub fn tell(&mut self, now: Duration, event: Event) {
         if let Some(process) = &mut self.process {
+            if process.inbox.is_empty() {
+                process.inbox_since = now;
+            }
             process.inbox.push(event);
             process.wake(Thread::Node, now.max(self.free_at));
         }
@@ -287,6 +290,8 @@ impl World {
         let (now, busy) = (host.clock.now(self.now), host.busy_report(self.now));
         let process = host.process.as_mut().expect("it was due");
         let mut work = self.shape.event_cost * host.cpu_factor * (1 + process.inbox.len() as u32);
+        let waited = if process.inbox.is_empty() { Duration::ZERO } else { self.now - process.inbox_since };
+        process.node.handle(now, Event::Waited(waited));
         for event in process.inbox.drain(..).chain(busy) {
             let is_trust = matches!(event, Event::Request(_, Request { op: Op::Trust(_), .. }));
             let before = is_trust.then(|| process.node.status().replicas);

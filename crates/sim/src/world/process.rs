@@ -24,6 +24,8 @@ pub struct Process {
     /// No other run of any node has this number.
     pub run: u64,
     pub inbox: Vec<Event>,
+    /// When the first of those came.
+    pub inbox_since: Duration,
     /// The replicas that it has dropped in this run.
     pub dropped: Vec<ReplicaId>,
     /// When each [`Thread`] next has something to do.
@@ -52,6 +54,7 @@ impl Process {
             node,
             run,
             inbox: Vec::new(),
+            inbox_since: now,
             due: [now, NEVER, NEVER, NEVER, NEVER],
             dropped: Vec::new(),
             next: (now, Thread::Node),
