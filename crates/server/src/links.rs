@@ -309,7 +309,17 @@ mod tests {
         let messages =
             vec![PeerMessage::SnapshotAck { to, copy: 2, next: number }, PeerMessage::Snapshot(slice.into())];
         let (clock, condition, tokens) = (Timestamp(0), <_>::default(), <_>::default());
-        Packet { cluster: None, clock, leader_load: 0, reaches_archive: true, cut: 0, condition, tokens, messages }
+        Packet {
+            cluster: None,
+            clock,
+            leader_load: 0,
+            queueing_ms: 0,
+            reaches_archive: true,
+            cut: 0,
+            condition,
+            tokens,
+            messages,
+        }
     }
 
     #[test]

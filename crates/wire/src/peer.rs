@@ -21,6 +21,8 @@ pub struct Packet {
     /// The load of the shards that the sender leads, as in [`NodeCapacity`](crate::NodeCapacity).
     pub leader_load: u32,
     pub condition: Condition,
+    /// How long all input has lately waited at the sender, in milliseconds.
+    pub queueing_ms: u16,
     /// Whether the sender has found the cluster's archive.
     pub reaches_archive: bool,
     /// The highest number of an audit's cut that the sender knows of.

@@ -24,6 +24,7 @@ struct Peer {
     /// What its clock said when this run's `elapsed` was zero.
     origin: Timestamp,
     report: PeerReport,
+    queueing_ms: u16,
 }
 
 impl Peers {
@@ -32,9 +33,9 @@ impl Peers {
     }
 
     pub fn hear(&mut self, from: &Addr, packet: &Packet, now: Duration) {
-        let &Packet { clock, leader_load, condition, reaches_archive, .. } = packet;
+        let &Packet { clock, leader_load, condition, queueing_ms, reaches_archive, .. } = packet;
         let report = PeerReport { leader_load, condition, reaches_archive };
-        self.nodes.insert(from.clone(), Peer { heard: now, origin: clock.minus(now), report });
+        self.nodes.insert(from.clone(), Peer { heard: now, origin: clock.minus(now), report, queueing_ms });
     }
 
     /// `quorum` is the size of a shard's majority.
@@ -49,6 +50,12 @@ impl Peers {
 
     pub fn reaches_archive(&self, node: &Addr) -> bool {
         self.nodes.get(node).is_some_and(|node| node.report.reaches_archive)
+    }
+
+    /// The standing queueing delay that a node last reported. Zero if it has not written lately.
+    #[expect(dead_code, reason = "followers are about to pass it on to callers")]
+    pub fn queueing_delay(&self, node: &Addr) -> Duration {
+        Duration::from_millis(self.nodes.get(node).map_or(0, |node| node.queueing_ms.into()))
     }
 
     /// The latest that it might be.

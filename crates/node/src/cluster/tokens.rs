@@ -187,6 +187,7 @@ mod tests {
             clock: Now::default().wall,
             leader_load: 0,
             condition: wire::Condition::Fit,
+            queueing_ms: 0,
             reaches_archive: true,
             cut: 0,
             tokens: TokensVersion::default(),

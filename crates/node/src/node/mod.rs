@@ -166,11 +166,13 @@ impl Node {
         let (cluster, leader_load, cut) =
             (cx.env.cluster_config.map(|cluster_config| cluster_config.cluster), cx.load.leader_load, cx.cut);
         let (reaches_archive, condition, tokens) = (cx.archive.is_reached(), cx.condition(), self.tokens.version());
+        let queueing_ms = cx.delay.standing().as_millis().try_into().unwrap_or(u16::MAX);
         cx.env.output.flush(|messages| Packet {
             cluster,
             clock: now.wall,
             leader_load,
             condition,
+            queueing_ms,
             reaches_archive,
             cut,
             tokens,

@@ -59,7 +59,17 @@ impl Peer {
 
 pub fn packet(cluster: Option<wire::ClusterId>, message: PeerMessage) -> Packet {
     let (clock, condition, tokens) = (Timestamp(0), <_>::default(), <_>::default());
-    Packet { cluster, clock, leader_load: 0, reaches_archive: true, cut: 0, condition, tokens, messages: vec![message] }
+    Packet {
+        cluster,
+        clock,
+        leader_load: 0,
+        queueing_ms: 0,
+        reaches_archive: true,
+        cut: 0,
+        condition,
+        tokens,
+        messages: vec![message],
+    }
 }
 
 fn listen() -> TcpListener {

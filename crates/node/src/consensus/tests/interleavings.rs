@@ -242,6 +242,7 @@ impl Group {
             cluster: None,
             clock,
             leader_load: 0,
+            queueing_ms: 0,
             reaches_archive: false,
             cut: 0,
             tokens: <_>::default(),
