@@ -9,7 +9,7 @@
 
 use crate::{
     Absence, AccountId, Amount, Applied, Currency, Delivery, Entry, Fact, Key, Outcome, Payee, Prefix, Receipt,
-    ReceiptId, Record, Refusal, Rejection, Stream, Timestamp, Transfer, TransferId,
+    ReceiptId, Record, Refusal, Rejection, Stream, Timestamp, Transfer, TransferId, Watermark,
     cursors::Cursors,
     store::{Found, PREFETCHED, Store, StoredAccount, StoredRecord},
 };
@@ -94,6 +94,11 @@ impl Books<'_> {
         }
         self.cursors.raise(delivery.stream, part, delivery.through);
         Ok(Applied::Delivered(part))
+    }
+
+    pub fn level(&mut self, watermarks: &[Watermark]) -> Result<Applied, Refusal> {
+        watermarks.iter().for_each(|watermark| self.cursors.raise(watermark.stream, self.served, watermark.through));
+        Ok(Applied::Done)
     }
 
     pub fn acknowledge(&mut self, stream: Stream, numbers: &[u64]) -> Result<Applied, Refusal> {

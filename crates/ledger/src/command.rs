@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Absence, Account, AccountId, Amount, Collected, Currency, Delivery, FileId, Handoff, Marker, Outcome, Prefix, Span,
-    Stream, Transfer,
+    Stream, Transfer, Watermark,
 };
 
 /// Any command may be applied late, twice, or in the wrong group: it is then refused, and changes nothing.
@@ -25,6 +25,8 @@ pub enum Command {
     Deliver(Delivery),
     /// Drops receipts that their payees' owners have credited.
     Acknowledge { stream: Stream, numbers: Vec<u64> },
+    /// Raises these streams' cursors to their watermarks, for all the keys that this shard serves.
+    Level(Vec<Watermark>),
     /// Boxed, so that it does not make every payment larger.
     Handoff(Box<Step>),
     /// Takes the audit's cut of this number, unless it has been taken.

@@ -3,54 +3,66 @@
 //! **Invariant:** if a stream's cursor at a key is n, then every receipt of that stream to that key has been
 //! credited if its number is at most n, and not otherwise. A cursor belongs to a key, not to a shard: after a
 //! merge the two halves keep their own, since the higher would lose money and the lower would double it.
+//!
+//! So each merge adds steps to a stream's cursor. The stream's next delivery to the whole shard levels them. A stream
+//! that makes no more deliveries is levelled by its [`Watermark`](crate::Watermark).
 
-use std::{
-    collections::BTreeMap,
-    iter,
-    ops::Bound::{Excluded, Included},
-};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{Key, Prefix, Stream};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Cursors(BTreeMap<Stream, Steps>);
+pub struct Cursors(BTreeMap<Stream, Steps>);
 
-/// A number for every key: that of the last step at or below it, or 0. No step repeats the number before it.
+/// A number for every key: that of the last step at or below it, or 0. The steps are in order of key, and none repeats
+/// the number before it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Steps(BTreeMap<Key, u64>);
+struct Steps(Vec<Step>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Step {
+    #[serde(with = "crate::key::boundary")]
+    from: Key,
+    number: u64,
+}
 
 impl Cursors {
-    pub fn get(&self, stream: Stream, key: Key) -> u64 {
+    pub(crate) fn get(&self, stream: Stream, key: Key) -> u64 {
         self.0.get(&stream).map_or(0, |steps| steps.get(key))
     }
 
     /// Raises the cursors under `prefix` to at least `number`.
-    pub fn raise(&mut self, stream: Stream, prefix: Prefix, number: u64) {
+    pub(crate) fn raise(&mut self, stream: Stream, prefix: Prefix, number: u64) {
         let steps = self.0.entry(stream).or_default();
-        *steps = steps.combine(&Steps::only(prefix, number), u64::max);
+        if !steps.raise_in_place(prefix, number) {
+            *steps = steps.combine(&Steps::only(prefix, number), u64::max);
+        }
+    }
+
+    /// The streams whose cursor is not the same for every key under `prefix`, each with its highest value there.
+    pub(crate) fn uneven(&self, prefix: Prefix) -> impl Iterator<Item = (Stream, u64)> {
+        self.0.iter().filter_map(move |(&stream, steps)| {
+            let inside = steps.0.iter().filter(|step| step.from != prefix.first() && prefix.contains(step.from));
+            Some((stream, inside.map(|step| step.number).max()?.max(steps.get(prefix.first()))))
+        })
     }
 
     /// The cursors under `prefix`, and none elsewhere.
-    pub fn clipped(&self, prefix: Prefix) -> Cursors {
+    pub(crate) fn clipped(&self, prefix: Prefix) -> Cursors {
         let mask = Steps::only(prefix, u64::MAX);
         let clipped = self.0.iter().map(|(&stream, steps)| (stream, steps.combine(&mask, u64::min)));
         Cursors(clipped.filter(|(_, steps)| !steps.0.is_empty()).collect())
     }
 
-    /// The same, flat and in order: each stream's steps, as a key and the number from there on.
-    pub fn steps(&self, prefix: Prefix) -> Vec<(Stream, Key, u64)> {
-        let streams = self.0.iter().flat_map(|(&stream, steps)| {
-            let later = steps.0.range((Excluded(prefix.first()), Included(prefix.last())));
-            let first = (stream, prefix.first(), steps.get(prefix.first()));
-            iter::once(first).chain(later.map(move |(&key, &number)| (stream, key, number)))
-        });
-        streams.collect()
+    /// The cursors of these streams only.
+    pub(crate) fn of(&self, streams: &[Stream]) -> Cursors {
+        Cursors(streams.iter().filter_map(|&stream| Some((stream, self.0.get(&stream)?.clone()))).collect())
     }
 
     /// Takes over the cursors of keys that had none here.
-    pub fn adopt(&mut self, other: &Cursors) {
+    pub(crate) fn adopt(&mut self, other: &Cursors) {
         for (&stream, theirs) in &other.0 {
             let ours = self.0.entry(stream).or_default();
             *ours = ours.combine(theirs, |ours, theirs| {
@@ -63,27 +75,46 @@ impl Cursors {
 
 impl Steps {
     fn only(prefix: Prefix, number: u64) -> Steps {
-        let end = prefix.last().0.checked_add(1).map(|end| (Key(end), 0));
-        Steps([(prefix.first(), number)].into_iter().chain(end).collect())
+        let end = end_of(prefix).map(|from| Step { from, number: 0 });
+        Steps([Step { from: prefix.first(), number }].into_iter().chain(end).collect())
     }
 
     fn get(&self, key: Key) -> u64 {
-        self.0.range(..=key).next_back().map_or(0, |(_, &number)| number)
+        self.0[..self.0.partition_point(|step| step.from <= key)].last().map_or(0, |step| step.number)
+    }
+
+    /// Handles the usual case, in which the cursor is one step that spans exactly `prefix`. Returns whether it was that.
+    fn raise_in_place(&mut self, prefix: Prefix, number: u64) -> bool {
+        let Some((step, rest)) = self.0.split_first_mut() else { return false };
+        let end = end_of(prefix).map(|from| Step { from, number: 0 });
+        let is_usual = step.from == prefix.first() && rest == end.as_slice();
+        if is_usual {
+            step.number = step.number.max(number);
+        }
+        is_usual
     }
 
     /// Applies `both` at every key. It must make 0 of two zeros.
     fn combine(&self, other: &Steps, both: impl Fn(u64, u64) -> u64) -> Steps {
-        let edges = self.0.keys().chain(other.0.keys());
-        let mut steps: BTreeMap<_, _> = edges.map(|&key| (key, both(self.get(key), other.get(key)))).collect();
+        let edges = self.0.iter().chain(&other.0).map(|step| step.from);
+        let mut steps: Vec<_> =
+            edges.map(|from| Step { from, number: both(self.get(from), other.get(from)) }).collect();
+        steps.sort_by_key(|step| step.from);
         let mut before = 0;
-        steps.retain(|_, &mut number| std::mem::replace(&mut before, number) != number);
+        steps.retain(|step| std::mem::replace(&mut before, step.number) != step.number);
         Steps(steps)
     }
+}
+
+/// The first key after `prefix`, if there is one.
+fn end_of(prefix: Prefix) -> Option<Key> {
+    prefix.last().0.checked_add(1).map(Key)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::account::mix;
 
     const STREAM: Stream = Stream(Key(0));
 
@@ -107,7 +138,33 @@ mod tests {
         let mut merged = cursors(&[("", 7)]).clipped("0".parse().unwrap());
         merged.adopt(&cursors(&[("1", 3)]));
         assert_eq!(quarters(&merged), [7, 7, 3, 3]);
+        assert!(merged.uneven(Prefix::ROOT).eq([(STREAM, 7)]));
+        assert_eq!(merged.uneven("1".parse().unwrap()).count(), 0);
         merged.raise(STREAM, Prefix::ROOT, 7);
         assert_eq!(merged.0[&STREAM].0.len(), 1);
+    }
+
+    #[test]
+    fn any_raises_leave_what_a_number_for_each_key_would_hold_in_the_fewest_steps() {
+        for run in 0..5_000 {
+            let (mut cursors, mut model) = (Cursors::default(), [0; 4]);
+            for random in (0..4).map(|raise| mix(4 * run + raise)) {
+                let (prefix, number) = (Prefix::of(Key(random), (random % 3) as u8), random / 3 % 4);
+                cursors.raise(STREAM, prefix, number);
+                let raised = (0..).zip(&mut model).filter(|(quarter, _)| prefix.contains(Key(quarter << 62)));
+                raised.for_each(|(_, cursor)| *cursor = number.max(*cursor));
+                assert_eq!(quarters(&cursors), model);
+                let edges = [0].iter().chain(&model).zip(&model).filter(|(before, after)| before != after);
+                assert_eq!(cursors.0[&STREAM].0.len(), edges.count());
+            }
+        }
+    }
+
+    #[test]
+    fn the_usual_delivery_raises_its_cursor_without_allocating() {
+        let mut cursors = cursors(&[("01", 1)]);
+        let place = cursors.0[&STREAM].0.as_ptr();
+        cursors.raise(STREAM, "01".parse().unwrap(), 2);
+        assert_eq!((quarters(&cursors), cursors.0[&STREAM].0.as_ptr()), ([0, 2, 0, 0], place));
     }
 }

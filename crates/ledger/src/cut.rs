@@ -16,7 +16,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, Currency, Key, Marker, Shard, Stream};
+use crate::{Amount, Currency, Cursors, Key, Marker, Shard, Stream};
 
 /// Enough for a few audits at once. One that finds its cut gone starts again.
 const KEPT: usize = 4;
@@ -26,21 +26,26 @@ const MAX_RECEIPTS: usize = 1 << 15;
 
 /// What one shard served. Frozen and staged records are left out, so a cut that catches a range between its seal and
 /// its activation lacks those keys, and another must be taken.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Eq)]
 pub struct Cut {
+    pub sums: Arc<Sums>,
+    cursors: Cursors,
+}
+
+impl Cut {
+    /// All the shards together hold a cursor for every pair of them, so an audit asks only for those that it needs.
+    pub fn cursors(&self, streams: &[Stream]) -> Cursors {
+        self.cursors.of(streams)
+    }
+}
+
+/// The part of a cut that every audit needs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sums {
     pub marker: Marker,
     supplies: Vec<(Currency, Amount)>,
     balances: BTreeMap<Currency, u128>,
     receipts: Vec<Unacknowledged>,
-    /// Flat, because an audit holds a cursor for every pair of shards.
-    cursors: Vec<(Stream, Key, u64)>,
-}
-
-impl Cut {
-    fn cursor(&self, stream: Stream, key: Key) -> u64 {
-        let steps = &self.cursors[..self.cursors.partition_point(|step| (step.0, step.1) <= (stream, key))];
-        steps.last().filter(|step| step.0 == stream).map_or(0, |step| step.2)
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,7 +79,7 @@ pub(crate) struct Cuts {
     /// The highest number applied. Only this is replicated: the cuts themselves may be lost.
     pub number: u64,
     /// A shard that skips numbers takes one cut for them all.
-    kept: VecDeque<(RangeInclusive<u64>, Arc<Cut>)>,
+    kept: VecDeque<(RangeInclusive<u64>, Cut)>,
 }
 
 impl Cuts {
@@ -90,7 +95,7 @@ impl Shard {
     }
 
     /// None if it served nothing then, had too long a backlog, or has not kept it.
-    pub fn cut(&self, number: u64) -> Option<&Arc<Cut>> {
+    pub fn cut(&self, number: u64) -> Option<&Cut> {
         self.cuts.kept.iter().find(|(numbers, _)| numbers.contains(&number)).map(|(_, cut)| cut)
     }
 
@@ -99,7 +104,7 @@ impl Shard {
             return;
         }
         let numbers = std::mem::replace(&mut self.cuts.number, number) + 1..=number;
-        self.cuts.kept.extend(self.count().map(|cut| (numbers, Arc::new(cut))));
+        self.cuts.kept.extend(self.count().map(|cut| (numbers, cut)));
         if self.cuts.kept.len() > KEPT {
             self.cuts.kept.pop_front();
         }
@@ -125,34 +130,67 @@ impl Shard {
                 amount: it.amount,
             })
         });
-        Some(Cut { marker, supplies, balances, receipts: receipts.collect(), cursors: self.cursors.steps(prefix) })
+        let sums = Arc::new(Sums { marker, supplies, balances, receipts: receipts.collect() });
+        Some(Cut { sums, cursors: self.cursors.clone() })
     }
 }
 
-/// Adds up cuts with one number, each from another group, that cover every key.
-pub fn audit<'a>(cuts: impl IntoIterator<Item = &'a Cut>) -> Vec<Total> {
-    let mut cuts: Vec<_> = cuts.into_iter().collect();
-    cuts.sort_by_key(|cut| cut.marker.prefix.first());
-    let is_credited = |receipt: &Unacknowledged| {
-        let owner = cuts[..cuts.partition_point(|cut| cut.marker.prefix.first() <= receipt.payee)].last();
-        owner.is_some_and(|owner| owner.cursor(receipt.stream, receipt.payee) >= receipt.number)
-    };
+/// An audit's totals so far. An unacknowledged receipt is in flight unless its payee's cursor has passed it in the same
+/// cut, so the totals are complete only once the payees' shards have shown their cursors.
+pub struct Tally {
+    totals: BTreeMap<Currency, Total>,
+    /// The receipts that are still in doubt, by their payees' shards.
+    in_doubt: BTreeMap<Marker, Vec<Unacknowledged>>,
+}
 
-    let mut totals = BTreeMap::new();
-    let mut add = |currency, column: fn(&mut Total) -> &mut u64, amount: u64| {
-        let sum = column(totals.entry(currency).or_insert(Total { currency, supply: 0, balances: 0, in_flight: 0 }));
-        *sum = sum.saturating_add(amount);
-    };
-    for cut in &cuts {
-        for &(currency, supply) in &cut.supplies {
-            add(currency, |total| &mut total.supply, supply.get());
+impl Tally {
+    /// Adds up the sums of cuts with one number, each from another group, that cover every key.
+    pub fn new<'a>(cuts: impl IntoIterator<Item = &'a Sums>) -> Tally {
+        let mut cuts: Vec<_> = cuts.into_iter().collect();
+        cuts.sort_by_key(|cut| cut.marker.prefix.first());
+        let mut tally = Tally { totals: BTreeMap::new(), in_doubt: BTreeMap::new() };
+        for cut in &cuts {
+            for &(currency, supply) in &cut.supplies {
+                tally.add(currency, |total| &mut total.supply, supply.get());
+            }
+            for (&currency, &sum) in &cut.balances {
+                tally.add(currency, |total| &mut total.balances, sum.try_into().unwrap_or(u64::MAX));
+            }
+            for receipt in &cut.receipts {
+                let owner = cuts[..cuts.partition_point(|cut| cut.marker.prefix.first() <= receipt.payee)].last();
+                let owner = owner.expect("an audit's cuts do not cover every key").marker;
+                tally.in_doubt.entry(owner).or_default().push(receipt.clone());
+            }
         }
-        for (&currency, &sum) in &cut.balances {
-            add(currency, |total| &mut total.balances, sum.try_into().unwrap_or(u64::MAX));
-        }
-        for receipt in cut.receipts.iter().filter(|receipt| !is_credited(receipt)) {
-            add(receipt.currency, |total| &mut total.in_flight, receipt.amount.get());
+        tally
+    }
+
+    /// The shards whose cursors are still needed, each with the streams in question.
+    pub fn questions(&self) -> impl Iterator<Item = (Marker, Vec<Stream>)> {
+        self.in_doubt.iter().map(|(&owner, receipts)| {
+            let mut streams: Vec<_> = receipts.iter().map(|receipt| receipt.stream).collect();
+            streams.dedup();
+            (owner, streams)
+        })
+    }
+
+    /// Takes the answer to one of those questions, which must come from the same cut.
+    pub fn judge(&mut self, owner: Marker, cursors: &Cursors) {
+        for receipt in self.in_doubt.remove(&owner).unwrap_or_default() {
+            if cursors.get(receipt.stream, receipt.payee) < receipt.number {
+                self.add(receipt.currency, |total| &mut total.in_flight, receipt.amount.get());
+            }
         }
     }
-    totals.into_values().collect()
+
+    /// None while any question is open.
+    pub fn totals(&self) -> Option<Vec<Total>> {
+        self.in_doubt.is_empty().then(|| self.totals.values().copied().collect())
+    }
+
+    fn add(&mut self, currency: Currency, column: fn(&mut Total) -> &mut u64, amount: u64) {
+        let sum =
+            column(self.totals.entry(currency).or_insert(Total { currency, supply: 0, balances: 0, in_flight: 0 }));
+        *sum = sum.saturating_add(amount);
+    }
 }

@@ -81,6 +81,21 @@ impl Prefix {
     }
 }
 
+/// Serializes the first key of a prefix with its bits reversed, so that it takes two bytes as a varint rather than ten.
+pub(crate) mod boundary {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use super::Key;
+
+    pub fn serialize<S: Serializer>(key: &Key, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_u64(key.0.reverse_bits())
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Key, D::Error> {
+        u64::deserialize(deserializer).map(|bits| Key(bits.reverse_bits()))
+    }
+}
+
 fn free_bits(depth: u8) -> u64 {
     u64::MAX.checked_shr(depth.into()).unwrap_or(0)
 }

@@ -26,7 +26,8 @@ mod transfer;
 pub use account::{Account, AccountId};
 pub use command::{Applied, Command, Parcel, Payee, Refusal, Step};
 pub use currency::Currency;
-pub use cut::{Cut, Total, audit};
+pub use cursors::Cursors;
+pub use cut::{Cut, Sums, Tally, Total};
 pub use handoff::{Giving, Taking};
 pub use history::{
     Absence, Bookmark, Collected, Collecting, Contents, Entry, Excerpt, Fact, FileId, Fold, Forgetting, Link, Page,
@@ -35,7 +36,7 @@ pub use history::{
 pub use key::{Key, Prefix};
 pub use marker::{Epoch, GroupId, Handoff, Marker, Receiver};
 pub use outbox::Outbox;
-pub use receipt::{Delivery, Receipt, ReceiptId, Stream};
+pub use receipt::{Delivery, Receipt, ReceiptId, Stream, Watermark};
 pub use secret::HashSecret;
 pub use shard::Shard;
 pub use snapshot::{CopyId, Restore, Slice};

@@ -34,6 +34,11 @@ impl Outbox {
         self.last
     }
 
+    /// Every receipt up to this number has been acknowledged.
+    pub(crate) fn acknowledged(&self) -> u64 {
+        self.after(0).next().map_or(self.last, |oldest| oldest.number - 1)
+    }
+
     pub fn get(&self, number: u64) -> Option<&Receipt> {
         self.pages.get(&(number / PAGE))?.get(number)
     }

@@ -7,7 +7,7 @@ use crate::{AccountId, Amount, Currency, Key, Prefix, TransferId};
 /// A numbered series of receipts, named for the key that it is filed under: the lowest key of the shard that
 /// writes it. It moves with that key and keeps counting for ever.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Stream(pub Key);
+pub struct Stream(#[serde(with = "crate::key::boundary")] pub Key);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ReceiptId {
@@ -25,6 +25,13 @@ pub struct Receipt {
     pub to: AccountId,
     pub amount: Amount,
     pub currency: Currency,
+}
+
+/// "Every receipt of this stream up to this number has been credited." Once that is true it stays true.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Watermark {
+    pub stream: Stream,
+    pub through: u64,
 }
 
 /// "Of this stream, here is every unacknowledged receipt under this prefix, up to this number."

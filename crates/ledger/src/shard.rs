@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Absence, Account, AccountId, Applied, Command, Currency, Epoch, Giving, GroupId, Handoff, HashSecret, Key, Marker,
-    Outbox, Prefix, ReceiptId, Refusal, Stream, Taking, Timestamp, TransferId,
+    Outbox, Prefix, ReceiptId, Refusal, Stream, Taking, Timestamp, TransferId, Watermark,
     books::Books,
     cursors::Cursors,
     cut::Cuts,
@@ -109,6 +109,7 @@ impl Shard {
             Command::Pay { transfer, payee, absence } => self.books(at)?.pay(transfer, payee, absence),
             Command::Deliver(delivery) => self.books(at)?.deliver(&delivery),
             Command::Acknowledge { stream, numbers } => self.books(at)?.acknowledge(stream, &numbers),
+            Command::Level(watermarks) => self.books(at)?.level(&watermarks),
             Command::Archived(file, collected) => self.books(at)?.archived(file, &collected),
             Command::Forget(spans) => self.books(at)?.forget(&spans),
             Command::Handoff(step) => self.step(*step),
@@ -260,6 +261,24 @@ impl Shard {
     /// The streams that this shard has to deliver: its own, and those that merges brought.
     pub fn outboxes(&self) -> impl Iterator<Item = (Stream, &Outbox)> {
         self.served().into_iter().flat_map(|prefix| self.store.outboxes(prefix))
+    }
+
+    /// The watermark of one of those streams.
+    pub fn watermark(&self, stream: Stream) -> Option<Watermark> {
+        let outbox = self.store.outbox(stream).filter(|_| self.serves(stream.0))?;
+        Some(Watermark { stream, through: outbox.acknowledged() })
+    }
+
+    /// The watermarks of the streams that merges brought, and that have no receipt left to deliver.
+    pub fn drained_streams(&self) -> impl Iterator<Item = Watermark> {
+        let retired = self.outboxes().filter(|(stream, _)| stream.0 != self.anchor().0);
+        let drained = retired.filter(|(_, outbox)| outbox.len() == 0);
+        drained.map(|(stream, outbox)| Watermark { stream, through: outbox.last() })
+    }
+
+    /// The streams whose cursor differs among the keys that this shard serves, each with its highest value.
+    pub fn uneven_cursors(&self) -> impl Iterator<Item = (Stream, u64)> {
+        self.served().into_iter().flat_map(|prefix| self.cursors.uneven(prefix))
     }
 
     pub fn giving(&self) -> Option<&Giving> {

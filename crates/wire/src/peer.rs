@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ledger::{AccountId, Currency, Epoch, GroupId, Handoff, Key, Timestamp};
+use ledger::{AccountId, Currency, Epoch, GroupId, Handoff, Key, Timestamp, Watermark};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -166,6 +166,8 @@ pub struct Gossip {
     pub nodes: Vec<Addr>,
     pub node_records: Vec<NodeRecord>,
     pub routes: Vec<Arc<Route>>,
+    /// Of streams that merges have retired.
+    pub watermarks: Vec<Watermark>,
     /// The policy, and how many times it has been set.
     pub policy: Option<(u64, Policy)>,
     /// Hashes of all that the sender knows, slot by slot. The answer holds the slots that differ.

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use ledger::{
-    Account, AccountId, Amount, Currency, Cut, Delivery, Handoff, Key, Marker, Outcome, Parcel, Prefix, Query,
-    QueryResult, ReceiptId, Total, Transfer,
+    Account, AccountId, Amount, Currency, Cursors, Delivery, Handoff, Key, Marker, Outcome, Parcel, Prefix, Query,
+    QueryResult, ReceiptId, Stream, Sums, Total, Transfer,
 };
 use serde::{Deserialize, Serialize};
 
@@ -107,6 +107,8 @@ pub enum PeerOp {
     Load(Key),
     /// `Cut` of the shard that owns this key.
     Cut { key: Key, number: u64 },
+    /// `Cursors` of these streams, in a cut that the shard which owns this key has already taken.
+    Cursors { key: Key, number: u64, streams: Vec<Stream> },
     /// Asks for this node's [`NodeCapacity`].
     Capacity,
 }
@@ -127,7 +129,7 @@ impl Op {
             // The 1-sibling gives, so it decides.
             Op::Merge(prefix) => Some(prefix.parent().unwrap_or(*prefix).last()),
             Op::Peer(PeerOp::Deliver(delivery)) => Some(delivery.prefix.first()),
-            Op::Peer(PeerOp::Load(key) | PeerOp::Cut { key, .. }) => Some(*key),
+            Op::Peer(PeerOp::Load(key) | PeerOp::Cut { key, .. } | PeerOp::Cursors { key, .. }) => Some(*key),
             Op::Routes | Op::Status | Op::NodeRecords | Op::Audit | Op::Tokens => None,
             Op::SetPolicy(_) | Op::Assign(..) | Op::Trust(_) | Op::PutToken(_) => None,
             Op::Peer(PeerOp::Expect(_) | PeerOp::Import { .. } | PeerOp::Capacity) => None,
@@ -196,11 +198,13 @@ pub enum Answer {
         is_at_rest: bool,
     },
     Capacity(Box<NodeCapacity>),
-    /// What the shard serves now, and its cut if it has that one.
+    /// What the shard serves now, and the sums of its cut if it has that one.
     Cut {
         serves: Prefix,
-        cut: Option<Arc<Cut>>,
+        sums: Option<Arc<Sums>>,
     },
+    /// With the shard's marker in that cut. None if it does not have the cut.
+    Cursors(Option<(Marker, Cursors)>),
     /// Every node that this one knows, and so every one that has had its tokens from it.
     TokenPut(Vec<Addr>),
 }

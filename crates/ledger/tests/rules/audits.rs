@@ -16,7 +16,13 @@ fn one_in_flight() -> (Shard, Shard) {
 /// What is in flight in this cut, and the excess.
 fn audit_of<const N: usize>(number: u64, mut shards: [&mut Shard; N]) -> (u64, i128) {
     shards.iter_mut().for_each(|shard| _ = shard.run(Command::Cut(number)).unwrap());
-    let [total] = audit(shards.iter().map(|shard| &**shard.cut(number).unwrap()))[..] else { panic!("one currency") };
+    let cuts = || shards.iter().map(|shard| shard.cut(number).unwrap());
+    let mut tally = Tally::new(cuts().map(|cut| &*cut.sums));
+    for (owner, streams) in Vec::from_iter(tally.questions()) {
+        assert_eq!(tally.totals(), None);
+        tally.judge(owner, &cuts().find(|cut| cut.sums.marker == owner).unwrap().cursors(&streams));
+    }
+    let [total] = tally.totals().unwrap()[..] else { panic!("one currency") };
     assert_eq!((total.currency, total.supply), (pny(), SUPPLY));
     (total.in_flight, total.excess())
 }

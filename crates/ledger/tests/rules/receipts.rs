@@ -84,3 +84,25 @@ fn a_receipt_that_cannot_be_credited_breaks_the_shard_and_is_not_passed_over() {
     assert_eq!(high.run(Command::Deliver(low.delivery("1"))), Err(Refusal::Impossible));
     assert!(high.is_broken());
 }
+
+#[test]
+fn a_watermark_stops_at_the_oldest_open_receipt_and_levels_without_skipping_it() {
+    let (a, b, c) = (under("1", 0), under("00", 0), under("01", 0));
+    let mut low = funded(&[a, b, c]);
+    let mut high = split(&mut low, 2);
+    let middle = split(&mut low, 3);
+    let stream = receipt_of(high.pay(transfer(1, a, b, 1))).stream;
+    low.run(Command::Deliver(high.delivery("00"))).unwrap();
+    high.run(Command::Acknowledge { stream, numbers: vec![1] }).unwrap();
+    high.pay(transfer(2, a, c, 2)).unwrap();
+    merge(middle, &mut low);
+    merge(high, &mut low);
+    assert_eq!((low.drained_streams().count(), low.watermark(stream)), (0, Some(Watermark { stream, through: 1 })));
+
+    low.run(Command::Level(Vec::from_iter(low.watermark(stream)))).unwrap();
+    low.run(Command::Deliver(low.delivery("01"))).unwrap();
+    low.run(Command::Acknowledge { stream, numbers: vec![2] }).unwrap();
+    assert!(low.balance(c) == 102 && low.uneven_cursors().eq([(stream, 2)]));
+    low.run(Command::Level(low.drained_streams().collect())).unwrap();
+    assert_eq!(low.uneven_cursors().count(), 0);
+}

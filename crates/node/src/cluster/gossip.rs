@@ -1,8 +1,9 @@
-//! Gossip. It spreads *hints*: which nodes exist, where each shard is, and the scaling policy.
+//! Gossip. It spreads *hints*: which nodes exist, where each shard is, the watermarks of retired streams, and the
+//! scaling policy.
 //!
-//! **Invariant:** every hint was once true, and hints only move forward: nodes are added, and a node record, route or
-//! policy gives way only to a later one. So hints are a state-based CRDT. They can be merged in any order, and may be
-//! arbitrarily stale. No answer about money depends on one.
+//! **Invariant:** every hint was once true, and hints only move forward: nodes are added, and a node record, route,
+//! watermark or policy gives way only to a later one. So hints are a state-based CRDT. They can be merged in any order,
+//! and may be arbitrarily stale. No answer about money depends on their being fresh.
 //!
 //! Changes are pushed to a node's *fingers*, as in Chord: the nodes 1, 2, 4, ... places after it in address order. That
 //! reaches every node in log n hops, over log n connections each. Anti-entropy repairs what pushes miss: a node
@@ -21,7 +22,7 @@ use std::{
     time::Duration,
 };
 
-use ledger::{Handoff, Prefix};
+use ledger::{Handoff, Prefix, Stream, Watermark};
 use rand::{Rng, seq::IndexedRandom};
 use routing::Routes;
 #[expect(clippy::disallowed_types, reason = "it only summarizes what nodes know, and indexes no table")]
@@ -47,6 +48,7 @@ pub(crate) struct Hints {
     nodes: BTreeSet<Addr>,
     node_records: BTreeMap<Addr, NodeRecord>,
     routes: Routes,
+    watermarks: BTreeMap<Stream, Watermark>,
     policy: (u64, Policy),
     /// Rises whenever the prefixes or owners in `routes` may have changed.
     layout: u64,
@@ -67,6 +69,7 @@ impl Hints {
             nodes,
             node_records: BTreeMap::new(),
             routes: Routes::default(),
+            watermarks: BTreeMap::new(),
             policy,
             layout: 0,
             owners_changed: false,
@@ -108,6 +111,18 @@ impl Hints {
         self.policy.1
     }
 
+    pub fn watermark(&self, stream: Stream) -> Option<Watermark> {
+        self.watermarks.get(&stream).copied()
+    }
+
+    /// Watermarks are not logged: the leaders that hold their streams publish them again.
+    pub fn learn_watermark(&mut self, watermark: Watermark) {
+        if self.watermark(watermark.stream).is_none_or(|known| known.through < watermark.through) {
+            self.watermarks.insert(watermark.stream, watermark);
+            self.news.watermarks.push(watermark);
+        }
+    }
+
     pub fn layout(&self) -> u64 {
         self.layout
     }
@@ -147,6 +162,7 @@ impl Hints {
         for (prefix, route) in self.routes.spans() {
             summary[slot(prefix, ROUTE_SLOTS)] ^= hash((prefix, route.marker, route.term, route.roster.version));
         }
+        self.watermarks.iter().for_each(|(stream, watermark)| summary[slot(stream, ROUTE_SLOTS)] ^= hash(watermark));
         summary
     }
 
@@ -164,6 +180,7 @@ impl Hints {
                 .cloned()
                 .collect(),
             routes: routes.map(|(_, route)| route.clone()).collect(),
+            watermarks: self.watermarks.values().filter(|it| differs(slot(it.stream, ROUTE_SLOTS))).copied().collect(),
             // Always sent, since the summary covers only the version, and two policies set at once may share one.
             policy: Some(self.policy),
             summary: Vec::new(),
@@ -218,6 +235,7 @@ impl Hints {
         gossip.node_records.into_iter().for_each(|node_record| self.adopt_node_record(node_record, env));
         gossip.nodes.iter().chain([from]).for_each(|node| self.meet(node, env));
         gossip.routes.into_iter().for_each(|route| self.learn(route, env));
+        gossip.watermarks.into_iter().for_each(|watermark| self.learn_watermark(watermark));
         if let Some(policy) = gossip.policy {
             self.adopt(policy, env);
         }

@@ -5,6 +5,7 @@
 
 mod archiving;
 mod giver;
+mod levelling;
 mod parcel_dedup;
 mod placement_driver;
 mod planner;
@@ -20,6 +21,7 @@ use wire::{Answer, Note, ReplicaId, Unavailable};
 use self::{
     archiving::Archiving,
     giver::Giver,
+    levelling::Levelling,
     parcel_dedup::ParcelDedup,
     placement_driver::Placement,
     planner::Planner,
@@ -40,6 +42,7 @@ pub(crate) struct Leader {
     /// Requests that wait for a credit to arrive.
     awaiting_credit: Vec<PendingRequest>,
     receipts: ReceiptSender,
+    levelling: Levelling,
     archiving: Archiving,
     placement: Placement,
     planner: Planner,
@@ -57,6 +60,7 @@ impl Leader {
             proposals: Proposals::default(),
             awaiting_credit: Vec::new(),
             receipts: ReceiptSender::default(),
+            levelling: Levelling::default(),
             archiving: Archiving::new(cx.env.now),
             placement: Placement::new(group, &mut cx.env),
             planner: Planner::default(),
@@ -118,6 +122,7 @@ impl Leader {
         for request in self.awaiting_credit.extract_if(.., |request| request.deadline <= cx.env.now) {
             cx.env.output.answer(request.caller, Answer::Retry(Unavailable::NotCredited));
         }
+        self.levelling.tick(&mut self.proposals, &group.shard, cx);
         self.repair.tick(group, cx);
         self.tick_placement(group, cx);
     }

@@ -70,6 +70,9 @@ impl Leader {
             }
             Op::Peer(PeerOp::Load(_)) => Err(self.placement.report_load(group, cx)),
             &Op::Peer(PeerOp::Cut { number, .. }) => Ok(Command::Cut(number)),
+            Op::Peer(PeerOp::Cursors { number, streams, .. }) => {
+                Err(Answer::Cursors(shard.cut(*number).map(|cut| (cut.sums.marker, cut.cursors(streams)))))
+            }
             Op::Routes
             | Op::Audit
             | Op::Tokens
@@ -172,7 +175,9 @@ fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Gro
             Answer::Routes(group.route().into_iter().collect())
         }
         (Ok(Applied::Done), &Op::Peer(PeerOp::Cut { key, number })) => match group.shard.served() {
-            Some(serves) if serves.contains(key) => Answer::Cut { serves, cut: group.shard.cut(number).cloned() },
+            Some(serves) if serves.contains(key) => {
+                Answer::Cut { serves, sums: group.shard.cut(number).map(|cut| cut.sums.clone()) }
+            }
             _ => return cx.returned.push(request),
         },
         (Ok(Applied::Done), _) => Answer::Done,

@@ -8,11 +8,12 @@
 //!
 //! An audit goes in rounds, and each asks the owner of every key. The first asks for cut 0, which nobody has. That
 //! brings this node's number up to every shard's, so the next cut is a new one, and it finds a shard that cannot be
-//! reached before any other has been put to work. Rounds follow until one's cuts cover every key.
+//! reached before any other has been put to work. Rounds follow until one's cuts cover every key. The
+//! audit then asks the payees' shards for the cursors that tell which of the unacknowledged receipts are in flight.
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use ledger::{Cut, GroupId, Prefix};
+use ledger::{GroupId, Prefix, Sums, Tally};
 use routing::{Routes, Target};
 use wire::{Answer, Claim, PeerOp, TokenId, Unavailable};
 
@@ -50,7 +51,9 @@ struct Round {
     has_failed: bool,
     /// The prefixes that the shards that answered are serving now.
     heard: Vec<Prefix>,
-    cuts: BTreeMap<GroupId, Arc<Cut>>,
+    cuts: BTreeMap<GroupId, Arc<Sums>>,
+    /// Made once the cuts cover every key.
+    tally: Option<Tally>,
 }
 
 impl Auditor {
@@ -88,26 +91,32 @@ impl Audit {
         if round.open_calls > 0 {
             return None;
         }
-        let uncut = gaps(Prefix::ROOT, &Vec::from_iter(round.cuts.values().map(|cut| cut.marker.prefix)));
-        let unheard = gaps(Prefix::ROOT, &round.heard);
-        if uncut.is_empty() {
-            return Some(Answer::Audited(ledger::audit(round.cuts.values().map(Arc::as_ref))));
-        } else if !unheard.is_empty() && round.has_failed {
-            return Some(Answer::Unaudited(
-                unheard.into_iter().flat_map(|gap| shards_in(gap, cx.hints.routes())).collect(),
-            ));
-        } else if !unheard.is_empty() {
-            unheard.into_iter().for_each(|gap| round.ask(gap, cx));
-        } else if self.rounds == MAX_ROUNDS {
-            return Some(Answer::Unaudited(
-                uncut.into_iter().flat_map(|gap| shards_in(gap, cx.hints.routes())).collect(),
-            ));
+        let uncounted = if let Some(tally) = &round.tally {
+            if let Some(totals) = tally.totals() {
+                return Some(Answer::Audited(totals));
+            }
+            tally.questions().map(|(owner, _)| owner.prefix).collect()
         } else {
-            self.rounds += 1;
-            cx.cut += 1;
-            *round = Round { number: cx.cut, ..Round::default() };
-            round.ask(Prefix::ROOT, cx);
+            let uncut = gaps(Prefix::ROOT, &Vec::from_iter(round.cuts.values().map(|cut| cut.marker.prefix)));
+            let unheard = gaps(Prefix::ROOT, &round.heard);
+            if uncut.is_empty() {
+                round.ask_for_cursors(cx);
+                return self.advance(cx);
+            } else if !unheard.is_empty() && round.has_failed {
+                return Some(unaudited(unheard, cx));
+            } else if !unheard.is_empty() {
+                unheard.into_iter().for_each(|gap| round.ask(gap, cx));
+                return None;
+            }
+            uncut
+        };
+        if self.rounds == MAX_ROUNDS {
+            return Some(unaudited(uncounted, cx));
         }
+        self.rounds += 1;
+        cx.cut += 1;
+        *round = Round { number: cx.cut, ..Round::default() };
+        round.ask(Prefix::ROOT, cx);
         None
     }
 }
@@ -120,12 +129,32 @@ impl Round {
         }
     }
 
+    fn ask_for_cursors(&mut self, cx: &mut Context) {
+        let tally = Tally::new(std::mem::take(&mut self.cuts).values().map(Arc::as_ref));
+        for (owner, streams) in tally.questions() {
+            let question = PeerOp::Cursors { key: owner.prefix.first(), number: self.number, streams };
+            cx.call(question, Target::Owner, RpcTag::Audit);
+            self.open_calls += 1;
+        }
+        self.tally = Some(tally);
+    }
+
     fn record(&mut self, answer: Answer) {
         self.open_calls -= 1;
-        let Answer::Cut { serves, cut } = answer else { return self.has_failed = true };
-        self.heard.push(serves);
-        self.cuts.extend(cut.map(|cut| (cut.marker.group, cut)));
+        match (answer, &mut self.tally) {
+            (Answer::Cut { serves, sums }, _) => {
+                self.heard.push(serves);
+                self.cuts.extend(sums.map(|sums| (sums.marker.group, sums)));
+            }
+            // After a merge the key's new owner answers with its own marker, so the old owner's receipts stay in doubt.
+            (Answer::Cursors(Some((owner, cursors))), Some(tally)) => tally.judge(owner, &cursors),
+            _ => self.has_failed = true,
+        }
     }
+}
+
+fn unaudited(gaps: Vec<Prefix>, cx: &Context) -> Answer {
+    Answer::Unaudited(gaps.into_iter().flat_map(|gap| shards_in(gap, cx.hints.routes())).collect())
 }
 
 /// The shards under `prefix`, as far as the known routes say, and the parts of it that have no route.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use wire::{Op, Packet, PeerMessage, Request};
+use wire::{Op, Packet, PeerMessage, PeerOp, Request};
 
 use super::World;
 
@@ -12,6 +12,8 @@ pub struct Sent {
     /// Those that held at least one such message.
     pub packets: u64,
     pub messages: u64,
+    /// Of those messages, encoded.
+    pub bytes: u64,
     pub peers: BTreeSet<usize>,
 }
 
@@ -32,12 +34,21 @@ impl World {
 
     pub(super) fn count_packet(&mut self, from: usize, to: usize, packet: &Packet) {
         let Some(nodes) = &mut self.traffic else { return };
-        let mut messages = BTreeMap::from([("all".to_owned(), packet.messages.len() as u64)]);
-        packet.messages.iter().flat_map(kinds).for_each(|kind| *messages.entry(kind).or_default() += 1);
-        for (kind, count) in messages {
+        let mut messages = BTreeMap::<String, (u64, u64)>::new();
+        for message in &packet.messages {
+            let mut encoded = Vec::new();
+            wire::encode(message, &mut encoded);
+            for kind in kinds(message).chain(["all".to_owned()]) {
+                let (count, bytes) = messages.entry(kind).or_default();
+                *count += 1;
+                *bytes += encoded.len() as u64;
+            }
+        }
+        for (kind, (count, bytes)) in messages {
             let sent = nodes[from].entry(kind).or_default();
             sent.packets += 1;
             sent.messages += count;
+            sent.bytes += bytes;
             sent.peers.insert(to);
         }
     }
@@ -47,6 +58,9 @@ fn kinds(message: &PeerMessage) -> impl Iterator<Item = String> + use<> {
     let name: &str = message.into();
     let detail: Option<&str> = match message {
         PeerMessage::Raft(raft) => (!raft.entries.is_empty()).then_some("entries"),
+        PeerMessage::Request(Request { op: Op::Peer(PeerOp::Import { is_sealed: true, .. }), .. }) => {
+            Some("sealed_import")
+        }
         PeerMessage::Request(Request { op: Op::Peer(op), .. }) => Some(op.into()),
         PeerMessage::Request(request) => Some((&request.op).into()),
         PeerMessage::Response(response) => Some((&response.answer).into()),

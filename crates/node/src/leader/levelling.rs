@@ -1,0 +1,43 @@
+//! Levels the cursors of streams that deliver no more, so that a shard's cursors do not grow with its past.
+//!
+//! **Invariant:** a cursor is raised only to a watermark that a leader read from its applied state. Every receipt up to
+//! that number had been credited, so the watermark stays true for ever, and raising a cursor to it skips no receipt.
+//!
+//! A merge *retires* the giver's stream, and leaves steps in the receiver's cursor for every stream. The owner of a retired
+//! stream publishes its watermark once its outbox is empty, and gossip spreads that. So a merge costs one piece of news,
+//! and no call. A live stream's next delivery levels its own cursor.
+
+use std::time::Duration;
+
+use ledger::{Command, Shard, Watermark};
+
+use super::proposals::{Proposals, Waiter};
+use crate::context::Context;
+
+/// How often a leader looks through its streams and cursors. Nothing waits for them to be levelled.
+const INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(super) struct Levelling {
+    next: Duration,
+}
+
+impl Levelling {
+    pub fn tick(&mut self, proposals: &mut Proposals, shard: &Shard, cx: &mut Context) {
+        if cx.env.now < self.next {
+            return;
+        }
+        self.next = cx.env.now + INTERVAL;
+        shard.drained_streams().for_each(|watermark| cx.hints.learn_watermark(watermark));
+
+        let levels = shard.uneven_cursors().filter_map(|(stream, highest)| {
+            // A shard makes no deliveries to itself, so its own stream needs a watermark too.
+            let watermark = shard.watermark(stream).or_else(|| cx.hints.watermark(stream))?;
+            (watermark.through >= highest).then_some(watermark)
+        });
+        let levels: Vec<Watermark> = levels.collect();
+        if !levels.is_empty() {
+            proposals.push(Command::Level(levels), Waiter::Nobody);
+        }
+    }
+}

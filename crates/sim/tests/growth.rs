@@ -1,0 +1,191 @@
+//! What a node sends must grow neither with the square of the cluster nor with its past.
+//!
+//! Each test prints what it measured. To run them at another size:
+//! `SHARDS=1024 cargo test --release -p sim --test growth -- --nocapture`
+
+use std::time::Duration;
+
+use client::{Ask, Reply, Wait};
+use disk::Sizes;
+use ledger::{AccountId, Currency, Key, Prefix, Transfer, TransferId};
+use node::Limits;
+use sim::{Capacity, Shape, World};
+use wire::{Note, Policy, Stage};
+
+const MS: Duration = Duration::from_millis(1);
+/// At a peak, each shard pays into this many shards, or into all of them if there are fewer.
+const MAX_PAYEES: usize = 256;
+
+/// The depth of the shards at the peak.
+fn peak_depth() -> u8 {
+    std::env::var("SHARDS").map_or(64, |text| text.parse::<u32>().expect("SHARDS is a power of two")).ilog2() as u8
+}
+
+fn prefixes(depth: u8) -> impl Iterator<Item = Prefix> {
+    (0..1u64 << depth).map(move |number| Prefix::of(Key(number.unbounded_shl(64 - u32::from(depth))), depth))
+}
+
+/// A cluster on links of 1 Gbit/s, with one funded account for each shard of the peak.
+struct Cluster {
+    world: World,
+    accounts: Vec<AccountId>,
+}
+
+impl Cluster {
+    fn new(nodes: usize) -> Cluster {
+        let shape = Shape {
+            nodes,
+            machines: nodes,
+            clients: 1,
+            replicas: 3,
+            max_depth: peak_depth(),
+            policy: Policy { autoscale: false, ..Policy::default() },
+            memory_bytes: 1 << 30,
+            limits: Limits::default(),
+            sizes: Sizes::default(),
+            network_latency: MS / 10,
+            disk_latency: MS / 2,
+            event_cost: Duration::from_micros(1),
+            capacity: Capacity { link_bandwidth: Some(125_000_000), ..Capacity::default() },
+        };
+        let under = |prefix: Prefix| (1..).map(AccountId::from).find(|id| prefix.contains(id.key())).unwrap();
+        let accounts: Vec<_> = prefixes(peak_depth()).map(under).collect();
+        let mut cluster = Cluster { world: World::new(shape, 0, 0).unwrap(), accounts: accounts.clone() };
+        let currency: Currency = "PNY".parse().unwrap();
+        cluster.run([Ask::Issue(currency, 1_000_000_000.try_into().unwrap())]);
+        cluster.run(accounts.iter().map(|&account| Ask::Open(account, currency)));
+        accounts.iter().for_each(|&account| cluster.pay(AccountId::reserve(currency), account, 10_000));
+        cluster.run([]);
+        cluster
+    }
+
+    fn run(&mut self, asks: impl IntoIterator<Item = Ask>) {
+        asks.into_iter().for_each(|ask| _ = self.world.ask(0, ask).unwrap());
+        self.world.settle().unwrap();
+    }
+
+    fn pay(&mut self, from: AccountId, to: AccountId, amount: u64) {
+        let id = TransferId::new(self.world.date(), self.world.calls().len() as u128);
+        self.world
+            .ask(0, Ask::Pay(Transfer { id, from, to, amount: amount.try_into().unwrap() }, Wait::Committed))
+            .unwrap();
+    }
+
+    /// Splits or merges a level at a time, until every shard has this depth.
+    fn reshard(&mut self, depth: u8) {
+        loop {
+            let shards: Vec<_> = self.world.groups().values().filter_map(|group| Some(group.serving?.prefix)).collect();
+            let splits = shards.iter().filter(|prefix| prefix.depth() < depth).map(|&prefix| Ask::Split(prefix));
+            let deepest = shards.iter().map(|prefix| prefix.depth()).max().filter(|&deepest| deepest > depth);
+            let givers = shards.iter().filter(|prefix| Some(prefix.depth()) == deepest && prefix.is_upper());
+            let asks: Vec<_> = splits.chain(givers.map(|&prefix| Ask::Merge(prefix))).collect();
+            if asks.is_empty() {
+                return;
+            }
+            self.run(asks);
+        }
+    }
+
+    /// Each account pays one other, a different one in each round.
+    fn start_round(&mut self, round: usize) {
+        let (accounts, stride) = (self.accounts.clone(), self.accounts.len().div_ceil(MAX_PAYEES));
+        for (place, &from) in accounts.iter().enumerate() {
+            self.pay(from, accounts[(place + round * stride) % accounts.len()], 1);
+        }
+    }
+
+    /// Leaves every shard with a cursor for many streams, and neighbouring shards with different ones.
+    fn peak(&mut self) {
+        self.reshard(peak_depth());
+        for round in 1..self.accounts.len().min(MAX_PAYEES) {
+            self.start_round(round);
+            self.world.run_for(10 * MS).unwrap();
+        }
+        self.run([]);
+    }
+
+    /// The bytes of these kinds that all nodes have sent since `count_traffic`.
+    fn bytes(&self, kinds: &[&str]) -> u64 {
+        let traffic = self.world.nodes().map(|node| self.world.traffic(node).unwrap());
+        traffic.flat_map(|sent| kinds.iter().filter_map(|kind| sent.get(*kind))).map(|sent| sent.bytes).sum()
+    }
+
+    /// Splits a shard. Returns how long its upper half was sealed, and the bytes that were sent meanwhile.
+    fn seal(&mut self, prefix: &str) -> (Duration, u64) {
+        self.world.run_for(1_000 * MS).unwrap();
+        self.world.take_notes();
+        self.world.count_traffic();
+        self.world.ask(0, Ask::Split(prefix.parse().unwrap())).unwrap();
+        let deadline = self.world.now() + 10_000 * MS;
+        let [sealed, activated] = [Stage::Sealed, Stage::Activated].map(|wanted| {
+            let is_wanted = |(_, note): &(_, Note)| matches!(note, Note::Handoff { stage, .. } if *stage == wanted);
+            while !self.world.take_notes().iter().any(is_wanted) {
+                assert!(self.world.step(deadline).unwrap(), "the split never reached {wanted}");
+            }
+            self.world.now()
+        });
+        self.run([]);
+        (activated - sealed, self.bytes(&["request.sealed_import"]))
+    }
+
+    /// The bytes that one audit moves between nodes, and the money that it finds in flight.
+    fn audit(&mut self) -> (u64, u64) {
+        self.world.count_traffic();
+        let call = self.world.ask(0, Ask::Audit).unwrap();
+        self.run([]);
+        let Some((_, Reply::Audited(Ok(totals)))) = &self.world.calls()[call].reply else { panic!("no audit") };
+        assert_eq!(totals[0].excess(), 0);
+        (self.bytes(&["request.cut", "response.cut", "request.cursors", "response.cursors"]), totals[0].in_flight)
+    }
+}
+
+#[test]
+fn the_seal_after_a_peak_is_as_short_as_the_first() {
+    let mut cluster = Cluster::new(16);
+    let first = cluster.seal("");
+    cluster.peak();
+    cluster.reshard(2);
+    let night = cluster.seal("00");
+    cluster.reshard(0);
+    let next = cluster.seal("");
+    println!("first seal: {first:?}; after {} shards: {night:?} among four, {next:?} alone", cluster.accounts.len());
+    // One number stays for each stream that there has ever been, and the steps of the few live ones that are silent.
+    assert!(night.1.max(next.1) < first.1 + 12 * cluster.accounts.len() as u64);
+    assert!(night.0.max(next.0) < first.0 + MS);
+    cluster.world.finish(Vec::new()).unwrap();
+}
+
+#[test]
+fn an_audit_moves_bytes_for_each_shard_and_open_receipt_and_not_for_each_pair_of_shards() {
+    let mut cluster = Cluster::new(16);
+    cluster.peak();
+    let (at_rest, _) = cluster.audit();
+    cluster.start_round(1);
+    let (under_load, in_flight) = cluster.audit();
+    let shards = cluster.accounts.len() as u64;
+    println!("an audit of {shards} shards: {at_rest} bytes at rest, {under_load} with {in_flight} receipts in flight");
+    assert!(at_rest < 150 * shards && under_load < 300 * shards && in_flight > 0);
+}
+
+#[test]
+fn a_change_of_route_costs_a_node_a_few_copies_of_that_route_and_none_of_the_others() {
+    const CHANGES: usize = 20;
+    let mut cluster = Cluster::new(1 << (peak_depth() - 1));
+    cluster.reshard(peak_depth() - 1);
+    let nodes = cluster.world.nodes().count() as u64;
+    let mut gossip = |splits: &mut dyn Iterator<Item = Prefix>| {
+        cluster.world.run_for(5_000 * MS).unwrap();
+        cluster.world.count_traffic();
+        for _ in 0..CHANGES {
+            splits.next().map(|prefix| cluster.world.ask(0, Ask::Split(prefix)).unwrap());
+            cluster.world.run_for(100 * MS).unwrap();
+        }
+        cluster.world.run_for(3_000 * MS).unwrap();
+        cluster.bytes(&["gossip"]) / nodes
+    };
+    let (idle, busy) = (gossip(&mut std::iter::empty()), gossip(&mut prefixes(peak_depth() - 1)));
+    let for_each_split = (busy - idle) / CHANGES as u64;
+    println!("each of {nodes} nodes gossips {} bytes a second when idle, and {for_each_split} for a split", idle / 5);
+    // A split changes two routes of about 130 bytes, and each is pushed to log n nodes.
+    assert!(idle / 5 < 3_000 && for_each_split < 2 * 200 * u64::from(nodes.ilog2()));
+}
