@@ -62,6 +62,7 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         archive(status),
         receipts(status),
         clocks(status),
+        slow(status),
         strained(status),
         draining(status),
         idle(status),
@@ -233,6 +234,13 @@ fn clocks(status: &Status) -> Option<Finding> {
                   keys may be refused as dated in the future. If you have just corrected the clocks, this clears in \
                   ten minutes.";
     finding(Severity::Warning, "clock_wrong", summary, advice)
+}
+
+fn slow(status: &Status) -> Option<Finding> {
+    let summary = format!("Far more stalls or lost packets on {} than elsewhere.", nodes(status, |node| node.slow)?);
+    let advice = "Check that machine's CPU steal, swapping and network. Its leads move to other nodes, and so do its \
+                  replicas if this lasts. This clears 30 s after it is well.";
+    finding(Severity::Warning, "node_slow", summary, advice)
 }
 
 fn strained(status: &Status) -> Option<Finding> {

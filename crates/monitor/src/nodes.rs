@@ -18,6 +18,8 @@ pub struct Node {
     pub drained: bool,
     /// Whether it has had too much work for some seconds, or holds more than its memory should.
     pub strained: bool,
+    /// Whether it stalls, or loses packets, far more than its peers, or has done so in the last 30 seconds.
+    pub slow: bool,
     /// The share of its time that it works.
     pub busy: f32,
     /// For a dead node, those that their shards still count on.
@@ -71,6 +73,7 @@ impl Node {
             },
             drained,
             strained: status.is_some_and(|status| status.condition.is_strained()),
+            slow: status.is_some_and(|status| status.condition.is_slow()),
             busy: status.map_or(0.0, |status| status.busy),
             replicas,
             leads: held.iter().filter(|replica| replica.role == Role::Leader).count(),

@@ -4,6 +4,7 @@ use std::{any::Any, time::Duration};
 
 use bytes::Bytes;
 use ledger::{Contents, Excerpt, FileId, Query, Timestamp, Wanted};
+use placement::HealthSample;
 use serde::{Deserialize, Serialize};
 use wire::{Addr, ClusterId, Failpoint, Note, Packet, Request, Response};
 
@@ -38,6 +39,8 @@ pub enum Event {
     Busy(f32),
     /// How long the oldest input of this turn has waited, in sockets and between threads. It is sent before every turn.
     Waited(Duration),
+    /// Stalls and packet loss since the last such event. It is sent about ten times a second.
+    Health(HealthSample),
     /// Begins a graceful shutdown. The driver keeps running the node until [`Node::may_stop`](crate::Node::may_stop).
     Stop,
     /// Replaces the failpoints. Only a drill or a test sends it.

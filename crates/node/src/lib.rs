@@ -40,7 +40,7 @@ pub use config::{Config, Identity, Limits};
 pub use env::profile::Profile;
 pub use io::{ArchiveResult, ArchiveTask, ClientId, Effect, Event, LogWrite, Now, SnapshotId, SnapshotWrite};
 pub use node::Node;
-pub use placement::node_load::max_accounts;
+pub use placement::{HealthSample, node_load::max_accounts, params::HEALTH_PERIOD};
 pub use replica::{
     recovery::{Damaged, Recovery, found},
     replay::{CaughtUp, Replay},

@@ -1,4 +1,7 @@
-//! Decides when a leader hands over: because its node is unfit to lead, or to a follower whose node leads clearly less.
+//! Decides when a leader hands over: to a node that is fitter to lead, or to an equally fit one that leads clearly less.
+//!
+//! **Invariant:** no rule moves a lead to a less fit node. So the rules do not undo each other, and a lead stays where
+//! it is when every voter has the same trouble.
 
 use std::time::Duration;
 
@@ -6,7 +9,7 @@ use rand::Rng;
 use wire::{Condition, Member, ReplicaId, Roster};
 
 use crate::{
-    View,
+    PeerReport, View,
     params::{HANDOVER_INTERVAL, MAX_SUCCESSOR_LAG},
 };
 
@@ -49,29 +52,52 @@ pub struct Handover {
     pub next_handover: Option<Duration>,
 }
 
-/// Hands over if this node is unfit to lead, and a follower could take over without a pause.
+/// What makes a node unfit to lead, gravest first. The lesser of two is the better leader.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Unfitness {
+    /// It is drained or stopping.
+    is_leaving: bool,
+    /// Only a leader writes and searches the archive.
+    lacks_archive: bool,
+    is_slow: bool,
+}
+
+impl Unfitness {
+    fn of_this_node(archive: ArchiveView, view: &View) -> Unfitness {
+        Unfitness::new(view.condition, !archive.is_reached && archive.is_needed(view))
+    }
+
+    /// A follower without the archive is no worse than a leader that is doing without it too.
+    fn of_peer(peer: PeerReport, archive: ArchiveView, view: &View) -> Unfitness {
+        Unfitness::new(peer.condition, !peer.reaches_archive && (archive.is_reached || archive.is_needed(view)))
+    }
+
+    fn new(condition: Condition, lacks_archive: bool) -> Unfitness {
+        Unfitness { is_leaving: condition == Condition::Leaving, lacks_archive, is_slow: condition.is_slow() }
+    }
+}
+
+impl ArchiveView {
+    /// A leader can do without the archive until a search fails, or until well before the shard refuses transfers.
+    fn is_needed(self, view: &View) -> bool {
+        self.is_missed || self.unarchived >= view.limits.unarchived_records / 4
+    }
+}
+
+/// Hands over if a follower's node is fitter to lead than this one, and could take over without a pause.
 pub fn evacuate(group: &GroupView, archive: ArchiveView, view: &View) -> Option<Handover> {
-    leave(group, view).or_else(|| seek_archive(group, archive, view))
-}
-
-/// A node that is drained or stopping gives up all its leads at once.
-fn leave(group: &GroupView, view: &View) -> Option<Handover> {
-    if view.condition != Condition::Leaving {
-        return None;
+    let own = Unfitness::of_this_node(archive, view);
+    let (best, _, successor) = group.best_successor(archive, view).filter(|(best, ..)| *best < own)?;
+    let at_once = |reason: &str| Handover { to: successor.clone(), reason: reason.into(), next_handover: None };
+    if own.is_leaving {
+        Some(at_once("this node is leaving"))
+    } else if own.lacks_archive && !best.lacks_archive {
+        // The archive may be failing for all nodes in turn.
+        let reason = "this node cannot reach the archive";
+        (view.now >= view.load.next_handover).then(|| paced(successor, reason.into(), view))
+    } else {
+        Some(at_once("this node is much slower than its peers"))
     }
-    let successor = group.ready_successors(view).min_by_key(|voter| leader_load(voter, view))?;
-    Some(Handover { to: successor.clone(), reason: "this node is leaving".into(), next_handover: None })
-}
-
-/// Only a leader writes and searches the archive. If its node cannot, it gives way to one that can: once a search has
-/// failed, or well before the shard refuses transfers.
-fn seek_archive(group: &GroupView, archive: ArchiveView, view: &View) -> Option<Handover> {
-    let is_pressing = archive.is_missed || archive.unarchived >= view.limits.unarchived_records / 4;
-    if !is_pressing || archive.is_reached || view.now < view.load.next_handover {
-        return None;
-    }
-    let successor = group.ready_successors(view).find(|voter| reaches_archive(voter, view))?;
-    Some(paced(successor, "this node cannot reach the archive".into(), view))
 }
 
 /// Hands over to even out leader load. `shard_load` is this shard's, and `other_load` is the rest of this node's.
@@ -96,8 +122,10 @@ pub fn balance(
     if !group.roster.learners.is_empty() {
         return None;
     }
-    let fit = group.ready_successors(view).filter(|voter| reaches_archive(voter, view) || !archive.is_reached);
-    let (load, successor) = fit.filter_map(|voter| Some((leader_load(voter, view)?, voter))).min_by_key(|it| it.0)?;
+    let (unfitness, load, successor) = group.best_successor(archive, view)?;
+    if unfitness > Unfitness::of_this_node(archive, view) {
+        return None;
+    }
     // With a smaller gap, the move would only swap which node is the busier. A strained node's throughput wavers and
     // understates its load, so there the gap must be wider.
     let is_strained = view.condition_of(&successor.addr).is_some_and(Condition::is_strained);
@@ -106,9 +134,11 @@ pub fn balance(
     (other_load.saturating_sub(load) > min_gap).then(|| paced(successor, reason(), view))
 }
 
-/// Hands over to the follower that is furthest on, for a leader that must go whether or not one is ready.
+/// Hands over to the fittest follower, and then the one that is furthest on, for a leader that must go whether or not one is ready.
 pub fn abdicate(reason: &str, group: &GroupView, view: &View) -> Option<Handover> {
-    let successor = group.successors().min_by_key(|voter| (is_leaving(voter.member, view), voter.entries_behind))?;
+    let unfitness =
+        |voter: &VoterView| Unfitness::new(view.condition_of(&voter.member.addr).unwrap_or_default(), false);
+    let successor = group.successors().min_by_key(|voter| (unfitness(voter), voter.entries_behind))?;
     Some(Handover { to: successor.member.clone(), reason: reason.into(), next_handover: None })
 }
 
@@ -123,23 +153,16 @@ impl GroupView<'_> {
         self.voters.iter().filter(move |it| stays(it.member.replica) && it.is_responsive && !self.is_handing_over)
     }
 
-    /// Those of them that could take it without a pause, and would keep it.
-    fn ready_successors(&self, view: &View) -> impl Iterator<Item = &Member> {
+    /// Of those that could take it without a pause and are not leaving, the fittest, and then the one that leads least.
+    /// It comes with its node's unfitness and leader load.
+    fn best_successor(&self, archive: ArchiveView, view: &View) -> Option<(Unfitness, u32, &Member)> {
         let caught_up = self.successors().filter(|voter| voter.entries_behind < MAX_SUCCESSOR_LAG);
-        caught_up.map(|voter| voter.member).filter(|voter| !is_leaving(voter, view))
+        let ranked = caught_up.filter_map(|voter| {
+            let peer = view.peers.report(&voter.member.addr)?;
+            Some((Unfitness::of_peer(peer, archive, view), peer.leader_load, voter.member))
+        });
+        ranked.filter(|(unfitness, ..)| !unfitness.is_leaving).min_by_key(|&(unfitness, load, _)| (unfitness, load))
     }
-}
-
-fn is_leaving(voter: &Member, view: &View) -> bool {
-    view.condition_of(&voter.addr) == Some(Condition::Leaving)
-}
-
-fn leader_load(voter: &Member, view: &View) -> Option<u32> {
-    view.peers.report(&voter.addr).map(|report| report.leader_load)
-}
-
-fn reaches_archive(voter: &Member, view: &View) -> bool {
-    view.peers.report(&voter.addr).is_some_and(|report| report.reaches_archive)
 }
 
 #[cfg(test)]
@@ -177,6 +200,19 @@ mod tests {
         assert_eq!(balanced_to(9_000, &group, &it).unwrap(), "c");
         group.voters[1].is_responsive = false;
         assert_eq!(balanced_to(9_000, &group, &it), None);
+    }
+
+    #[test]
+    fn leads_go_from_slow_nodes_to_others_and_never_the_other_way() {
+        let mut it = Fixture::new();
+        it.world.peer("b").condition = Condition::Slow;
+        it.world.peer("c").leader_load = 50_000;
+        assert_eq!(balanced_to(9_000, &it.world.group(), &it), None);
+        let from_slow =
+            |it: &Fixture| evacuate(&it.world.group(), ARCHIVE, &View { condition: Condition::Slow, ..it.view() });
+        assert_eq!(&*from_slow(&it).unwrap().to.name, "c");
+        it.world.peer("c").reaches_archive = false;
+        assert_eq!(from_slow(&it), None, "it would have to come back for the archive");
     }
 
     #[test]

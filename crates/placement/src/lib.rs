@@ -9,6 +9,7 @@
 //! | module | question | answer |
 //! | --- | --- | --- |
 //! | [`node_load`] | How near is this node to its limit? | [`NodeLoad`] |
+//! | [`health`] | Is this node much slower than its peers? | [`wire::Condition`] |
 //! | [`shard_load`] | How busy is this shard, and where is that heading? | [`ShardLoad`] |
 //! | [`scaler`], with `split` and `merge` | Should the shard split or merge? | [`ReshardPlan`] |
 //! | [`rebalance`], with `consolidate` | Should one of its replicas move? | [`MoveProposal`] |
@@ -18,6 +19,7 @@
 //! Every threshold is in [`params`]. `docs/internals/placement.md` describes the whole.
 
 mod consolidate;
+pub mod health;
 pub mod leaders;
 mod merge;
 pub mod node_load;
@@ -32,6 +34,7 @@ mod testing;
 mod view;
 
 pub use crate::{
+    health::HealthSample,
     leaders::{GroupView, Handover, VoterView},
     node_load::{NodeLoad, ReplicaLoad},
     rebalance::{MoveProposal, Rebalancer},

@@ -7,11 +7,11 @@ use std::{collections::VecDeque, time::Duration};
 
 use wire::{Condition, Intent};
 
-use crate::Limits;
 use crate::params::{
     BYTES_PER_ACCOUNT, IDLE_LEADER_LOAD, MAX_STEADY_REPORTS, MIN_BYTES_PER_ACCOUNT, MIN_STEADY_REPORTS,
     PENDING_LEADER_LOAD, SATURATED_BUSY, SLOW_LATENCY, SLOW_SHARE, STRAINED_HEAT,
 };
+use crate::{HealthSample, Limits, Peers, health::HealthMonitor};
 
 /// The accounts that a node with this much memory should hold at most.
 pub fn accounts_that_fit(memory_bytes: u64) -> u64 {
@@ -66,6 +66,7 @@ pub struct NodeLoad {
     pub stopping: Option<Duration>,
     /// It hands over one lead at a time, and sees the effect before this time comes.
     pub next_handover: Duration,
+    pub health: HealthMonitor,
     replicas: usize,
     /// Its heat in each report since its last copy, newest first. A copy takes all spare time, which hides the load.
     undisturbed_heat: VecDeque<f32>,
@@ -101,6 +102,11 @@ impl NodeLoad {
             self.undisturbed_heat.push_front(self.heat);
             self.undisturbed_heat.truncate(MAX_STEADY_REPORTS);
         }
+    }
+
+    /// Takes a sample of stalls and packet loss, and judges whether the node is slower than its `peers`.
+    pub fn sample_health(&mut self, sample: HealthSample, peers: &dyn Peers, now: Duration) {
+        self.health.sample(sample, self.leader_load > 0, peers, now);
     }
 
     /// Adds up all of the node's replicas afresh.
@@ -142,6 +148,8 @@ impl NodeLoad {
             Condition::Leaving
         } else if self.accounts >= limits.max_accounts {
             Condition::OutOfMemory
+        } else if let Some(slow) = self.health.condition() {
+            slow
         } else if self.is_overworked() || self.accounts > limits.accounts_that_fit {
             Condition::Strained
         } else {

@@ -32,6 +32,36 @@ pub const IDLE_LEADER_LOAD: u32 = 1_000;
 /// The leader load assumed for the new half of a split until it serves, so that one node is not promised several.
 pub const PENDING_LEADER_LOAD: u32 = 4_000;
 
+// ---- Finding slow nodes
+
+/// How often the driver samples a node's stalls and packet loss.
+pub const HEALTH_PERIOD: Duration = Duration::from_millis(100);
+/// A node is slow only if this many samples in a row say so. One long pause is a single sample. Four also leave time
+/// to hear that peers have the same trouble.
+pub const HEALTH_SAMPLES: usize = 4;
+/// A node is slow only if its figure is at least this many times its median peer's.
+pub const SLOW_FACTOR: f32 = 2.0;
+/// A node that cannot run for less than this share of the time is not slow, however well its peers do.
+pub const MIN_STALLED: f32 = 0.2;
+/// The same, for the share of packets lost. Above 1%, retransmission timeouts reach a caller's p99.
+pub const MIN_LOSS: f32 = 0.02;
+/// Packet loss is measured over this span.
+pub const LOSS_WINDOW: Duration = Duration::from_secs(1);
+/// A link that has carried fewer packets in that span says nothing about loss. Probes add 100 a second.
+pub const MIN_LINK_PACKETS: u32 = 50;
+/// A count of lost packets is taken to be off by this many, by chance. It keeps quiet links from proving anything.
+pub const LOSS_MARGIN: f32 = 2.0;
+/// A node probes at most this many of its lossy links.
+pub const LOSSY_PROBES: usize = 2;
+/// It also probes this many other nodes, to learn whether the loss is its own.
+pub const CONTROL_PROBES: usize = 2;
+/// A slow node leads nothing until it has been well for this long. So one that flaps moves each lead twice in this
+/// time at most.
+pub const SLOW_PROBATION: Duration = Duration::from_secs(30);
+/// A node that has been slow for this long while leading nothing loses its replicas. A move copies whole shards, so
+/// this is twice the wait for a dead node.
+pub const DEGRADED_AFTER: Duration = Duration::from_secs(20);
+
 // ---- Measuring a shard
 
 /// The length of one sample of a shard's load.

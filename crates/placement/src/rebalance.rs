@@ -1,8 +1,8 @@
 //! Decides when one of a group's healthy replicas moves to another node, and where to.
 //!
-//! A replica leaves a node that is drained, strained or short of headroom, or that a low load can do without
+//! A replica leaves a node that is drained, degraded, strained or short of headroom, or that a low load can do without
 //! (`consolidate`). A move copies a whole shard, so it waits until the two nodes that do the work are in no other
-//! copy. Every move but a drain's gives way to a handoff.
+//! copy. A move off a drained or degraded node is made even with autoscaling off, and any other gives way to a handoff.
 //!
 //! A move is decided in two steps. [`Rebalancer::look`] proposes a replica, the node surveys the candidates, and
 //! [`MoveProposal::target`] picks one from their answers.
@@ -23,6 +23,7 @@ use crate::{
 #[derive(Clone, Copy, Debug)]
 enum MoveReason {
     Drain,
+    Degraded,
     Strain,
     Headroom,
     Consolidate(Consolidation),
@@ -46,6 +47,7 @@ impl MoveProposal {
         let (source, others): (Vec<_>, Vec<_>) = answers.iter().cloned().partition(|it| it.addr == self.from.addr);
         match self.reason {
             MoveReason::Drain => need.least_loaded(&others).ok()?.pop(),
+            MoveReason::Degraded => need.least_loaded(&others).ok()?.pop().filter(|it| it.condition == Condition::Fit),
             MoveReason::Strain => relief_target(source.first()?, &need, others),
             MoveReason::Headroom => consolidate::headroom_target(source.first()?, &need, others, view),
             MoveReason::Consolidate(consolidation) => consolidation.target(source.first()?, &need, &others),
@@ -57,6 +59,7 @@ impl MoveProposal {
         let name = &self.from.name;
         match self.reason {
             MoveReason::Drain => format!("{name} is being drained"),
+            MoveReason::Degraded => format!("{name} has stayed slow"),
             MoveReason::Strain => format!("{name} has too much to carry"),
             MoveReason::Headroom => format!("{name} holds too many accounts to follow a rush"),
             MoveReason::Consolidate(_) => format!("the load is low, and {name} can be done without"),
@@ -87,14 +90,14 @@ impl Rebalancer {
         self.next_look = view.now + Duration::from_millis(rng.random_range(MOVE_PAUSE_MS));
 
         let voters = &shard.roster.voters;
-        let drained = voters.iter().find(|voter| view.intent(&voter.addr) == Intent::Drain);
-        if view.load.copies > 0 || drained.is_none() && !view.policy.autoscale {
+        let unfit = voters.iter().find_map(|voter| Some((reason_to_vacate(voter, view)?, voter)));
+        if view.load.copies > 0 || unfit.is_none() && !view.policy.autoscale {
             return None;
         }
         // One replica leaves a node at a time, since that may be enough.
         let undisturbed = || voters.iter().filter(|voter| !is_in_a_move(&voter.addr, view));
-        let (reason, from) = if let Some(drained) = drained {
-            (MoveReason::Drain, drained)
+        let (reason, from) = if let Some(unfit) = unfit {
+            unfit
         } else if let Some(strained) = undisturbed().find(|voter| is_strained(voter, view)) {
             (MoveReason::Strain, strained)
         } else if let Some(full) = undisturbed().find(|voter| consolidate::lacks_headroom(voter, load, shard, view)) {
@@ -124,12 +127,19 @@ impl Rebalancer {
     /// Whether the move that it began should be given up. `is_giving` says that the shard has begun a handoff.
     pub fn should_abort(&self, is_giving: bool, load: &ShardLoad, view: &View) -> bool {
         match self.begun {
-            None | Some(MoveReason::Drain) => false,
+            None | Some(MoveReason::Drain | MoveReason::Degraded) => false,
             Some(_) if is_giving || !view.policy.autoscale => true,
             Some(MoveReason::Strain | MoveReason::Headroom) => false,
             Some(MoveReason::Consolidate(consolidation)) => consolidation.is_outgrown(load),
         }
     }
+}
+
+fn reason_to_vacate(voter: &Member, view: &View) -> Option<MoveReason> {
+    if view.intent(&voter.addr) == Intent::Drain {
+        return Some(MoveReason::Drain);
+    }
+    (view.condition_of(&voter.addr) == Some(Condition::Degraded)).then_some(MoveReason::Degraded)
 }
 
 /// A leader would take its heat with it from node to node, so its own replica leaves only for want of memory.
@@ -192,6 +202,21 @@ mod tests {
         assert!(!rebalancer.try_begin(&proposal, &NodeCapacity { copies: 1, ..capacity("d") }, &it.view()));
         assert!(rebalancer.try_begin(&proposal, &capacity("d"), &it.view()));
         assert!(!rebalancer.should_abort(true, &it.load, &it.view()));
+    }
+
+    #[test]
+    fn a_replica_leaves_a_degraded_node_for_a_fit_one() {
+        let mut it = Fixture::new();
+        it.world.policy.autoscale = false;
+        it.world.peer("b").condition = Condition::Slow;
+        assert!(look(&it).is_none());
+        it.world.peer("b").condition = Condition::Degraded;
+        let (proposal, slow) = (look(&it).unwrap(), NodeCapacity { condition: Condition::Slow, ..capacity("d") });
+        assert_eq!(
+            target(&proposal, &[slow.clone(), NodeCapacity { replicas: 5, ..capacity("e") }], &it).unwrap(),
+            "e"
+        );
+        assert_eq!(target(&proposal, &[slow], &it), None);
     }
 
     #[test]

@@ -58,13 +58,13 @@ impl Need {
         Ok(chosen)
     }
 
-    /// Nodes with enough memory come first, and then those with the least work, counted in replicas.
+    /// Nodes with enough memory come first, then those that are not slow, and then those with the least work, counted in replicas.
     fn cost(&self, node: &NodeCapacity, will_lead: bool) -> impl Ord + use<> {
         let following = node.replicas + node.copies * REPLICAS_PER_COPY + (node.heat * REPLICAS_PER_HEAT) as u32;
         let per_replica = if will_lead { LEADER_LOAD_PER_REPLICA_TO_LEAD } else { LEADER_LOAD_PER_REPLICA };
         let work = following.saturating_add(node.leader_load / per_replica);
         let spare = node.accounts_that_fit.saturating_sub(node.accounts);
-        (spare < self.accounts, work, node.replicas, Reverse(spare))
+        (spare < self.accounts, node.condition.is_slow(), work, node.replicas, Reverse(spare))
     }
 }
 

@@ -73,7 +73,7 @@ pub struct World {
     nodes: BTreeSet<Addr>,
     records: BTreeMap<Addr, NodeRecord>,
     routes: Routes,
-    peers: BTreeMap<Addr, PeerReport>,
+    pub peers: BTreeMap<Addr, PeerReport>,
     term: u64,
 }
 
@@ -157,7 +157,13 @@ pub struct Fixture {
 impl Fixture {
     pub fn new() -> Fixture {
         let nodes = ["a", "b", "c", "d", "e", "f"].map(Addr::from);
-        let idle = PeerReport { leader_load: 0, condition: Condition::Fit, reaches_archive: true };
+        let idle = PeerReport {
+            heard: Duration::ZERO,
+            health: Default::default(),
+            leader_load: 0,
+            condition: Condition::Fit,
+            reaches_archive: true,
+        };
         let mut world = World {
             policy: Policy { merge_after: MERGE_AFTER, min_nodes: 3, ..Policy::default() },
             accounts: 100,

@@ -7,7 +7,7 @@ use std::{
 
 use ledger::{Epoch, Marker, Prefix};
 use routing::Routes;
-use wire::{Addr, ClusterConfig, Condition, Intent, NodeRecord, Policy, Roster};
+use wire::{Addr, ClusterConfig, Condition, Health, Intent, NodeRecord, Policy, Roster};
 
 use crate::NodeLoad;
 
@@ -47,8 +47,11 @@ pub struct Limits {
 /// What a node says of itself in every packet.
 #[derive(Clone, Copy, Debug)]
 pub struct PeerReport {
+    /// When the latest packet came.
+    pub heard: Duration,
     pub leader_load: u32,
     pub condition: Condition,
+    pub health: Health,
     pub reaches_archive: bool,
 }
 

@@ -1,6 +1,9 @@
 //! The orders that a drill can give a node: which faults to inject, and where to hold handoffs.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
@@ -24,6 +27,8 @@ pub struct Faults {
     pub mute_to: Nodes,
     /// What these nodes send to it is lost.
     pub deaf_to: Nodes,
+    /// The percentage of each of these nodes' TCP segments that it drops, from its next health sample on.
+    pub loss_percent: BTreeMap<Addr, u8>,
     pub mute_to_clients: bool,
     pub deaf_to_clients: bool,
     /// Whatever it asks of the archive fails.

@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use node::{Effect, Event, Node, Now};
+use node::{Effect, Event, HealthSample, Node, Now};
 use tokio::sync::broadcast;
 
 use crate::{
@@ -103,6 +103,10 @@ impl EventLoop {
             match message {
                 Message::Event(event) => {
                     self.gate.admit(event).into_iter().for_each(|event| self.node.handle(now, event))
+                }
+                Message::Stalled(stalled) => {
+                    self.links.inject_loss(self.gate.loss_percent());
+                    self.node.handle(now, Event::Health(HealthSample { stalled, links: self.links.take_counts() }));
                 }
                 Message::Resolved(addr, found) => self.links.resolved(instant, &addr, &found),
                 Message::Peer(connection) => self.links.adopt(instant, *connection),

@@ -1,5 +1,5 @@
 //! How the other threads report to the event loop. The queue needs no bound of its own, since each message answers
-//! something that is bounded elsewhere: a write, a look-up, a connection or a drill's request.
+//! something that is bounded elsewhere: a write, a look-up, a connection, a timer or a drill's request.
 
 use std::{
     io,
@@ -17,6 +17,8 @@ pub enum Message {
     Event(Event),
     /// Another node has connected.
     Peer(Box<PeerConnection>),
+    /// The share of time since the last such message in which the process could not run.
+    Stalled(f32),
     DiskFailed(io::Error),
     Resolved(Addr, Vec<SocketAddr>),
     Drill(Control),

@@ -11,6 +11,7 @@
 //! | free | frees the memory of shards that have gone |
 //! | archive | writes the archive's files |
 //! | search | reads them, for statements and old keys |
+//! | hiccups | measures the time in which the process cannot run |
 //! | look-up | resolves one node's name |
 //! | http | the HTTP API, and a drill's controls |
 //!
@@ -24,7 +25,7 @@
 //! | --- | --- |
 //! | assembly | `start`, `local` |
 //! | the loop | `event_loop` |
-//! | I/O | `clients`, `links`, `storage`, `drill` |
+//! | I/O | `clients`, `links`, `storage`, `drill`, `hiccups` |
 //! | messages to the loop | `inbox` |
 //! | leaves | `net`, `control`, `clock`, `logging`, `trace`, `machine` |
 
@@ -33,6 +34,7 @@ mod clock;
 mod control;
 pub mod drill;
 mod event_loop;
+mod hiccups;
 mod inbox;
 mod links;
 pub mod local;

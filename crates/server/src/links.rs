@@ -7,6 +7,7 @@
 #![expect(clippy::disallowed_types, reason = "the keys are nodes' addresses, which no caller chooses")]
 
 use std::{
+    collections::BTreeMap,
     io::{self, ErrorKind},
     net::{SocketAddr, ToSocketAddrs},
     thread,
@@ -18,7 +19,7 @@ use mio::Registry;
 use node::Event;
 use rustc_hash::FxHashMap;
 use slab::Slab;
-use wire::{Addr, FrameError, Hello, Packet};
+use wire::{Addr, FrameError, Hello, Packet, PacketCounts};
 
 use crate::{
     inbox::{InboxSender, Message},
@@ -133,6 +134,21 @@ impl Links {
             self.ready.push(slot);
         }
         self.fed.push(slot);
+    }
+
+    /// What has been sent to each node since the last call, and how much of it was lost.
+    pub fn take_counts(&mut self) -> Vec<(Addr, PacketCounts)> {
+        self.connections
+            .iter_mut()
+            .filter_map(|(_, it)| it.take_counts().map(|counts| (it.to.clone(), counts)))
+            .collect()
+    }
+
+    /// For a drill: drops this percentage of the TCP segments that come from each of these nodes.
+    pub fn inject_loss(&mut self, percent: &BTreeMap<Addr, u8>) {
+        for (_, connection) in &mut self.connections {
+            connection.inject_loss(percent.get(&connection.to).copied().unwrap_or(0));
+        }
     }
 
     pub fn has_input(&self) -> bool {
@@ -314,6 +330,7 @@ mod tests {
             clock,
             leader_load: 0,
             queueing_ms: 0,
+            health: Default::default(),
             reaches_archive: true,
             cut: 0,
             condition,

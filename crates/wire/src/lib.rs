@@ -5,6 +5,7 @@
 
 mod counters;
 mod frame;
+mod health;
 mod member;
 mod node_record;
 mod note;
@@ -17,6 +18,7 @@ mod token;
 
 pub use counters::{Counters, HandoffReport, Histogram};
 pub use frame::{FrameError, Hello, MAX_FRAME_BYTES, VERSION, decode, encode};
+pub use health::{Health, PacketCounts};
 pub use member::{Addr, Boot, ClusterId, DiskId, Member, ReplicaId, Roster, Route};
 pub use node_record::{Condition, Intent, NodeRecord};
 pub use note::{Failpoint, Note, Stage};

@@ -36,11 +36,19 @@ pub enum Condition {
     Strained,
     /// It is strained, and holds so many accounts that its shards must open no more.
     OutOfMemory,
+    /// It stalls, or loses packets, far more than its peers, or has lately done so. It gives up its leads.
+    Slow,
+    /// It has stayed slow while it led nothing. Its replicas move away.
+    Degraded,
     /// It is drained or about to stop, and takes no lead and no replica.
     Leaving,
 }
 
 impl Condition {
+    pub fn is_slow(self) -> bool {
+        matches!(self, Condition::Slow | Condition::Degraded)
+    }
+
     pub fn is_strained(self) -> bool {
         matches!(self, Condition::Strained | Condition::OutOfMemory)
     }

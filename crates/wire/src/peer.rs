@@ -7,8 +7,8 @@ use ledger::{AccountId, Currency, Epoch, GroupId, Handoff, Key, Timestamp, Water
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Addr, ClusterConfig, ClusterId, Condition, Member, NodeRecord, Op, PeerOp, Policy, ReplicaId, Request, Response,
-    Roster, Route, Token, TokensVersion,
+    Addr, ClusterConfig, ClusterId, Condition, Health, Member, NodeRecord, Op, PacketCounts, PeerOp, Policy, ReplicaId,
+    Request, Response, Roster, Route, Token, TokensVersion,
 };
 
 /// What one node has for another in one turn.
@@ -23,6 +23,7 @@ pub struct Packet {
     pub condition: Condition,
     /// How long all input has lately waited at the sender, in milliseconds.
     pub queueing_ms: u16,
+    pub health: Health,
     /// Whether the sender has found the cluster's archive.
     pub reaches_archive: bool,
     /// The highest number of an audit's cut that the sender knows of.
@@ -54,6 +55,8 @@ pub enum PeerMessage {
     Join,
     Welcome(ClusterConfig),
     Gossip(Box<Gossip>),
+    /// Traffic by which to measure a link's packet loss. It holds the sender's count for that link in the last second.
+    LinkProbe(PacketCounts),
     WhichTokens,
     /// All that the sender knows.
     Tokens(Vec<Arc<Token>>),

@@ -67,6 +67,7 @@ impl Blow {
                 };
                 [Ailment::Mute(far.clone())].into_iter().chain((!one_way).then_some(Ailment::Deaf(far))).collect()
             }
+            Fault::Lossy { percent } => vec![Ailment::Lossy { percent }],
             Fault::Lag { .. } => vec![Ailment::Lagging],
             Fault::Slow { delay } => vec![Ailment::Slow(delay)],
             Fault::Clock { skew_ms } => vec![Ailment::Skewed { ms: skew_ms }],

@@ -42,6 +42,10 @@ pub enum Fault {
     Stutter {
         share: f64,
     },
+    /// This percentage of the TCP segments between it and other nodes is lost, in each direction.
+    Lossy {
+        percent: u8,
+    },
     /// With `one_way`, only what the node sends is lost.
     Cut {
         from: Other,
@@ -193,6 +197,11 @@ impl Written {
                 require(share < 1.0, "a `share` of 1 would never let the node run; use `pause`")?;
                 Fault::Stutter { share }
             }
+            "lossy" => {
+                let Share(share) = self.share.take().ok_or(needs("share"))?;
+                require((0.01..=0.99).contains(&share), "the `share` of packets lost is from 0.01 to 0.99")?;
+                Fault::Lossy { percent: (share * 100.0).round() as u8 }
+            }
             "isolate" => Fault::Cut { from: Other::Nodes(Nodes::All), one_way: self.one_way.take() == Some(true) },
             "cut" => {
                 let from = self.from.take().ok_or(needs("from"))?;
@@ -215,8 +224,8 @@ impl Written {
             }
             other => {
                 return Err(format!(
-                    "`do` is split, merge, kill, reboot, pause, stutter, isolate, cut, wipe, rollback, corrupt, lag, \
-                     slow or clock, not {other:?}"
+                    "`do` is split, merge, kill, reboot, pause, stutter, lossy, isolate, cut, wipe, rollback, corrupt, \
+                     lag, slow or clock, not {other:?}"
                 ));
             }
         };

@@ -32,6 +32,10 @@ pub enum Ailment {
     Paused,
     /// It is stopped for a part of every 100 ms. That excuses no stall.
     Stuttering,
+    /// It loses packets to and from other nodes. That excuses no stall.
+    Lossy {
+        percent: u8,
+    },
     /// What it sends to these nodes is lost.
     Mute(Vec<Addr>),
     /// What these nodes send to it is lost.

@@ -39,7 +39,7 @@ impl State {
         let (mut faults, mut mute, mut deaf) = (Faults::default(), Vec::new(), Vec::new());
         for ailment in &self.picture.nodes[node].ailments {
             match ailment {
-                Ailment::Down(_) | Ailment::Paused | Ailment::Stuttering => {}
+                Ailment::Down(_) | Ailment::Paused | Ailment::Stuttering | Ailment::Lossy { .. } => {}
                 Ailment::Mute(nodes) => mute.extend_from_slice(nodes),
                 Ailment::Deaf(nodes) => deaf.extend_from_slice(nodes),
                 Ailment::Unreachable { one_way } => {
@@ -53,6 +53,13 @@ impl State {
             }
         }
         [faults.mute_to, faults.deaf_to] = [mute, deaf].map(|nodes| Nodes::These(nodes.into_iter().collect()));
+        // A node can drop only what it receives, so both ends of a link drop for either's fault.
+        let loss_at = |node: &Addr| {
+            let ailments = self.picture.nodes[node].ailments.iter();
+            ailments.filter_map(|it| if let Ailment::Lossy { percent } = it { Some(*percent) } else { None }).max()
+        };
+        let links = self.picture.nodes.keys().filter_map(|peer| Some((loss_at(node).max(loss_at(peer))?, peer)));
+        faults.loss_percent = links.map(|(percent, peer)| (peer.clone(), percent)).collect();
         Controls { faults, holds: self.holds.clone() }
     }
 }

@@ -20,7 +20,6 @@ pub(crate) struct Peers {
 }
 
 struct Peer {
-    heard: Duration,
     /// What its clock said when this run's `elapsed` was zero.
     origin: Timestamp,
     report: PeerReport,
@@ -33,14 +32,14 @@ impl Peers {
     }
 
     pub fn hear(&mut self, from: &Addr, packet: &Packet, now: Duration) {
-        let &Packet { clock, leader_load, condition, queueing_ms, reaches_archive, .. } = packet;
-        let report = PeerReport { leader_load, condition, reaches_archive };
-        self.nodes.insert(from.clone(), Peer { heard: now, origin: clock.minus(now), report, queueing_ms });
+        let &Packet { clock, leader_load, condition, health, queueing_ms, reaches_archive, .. } = packet;
+        let report = PeerReport { heard: now, leader_load, condition, health, reaches_archive };
+        self.nodes.insert(from.clone(), Peer { origin: clock.minus(now), report, queueing_ms });
     }
 
     /// `quorum` is the size of a shard's majority.
     pub fn review(&mut self, now: Now, quorum: usize) {
-        self.nodes.retain(|_, node| now.elapsed - node.heard < FORGET_AFTER);
+        self.nodes.retain(|_, node| now.elapsed - node.report.heard < FORGET_AFTER);
         self.clock.review(now, self.nodes.values().map(|node| node.origin), quorum);
     }
 

@@ -186,6 +186,7 @@ mod tests {
             cluster: Some(cluster_config.cluster),
             clock: Now::default().wall,
             leader_load: 0,
+            health: Default::default(),
             condition: wire::Condition::Fit,
             queueing_ms: 0,
             reaches_archive: true,

@@ -1,7 +1,7 @@
 //! Adds up what this node's replicas carry, for the `placement` crate and for other nodes that ask.
 
 use placement::{ReplicaLoad, node_load::accounts_that_fit};
-use wire::NodeCapacity;
+use wire::{NodeCapacity, PeerMessage};
 
 use super::Node;
 use crate::{context::Context, env::Env, leader::Leader, replica::Replica};
@@ -25,6 +25,17 @@ impl Node {
             accounts: load.accounts,
             accounts_that_fit: accounts_that_fit(config.memory_bytes),
         }
+    }
+}
+
+/// While a link loses packets, sends the probes that tell which end is at fault.
+pub(super) fn probe_links(cx: &mut Context) {
+    if cx.env.cluster_config.is_none() {
+        return;
+    }
+    let (view, _) = cx.placement_view();
+    for (peer, counts) in view.load.health.probes(&view) {
+        cx.env.output.send(&peer, PeerMessage::LinkProbe(counts));
     }
 }
 

@@ -123,6 +123,7 @@ impl Node {
             Event::Archive(result) => self.hear_archive(result),
             Event::Busy(share) => self.cx.load.report(share),
             Event::Waited(waited) => self.cx.delay.record(now.elapsed, waited),
+            Event::Health(sample) => self.cx.load.sample_health(sample, &self.cx.peers, now.elapsed),
             Event::Stop => _ = self.cx.load.stopping.get_or_insert(now.elapsed),
             Event::Failpoints(failpoints) => {
                 self.cx.env.failpoints = failpoints;
@@ -173,6 +174,7 @@ impl Node {
             leader_load,
             condition,
             queueing_ms,
+            health: cx.load.health.published(),
             reaches_archive,
             cut,
             tokens,
@@ -230,6 +232,7 @@ impl Node {
 
         cx.load.recount(self.replicas.values().map(load::replica_load));
         self.replicas.values_mut().for_each(|replica| replica.tick(cx));
+        load::probe_links(cx);
         cx.archive.tick(&mut cx.env);
         self.expire_waiting();
     }
@@ -298,6 +301,7 @@ impl Node {
             PeerMessage::Welcome(cluster_config) => {
                 self.joining.welcomed(from, cluster_config, &mut cx.hints, &mut cx.env)
             }
+            PeerMessage::LinkProbe(counts) => cx.load.health.hear_probe(from, counts, cx.env.now),
             PeerMessage::WhichTokens => self.tokens.note_request(from, &mut cx.hints, &mut cx.env),
             PeerMessage::Tokens(tokens) => self.tokens.hear(tokens, &mut cx.env),
             PeerMessage::Gossip(gossip) => cx.hints.hear_gossip(from, *gossip, &mut cx.env),

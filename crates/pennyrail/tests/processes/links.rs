@@ -64,6 +64,7 @@ pub fn packet(cluster: Option<wire::ClusterId>, message: PeerMessage) -> Packet 
         clock,
         leader_load: 0,
         queueing_ms: 0,
+        health: Default::default(),
         reaches_archive: true,
         cut: 0,
         condition,

@@ -1,6 +1,9 @@
 //! Where faults take effect: all that the node hears and says passes through here. With none set, it passes untouched.
 
-use std::{collections::VecDeque, time::Instant};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Instant,
+};
 
 use node::{ArchiveResult, Effect, Event};
 use wire::{Addr, Packet, PeerMessage};
@@ -31,6 +34,10 @@ impl Gate {
 
     pub fn skew_ms(&self) -> i64 {
         self.faults.skew_ms
+    }
+
+    pub fn loss_percent(&self) -> &BTreeMap<Addr, u8> {
+        &self.faults.loss_percent
     }
 
     pub fn admit(&mut self, event: Event) -> Option<Event> {

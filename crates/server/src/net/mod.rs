@@ -2,6 +2,7 @@
 
 mod bulk_limit;
 pub mod fd_budget;
+pub mod loss;
 pub mod peer_connection;
 pub mod poller;
 pub mod socket;

@@ -12,11 +12,12 @@ use std::{
 use access::Tls;
 use mio::{Interest, Registry, net::TcpStream};
 use node::Event;
-use wire::{Addr, Answer, FrameError, MAX_FRAME_BYTES, Packet, PeerMessage, Response};
+use wire::{Addr, Answer, FrameError, MAX_FRAME_BYTES, Packet, PacketCounts, PeerMessage, Response};
 
 use crate::{
     net::bulk_limit::BulkLimit,
     net::fd_budget::FdPermit,
+    net::loss,
     net::socket::{self, Unread, Unsent},
     net::source::Source,
 };
@@ -46,6 +47,11 @@ pub struct PeerConnection {
     /// The start of a frame.
     partial: Vec<u8>,
     unread: Unread,
+    /// The kernel's totals when they were last taken.
+    counted: PacketCounts,
+    /// Whether anything has been queued since then. An idle connection costs no system call.
+    has_sent: bool,
+    injected_loss_percent: u8,
 }
 
 pub enum Origin {
@@ -86,6 +92,9 @@ impl PeerConnection {
             sender: None,
             partial: Vec::new(),
             unread: Unread::PERHAPS,
+            counted: PacketCounts::default(),
+            has_sent: false,
+            injected_loss_percent: 0,
         }
     }
 
@@ -108,6 +117,26 @@ impl PeerConnection {
 
     pub fn wake(&mut self, event: &mio::event::Event) {
         self.unread.wake(event);
+    }
+
+    /// The segments sent and lost since the last call. None if it has been idle.
+    pub fn take_counts(&mut self) -> Option<PacketCounts> {
+        if !std::mem::take(&mut self.has_sent) {
+            return None;
+        }
+        let total = loss::counts(&self.socket).ok()?;
+        let before = std::mem::replace(&mut self.counted, total);
+        // The count of losses falls when a retransmission turns out to have been needless.
+        let lost = total.lost.wrapping_sub(before.lost).cast_signed().max(0).cast_unsigned();
+        Some(PacketCounts { sent: total.sent.wrapping_sub(before.sent), lost })
+    }
+
+    pub fn inject_loss(&mut self, percent: u8) {
+        if std::mem::replace(&mut self.injected_loss_percent, percent) != percent
+            && let Err(error) = loss::drop_incoming((&self.socket).into(), percent)
+        {
+            tracing::warn!("cannot drop packets from {} for a drill: {error}", self.to);
+        }
     }
 
     /// Delivers a buffer's worth. After an error it must be closed; an `InvalidData` one says what the other end lacks.
@@ -136,6 +165,7 @@ impl PeerConnection {
 
     /// Holds a packet until [`PeerConnection::flush`], less its copies if too many wait already.
     pub fn queue(&mut self, pass: Instant, mut packet: Packet) {
+        self.has_sent = true;
         if !self.bulk.have_room(self.frames.place().start, pass) {
             packet.messages.retain(|message| !message.can_wait());
         }

@@ -41,6 +41,10 @@ impl Stutter {
         Stutter { stopped: Duration::from_millis(stopped_ms), phase: Duration::from_millis(37 * node as u64) }
     }
 
+    pub fn stopped_share(self) -> f32 {
+        self.stopped.div_duration_f32(Self::PERIOD)
+    }
+
     /// The first time from `due` on at which it runs.
     pub fn defer(self, due: Duration) -> Duration {
         let into_period = (due.saturating_add(self.phase).as_nanos() % Self::PERIOD.as_nanos()) as u64;

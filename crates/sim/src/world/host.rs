@@ -3,7 +3,7 @@
 use std::{hash::Hash, time::Duration};
 
 use disk::{Disk, Memory, Standing};
-use node::{Config, Effect, Event, Identity};
+use node::{Config, Effect, Event, HEALTH_PERIOD, HealthSample, Identity};
 use rand::Rng;
 use wire::{Failpoint, Op, ReplicaStatus, Request};
 
@@ -48,6 +48,34 @@ pub struct Host {
     free_at: Duration,
     /// Since when its work has been added up, and the sum.
     worked: (Duration, Duration),
+    stalls: Stalls,
+}
+
+/// Adds up the time for which faults stop a process, as the server's `hiccups` thread would.
+#[derive(Default)]
+struct Stalls {
+    last_sample: Duration,
+    /// The time stopped from `last_sample` to `counted_until`.
+    stopped: Duration,
+    counted_until: Duration,
+    /// The share of time that it is stopped from then on.
+    share: f32,
+}
+
+impl Stalls {
+    fn set_share(&mut self, now: Duration, share: f32) {
+        self.stopped += (now - self.counted_until).mul_f32(self.share);
+        (self.counted_until, self.share) = (now, share);
+    }
+
+    /// The share of time stopped since the last sample, if another is due.
+    fn sample(&mut self, now: Duration) -> Option<f32> {
+        (now >= self.last_sample + HEALTH_PERIOD).then(|| {
+            self.set_share(now, self.share);
+            let span = now - std::mem::replace(&mut self.last_sample, now);
+            std::mem::take(&mut self.stopped).div_duration_f32(span)
+        })
+    }
 }
 
 impl Host {
@@ -72,6 +100,7 @@ impl Host {
             holds: Vec::new(),
             free_at: Duration::ZERO,
             worked: Default::default(),
+            stalls: Stalls::default(),
         }
     }
 
@@ -188,6 +217,9 @@ impl World {
             (host.is_paused, host.is_hung, host.disk_delay, host.cpu_factor) =
                 (is_paused, is_hung, disk_delay, cpu_factor);
             host.stutter = stutter;
+            let stopped =
+                if is_paused { f32::from(!is_suspended) } else { stutter.map_or(0.0, Stutter::stopped_share) };
+            host.stalls.set_share(self.now, stopped);
             host.clock.set(self.now, if is_suspended { 0 } else { clock.0 }, shared_skew_ms + clock.1);
             if host.holds != holds {
                 host.holds = holds.clone();
@@ -288,11 +320,13 @@ impl World {
     fn turn(&mut self, node: usize) -> Result<(), Failure> {
         let host = &mut self.hosts[node];
         let (now, busy) = (host.clock.now(self.now), host.busy_report(self.now));
+        let health =
+            host.stalls.sample(self.now).map(|stalled| HealthSample { stalled, links: self.network.take_counts(node) });
         let process = host.process.as_mut().expect("it was due");
         let mut work = self.shape.event_cost * host.cpu_factor * (1 + process.inbox.len() as u32);
         let waited = if process.inbox.is_empty() { Duration::ZERO } else { self.now - process.inbox_since };
         process.node.handle(now, Event::Waited(waited));
-        for event in process.inbox.drain(..).chain(busy) {
+        for event in process.inbox.drain(..).chain(busy).chain(health.map(Event::Health)) {
             let is_trust = matches!(event, Event::Request(_, Request { op: Op::Trust(_), .. }));
             let before = is_trust.then(|| process.node.status().replicas);
             process.node.handle(now, event);

@@ -195,6 +195,11 @@ impl World {
         &self.shape
     }
 
+    /// What a node says of itself, if it runs.
+    pub fn condition(&self, node: usize) -> Option<Condition> {
+        self.hosts[node].process.as_ref().map(|process| process.node.status().condition)
+    }
+
     /// All that have not been destroyed.
     pub fn nodes(&self) -> impl Iterator<Item = usize> {
         (0..self.hosts.len()).filter(|node| !self.hosts[*node].is_destroyed)

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rand::{Rng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
-use wire::{Op, Packet, PeerMessage, PeerOp, Request, Response};
+use wire::{Addr, Op, Packet, PacketCounts, PeerMessage, PeerOp, Request, Response};
 
 use super::{Fault, FaultId, Party, capacity::Pipe};
 
@@ -49,6 +49,8 @@ pub struct Network {
     bandwidth: Option<u64>,
     /// By sender and receiver.
     links: FxHashMap<(Party, Party), Link>,
+    /// What each node has sent to each other since it last asked, as its kernel would count it.
+    counts: BTreeMap<(usize, usize), PacketCounts>,
     rng: SmallRng,
 }
 
@@ -61,8 +63,8 @@ struct Link {
 
 impl Network {
     pub fn new(latency: Duration, bandwidth: Option<u64>, rng: SmallRng) -> Network {
-        let (in_flight, kept, links) = Default::default();
-        Network { in_flight, sent: 0, kept, has_garbled: false, latency, bandwidth, links, rng }
+        let (in_flight, kept, links, counts) = Default::default();
+        Network { in_flight, sent: 0, kept, has_garbled: false, latency, bandwidth, links, counts, rng }
     }
 
     pub fn send(&mut self, now: Duration, faults: &[(FaultId, Fault)], mut envelope: Envelope) {
@@ -75,6 +77,13 @@ impl Network {
         if faults.clone().any(|(_, fault)| matches!(fault, Fault::Cut { .. })) {
             return;
         }
+        let mut uncounted = PacketCounts::default();
+        let counts = match (from, to) {
+            (Party::Node(from), Party::Node(to)) => self.counts.entry((from, to)).or_default(),
+            _ => &mut uncounted,
+        };
+        counts.sent += 1;
+        let mut duplicates = Vec::new();
         for &(id, fault) in faults {
             match (fault, &mut envelope.message) {
                 (Fault::Stall { .. }, _) => return self.kept.push((id, envelope)),
@@ -86,7 +95,9 @@ impl Network {
                 (Fault::Lossy { share, resend_after, .. }, _) => {
                     let link = self.links.entry((from, to)).or_default();
                     while self.rng.random_bool(share) {
+                        counts.lost += 1;
                         let Some(delay) = resend_after else { return };
+                        counts.sent += 1;
                         arrival += delay;
                         link.blocked_until = link.blocked_until.max(arrival);
                     }
@@ -94,11 +105,12 @@ impl Network {
                 }
                 (Fault::Weather(weather), _) => {
                     if self.rng.random_bool(weather.loss) {
+                        counts.lost += 1;
                         return;
                     }
                     if self.rng.random_bool(weather.duplication) {
                         let again = arrival + up_to(&mut self.rng, weather.delay);
-                        self.schedule(again, envelope.clone());
+                        duplicates.push((again, envelope.clone()));
                     }
                     if self.rng.random_bool(weather.lateness) {
                         arrival += up_to(&mut self.rng, weather.delay);
@@ -107,7 +119,15 @@ impl Network {
                 _ => {}
             }
         }
-        self.schedule(arrival, envelope);
+        for (arrival, envelope) in duplicates.into_iter().chain([(arrival, envelope)]) {
+            self.schedule(arrival, envelope);
+        }
+    }
+
+    /// What this node has sent to each other since the last call, and how much of it was lost.
+    pub fn take_counts(&mut self, node: usize) -> Vec<(Addr, PacketCounts)> {
+        let links = self.counts.extract_if((node, 0)..(node + 1, 0), |_, _| true);
+        links.map(|((_, to), counts)| (Party::Node(to).addr(), counts)).collect()
     }
 
     /// Lets go of what this fault kept, in order and each on its own.

@@ -174,6 +174,13 @@ pub enum Command {
     },
     /// Prints the depth and epoch of each shard that serves, where it is chance which they are.
     Shards,
+    /// Prints each of these nodes' condition, and whether it leads or holds anything.
+    Health(String),
+    /// Prints how many times a replica has taken the lead since this was last asked, or the bound if that is higher.
+    Elections {
+        #[arg(key, optional)]
+        at_most: u64,
+    },
     /// Prints how many handoffs are under way.
     Copies,
     /// Fails unless at least this many splits and merges have finished in all.

@@ -15,6 +15,7 @@ pub struct Story {
     /// Calls that are still to be told of, each with its name and what was last said of it.
     calls: BTreeMap<usize, (String, String)>,
     pub elections: u64,
+    pub elections_told: u64,
     pub decisions: u64,
     /// Whether the script has turned autoscaling on.
     pub scales: bool,
@@ -130,6 +131,17 @@ pub fn roster(roster: &Roster) -> String {
         (None, true) => "",
     };
     format!("roster: {} voters{remark}\n", roster.voters.len())
+}
+
+pub fn health(world: &World, name: &str, node: usize) -> String {
+    let replicas = world.replicas(node);
+    let work = match replicas.iter().any(|replica| replica.role == Role::Leader) {
+        true => "leads",
+        false if replicas.is_empty() => "holds nothing",
+        false => "only follows",
+    };
+    let condition = world.condition(node).map_or("stopped".into(), |it| format!("{it:?}").to_lowercase());
+    format!("{name}: {condition}, and {work}\n")
 }
 
 pub fn node(world: &World, name: &str, node: usize) -> String {

@@ -111,6 +111,13 @@ impl Theatre {
                 shapes.sort();
                 said = format!("shards, by depth and epoch: {shapes:?}\n");
             }
+            Command::Health(name) => {
+                said = self.cast.nodes(name)?.into_iter().map(|node| story::health(&self.world, name, node)).collect();
+            }
+            Command::Elections { at_most } => {
+                let before = std::mem::replace(&mut self.story.elections_told, self.story.elections);
+                said = format!("at most {} elections\n", (self.story.elections - before).max(*at_most));
+            }
             Command::Copies => {
                 let open = self.world.handoffs().iter().filter(|it| it.ended == check::Time::NEVER);
                 said = format!("copies: {}\n", open.count());

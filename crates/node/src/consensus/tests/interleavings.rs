@@ -243,6 +243,7 @@ impl Group {
             clock,
             leader_load: 0,
             queueing_ms: 0,
+            health: Default::default(),
             reaches_archive: false,
             cut: 0,
             tokens: <_>::default(),

@@ -1,0 +1,294 @@
+//! Tells whether this node is slow: running, but so much worse than its peers that it should lead nothing.
+//!
+//! **Invariant:** a node is slow only by comparison, and only on signals that leading does not cause. So nothing moves
+//! when every node is equally slow, a leader is not blamed for being busy, and a slow node still looks slow once its
+//! leads have gone. Latency and queue length would fail all three tests.
+//!
+//! There are two signals, which the driver samples ten times a second:
+//! - **Stalls**: the share of time in which the process could not run at all, whatever work it had.
+//! - **Loss**: the share of packets lost on the node's median link, in the worse direction. One bad link does not say
+//!   which end is at fault, so a node that sees one probes it, and two other nodes, until it has enough to compare.
+//!
+//! A node judges the best of its own recent figures against the worst that its peers admit to. That bias keeps noise,
+//! and trouble that reaches all nodes at once, from singling one out.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use wire::{Addr, Condition, Health, PacketCounts};
+
+use crate::{
+    Peers, View,
+    params::{
+        CONTROL_PROBES, DEGRADED_AFTER, HEALTH_PERIOD, HEALTH_SAMPLES, LOSS_MARGIN, LOSS_WINDOW, LOSSY_PROBES,
+        MIN_LINK_PACKETS, MIN_LOSS, MIN_STALLED, SLOW_FACTOR, SLOW_PROBATION,
+    },
+};
+
+/// What the driver has measured since its last sample, about [`HEALTH_PERIOD`] ago.
+#[derive(Clone, Debug, Default)]
+pub struct HealthSample {
+    /// The share of that time in which the process could not run.
+    pub stalled: f32,
+    /// What was sent to each other node.
+    pub links: Vec<(Addr, PacketCounts)>,
+}
+
+/// One node's judgement of itself.
+#[derive(Default)]
+pub struct HealthMonitor {
+    links: BTreeMap<Addr, Link>,
+    /// The last [`HEALTH_SAMPLES`], oldest first.
+    recent: VecDeque<Figures>,
+    /// What it tells its peers.
+    published: Health,
+    spell: Option<SlowSpell>,
+}
+
+#[derive(Clone, Copy)]
+struct Figures {
+    at: Duration,
+    stalled: f32,
+    loss: Option<LossBounds>,
+}
+
+/// The least and the most that a share of packets lost could plausibly be.
+#[derive(Clone, Copy)]
+struct LossBounds {
+    low: f32,
+    high: f32,
+}
+
+/// It lasts from a first verdict of "slow" until [`SLOW_PROBATION`] has passed without one.
+struct SlowSpell {
+    last_verdict: Duration,
+    /// For how long it has been found slow while it led nothing.
+    as_follower: Duration,
+}
+
+/// The packets between this node and one other in the last [`LOSS_WINDOW`].
+#[derive(Default)]
+struct Link {
+    outgoing: VecDeque<(Duration, PacketCounts)>,
+    /// The other end's own total, from its latest probe, and when that came.
+    incoming: Option<(Duration, PacketCounts)>,
+}
+
+impl HealthMonitor {
+    /// Takes a sample, and compares this node with the peers that it has heard since the last one.
+    pub fn sample(&mut self, sample: HealthSample, leads: bool, peers: &dyn Peers, now: Duration) {
+        for (peer, counts) in sample.links {
+            self.links.entry(peer).or_default().outgoing.push_back((now, counts));
+        }
+        self.links.retain(|_, link| link.keep_recent(now));
+        let previous = self.recent.back().map_or(now, |figures| figures.at);
+        if self.recent.len() == HEALTH_SAMPLES {
+            self.recent.pop_front();
+        }
+        self.recent.push_back(Figures { at: now, stalled: sample.stalled, loss: self.median_loss() });
+        self.published = Health {
+            stalled_percent: self.worst_percent(|figures| Some(figures.stalled)),
+            loss_percent: self.worst_percent(|figures| Some(figures.loss?.high)),
+        };
+
+        // An older report may be from before some trouble that all nodes share.
+        let fresh = peers.reports().into_iter().filter(|report| report.heard >= previous);
+        let fresh: Vec<Health> = fresh.map(|report| report.health).collect();
+        let stalls = self.stands_out(|it| Some(it.stalled), MIN_STALLED, fresh.iter().map(|it| it.stalled_percent));
+        let loses = self.stands_out(|it| Some(it.loss?.low), MIN_LOSS, fresh.iter().map(|it| it.loss_percent));
+        if stalls || loses {
+            let so_far = self.spell.as_ref().map_or(Duration::ZERO, |spell| spell.as_follower);
+            let as_follower = if leads { so_far } else { so_far + HEALTH_PERIOD };
+            self.spell = Some(SlowSpell { last_verdict: now, as_follower });
+        }
+        self.spell.take_if(|spell| now - spell.last_verdict > SLOW_PROBATION);
+    }
+
+    /// Takes a peer's count of what it has sent to this node.
+    pub fn hear_probe(&mut self, from: &Addr, counts: PacketCounts, now: Duration) {
+        self.links.entry(from.clone()).or_default().incoming = Some((now, counts));
+    }
+
+    /// The probes to send in this tick, each with this node's count for that link. There are none unless a link is lossy.
+    pub fn probes(&self, view: &View) -> Vec<(Addr, PacketCounts)> {
+        let is_lossy = |link: &Link| link.directions().any(|counts| LossBounds::of(counts).low >= MIN_LOSS);
+        let lossy = self.links.iter().filter(|(_, link)| is_lossy(link)).map(|(peer, _)| peer);
+        let lossy: Vec<&Addr> = lossy.take(LOSSY_PROBES).collect();
+        if lossy.is_empty() {
+            return Vec::new();
+        }
+        let ring = view.nodes.range(view.addr..).chain(view.nodes.range(..view.addr));
+        let controls = ring.filter(|node| !lossy.contains(node) && view.peers.report(node).is_some());
+        let counts = |peer| self.links.get(peer).map_or_else(PacketCounts::default, Link::outgoing);
+        let targets = lossy.iter().copied().chain(controls.take(CONTROL_PROBES));
+        targets.map(|peer| (peer.clone(), counts(peer))).collect()
+    }
+
+    /// The figures that this node puts in every packet.
+    pub fn published(&self) -> Health {
+        self.published
+    }
+
+    /// None unless the node is slow, or on probation.
+    pub(crate) fn condition(&self) -> Option<Condition> {
+        let (spell, latest) = (self.spell.as_ref()?, self.recent.back()?);
+        let is_still_slow = latest.at - spell.last_verdict < LOSS_WINDOW;
+        Some(if is_still_slow && spell.as_follower >= DEGRADED_AFTER { Condition::Degraded } else { Condition::Slow })
+    }
+
+    /// None unless two links have carried enough packets, since the loss on one could be the other end's fault.
+    fn median_loss(&self) -> Option<LossBounds> {
+        let links: Vec<LossBounds> = self.links.values().filter_map(Link::loss).collect();
+        let low = lower_median(links.iter().map(|loss| loss.low))?;
+        let high = lower_median(links.iter().map(|loss| loss.high))?;
+        (links.len() >= 2).then_some(LossBounds { low, high })
+    }
+
+    fn worst_percent(&self, signal: impl Fn(&Figures) -> Option<f32>) -> Option<u8> {
+        self.recent.iter().filter_map(signal).reduce(f32::max).map(|share| (share * 100.0).ceil() as u8)
+    }
+
+    /// Whether a signal has been at least `min`, and far above the median peer's, in every recent sample.
+    fn stands_out(
+        &self,
+        signal: impl Fn(&Figures) -> Option<f32>,
+        min: f32,
+        peers_percent: impl Iterator<Item = Option<u8>>,
+    ) -> bool {
+        let Some(typical) = lower_median(peers_percent.flatten().map(|it| f32::from(it) / 100.0)) else { return false };
+        let limit = min.max(typical * SLOW_FACTOR);
+        self.recent.len() == HEALTH_SAMPLES && self.recent.iter().all(|it| signal(it).is_some_and(|own| own >= limit))
+    }
+}
+
+impl Link {
+    /// Drops old counts, and returns whether any are left.
+    fn keep_recent(&mut self, now: Duration) -> bool {
+        self.outgoing.retain(|(at, _)| now - *at < LOSS_WINDOW);
+        self.incoming.take_if(|(at, _)| now - *at >= LOSS_WINDOW);
+        !self.outgoing.is_empty() || self.incoming.is_some()
+    }
+
+    fn outgoing(&self) -> PacketCounts {
+        self.outgoing.iter().fold(PacketCounts::default(), |total, (_, counts)| PacketCounts {
+            sent: total.sent.saturating_add(counts.sent),
+            lost: total.lost.saturating_add(counts.lost),
+        })
+    }
+
+    fn directions(&self) -> impl Iterator<Item = PacketCounts> {
+        [self.outgoing()].into_iter().chain(self.incoming.map(|(_, counts)| counts))
+    }
+
+    /// The loss in the worse direction, of those that have carried enough packets to tell.
+    fn loss(&self) -> Option<LossBounds> {
+        let known = self.directions().filter(|counts| counts.sent >= MIN_LINK_PACKETS).map(LossBounds::of);
+        known.reduce(|one, other| LossBounds { low: one.low.max(other.low), high: one.high.max(other.high) })
+    }
+}
+
+impl LossBounds {
+    fn of(counts: PacketCounts) -> LossBounds {
+        let (sent, lost) = (counts.sent.max(1) as f32, counts.lost as f32);
+        LossBounds { low: (lost - LOSS_MARGIN).max(0.0) / sent, high: (lost + LOSS_MARGIN) / sent }
+    }
+}
+
+/// Of an even number of values, this takes the lower of the middle two.
+fn lower_median(values: impl Iterator<Item = f32>) -> Option<f32> {
+    let mut values: Vec<f32> = values.collect();
+    values.sort_unstable_by(f32::total_cmp);
+    values.get(values.len().checked_sub(1)? / 2).copied()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::Fixture;
+
+    const HEALTHY: Health = Health { stalled_percent: Some(0), loss_percent: Some(2) };
+
+    fn stalled(share: f32) -> HealthSample {
+        HealthSample { stalled: share, links: Vec::new() }
+    }
+
+    /// Each of these links carries 100 packets, and loses so many.
+    fn losing(links: &[(&str, u32)]) -> HealthSample {
+        let links = links.iter().map(|&(peer, lost)| (peer.into(), PacketCounts { sent: 100, lost }));
+        HealthSample { stalled: 0.0, links: links.collect() }
+    }
+
+    /// Repeats a sample for `span`, while "b" and "c" report `peers`. Returns the node's condition.
+    fn run(it: &mut Fixture, span: Duration, sample: HealthSample, peers: Health) -> Condition {
+        for _ in 0..span.as_millis() / HEALTH_PERIOD.as_millis() {
+            it.now += HEALTH_PERIOD;
+            for peer in ["b", "c"] {
+                (it.world.peer(peer).heard, it.world.peer(peer).health) = (it.now, peers);
+            }
+            it.world.node.sample_health(sample.clone(), &it.world.peers, it.now);
+        }
+        it.view().condition
+    }
+
+    fn follower() -> Fixture {
+        let mut it = Fixture::new();
+        it.world.node.recount([].into_iter());
+        it
+    }
+
+    #[test]
+    fn stalls_must_last_and_then_probation_must_pass() {
+        let mut it = follower();
+        assert_eq!(run(&mut it, 3 * HEALTH_PERIOD, stalled(0.8), HEALTHY), Condition::Fit);
+        assert_eq!(run(&mut it, HEALTH_PERIOD, stalled(0.8), HEALTHY), Condition::Slow);
+        assert_eq!(run(&mut it, SLOW_PROBATION, stalled(0.0), HEALTHY), Condition::Slow);
+        assert_eq!(run(&mut it, HEALTH_PERIOD, stalled(0.0), HEALTHY), Condition::Fit);
+    }
+
+    #[test]
+    fn a_node_is_not_slow_among_equals_whatever_it_once_heard_of_others() {
+        let mut it = follower();
+        ["d", "e", "f"].into_iter().for_each(|peer| it.world.peer(peer).health = HEALTHY);
+        let troubled = Health { stalled_percent: Some(70), loss_percent: Some(8) };
+        let sample = HealthSample { stalled: 0.8, ..losing(&[("b", 10), ("c", 10)]) };
+        assert_eq!(run(&mut it, 2 * DEGRADED_AFTER, sample, troubled), Condition::Fit);
+    }
+
+    #[test]
+    fn a_node_is_degraded_only_while_it_is_slow_with_no_leads_to_blame() {
+        assert_eq!(run(&mut Fixture::new(), 2 * DEGRADED_AFTER, stalled(0.8), HEALTHY), Condition::Slow);
+        let mut it = follower();
+        assert_eq!(run(&mut it, 2 * DEGRADED_AFTER, stalled(0.8), HEALTHY), Condition::Degraded);
+        assert_eq!(run(&mut it, LOSS_WINDOW, stalled(0.0), HEALTHY), Condition::Slow);
+    }
+
+    #[test]
+    fn loss_counts_only_on_most_of_a_nodes_links() {
+        let condition = |links| run(&mut follower(), LOSS_WINDOW, losing(links), HEALTHY);
+        assert_eq!(condition(&[("b", 10)]), Condition::Fit);
+        assert_eq!(condition(&[("b", 10), ("c", 0)]), Condition::Fit);
+        assert_eq!(condition(&[("b", 10), ("c", 10), ("d", 0)]), Condition::Slow);
+    }
+
+    #[test]
+    fn loss_on_the_way_in_is_learned_from_probes() {
+        let mut it = follower();
+        for peer in ["b", "c"] {
+            it.world.node.health.hear_probe(&peer.into(), PacketCounts { sent: 100, lost: 10 }, it.now);
+        }
+        assert_eq!(run(&mut it, 5 * HEALTH_PERIOD, losing(&[("b", 0), ("c", 0)]), HEALTHY), Condition::Slow);
+    }
+
+    #[test]
+    fn a_lossy_link_is_probed_along_with_two_others() {
+        let mut it = follower();
+        let mut probed = |links| {
+            run(&mut it, LOSS_WINDOW, losing(links), HEALTHY);
+            it.world.node.health.probes(&it.view()).iter().map(|(peer, _)| peer.as_str()).collect::<String>()
+        };
+        assert_eq!(probed(&[("b", 0), ("c", 10)]), "cbd");
+        assert_eq!(probed(&[("b", 0), ("c", 0)]), "");
+    }
+}
