@@ -3,6 +3,7 @@
 mod failovers;
 mod latencies;
 mod occupancy;
+mod slow_nodes;
 mod summary;
 
 use check::{Outage, Promise, Time, Verdict};
@@ -11,6 +12,7 @@ use wire::Stage;
 
 use failovers::{FailedOver, Failover};
 pub use latencies::{Latencies, Percentiles, Tally};
+use slow_nodes::{SlowNode, slow_nodes};
 
 use crate::{
     clock::seconds,
@@ -76,6 +78,7 @@ pub struct Report {
     pub generator_lag_ms: Percentiles,
     pub events: Vec<Fired>,
     pub failovers: Vec<FailedOver>,
+    pub slow_nodes: Vec<SlowNode>,
     pub handoffs: Vec<Moved>,
     pub series: Vec<Point>,
 }
@@ -162,8 +165,16 @@ impl Report {
             ("audits", audits, 1),
         ];
         let unmet = expected.into_iter().filter(|(_, done, wanted)| done < wanted);
-        let expectations_unmet: Vec<_> =
+        let mut expectations_unmet: Vec<_> =
             unmet.map(|(what, done, wanted)| format!("{done} {what} of {wanted}")).collect();
+        let slow_nodes = slow_nodes(&watched.log);
+        if let Some(wanted) = scenario.expect.slow_nodes {
+            let led_nothing = slow_nodes.iter().filter(|node| node.leads_gone.is_some()).count();
+            if (slow_nodes.len(), led_nothing) != (wanted, wanted) {
+                let named = slow_nodes.len();
+                expectations_unmet.push(format!("{named} slow nodes of {wanted}, and {led_nothing} gave up leading"));
+            }
+        }
 
         let moved = |(progress, moving): (&Progress, &mut latencies::Moving)| {
             Moved::new(progress, moving.gap().as_secs_f64() * 1e3, moving.commit.in_ms())
@@ -228,6 +239,7 @@ impl Report {
             generator_lag_ms: tally.lag.in_ms(),
             events,
             failovers: tally.failovers.iter().map(Failover::report).collect(),
+            slow_nodes,
             handoffs,
             series: tally.seconds.iter().enumerate().map(point).collect(),
         }

@@ -90,6 +90,8 @@ pub struct Clients {
 pub struct Expect {
     pub splits: usize,
     pub merges: usize,
+    /// Exactly so many nodes must call themselves slow, and each must give up its leads.
+    pub slow_nodes: Option<usize>,
 }
 
 impl Source {

@@ -145,5 +145,6 @@ impl Tender {
 /// A status without its counts.
 fn outline(status: &NodeStatus) -> impl PartialEq + use<> {
     let replicas = status.replicas.iter();
-    Vec::from_iter(replicas.map(|it| (it.replica, it.marker, it.roster.version, it.role, it.vouched, it.handoff)))
+    let replicas = replicas.map(|it| (it.replica, it.marker, it.roster.version, it.role, it.vouched, it.handoff));
+    (status.condition, Vec::from_iter(replicas))
 }

@@ -79,6 +79,22 @@ fn a_stutter_delays_payments_for_as_long_as_it_lasts() {
 }
 
 #[test]
+fn a_leader_that_stalls_or_loses_packets_is_named_and_gives_up_its_lead_within_3_s() {
+    for (fault, share) in [("stutter", 0.8), ("lossy", 0.1)] {
+        let dir = tempfile::tempdir().unwrap();
+        let (load, _) = SHORT.split_once("[[event]]").unwrap();
+        let load = load.replace("duration = 12", "duration = 7").replace("splits = 1\nmerges = 1", "slow_nodes = 1");
+        let event = format!("[[event]]\nat = 2\ndo = '{fault}'\non = 'leader:0'\nshare = {share}");
+        fs::write(dir.path().join("slow.toml"), format!("{load}{event}")).unwrap();
+        let report = report(dir.path(), "slow.toml", true);
+
+        let (event, slow) = (&report["events"][0], &report["slow_nodes"][0]);
+        assert_eq!(slow["node"], event["detail"]);
+        assert!(slow["leads_gone"].as_f64().unwrap() < event["fired"].as_f64().unwrap() + 3.0, "{fault}: {slow}");
+    }
+}
+
+#[test]
 fn a_missed_event_or_an_unmet_expectation_fails_the_drill() {
     let dir = tempfile::tempdir().unwrap();
     let idle = SHORT.replace("duration = 12", "duration = 2").replace("shard:0\"", "shard:1\"");
