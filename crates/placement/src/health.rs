@@ -8,6 +8,8 @@
 //! - **Stalls**: the share of time in which the process could not run at all, whatever work it had.
 //! - **Loss**: the share of packets lost on the node's median link, in the worse direction. One bad link does not say
 //!   which end is at fault, so a node that sees one probes it, and two other nodes, until it has enough to compare.
+//!   Only packets sent since then count. A lossy link delivers reports late, and a clean figure from before the
+//!   trouble would look like proof that the peer is spared.
 //!
 //! A node judges the best of its own recent figures against the worst that its peers admit to. That bias keeps noise,
 //! and trouble that reaches all nodes at once, from singling one out.
@@ -40,6 +42,8 @@ pub struct HealthSample {
 #[derive(Default)]
 pub struct HealthMonitor {
     links: BTreeMap<Addr, Link>,
+    /// Since when it has had a lossy link without a break.
+    probing_since: Option<Duration>,
     /// The last [`HEALTH_SAMPLES`], oldest first.
     recent: VecDeque<Figures>,
     /// What it tells its peers.
@@ -83,6 +87,7 @@ impl HealthMonitor {
             self.links.entry(peer).or_default().outgoing.push_back((now, counts));
         }
         self.links.retain(|_, link| link.keep_recent(now));
+        self.probing_since = self.links.values().any(Link::is_lossy).then(|| self.probing_since.unwrap_or(now));
         let previous = self.recent.back().map_or(now, |figures| figures.at);
         if self.recent.len() == HEALTH_SAMPLES {
             self.recent.pop_front();
@@ -113,15 +118,12 @@ impl HealthMonitor {
 
     /// The probes to send in this tick, each with this node's count for that link. There are none unless a link is lossy.
     pub fn probes(&self, view: &View) -> Vec<(Addr, PacketCounts)> {
-        let is_lossy = |link: &Link| link.directions().any(|counts| LossBounds::of(counts).low >= MIN_LOSS);
-        let lossy = self.links.iter().filter(|(_, link)| is_lossy(link)).map(|(peer, _)| peer);
+        let Some(since) = self.probing_since else { return Vec::new() };
+        let lossy = self.links.iter().filter(|(_, link)| link.is_lossy()).map(|(peer, _)| peer);
         let lossy: Vec<&Addr> = lossy.take(LOSSY_PROBES).collect();
-        if lossy.is_empty() {
-            return Vec::new();
-        }
         let ring = view.nodes.range(view.addr..).chain(view.nodes.range(..view.addr));
         let controls = ring.filter(|node| !lossy.contains(node) && view.peers.report(node).is_some());
-        let counts = |peer| self.links.get(peer).map_or_else(PacketCounts::default, Link::outgoing);
+        let counts = |peer| self.links.get(peer).map_or_else(PacketCounts::default, |link| link.outgoing(since));
         let targets = lossy.iter().copied().chain(controls.take(CONTROL_PROBES));
         targets.map(|peer| (peer.clone(), counts(peer))).collect()
     }
@@ -138,9 +140,10 @@ impl HealthMonitor {
         Some(if is_still_slow && spell.as_follower >= DEGRADED_AFTER { Condition::Degraded } else { Condition::Slow })
     }
 
-    /// None unless two links have carried enough packets, since the loss on one could be the other end's fault.
+    /// None unless it is probing and two links have carried enough packets. The loss on one could be the other end's fault.
     fn median_loss(&self) -> Option<LossBounds> {
-        let links: Vec<LossBounds> = self.links.values().filter_map(Link::loss).collect();
+        let since = self.probing_since?;
+        let links: Vec<LossBounds> = self.links.values().filter_map(|link| link.loss(since)).collect();
         let low = lower_median(links.iter().map(|loss| loss.low))?;
         let high = lower_median(links.iter().map(|loss| loss.high))?;
         (links.len() >= 2).then_some(LossBounds { low, high })
@@ -171,20 +174,23 @@ impl Link {
         !self.outgoing.is_empty() || self.incoming.is_some()
     }
 
-    fn outgoing(&self) -> PacketCounts {
-        self.outgoing.iter().fold(PacketCounts::default(), |total, (_, counts)| PacketCounts {
-            sent: total.sent.saturating_add(counts.sent),
-            lost: total.lost.saturating_add(counts.lost),
+    fn is_lossy(&self) -> bool {
+        self.directions(Duration::ZERO).any(|counts| LossBounds::of(counts).low >= MIN_LOSS)
+    }
+
+    fn outgoing(&self, since: Duration) -> PacketCounts {
+        self.outgoing.iter().filter(|(at, _)| *at > since).fold(PacketCounts::default(), |total, (_, counts)| {
+            PacketCounts { sent: total.sent.saturating_add(counts.sent), lost: total.lost.saturating_add(counts.lost) }
         })
     }
 
-    fn directions(&self) -> impl Iterator<Item = PacketCounts> {
-        [self.outgoing()].into_iter().chain(self.incoming.map(|(_, counts)| counts))
+    fn directions(&self, since: Duration) -> impl Iterator<Item = PacketCounts> {
+        [self.outgoing(since)].into_iter().chain(self.incoming.map(|(_, counts)| counts))
     }
 
     /// The loss in the worse direction, of those that have carried enough packets to tell.
-    fn loss(&self) -> Option<LossBounds> {
-        let known = self.directions().filter(|counts| counts.sent >= MIN_LINK_PACKETS).map(LossBounds::of);
+    fn loss(&self, since: Duration) -> Option<LossBounds> {
+        let known = self.directions(since).filter(|counts| counts.sent >= MIN_LINK_PACKETS).map(LossBounds::of);
         known.reduce(|one, other| LossBounds { low: one.low.max(other.low), high: one.high.max(other.high) })
     }
 }
@@ -279,6 +285,18 @@ mod tests {
             it.world.node.health.hear_probe(&peer.into(), PacketCounts { sent: 100, lost: 10 }, it.now);
         }
         assert_eq!(run(&mut it, 5 * HEALTH_PERIOD, losing(&[("b", 0), ("c", 0)]), HEALTHY), Condition::Slow);
+    }
+
+    #[test]
+    fn a_node_claims_to_be_spared_only_by_packets_sent_since_it_saw_loss() {
+        let mut it = follower();
+        let mut claim = |links| {
+            run(&mut it, HEALTH_PERIOD, losing(links), HEALTHY);
+            it.world.node.health.published().loss_percent
+        };
+        assert_eq!(claim(&[("b", 0), ("c", 0)]), None);
+        assert_eq!(claim(&[("b", 0), ("c", 10)]), None);
+        assert_eq!(claim(&[("b", 0), ("c", 10)]), Some(2));
     }
 
     #[test]

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 pub struct Health {
     /// The percentage of time in which its process could not run.
     pub stalled_percent: Option<u8>,
-    /// The percentage of packets lost on a typical link between it and another node.
+    /// The percentage of packets lost on a typical link between it and another node. It is given only while some
+    /// link is lossy.
     pub loss_percent: Option<u8>,
 }
 
