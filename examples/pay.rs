@@ -3,8 +3,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use client::{Client, Credentials, PayError, Unknown, Wait, transfer_id_for};
-use ledger::Transfer;
+use client::{Client, Credentials, PayError, Transfer, Unknown, Wait, transfer_id_for};
 
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -23,7 +22,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
                 break println!("the id was used: {:?}", client.look_up(transfer.from, id).await?);
             }
             Err(PayError::Unknown(Unknown::Silence | Unknown::Unavailable(_))) => eprintln!("sending it again"),
-            Err(error) => return Err(error.to_string().into()), // It may have been paid. Mend the cause, and run again.
+            Err(error) => return Err(error.to_string().into()), // It may have been paid. Fix the cause, and run again.
         }
     }
     Ok(())

@@ -65,6 +65,7 @@ impl Client {
         ask!(self, Ask::Audit, Reply::Audited)
     }
 
+    /// Replaces the cluster's scaling policy.
     pub async fn set_policy(&self, policy: Policy) -> Result<(), Error> {
         ask!(self, Ask::SetPolicy(policy), Reply::Done)
     }

@@ -28,23 +28,30 @@ const CASHIERS: usize = 1 << CASHIER_DEPTH;
 /// Loading is slow to give up, since nobody is waiting on any one call.
 const TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Accounts to open, with ids that are these numbers.
+/// Many accounts for [`Client::load`] to open and fund.
 #[derive(Clone, Debug)]
 pub struct Bulk {
+    /// Their ids, as numbers.
     pub accounts: Range<u64>,
+    /// The currency of all of them.
     pub currency: Currency,
     /// What each is paid, out of the currency's reserve.
     pub balance: Option<Amount>,
 }
 
+/// Why [`Client::load`] stopped.
 #[derive(Debug, thiserror::Error)]
 pub enum BulkError {
+    /// This account could not be opened.
     #[error("cannot open account {0}: {1}")]
     Open(AccountId, Error),
+    /// The reserve holds only this much, which is too little.
     #[error("the reserve has only {0} left, too little to fund the accounts; load fewer, or smaller balances")]
     ReserveEmpty(u64),
+    /// The payment to this account failed, or its outcome is unknown.
     #[error("cannot fund account {0}: {1}; run the same load again to finish it")]
     Fund(AccountId, PayError),
+    /// Every payment was committed, but some credits were not seen to arrive.
     #[error("some credits were not seen to arrive: {0}")]
     Settle(Error),
 }
@@ -139,7 +146,8 @@ impl Cashiers {
         let name = u128::from(u32::from_be_bytes(*b"CASH")) << 96 | u128::from(u32::from(currency)) << 64;
         let salt = id(first_account).key().0;
         let candidates = || (0..).map(|number| AccountId::from(name | u128::from(salt ^ number)));
-        let under = |place| candidates().find(|id| Cashiers::place(*id) == place).expect("keys are spread evenly");
+        let under =
+            |place| candidates().find(|id| Cashiers::place(*id) == place).expect("no id has a key under the prefix");
         Cashiers { currency, ids: std::array::from_fn(under) }
     }
 

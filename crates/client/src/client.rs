@@ -13,19 +13,35 @@ use crate::{Ask, Commit, Error, Opened, PayError, Reply, Unknown, Wait, driver, 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
 const DEFAULT_SETTLE_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Why [`Client::connect`] failed.
 #[derive(Debug, thiserror::Error)]
 pub enum ConnectError {
+    /// The list of nodes was empty.
     #[error("no node's address was given")]
     NoSeeds,
+    /// No connection could be made.
     #[error("cannot connect to {node}: {reason}; check the address, and that the node is running")]
-    Unreachable { node: Addr, reason: io::Error },
+    Unreachable {
+        /// The node that was tried.
+        node: Addr,
+        /// The operating system's error.
+        reason: io::Error,
+    },
+    /// This node accepted the connection, but never answered.
     #[error(
         "{0} takes connections but does not answer; check that this is a node's own port, not its HTTP port, \
          that the node has joined its cluster, and that PENNYRAIL_CA is set if the cluster has certificates"
     )]
     Mute(Addr),
+    /// The node speaks another version of the wire format.
     #[error("cannot talk to {node}: {}", wire::FrameError::Version(*version))]
-    Version { node: Addr, version: u8 },
+    Version {
+        /// The node that was tried.
+        node: Addr,
+        /// Its version.
+        version: u8,
+    },
+    /// The node refused the token.
     #[error("{0}")]
     Denied(Denial),
 }
@@ -99,6 +115,7 @@ impl Client {
         Client { driver: driver::spawn(self.seeds.to_vec(), self.credentials.clone()), ..self.clone() }
     }
 
+    /// The addresses that the client was created with.
     pub fn seeds(&self) -> &[Addr] {
         &self.seeds
     }

@@ -16,7 +16,7 @@ pub fn new_transfer_id() -> TransferId {
 /// again. It may be of any age.
 pub fn transfer_id_for(order: impl AsRef<[u8]>, created: SystemTime) -> TransferId {
     let hash = digest(&SHA256, order.as_ref());
-    TransferId::new(date(created), u128::from_be_bytes(*hash.as_ref().first_chunk().expect("it has 32 bytes")))
+    TransferId::new(date(created), u128::from_be_bytes(*hash.as_ref().first_chunk().expect("a SHA-256 is too short")))
 }
 
 fn date(time: SystemTime) -> Timestamp {

@@ -13,17 +13,21 @@ use crate::{
 /// A node that takes longer than this to speak of itself is taken for dead.
 const DEAD_AFTER: Duration = Duration::from_secs(1);
 
+/// One node of the cluster, as [`Client::nodes`] finds it.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Node {
+    /// What the cluster knows of it by gossip.
     pub record: NodeRecord,
-    /// None if it did not answer.
+    /// Its own report, or `None` if it did not answer.
     pub status: Option<NodeStatus>,
-    /// Those that it holds, or that the shards still count on it for.
+    /// The replicas that it holds, or that shards still expect it to hold.
     pub replicas: usize,
 }
 
+/// What a node is doing, as an operator sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum NodeState {
+    /// It holds replicas.
     Serving,
     /// It holds nothing, and may be switched off.
     Idle,
@@ -41,6 +45,7 @@ impl Node {
         Node { record, status, replicas }
     }
 
+    /// What the node is doing.
     pub fn state(&self) -> NodeState {
         match (&self.status, self.replicas, self.record.intent) {
             (None, ..) => NodeState::Dead,

@@ -5,34 +5,48 @@ use std::sync::Arc;
 use ledger::{Account, Handoff, Outcome, Page, Prefix, QueryResult, ReceiptId, Record, Rejection, Total};
 use wire::{Addr, Answer, Denial, NodeRecord, NodeStatus, Route, Token, Unavailable};
 
-/// What a [`Session`](crate::Session) reports. Each [`Ask`](crate::Ask) names its own.
+/// How a [`Session`](crate::Session)'s call ended. Each [`Ask`](crate::Ask) names the variant that answers it.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Reply {
+    /// A transfer's outcome.
     Paid(Result<Commit, PayError>),
-    /// An error only means that the credit was not seen in time. It will arrive.
+    /// The payee has been credited. An error only means that the credit was not seen in time: it will arrive.
     Settled(Result<(), Error>),
+    /// The account, or `None` if it does not exist.
     Read(Result<Option<Account>, Error>),
+    /// A page of entries, or `None` if the account does not exist.
     Statement(Result<Option<Page>, Error>),
+    /// The payer's record of a transfer, or `None` if it has none yet.
     LookedUp(Result<Option<Box<Record>>, Error>),
+    /// An account has been opened, or a currency created.
     Opened(Result<Opened, Error>),
+    /// A split or a merge has begun.
     Begun(Result<Handoff, Error>),
+    /// The routes that one node knows.
     Routes(Result<Vec<Arc<Route>>, Error>),
+    /// One node's report of itself.
     Status(Result<Box<NodeStatus>, Error>),
+    /// The nodes that one node knows.
     NodeRecords(Result<Vec<NodeRecord>, Error>),
+    /// A change with no result has been made.
     Done(Result<(), Error>),
     /// How many replicas may now vote.
     Trusted(Result<u32, Error>),
+    /// The totals of each currency.
     Audited(Result<Vec<Total>, Error>),
+    /// The tokens that one node knows.
     Tokens(Result<Vec<Arc<Token>>, Error>),
-    /// With every node that that one knows, and so every one that has had its tokens from it.
+    /// The node has the token on disk. It lists every node that it knows, which includes all that got their tokens from
+    /// it.
     TokenPut(Result<Vec<Addr>, Error>),
 }
 
 /// The payer has been debited, for good, and the payee has been or will be credited.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Commit {
-    /// The payer's sequence number and balance just after the debit.
+    /// The payer's sequence number just after the debit.
     pub sequence: u64,
+    /// The payer's balance just after the debit.
     pub balance: u64,
     /// What carries the credit. With none, the payee was credited in the same step.
     pub receipt: Option<ReceiptId>,
@@ -42,9 +56,10 @@ pub struct Commit {
     pub replayed: bool,
 }
 
+/// The account or currency now exists as requested.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Opened {
-    /// False if it existed just so, perhaps through an earlier attempt of this same call.
+    /// False if it already existed, perhaps through an earlier attempt of this same call.
     pub created: bool,
 }
 
@@ -53,12 +68,17 @@ pub struct Opened {
 pub enum PayError {
     /// Final: this id has not moved money and never will. The reason is never `IdempotencyConflict`.
     #[error("{reason}")]
-    Rejected { reason: Rejection, replayed: bool },
+    Rejected {
+        /// Why the ledger rejected it.
+        reason: Rejection,
+        /// Whether an earlier attempt had been given this rejection.
+        replayed: bool,
+    },
     /// The payer has used this id with other contents, and **that transfer may have been paid**. These contents never
     /// will be. Ask [`Client::look_up`](crate::Client::look_up) before paying again.
     #[error("{}", Rejection::IdempotencyConflict)]
     Conflict,
-    /// This attempt was malformed, which says nothing about earlier ones. Mend it, and send it **with the same id**.
+    /// This attempt was malformed, which says nothing about earlier ones. Fix it, and send it **with the same id**.
     #[error("{0}; an earlier attempt may have been paid, so mend this one and send it with the same key")]
     Invalid(String),
     /// It may have moved money, or may yet. Send it again **with the same id** to find out.
@@ -86,10 +106,13 @@ pub enum Error {
     /// The request does not fit the ledger's state.
     #[error("{0}")]
     Conflict(String),
+    /// The token is not valid, or does not allow the request.
     #[error("{0}")]
     Denied(Denial),
+    /// The account's currency has not been created.
     #[error("there is no such currency; create it first")]
     UnknownCurrency,
+    /// The audit could not count these shards.
     #[error("the shards {0:?} could not be reached, or are behind with their credits; audit again once they serve")]
     Unaudited(Vec<Prefix>),
     /// It may have taken effect. It is safe to ask again.
@@ -100,6 +123,7 @@ pub enum Error {
 /// Why a call's outcome is not known.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unknown {
+    /// No node that could give the outcome answered before the deadline.
     #[error("no node that could tell answered before the deadline")]
     Silence,
     /// The last reason given before the deadline.
@@ -111,8 +135,10 @@ pub enum Unknown {
     /// No node answered, and one that was asked speaks this other version of the wire format.
     #[error("{}", wire::FrameError::Version(*.0))]
     Version(u8),
+    /// A node sent an answer of the wrong kind for the request.
     #[error("a node's answer did not fit the question")]
     Misunderstood,
+    /// The client's background task has ended, as it does when the runtime shuts down.
     #[error("the client has stopped")]
     Stopped,
 }

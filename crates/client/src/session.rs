@@ -26,7 +26,12 @@ pub enum Ask {
     /// `Paid`. With `Wait::Settled`, a commit is always followed by `Settled`, under the same tag and deadline.
     Pay(Transfer, Wait),
     /// `Settled`.
-    Settle { payee: AccountId, receipt: ReceiptId },
+    Settle {
+        /// The account that is to be credited.
+        payee: AccountId,
+        /// The receipt from the transfer's [`Commit`].
+        receipt: ReceiptId,
+    },
     /// `Read`.
     Read(AccountId),
     /// `Statement` or `LookedUp`.
@@ -132,6 +137,7 @@ impl<T: Clone> Session<T> {
         Session { routes: Routes::default(), calls, replies: Vec::new(), other_versions: BTreeMap::new() }
     }
 
+    /// Starts a call. Its [`Reply`] carries `tag`, and comes at `deadline` at the latest.
     pub fn start(&mut self, now: Duration, ask: Ask, deadline: Duration, tag: T) {
         self.start_for(TokenId::NONE, now, ask, deadline, tag);
     }
@@ -156,6 +162,7 @@ impl<T: Clone> Session<T> {
         );
     }
 
+    /// Takes in a response that arrived from the node `from`.
     pub fn handle(&mut self, now: Duration, from: &Addr, response: Response) {
         let Some((pending, answer)) = self.calls.handle(now, &mut self.routes, from, response) else { return };
         let Pending { tag, kind, settle, .. } = pending;
@@ -191,6 +198,7 @@ impl<T: Clone> Session<T> {
         self.calls.give_up(now, request);
     }
 
+    /// Retries the calls that are due, and ends those that are past their deadlines.
     pub fn tick(&mut self, now: Duration) {
         for (Pending { tag, kind, started, node, .. }, reason) in self.calls.tick(now, &self.routes) {
             let other_version = self.other_versions.iter().find_map(|(addr, &(version, at))| {
@@ -201,6 +209,7 @@ impl<T: Clone> Session<T> {
         }
     }
 
+    /// When [`Session::tick`] must next be called, or `None` if nothing is waiting.
     pub fn next_tick(&self) -> Option<Duration> {
         self.calls.next_tick()
     }
@@ -210,10 +219,12 @@ impl<T: Clone> Session<T> {
         self.calls.drain()
     }
 
+    /// Takes the replies that are ready, each with its call's tag.
     pub fn replies(&mut self) -> impl Iterator<Item = (T, Reply)> {
         self.replies.drain(..)
     }
 
+    /// How many calls have not ended yet.
     pub fn open_calls(&self) -> usize {
         self.calls.len()
     }
@@ -223,6 +234,7 @@ impl<T: Clone> Session<T> {
         self.calls.feared_lag(now)
     }
 
+    /// The routes that the session has learned.
     pub fn routes(&self) -> &Routes {
         &self.routes
     }

@@ -18,18 +18,19 @@ const CONFIRM_WITHIN: Duration = Duration::from_secs(2);
 /// A change to a token, and how far it has got.
 #[derive(Clone, Debug)]
 pub struct Spread {
+    /// The token, after the change.
     pub token: Arc<Token>,
-    /// It is in force on every other node.
+    /// The nodes that did not confirm the change in time. It is in force on every other node.
     pub unconfirmed: Vec<Addr>,
 }
 
 impl Client {
-    /// Revoked ones too.
+    /// Lists the cluster's tokens, including revoked ones.
     pub async fn tokens(&self) -> Result<Vec<Arc<Token>>, Error> {
         ask!(self, Ask::Tokens, Reply::Tokens)
     }
 
-    /// The secret is made here, and the cluster is told only its fingerprint.
+    /// Creates a token. Its secret is generated here, and the cluster is told only the secret's fingerprint.
     pub async fn make_token(&self, grant: Grant) -> Result<(Secret, Spread), Error> {
         grant.validate().map_err(|problem| Error::Invalid(problem.into()))?;
         let secret = access::new_secret();

@@ -47,7 +47,7 @@ const FRAME_REQUESTS: usize = 1024;
 /// Turns are at least this far apart, which saves a timer and a wake-up for each operation. The delay counts in the waits.
 const TURN_INTERVAL: Duration = Duration::from_micros(200);
 
-/// Takes [`Orders`] and then a [`Clock`] from standard input, and writes [`Batch`]es to standard output. The first
+/// Takes `Orders` and then a `Clock` from standard input, and writes `Batch`es to standard output. The first
 /// is empty, and says that it is ready for the clock.
 pub fn work() -> Result<()> {
     let Orders { source, part, nodes, credentials } = read_line()?;
