@@ -59,7 +59,7 @@ All passed. The rush and `hot-account` had the machine to themselves, the next t
 | `lagging-merge` | 0, 4 | 81 | 209 | 273 |
 | `hot-prefix` | 21, 18 | 6.6 | 153 | 33 |
 
-So did `broken-machines`, `forgetful`, `odd-faults`, `old-keys`, `overload`, and `short-rush` as it is cut for [the comparison](../../docs/reference/performance.md#against-the-baseline-in-turn). **The rest were last played a few fixes earlier:**
+So did `broken-machines`, `forgetful`, `odd-faults`, `old-keys`, `overload`, and `short-rush` as it is cut for [the comparison](earlier-builds.md#against-the-baseline-in-turn). **The rest were last played a few fixes earlier:**
 
 | | on | where | |
 | --- | --- | --- | --- |
