@@ -13,5 +13,5 @@ pub fn new_secret() -> Secret {
 /// A secret is too long to guess, so the hash need be neither slow nor salted. And since only hashes are ever
 /// compared, the time that a comparison takes says nothing about the secret.
 pub fn fingerprint(secret: &Secret) -> Fingerprint {
-    Fingerprint(digest(&SHA256, secret.reveal().as_bytes()).as_ref().try_into().expect("SHA-256 has 32 bytes"))
+    Fingerprint(digest(&SHA256, secret.reveal().as_bytes()).as_ref().try_into().expect("a SHA-256 is not 32 bytes"))
 }

@@ -175,7 +175,7 @@ impl<F: Folder> Disk<F> {
     fn set_aside(&self) -> io::Result<String> {
         let taken = self.folder.list()?;
         let place = (1..).map(|n| format!("{REJECTED}{n}")).find(|place| !taken.contains(place));
-        let place = place.expect("some number is free");
+        let place = place.expect("no name is free for the rejected files");
         for name in Name::list(&self.folder)? {
             self.folder.rename(&name.text(), &format!("{place}/{}", name.text()))?;
         }

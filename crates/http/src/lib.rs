@@ -86,7 +86,8 @@ struct Api;
 
 /// Anybody may ask for it, so it is built only once.
 async fn description() -> impl IntoResponse {
-    static JSON: LazyLock<String> = LazyLock::new(|| Api::openapi().to_json().expect("the description is JSON"));
+    static JSON: LazyLock<String> =
+        LazyLock::new(|| Api::openapi().to_json().expect("the OpenAPI description could not be encoded"));
     ([(CONTENT_TYPE, "application/json")], JSON.as_str())
 }
 

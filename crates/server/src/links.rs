@@ -207,7 +207,8 @@ impl Links {
 
     fn link(&mut self, now: Instant, addr: &Addr) -> &mut Link {
         if self.links.len() == self.max_links && !self.links.contains_key(addr) {
-            let (idlest, _) = self.links.iter().min_by_key(|(_, link)| link.last_used).expect("there are links");
+            let (idlest, _) =
+                self.links.iter().min_by_key(|(_, link)| link.last_used).expect("there is no link to close");
             self.links.remove(&idlest.clone());
         }
         let state = State::Down { retry_at: now };
@@ -234,8 +235,9 @@ impl Links {
     fn dial(&mut self, now: Instant, addr: &Addr, target: SocketAddr) {
         let dialled = self.connections.iter().filter(|(_, connection)| connection.is_dialled());
         if self.connections.len() >= self.max_links && dialled.clone().count() >= self.max_links {
-            let (idlest, _) =
-                dialled.min_by_key(|(_, connection)| connection.last_used).expect("they were just counted");
+            let (idlest, _) = dialled
+                .min_by_key(|(_, connection)| connection.last_used)
+                .expect("there is no dialled connection to close");
             self.close(now, idlest, &ErrorKind::TimedOut.into());
         }
         let tls = self.membership.links.as_ref().map(Tls::client).transpose();

@@ -36,7 +36,7 @@ pub struct Fingerprint(pub [u8; 32]);
 impl Fingerprint {
     /// Its first 64 bits, by which people name the token.
     pub fn id(&self) -> u64 {
-        u64::from_be_bytes(*self.0.first_chunk().expect("it has 32 bytes"))
+        u64::from_be_bytes(*self.0.first_chunk().expect("a fingerprint is shorter than 8 bytes"))
     }
 }
 

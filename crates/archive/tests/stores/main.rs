@@ -167,9 +167,9 @@ async fn a_folder_that_is_not_shared_is_noticed_and_never_written_to() {
     assert!(matches!(unshared.write(file(1), oddities()).await, Err(Error::NotShared(_))));
     assert_eq!(own.path().read_dir().unwrap().count(), 0);
 
-    let stranger = in_folder(founders.path(), CLUSTER + 1);
-    assert!(matches!(stranger.claim().await, Err(Error::Foreign(_))));
-    assert!(matches!(stranger.write(file(1), oddities()).await, Err(Error::Foreign(_))));
+    let other_cluster = in_folder(founders.path(), CLUSTER + 1);
+    assert!(matches!(other_cluster.claim().await, Err(Error::Foreign(_))));
+    assert!(matches!(other_cluster.write(file(1), oddities()).await, Err(Error::Foreign(_))));
 }
 
 #[tokio::test]

@@ -28,11 +28,12 @@ const START_WITHIN: Duration = Duration::from_secs(30);
 const KEPT_BYTES: u64 = 1 << 30;
 
 /// The connections that the drill itself holds to a node: for its notes, its status and the operator.
-const OWN_SEATS: usize = 3;
+const OWN_CONNECTIONS: usize = 3;
 
 /// Every client connects to every node, as does every other node. The nodes inherit this process's limit on open files.
 pub fn check_open_files(scenario: &Scenario) -> Result<()> {
-    let (clients, others) = (scenario.clients.count as usize, usize::from(scenario.cluster.nodes) - 1 + OWN_SEATS);
+    let (clients, others) =
+        (scenario.clients.count as usize, usize::from(scenario.cluster.nodes) - 1 + OWN_CONNECTIONS);
     let room = server::max_client_connections().saturating_sub(others);
     ensure!(
         clients <= room,

@@ -84,7 +84,7 @@ impl Watch {
         });
     }
 
-    /// Returns true as soon as `is_met`, or false after `patience`.
+    /// Returns true as soon as `is_met`, or false after `timeout`.
     pub fn wait(&self, timeout: Duration, mut is_met: impl FnMut(&State) -> bool) -> bool {
         let waited = self.shared.1.wait_timeout_while(self.state(), timeout, |state| !is_met(state));
         !waited.expect("a thread panicked while it held this lock").1.timed_out()

@@ -58,10 +58,10 @@ fn bad_input_is_explained_and_moves_no_money() {
     up.pay("order-17", 1, 2, 5).assert_problem(400, "invalid_request");
     up.pay(&new_key(), 1, 1, 5).assert_problem(400, "invalid_request");
     up.pay(&new_key(), 1, 3, 5).assert_problem(422, "currency_mismatch");
-    // Enough strangers that some share the payer's shard and some do not.
-    for stranger in 100..116 {
-        up.pay(&new_key(), 1, stranger, 5).assert_problem(422, "unknown_account");
-        up.pay(&new_key(), stranger, 1, 5).assert_problem(422, "unknown_account");
+    // Enough unknown accounts that some share the payer's shard and some do not.
+    for unknown in 100..116 {
+        up.pay(&new_key(), 1, unknown, 5).assert_problem(422, "unknown_account");
+        up.pay(&new_key(), unknown, 1, 5).assert_problem(422, "unknown_account");
     }
     let key = new_key();
     up.pay(&key, 1, 2, 101).assert_problem(422, "insufficient_funds");

@@ -49,9 +49,9 @@ fn statement(up: &Up, account: u64, limit: usize) -> Vec<Value> {
 #[test]
 fn history_outlives_the_shards_that_made_it() {
     let mut up = forgetful(Vec::new());
-    let (unused, rejected, strangers) = (new_key(), new_key(), new_key());
+    let (unused, rejected, of_unknown_payer) = (new_key(), new_key(), new_key());
     up.pay(&rejected, 1, 2, 101).assert_problem(422, "insufficient_funds");
-    up.pay(&strangers, 77, 2, 1).assert_problem(422, "unknown_account");
+    up.pay(&of_unknown_payer, 77, 2, 1).assert_problem(422, "unknown_account");
 
     let mut paid = Vec::new();
     for (how, prefix, shards) in
@@ -83,7 +83,7 @@ fn history_outlives_the_shards_that_made_it() {
     }
     up.pay(&paid[0].1, 1, 2, 3).assert_problem(422, "idempotency_conflict");
     up.pay(&rejected, 1, 2, 101).assert_problem(422, "insufficient_funds");
-    up.pay(&strangers, 77, 2, 1).assert_problem(422, "unknown_account");
+    up.pay(&of_unknown_payer, 77, 2, 1).assert_problem(422, "unknown_account");
     assert!(up.says(&format!("transfer 1 {rejected}")).ends_with("rejected (insufficient_funds)\n"));
     up.get(&format!("/v1/accounts/1/transfers/{unused}")).assert_problem(404, "transfer_not_found");
     assert_eq!(up.balance(1), 112);

@@ -17,9 +17,9 @@ const ACCOUNTS: usize = 200;
 /// Keeps books of its own until `stop`. After each round of settled payments, the ledger's must be the same.
 #[tokio::main(flavor = "current_thread")]
 async fn pay_and_reconcile(up: &Up, rounds: &AtomicU64, stop: &AtomicBool) {
-    let patience = Duration::from_secs(30);
+    let timeout = Duration::from_secs(30);
     let client =
-        Client::new(vec![up.addr(0).into()], up.credentials()).with_timeout(patience).with_settle_timeout(patience);
+        Client::new(vec![up.addr(0).into()], up.credentials()).with_timeout(timeout).with_settle_timeout(timeout);
     let ids: Vec<AccountId> = (1..=ACCOUNTS as u128).map(AccountId::from).collect();
     let mut books = vec![100; ACCOUNTS];
     while !stop.load(Relaxed) {

@@ -107,7 +107,7 @@ fn a_missed_event_or_an_unmet_expectation_fails_the_drill() {
 }
 
 #[test]
-fn more_clients_than_a_node_can_seat_are_refused_with_what_to_do() {
+fn more_clients_than_a_node_can_hold_are_refused_with_what_to_do() {
     let dir = tempfile::tempdir().unwrap();
     fs::write(dir.path().join("crowd.toml"), SHORT.replace("count = 20\n", "count = 700\n")).unwrap();
     let script = "ulimit -n 1024; exec \"$0\" drill crowd.toml";

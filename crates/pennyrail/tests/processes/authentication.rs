@@ -129,13 +129,13 @@ fn only_a_node_of_the_cluster_is_heard_as_one() {
 fn a_node_with_another_clusters_credentials_is_told_so_and_never_joins() {
     for tls in [false, true] {
         let (ours, mut theirs) = (Bench::start_with(1, tls), Bench::start_with(1, tls));
-        let stranger = &mut theirs.cluster.nodes[0];
-        stranger.wipe().unwrap();
-        stranger.command.extend(["--join".into(), ours.cluster.nodes[0].addr.to_string()]);
-        stranger.start().unwrap();
-        eventually(|| fs::read_to_string(&stranger.log).unwrap().contains("the same --credentials").then_some(()));
+        let outsider = &mut theirs.cluster.nodes[0];
+        outsider.wipe().unwrap();
+        outsider.command.extend(["--join".into(), ours.cluster.nodes[0].addr.to_string()]);
+        outsider.start().unwrap();
+        eventually(|| fs::read_to_string(&outsider.log).unwrap().contains("the same --credentials").then_some(()));
         assert_eq!(
-            (stranger.remote().status().unwrap().cluster_config, ours.cluster.statuses()[0].known_nodes),
+            (outsider.remote().status().unwrap().cluster_config, ours.cluster.statuses()[0].known_nodes),
             (None, 1)
         );
     }

@@ -109,16 +109,16 @@ fn every_node_restarts_in_turn_without_a_failed_payment() {
 #[test]
 fn a_stopping_node_answers_the_request_that_it_has_begun() {
     let mut bench = Bench::start(3);
-    let door = bench.cluster.nodes[0].http.trim_start_matches("http://").to_owned();
+    let address = bench.cluster.nodes[0].http.trim_start_matches("http://").to_owned();
     let (body, token) = (r#"{"currency": "PNY"}"#, bench.cluster.admin.secret().reveal().to_owned());
-    let mut socket = TcpStream::connect(&door).unwrap();
+    let mut socket = TcpStream::connect(&address).unwrap();
     let headers = format!("Authorization: Bearer {token}\r\nExpect: 100-continue\r\nContent-Length: {}", body.len());
     write!(socket, "PUT /v1/accounts/7 HTTP/1.1\r\nHost: n1\r\n{headers}\r\n\r\n").unwrap();
     socket.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()]).unwrap();
 
     thread::scope(|scope| {
         scope.spawn(|| assert!(bench.cluster.nodes[0].stop().unwrap()));
-        eventually(|| TcpStream::connect(&door).err());
+        eventually(|| TcpStream::connect(&address).err());
         // Longer than a node with nothing to answer would stay.
         thread::sleep(Duration::from_millis(400));
         socket.write_all(body.as_bytes()).unwrap();

@@ -137,14 +137,14 @@ impl Clients {
         for _ in
             0..self.ready_unauthenticated.len().min(if self.shared.auth.tls.is_some() { HANDSHAKES } else { ACCEPTS })
         {
-            let id = self.ready_unauthenticated.pop_front().expect("counted");
+            let id = self.ready_unauthenticated.pop_front().expect("the ready queue is shorter than its count");
             peers.extend(self.authenticate(registry, id, events));
             if events.len() >= CLIENT_REQUESTS {
                 break;
             }
         }
         for _ in 0..self.ready.len().min(CLIENT_READS) {
-            let (id, _) = self.ready.pop_front().expect("counted");
+            let (id, _) = self.ready.pop_front().expect("the ready queue is shorter than its count");
             self.read(id, events);
             if events.len() >= CLIENT_REQUESTS {
                 break;

@@ -58,7 +58,7 @@ impl Unauthenticated {
 
     pub fn leave(&mut self, connection: u64) {
         let Some((from, _)) = self.waiting.remove(&connection) else { return };
-        let same_address = self.by_address.get_mut(&from).expect("it entered both");
+        let same_address = self.by_address.get_mut(&from).expect("a connection is missing from its address's list");
         same_address.remove(&connection);
         if same_address.is_empty() {
             self.by_address.remove(&from);
