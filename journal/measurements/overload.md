@@ -51,4 +51,4 @@ split took 50 s, and nothing merged afterwards. Three things were wrong.
 - At 1,000 operations a second a node's time goes on entries, not on payments, so such shards never looked cold.
 
 It then passed, but that first split still took 25 s, and waits reached 10 s meanwhile. A shard must split well before it is
-saturated, or split in four at once. It [now does the first](../decisions/placement.md#dusk), and [performance.md](../../docs/reference/performance.md) has the later runs.
+saturated, or split in four at once. It [now does the first](../decisions/placement.md#dusk), and [earlier-builds.md](earlier-builds.md) has the later runs.

@@ -8,7 +8,7 @@ samples that fell inside slow passes. For syncs we traced the block device.
 
 The runs below are half of [`short-rush.toml`](../../scenarios/short-rush.toml): 6 nodes, 20 million accounts, 75,000 transfers a second, on 14
 cores. **Each is one run, on a machine whose other cores were busy**, so they show causes, and prove no figure.
-[performance.md](../../docs/reference/performance.md) has the comparisons.
+[earlier-builds.md](earlier-builds.md) has the comparisons.
 
 | after | p99 of moving payers, ms | of three splits at once | of merges at night | of all commits |
 | --- | --- | --- | --- | --- |

@@ -22,7 +22,7 @@ Two fixes followed, and the scenarios were played again on `6804a45`. These had 
 | `hot-prefix` | 21, 17 | 79 | 160 | 17 |
 | `hot-account` | 1, 1 | 374 | none moved | 17 |
 
-`broken-machines`, `forgetful`, `odd-faults`, `old-keys` and `overload` passed on it too, and [performance.md](../../docs/reference/performance.md) has the rush. Not played again: `surge`, `peak-failover`,
+`broken-machines`, `forgetful`, `odd-faults`, `old-keys` and `overload` passed on it too, and [earlier-builds.md](earlier-builds.md) has the rush. Not played again: `surge`, `peak-failover`,
 `long-run`, and those for many machines.
 
 **One run failed**, shortly before `6dfb826`: `sleeping-leader --tls`, with a test build on 18 crowded cores. It fell behind for good and [broke the time promises](../verification/test-changes.md#the-sixth-check), with no wrong answer.

@@ -518,3 +518,8 @@ Not yet checked by anyone but its author. Each follows a deliberate change of be
   address used to lose its oldest connection at half of them.
 - The planted bug `queues-too-long` follows its code, and still multiplies the same limit by 100.
 - Each client in the simulator has a token of its own, so seeds in which a node is overloaded take another course.
+
+## Renamed with the documents
+
+No assertion changed. `processes/doors.rs` is now `processes/authentication.rs`, and `more_clients_than_a_node_can_seat_…` is `more_clients_than_a_node_can_hold_…`.
+The README's long first payment moved to `docs/start.md`, where the same test runs it, and a second test runs the README's short one.
