@@ -7,9 +7,9 @@ The load throughout is a transit wallet's day. *Riders* pay *merchants* a fare f
 second, the *rush* 150,000, and *dusk* is the minute between them. A *drill* runs real processes, and a *seed* or a *script* runs in
 the simulator. The [glossary](../docs/reference/glossary.md) has the other words, and promises go by [their numbers](../docs/concepts/guarantees.md).
 
-Older entries use words that the code has since dropped:
+Older entries also use these words:
 
-| older word | now |
+| older word | meaning |
 | --- | --- |
 | a wait; an aim to *reach* or to *go for* | latency; a target or a stretch goal |
 | core thread, porter, door | event loop, client thread, HTTP server |
