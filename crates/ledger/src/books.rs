@@ -83,6 +83,10 @@ impl Books<'_> {
 
     pub fn deliver(&mut self, delivery: &Delivery) -> Result<Applied, Refusal> {
         let part = delivery.prefix.intersection(self.served).ok_or(Refusal::NotOwner)?;
+        // Raising a cursor past receipts that the delivery leaves out would lose them.
+        if self.cursors.lowest(delivery.stream, part) < delivery.after {
+            return Err(Refusal::OutOfOrder);
+        }
         for receipts in delivery.receipts.chunks(PREFETCHED) {
             self.store.prefetch_changes(receipts.iter().map(|receipt| receipt.to));
             for &Receipt { number, transfer: id, from, to, amount, currency } in receipts {

@@ -120,6 +120,8 @@ pub enum Refusal {
     PayeeUnchecked,
     #[error("the id may be among the records that have been forgotten, so it must be looked up in the archive")]
     Forgotten,
+    #[error("an earlier delivery of the stream has not been credited")]
+    OutOfOrder,
     #[error("that id is reserved, or already exists with another currency or supply")]
     Taken,
     #[error("the shard is busy with another split or merge")]

@@ -33,6 +33,13 @@ impl Cursors {
         self.0.get(&stream).map_or(0, |steps| steps.get(key))
     }
 
+    /// The lowest of the cursors under `prefix`.
+    pub(crate) fn lowest(&self, stream: Stream, prefix: Prefix) -> u64 {
+        let Some(steps) = self.0.get(&stream) else { return 0 };
+        let inside = steps.0.iter().filter(|step| prefix.contains(step.from));
+        inside.fold(steps.get(prefix.first()), |lowest, step| lowest.min(step.number))
+    }
+
     /// Raises the cursors under `prefix` to at least `number`.
     pub(crate) fn raise(&mut self, stream: Stream, prefix: Prefix, number: u64) {
         let steps = self.0.entry(stream).or_default();

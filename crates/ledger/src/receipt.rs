@@ -34,11 +34,13 @@ pub struct Watermark {
     pub through: u64,
 }
 
-/// "Of this stream, here is every unacknowledged receipt under this prefix, up to this number."
+/// "Of this stream, here is every unacknowledged receipt under this prefix, with a number above `after` and up to `through`."
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delivery {
     pub stream: Stream,
     pub prefix: Prefix,
+    /// 0, or the `through` of an earlier delivery that has not been answered yet.
+    pub after: u64,
     pub through: u64,
     pub receipts: Vec<Receipt>,
 }

@@ -43,9 +43,8 @@ pub struct Limits {
     pub batch_commands: usize,
     /// The most receipts in one delivery.
     pub delivery_receipts: usize,
-    /// The most shards that one round of deliveries goes to. Any more take turns, so that no payment queues behind a
-    /// long burst.
-    pub round_prefixes: usize,
+    /// Nodes along one dimension of the overlay. In a cluster of no more than this, every node is a neighbour of every other.
+    pub mesh_side: usize,
     /// Unacknowledged receipts on one shard, beyond which it refuses transfers to other shards.
     pub outbox_receipts: u64,
     /// The records in one parcel, or one slice of a snapshot. This bounds how long a copy blocks the event loop.
@@ -83,7 +82,7 @@ impl Default for Limits {
             open_requests: 16_384,
             batch_commands: 4096,
             delivery_receipts: 4096,
-            round_prefixes: 16,
+            mesh_side: 12,
             outbox_receipts: 2_000_000,
             slice_records: 2560,
             tail_bytes: 64 << 20,

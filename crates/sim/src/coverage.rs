@@ -56,6 +56,7 @@ pub enum Path {
     Relayed,
     Overloaded,
     PayeeUnreachable,
+    Forwarded,
     PayeesCheckedTogether,
     PayeeLeftToItsOwner,
     NotYetCredited,

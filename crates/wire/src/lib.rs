@@ -22,7 +22,9 @@ pub use health::{Health, PacketCounts};
 pub use member::{Addr, Boot, ClusterId, DiskId, Member, ReplicaId, Roster, Route};
 pub use node_record::{Condition, Intent, NodeRecord};
 pub use note::{Failpoint, Note, Stage};
-pub use peer::{Birth, Create, Gossip, Packet, PeerMessage, RaftEntry, RaftMessage, SnapshotEnd, SnapshotSlice};
+pub use peer::{
+    Birth, Create, Envelope, Gossip, Packet, Payload, PeerMessage, RaftEntry, RaftMessage, SnapshotEnd, SnapshotSlice,
+};
 pub use request::{Answer, NodeCapacity, Op, PeerOp, Request, Response, Unavailable};
 pub use settings::{ClusterConfig, DEFAULT_RETRY_WINDOW, Policy};
 pub use share::{Claim, Share, TokenId};

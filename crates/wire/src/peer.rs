@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ledger::{AccountId, Currency, Epoch, GroupId, Handoff, Key, Timestamp, Watermark};
+use ledger::{Epoch, GroupId, Handoff, Key, Timestamp, Watermark};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -60,8 +60,31 @@ pub enum PeerMessage {
     WhichTokens,
     /// All that the sender knows.
     Tokens(Vec<Arc<Token>>),
-    /// Accounts that exist, and that others often ask about.
-    Payees(Vec<(AccountId, Currency)>),
+    Forward(Envelope),
+}
+
+/// A message on its way through the overlay, in which nodes forward for each other.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Envelope {
+    pub from: Addr,
+    pub to: Addr,
+    /// How many nodes have forwarded it.
+    pub hops: u8,
+    pub payload: Payload,
+}
+
+impl Envelope {
+    pub fn new(from: Addr, to: Addr, payload: Payload) -> Envelope {
+        Envelope { from, to, hops: 0, payload }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Payload {
+    Request(Request),
+    Response(Response),
+    /// A node sends this to itself through a neighbour, to see whether that one forwards.
+    Probe,
 }
 
 impl PeerMessage {

@@ -175,8 +175,12 @@ pub enum Answer {
     Done,
 
     Holds(Currency),
-    /// Of each account, if the node has it.
-    Currencies(Vec<Option<Currency>>),
+    Currencies {
+        /// Of each account that was asked about, if the node has it.
+        held: Vec<Option<Currency>>,
+        /// Other accounts that are often asked about.
+        popular: Vec<(AccountId, Currency)>,
+    },
     /// The part of the delivery that is credited.
     Delivered(Prefix),
     /// The parcel needed next, and whether every replica that is keeping up has the ones before it.

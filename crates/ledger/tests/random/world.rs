@@ -181,8 +181,9 @@ impl<'a> World<'a> {
         let key = outbox.after(0).choose(&mut self.rng).map_or(Key(self.rng.random()), |receipt| receipt.to.key());
         let prefix = Prefix::of(key, self.rng.random_range(0..=self.depth));
         let through = outbox.last().saturating_sub(self.rng.random_range(0..2));
-        let due = outbox.after(0).filter(|receipt| receipt.number <= through && prefix.contains(receipt.to.key()));
-        let delivery = Delivery { stream, prefix, through, receipts: due.copied().collect() };
+        let after = if self.rng.random_ratio(1, 4) { self.rng.random_range(0..=through) } else { 0 };
+        let due = outbox.after(after).filter(|receipt| receipt.number <= through && prefix.contains(receipt.to.key()));
+        let delivery = Delivery { stream, prefix, after, through, receipts: due.copied().collect() };
         let Some(owner) = self.owner(key) else { return };
         if let Some(Ok(Applied::Delivered(part))) = self.send(owner, Command::Deliver(delivery.clone())) {
             self.count("partial delivery", part != prefix);

@@ -106,3 +106,25 @@ fn a_watermark_stops_at_the_oldest_open_receipt_and_levels_without_skipping_it()
     low.run(Command::Level(low.drained_streams().collect())).unwrap();
     assert_eq!(low.uneven_cursors().count(), 0);
 }
+
+#[test]
+fn a_pipelined_delivery_is_refused_until_every_key_under_it_has_the_one_before() {
+    let (a, b, c) = (under("0", 0), under("10", 0), under("11", 0));
+    let mut low = funded(&[a, b, c]);
+    let mut high = split(&mut low, 2);
+    let top = split(&mut high, 3);
+    low.pay(transfer(1, a, c, 1)).unwrap();
+    let first = low.delivery("1");
+    low.pay(transfer(2, a, b, 2)).unwrap();
+    let mut second = Delivery { after: first.through, ..low.delivery("1") };
+    second.receipts.retain(|receipt| receipt.number > first.through);
+    assert_eq!(high.run(Command::Deliver(second.clone())), Err(Refusal::OutOfOrder));
+
+    // Only the lower half takes the first, so after the merge the upper half still lacks it.
+    high.run(Command::Deliver(first.clone())).unwrap();
+    merge(top, &mut high);
+    assert_eq!(high.run(Command::Deliver(second.clone())), Err(Refusal::OutOfOrder));
+    high.run(Command::Deliver(first)).unwrap();
+    high.run(Command::Deliver(second)).unwrap();
+    assert_eq!((high.balance(b), high.balance(c)), (102, 101));
+}

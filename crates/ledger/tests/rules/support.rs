@@ -82,7 +82,7 @@ pub trait Drive {
     fn delivery(&self, bits: &str) -> Delivery {
         let (stream, outbox) = self.shard().outboxes().next().unwrap();
         let receipts = outbox.after(0).filter(|receipt| prefix(bits).contains(receipt.to.key())).copied().collect();
-        Delivery { stream, prefix: prefix(bits), through: outbox.last(), receipts }
+        Delivery { stream, prefix: prefix(bits), after: 0, through: outbox.last(), receipts }
     }
 }
 

@@ -1,8 +1,9 @@
-//! What a node knows about the rest of the cluster: nodes, routes, peers' clocks and tokens.
+//! What a node knows about the rest of the cluster: nodes, routes, peers' clocks, tokens, and the overlay.
 
 mod clock;
 pub(crate) mod gossip;
 pub(crate) mod join;
 pub(crate) mod nodes;
+pub(crate) mod overlay;
 pub(crate) mod peers;
 pub(crate) mod tokens;

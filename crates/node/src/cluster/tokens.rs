@@ -123,7 +123,7 @@ impl Tokens {
         let is_new = !self.known.contains_key(&token.fingerprint) && !token.revoked;
         let refusal = match (token.grant.validate(), &caller) {
             (Err(problem), _) => Answer::Invalid(problem.into()),
-            (_, Caller::Node(..)) => Answer::Invalid("a token cannot be relayed".into()),
+            (_, Caller::Node(..) | Caller::Overlay(..)) => Answer::Invalid("a token cannot be relayed".into()),
             _ if is_new && !self.are_current(hints, env) => Answer::Retry(Unavailable::NoOwner),
             _ if is_new && self.known.len() >= MAX_TOKENS => {
                 Answer::Conflict(format!("a cluster can make {MAX_TOKENS} tokens in its life, and this one has"))

@@ -12,7 +12,7 @@ use wire::{Note, Op, PeerOp};
 use self::archive::Archive;
 pub(crate) use self::pending::{Check, HOLD_TIMEOUT, LeaderRpc, PendingRequest, RPC_TIMEOUT, RpcTag};
 use crate::{
-    cluster::{gossip::Hints, peers::Peers},
+    cluster::{gossip::Hints, overlay::Overlay, peers::Peers},
     env::Env,
     flow::{batching::BatchTimer, delay::QueueingDelay},
 };
@@ -23,6 +23,7 @@ pub(crate) struct Context {
     pub peers: Peers,
     /// This node's open calls to other nodes.
     pub calls: Calls<RpcTag>,
+    pub overlay: Overlay,
     pub archive: Archive,
     pub load: NodeLoad,
     pub batch_timer: BatchTimer,

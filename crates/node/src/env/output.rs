@@ -12,17 +12,22 @@ use crate::{ClientId, Effect, SnapshotId, SnapshotWrite};
 pub(crate) enum Caller {
     Client(ClientId, u64),
     Node(Addr, u64),
+    /// A node whose request came through the overlay. The answer returns that way.
+    Overlay(Addr, u64),
 }
 
 /// The most bulky messages in one packet. Entries, slices and parcels may be megabytes each, and this many stay well
 /// within a frame.
 const PACKET_BULKY_MESSAGES: usize = 8;
+/// The most messages of any kind. An envelope may be tens of kilobytes.
+const PACKET_MESSAGES: usize = 1024;
 
 #[derive(Default)]
 pub(crate) struct Output {
     pub effects: Vec<Effect>,
     messages: BTreeMap<Addr, Vec<PeerMessage>>,
     responses: Vec<Effect>,
+    overlay_responses: Vec<(Addr, Response)>,
 }
 
 impl Output {
@@ -37,7 +42,17 @@ impl Output {
         match caller {
             Caller::Client(client, id) => self.responses.push(Effect::Respond(client, Response::new(id, answer))),
             Caller::Node(addr, id) => self.send(&addr, PeerMessage::Response(Response::new(id, answer))),
+            Caller::Overlay(addr, id) => self.overlay_responses.push((addr, Response::new(id, answer))),
         }
+    }
+
+    pub fn take_overlay_responses(&mut self) -> Vec<(Addr, Response)> {
+        std::mem::take(&mut self.overlay_responses)
+    }
+
+    /// Whether a packet will go to this node at the end of the turn.
+    pub fn has_messages_for(&self, node: &Addr) -> bool {
+        self.messages.contains_key(node)
     }
 
     pub fn note(&mut self, note: Note) {
@@ -60,7 +75,7 @@ impl Output {
             while !messages.is_empty() {
                 let mut bulky = messages.iter().enumerate().filter(|(_, message)| message.is_bulky());
                 let end = bulky.nth(PACKET_BULKY_MESSAGES).map_or(messages.len(), |(position, _)| position);
-                let rest = messages.split_off(end);
+                let rest = messages.split_off(end.min(PACKET_MESSAGES));
                 self.effects.push(Effect::Send(to.clone(), packet(std::mem::replace(&mut messages, rest))));
             }
         }

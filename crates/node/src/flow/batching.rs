@@ -1,4 +1,4 @@
-//! How often a node does what costs a packet whatever it holds: an entry, a delivery, a question about payees.
+//! How often a node proposes a log entry, which costs a sync and packets whatever it holds.
 //!
 //! The slower its commits, the fewer it makes, and the more each holds. A payment then loses to the beat only a
 //! fraction of what it would wait anyway. Only speed depends on this.
@@ -7,8 +7,6 @@ use std::time::Duration;
 
 /// Beats are half a commit apart, within these bounds. Longer ones add to every wait, and did not shorten the tail.
 const INTERVAL: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(3)];
-/// What a commit takes beyond this is mostly spent in queues of packets.
-const QUICK: Duration = Duration::from_millis(4);
 /// One stall says little about the machine, so it counts for no more than this.
 const STALL: Duration = Duration::from_millis(12);
 
@@ -26,11 +24,6 @@ impl BatchTimer {
 
     pub fn interval(&self) -> Duration {
         (self.commit_time / 2).clamp(INTERVAL[0], INTERVAL[1])
-    }
-
-    /// Between one shard's deliveries. No commit waits for those, so they give way first.
-    pub fn delivery_interval(&self) -> Duration {
-        self.interval() / 2 + self.commit_time.saturating_sub(QUICK)
     }
 
     /// When an entry may next be proposed. All leaders here go on the same beat, and so share a sync and their packets.

@@ -1,9 +1,12 @@
-//! Carries receipts to their payees' owners.
+//! Delivers receipts to their payees' owners.
 //!
-//! **Invariant:** a delivery for a prefix, up to a number, holds *every* receipt under that prefix and number that
-//! is not known to be credited. The receiver raises its cursor on that promise, so a receipt left out would be lost.
-//! It holds because each lane is filled in the stream's order, from its start, and is only ever taken from the front.
-//! When the division of the key space changes, the stream is gone through again for the lanes that are new.
+//! **Invariant:** a delivery for a prefix and a range of numbers holds *every* receipt under that prefix and in that range
+//! that is not known to be credited. The receiver raises its cursor on that promise, so a receipt left out would be lost.
+//! It holds because there is a queue for each shard, which is filled in the stream's order from its start, and sent in that
+//! order. When the division of the key space changes, the stream is sorted again for the queues that are new.
+//!
+//! Deliveries are pipelined, as in Go-Back-N: each continues from the last one that is in flight, the receiver refuses one
+//! that would leave a gap, and after any failure the queue is sent again from its front.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -22,16 +25,11 @@ use crate::{
     group::Group,
 };
 
-/// Rounds are spaced by the `beat`, so that a shard makes 2,000 deliveries a second at most, however many shards there
-/// are. But they are never further apart than a quarter of the 100 ms in which a transfer should settle.
-const MAX_PAUSE: Duration = Duration::from_millis(25);
-/// A lone receipt lingers this long for each shard beyond a few.
-const FEW_SHARDS: u32 = 32;
-const LINGER_PER_SHARD: Duration = Duration::from_micros(100);
-const MAX_LINGER: Duration = Duration::from_millis(40);
+/// Deliveries in flight for one queue: about a round trip through the overlay, at one delivery a round.
+const MAX_IN_FLIGHT: usize = 4;
 /// Nobody waits for credited receipts to be dropped, so that may wait this long for an entry that goes anyway.
 const ACKNOWLEDGE_WITHIN: Duration = Duration::from_millis(200);
-/// A lane is long with this share of the receipts that a shard may hold: about half a second of deliveries.
+/// A queue is long with this share of the receipts that a shard may hold: about half a second of deliveries.
 const LONG_QUEUE_SHARE: u64 = 32;
 /// A shard that takes no delivery for this long may be out, and transfers to it must then go on.
 const ALLOWANCE_LASTS: Duration = Duration::from_millis(500);
@@ -46,12 +44,13 @@ pub(super) struct ReceiptSender {
     streams: BTreeMap<Stream, StreamQueues>,
     /// Credited, and still to be dropped from the outbox.
     credited: BTreeMap<Stream, Vec<u64>>,
-    next_round: Duration,
+    /// Whether receipts are left to sort, which does not wait for the next round.
+    has_backlog: bool,
 }
 
 #[derive(Default)]
 struct StreamQueues {
-    /// Every receipt up to this number is in its lane, or credited.
+    /// Every receipt up to this number is in its queue, or credited.
     sorted: u64,
     by_prefix: BTreeMap<Prefix, DeliveryQueue>,
 }
@@ -61,11 +60,19 @@ struct DeliveryQueue {
     numbers: VecDeque<u64>,
     /// The last number that was put in it.
     filled: u64,
-    in_flight: bool,
+    /// In the order sent.
+    in_flight: Vec<Sent>,
     allowance: Option<Allowance>,
 }
 
-/// What a long lane may still take, until its next delivery is answered or is overdue.
+/// The range of numbers in one delivery.
+#[derive(PartialEq)]
+struct Sent {
+    after: u64,
+    through: u64,
+}
+
+/// What a long queue may still take, until its next delivery is answered or is overdue.
 #[derive(Clone, Copy)]
 struct Allowance {
     receipts: usize,
@@ -74,7 +81,7 @@ struct Allowance {
 
 impl ReceiptSender {
     pub fn advance(&mut self, proposals: &mut Proposals, group: &Group, cx: &mut Context) {
-        if group.shard.receipts() == 0 || !cx.env.is_due(self.next_round) {
+        if group.shard.receipts() == 0 || !(self.has_backlog || cx.env.is_due(cx.overlay.next_round())) {
             return;
         }
         if self.layout != cx.hints.layout() {
@@ -91,29 +98,25 @@ impl ReceiptSender {
             );
         }
 
-        let limit = cx.env.config.limits.round_prefixes;
-        let mut has_backlog = false;
+        let limit = cx.env.config.limits.delivery_receipts;
+        self.has_backlog = false;
         for (stream, outbox) in group.shard.outboxes() {
             let queues = self.streams.entry(stream).or_default();
-            has_backlog |= queues.sort(outbox, &self.prefixes);
-            for (&prefix, queue) in queues.longest_waiting(limit) {
-                let Some(delivery) = queue.load(stream, prefix, outbox, cx.env.config.limits.delivery_receipts) else {
-                    continue;
-                };
-                has_backlog |= delivery.receipts.len() < queue.numbers.len();
-                let delivery = Arc::new(delivery);
-                group.call(PeerOp::Deliver(delivery.clone()), Target::Owner, LeaderRpc::Deliver(delivery), cx);
+            if queues.sort(outbox, &self.prefixes) {
+                self.has_backlog = true;
+                cx.env.wake_by(cx.env.now);
+            }
+            for (&prefix, queue) in &mut queues.by_prefix {
+                if let Some(delivery) = queue.next_delivery(stream, prefix, outbox, limit) {
+                    let delivery = Arc::new(delivery);
+                    group.call(PeerOp::Deliver(delivery.clone()), Target::Owner, LeaderRpc::Deliver(delivery), cx);
+                }
             }
         }
-        let deliveries = self.prefixes.len().min(limit).max(2) as u32;
-        let pause =
-            if has_backlog { cx.batch_timer.interval() / 2 } else { cx.batch_timer.delivery_interval() * deliveries };
-        self.next_round = cx.env.now + pause.min(MAX_PAUSE);
-        cx.env.wake_by(self.next_round);
     }
 
     /// Whether a new transfer may add a receipt for this key, which is then counted. The outbox is large so that payments
-    /// outlive an outage of their payee's shard. A flood that filled it would take many seconds to settle, so a long lane
+    /// outlive an outage of their payee's shard. A flood that filled it would take many seconds to settle, so a long queue
     /// whose shard does answer takes only half as many as it delivers.
     pub fn admits(&mut self, payee: Key, env: &Env) -> bool {
         let Some(prefix) = prefix_of(payee, &self.prefixes) else { return true };
@@ -130,11 +133,7 @@ impl ReceiptSender {
         let credited: Vec<u64> = receipts.map(|receipt| receipt.number).collect();
         let queues = self.streams.get_mut(&delivery.stream);
         if let Some(queue) = queues.and_then(|queues| queues.by_prefix.get_mut(&delivery.prefix)) {
-            queue.in_flight = false;
-            let carried = queue.numbers.partition_point(|&number| number <= delivery.through);
-            let uncredited: Vec<u64> =
-                queue.numbers.drain(..carried).filter(|number| credited.binary_search(number).is_err()).collect();
-            uncredited.into_iter().rev().for_each(|number| queue.numbers.push_front(number));
+            queue.answered(delivery, &credited);
             if !credited.is_empty() {
                 let limits = &env.config.limits;
                 let is_long = queue.numbers.len() as u64 > (limits.outbox_receipts / LONG_QUEUE_SHARE).max(1);
@@ -149,7 +148,7 @@ impl ReceiptSender {
 }
 
 impl StreamQueues {
-    /// Keeps the lanes that still have a shard. Among hundreds of shards some other is always changing, and to begin
+    /// Keeps the queues that still have a shard. Among hundreds of shards some other is always changing, and to begin
     /// them all again would send every delivery that is on its way a second time.
     fn divide(&mut self, prefixes: &[Prefix]) {
         self.by_prefix.retain(|&prefix, _| prefix_of(prefix.first(), prefixes) == Some(prefix));
@@ -171,21 +170,6 @@ impl StreamQueues {
         }
         receipts.next().is_some()
     }
-
-    fn longest_waiting(&mut self, limit: usize) -> Vec<(&Prefix, &mut DeliveryQueue)> {
-        let mut ready: Vec<_> =
-            self.by_prefix.iter_mut().filter(|(_, queue)| !queue.in_flight && !queue.numbers.is_empty()).collect();
-        ready.sort_unstable_by_key(|(_, queue)| queue.numbers[0]);
-        ready.truncate(limit);
-        ready
-    }
-}
-
-/// How long a delivery that has arrived may wait to share an entry. The narrower its prefix, the more shards there are
-/// to deliver, and the less each brings.
-pub(super) fn linger(delivery: &Delivery) -> Duration {
-    let shards = 2u32.saturating_pow(delivery.prefix.depth().into()).saturating_sub(FEW_SHARDS);
-    (LINGER_PER_SHARD * shards / delivery.receipts.len().max(1) as u32).min(MAX_LINGER)
 }
 
 fn prefix_of(key: Key, prefixes: &[Prefix]) -> Option<Prefix> {
@@ -193,13 +177,31 @@ fn prefix_of(key: Key, prefixes: &[Prefix]) -> Option<Prefix> {
 }
 
 impl DeliveryQueue {
-    fn load(&mut self, stream: Stream, prefix: Prefix, outbox: &Outbox, limit: usize) -> Option<Delivery> {
-        // An earlier leader, or a lane of an earlier layout, may have had some credited meanwhile.
+    fn next_delivery(&mut self, stream: Stream, prefix: Prefix, outbox: &Outbox, limit: usize) -> Option<Delivery> {
+        if self.in_flight.len() == MAX_IN_FLIGHT {
+            return None;
+        }
+        // An earlier leader, or a queue of an earlier layout, may have had some credited meanwhile.
         while self.numbers.pop_front_if(|&mut number| outbox.get(number).is_none()).is_some() {}
-        let receipts: Vec<_> =
-            self.numbers.iter().take(limit).filter_map(|&number| outbox.get(number).copied()).collect();
+        let after = self.in_flight.last().map_or(0, |delivery| delivery.through);
+        let unsent = self.numbers.range(self.numbers.partition_point(|&number| number <= after)..);
+        let receipts = Vec::from_iter(unsent.filter_map(|&number| outbox.get(number).copied()).take(limit));
         let through = receipts.last()?.number;
-        self.in_flight = true;
-        Some(Delivery { stream, prefix, through, receipts })
+        self.in_flight.push(Sent { after, through });
+        Some(Delivery { stream, prefix, after, through, receipts })
+    }
+
+    /// `credited` is in ascending order.
+    fn answered(&mut self, delivery: &Delivery, credited: &[u64]) {
+        let sent = Sent { after: delivery.after, through: delivery.through };
+        if credited.len() == delivery.receipts.len() {
+            self.in_flight.retain(|other| *other != sent);
+        } else if self.in_flight.contains(&sent) {
+            self.in_flight.clear();
+        }
+        let carried = self.numbers.partition_point(|&number| number <= delivery.through);
+        let uncredited =
+            Vec::from_iter(self.numbers.drain(..carried).filter(|number| credited.binary_search(number).is_err()));
+        uncredited.into_iter().rev().for_each(|number| self.numbers.push_front(number));
     }
 }

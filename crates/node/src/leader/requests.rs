@@ -9,7 +9,7 @@ use std::time::Duration;
 use ledger::{Absence, AccountId, Applied, Command, Giving, Payee, Query, Refusal, Shard, Step, Transfer};
 use wire::{Answer, Note, Op, PeerOp, Stage, Unavailable};
 
-use super::{Leader, proposals::Waiter, receipts};
+use super::{Leader, proposals::Waiter};
 use crate::{
     context::{Context, PendingRequest},
     group::Group,
@@ -56,10 +56,7 @@ impl Leader {
             &Op::AwaitCredit { payee, receipt } if shard.is_credited(payee, receipt) => Err(Answer::Done),
             Op::AwaitCredit { .. } => return self.awaiting_credit.push(request),
             Op::Split(_) | Op::Merge(_) => return self.planner.request(request, group, cx),
-            Op::Peer(PeerOp::Deliver(delivery)) => {
-                let (command, due) = (Command::Deliver((**delivery).clone()), cx.env.now + receipts::linger(delivery));
-                return self.proposals.push_by(due, command, Waiter::Caller(request));
-            }
+            Op::Peer(PeerOp::Deliver(delivery)) => Ok(Command::Deliver((**delivery).clone())),
             Op::Peer(PeerOp::Expect(handoff)) => Ok(Step::Expect(**handoff).into()),
             Op::Peer(PeerOp::Import { handoff, parcel, .. }) => {
                 let handoff = **handoff;

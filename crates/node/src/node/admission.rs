@@ -53,13 +53,11 @@ impl Node {
             }
             (_, Op::Audit) => return self.auditor.request(caller, token, &mut self.cx),
             (_, &Op::Peer(PeerOp::CurrencyOf(account)))
-                if let Some(currency) = self.tell_currencies(&caller, &[account])[0] =>
+                if let Some(currency) = self.currencies_held_here(&[account])[0] =>
             {
                 Answer::Holds(currency)
             }
-            (_, Op::Peer(PeerOp::CurrenciesOf(accounts))) => {
-                Answer::Currencies(self.tell_currencies(&caller, accounts))
-            }
+            (_, Op::Peer(PeerOp::CurrenciesOf(accounts))) => self.answer_payee_check(&caller, accounts),
             _ => match self.waiting.take_place(token, &op, limit) {
                 Ok(claim) => return self.dispatch_new(caller, token, claim, op, relay),
                 Err(reason) => {
@@ -77,7 +75,7 @@ impl Node {
             Caller::Client(client, id) => {
                 self.cx.env.wal.after_sync(Effect::Respond(client, Response::new(id, answer)))
             }
-            Caller::Node(..) => self.cx.env.output.answer(caller, answer),
+            Caller::Node(..) | Caller::Overlay(..) => self.cx.env.output.answer(caller, answer),
         }
     }
 }

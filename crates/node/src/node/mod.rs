@@ -19,12 +19,12 @@ use std::{
 
 use placement::NodeLoad;
 use routing::Calls;
-use wire::{Addr, Birth, Create, Note, Op, Packet, PeerMessage, PeerOp, ReplicaId, Request, Token};
+use wire::{Addr, Birth, Create, Note, Op, Packet, Payload, PeerMessage, PeerOp, ReplicaId, Request, Token};
 
 use self::{audit::Auditor, checkpoint::Checkpoint, dispatch::Waiting, payees::Payees};
 use crate::{
     ArchiveResult, CaughtUp, Config, Damaged, Effect, Event, Identity, Now, Recovery, Replay, Tokens,
-    cluster::{gossip::Hints, join::Joining, peers::Peers},
+    cluster::{gossip::Hints, join::Joining, overlay::Overlay, peers::Peers},
     consensus::Consensus,
     context::{Context, archive::Archive},
     env::{
@@ -80,6 +80,7 @@ impl Node {
             hints,
             peers: Peers::new(now),
             calls,
+            overlay: Overlay::default(),
             archive: Archive::default(),
             load: NodeLoad::default(),
             batch_timer: BatchTimer::default(),
@@ -158,7 +159,8 @@ impl Node {
         let cx = &mut self.cx;
         cx.hints.push_news(&mut cx.env);
         self.tokens.tell(&mut cx.env);
-        cx.calls.drain().for_each(|(to, request)| cx.env.output.send(&to, PeerMessage::Request(request)));
+        cx.calls.drain().for_each(|(to, request)| cx.overlay.send_request(to, request, &mut cx.env));
+        cx.overlay.flush(&mut cx.env);
         self.own_messages = cx.env.output.take_own(&own);
         if !self.own_messages.is_empty() || cx.hints.owners_changed {
             cx.env.wake_by(cx.env.now);
@@ -221,6 +223,7 @@ impl Node {
         if self.ticks.is_multiple_of(GOSSIP_TICKS) {
             let quorum = cx.env.cluster_config.map_or(usize::MAX, |cluster| usize::from(cluster.replicas) / 2 + 1);
             cx.peers.review(now, quorum);
+            cx.overlay.review(&cx.hints, &cx.env);
             self.joining.poll(&mut cx.env);
             if cx.env.cluster_config.is_some() {
                 cx.hints.introduce(&mut cx.env);
@@ -293,7 +296,14 @@ impl Node {
             PeerMessage::Create(create) => self.create(from, *create),
             PeerMessage::Request(request) => self.admit(Caller::Node(from.clone(), request.id), request),
             PeerMessage::Response(response) => self.answered(from, response),
-            PeerMessage::Payees(payees) => self.payees.learn(payees),
+            PeerMessage::Forward(envelope) => {
+                let Some(envelope) = cx.overlay.receive(from, envelope, &cx.env) else { return };
+                match envelope.payload {
+                    Payload::Request(request) => self.admit(Caller::Overlay(envelope.from, request.id), request),
+                    Payload::Response(response) => self.answered(&envelope.from, response),
+                    Payload::Probe => {}
+                }
+            }
             PeerMessage::Join => {
                 let Some(cluster_config) = cx.env.cluster_config else { return };
                 cx.env.output.send(from, PeerMessage::Welcome(cluster_config));

@@ -1,6 +1,6 @@
 //! What the simulator makes of messages and notes: the rare paths that were reached, and facts for its invariants.
 
-use wire::{Answer, Note, Op, PeerMessage, PeerOp, Request, Unavailable};
+use wire::{Answer, Envelope, Note, Op, Payload, PeerMessage, PeerOp, Request, Unavailable};
 
 use super::{Group, Party, World, network::Message};
 use crate::{Failure, Path};
@@ -15,14 +15,16 @@ impl World {
             Answer::Retry(Unavailable::ArchiveBehind) => Some(Path::ArchiveBehind),
             Answer::Retry(Unavailable::ArchiveUnreadable) => Some(Path::ArchiveUnreadable),
             Answer::Retry(Unavailable::Searching) => Some(Path::SlowSearch),
-            Answer::Currencies(held) if held.contains(&None) => Some(Path::PayeeLeftToItsOwner),
-            Answer::Currencies(_) => Some(Path::PayeesCheckedTogether),
+            Answer::Currencies { held, .. } if held.contains(&None) => Some(Path::PayeeLeftToItsOwner),
+            Answer::Currencies { held, .. } if held.len() > 1 => Some(Path::PayeesCheckedTogether),
             Answer::Spoiled { .. } => Some(Path::SpoiledParcel),
             _ => None,
         };
         let of_peer = |message: &PeerMessage| match message {
             PeerMessage::Unvouched { .. } => Some(Path::UnvouchedRefusesLeader),
-            PeerMessage::Response(response) => of_answer(&response.answer),
+            PeerMessage::Forward(Envelope { payload: Payload::Request(_), hops: 1.., .. }) => Some(Path::Forwarded),
+            PeerMessage::Forward(Envelope { payload: Payload::Response(response), .. })
+            | PeerMessage::Response(response) => of_answer(&response.answer),
             PeerMessage::Request(Request { op: Op::Peer(PeerOp::Import { parcel, .. }), .. }) => {
                 (parcel.number == 2).then_some(Path::ThirdParcel)
             }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use wire::{Op, Packet, PeerMessage, PeerOp, Request};
+use wire::{Envelope, Op, Packet, Payload, PeerMessage, PeerOp, Request};
 
 use super::World;
 
@@ -18,7 +18,7 @@ pub struct Sent {
 }
 
 /// By kind. Each message counts under `all`, under its own name, such as `request`, and for some under a closer one, such
-/// as `request.deliver`.
+/// as `request.import`.
 pub type Traffic = BTreeMap<String, Sent>;
 
 impl World {
@@ -63,6 +63,9 @@ fn kinds(message: &PeerMessage) -> impl Iterator<Item = String> + use<> {
         }
         PeerMessage::Request(Request { op: Op::Peer(op), .. }) => Some(op.into()),
         PeerMessage::Request(request) => Some((&request.op).into()),
+        PeerMessage::Forward(Envelope { payload: Payload::Request(Request { op: Op::Peer(op), .. }), .. }) => {
+            Some(op.into())
+        }
         PeerMessage::Response(response) => Some((&response.answer).into()),
         _ => None,
     };

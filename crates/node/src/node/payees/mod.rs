@@ -4,20 +4,17 @@
 //! is opened. **Invariant:** `Holds` may come from any replica or from memory, since accounts are never deleted and
 //! never change currency. `Missing` comes only from a confirmed read that began after the request arrived.
 //!
-//! A turn's requests are checked together, so their waits for memory overlap. Those that are left go in rounds, in
-//! which each other shard gets one question.
+//! Most payees are merchants, which every leader soon has in its cache: an owner that is asked about one account tells the
+//! asker of its other popular ones too. For the rest, each owner gets one question a turn, through the overlay.
 
 mod cache;
 mod popular;
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::collections::{BTreeMap, VecDeque};
 
 use ledger::{Account, AccountId, Currency, HashSecret, Payee};
 use routing::Target;
-use wire::{Answer, PeerMessage, PeerOp};
+use wire::{Answer, PeerOp};
 
 use self::{cache::Cache, popular::Popular};
 use crate::{
@@ -26,10 +23,6 @@ use crate::{
     env::output::Caller,
 };
 
-/// Rounds of questions are spaced so that there are about this many questions to a beat, but are never further apart
-/// than so many beats. Only a leader that pays many strangers, as the reserve's does, has to wait.
-const LOOKUPS_PER_INTERVAL: u32 = 6;
-const MAX_INTERVALS: u32 = 4;
 /// The list of popular payees is this many times shorter than the cache.
 const POPULAR_SHARE: usize = 8;
 /// Popular payees are cached a few in each turn, since each may touch a fresh page. More than so many are dropped.
@@ -37,11 +30,8 @@ const CACHED_PER_TURN: usize = 16;
 const MAX_HEARD: usize = 1 << 17;
 
 pub(crate) struct Payees {
-    /// This turn's.
+    /// The checks that this turn's requests need.
     pub unchecked: Vec<Check>,
-    /// For the next round of questions.
-    unasked: Vec<Check>,
-    next_round: Duration,
     /// Checks that other nodes have been asked.
     asked: usize,
     /// Popular payees that others have told of, on their way into the cache.
@@ -52,16 +42,16 @@ pub(crate) struct Payees {
 
 impl Payees {
     pub fn new(capacity: usize, secret: HashSecret) -> Payees {
-        let (unchecked, unasked, next_round, asked, heard) = Default::default();
+        let (unchecked, asked, heard) = Default::default();
         let (cache, popular) = (Cache::new(capacity, secret), Popular::new(capacity / POPULAR_SHARE, secret));
-        Payees { unchecked, unasked, next_round, asked, heard, cache, popular }
+        Payees { unchecked, asked, heard, cache, popular }
     }
 
     pub fn open_requests(&self) -> usize {
-        self.unchecked.len() + self.unasked.len() + self.asked
+        self.unchecked.len() + self.asked
     }
 
-    pub fn learn(&mut self, payees: Vec<(AccountId, Currency)>) {
+    fn learn(&mut self, payees: Vec<(AccountId, Currency)>) {
         self.heard.extend(payees.into_iter().take(MAX_HEARD - self.heard.len()));
     }
 }
@@ -78,57 +68,41 @@ impl Node {
         let uncached = Vec::from_iter(uncached.map(|(&(account, _), _)| account));
         let mut held = self.currencies_held_here(&uncached).into_iter();
 
+        let mut by_owner: BTreeMap<_, Vec<Check>> = BTreeMap::new();
         for ((account, request), cached) in checks.into_iter().zip(cached) {
             match cached.or_else(|| held.next()?) {
                 Some(currency) => self.resume(request, Payee::Holds(currency)),
-                None => self.payees.unasked.push((account, request)),
-            }
-        }
-        if !self.payees.unasked.is_empty() && self.cx.env.is_due(self.payees.next_round) {
-            self.ask_round();
-        }
-    }
-
-    fn ask_round(&mut self) {
-        let mut by_owner: BTreeMap<_, Vec<Check>> = BTreeMap::new();
-        for check in self.payees.unasked.drain(..) {
-            let owner = self.cx.hints.routes().get(check.0.key()).map(|route| route.marker.group);
-            by_owner.entry(owner).or_default().push(check);
-        }
-        let questions = (by_owner.len() as u32).min(LOOKUPS_PER_INTERVAL * MAX_INTERVALS);
-        self.payees.next_round = self.cx.env.now + self.cx.batch_timer.interval() * questions / LOOKUPS_PER_INTERVAL;
-        for checks in by_owner.into_values() {
-            match <[Check; 1]>::try_from(checks) {
-                Ok([only]) => self.ask_owner(only),
-                Err(checks) => {
-                    self.payees.asked += checks.len();
-                    let accounts = checks.iter().map(|&(account, _)| account).collect();
-                    self.cx.call(PeerOp::CurrenciesOf(accounts), Target::Owner, RpcTag::Checks(checks));
+                None => {
+                    let owner = self.cx.hints.routes().get(account.key()).map(|route| route.marker.group);
+                    by_owner.entry(owner).or_default().push((account, request));
                 }
             }
         }
+        for checks in by_owner.into_values() {
+            self.payees.asked += checks.len();
+            let accounts = checks.iter().map(|&(account, _)| account).collect();
+            self.cx.call(PeerOp::CurrenciesOf(accounts), Target::Owner, RpcTag::Checks(checks));
+        }
     }
 
-    /// For a node that asks. It hears of the popular payees in the same packet.
-    pub(crate) fn tell_currencies(&mut self, asker: &Caller, accounts: &[AccountId]) -> Vec<Option<Currency>> {
-        let currencies = self.currencies_held_here(accounts);
+    /// Answers another node's question. An account that is asked about twice counts as popular.
+    pub(crate) fn answer_payee_check(&mut self, asker: &Caller, accounts: &[AccountId]) -> Answer {
+        let held = self.currencies_held_here(accounts);
         let Payees { cache, popular, .. } = &mut self.payees;
         cache.prefetch(accounts.iter().copied());
-        for (&account, currency) in accounts.iter().zip(&currencies).filter_map(|(id, held)| Some((id, (*held)?))) {
+        for (&account, currency) in accounts.iter().zip(&held).filter_map(|(id, held)| Some((id, (*held)?))) {
             if !cache.insert(account, currency) {
                 popular.add(account, currency);
             }
         }
-        if let Caller::Node(node, _) = asker
-            && let news = popular.news_for(node)
-            && !news.is_empty()
-        {
-            self.cx.env.output.send(node, PeerMessage::Payees(news));
-        }
-        currencies
+        let popular = match asker {
+            Caller::Node(node, _) | Caller::Overlay(node, _) => popular.news_for(node),
+            Caller::Client(..) => Vec::new(),
+        };
+        Answer::Currencies { held, popular }
     }
 
-    fn currencies_held_here(&self, accounts: &[AccountId]) -> Vec<Option<Currency>> {
+    pub(crate) fn currencies_held_here(&self, accounts: &[AccountId]) -> Vec<Option<Currency>> {
         let mut currencies = vec![None; accounts.len()];
         self.replicas.values().for_each(|replica| replica.group.shard.fill_currencies(accounts, &mut currencies));
         currencies
@@ -137,11 +111,12 @@ impl Node {
     /// An account that the other node did not have may still exist, so its owner is asked.
     pub(crate) fn heard_of_payees(&mut self, checks: Vec<Check>, answer: Answer) {
         self.payees.asked -= checks.len();
-        let Answer::Currencies(currencies) = answer else {
+        let Answer::Currencies { held, popular } = answer else {
             return checks.into_iter().for_each(|(_, request)| self.resume(request, Payee::Unchecked));
         };
         self.payees.cache.prefetch(checks.iter().map(|&(account, _)| account));
-        let mut currencies = currencies.into_iter();
+        self.payees.learn(popular);
+        let mut currencies = held.into_iter();
         for check in checks {
             match currencies.next().flatten() {
                 Some(currency) => self.heard_of_payee(check, Answer::Holds(currency)),

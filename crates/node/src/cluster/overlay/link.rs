@@ -1,0 +1,46 @@
+//! The overlay's link to one node: the envelopes that wait for a packet, and whether the node forwards.
+
+use std::time::Duration;
+
+use wire::Envelope;
+
+/// While a neighbour is used to forward, it is sent a probe this often, which it must forward back.
+const PROBE_INTERVAL: Duration = Duration::from_millis(50);
+/// A neighbour that returns no probe for this long is routed around, until it returns one.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub(super) struct Link {
+    pub queue: Vec<Envelope>,
+    /// Whether a payment waits for something in the queue before it can commit.
+    pub is_urgent: bool,
+    pub last_packet: Duration,
+    next_probe: Duration,
+    /// When the oldest probe that has not come back was sent.
+    unanswered_since: Option<Duration>,
+}
+
+impl Link {
+    /// Whether a probe is due. If so, it is counted as sent.
+    pub fn take_probe(&mut self, now: Duration) -> bool {
+        let is_due = now >= self.next_probe;
+        if is_due {
+            self.next_probe = now + PROBE_INTERVAL;
+            self.unanswered_since.get_or_insert(now);
+        }
+        is_due
+    }
+
+    pub fn probe_returned(&mut self) {
+        self.unanswered_since = None;
+    }
+
+    pub fn forwards(&self, now: Duration) -> bool {
+        self.unanswered_since.is_none_or(|sent| now < sent + PROBE_TIMEOUT)
+    }
+
+    /// Whether it holds nothing that a new link would not.
+    pub fn is_idle(&self, now: Duration) -> bool {
+        self.queue.is_empty() && self.unanswered_since.is_none() && now >= self.next_probe.max(self.last_packet)
+    }
+}
