@@ -2,7 +2,7 @@
 
 #![expect(clippy::disallowed_types, reason = "the keys are nodes' addresses, which no caller chooses")]
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use rustc_hash::FxHashMap;
 use wire::Addr;
@@ -66,8 +66,8 @@ impl Sample {
 #[derive(Default)]
 struct Contact {
     heard: Option<Duration>,
-    /// When it last answered for a group.
-    served: Option<Duration>,
+    /// When it last answered for a group, and which. It may lead one group and only follow in another.
+    served: Option<(Duration, Arc<[Addr]>)>,
     silence: Option<Silence>,
     latest: Sample,
     /// A moving average of the time between its samples.
@@ -117,12 +117,13 @@ impl PeerHealth {
         self.slowest.faded(now)
     }
 
-    pub fn note_served(&mut self, now: Duration, node: &Addr) {
-        self.nodes.entry(node.clone()).or_default().served = Some(now);
+    pub fn note_served(&mut self, now: Duration, node: &Addr, group: &Arc<[Addr]>) {
+        self.nodes.entry(node.clone()).or_default().served = Some((now, group.clone()));
     }
 
-    pub fn last_served(&self, node: &Addr) -> Option<Duration> {
-        self.nodes.get(node)?.served
+    pub fn last_served(&self, node: &Addr, group: &[Addr]) -> Option<Duration> {
+        let (at, served) = self.nodes.get(node)?.served.as_ref()?;
+        (**served == *group).then_some(*at)
     }
 
     /// Returns whether that is news.

@@ -73,7 +73,7 @@ impl Search {
         match &self.target {
             Target::Node(_) => Vec::new(),
             Target::Group(members) => {
-                let latest = (0..members.len()).rev().max_by_key(|&index| health.last_served(&members[index]));
+                let latest = (0..members.len()).rev().max_by_key(|&index| health.last_served(&members[index], members));
                 rotated(members.iter().collect(), latest.unwrap_or(0) + detours)
             }
             Target::Owner => {

@@ -131,8 +131,8 @@ impl<T> Calls<T> {
             Answer::Redirect(_) => self.redirected(now, routes, from, call),
             Answer::Retry(reason) => self.refused(now, routes, from, reason, call),
             answer => {
-                if matches!(call.search.target, Target::Group(_)) {
-                    self.health.note_served(now, from);
+                if let Target::Group(members) = &call.search.target {
+                    self.health.note_served(now, from, members);
                 }
                 if call.timeouts > 0 && !is_first_overdue {
                     self.health.note_overtaken(now);
