@@ -101,6 +101,11 @@ impl ReceiptSender {
         let limit = cx.env.config.limits.delivery_receipts;
         self.has_backlog = false;
         for (stream, outbox) in group.shard.outboxes() {
+            if outbox.after(0).next().is_none() {
+                // A shard keeps the empty outbox of every stream that a merge has retired.
+                self.streams.remove(&stream);
+                continue;
+            }
             let queues = self.streams.entry(stream).or_default();
             if queues.sort(outbox, &self.prefixes) {
                 self.has_backlog = true;
