@@ -523,3 +523,10 @@ Not yet checked by anyone but its author. Each follows a deliberate change of be
 
 No assertion changed. `processes/doors.rs` is now `processes/authentication.rs`, and `more_clients_than_a_node_can_seat_…` is `more_clients_than_a_node_can_hold_…`.
 The README's long first payment moved to `docs/start.md`, where the same test runs it, and a second test runs the README's short one.
+
+## The overlay
+
+- `nodes/strain` was regenerated. Its twelve replicas now end as `[3, 2, 2, 2, 2, 1]` rather than two on each node, since the
+  random draws fell differently. All six nodes are still taken into use, and nothing moves afterwards.
+- Seeds set `mesh_side` (2, or 3 where time is judged) in place of `round_prefixes`, so that their few nodes forward for each other.
+- The ledger's random test gives one delivery in four a random `after`.
