@@ -21,6 +21,10 @@ a log of *any* boot that was shorter than the witness had seen, which seemed pro
 elsewhere until a unanimous election had vouched for it, and brought it home. Its old witness threw it out, and the shard never served again. The price
 of the mend: a copy from before the last reboot now starts unvouched, where it used to be set aside, so `trust` could be given for it.
 
+A review took back part of that price. The witness now also names the boot that its own followed. The disk has certainly left that
+boot, so a log that ends in it is a copy, and is set aside. A copy from two or more boots ago still starts unvouched. One such disk
+loses nothing, since it counts only in a unanimous election, as after a rollback with a reboot. Three of them can elect one another.
+
 ## Naming the witness
 
 - *After the disk's id.* Nodes could never collide, and a late mount would not even cost a boot. But every disk would leave a witness on

@@ -10,7 +10,7 @@ use std::{
 };
 
 use node::LogWrite;
-use wire::DiskId;
+use wire::{Boot, DiskId};
 
 use crate::{
     File, Folder, Sizes,
@@ -46,7 +46,7 @@ impl<F: Folder> Log<F> {
         mut segments: Segments<F>,
         sizes: Sizes,
         witness: Option<F::File>,
-        (disk, run): (DiskId, Run),
+        (disk, run, previous_boot): (DiskId, Run, Option<Boot>),
         last_record: u64,
         first: Option<&[u8]>,
     ) -> io::Result<Log<F>> {
@@ -58,7 +58,7 @@ impl<F: Folder> Log<F> {
             sizes,
             witness,
             run,
-            testimony: Testimony { disk, boot: run.boot, nonce: run.nonce, synced: last_record },
+            testimony: Testimony { disk, boot: run.boot, previous_boot, nonce: run.nonce, synced: last_record },
             offset: 0,
             is_flushed: true,
             last_record,

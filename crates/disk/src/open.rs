@@ -5,7 +5,7 @@
 //! | none | any | a new disk, which can only join |
 //! | whole | agrees | itself, in the same [`Boot`]: it votes at once |
 //! | whole | none, another disk's or boot's, or one from an earlier stay | itself, in a new [`Boot`]: its replicas are unvouched |
-//! | whole | saw this boot sync what the files lack | a new disk; the files are set aside |
+//! | whole | saw this boot sync what the files lack, or saw the disk leave their boot | a new disk; the files are set aside |
 //! | damaged | any | a new disk; the files are set aside |
 //!
 //! A crash at any step leaves a folder that this table still judges rightly. The head is the last file to be
@@ -70,6 +70,7 @@ pub struct Opened<F: Folder, T> {
 struct Admitted {
     head: Head,
     run: Run,
+    previous_boot: Option<Boot>,
     last_record: u64,
     snapshots: Vec<SnapshotId>,
 }
@@ -77,7 +78,7 @@ struct Admitted {
 impl Admitted {
     fn new_disk(rng: &mut SmallRng) -> Admitted {
         let head = Head::empty(DiskId(rng.random()));
-        Admitted { head, run: unvouched_run(rng), last_record: 0, snapshots: Vec::new() }
+        Admitted { head, run: unvouched_run(rng), previous_boot: None, last_record: 0, snapshots: Vec::new() }
     }
 
     fn identity(&self) -> Identity {
@@ -133,18 +134,19 @@ impl<F: Folder> Disk<F> {
     fn admit<R: Reader>(&self, mut run: Run, mut reader: R) -> Result<(Admitted, R::Output, Standing), Fault> {
         let head = Head::read(&self.folder)?;
         let tail = replay(&self.folder, &head, |write| reader.replay(write))?;
-        let mut standing = Standing::Unvouched;
+        let (mut standing, mut previous_boot) = (Standing::Unvouched, Some(tail.run.boot));
         if let Some(testimony) = self.testimony()?
             && testimony.vouches_for(&head, &tail)?
         {
             (run.boot, run.after, standing) = (tail.run.boot, testimony.nonce, Standing::Vouched);
+            previous_boot = testimony.previous_boot;
         }
         let needed = reader.snapshots();
         for &id in &needed {
             snapshots::read(&self.folder, head.disk, id, |slice| reader.load(id, slice))?;
         }
         let head = Head { last_segment: tail.segment, ..head };
-        let admitted = Admitted { head, run, last_record: tail.record, snapshots: needed };
+        let admitted = Admitted { head, run, previous_boot, last_record: tail.record, snapshots: needed };
         let node = reader.finish(admitted.identity())?;
         // The segments beyond the tail are about to be deleted, so the head must stop naming them.
         head.write(&self.folder)?;
@@ -156,7 +158,7 @@ impl<F: Folder> Disk<F> {
     }
 
     fn begin(self, admitted: &Admitted, rng: SmallRng, first: Option<&[u8]>) -> io::Result<Log<F>> {
-        let Admitted { head, run, last_record, ref snapshots } = *admitted;
+        let Admitted { head, run, previous_boot, last_record, ref snapshots } = *admitted;
         for name in Name::list(&self.folder)? {
             let needed = match name {
                 Name::Head | Name::NewHead => true,
@@ -168,7 +170,7 @@ impl<F: Folder> Disk<F> {
             }
         }
         let segments = Segments::new(self.folder, head, rng);
-        Log::begin(segments, self.sizes, self.witness, (head.disk, run), last_record, first)
+        Log::begin(segments, self.sizes, self.witness, (head.disk, run, previous_boot), last_record, first)
     }
 
     /// Moves our files into a new subfolder, and returns its name.

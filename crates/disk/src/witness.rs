@@ -10,6 +10,7 @@
 //!
 //! **A witness judges only its own disk, in its own [`Boot`].** Elsewhere the disk starts another boot, says things that
 //! this witness never hears of, and may be vouched for again by its shards, so it can be neither trusted nor accused.
+//! The one exception is the boot that this one followed: its disk has left that boot, so a log that ends in it is a copy.
 //! Nor is a disk trusted once it has been copied or detached: it may have been away, and then put back as it left.
 
 use std::io;
@@ -41,6 +42,8 @@ impl Run {
 pub struct Testimony {
     pub disk: DiskId,
     pub boot: Boot,
+    /// The boot in which the disk's log ended when this boot began. None for a new disk.
+    pub previous_boot: Option<Boot>,
     pub nonce: u64,
     /// The number of the last record synced.
     pub synced: u64,
@@ -51,7 +54,9 @@ impl Testimony {
     pub fn read(witness: &impl File) -> io::Result<Option<Testimony>> {
         match format::read_label(witness, "witness") {
             Ok([disk, nonce, synced, boot]) => {
-                Ok(Some(Testimony { disk: DiskId(disk), boot: Boot(boot), nonce, synced }))
+                let rest = witness.read_up_to(format::LABEL_BYTES as u64, size_of::<u64>() as u64)?;
+                let previous_boot = format::words(&rest).map(|[word]| Boot(word)).filter(|it| it.0 != boot);
+                Ok(Some(Testimony { disk: DiskId(disk), boot: Boot(boot), previous_boot, nonce, synced }))
             }
             Err(Fault::Stop(crate::Error::Io(error))) => Err(error),
             Err(_) => Ok(None),
@@ -60,13 +65,17 @@ impl Testimony {
 
     /// One small write to memory, which the death of the process cannot tear.
     pub fn write(&self, witness: &impl File) -> io::Result<()> {
-        witness.write(0, &format::label([self.disk.0, self.nonce, self.synced, self.boot.0]))
+        let mut bytes = format::label([self.disk.0, self.nonce, self.synced, self.boot.0]);
+        bytes.extend(self.previous_boot.unwrap_or(self.boot).0.to_le_bytes());
+        witness.write(0, &bytes)
     }
 
     /// Whether the witness vouches for this log. It is an error if the witness knows that the log has lost something.
     pub fn vouches_for(&self, head: &Head, tail: &Tail) -> Result<bool, Fault> {
         let Tail { run, record: last_record, .. } = *tail;
-        let reason = if (head.disk, run.boot) != (self.disk, self.boot) {
+        let reason = if head.disk == self.disk && self.previous_boot == Some(run.boot) {
+            "the log ends before the node's last reboot or move: it is an old copy".into()
+        } else if (head.disk, run.boot) != (self.disk, self.boot) {
             return Ok(false);
         } else if last_record < self.synced {
             format!("the log ends at record {last_record}, but {} were synced: it is old or damaged", self.synced)

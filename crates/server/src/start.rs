@@ -156,8 +156,8 @@ fn report(standing: &Standing) {
         Standing::New => tracing::info!("the data folder is empty: this is a new node, which waits to join"),
         Standing::Vouched => tracing::info!("the witness vouches for the data folder"),
         Standing::Unvouched => tracing::warn!(
-            "no witness vouches for the data folder, as after a reboot or a move: replicas here count for nothing until \
-             the others vouch for them"
+            "no witness vouches for the data folder, as after a reboot, a move or a restore: replicas here count for \
+             nothing until the others vouch for them"
         ),
         Standing::SetAside { reason, place } => {
             tracing::warn!("{reason}. The files were moved to {place}/, and this is a new node, which waits to join");

@@ -69,13 +69,30 @@ fn a_disk_that_has_run_elsewhere_comes_back_unvouched() {
 }
 
 #[test]
-fn a_copy_from_an_earlier_boot_is_unvouched() {
+fn a_copy_from_the_previous_boot_is_set_aside() {
+    for restarts in 0..3 {
+        let mut machine = Machine::default();
+        commit(&mut machine.start(), 1..=3);
+        let old = machine.folder.copy();
+        machine.lose_power(0);
+        commit(&mut machine.start(), [4]);
+        (0..restarts).for_each(|_| assert_eq!(machine.start().standing, Standing::Vouched));
+        machine.folder = old;
+        assert_set_aside(&machine.start());
+    }
+}
+
+/// The witness cannot tell it from a disk that has since run elsewhere.
+#[test]
+fn a_copy_from_two_boots_ago_is_unvouched() {
     let mut machine = Machine::default();
     let mut first = machine.start();
     commit(&mut first, 1..=3);
     let old = machine.folder.copy();
-    machine.lose_power(0);
-    commit(&mut machine.start(), [4]);
+    for write in [4, 5] {
+        machine.lose_power(0);
+        commit(&mut machine.start(), [write]);
+    }
     machine.folder = old;
     assert_unvouched(&machine.start(), &first, 3);
 }
