@@ -63,6 +63,7 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         receipts(status),
         clocks(status),
         slow(status),
+        out_of_memory(status),
         strained(status),
         draining(status),
         idle(status),
@@ -133,7 +134,9 @@ fn no_majority(status: &Status) -> Option<Finding> {
 fn stranded(status: &Status) -> Option<Finding> {
     let is_stranded = |shard: &Shard| shard.state == ShardState::Stranded;
     let stranded = shards(status, is_stranded)?;
-    let summary = format!("After a reboot or a move, nothing vouches for the disks of {stranded}, which cannot serve.");
+    let summary = format!(
+        "After a reboot, a move or a restore, nothing vouches for the disks of {stranded}, which cannot serve."
+    );
     let awaited = awaited(status, is_stranded).map(|awaited| format!("Bring back {awaited}."));
     let cures = Vec::from_iter(awaited.into_iter().chain(put_folders_back(&status.shards, is_stranded)));
     let first = match cures.join(" ") {
@@ -243,8 +246,15 @@ fn slow(status: &Status) -> Option<Finding> {
     finding(Severity::Warning, "node_slow", summary, advice)
 }
 
+fn out_of_memory(status: &Status) -> Option<Finding> {
+    let full = nodes(status, |node| node.out_of_memory)?;
+    let summary =
+        format!("No memory for more accounts on {full}. Shards with a replica there open none, and still pay.");
+    finding(Severity::Warning, "out_of_memory", summary, "Add machines, or restart those nodes with more --memory.")
+}
+
 fn strained(status: &Status) -> Option<Finding> {
-    let strained = nodes(status, |node| node.strained)?;
+    let strained = nodes(status, |node| node.strained && !node.out_of_memory)?;
     let advice =
         "Shards split and move by themselves if a node has room and `pennyrail policy` allows. If not, add machines.";
     finding(Severity::Ok, "node_strained", format!("No time or memory to spare on {strained}."), advice)

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use serde::Serialize;
 use utoipa::ToSchema;
-use wire::{Intent, NodeRecord, NodeStatus, Role};
+use wire::{Condition, Intent, NodeRecord, NodeStatus, Role};
 
 use crate::{Shard, Survey};
 
@@ -20,6 +20,8 @@ pub struct Node {
     pub strained: bool,
     /// Whether it stalls, or loses packets, far more than its peers, or has done so in the last 30 seconds.
     pub slow: bool,
+    /// Whether it holds so many accounts that its shards refuse to open more.
+    pub out_of_memory: bool,
     /// The share of its time that it works.
     pub busy: f32,
     /// For a dead node, those that their shards still count on.
@@ -74,6 +76,7 @@ impl Node {
             drained,
             strained: status.is_some_and(|status| status.condition.is_strained()),
             slow: status.is_some_and(|status| status.condition.is_slow()),
+            out_of_memory: status.is_some_and(|status| status.condition == Condition::OutOfMemory),
             busy: status.map_or(0.0, |status| status.busy),
             replicas,
             leads: held.iter().filter(|replica| replica.role == Role::Leader).count(),

@@ -340,6 +340,11 @@ fn a_shard_with_a_node_that_is_out_of_memory_opens_no_more_accounts_and_still_pa
 
     let (status, problem) = bench.http(0, &bench.cluster.admin, "PUT /v1/accounts/7", r#"{"currency":"PNY"}"#);
     assert_eq!((status, &problem["code"]), (507, &json!("out_of_memory")));
+    eventually(|| {
+        let (_, status) = bench.http(0, &bench.cluster.admin, "GET /v1/status", "");
+        let is_warning = |it: &serde_json::Value| it["code"] == "out_of_memory" && it["severity"] == "warning";
+        status["findings"].as_array()?.iter().any(is_warning).then_some(())
+    });
     assert!(!open(2000).unwrap().created);
     bench.pay(10);
 }
