@@ -31,3 +31,67 @@ impl Node {
         })
     }
 }
+
+/// A power cut can leave two replicas with one anchor on a node. Random runs reach that once in about 100,000 seeds, and
+/// a seed takes another course whenever the code changes, so each case is staged here.
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use ledger::{Epoch, GroupId, Key};
+    use wire::{Birth, Boot, ClusterConfig, ClusterId, Create, Member, ReplicaId, Roster};
+
+    use super::*;
+    use crate::{Recovery, testing};
+
+    /// In an earlier boot, so that it starts unvouched.
+    fn member(replica: u64) -> Member {
+        let name = format!("n{replica}");
+        let (addr, machine) = (name.as_str().into(), name.as_str().into());
+        let (replica, disk) = (ReplicaId(replica), testing::IDENTITY.disk);
+        Member { replica, name: name.into(), addr, machine, disk, boot: Boot(1) }
+    }
+
+    fn roster(version: u64, voters: [u64; 3], learner: Option<u64>) -> Roster {
+        Roster { version, learners: Vec::from_iter(learner.map(member)), ..Roster::of(voters.map(member).into()) }
+    }
+
+    /// The replica is the roster's first voter. A group is born in the epoch with its own number.
+    fn replica(group: u64, roster: Roster) -> Create {
+        let birth = Birth::Blank { anchor: Key(0), epoch: Epoch(group) };
+        Create { member: roster.voters[0].clone(), group: GroupId(group), roster, birth }
+    }
+
+    /// The replicas that are left on a node with no leader in sight, and whether `trust` has vouched for each.
+    fn after_trust(replicas: [Create; 2]) -> Vec<(u64, bool)> {
+        let cluster_config = Some(ClusterConfig { cluster: ClusterId(1), replicas: 3, max_depth: 1 });
+        let mut node =
+            testing::start(testing::config("n"), Recovery { cluster_config, ..Recovery::default() }).unwrap();
+        replicas.into_iter().for_each(|create| node.create(&"n2".into(), create));
+        let wal = &mut node.cx.env.wal;
+        wal.flush(false, &mut Vec::new());
+        wal.synced(wal.latest());
+        node.cx.env.now += Duration::from_secs(2);
+        node.drop_ended_replicas();
+        node.trust(Prefix::ROOT);
+        node.replicas.iter().map(|(id, replica)| (id.0, replica.group.consensus.is_vouched())).collect()
+    }
+
+    #[test]
+    fn a_demoted_replica_is_not_trusted_with_its_replacement() {
+        let replicas = [replica(1, roster(1, [1, 2, 3], None)), replica(1, roster(4, [4, 2, 3], Some(1)))];
+        assert_eq!(after_trust(replicas), [(1, false), (4, true)]);
+    }
+
+    #[test]
+    fn a_removed_replica_leaves_before_its_replacement_is_trusted() {
+        let replicas = [replica(1, roster(1, [1, 2, 3], None)), replica(1, roster(5, [4, 2, 3], None))];
+        assert_eq!(after_trust(replicas), [(4, true)]);
+    }
+
+    #[test]
+    fn an_ended_group_leaves_before_a_later_one_with_its_anchor_is_trusted() {
+        let replicas = [replica(1, roster(1, [1, 2, 3], None)), replica(2, roster(1, [4, 5, 6], None))];
+        assert_eq!(after_trust(replicas), [(4, true)]);
+    }
+}
