@@ -4,6 +4,7 @@ mod audits;
 mod floods;
 mod handoffs;
 mod history;
+mod late_keys;
 mod payments;
 mod receipts;
 mod snapshots;
