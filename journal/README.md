@@ -58,6 +58,7 @@ Older entries also use these words:
 - [simulator.md](verification/simulator.md): seeds, planted bugs, and where they are too shallow.
 - [fuzzing.md](verification/fuzzing.md): what was fuzzed, what that found, and what is left out.
 - [independent-check.md](verification/independent-check.md): a second check, written from the documents alone.
+- [attacks-replayed.md](verification/attacks-replayed.md): floods of colliding keys, wrong clocks and full nodes, tried again on real processes.
 - [real-machines.md](verification/real-machines.md): power cuts and partitions on twelve separate machines.
 - [operating.md](verification/operating.md): the operator's guide, followed on six machines while payments flowed.
 - [test-changes.md](verification/test-changes.md): each test that was changed after it failed, and whether it is as strict.

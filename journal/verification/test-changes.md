@@ -468,7 +468,7 @@ Two later changes were read in the same way.
 
 ## Only a 422 is final
 
-Not yet checked by anyone but its author. None of these came after a failure of the test.
+See [the thirteenth check](#the-thirteenth-check). None of these came after a failure of the test.
 
 - `outside-check` no longer counts a 400 as an outcome, so its clients retry after one. A 400 to a well-formed transfer used to break the
   rule on reasons by being an outcome. It now breaks that rule directly, whichever attempt gets it. A 400 to bad input must also say to keep the key.
@@ -479,11 +479,13 @@ Not yet checked by anyone but its author. None of these came after a failure of 
 `a_disk_that_was_wiped_cannot_come_back` required that a sound disk be set aside because an empty folder had been started in its place. That
 was the fault itself: see [witnesses.md](../decisions/witnesses.md). `another_disks_witness_neither_accuses_nor_vouches` replaces it, and requires that the
 disk keep its data and start unvouched, in a new boot. The simulator also has a new rule for all seeds and scripts: no witness may vouch for
-a boot that the node has since left. **Not yet checked by anyone else.**
+a boot that the node has since left. `a_copy_from_an_earlier_boot_is_set_aside`, which was new, became `..._is_unvouched` when seed 1115 showed that
+rule to throw out sound disks. **That is looser**, as the rule is. See [the thirteenth check](#the-thirteenth-check).
+
 ## Late keys
 
 `id_too_old` [was removed](../decisions/late-keys.md), and the tests that allowed it changed with it.
-**Nobody but their author has checked these yet.**
+See [the thirteenth check](#the-thirteenth-check).
 
 | change | is it as strict? |
 | --- | --- |
@@ -494,12 +496,10 @@ a boot that the node has since left. **Not yet checked by anyone else.**
 | The ledger's random test sends transfers with old proofs, and its model no longer holds a refused id to be dead | Its draws changed. Seed 109 failed first, and [the ledger was mended](../decisions/late-keys.md); that case is now a test of its own. Old proofs were then made more frequent, because a new count of coverage was too low. |
 | The client's test of a load no longer scripts that answer | The code that it tried has gone. |
 | The tests of history and of the fare gate, on real processes | They expected the refusal, and now expect one payment. The fare gate's waits until the shards hold no history. |
-a boot that the node has since left. `a_copy_from_an_earlier_boot_is_set_aside`, which was new, became `..._is_unvouched` when seed 1115 showed that
-rule to throw out sound disks. **That is looser**, as the rule is. **Not yet checked by anyone else.**
 
 ## Wrong clocks
 
-See [wrong-clocks.md](../decisions/wrong-clocks.md). **Not yet checked by anyone else.** No rule of the history checker changed.
+See [wrong-clocks.md](../decisions/wrong-clocks.md) and [the thirteenth check](#the-thirteenth-check). No rule of the history checker changed.
 
 - Half of the simulator's clock faults now step every node's clock, and usually the callers' too. Seeds that draw a clock fault take
   another course than they did, those in `failed-seeds.txt` included. A run uses at most three such skews, since the ledger promises no more.
@@ -508,9 +508,10 @@ See [wrong-clocks.md](../decisions/wrong-clocks.md). **Not yet checked by anyone
   The first draft sent it again as a new call and left the old one unanswered. The checker objected, and the draft was changed, not the checker.
 - `a_floor_is_its_payers_own_and_moves_with_it` failed, since a key older than all that its bucket has forgotten is now known to be new.
   Its payer now forgets an older key too, and its assertions are the same. The pinned digest of a snapshot changed with the format.
+
 ## Each token has a share
 
-Not yet checked by anyone but its author. Each follows a deliberate change of behaviour.
+See [the thirteenth check](#the-thirteenth-check). Each follows a deliberate change of behaviour.
 
 - `more_clients_than_a_node_can_seat_are_refused_with_what_to_do` failed, and now expects room for 561 clients where it
   expected 633. A token that is alone gets eight ninths of a node's connections.
@@ -518,6 +519,31 @@ Not yet checked by anyone but its author. Each follows a deliberate change of be
   address used to lose its oldest connection at half of them.
 - The planted bug `queues-too-long` follows its code, and still multiplies the same limit by 100.
 - Each client in the simulator has a token of its own, so seeds in which a node is overloaded take another course.
+
+## The thirteenth check
+
+It covers every change to a test, script, scenario, checker or planted bug from `224d617` to `0a8f5f4`, listed above or not, and was made by
+somebody who wrote none of them. It was by reading the diffs, except where it says that a bug was planted. **Two changes were looser.**
+
+| change | is it as strict? |
+| --- | --- |
+| The seeds in `failed-seeds.txt` take other courses | **No.** They no longer replay the runs that failed, so they are only more seeds. Of three planted bugs that relied on them, `outlived-replica-stays` and `trust-in-the-demoted` passed every script and every seed of `cargo test -p sim`. **Mended:** three unit tests in `node/src/node/trust.rs` stage those cases, and catch both, `trust-in-the-wrong-one` and the new `replaced-replica-stays`. The file's other causes were not tried one by one. |
+| A copy from an earlier boot starts unvouched | **No**, as its author said. **Partly mended:** [the witness names the previous boot](../decisions/witnesses.md), and a copy from that boot is set aside again. A copy from an earlier one is still only unvouched. |
+| `a_disk_that_was_wiped_cannot_come_back` is replaced | Yes. It required the fault. Its successor still forbids the disk to vote, and the simulator gains a rule. |
+| `id_too_old` leaves both checkers, the archive's check, the floods and the tides | Stricter. The tests that went with it tried only that answer. A flood's sink may now hold up to all that was sent, since no transfer is refused for good. |
+| A 400 is no outcome | Stricter. Any attempt that gets one now breaks a rule. |
+| Half of the clock faults step every clock | Yes, and each run gains a check. Faults of one node's clock are half as frequent as they were. |
+| A key dated in the future gives up after 2 s, and never waits for settlement | Yes. Only callers under the new fault send one, and it must get a final answer at its date. |
+| Late callers share the limit of 24 open calls | Yes, though they can displace other calls in an outage. The slice of seeds must still reach every rare path. |
+| 561 clients for 633, and the queue of unauthenticated connections | Yes. Each pins the new behaviour exactly. |
+| Not listed: `/readyz` joins the routes that need no token | Yes. The list is still exact. |
+| Not listed: the drill keeps resends with the other payments | Yes. The checker gets all of them, as before. |
+| Not listed: `unreadable-is-absent`, `no-floor` and `witness-ignores-run` were rewritten | Yes. Each is the same bug in the new code. None of the 68 planted bugs was removed, or given another test to catch it. |
+| Not listed: the archive's test of rejections loses `IdTooOld`, and the client's test of a load reads accounts | Yes. Both follow the types. |
+| Scripts and scenarios | No script's expected output changed. Scenarios changed in their comments only. |
+
+This check changed one test itself: `a_copy_from_an_earlier_boot_is_unvouched` became `a_copy_from_two_boots_ago_is_unvouched`, beside the stricter
+`a_copy_from_the_previous_boot_is_set_aside`. **That has not been checked by anyone else.**
 
 ## Renamed with the documents
 
