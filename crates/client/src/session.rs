@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use ledger::{AccountId, Amount, Currency, Prefix, Query, ReceiptId, Transfer};
 use routing::{Calls, Routes, Target, Work};
-use wire::{Addr, Intent, Op, Policy, Request, Response, Token, TokenId};
+use wire::{Addr, Intent, NodesDigest, Op, Policy, Request, Response, Token, TokenId};
 
 use crate::{Commit, Error, Reply, Unknown, reply::Kind};
 
@@ -61,7 +61,7 @@ pub enum Ask {
     /// `Tokens`, from any node.
     Tokens,
     /// `TokenPut`.
-    PutToken(Addr, Arc<Token>),
+    PutToken(Addr, Arc<Token>, NodesDigest),
 }
 
 impl Ask {
@@ -104,7 +104,7 @@ impl Ask {
             Ask::Trust(node, prefix) => (Op::Trust(prefix), Some(node)),
             Ask::Audit => (Op::Audit, None),
             Ask::Tokens => (Op::Tokens, None),
-            Ask::PutToken(node, token) => (Op::PutToken(token), Some(node)),
+            Ask::PutToken(node, token, nodes) => (Op::PutToken(token, nodes), Some(node)),
         }
     }
 }

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use wire::{Addr, Grant, Route, Secret, Token, Unavailable};
+use wire::{Addr, Grant, NodesDigest, Route, Secret, Token, Unavailable};
 
 use crate::{
     Ask, Client, Error, Reply, Unknown,
@@ -48,10 +48,12 @@ impl Client {
     async fn spread(&self, token: Token) -> Result<Spread, Error> {
         let (token, routes) = (Arc::new(token), self.routes(None).await?);
         let members = routes.iter().flat_map(|route| route.roster.members()).map(|member| member.addr.clone());
-        let mut nodes: BTreeSet<Addr> = self.addresses().await?.into_iter().chain(members).collect();
+        let mut nodes = BTreeSet::from_iter(self.addresses().await?);
+        let listed = NodesDigest::of(&nodes);
+        nodes.extend(members);
         let (mut unasked, mut unconfirmed, mut errors) = (Vec::from_iter(nodes.clone()), Vec::new(), Vec::new());
         while !unasked.is_empty() {
-            let asks = unasked.iter().map(|node| Ask::PutToken(node.clone(), token.clone()));
+            let asks = unasked.iter().map(|node| Ask::PutToken(node.clone(), token.clone(), listed));
             let answers = ask_all!(self.with_timeout(CONFIRM_WITHIN), asks, Reply::TokenPut);
             for (node, answer) in std::mem::take(&mut unasked).into_iter().zip(answers) {
                 match answer {

@@ -21,8 +21,9 @@ use serde::{Serialize, Serializer, ser};
 
 use crate::account::mix;
 
+/// A hash that is the same on every machine. The value must hold no floats.
 #[inline]
-pub(crate) fn digest(value: &impl Serialize) -> u64 {
+pub fn digest(value: &impl Serialize) -> u64 {
     let mut words = Words(0);
     value.serialize(&mut words).expect("replicated state has no floats, and no sequence of unknown length");
     mix(words.0)

@@ -28,6 +28,7 @@ pub use command::{Applied, Command, Parcel, Payee, Refusal, Step};
 pub use currency::Currency;
 pub use cursors::Cursors;
 pub use cut::{Cut, Sums, Tally, Total};
+pub use digest::digest;
 pub use handoff::{Giving, Taking};
 pub use history::{
     Absence, Bookmark, Collected, Collecting, Contents, Entry, Excerpt, Fact, FileId, Fold, Forgetting, Link, Page,

@@ -28,7 +28,7 @@ pub struct Receipt {
 }
 
 /// "Every receipt of this stream up to this number has been credited." Once that is true it stays true.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Watermark {
     pub stream: Stream,
     pub through: u64,

@@ -169,23 +169,24 @@ fn an_audit_moves_bytes_for_each_shard_and_open_receipt_and_not_for_each_pair_of
 
 #[test]
 fn a_change_of_route_costs_a_node_a_few_copies_of_that_route_and_none_of_the_others() {
-    const CHANGES: usize = 20;
     let mut cluster = Cluster::new(1 << (peak_depth() - 1));
     cluster.reshard(peak_depth() - 1);
-    let nodes = cluster.world.nodes().count() as u64;
-    let mut gossip = |splits: &mut dyn Iterator<Item = Prefix>| {
-        cluster.world.run_for(5_000 * MS).unwrap();
-        cluster.world.count_traffic();
-        for _ in 0..CHANGES {
-            splits.next().map(|prefix| cluster.world.ask(0, Ask::Split(prefix)).unwrap());
-            cluster.world.run_for(100 * MS).unwrap();
-        }
-        cluster.world.run_for(3_000 * MS).unwrap();
-        cluster.bytes(&["gossip"]) / nodes
+    cluster.world.run_for(3_000 * MS).unwrap();
+    cluster.world.count_traffic();
+    cluster.world.take_notes();
+    for prefix in prefixes(peak_depth() - 1).take(32) {
+        cluster.world.ask(0, Ask::Split(prefix)).unwrap();
+        cluster.world.run_for(100 * MS).unwrap();
+    }
+    cluster.world.run_for(3_000 * MS).unwrap();
+
+    let changes_a_route = |(_, note): &&(_, Note)| {
+        matches!(note, Note::Leads { .. } | Note::Roster { .. } | Note::Handoff { stage: Stage::Sealed, .. })
     };
-    let (idle, busy) = (gossip(&mut std::iter::empty()), gossip(&mut prefixes(peak_depth() - 1)));
-    let for_each_split = (busy - idle) / CHANGES as u64;
-    println!("each of {nodes} nodes gossips {} bytes a second when idle, and {for_each_split} for a split", idle / 5);
-    // A split changes two routes of about 130 bytes, and each is pushed to log n nodes.
-    assert!(idle / 5 < 3_000 && for_each_split < 2 * 200 * u64::from(nodes.ilog2()));
+    let changes = cluster.world.take_notes().iter().filter(changes_a_route).count() as u64;
+    let nodes = cluster.world.nodes().count() as u64;
+    let bytes = cluster.bytes(&["gossip"]) / nodes / changes;
+    println!("each of {nodes} nodes gossips {bytes} bytes for each of {changes} changes");
+    // A route takes about 150 bytes, and is pushed to log n nodes.
+    assert!(bytes < 200 * u64::from(nodes.ilog2()));
 }

@@ -29,4 +29,4 @@ pub use request::{Answer, NodeCapacity, Op, PeerOp, Request, Response, Unavailab
 pub use settings::{ClusterConfig, DEFAULT_RETRY_WINDOW, Policy};
 pub use share::{Claim, Share, TokenId};
 pub use status::{NodeStatus, ReplicaStatus, Role};
-pub use token::{Denial, Fingerprint, Grant, Scope, Secret, Token, TokensVersion};
+pub use token::{Denial, Fingerprint, Grant, NodesDigest, Scope, Secret, Token, TokensVersion};

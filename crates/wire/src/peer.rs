@@ -57,9 +57,13 @@ pub enum PeerMessage {
     Gossip(Box<Gossip>),
     /// Traffic by which to measure a link's packet loss. It holds the sender's count for that link in the last second.
     LinkProbe(PacketCounts),
-    WhichTokens,
-    /// All that the sender knows.
-    Tokens(Vec<Arc<Token>>),
+    /// "Which tokens do you know, beyond this version?"
+    WhichTokens(TokensVersion),
+    /// With those of version `since`, these are all that the sender knows.
+    Tokens {
+        since: TokensVersion,
+        tokens: Vec<Arc<Token>>,
+    },
     Forward(Envelope),
 }
 

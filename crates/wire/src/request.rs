@@ -8,7 +8,9 @@ use ledger::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Addr, Boot, Condition, Denial, DiskId, Intent, NodeRecord, NodeStatus, Policy, Route, Token, TokenId};
+use crate::{
+    Addr, Boot, Condition, Denial, DiskId, Intent, NodeRecord, NodeStatus, NodesDigest, Policy, Route, Token, TokenId,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Request {
@@ -80,7 +82,8 @@ pub enum Op {
     /// `Tokens`: those that this node knows.
     Tokens,
     /// `TokenPut`, once this node has the token or its revocation on disk. Or `Conflict`, if there are too many.
-    PutToken(Arc<Token>),
+    /// The digest is of the nodes that the caller will ask in any case.
+    PutToken(Arc<Token>, NodesDigest),
     /// Refused from clients.
     Peer(PeerOp),
 }
@@ -131,7 +134,7 @@ impl Op {
             Op::Peer(PeerOp::Deliver(delivery)) => Some(delivery.prefix.first()),
             Op::Peer(PeerOp::Load(key) | PeerOp::Cut { key, .. } | PeerOp::Cursors { key, .. }) => Some(*key),
             Op::Routes | Op::Status | Op::NodeRecords | Op::Audit | Op::Tokens => None,
-            Op::SetPolicy(_) | Op::Assign(..) | Op::Trust(_) | Op::PutToken(_) => None,
+            Op::SetPolicy(_) | Op::Assign(..) | Op::Trust(_) | Op::PutToken(..) => None,
             Op::Peer(PeerOp::Expect(_) | PeerOp::Import { .. } | PeerOp::Capacity) => None,
         }
     }
@@ -209,7 +212,8 @@ pub enum Answer {
     },
     /// With the shard's marker in that cut. None if it does not have the cut.
     Cursors(Option<(Marker, Cursors)>),
-    /// Every node that this one knows, and so every one that has had its tokens from it.
+    /// Every node that this one knows, and so every one that has had its tokens from it. It is empty if those
+    /// are exactly the nodes of the caller's digest.
     TokenPut(Vec<Addr>),
 }
 

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, fmt, sync::Arc};
 use ledger::{AccountId, Query};
 use serde::{Deserialize, Serialize};
 
-use crate::Op;
+use crate::{Addr, Op};
 
 /// What a caller shows to get in. It cannot be printed by accident.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -144,7 +144,7 @@ impl Grant {
             Op::Read(_) | Op::Search(Query::Statement { .. }) => self.has(Scope::Read),
             Op::Status | Op::NodeRecords | Op::Audit => self.has(Scope::Read),
             Op::Issue { .. } | Op::Split(_) | Op::Merge(_) | Op::SetPolicy(_) | Op::Trust(_) => self.has(Scope::Admin),
-            Op::Assign(..) | Op::Tokens | Op::PutToken(_) => self.has(Scope::Admin),
+            Op::Assign(..) | Op::Tokens | Op::PutToken(..) => self.has(Scope::Admin),
             Op::Peer(_) => false,
         }
     }
@@ -168,4 +168,14 @@ pub struct TokensVersion {
     /// Tokens made, plus tokens revoked.
     pub changes: u32,
     pub digest: u64,
+}
+
+/// Stands for a set of nodes. It detects accidents only, since nobody but a member of the cluster can add a node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodesDigest(u64);
+
+impl NodesDigest {
+    pub fn of(nodes: &BTreeSet<Addr>) -> NodesDigest {
+        NodesDigest(ledger::digest(nodes))
+    }
 }

@@ -14,10 +14,9 @@
 //! directly, or are redirected.
 
 use std::{
+    borrow::Cow,
     cell::OnceCell,
     collections::{BTreeMap, BTreeSet},
-    hash::{BuildHasher, Hash},
-    ops::Range,
     sync::Arc,
     time::Duration,
 };
@@ -25,23 +24,19 @@ use std::{
 use ledger::{Handoff, Prefix, Stream, Watermark};
 use rand::{Rng, seq::IndexedRandom};
 use routing::Routes;
-#[expect(clippy::disallowed_types, reason = "it only summarizes what nodes know, and indexes no table")]
-use rustc_hash::FxBuildHasher;
+use serde::Serialize;
 use wire::{Addr, Gossip, Intent, NodeRecord, PeerMessage, Policy, Route};
 
 use crate::env::{Env, wal::Record};
 
-/// Routes change far more often than nodes do, so each kind has its own slots in a summary.
-const NODE_SLOTS: Range<usize> = 0..16;
-const ROUTE_SLOTS: Range<usize> = 16..64;
+/// The fewest slots in a summary. A larger cluster has about one for each shard, so that a slot which differs costs a
+/// route or two. It sends summaries less often in proportion, so their bytes do not grow with the cluster.
+const MIN_SLOTS: usize = 64;
 
 /// The most gossip packets that the whole cluster pushes in a second. Each node gets an equal share.
 const CLUSTER_PUSHES: usize = 20_000;
 /// The lower and upper bounds on one node's share, in packets a second.
 const NODE_PUSHES: [usize; 2] = [20, 1_000];
-/// While changes are being batched, summaries differ even if nothing was lost. So then only one pull in this many is
-/// made.
-const PULLS_SKIPPED: u32 = 10;
 
 pub(crate) struct Hints {
     /// The address of every known node that has not been removed.
@@ -149,42 +144,38 @@ impl Hints {
     }
 
     fn summary(&self) -> &[u32] {
-        self.summary.get_or_init(|| self.summarize())
+        self.summary.get_or_init(|| self.summarize(self.routes.spans().count().next_power_of_two().max(MIN_SLOTS)))
     }
 
-    fn summarize(&self) -> Vec<u32> {
-        let mut summary = vec![0; ROUTE_SLOTS.end];
+    fn summarize(&self, slots: usize) -> Vec<u32> {
+        let mut summary = vec![0; slots];
         summary[0] = hash(self.policy.0);
-        self.nodes.iter().for_each(|node| summary[slot(node, NODE_SLOTS)] ^= hash(node));
-        self.node_records
-            .values()
-            .for_each(|node_record| summary[slot(&node_record.addr, NODE_SLOTS)] ^= hash(node_record));
+        self.nodes.iter().for_each(|node| summary[slot(node, slots)] ^= hash(node));
+        self.node_records.iter().for_each(|(node, record)| summary[slot(node, slots)] ^= hash(record));
         for (prefix, route) in self.routes.spans() {
-            summary[slot(prefix, ROUTE_SLOTS)] ^= hash((prefix, route.marker, route.term, route.roster.version));
+            summary[slot(prefix, slots)] ^= hash((prefix, route.marker, route.term, route.roster.version));
         }
-        self.watermarks.iter().for_each(|(stream, watermark)| summary[slot(stream, ROUTE_SLOTS)] ^= hash(watermark));
+        self.watermarks.iter().for_each(|(stream, watermark)| summary[slot(stream, slots)] ^= hash(watermark));
         summary
     }
 
-    /// What this node knows in the slots where `theirs` differs.
-    fn differences(&self, theirs: &[u32]) -> Gossip {
-        let ours = self.summary();
-        let differs = |slot: usize| theirs.get(slot) != Some(&ours[slot]);
-        let routes = self.routes.spans().filter(|(prefix, _)| differs(slot(prefix, ROUTE_SLOTS)));
-        Gossip {
-            nodes: self.nodes.iter().filter(|node| differs(slot(node, NODE_SLOTS))).cloned().collect(),
-            node_records: self
-                .node_records
-                .values()
-                .filter(|node_record| differs(slot(&node_record.addr, NODE_SLOTS)))
-                .cloned()
-                .collect(),
+    /// What this node knows in the slots where `theirs` differs. None if none does.
+    fn differences(&self, theirs: &[u32]) -> Option<Gossip> {
+        let slots = theirs.len();
+        let ours: Cow<[u32]> =
+            if self.summary().len() == slots { self.summary().into() } else { self.summarize(slots).into() };
+        let differs = |slot: usize| theirs[slot] != ours[slot];
+        let records = self.node_records.values().filter(|record| differs(slot(&record.addr, slots)));
+        let routes = self.routes.spans().filter(|(prefix, _)| differs(slot(prefix, slots)));
+        (*ours != *theirs).then(|| Gossip {
+            nodes: self.nodes.iter().filter(|node| differs(slot(node, slots))).cloned().collect(),
+            node_records: records.cloned().collect(),
             routes: routes.map(|(_, route)| route.clone()).collect(),
-            watermarks: self.watermarks.values().filter(|it| differs(slot(it.stream, ROUTE_SLOTS))).copied().collect(),
+            watermarks: self.watermarks.values().filter(|it| differs(slot(it.stream, slots))).copied().collect(),
             // Always sent, since the summary covers only the version, and two policies set at once may share one.
             policy: Some(self.policy),
             summary: Vec::new(),
-        }
+        })
     }
 
     /// Adopts a route if it is newer than the known one, and queues it for the next push.
@@ -239,8 +230,10 @@ impl Hints {
         if let Some(policy) = gossip.policy {
             self.adopt(policy, env);
         }
-        if !gossip.summary.is_empty() && gossip.summary != self.summary() {
-            env.output.send(from, PeerMessage::Gossip(Box::new(self.differences(&gossip.summary))));
+        if !gossip.summary.is_empty()
+            && let Some(differences) = self.differences(&gossip.summary)
+        {
+            env.output.send(from, PeerMessage::Gossip(Box::new(differences)));
         }
     }
 
@@ -262,7 +255,8 @@ impl Hints {
     /// One round of anti-entropy. The partner is usually a finger, to which a connection is already open. Sometimes it
     /// is any node at all, in case every finger is dead.
     pub fn pull_from_somebody(&mut self, env: &mut Env) {
-        if env.now < self.next_push && !env.rng.random_ratio(1, PULLS_SKIPPED) {
+        let sends_summary = env.rng.random_ratio(MIN_SLOTS as u32, self.summary().len() as u32);
+        if !sends_summary && env.now < self.next_push {
             return;
         }
         let partner = if env.rng.random_ratio(1, 4) {
@@ -271,8 +265,11 @@ impl Hints {
         } else {
             self.fingers(&env.config.addr).choose(&mut env.rng)
         };
-        if let Some(partner) = partner.cloned() {
-            self.pull(&partner, env);
+        match partner.cloned() {
+            Some(partner) if sends_summary => self.pull(&partner, env),
+            // An idle node must still be heard, since every packet carries its clock and its version of the tokens.
+            Some(partner) => env.output.send(&partner, PeerMessage::Gossip(Box::default())),
+            None => {}
         }
     }
 
@@ -287,10 +284,11 @@ pub(crate) fn send_route(to: &Addr, route: Arc<Route>, env: &mut Env) {
     env.output.send(to, PeerMessage::Gossip(Box::new(Gossip { routes: vec![route], ..Gossip::default() })));
 }
 
-fn hash(value: impl Hash) -> u32 {
-    FxBuildHasher.hash_one(value) as u32
+/// Prefixes differ only in their highest bits, so it takes a hash that mixes well to spread them over the slots.
+fn hash(value: impl Serialize) -> u32 {
+    ledger::digest(&value) as u32
 }
 
-fn slot(value: impl Hash, slots: Range<usize>) -> usize {
-    slots.start + hash(value) as usize % slots.len()
+fn slot(value: impl Serialize, slots: usize) -> usize {
+    hash(value) as usize % slots
 }

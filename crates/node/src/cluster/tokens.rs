@@ -4,15 +4,16 @@
 //! in any order, and neither an old disk nor a late packet can bring a revoked token back.
 //!
 //! Every packet carries its sender's version, and a node that hears a greater one than its own asks for the sender's
-//! tokens. So a change travels with any traffic at all, and needs no leader and no majority.
+//! tokens. So a change travels with any traffic at all, and needs no leader and no majority. If the sender has had the
+//! asker's version itself, it sends only the changes since then.
 //!
 //! A node sends its tokens only to nodes whose addresses it has synced to disk, and it returns all of those addresses
 //! to a caller who changes a token. By repeating the change at each node named, the caller reaches every node that may
-//! have the token, or learns which one does not answer.
+//! have the token, or learns which one does not answer. The list is left out if the caller already has the same one.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use wire::{Addr, Answer, Fingerprint, PeerMessage, Response, Token, TokensVersion, Unavailable};
+use wire::{Addr, Answer, Fingerprint, NodesDigest, PeerMessage, Response, Token, TokensVersion, Unavailable};
 
 use super::gossip::Hints;
 use crate::{
@@ -29,11 +30,14 @@ const REQUEST_INTERVAL: Duration = Duration::from_millis(100);
 pub struct Tokens {
     known: BTreeMap<Fingerprint, Arc<Token>>,
     version: TokensVersion,
+    /// Each change in the order that this run learned it, with the version before it.
+    changes: Vec<(TokensVersion, Arc<Token>)>,
     /// Whether, since it started, this node has at some point known all the tokens that a peer knew.
     has_caught_up: bool,
     next_request: Duration,
-    /// Nodes that wait for the tokens, each with the log write that must be synced first, which holds its address.
-    requesters: BTreeMap<Addr, u64>,
+    /// Nodes that wait for the tokens. Each has its version, and the log write that holds its address, which must be
+    /// synced first.
+    requesters: BTreeMap<Addr, (TokensVersion, u64)>,
 }
 
 impl Tokens {
@@ -57,11 +61,18 @@ impl Tokens {
         let (old, new) = (self.known.get(&token.fingerprint).map_or(0, stage), stage(token));
         if new > old {
             let digest = |stage: u32| if stage == 0 { 0 } else { token.fingerprint.id().rotate_left(stage) };
+            self.changes.push((self.version, token.clone()));
             self.version.changes += new - old;
             self.version.digest ^= digest(old) ^ digest(new);
             self.known.insert(token.fingerprint, token.clone());
         }
         new > old
+    }
+
+    /// The changes since this node had that version. None if it never did.
+    fn changes_since(&self, version: TokensVersion) -> Option<&[(TokensVersion, Arc<Token>)]> {
+        let later = &self.changes[self.changes.partition_point(|(before, _)| *before < version)..];
+        (later.first().map_or(self.version, |(before, _)| *before) == version).then_some(later)
     }
 
     /// False until this node has caught up with a peer. Until then, an unknown token may be valid and a known one
@@ -93,33 +104,39 @@ impl Tokens {
             self.has_caught_up = true;
         } else if env.now >= self.next_request {
             self.next_request = env.now + REQUEST_INTERVAL;
-            env.output.send(with, PeerMessage::WhichTokens);
+            env.output.send(with, PeerMessage::WhichTokens(self.version));
         }
     }
 
     /// Queues a node's request for the tokens. A removed node is ignored until gossip shows that it has returned to
     /// service.
-    pub(crate) fn note_request(&mut self, requester: &Addr, hints: &mut Hints, env: &mut Env) {
+    pub(crate) fn note_request(&mut self, requester: &Addr, theirs: TokensVersion, hints: &mut Hints, env: &mut Env) {
         hints.meet(requester, env);
         if hints.nodes().contains(requester) {
-            self.requesters.entry(requester.clone()).or_insert(env.wal.latest());
+            self.requesters.entry(requester.clone()).or_insert((theirs, env.wal.latest())).0 = theirs;
         }
     }
 
     pub(crate) fn tell(&mut self, env: &mut Env) {
-        for (requester, _) in self.requesters.extract_if(.., |_, write| env.wal.is_synced(*write)) {
-            env.output.send(&requester, PeerMessage::Tokens(self.known.values().cloned().collect()));
+        let ready = Vec::from_iter(self.requesters.extract_if(.., |_, (_, write)| env.wal.is_synced(*write)));
+        for (requester, (theirs, _)) in ready {
+            let (since, tokens) = match self.changes_since(theirs) {
+                Some(changes) => (theirs, changes.iter().map(|(_, token)| token.clone()).collect()),
+                None => (TokensVersion::default(), self.known.values().cloned().collect()),
+            };
+            env.output.send(&requester, PeerMessage::Tokens { since, tokens });
         }
     }
 
-    pub(crate) fn hear(&mut self, tokens: Vec<Arc<Token>>, env: &mut Env) {
+    pub(crate) fn hear(&mut self, since: TokensVersion, tokens: Vec<Arc<Token>>, env: &mut Env) {
         tokens.into_iter().for_each(|token| self.learn(token, env));
-        self.has_caught_up = true;
+        // The answer may have been meant for an earlier run, which knew more than this one does.
+        self.has_caught_up |= self.changes_since(since).is_some();
     }
 
     /// Creates or revokes a token, and answers once that is synced. A node that may have missed a revocation creates no
     /// token, or the holder of a revoked one could use it there to make another.
-    pub(crate) fn put(&mut self, caller: Caller, token: Arc<Token>, hints: &Hints, env: &mut Env) {
+    pub(crate) fn put(&mut self, caller: Caller, token: Arc<Token>, nodes: NodesDigest, hints: &Hints, env: &mut Env) {
         let is_new = !self.known.contains_key(&token.fingerprint) && !token.revoked;
         let refusal = match (token.grant.validate(), &caller) {
             (Err(problem), _) => Answer::Invalid(problem.into()),
@@ -130,7 +147,8 @@ impl Tokens {
             }
             (_, &Caller::Client(client, id)) => {
                 self.learn(token, env);
-                let answer = Answer::TokenPut(hints.nodes().iter().cloned().collect());
+                let is_news = NodesDigest::of(hints.nodes()) != nodes;
+                let answer = Answer::TokenPut(hints.nodes().iter().filter(|_| is_news).cloned().collect());
                 return env.wal.after_sync(Effect::Respond(client, Response::new(id, answer)));
             }
         };
@@ -165,6 +183,24 @@ mod tests {
         assert!(both > version_after(&[(1, false), (2, false)]) && both > version_after(&[(1, true)]));
     }
 
+    #[test]
+    fn only_the_changes_are_sent_and_only_a_node_that_had_the_rest_has_then_caught_up() {
+        let changes = [(1, false), (2, false), (1, true)];
+        let mut node = testing::start(testing::config("n1"), Recovery::default()).unwrap();
+        let (env, mut tokens) = (&mut node.cx.env, Tokens::default());
+        changes.iter().for_each(|&(byte, revoked)| tokens.learn(token(byte, revoked).into(), env));
+        let count_since = |changes| tokens.changes_since(version_after(changes)).map(<[_]>::len);
+        assert_eq!([0, 2, 3].map(|known| count_since(&changes[..known])), [Some(3), Some(1), Some(0)]);
+        assert_eq!(count_since(&[(2, false)]), None);
+
+        for known in [1, 2] {
+            let mut asker = Tokens::default();
+            changes[..known].iter().for_each(|&(byte, revoked)| asker.learn(token(byte, revoked).into(), env));
+            asker.hear(version_after(&changes[..2]), vec![token(1, true).into()], env);
+            assert_eq!(asker.has_caught_up, known == 2);
+        }
+    }
+
     /// One turn, whose write is then synced to `disk`.
     fn turn(node: &mut Node, disk: &mut Recovery) -> Vec<Effect> {
         let effects = Vec::from_iter(node.turn(Now::default()));
@@ -197,16 +233,29 @@ mod tests {
         node.handle(Now::default(), Event::Packet("n2".into(), packet(PeerMessage::Welcome(cluster_config))));
         turn(&mut node, &mut disk);
 
-        node.handle(Now::default(), Event::Packet("new".into(), packet(PeerMessage::WhichTokens)));
-        let tells = |effect: &Effect| matches!(effect, Effect::Send(_, it) if it.messages.iter().any(|it| matches!(it, PeerMessage::Tokens(_))));
+        node.handle(
+            Now::default(),
+            Event::Packet("new".into(), packet(PeerMessage::WhichTokens(TokensVersion::default()))),
+        );
+        let tells = |effect: &Effect| matches!(effect, Effect::Send(_, it) if it.messages.iter().any(|it| matches!(it, PeerMessage::Tokens { .. })));
         let unsynced = turn(&mut node, &mut disk);
         assert!(!unsynced.iter().any(tells) && turn(&mut node, &mut disk).iter().any(tells));
 
         let mut node = testing::start(config, disk).unwrap();
-        let revoke = Request::new(1, false, Op::PutToken(token(1, true).into()));
+        let revoke = Request::new(
+            1,
+            false,
+            Op::PutToken(token(1, true).into(), NodesDigest::of(&["n1".into(), "n2".into()].into())),
+        );
         node.handle(Now::default(), Event::Request(ClientId(1), revoke));
         let names_it = |effect: &Effect| matches!(effect, Effect::Respond(_, Response { answer: Answer::TokenPut(nodes), .. }) if nodes.contains(&"new".into()));
         assert!((0..2).any(|_| turn(&mut node, &mut Recovery::default()).iter().any(names_it)));
+
+        let all = NodesDigest::of(&["n1", "n2", "new"].map(Addr::from).into());
+        let revoke = Request::new(2, false, Op::PutToken(token(2, true).into(), all));
+        node.handle(Now::default(), Event::Request(ClientId(1), revoke));
+        let names_none = |effect: &Effect| matches!(effect, Effect::Respond(_, Response { answer: Answer::TokenPut(nodes), .. }) if nodes.is_empty());
+        assert!((0..2).any(|_| turn(&mut node, &mut Recovery::default()).iter().any(names_none)));
     }
 
     #[test]

@@ -73,7 +73,7 @@ impl Leader {
             Op::Routes
             | Op::Audit
             | Op::Tokens
-            | Op::PutToken(_)
+            | Op::PutToken(..)
             | Op::Status
             | Op::SetPolicy(_)
             | Op::NodeRecords

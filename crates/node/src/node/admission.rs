@@ -48,8 +48,8 @@ impl Node {
                 return self.answer_once_synced(caller, answer);
             }
             (_, Op::Tokens) => Answer::Tokens(self.tokens.all().cloned().collect()),
-            (_, Op::PutToken(token)) => {
-                return self.tokens.put(caller, token.clone(), &self.cx.hints, &mut self.cx.env);
+            (_, Op::PutToken(token, nodes)) => {
+                return self.tokens.put(caller, token.clone(), *nodes, &self.cx.hints, &mut self.cx.env);
             }
             (_, Op::Audit) => return self.auditor.request(caller, token, &mut self.cx),
             (_, &Op::Peer(PeerOp::CurrencyOf(account)))

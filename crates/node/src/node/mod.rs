@@ -312,8 +312,8 @@ impl Node {
                 self.joining.welcomed(from, cluster_config, &mut cx.hints, &mut cx.env)
             }
             PeerMessage::LinkProbe(counts) => cx.load.health.hear_probe(from, counts, cx.env.now),
-            PeerMessage::WhichTokens => self.tokens.note_request(from, &mut cx.hints, &mut cx.env),
-            PeerMessage::Tokens(tokens) => self.tokens.hear(tokens, &mut cx.env),
+            PeerMessage::WhichTokens(theirs) => self.tokens.note_request(from, theirs, &mut cx.hints, &mut cx.env),
+            PeerMessage::Tokens { since, tokens } => self.tokens.hear(since, tokens, &mut cx.env),
             PeerMessage::Gossip(gossip) => cx.hints.hear_gossip(from, *gossip, &mut cx.env),
         }
     }

@@ -116,8 +116,8 @@ fn a_revocation_names_a_node_that_has_the_tokens_though_no_list_has_it_yet() {
     let cluster =
         bench.cluster.nodes[0].remote().status().unwrap().cluster_config.map(|cluster_config| cluster_config.cluster);
     let mut newcomer = Peer::dial(&bench, &name);
-    newcomer.say(&packet(cluster, PeerMessage::WhichTokens));
-    while !newcomer.hear::<Packet>().messages.iter().any(|message| matches!(message, PeerMessage::Tokens(_))) {}
+    newcomer.say(&packet(cluster, PeerMessage::WhichTokens(Default::default())));
+    while !newcomer.hear::<Packet>().messages.iter().any(|message| matches!(message, PeerMessage::Tokens { .. })) {}
 
     let revoked = bench.runtime.block_on(bench.client.revoke_token(id)).unwrap().unwrap();
     assert_eq!(revoked.unconfirmed, [name.local_addr().unwrap().to_string().as_str().into()]);

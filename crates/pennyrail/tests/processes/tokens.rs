@@ -120,7 +120,7 @@ fn a_stolen_token_cannot_hide_from_its_revocation_behind_a_decoy_with_its_id() {
         let mut fingerprint = Fingerprint([filler; 32]);
         fingerprint.0[..8].copy_from_slice(&id.to_be_bytes());
         let decoy = Token { fingerprint, grant: grant(&["admin"], None), revoked: false };
-        ask(&bench.cluster.nodes[0].addr, &stolen, Op::PutToken(decoy.into())).unwrap();
+        ask(&bench.cluster.nodes[0].addr, &stolen, Op::PutToken(decoy.into(), Default::default())).unwrap();
     }
     bench.runtime.block_on(bench.client.revoke_token(id)).unwrap().unwrap();
     assert_eq!(bench.http(0, &stolen, "GET /v1/tokens", "").0, 401);
