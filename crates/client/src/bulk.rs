@@ -1,8 +1,9 @@
 //! Opens and funds many accounts, by the same calls that anybody makes.
 //!
 //! Paying each from the reserve would put every debit on one shard. So the reserve pays the whole sum once, to be
-//! shared among *cashiers*: ordinary accounts, one under each short prefix, which pay their neighbours and end
-//! empty. Those payments spread over the shards as the accounts do, and seldom need a receipt.
+//! shared among *distributors*: ordinary accounts, one under each short prefix, which pay their neighbours and end
+//! empty. Those payments spread over the shards as the accounts do, and seldom need a receipt. The currency's own
+//! cashiers are left alone, since top-ups may be drawing on them.
 
 use std::{collections::HashMap, ops::Range, sync::Arc, thread, time::Duration};
 
@@ -21,9 +22,9 @@ const SLAB: u64 = 1 << 24;
 /// A client works on one thread, which a large cluster outruns.
 const MAX_CLIENTS: usize = 4;
 
-/// The length of a cashier's prefix.
-const CASHIER_DEPTH: u8 = 6;
-const CASHIERS: usize = 1 << CASHIER_DEPTH;
+/// The length of a distributor's prefix.
+const DISTRIBUTOR_DEPTH: u8 = 6;
+const DISTRIBUTORS: usize = 1 << DISTRIBUTOR_DEPTH;
 
 /// Loading is slow to give up, since nobody is waiting on any one call.
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -71,7 +72,7 @@ impl Client {
     /// The reserve is debited once, by the whole sum.
     ///
     /// An account whose balance has ever changed is not funded again, so a load that was interrupted can be run
-    /// again once its credits have arrived. That also recovers what it left with its cashiers.
+    /// again once its credits have arrived. That also recovers what it left with its distributors.
     /// Two loads must not run on the same accounts at once.
     pub async fn load(&self, bulk: Bulk, progress: impl FnMut(u64)) -> Result<(), BulkError> {
         self.load_each(bulk.accounts, bulk.currency, move |_| bulk.balance, progress).await
@@ -86,7 +87,7 @@ impl Client {
         mut progress: impl FnMut(u64),
     ) -> Result<(), BulkError> {
         let clients = self.bulk_clients().await;
-        let cashiers = Arc::new(Cashiers::new(currency, accounts.start));
+        let distributors = Arc::new(Distributors::new(currency, accounts.start));
         // Opening an account is one half of its work, and funding it the other.
         let mut halves = 0;
         let mut advance = |more: u64| {
@@ -94,7 +95,7 @@ impl Client {
             progress(halves / 2);
         };
 
-        let (mut unfunded, mut owed) = (Vec::new(), [0; CASHIERS]);
+        let (mut unfunded, mut owed) = (Vec::new(), [0; DISTRIBUTORS]);
         let slab = |first: u64| first..accounts.end.min(first.saturating_add(SLAB));
         let chunks = accounts.clone().step_by(SLAB as usize).map(slab).flat_map(chunks_of_neighbours);
         let open = |client, numbers| open_chunk(client, numbers, currency, balance.clone());
@@ -105,7 +106,7 @@ impl Client {
         })
         .await?;
 
-        cashiers.stock(&clients[0], owed).await?;
+        distributors.stock(&clients[0], owed).await?;
 
         // No shard is narrower than a bucket, and a shard credits each stream in order. So when a bucket's last
         // receipt has been credited, they all have.
@@ -113,7 +114,7 @@ impl Client {
         let bucket_depth = cluster_config.map_or(64, |cluster_config| cluster_config.max_depth.min(64));
         let mut last_credits: HashMap<(Stream, Prefix), Credit> = HashMap::new();
         let brake = Brake::new(self);
-        let fund = |client, chunk| fund_chunk(client, chunk, cashiers.clone(), brake.clone(), balance.clone());
+        let fund = |client, chunk| fund_chunk(client, chunk, distributors.clone(), brake.clone(), balance.clone());
         in_window(&clients, unfunded.into_iter(), fund, |(funded, credits)| {
             for credit @ (payee, receipt) in credits {
                 let bucket = Prefix::of(payee.key(), bucket_depth);
@@ -136,28 +137,29 @@ impl Client {
 }
 
 /// The same for every run of one load, and different from any other load's.
-struct Cashiers {
+struct Distributors {
     currency: Currency,
-    ids: [AccountId; CASHIERS],
+    ids: [AccountId; DISTRIBUTORS],
 }
 
-impl Cashiers {
-    fn new(currency: Currency, first_account: u64) -> Cashiers {
+impl Distributors {
+    fn new(currency: Currency, first_account: u64) -> Distributors {
         let name = u128::from(u32::from_be_bytes(*b"CASH")) << 96 | u128::from(u32::from(currency)) << 64;
         let salt = id(first_account).key().0;
         let candidates = || (0..).map(|number| AccountId::from(name | u128::from(salt ^ number)));
-        let under =
-            |place| candidates().find(|id| Cashiers::place(*id) == place).expect("no id has a key under the prefix");
-        Cashiers { currency, ids: std::array::from_fn(under) }
+        let under = |place| {
+            candidates().find(|id| Distributors::place(*id) == place).expect("no id has a key under the prefix")
+        };
+        Distributors { currency, ids: std::array::from_fn(under) }
     }
 
-    /// Which cashier pays this account.
+    /// Which distributor pays this account.
     fn place(account: AccountId) -> usize {
-        (account.key().0 >> (64 - CASHIER_DEPTH)) as usize
+        (account.key().0 >> (64 - DISTRIBUTOR_DEPTH)) as usize
     }
 
     /// Leaves each with exactly what it owes.
-    async fn stock(&self, client: &Client, owed: [u128; CASHIERS]) -> Result<(), BulkError> {
+    async fn stock(&self, client: &Client, owed: [u128; DISTRIBUTORS]) -> Result<(), BulkError> {
         let reserve = AccountId::reserve(self.currency);
         let payment =
             |from, to, sum: u128| Some(Payment { from, to, amount: u64::try_from(sum).ok()?.try_into().ok()? });
@@ -166,7 +168,7 @@ impl Cashiers {
         let mut leftovers = Vec::new();
         for (found, id) in client.account_batch(&self.ids).await.into_iter().zip(self.ids) {
             let found = found.map_err(|error| BulkError::Open(id, error))?;
-            leftovers.extend(found.and_then(|cashier| payment(id, reserve, cashier.balance.into())));
+            leftovers.extend(found.and_then(|distributor| payment(id, reserve, distributor.balance.into())));
         }
         pay(leftovers).await?;
 
@@ -179,7 +181,7 @@ impl Cashiers {
         }
         open_all(client, owing.iter().map(|(id, _)| *id).collect(), self.currency).await?;
         pay(payment(reserve, head, total).into_iter().collect()).await?;
-        pay(others.iter().filter_map(|&(cashier, sum)| payment(head, cashier, sum)).collect()).await
+        pay(others.iter().filter_map(|&(distributor, sum)| payment(head, distributor, sum)).collect()).await
     }
 }
 
@@ -208,18 +210,18 @@ fn id(number: u64) -> AccountId {
     u128::from(number).into()
 }
 
-/// Also gives what each cashier owes the accounts.
+/// Also gives what each distributor owes the accounts.
 async fn open_chunk(
     client: Client,
     numbers: Vec<u64>,
     currency: Currency,
     balance: impl Fn(u64) -> Option<Amount>,
-) -> Result<(Chunk, [u128; CASHIERS]), BulkError> {
+) -> Result<(Chunk, [u128; DISTRIBUTORS]), BulkError> {
     let is_due = open_all(&client, numbers.iter().copied().map(id).collect(), currency).await?;
     let due = numbers.iter().zip(is_due).filter_map(|(&number, is_due)| is_due.then_some(number)).collect();
     let chunk = Chunk { accounts: numbers.len() as u64, due };
-    let mut owed = [0; CASHIERS];
-    chunk.dues(balance).for_each(|(account, amount)| owed[Cashiers::place(account)] += u128::from(amount.get()));
+    let mut owed = [0; DISTRIBUTORS];
+    chunk.dues(balance).for_each(|(account, amount)| owed[Distributors::place(account)] += u128::from(amount.get()));
     Ok((chunk, owed))
 }
 
@@ -227,12 +229,12 @@ async fn open_chunk(
 async fn fund_chunk(
     client: Client,
     chunk: Chunk,
-    cashiers: Arc<Cashiers>,
+    distributors: Arc<Distributors>,
     brake: Brake,
     balance: impl Fn(u64) -> Option<Amount>,
 ) -> Result<(u64, Vec<Credit>), BulkError> {
     brake.released().await;
-    let payment = |(to, amount)| Payment { from: cashiers.ids[Cashiers::place(to)], to, amount };
+    let payment = |(to, amount)| Payment { from: distributors.ids[Distributors::place(to)], to, amount };
     let payments = chunk.dues(balance).map(payment).collect();
     Ok((chunk.accounts, pay_all(&client, payments).await?))
 }

@@ -28,6 +28,7 @@
 mod admin;
 mod brake;
 mod bulk;
+mod cashiers;
 mod client;
 mod driver;
 mod history;
@@ -40,6 +41,7 @@ mod tokens;
 
 pub use access::Credentials;
 pub use bulk::{Bulk, BulkError};
+pub use cashiers::Refill;
 pub use client::{Client, ConnectError};
 pub use history::PastTransfer;
 pub use ids::{new_transfer_id, transfer_id_for};

@@ -19,7 +19,7 @@ use tokio::{runtime::Runtime, task::JoinSet};
 use wire::{Addr, NodeStatus, Policy, Role};
 
 use crate::{
-    load::{Book, SUPPLY},
+    load::{Book, CASHIER_BALANCE, SUPPLY},
     scenario::{Pool, Scenario},
 };
 
@@ -30,6 +30,9 @@ const REST_WITHIN: Duration = Duration::from_secs(60);
 
 /// Bulk work is shared among this many clients at most, each with its own thread's worth of work.
 const BULK_CLIENTS: usize = 4;
+
+/// Nodes whose status is asked for at once.
+const ASKING_THREADS: usize = 32;
 
 /// Reads in one batch, and batches under way for each client.
 const READ_BATCH: usize = 4096;
@@ -49,7 +52,16 @@ pub fn find_nodes(urls: &[String], credentials: &Credentials) -> Result<BTreeMap
             remote.status().with_context(|| format!("{url} is not the HTTP port of a node run with --drill"))?;
         Ok((status.addr, remote))
     };
-    urls.iter().map(find).collect()
+    ask_each(urls, find).map(BTreeMap::from_iter)
+}
+
+/// Asks several nodes at a time, since a thousand in turn would take seconds.
+fn ask_each<N: Sync, T: Send>(nodes: &[N], ask: impl Fn(&N) -> Result<T> + Sync) -> Result<Vec<T>> {
+    thread::scope(|scope| {
+        let shares = nodes.chunks(nodes.len().div_ceil(ASKING_THREADS).max(1));
+        let threads = Vec::from_iter(shares.map(|share| scope.spawn(|| Vec::from_iter(share.iter().map(&ask)))));
+        threads.into_iter().flat_map(|thread| thread.join().expect("a thread that asked a node panicked")).collect()
+    })
 }
 
 /// A node that has no file descriptor left closes the connection without a word.
@@ -63,8 +75,8 @@ pub fn turned_away(node: &Addr) -> String {
 pub fn shards_at_rest(nodes: &BTreeMap<Addr, Remote>) -> Result<Vec<Marker>> {
     let began = Instant::now();
     loop {
-        let status = |(node, remote): (_, &Remote)| remote.status().with_context(|| turned_away(node));
-        let statuses: Vec<NodeStatus> = nodes.iter().map(status).collect::<Result<_>>()?;
+        let status = |&(node, remote): &(&Addr, &Remote)| remote.status().with_context(|| turned_away(node));
+        let statuses: Vec<NodeStatus> = ask_each(&Vec::from_iter(nodes), status)?;
         let leaders = statuses.iter().flat_map(|status| &status.replicas).filter(|it| it.role == Role::Leader);
         let markers: Option<Vec<_>> =
             leaders.map(|it| it.marker.filter(|_| it.handoff.is_none() && it.receipts == 0)).collect();
@@ -121,6 +133,10 @@ impl Operator {
             reserve.is_some_and(|reserve| reserve.sequence == 1),
             "this cluster already has the accounts of this seed; give another --seed"
         );
+        if book.has_cashiers {
+            let refill = self.client.refill_cashiers(book.currency, CASHIER_BALANCE);
+            self.block_on(refill).context("cannot fill the cashiers")?;
+        }
         self.open_accounts(book)
     }
 

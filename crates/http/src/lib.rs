@@ -5,6 +5,7 @@
 
 pub mod audit;
 mod batch;
+pub mod cashiers;
 mod dashboard;
 mod guard;
 mod history;
@@ -55,6 +56,7 @@ type Segment = Result<Path<String>, PathRejection>;
     info(title = "Pennyrail", description = "A prepaid-wallet ledger. Any node takes any request."),
     paths(
         money::put_currency,
+        cashiers::put_cashiers,
         money::put_account,
         money::get_account,
         money::post_transfer,
@@ -95,6 +97,7 @@ async fn description() -> impl IntoResponse {
 pub fn router(client: Client) -> Router {
     Router::new()
         .route("/v1/currencies/{code}", put(money::put_currency))
+        .route("/v1/currencies/{code}/cashiers", put(cashiers::put_cashiers))
         .route("/v1/accounts/{id}", put(money::put_account).get(money::get_account))
         .route("/v1/accounts/{id}/entries", get(history::get_entries))
         .route("/v1/accounts/{id}/transfers/{key}", get(history::get_transfer))

@@ -5,7 +5,7 @@
 use std::str::FromStr;
 
 use client::Wait;
-use ledger::{Amount, Bookmark, Currency, Invalid, Prefix, Query, Transfer, TransferId};
+use ledger::{AccountId, Amount, Bookmark, Currency, Invalid, Prefix, Query, Transfer, TransferId};
 use serde::Deserialize;
 use serde_json::{Value, value::RawValue};
 use utoipa::ToSchema;
@@ -30,7 +30,7 @@ pub(crate) struct NewAccount {
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct NewTransfer {
-    #[schema(value_type = schema::AccountId)]
+    #[schema(value_type = schema::Payer)]
     from: Value,
     #[schema(value_type = schema::AccountId, example = "1002")]
     to: Value,
@@ -56,7 +56,7 @@ pub(crate) struct NewBatch<'a> {
 struct KeyedTransfer {
     #[schema(value_type = schema::IdempotencyKey)]
     id: Value,
-    #[schema(value_type = schema::AccountId)]
+    #[schema(value_type = schema::Payer)]
     from: Value,
     #[schema(value_type = schema::AccountId, example = "1002")]
     to: Value,
@@ -162,7 +162,12 @@ pub(crate) fn object<'a, T: Deserialize<'a>>(body: &'a [u8], example: &str) -> R
 }
 
 fn contents(id: TransferId, from: &Value, to: &Value, units: &Value) -> Result<Transfer, Problem> {
-    Ok(Transfer { id, from: string("from", from)?, to: string("to", to)?, amount: amount("amount", units)? })
+    let to = string("to", to)?;
+    let from = match from.as_str().and_then(|from| from.strip_prefix("cashier:")) {
+        Some(code) => AccountId::cashier(text("from", code)?, to),
+        None => string("from", from)?,
+    };
+    Ok(Transfer { id, from, to, amount: amount("amount", units)? })
 }
 
 fn string<T: FromStr<Err = Invalid>>(name: &str, value: &Value) -> Result<T, Problem> {

@@ -10,6 +10,14 @@ use utoipa::{
 #[schema(pattern = "^([0-9]{1,39}|[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12})$", example = "1001")]
 pub struct AccountId(pub String);
 
+/// An account's id, or `cashier:` and a currency's code for the cashier that tops up the payee.
+#[derive(ToSchema)]
+#[schema(
+    pattern = "^([0-9]{1,39}|[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12}|cashier:[A-Z0-9]{3,6})$",
+    example = "1001"
+)]
+pub struct Payer(pub String);
+
 /// A UUIDv7: new for each payment, and the same for its retries. It belongs to the paying account.
 #[derive(ToSchema)]
 #[schema(
@@ -55,7 +63,7 @@ pub struct CurrencyCode(pub String);
 pub struct Prefix(pub String);
 
 /// `read` is any balance, statement, audit or status. `pay` is opening wallets and paying from them, and `reserve` is
-/// paying from a reserve. `admin` is everything.
+/// paying from a reserve or a cashier. `admin` is everything.
 #[derive(ToSchema)]
 #[schema(rename_all = "lowercase")]
 pub enum Scope {

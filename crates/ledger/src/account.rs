@@ -5,7 +5,7 @@ use std::{fmt, str::FromStr};
 use serde::{Deserialize, Serialize};
 use uuid::{Uuid, fmt::Hyphenated};
 
-use crate::{Currency, Invalid, Key};
+use crate::{Currency, Invalid, Key, Prefix};
 
 /// 128 bits chosen by the caller. Two words rather than a `u128`, whose alignment would pad every record.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -13,8 +13,15 @@ pub struct AccountId(u64, u64);
 
 /// The high word of every reserve's id. It reads "RESERVE" in ASCII, and is no valid UUID version.
 const RESERVES: u64 = 0x5245_5345_5256_0045;
+/// Likewise for every cashier: "CASHIER".
+const CASHIERS: u64 = 0x4341_5348_4945_0052;
+/// The length of the prefix that one cashier pays. It can never change, or a retried top-up would reach another payer.
+const CASHIER_DEPTH: u8 = 10;
 
 impl AccountId {
+    /// How many cashiers a currency has.
+    pub const CASHIERS: u32 = 1 << CASHIER_DEPTH;
+
     /// The account in which a currency's supply starts.
     pub fn reserve(currency: Currency) -> AccountId {
         AccountId(RESERVES, u32::from(currency).into())
@@ -23,6 +30,31 @@ impl AccountId {
     /// Only the ledger opens these.
     pub fn is_reserve(self) -> bool {
         self.0 == RESERVES
+    }
+
+    /// The account that pays this payee's top-ups in the reserve's place, so that they spread over the shards.
+    ///
+    /// It depends on nothing but its arguments, so every retry of a top-up reaches the same payer. Its key starts like the
+    /// payee's, so with up to 1,024 even shards the two share one.
+    pub fn cashier(currency: Currency, payee: AccountId) -> AccountId {
+        AccountId::cashier_of(currency, payee.key())
+    }
+
+    /// All of a currency's cashiers, in order of key.
+    pub fn cashiers(currency: Currency) -> impl Iterator<Item = AccountId> {
+        let first_key = |number| Key(u64::from(number) << (64 - CASHIER_DEPTH));
+        (0..AccountId::CASHIERS).map(move |number| AccountId::cashier_of(currency, first_key(number)))
+    }
+
+    /// The id whose key is the payee's prefix, followed by the currency.
+    fn cashier_of(currency: Currency, payee: Key) -> AccountId {
+        let key = Prefix::of(payee, CASHIER_DEPTH).first().0 | u64::from(u32::from(currency));
+        AccountId(CASHIERS, unmix(key) ^ mix(CASHIERS))
+    }
+
+    /// A cashier holds the reserve's money, so paying from it takes the same authority.
+    pub fn is_cashier(self) -> bool {
+        self.0 == CASHIERS
     }
 
     /// `mix(mix(high) ^ low)`, over the id's two 64-bit halves. Stored data depends on this: it can never change.
@@ -37,6 +69,13 @@ pub(crate) const fn mix(word: u64) -> u64 {
     let word = (word ^ word >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let word = (word ^ word >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
     word ^ word >> 31
+}
+
+/// The inverse of [`mix`].
+const fn unmix(word: u64) -> u64 {
+    let word = (word ^ word >> 31 ^ word >> 62).wrapping_mul(0x3196_42b2_d24d_8ec3);
+    let word = (word ^ word >> 27 ^ word >> 54).wrapping_mul(0x96de_1b17_3f11_9089);
+    (word ^ word >> 30 ^ word >> 60).wrapping_sub(0x9e37_79b9_7f4a_7c15)
 }
 
 impl From<u128> for AccountId {
@@ -101,6 +140,20 @@ mod tests {
         assert_eq!(key("0"), "a706dd2f4d197e6f");
         assert_eq!(key("1001"), "dcd5b6702d42b3f2");
         assert_eq!(key("01a2f0c8-7b10-7c3e-9d41-5be0a6f2c917"), "42583917191d616c");
+    }
+
+    /// The id comes from a separate implementation.
+    #[test]
+    fn a_payees_cashier_never_changes_and_lies_beside_it() {
+        let currency = "PNY".parse().unwrap();
+        assert_eq!(AccountId::cashier(currency, 1001.into()).to_string(), "43415348-4945-0052-7e44-1d1e79e0668b");
+        let cashiers = Vec::from_iter(AccountId::cashiers(currency));
+        for payee in (0..10_000).map(AccountId::from) {
+            let cashier = AccountId::cashier(currency, payee);
+            assert!(Prefix::of(payee.key(), 10).contains(cashier.key()) && cashier.is_cashier());
+            assert_eq!(cashier, cashiers[(payee.key().0 >> 54) as usize]);
+            assert_ne!(cashier, AccountId::cashier("EUR".parse().unwrap(), payee));
+        }
     }
 
     #[test]

@@ -43,7 +43,8 @@ impl Books<'_> {
         self.own(id.key())?;
         let found = self.store.account(id);
         let account = found.unwrap_or_else(|| self.empty_account(id, currency));
-        if id.is_reserve() || account.currency != currency {
+        let is_false_cashier = id.is_cashier() && id != AccountId::cashier(currency, id);
+        if id.is_reserve() || is_false_cashier || account.currency != currency {
             return Err(Refusal::Taken);
         }
         if found.is_none() {

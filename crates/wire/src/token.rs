@@ -71,7 +71,7 @@ pub enum Scope {
     Read,
     /// Opening wallets, and paying from them.
     Pay,
-    /// Paying from a reserve.
+    /// Paying from a reserve or from its cashiers, and opening those.
     Reserve,
     /// All of those, and running the cluster. Whoever can make tokens could have the rest anyway.
     Admin,
@@ -128,7 +128,7 @@ impl Grant {
     }
 
     fn may_pay_from(&self, account: AccountId) -> bool {
-        self.has(if account.is_reserve() { Scope::Reserve } else { Scope::Pay })
+        self.has(if account.is_reserve() || account.is_cashier() { Scope::Reserve } else { Scope::Pay })
             && self.payers.as_ref().is_none_or(|payers| payers.contains(&account))
     }
 

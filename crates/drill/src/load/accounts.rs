@@ -12,14 +12,19 @@ use crate::scenario::{Accounts, Pick, Pool, Scenario};
 /// So that no top-up ever finds the reserve empty.
 pub const SUPPLY: Amount = Amount::MAX;
 
+/// Likewise for a cashier. Together they hold an eighth of the supply.
+pub const CASHIER_BALANCE: u64 = 1 << 40;
+
 /// Seeds that are closer than this share no ids. It is five hex digits of a currency's code.
 const SEEDS_APART: u64 = 1 << 20;
 
-/// Numbers every account of a scenario: the riders, the merchants, and last the reserve. Each seed has its own ids
+/// Numbers every account of a scenario: the riders, the merchants, and last the reserve, which stands for its cashiers too. Each seed has its own ids
 /// and currency, so that drills can follow one another on one cluster.
 #[derive(Clone, Debug)]
 pub struct Book {
     pub currency: Currency,
+    /// Whether any flow pays from cashiers. If so they are filled before the load starts.
+    pub has_cashiers: bool,
     seed: u64,
     accounts: Accounts,
 }
@@ -28,7 +33,8 @@ impl Book {
     pub fn new(scenario: &Scenario) -> Book {
         let code = format!("D{:05X}", scenario.seed % SEEDS_APART);
         let currency = code.parse().expect("six capitals and digits are a currency code");
-        Book { currency, seed: scenario.seed, accounts: scenario.accounts.clone() }
+        let has_cashiers = scenario.flows.iter().any(|flow| flow.from.pool == Pool::Cashiers);
+        Book { currency, has_cashiers, seed: scenario.seed, accounts: scenario.accounts.clone() }
     }
 
     pub fn numbers(&self, pool: Pool) -> Range<u32> {
@@ -36,7 +42,7 @@ impl Book {
         match pool {
             Pool::Riders => 0..riders,
             Pool::Merchants => riders..riders + merchants,
-            Pool::Reserve => riders + merchants..riders + merchants + 1,
+            Pool::Reserve | Pool::Cashiers => riders + merchants..riders + merchants + 1,
         }
     }
 
@@ -56,10 +62,13 @@ impl Book {
     /// Each account as it is when the load starts.
     pub fn opening(&self) -> impl Fn(AccountId) -> Option<Account> + Sync {
         let paid: u64 = self.numbers(Pool::Riders).map(|rider| self.opening_balance(rider)).sum();
+        let cashiers = if self.has_cashiers { AccountId::CASHIERS.into() } else { 0 };
         move |id| {
             let (balance, sequence) = if id == AccountId::reserve(self.currency) {
-                // A bulk load draws on the reserve once.
-                (SUPPLY.get() - paid, 1 + u64::from(paid > 0))
+                // A bulk load draws on the reserve once, and so does each cashier.
+                (SUPPLY.get() - paid - cashiers * CASHIER_BALANCE, 1 + u64::from(paid > 0) + cashiers)
+            } else if self.has_cashiers && id == AccountId::cashier(self.currency, id) {
+                (CASHIER_BALANCE, 1)
             } else {
                 let number = u32::try_from(u128::from(id).checked_sub(self.first_id().into())?).ok();
                 let balance = self.opening_balance(number.filter(|it| *it < self.numbers(Pool::Reserve).start)?);

@@ -4,5 +4,5 @@ mod accounts;
 mod arrivals;
 mod schedule;
 
-pub use accounts::{Book, Picker, SUPPLY};
+pub use accounts::{Book, CASHIER_BALANCE, Picker, SUPPLY};
 pub use schedule::{Attempt, Part, Planned, Schedule, Task};

@@ -10,7 +10,7 @@ use rand::{Rng, rngs::SmallRng};
 use serde::{Deserialize, Serialize};
 
 use super::{Book, accounts::Picker, arrivals::Arrivals};
-use crate::scenario::{Clients, Flow, Scenario, ScenarioError, Seconds, Span, Work};
+use crate::scenario::{Clients, Flow, Pool, Scenario, ScenarioError, Seconds, Span, Work};
 
 /// One of `count` equal shares of the clients.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,6 +108,7 @@ struct Feed {
 }
 
 struct Terms {
+    from_cashier: bool,
     to: Picker,
     amount: Span<Amount>,
     settled: bool,
@@ -168,7 +169,7 @@ impl Schedule {
 
     fn task(&self, due: Due) -> Task {
         let (feed, random) = (&self.feeds[due.flow], &mut self.book.random(due.seed));
-        let Some(Terms { to, amount, settled, age }) = &feed.terms else {
+        let Some(Terms { from_cashier, to, amount, settled, age }) = &feed.terms else {
             return Task::Read(self.book.id(feed.from.draw(random)));
         };
         let accounts = match to.sole() {
@@ -176,13 +177,14 @@ impl Schedule {
             None => Some(feed.from.draw(random)).and_then(|payer| Some((payer, to.draw_other(payer, random)?))),
         };
         let (payer, payee) = accounts.expect("a flow has two different accounts");
+        let (payer, payee) = (self.book.id(payer), self.book.id(payee));
         let amount = random.random_range(amount.low.get()..=amount.high.get());
         let id_bits = random.random();
         let key_age = age.map_or(Duration::ZERO, |age| random.random_range(age.low.0..=age.high.0));
         let transfer = Transfer {
             id: TransferId::new(self.date.plus(due.first_at).minus(key_age), id_bits),
-            from: self.book.id(payer),
-            to: self.book.id(payee),
+            from: if *from_cashier { AccountId::cashier(self.book.currency, payee) } else { payer },
+            to: payee,
             amount: amount.try_into().expect("it lies between two amounts"),
         };
         let attempt = match due.resend {
@@ -212,9 +214,13 @@ impl Feed {
         let from = Picker::new(book, flow.from)?;
         let terms = match flow.work {
             Work::Read => None,
-            Work::Transfer { to, amount, settled, age } => {
-                Some(Terms { to: Picker::new(book, to)?, amount, settled, age })
-            }
+            Work::Transfer { to, amount, settled, age } => Some(Terms {
+                from_cashier: flow.from.pool == Pool::Cashiers,
+                to: Picker::new(book, to)?,
+                amount,
+                settled,
+                age,
+            }),
         };
         if from.sole().is_some() && terms.as_ref().is_some_and(|terms| terms.to.sole() == from.sole()) {
             return Err("`from` and `to` keep the same single account, which cannot pay itself".into());

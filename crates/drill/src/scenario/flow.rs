@@ -46,6 +46,8 @@ pub enum Pool {
     Riders,
     Merchants,
     Reserve,
+    /// Only as a transfer's `from`, where it means the payee's cashier.
+    Cashiers,
 }
 
 fn every_key() -> Prefix {
@@ -94,6 +96,11 @@ impl TryFrom<Written> for Flow {
             require(pick.count != Some(0), "`count` must keep at least 1 account")?;
             require((0.0..=100.0).contains(&pick.zipf), "`zipf` is from 0 (uniform) to 100")?;
         }
+        let is_top_up = matches!(op, Op::Transfer) && from.prefix == Prefix::ROOT && from.count.is_none();
+        require(
+            (from.pool != Pool::Cashiers || is_top_up) && to.is_none_or(|to| to.pool != Pool::Cashiers),
+            "the pool `cashiers` can only be a transfer's `from`, with no `prefix` or `count`: the payee decides which pays",
+        )?;
         let work = match (op, to, amount, wait, age) {
             (Op::Read, None, None, None, None) => Work::Read,
             (Op::Read, ..) => return Err("a read has no `to`, `amount`, `wait` or `age`".into()),

@@ -73,3 +73,10 @@ fn a_payee_served_here_is_looked_up_whatever_the_proposer_found() {
         .unwrap();
     assert_eq!((shard.balance(a), shard.balance(b)), (0, 200));
 }
+
+#[test]
+fn a_cashier_can_be_opened_only_in_its_own_currency() {
+    let (mut shard, account) = (funded(&[]), AccountId::cashier(pny(), 1.into()));
+    assert_eq!(shard.run(Command::Open { account, currency: "EUR".parse().unwrap() }), Err(Refusal::Taken));
+    assert!(shard.run(Command::Open { account, currency: pny() }).is_ok());
+}

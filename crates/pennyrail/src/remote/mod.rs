@@ -26,6 +26,8 @@ pub enum Command {
     Open(Remote<money::Open>),
     /// Pay from one account to another
     Pay(Remote<money::Pay>),
+    /// Bring each of a currency's 1,024 cashiers to a balance, from its reserve
+    Cashiers(Remote<money::Refill>),
     /// Show an account's balance
     Balance(Remote<money::Balance>),
     /// Show an account's entries, newest first
@@ -68,6 +70,7 @@ impl Command {
             Command::Currency(remote) => remote.run(),
             Command::Open(remote) => remote.run(),
             Command::Pay(remote) => remote.run(),
+            Command::Cashiers(remote) => remote.run(),
             Command::Balance(remote) => remote.run(),
             Command::Statement(remote) => remote.run(),
             Command::Transfer(remote) => remote.run(),

@@ -1,8 +1,8 @@
-//! `pennyrail currency`, `open`, `pay` and `balance`.
+//! `pennyrail currency`, `open`, `pay`, `cashiers` and `balance`.
 
 use clap::Args;
 use client::{Client, PayError, Wait, new_transfer_id};
-use http::{Problem, view};
+use http::{Problem, cashiers, view};
 use ledger::{AccountId, Amount, Currency, Invalid, Transfer, TransferId};
 
 use super::{Action, Report};
@@ -43,9 +43,9 @@ impl Action for Open {
 
 #[derive(Args)]
 pub struct Pay {
-    /// An account, or reserve:CODE for a currency's reserve
-    #[arg(value_parser = account)]
-    from: AccountId,
+    /// An account, reserve:CODE for a currency's reserve, or cashier:CODE for the payee's cashier
+    #[arg(value_parser = payer)]
+    from: Payer,
     #[arg(value_parser = account)]
     to: AccountId,
     /// In the currency's smallest unit
@@ -59,9 +59,19 @@ pub struct Pay {
     no_settle: bool,
 }
 
+#[derive(Clone)]
+enum Payer {
+    Account(AccountId),
+    Cashier(Currency),
+}
+
 impl Action for Pay {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
         let Pay { from, to, amount, key, no_settle } = self;
+        let from = match from {
+            Payer::Account(account) => account,
+            Payer::Cashier(currency) => AccountId::cashier(currency, to),
+        };
         let transfer = Transfer { id: key.unwrap_or_else(new_transfer_id), from, to, amount };
         let wait = if no_settle { Wait::Committed } else { Wait::Settled };
         let commit = client.transfer(transfer, wait).await.map_err(|error| {
@@ -85,6 +95,24 @@ impl Action for Pay {
 }
 
 #[derive(Args)]
+pub struct Refill {
+    currency: Currency,
+    /// What each is to hold. With 0, they return everything to the reserve
+    balance: u64,
+}
+
+impl Action for Refill {
+    async fn act(self, client: &Client) -> Result<Report, Problem> {
+        let view = cashiers::Refill::from(client.refill_cashiers(self.currency, self.balance).await?);
+        let text = format!(
+            "{} cashiers refilled to {}: {} drawn from the reserve and {} returned; the lowest had {}",
+            view.cashiers, self.balance, view.drawn, view.returned, view.lowest
+        );
+        Ok(Report::new(text, view))
+    }
+}
+
+#[derive(Args)]
 pub struct Balance {
     /// An account, or reserve:CODE for a currency's reserve
     #[arg(value_parser = account)]
@@ -102,6 +130,13 @@ pub fn account(text: &str) -> Result<AccountId, Invalid> {
     match text.strip_prefix("reserve:") {
         Some(code) => code.parse().map(AccountId::reserve),
         None => text.parse(),
+    }
+}
+
+fn payer(text: &str) -> Result<Payer, Invalid> {
+    match text.strip_prefix("cashier:") {
+        Some(code) => code.parse().map(Payer::Cashier),
+        None => account(text).map(Payer::Account),
     }
 }
 

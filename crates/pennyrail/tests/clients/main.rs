@@ -2,6 +2,7 @@
 
 mod api;
 mod audit;
+mod cashiers;
 mod commands;
 mod examples;
 mod frames;

@@ -49,6 +49,7 @@ fn requests() -> Vec<(&'static str, Op, String, String)> {
         ),
         ("open", open, "PUT /v1/accounts/9".into(), r#"{"currency": "PNY"}"#.into()),
         pay("reserve", reserve),
+        pay("cashier", AccountId::cashier(currency(), 7.into())),
         (
             "issue",
             Op::Issue { currency: currency(), supply: issue },
@@ -69,7 +70,7 @@ fn each_scope_allows_just_its_own_and_the_same_at_both_ports() {
         (grant(&["pay"], None), "own-outcome outcome own-pay pay batch open"),
         (grant(&["pay"], Some(1001.into())), "own-outcome own-pay"),
         (grant(&["pay"], Some(AccountId::reserve(currency()))), ""),
-        (grant(&["reserve"], None), "reserve"),
+        (grant(&["reserve"], None), "reserve cashier"),
         (grant(&["admin"], None), &everything),
     ] {
         let ((credentials, _), mut allowed) = (bench.token(grant.clone()), Vec::new());

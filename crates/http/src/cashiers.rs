@@ -1,0 +1,72 @@
+//! Refilling a currency's cashiers.
+
+use axum::Json;
+use ledger::{AccountId, Currency};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use utoipa::ToSchema;
+use wire::Op;
+
+use crate::{
+    Body, Problem, Segment,
+    guard::{Caller, CallersClient},
+    parse,
+    problem::MEDIA_TYPE,
+    schema,
+};
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct CashierBalance {
+    /// What each cashier is to hold. With 0, they return everything to the reserve.
+    #[schema(value_type = u64, maximum = 9007199254740991u64, example = 100)]
+    balance: Value,
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Refill {
+    pub cashiers: u32,
+    /// The least that any cashier held before.
+    pub lowest: u64,
+    /// What left the reserve, and what went back to it.
+    pub drawn: u64,
+    pub returned: u64,
+}
+
+impl From<client::Refill> for Refill {
+    fn from(client::Refill { lowest, drawn, returned }: client::Refill) -> Refill {
+        Refill { cashiers: AccountId::CASHIERS, lowest, drawn, returned }
+    }
+}
+
+/// Refill the cashiers
+///
+/// Brings each of the currency's cashiers to this balance, from the reserve. It is safe to repeat, and needs `read` too.
+#[utoipa::path(
+    put, path = "/v1/currencies/{code}/cashiers",
+    params(("code" = schema::CurrencyCode, Path)),
+    request_body = CashierBalance,
+    responses(
+        (status = 200, description = "Refilled", body = Refill),
+        (status = 409, description = "The reserve ran out", body = Problem, content_type = MEDIA_TYPE),
+        (status = 422, description = "There is no such currency", body = Problem, content_type = MEDIA_TYPE),
+        (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
+    )
+)]
+pub(crate) async fn put_cashiers(
+    CallersClient(client): CallersClient,
+    caller: Caller,
+    code: Segment,
+    body: Body,
+) -> Result<Json<Refill>, Problem> {
+    let currency: Currency = parse::text("code", &code?)?;
+    let CashierBalance { balance } = parse::object(&body?, r#"{"balance": 1000000}"#)?;
+    let balance = balance.as_u64().ok_or_else(|| Problem::invalid("balance: give a whole number, 0 or more"))?;
+    for account in AccountId::cashiers(currency) {
+        caller.permit(&Op::Open { account, currency })?;
+        caller.permit(&Op::Read(account))?;
+    }
+    // A read and a transfer for each.
+    caller.spend_more(2 * AccountId::CASHIERS);
+    Ok(Json(client.refill_cashiers(currency, balance).await?.into()))
+}

@@ -1,0 +1,38 @@
+//! Top-ups from cashiers, over HTTP and the command line.
+
+use serde_json::json;
+
+use crate::up::{Up, new_key};
+
+#[test]
+fn a_top_up_is_paid_once_through_splits_and_though_its_cashier_runs_dry() {
+    let up = Up::start(1);
+    up.says("currency PNY 1000000");
+    up.says("open 1001 PNY");
+    let refill = |balance: u64| up.send("PUT", "/v1/currencies/PNY/cashiers", json!({ "balance": balance }));
+    let top_up = |key: &str| up.pay(key, "cashier:PNY", 1001, 60);
+    top_up(&new_key()).assert_problem(422, "unknown_account");
+    assert_eq!(refill(100).body, json!({ "cashiers": 1024, "lowest": 0, "drawn": 102_400, "returned": 0 }));
+
+    let (paid, dry) = (new_key(), new_key());
+    let first = top_up(&paid);
+    assert_eq!((first.status, &first.body["balance"]), (201, &json!(40)));
+    top_up(&dry).assert_problem(422, "insufficient_funds");
+
+    up.reshape("split", "", &["0", "1"]);
+    up.reshape("split", "1", &["0", "10", "11"]);
+    assert_eq!(refill(100).body, json!({ "cashiers": 1024, "lowest": 40, "drawn": 60, "returned": 0 }));
+    let again = top_up(&paid);
+    assert_eq!((again.is_replayed(), &again.body), (true, &first.body));
+    top_up(&dry).assert_problem(422, "insufficient_funds");
+    assert!(up.says(&format!("pay cashier:PNY 1001 60 --key {paid}")).starts_with("already paid"));
+    assert_eq!(up.balance(1001), 60);
+
+    let batch = json!({ "transfers": [{ "id": new_key(), "from": "cashier:PNY", "to": "1001", "amount": 5 }] });
+    let outcome = &up.send("POST", "/v1/transfers/batch", batch).body["outcomes"][0];
+    assert_eq!(outcome["transfer"]["from"], first.body["from"]);
+
+    refill(1_000).assert_problem(409, "conflict");
+    up.says("cashiers PNY 0");
+    assert_eq!(up.says("balance reserve:PNY"), "999935 PNY\n");
+}
