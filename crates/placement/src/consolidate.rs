@@ -6,8 +6,8 @@
 //!
 //! The accounts on one node are capped too, which leaves **headroom**. To shed load, a node must first copy out half
 //! of each shard that it holds. That takes time in proportion to its accounts, so an overfull node cannot split fast
-//! enough when the load returns. Consolidation stops at the cap, and a node that merges have taken over it gives a
-//! replica away.
+//! enough when the load returns. Consolidation stops at the cap, and a node gives a replica away if merges, or two
+//! leaders that chose it at once, have taken it over the cap.
 
 use rand::{Rng, seq::IteratorRandom};
 use wire::{Addr, Condition, Intent, Member, NodeCapacity};
@@ -77,12 +77,10 @@ impl Consolidation {
             combined_heat(heat, incoming) * self.peak_factor < limit
         };
         let has_room = |node: &&NodeCapacity| {
-            let accounts = node.accounts + need.accounts;
             need.allows(node)
                 && node.condition == Condition::Fit
                 && rank(node) > rank(source)
-                && accounts as f64 <= node.accounts_that_fit as f64 * CONSOLIDATED_MEMORY
-                && accounts <= self.max_accounts
+                && node.accounts + need.accounts <= cap(self.max_accounts, node.accounts_that_fit)
                 && node.steady_heat.is_none_or(|heat| stays_cool(node, heat))
         };
         // Whatever the source leads will be led by one of the voters that stay.
@@ -108,12 +106,17 @@ fn max_accounts(view: &View) -> u64 {
     if view.splits_by_heat() { view.limits.consolidated_accounts } else { u64::MAX }
 }
 
+/// The same for a node with this much memory, part of which is also left free.
+fn cap(max_accounts: u64, accounts_that_fit: u64) -> u64 {
+    max_accounts.min((accounts_that_fit as f64 * CONSOLIDATED_MEMORY) as u64)
+}
+
 /// Whether the voter's node seems to be over the cap. Keys are hashed, so this shard's size tells the size of all.
 pub(crate) fn lacks_headroom(voter: &Member, load: &ShardLoad, shard: &ShardView, view: &View) -> bool {
     let Some(own) = shard.served else { return false };
     let held = view.routes.spans().filter(|(_, route)| route.roster.voters.iter().any(|it| it.addr == voter.addr));
     let shards_like_this: f64 = held.map(|(span, _)| 2f64.powi(i32::from(own.depth()) - i32::from(span.depth()))).sum();
-    shards_like_this * shard.accounts as f64 > max_accounts(view) as f64
+    shards_like_this * shard.accounts as f64 > cap(max_accounts(view), view.limits.accounts_that_fit) as f64
         && load.has_settled(view.policy.merge_after, view.now)
 }
 
@@ -124,12 +127,12 @@ pub(crate) fn headroom_target(
     others: Vec<NodeCapacity>,
     view: &View,
 ) -> Option<NodeCapacity> {
-    let cap = max_accounts(view);
+    let cap = |node: &NodeCapacity| cap(max_accounts(view), node.accounts_that_fit);
     let has_room = |node: &NodeCapacity| {
         need.allows(node)
             && node.condition == Condition::Fit
             && node.steady_heat.is_some_and(|heat| heat < COOL)
-            && node.accounts + need.accounts <= cap.min(node.accounts_that_fit)
+            && node.accounts + need.accounts <= cap(node)
     };
-    others.into_iter().filter(has_room).max_by_key(|node| node.accounts).filter(|_| source.accounts > cap)
+    others.into_iter().filter(has_room).max_by_key(|node| node.accounts).filter(|_| source.accounts > cap(source))
 }
