@@ -3,7 +3,7 @@
 //! The index hashes the id with a secret. An account's key would not do: its formula is public, so a caller can give
 //! any number of accounts the same key. It can also crowd them all into one bucket, so the index grows in small steps.
 
-use std::hash::BuildHasher;
+use std::{hash::BuildHasher, hint::black_box, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
@@ -118,6 +118,7 @@ impl Accounts {
         (account.id, account.floor)
     }
 
+    #[inline]
     pub fn push(&mut self, account: &StoredAccount) -> u32 {
         let slot = u32::try_from(self.slots.len()).expect("a bucket has more than 2^32 accounts");
         self.slots.push(Packed::new(account));
@@ -140,8 +141,15 @@ impl Accounts {
         old
     }
 
-    pub fn from(&self, slot: u32) -> impl Iterator<Item = (u32, StoredAccount)> {
-        (slot..self.slots.len() as u32).map(|slot| (slot, self.slots[slot as usize].get()))
+    pub fn slots(&self, slots: Range<u32>) -> impl ExactSizeIterator<Item = StoredAccount> {
+        // Chunks lie far apart. A loop this short has many of them on their way from memory at once.
+        black_box(slots.clone().fold(0, |all, slot| all ^ self.slots[slot as usize].latest));
+        slots.map(|slot| self.slots[slot as usize].get())
+    }
+
+    /// Sizes the index for this many accounts, if it has none yet.
+    pub fn reserve(&mut self, accounts: usize) {
+        self.index.reserve(accounts);
     }
 
     pub fn shed(&mut self) -> bool {

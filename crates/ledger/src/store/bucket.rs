@@ -65,31 +65,27 @@ impl Bucket {
         self.accounts.balances.iter().copied().filter(|&(_, sum)| sum > 0)
     }
 
-    /// The changes that would rebuild the bucket at `key`, from one place on.
-    pub(super) fn walk(&self, key: Key, from: Part) -> impl Iterator<Item = (Part, Change)> {
-        let first = Stream(key);
-        let (slot, position, reached, number) = match from {
-            Part::Header | Part::Dates(_) | Part::Link(_) | Part::Supply(_) => (0, 0, first, 0),
-            Part::Account(slot) => (slot, 0, first, 0),
-            Part::Record(position) => (u32::MAX, position, first, 0),
-            Part::Outbox(stream, number) => (u32::MAX, u64::MAX, stream, number),
-        };
+    /// The changes that would rebuild all that comes before the accounts in the bucket at `key`, from one place on.
+    pub(super) fn head(&self, key: Key, from: Part) -> impl Iterator<Item = (Part, Change)> {
         let header = [(Part::Header, Change::Header(key, self.header))];
         let spans = self.forgotten_dates.spans().iter();
         let dates = spans.map(move |span| (Part::Dates(span.first), Change::Dates(key, span.first, Some(span.last))));
         let links = self.catalogue.iter().map(move |&link| (Part::Link(link.start), Change::Link(key, link)));
         let supplies = self.supplies.iter().map(|(&code, &supply)| (Part::Supply(code), Change::Supply(code, supply)));
-        let accounts = self.accounts.from(slot).map(|(slot, account)| (Part::Account(slot), Change::Account(account)));
-        let records = self.history.from(position).map(|(at, record)| (Part::Record(at), Change::Record(at, record)));
+        header.into_iter().chain(dates).chain(links).chain(supplies).filter(move |(part, _)| *part >= from)
+    }
+
+    /// Likewise for all that comes after its records.
+    pub(super) fn tail(&self, key: Key, from: Part) -> impl Iterator<Item = (Part, Change)> {
+        let (reached, number) =
+            if let Part::Outbox(stream, number) = from { (stream, number) } else { (Stream(key), 0) };
         let outboxes = self.outboxes.range(reached..).flat_map(move |(&stream, outbox)| {
             let receipts = outbox.after(if stream == reached { number.saturating_sub(1) } else { 0 });
             std::iter::once((Part::Outbox(stream, 0), Change::Stream(stream, outbox.last()))).chain(
                 receipts.map(move |&receipt| (Part::Outbox(stream, receipt.number), Change::Receipt(stream, receipt))),
             )
         });
-        let all =
-            header.into_iter().chain(dates).chain(links).chain(supplies).chain(accounts).chain(records).chain(outboxes);
-        all.filter(move |(part, _)| *part >= from)
+        outboxes.filter(move |(part, _)| *part >= from)
     }
 
     /// Sets or drops the link with this start, and gives the one that was there.

@@ -4,16 +4,18 @@
 //! the copier's place. Each step extends that by walking on. Each change before the place, deletions included,
 //! joins the backlog; a change at or after it needs nothing, as the walk will find its result.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::ControlFlow};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Change, Part, Place, Store, combine};
-use crate::{Invalid, Prefix};
+use super::{Bucket, Change, Part, Place, Store, combine, run};
+use crate::{Invalid, Key, Prefix};
 
 /// The backlog is cut at this size, so that a copier that was left waiting makes many batches, not a huge one.
 const BACKLOG_BYTES: usize = 2 << 20;
+/// A record of history counts as this many accounts in the size of a step, since it is larger and costs more to index.
+const RECORD_WEIGHT: u32 = 3;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Copier {
@@ -26,7 +28,15 @@ pub(crate) struct Copier {
     changes: usize,
 }
 
-/// Encoded changes, to be applied in order.
+/// One item of a batch. A [`run`]'s own bytes follow its piece.
+#[derive(Serialize, Deserialize)]
+enum Piece {
+    Change(Change),
+    Accounts { key: Key, first: u32, count: u32, total: u32 },
+    Records { key: Key, first: u64, count: u32 },
+}
+
+/// Encoded [`Piece`]s, to be applied in order.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Batch {
     changes: Bytes,
@@ -67,24 +77,61 @@ impl Copier {
             return Batch { changes, check: None };
         }
         let numbers = store.numbers(self.prefix);
-        self.backlog.reserve(if self.next.is_some() { records.min(1 << 16) as usize * 24 } else { 0 });
-        'walk: while let Some(Place { bucket, part }) = self.next {
-            if let Some(contents) = &store.buckets[bucket] {
-                for (part, change) in contents.walk(store.key(bucket), part) {
-                    if records == 0 {
-                        self.next = Some(Place { bucket, part });
-                        break 'walk;
-                    }
-                    // History is several times the size of an account, and must be indexed on arrival.
-                    records = records.saturating_sub(if matches!(change, Change::Record(..)) { 3 } else { 1 });
-                    self.write(&change);
-                }
+        while let Some(Place { bucket, part }) = self.next {
+            if let Some(contents) = &store.buckets[bucket]
+                && let ControlFlow::Break(part) = self.walk(contents, store.key(bucket), part, &mut records)
+            {
+                self.next = Some(Place { bucket, part });
+                break;
             }
             self.next = (bucket + 1 < numbers.end).then_some(Place { bucket: bucket + 1, part: Part::Header });
         }
         self.changes = 0;
         let walked = self.next.map_or(numbers.end, |next| next.bucket) - numbers.start;
         Batch { changes: std::mem::take(&mut self.backlog).into(), check: store.check(self.prefix, walked) }
+    }
+
+    /// Copies a bucket from one place on. If `room` runs out first, it breaks with the first place not copied.
+    fn walk(&mut self, bucket: &Bucket, key: Key, from: Part, room: &mut u32) -> ControlFlow<Part> {
+        self.walk_changes(bucket.head(key, from), room)?;
+        let (total, positions) = (bucket.accounts.len() as u32, bucket.history.positions());
+        let (slot, position) = match from {
+            Part::Header | Part::Dates(_) | Part::Link(_) | Part::Supply(_) => (0, positions.start),
+            Part::Account(slot) => (slot, positions.start),
+            Part::Record(position) => (total, position.clamp(positions.start, positions.end)),
+            Part::Outbox(..) => (total, positions.end),
+        };
+
+        let count = (total - slot).min(*room);
+        if count > 0 {
+            self.write(&Piece::Accounts { key, first: slot, count, total });
+            run::pack_accounts(bucket.accounts.slots(slot..slot + count), &mut self.backlog);
+            *room -= count;
+        }
+        if slot + count < total {
+            return ControlFlow::Break(Part::Account(slot + count));
+        }
+
+        let count = (positions.end - position).min(room.div_ceil(RECORD_WEIGHT).into()) as u32;
+        let end = position + u64::from(count);
+        if count > 0 {
+            self.write(&Piece::Records { key, first: position, count });
+            bucket.history.copy(position..end, &mut self.backlog);
+            *room = room.saturating_sub(count.saturating_mul(RECORD_WEIGHT));
+        }
+        if end < positions.end {
+            return ControlFlow::Break(Part::Record(end));
+        }
+        self.walk_changes(bucket.tail(key, from), room)
+    }
+
+    fn walk_changes(&mut self, changes: impl Iterator<Item = (Part, Change)>, room: &mut u32) -> ControlFlow<Part> {
+        for (part, change) in changes {
+            let Some(left) = room.checked_sub(1) else { return ControlFlow::Break(part) };
+            *room = left;
+            self.write(&Piece::Change(change));
+        }
+        ControlFlow::Continue(())
     }
 
     fn observe(&mut self, store: &Store, place: Place, change: &Change) {
@@ -103,7 +150,7 @@ impl Copier {
             (_, Some(next)) => place < *next,
         };
         if is_walked {
-            self.write(change);
+            self.write(&Piece::Change(*change));
             self.changes += 1;
             if self.backlog.len() >= BACKLOG_BYTES {
                 self.overflow.push_back((std::mem::take(&mut self.backlog).into(), std::mem::take(&mut self.changes)));
@@ -111,11 +158,11 @@ impl Copier {
         }
     }
 
-    fn write(&mut self, change: &Change) {
-        // Every change fits, and a slice is much quicker to write to than a vector.
+    fn write(&mut self, piece: &Piece) {
+        // Every piece fits, and a slice is much quicker to write to than a vector.
         let mut buffer = [0; 256];
         self.backlog.extend_from_slice(
-            postcard::to_slice(change, &mut buffer).expect("a change does not fit its encoding buffer"),
+            postcard::to_slice(piece, &mut buffer).expect("a piece does not fit its encoding buffer"),
         );
     }
 }
@@ -143,17 +190,24 @@ impl Store {
     pub fn absorb(&mut self, prefix: Prefix, batch: &Batch) -> Result<bool, Invalid> {
         let mut rest = &batch.changes[..];
         while !rest.is_empty() {
-            let change: Change;
-            (change, rest) =
+            let piece: Piece;
+            (piece, rest) =
                 postcard::take_from_bytes(rest).map_err(|_| Invalid("a change in a copy could not be decoded"))?;
-            let is_inside = match change {
-                Change::Clear(cleared) => prefix.covers(cleared),
-                _ => prefix.contains(change.key()),
+            let is_inside = match piece {
+                Piece::Change(Change::Clear(cleared)) => prefix.covers(cleared),
+                Piece::Change(change) => prefix.contains(change.key()),
+                Piece::Accounts { key, .. } | Piece::Records { key, .. } => prefix.contains(key),
             };
             if !is_inside {
                 return Err(Invalid("a copy has a change outside its prefix"));
             }
-            self.apply(&change)?;
+            match piece {
+                Piece::Change(change) => self.apply(&change)?,
+                Piece::Accounts { key, first, count, total } => {
+                    rest = self.absorb_accounts(key, [first, count, total], rest)?
+                }
+                Piece::Records { key, first, count } => rest = self.absorb_records(key, first, count, rest)?,
+            }
         }
         let Some(check) = &batch.check else { return Ok(false) };
         if self.check(prefix, check.buckets).as_ref() != Some(check) {

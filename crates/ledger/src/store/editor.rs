@@ -78,7 +78,13 @@ impl Editor<'_> {
         self.note(Part::Supply(currency), |_| Change::Supply(currency, supply));
     }
 
+    /// Makes room for the accounts that a copy is about to bring. Only speed depends on the number.
+    pub(super) fn expect_accounts(&mut self, accounts: u32) {
+        self.bucket.accounts.reserve(accounts as usize);
+    }
+
     /// The account must be new, and have this key.
+    #[inline]
     pub fn open(&mut self, account: StoredAccount) -> Found {
         let slot = self.bucket.accounts.push(&account);
         self.counts.accounts += 1;

@@ -31,6 +31,11 @@ impl History {
         self.records.from(position).map(|(position, row)| (position, StoredRecord(row)))
     }
 
+    /// Appends these records to `out` as a [run](super::run). It must hold them all, and at least one.
+    pub(super) fn copy(&self, positions: Range<u64>, out: &mut Vec<u8>) {
+        self.records.copy(positions, out);
+    }
+
     /// The record whose position has these low bits, with the whole position.
     pub fn near(&self, low_bits: u32) -> Option<(u64, StoredRecord)> {
         let start = self.positions().start;

@@ -9,6 +9,8 @@ use crate::account::mix;
 
 /// The mean size of a table, at most.
 const TABLE: usize = 1024;
+/// The most entries that room is made for at once, which takes a few microseconds.
+const MAX_RESERVED: usize = 16 * TABLE;
 
 /// Maps 32-bit hashes to 32-bit values. The caller tells apart values whose hashes collide, and must use a
 /// keyed hash, so that few do.
@@ -61,6 +63,19 @@ impl Index {
         table.find(mix(hash.into()), |slot| slot.hash == hash && matches(slot.value)).map(|slot| slot.value)
     }
 
+    /// Makes the tables that this many entries would come to need, if it has none yet. Growing to that size one entry
+    /// at a time would move each entry about three times.
+    pub fn reserve(&mut self, entries: usize) {
+        if self.tables.is_empty() {
+            let (entries, count) = (entries.min(MAX_RESERVED), entries.min(MAX_RESERVED).div_ceil(TABLE));
+            let places = count.next_power_of_two();
+            // A table that has not been split yet holds the entries of two places.
+            let share = |table| if (count - places / 2..places / 2).contains(&table) { 2 } else { 1 };
+            self.tables = (0..count).map(|table| HashTable::with_capacity(entries * share(table) / places)).collect();
+        }
+    }
+
+    #[inline]
     pub fn insert(&mut self, hash: u32, value: u32) {
         if self.len >= self.tables.len() * TABLE {
             self.grow();
@@ -93,6 +108,7 @@ impl Index {
         }
     }
 
+    #[inline]
     fn place(&mut self, slot: Slot) {
         let table = self.table_of(slot.hash);
         self.tables[table].insert_unique(slot.spread(), slot, Slot::spread);

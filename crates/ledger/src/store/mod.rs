@@ -18,6 +18,7 @@ mod index;
 mod narrow;
 mod prefetch;
 mod record;
+mod run;
 mod tape;
 
 use std::{collections::BTreeSet, num::Wrapping, ops::Range};

@@ -64,6 +64,12 @@ impl StoredRecord {
         ])
     }
 
+    /// None if the row, which has come from another node, makes no record.
+    #[inline]
+    pub(super) fn checked(row: Row) -> Option<StoredRecord> {
+        Some(StoredRecord(row)).filter(|stored| stored.read().is_some())
+    }
+
     pub fn record(&self) -> Record {
         self.read().expect("a stored record is unreadable, though it was checked on arrival")
     }
@@ -135,7 +141,6 @@ impl<'de> Deserialize<'de> for StoredRecord {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (bytes, mut room) = (<&[u8]>::deserialize(deserializer)?, [0; LONGEST_ROW]);
         room.get_mut(..bytes.len()).ok_or_else(|| D::Error::custom("a record is short"))?.copy_from_slice(bytes);
-        let stored = StoredRecord(tape::unpack(&room));
-        stored.read().map(|_| stored).ok_or_else(|| D::Error::custom("a record makes sense"))
+        StoredRecord::checked(tape::unpack(&room)).ok_or_else(|| D::Error::custom("a record makes no sense"))
     }
 }

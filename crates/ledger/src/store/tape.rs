@@ -13,6 +13,9 @@ const WIDTH: usize = 14;
 /// that is the length of a number.
 pub(super) const LONGEST_ROW: usize = 8 + 8 * WIDTH;
 const PAGE_BYTES: usize = 2048;
+/// By a number's length in bytes.
+pub(super) const MASKS: [u64; 9] =
+    [0, 0xff, 0xffff, 0xff_ffff, 0xffff_ffff, 0xff_ffff_ffff, 0xffff_ffff_ffff, u64::MAX >> 8, u64::MAX];
 
 #[derive(Default)]
 pub(super) struct Tape {
@@ -66,6 +69,22 @@ impl Tape {
                 (position, row)
             },
         )
+    }
+
+    /// Appends these rows to `out` as they are packed. It must hold them all, and at least one.
+    pub fn copy(&self, positions: Range<u64>, out: &mut Vec<u8>) {
+        let ((first_page, mut start), mut position) = (self.find(positions.start), positions.start);
+        for page in self.pages.range(first_page..) {
+            page.prefetch();
+            let mut end = start;
+            while position < positions.end && page.room(end).is_some() {
+                (position, end) = (position + 1, page.after(end));
+            }
+            out.extend_from_slice(&page.bytes[std::mem::take(&mut start)..end]);
+            if position == positions.end {
+                break;
+            }
+        }
     }
 
     /// Loads the room where the next row is likely to go.
@@ -125,8 +144,6 @@ pub(super) fn pack(row: &Row, room: &mut [u8; LONGEST_ROW]) -> usize {
 /// Any bytes make some row. Inlined, it reads only as far as its caller looks.
 #[inline(always)]
 pub(super) fn unpack(room: &[u8; LONGEST_ROW]) -> Row {
-    const MASKS: [u64; 9] =
-        [0, 0xff, 0xffff, 0xff_ffff, 0xffff_ffff, 0xff_ffff_ffff, 0xffff_ffff_ffff, u64::MAX >> 8, u64::MAX];
     let word =
         |at: usize| u64::from_le_bytes(*room[at..].first_chunk().expect("a number in a row runs past its buffer"));
     let (lengths, mut end, mut row) = (word(0), 8, [0; WIDTH]);

@@ -1,0 +1,138 @@
+//! Runs: consecutive accounts or records of one bucket, as a copy carries them.
+//!
+//! Nearly all of a copy is accounts and history, and a [`Change`](super::Change) for each would cost several times as
+//! much. A run names its bucket once. Its records are the bytes that the history holds, and its accounts are packed in
+//! much the same way.
+//!
+//! **Invariant:** a run is not trusted. Each item is checked and then stored through the editor, so the bucket's digest
+//! is worked out afresh from what the receiver holds.
+
+use std::num::NonZeroU64;
+
+use super::{
+    Store, StoredAccount, StoredRecord,
+    narrow::{U48, U56},
+    tape::{self, LONGEST_ROW},
+};
+use crate::{AccountId, FileId, Invalid, Key, Timestamp};
+
+/// An account as numbers. Each is XORed with the previous account's where that is likely to be the same.
+type Fields = [u64; 8];
+const SHARED_FIELDS: Fields = [u64::MAX, 0, u64::MAX, 0, u64::MAX, 0, 0, u64::MAX];
+
+/// A packed account is half a byte for the length of each number, and then the numbers.
+const LONGEST_ACCOUNT: usize = 4 + 8 * 8;
+
+const DAMAGED: Invalid = Invalid("a run in a copy could not be decoded");
+const MISPLACED: Invalid = Invalid("a run in a copy does not continue its bucket");
+
+pub(super) fn pack_accounts(accounts: impl ExactSizeIterator<Item = StoredAccount>, out: &mut Vec<u8>) {
+    let (mut end, mut previous) = (out.len(), Fields::default());
+    out.resize(end + accounts.len() * LONGEST_ACCOUNT, 0);
+    for account in accounts {
+        let room: &mut [u8; LONGEST_ACCOUNT] = out[end..].first_chunk_mut().expect("a run outgrew its buffer");
+        let (fields, mut lengths, mut used) = (fields_of(&account), 0u32, 4);
+        for place in 0..fields.len() {
+            let number = fields[place] ^ previous[place] & SHARED_FIELDS[place];
+            let length = 8 - number.leading_zeros() / 8;
+            room[used..used + 8].copy_from_slice(&number.to_le_bytes());
+            lengths |= length << (4 * place);
+            used += length as usize;
+        }
+        room[..4].copy_from_slice(&lengths.to_le_bytes());
+        (end, previous) = (end + used, fields);
+    }
+    out.truncate(end);
+}
+
+impl Store {
+    /// Appends a run of `count` accounts to this key's bucket, and returns the bytes after it. The run starts at slot
+    /// `first`, of the `total` that the source has.
+    pub(super) fn absorb_accounts<'a>(
+        &mut self,
+        key: Key,
+        [first, count, total]: [u32; 3],
+        mut bytes: &'a [u8],
+    ) -> Result<&'a [u8], Invalid> {
+        if self.bucket(key).map_or(0, |bucket| bucket.accounts.len()) != first as usize {
+            return Err(MISPLACED);
+        }
+        let (bucket, mut editor, mut fields) = (self.prefix_of(key), self.edit(key), Fields::default());
+        editor.expect_accounts(total);
+        for _ in 0..count {
+            let used = with_room(bytes, |room| unpack_fields(room, &mut fields));
+            let account = account_of(fields).filter(|account| bucket.contains(account.id.key())).ok_or(DAMAGED)?;
+            bytes = bytes.get(used..).ok_or(DAMAGED)?;
+            editor.open(account);
+        }
+        Ok(bytes)
+    }
+
+    /// Likewise for records, from position `first`.
+    pub(super) fn absorb_records<'a>(
+        &mut self,
+        key: Key,
+        first: u64,
+        count: u32,
+        mut bytes: &'a [u8],
+    ) -> Result<&'a [u8], Invalid> {
+        if self.bucket(key).map_or(0, |bucket| bucket.history.positions().end) != first {
+            return Err(MISPLACED);
+        }
+        let (bucket, mut editor) = (self.prefix_of(key), self.edit(key));
+        for _ in 0..count {
+            let (row, used) = with_room::<LONGEST_ROW, _>(bytes, |room| (tape::unpack(room), usize::from(room[0])));
+            let record = StoredRecord::checked(row).filter(|record| bucket.contains(record.account().key()));
+            bytes = bytes.get(used..).filter(|_| used > 0).ok_or(DAMAGED)?;
+            editor.append(&record.ok_or(DAMAGED)?);
+        }
+        Ok(bytes)
+    }
+}
+
+/// Shows `read` the first `N` bytes, padded with zeros if there are fewer.
+#[inline(always)]
+fn with_room<const N: usize, T>(bytes: &[u8], read: impl FnOnce(&[u8; N]) -> T) -> T {
+    let mut padded;
+    read(match bytes.first_chunk() {
+        Some(room) => room,
+        None => {
+            padded = [0; N];
+            padded[..bytes.len()].copy_from_slice(bytes);
+            &padded
+        }
+    })
+}
+
+/// Replaces the previous account's fields with the next's, and returns the length of that.
+#[inline(always)]
+fn unpack_fields(room: &[u8; LONGEST_ACCOUNT], fields: &mut Fields) -> usize {
+    let (lengths, mut used) = (u32::from_le_bytes([room[0], room[1], room[2], room[3]]), 4);
+    for (place, field) in fields.iter_mut().enumerate() {
+        let length = (lengths >> (4 * place) & 0xf).min(8) as usize;
+        let word = u64::from_le_bytes(*room[used..].first_chunk().expect("a number runs past its buffer"));
+        *field = word & tape::MASKS[length] ^ *field & SHARED_FIELDS[place];
+        used += length;
+    }
+    used
+}
+
+#[inline(always)]
+fn fields_of(&StoredAccount { id, currency, latest, file, balance, sequence, floor }: &StoredAccount) -> Fields {
+    let (id, file) = (u128::from(id), file.map_or(0, |file| file.0.get()));
+    [(id >> 64) as u64, id as u64, u32::from(currency).into(), latest.into(), file, balance, sequence, floor.0]
+}
+
+#[inline(always)]
+fn account_of([high, low, currency, latest, file, balance, sequence, floor]: Fields) -> Option<StoredAccount> {
+    let account = StoredAccount {
+        id: AccountId::from(u128::from(high) << 64 | u128::from(low)),
+        currency: u32::try_from(currency).ok()?.try_into().ok()?,
+        latest: latest.try_into().ok()?,
+        file: NonZeroU64::new(file).map(FileId),
+        balance,
+        sequence,
+        floor: Timestamp(floor),
+    };
+    (balance.max(sequence) <= U56::MAX && floor <= U48::MAX).then_some(account)
+}
