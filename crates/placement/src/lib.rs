@@ -14,11 +14,12 @@
 //! | [`scaler`], with `split` and `merge` | Should the shard split or merge? | [`ReshardPlan`] |
 //! | [`rebalance`], with `consolidate` | Should one of its replicas move? | [`MoveProposal`] |
 //! | [`leaders`] | Should another replica lead it? | [`Handover`] |
-//! | [`targets`] | Which nodes should hold new replicas? | [`wire::NodeCapacity`] |
+//! | [`targets`], with `copysets` | Which nodes should hold new replicas? | [`wire::NodeCapacity`] |
 //!
 //! Every threshold is in [`params`]. `docs/internals/placement.md` describes the whole.
 
 mod consolidate;
+mod copysets;
 pub mod health;
 pub mod leaders;
 mod merge;
@@ -41,6 +42,6 @@ pub use crate::{
     scaler::{Constraints, Reshard, ReshardPlan, ScaleAction, Scaler, SiblingLoad},
     shard_load::ShardLoad,
     split::is_urgent as is_split_urgent,
-    targets::Need,
+    targets::{Need, NewGroup},
     view::{Limits, PeerReport, Peers, ShardView, View},
 };

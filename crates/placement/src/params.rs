@@ -145,11 +145,19 @@ pub const OUTGROWN: f32 = 1.5;
 
 /// How many nodes are sampled and asked for their capacity.
 pub const SURVEY_SIZE: usize = 12;
+/// A split surveys this many of the emptiest copysets, and half as many more that are known to be switched on.
+pub const SURVEYED_COPYSETS: usize = 4;
+/// A repair or a move prefers this many of the nodes that hold nothing, in case some are switched off.
+pub const SURVEYED_SPARES: usize = 3;
+/// An operator's split waits this long for the new shard's home to answer. A first connection can be slow.
+pub const HOME_TIMEOUT: Duration = Duration::from_millis(200);
 /// If the nodes that have answered a survey will do, the rest are waited for this long. A slow node is a poor choice.
 pub const SURVEY_TIMEOUT: Duration = Duration::from_millis(30);
 /// A candidate's work is counted in replicas, and a copy counts as this many. It must not outweigh a busy leader,
 /// whose payments an import would delay.
 pub const REPLICAS_PER_COPY: u32 = 2;
+/// A follower from outside a new group's copyset counts as this many replicas, for the links that it adds.
+pub const REPLICAS_PER_OUTSIDER: u32 = 4;
 /// A heat of 1 counts as this many replicas.
 pub const REPLICAS_PER_HEAT: f32 = 5.0;
 /// This much leader load counts as one replica, on a node that is to follow.

@@ -17,7 +17,6 @@ use crate::{
     consolidate::{self, Consolidation},
     node_load::combined_heat,
     params::MOVE_PAUSE_MS,
-    targets,
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -34,23 +33,22 @@ enum MoveReason {
 pub struct MoveProposal {
     reason: MoveReason,
     pub from: Member,
+    need: Need,
     /// The nodes to survey, besides the group's own.
     pub candidates: Vec<Addr>,
 }
 
 impl MoveProposal {
     /// The best node for the replica, among those that have answered the survey.
-    pub fn target(&self, answers: &[NodeCapacity], shard: &ShardView, view: &View) -> Option<NodeCapacity> {
-        let staying = shard.roster.voters.iter().filter(|voter| **voter != self.from);
-        let avoid = staying.map(|voter| voter.machine.clone()).collect();
-        let need = Need { replicas: 1, accounts: shard.accounts, avoid };
+    pub fn target(&self, answers: &[NodeCapacity], view: &View) -> Option<NodeCapacity> {
+        let need = &self.need;
         let (source, others): (Vec<_>, Vec<_>) = answers.iter().cloned().partition(|it| it.addr == self.from.addr);
         match self.reason {
-            MoveReason::Drain => need.least_loaded(&others).ok()?.pop(),
-            MoveReason::Degraded => need.least_loaded(&others).ok()?.pop().filter(|it| it.condition == Condition::Fit),
-            MoveReason::Strain => relief_target(source.first()?, &need, others),
-            MoveReason::Headroom => consolidate::headroom_target(source.first()?, &need, others, view),
-            MoveReason::Consolidate(consolidation) => consolidation.target(source.first()?, &need, &others),
+            MoveReason::Drain => need.choose(&others).cloned(),
+            MoveReason::Degraded => need.choose(&others).cloned().filter(|it| it.condition == Condition::Fit),
+            MoveReason::Strain => relief_target(source.first()?, need, others),
+            MoveReason::Headroom => consolidate::headroom_target(source.first()?, need, others, view),
+            MoveReason::Consolidate(consolidation) => consolidation.target(source.first()?, need, &others),
         }
     }
 
@@ -96,6 +94,10 @@ impl Rebalancer {
         }
         // One replica leaves a node at a time, since that may be enough.
         let undisturbed = || voters.iter().filter(|voter| !is_in_a_move(&voter.addr, view));
+        let need = |from: &Member| {
+            let staying: Vec<&Member> = voters.iter().filter(|voter| *voter != from).collect();
+            Need::replacement(&staying, shard.accounts, view)
+        };
         let (reason, from) = if let Some(unfit) = unfit {
             unfit
         } else if let Some(strained) = undisturbed().find(|voter| is_strained(voter, view)) {
@@ -104,13 +106,11 @@ impl Rebalancer {
             (MoveReason::Headroom, full)
         } else {
             let (consolidation, from, candidates) = Consolidation::find(load, shard, view, rng)?;
-            return Some(MoveProposal {
-                reason: MoveReason::Consolidate(consolidation),
-                from: from.clone(),
-                candidates,
-            });
+            let reason = MoveReason::Consolidate(consolidation);
+            return Some(MoveProposal { reason, from: from.clone(), need: need(from), candidates });
         };
-        Some(MoveProposal { reason, from: from.clone(), candidates: targets::sample(view, rng) })
+        let need = need(from);
+        Some(MoveProposal { reason, from: from.clone(), candidates: need.candidates(view, rng), need })
     }
 
     /// Whether the move may begin now. It may not while this node or the target is in another copy.
@@ -171,8 +171,8 @@ fn relief_target(source: &NodeCapacity, need: &Need, mut others: Vec<NodeCapacit
                 && node.steady_heat.is_some_and(|heat| combined_heat(heat, share) < source.heat)
         }
     };
-    others.retain(|node| node.accounts + need.accounts <= node.accounts_that_fit && is_better(node));
-    need.least_loaded(&others).ok()?.pop().filter(|_| source.condition.is_strained())
+    others.retain(|node| need.fits(node) && is_better(node));
+    need.choose(&others).cloned().filter(|_| source.condition.is_strained())
 }
 
 #[cfg(test)]
@@ -185,7 +185,7 @@ mod tests {
     }
 
     fn target(proposal: &MoveProposal, answers: &[NodeCapacity], it: &Fixture) -> Option<String> {
-        proposal.target(answers, &it.world.shard(), &it.view()).map(|node| node.name.to_string())
+        proposal.target(answers, &it.view()).map(|node| node.name.to_string())
     }
 
     #[test]

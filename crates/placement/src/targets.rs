@@ -1,27 +1,26 @@
-//! Chooses the nodes for new replicas. No node knows the whole cluster's load, so a leader asks a random sample.
+//! Chooses the nodes for new replicas. No node knows the whole cluster's load, so a leader surveys a few candidates,
+//! and then picks from those that answer. It keeps to copysets where it can, but takes any node rather than none.
 //!
 //! **Invariant:** no two chosen nodes share a machine with each other, or with a replica that the group keeps.
 
 use std::{cmp::Reverse, sync::Arc};
 
-use rand::{Rng, seq::IteratorRandom};
+use ledger::Prefix;
+use rand::{
+    Rng,
+    seq::{IteratorRandom, SliceRandom},
+};
 use wire::{Addr, Condition, Intent, Member, NodeCapacity, ReplicaId};
 
 use crate::{
     View,
+    copysets::Copysets,
+    node_load::leader_load,
     params::{
-        LEADER_LOAD_PER_REPLICA, LEADER_LOAD_PER_REPLICA_TO_LEAD, REPLICAS_PER_COPY, REPLICAS_PER_HEAT, SURVEY_SIZE,
+        LEADER_LOAD_PER_REPLICA, LEADER_LOAD_PER_REPLICA_TO_LEAD, REPLICAS_PER_COPY, REPLICAS_PER_HEAT,
+        REPLICAS_PER_OUTSIDER, SURVEY_SIZE, SURVEYED_COPYSETS, SURVEYED_SPARES, UNEVEN_LOAD,
     },
 };
-
-/// The nodes to ask for their capacity. Most may be switched off at night, so some are drawn from those heard lately.
-pub fn sample(view: &View, rng: &mut impl Rng) -> Vec<Addr> {
-    let heard = view.nodes.iter().filter(|node| view.peers.report(node).is_some());
-    let mut sample = heard.cloned().choose_multiple(rng, SURVEY_SIZE / 2);
-    sample.extend(view.nodes.iter().cloned().choose_multiple(rng, SURVEY_SIZE));
-    sample.retain(|node| view.intent(node) == Intent::Serve);
-    sample
-}
 
 /// A new replica on `node`, under an id that has never been used.
 pub fn new_member(node: NodeCapacity, rng: &mut impl Rng) -> Member {
@@ -29,78 +28,262 @@ pub fn new_member(node: NodeCapacity, rng: &mut impl Rng) -> Member {
     Member { replica: ReplicaId(rng.random_range(1..=u64::MAX)), name, addr, machine, disk, boot }
 }
 
-/// The replicas that are to be placed.
+/// The candidates for the new group of a split.
+#[derive(Clone, Debug)]
+pub struct NewGroup {
+    /// The new shard's home, leader first. It is empty if there is none.
+    home: Vec<Addr>,
+    /// The replicas that each node would hold if this round of splits were finished and spread evenly.
+    fair_share: u32,
+    /// The copysets to choose from if the home will not do.
+    copysets: Vec<Vec<Addr>>,
+    /// Nodes from anywhere, in case no copyset is whole.
+    others: Vec<Addr>,
+    replicas: usize,
+}
+
+impl NewGroup {
+    /// `half` is the prefix that the new group is to take.
+    pub fn new(half: Prefix, view: &View, rng: &mut impl Rng) -> NewGroup {
+        let (copysets, held) = (Copysets::of(view), view.replicas_by_node());
+        let replicas = usize::from(view.cluster.replicas);
+        let shards = (view.rosters().count() + 1).next_power_of_two();
+
+        let mut emptiest: Vec<Vec<Addr>> = copysets.all().collect();
+        emptiest.shuffle(rng);
+        emptiest.sort_by_cached_key(|set| set.iter().map(|node| held.get(node).copied()).min());
+        // The emptiest may have been switched off, so some are taken from those that have lately been heard.
+        let rest = emptiest.split_off(SURVEYED_COPYSETS.min(emptiest.len()));
+        let is_heard = |node: &Addr| node == view.addr || view.peers.report(node).is_some();
+        let heard = rest.into_iter().filter(|set| set.iter().any(is_heard)).take(SURVEYED_COPYSETS / 2);
+        NewGroup {
+            home: copysets.home(half).unwrap_or_default(),
+            fair_share: (shards * replicas).div_ceil(copysets.nodes().max(1)) as u32,
+            copysets: emptiest.into_iter().chain(heard).collect(),
+            others: heard_nodes(view, rng),
+            replicas,
+        }
+    }
+
+    /// The nodes to survey.
+    pub fn candidates(&self) -> Vec<Addr> {
+        self.home.iter().chain(self.copysets.iter().flatten()).chain(&self.others).cloned().collect()
+    }
+
+    pub fn has_home_answered(&self, answers: &[NodeCapacity]) -> bool {
+        self.home.iter().all(|node| answers.iter().any(|answer| answer.addr == *node))
+    }
+
+    /// The nodes for a group of so many `accounts`, the one to lead first. Choices that are `acceptable` come first.
+    ///
+    /// Leaders that split at the same moment would all find the same copyset emptiest. So each goes to its own home,
+    /// unless that is unfit, has its share of replicas already, or has clearly more traffic than the emptiest.
+    pub fn choose(
+        &self,
+        accounts: u64,
+        answers: &[NodeCapacity],
+        is_acceptable: impl Fn(&[NodeCapacity]) -> bool,
+    ) -> Result<Vec<NodeCapacity>, String> {
+        let need = Need { accounts, avoid: Vec::new(), preferred: Vec::new() };
+        let emptiest = self.emptiest(&need, answers, &is_acceptable)?;
+        let is_fit = |node: &NodeCapacity| node.condition == Condition::Fit && need.fits(node);
+        let home: Vec<NodeCapacity> = answers_of(&self.home, answers).filter(is_fit).collect();
+        // The machines of the home are known by hearsay, so they are checked against the nodes' own word.
+        let is_whole = need.fill(Vec::new(), self.replicas, &home).len() == self.replicas;
+        let traffic =
+            |nodes: &[NodeCapacity]| leader_load(nodes.iter().map(|node| node.ops).fold(0, u32::saturating_add)) as f32;
+        let goes_home = is_whole
+            && home[0].replicas < self.fair_share
+            && traffic(&home) <= traffic(&emptiest) * UNEVEN_LOAD
+            && is_acceptable(&home);
+        Ok(if goes_home { home } else { emptiest })
+    }
+
+    fn emptiest(
+        &self,
+        need: &Need,
+        answers: &[NodeCapacity],
+        is_acceptable: impl Fn(&[NodeCapacity]) -> bool,
+    ) -> Result<Vec<NodeCapacity>, String> {
+        // Each copyset offers its best leader, and borrows followers only for members that are missing.
+        let offers = self.copysets.iter().filter_map(|set| {
+            let members: Vec<NodeCapacity> = answers_of(set, answers).collect();
+            let leader = need.clone().fill(Vec::new(), 1, &members);
+            let within = Need { preferred: vec![set.clone()], ..need.clone() };
+            let chosen = (!leader.is_empty()).then(|| within.fill(leader, self.replicas, answers))?;
+            let outsiders = chosen.iter().filter(|node| !set.contains(&node.addr)).count();
+            Some((chosen, outsiders))
+        });
+        // The last resort ignores copysets. It is no reason to stop waiting for one to finish its copies.
+        let anywhere = (need.clone().fill(Vec::new(), self.replicas, answers), self.replicas);
+        let cost = |(chosen, outsiders): &(Vec<NodeCapacity>, usize)| {
+            let works = chosen.iter().enumerate().map(|(index, node)| u64::from(work(node, index == 0)));
+            let unfit = chosen.iter().any(|node| !need.fits(node) || node.condition.is_slow());
+            let work = works.sum::<u64>() + *outsiders as u64 * u64::from(REPLICAS_PER_OUTSIDER);
+            (unfit, *outsiders == self.replicas || !is_acceptable(chosen), work)
+        };
+        let answered = anywhere.0.len();
+        let whole = offers.chain([anywhere]).filter(|(chosen, _)| chosen.len() == self.replicas);
+        let best = whole.min_by_key(cost).map(|(chosen, _)| chosen);
+        best.ok_or_else(|| format!("it needs nodes on {} machines, and {answered} answered", self.replicas))
+    }
+}
+
+/// One replica that is to be placed.
+#[derive(Clone, Debug)]
 pub struct Need {
-    pub replicas: usize,
-    /// The accounts that each will hold.
-    pub accounts: u64,
-    /// The machines that hold the group's other replicas. It is empty for a new group.
-    pub avoid: Vec<Arc<str>>,
+    /// The accounts that it will hold.
+    pub(crate) accounts: u64,
+    /// The machines that hold the group's other replicas. It is empty for the leader of a new group.
+    pub(crate) avoid: Vec<Arc<str>>,
+    /// Tiers of nodes, best first. A node in an earlier tier is chosen however much work it has.
+    preferred: Vec<Vec<Addr>>,
 }
 
 impl Need {
+    /// A replica to join the voters that are `staying`, in a repair or a move.
+    ///
+    /// The groups of a copyset all lose the same node, and their leaders should agree on what replaces it. So each
+    /// prefers, in this order: its own copyset; a spare node that another of them has chosen already; the spare nodes,
+    /// in address order from their own; and one other copyset, whose members share the load.
+    pub fn replacement(staying: &[&Member], accounts: u64, view: &View) -> Need {
+        let avoid = staying.iter().map(|voter| voter.machine.clone()).collect();
+        let Some(anchor) = staying.iter().map(|voter| &voter.addr).min() else {
+            return Need { accounts, avoid, preferred: Vec::new() };
+        };
+        let [own, backup] = Copysets::of(view).own_and_backup(anchor).unwrap_or_default();
+        let held = view.replicas_by_node();
+        let alike = view
+            .rosters()
+            .filter(|roster| staying.iter().all(|voter| roster.voters.iter().any(|other| other.addr == voter.addr)));
+        let partners = alike.flat_map(|roster| roster.members()).map(|member| &member.addr);
+        let has_less = |node: &&Addr| held.get(node) < held.get(anchor);
+        let mut near: Vec<Addr> = own.iter().chain(partners).filter(has_less).cloned().collect();
+        near.sort_unstable();
+        near.dedup();
+
+        let is_spare = |node: &&Addr| !held.contains_key(node) && view.intent(node) == Intent::Serve;
+        let mut spares: Vec<&Addr> = view.nodes.iter().filter(is_spare).collect();
+        spares.sort_by_key(|node| *node < anchor);
+        let spares = spares.into_iter().take(SURVEYED_SPARES).map(|node| vec![node.clone()]);
+        let preferred = [near].into_iter().chain(spares).chain([[own, backup].concat()]).collect();
+        Need { accounts, avoid, preferred }
+    }
+
+    /// The nodes to survey: those that it prefers, and a random sample in case none of them will do.
+    pub fn candidates(&self, view: &View, rng: &mut impl Rng) -> Vec<Addr> {
+        let mut candidates = [self.preferred.concat(), heard_nodes(view, rng)].concat();
+        candidates.extend(view.nodes.iter().cloned().choose_multiple(rng, SURVEY_SIZE));
+        candidates.retain(|node| view.intent(node) == Intent::Serve);
+        candidates
+    }
+
+    /// The best of the nodes that have answered: with enough memory, not slow, preferred, and with the least work.
+    pub fn choose<'a>(&self, answers: &'a [NodeCapacity]) -> Option<&'a NodeCapacity> {
+        let will_lead = self.avoid.is_empty();
+        answers.iter().filter(|node| self.allows(node)).min_by_key(|node| {
+            let tier = self.preferred.iter().position(|tier| tier.contains(&node.addr)).unwrap_or(usize::MAX);
+            let spare = node.accounts_that_fit.saturating_sub(node.accounts);
+            (!self.fits(node), node.condition.is_slow(), tier, work(node, will_lead), node.replicas, Reverse(spare))
+        })
+    }
+
     pub(crate) fn allows(&self, node: &NodeCapacity) -> bool {
         node.condition != Condition::Leaving && !self.avoid.contains(&node.machine)
     }
 
-    /// The candidates with the least work. For a new group, the first is the one to lead.
-    pub fn least_loaded(&self, candidates: &[NodeCapacity]) -> Result<Vec<NodeCapacity>, String> {
-        let mut chosen: Vec<NodeCapacity> = Vec::new();
-        while chosen.len() < self.replicas {
-            let is_free =
-                |node: &&NodeCapacity| self.allows(node) && chosen.iter().all(|it| it.machine != node.machine);
-            let will_lead = chosen.is_empty() && self.avoid.is_empty();
-            let Some(node) = candidates.iter().filter(is_free).min_by_key(|node| self.cost(node, will_lead)) else {
-                return Err(format!("it needs nodes on {} machines, and {} answered", self.replicas, chosen.len()));
-            };
-            chosen.push(node.clone());
-        }
-        Ok(chosen)
+    pub(crate) fn fits(&self, node: &NodeCapacity) -> bool {
+        node.accounts + self.accounts <= node.accounts_that_fit
     }
 
-    /// Nodes with enough memory come first, then those that are not slow, and then those with the least work, counted in replicas.
-    fn cost(&self, node: &NodeCapacity, will_lead: bool) -> impl Ord + use<> {
-        let following = node.replicas + node.copies * REPLICAS_PER_COPY + (node.heat * REPLICAS_PER_HEAT) as u32;
-        let per_replica = if will_lead { LEADER_LOAD_PER_REPLICA_TO_LEAD } else { LEADER_LOAD_PER_REPLICA };
-        let work = following.saturating_add(node.leader_load / per_replica);
-        let spare = node.accounts_that_fit.saturating_sub(node.accounts);
-        (spare < self.accounts, node.condition.is_slow(), work, node.replicas, Reverse(spare))
+    /// Adds to `chosen` until it has `count` nodes, or no other is allowed.
+    fn fill(mut self, mut chosen: Vec<NodeCapacity>, count: usize, answers: &[NodeCapacity]) -> Vec<NodeCapacity> {
+        while chosen.len() < count {
+            self.avoid = chosen.iter().map(|node| node.machine.clone()).collect();
+            let Some(node) = self.choose(answers) else { break };
+            chosen.push(node.clone());
+        }
+        chosen
     }
+}
+
+/// The answers from these nodes, in their order.
+fn answers_of(nodes: &[Addr], answers: &[NodeCapacity]) -> impl Iterator<Item = NodeCapacity> {
+    nodes.iter().filter_map(|node| answers.iter().find(|answer| answer.addr == *node)).cloned()
+}
+
+/// A node's work, counted in replicas.
+fn work(node: &NodeCapacity, will_lead: bool) -> u32 {
+    let following = node.replicas + node.copies * REPLICAS_PER_COPY + (node.heat * REPLICAS_PER_HEAT) as u32;
+    let per_replica = if will_lead { LEADER_LOAD_PER_REPLICA_TO_LEAD } else { LEADER_LOAD_PER_REPLICA };
+    following.saturating_add(node.leader_load / per_replica)
+}
+
+/// A random few of the nodes that are known to be switched on. At night most may be off.
+fn heard_nodes(view: &View, rng: &mut impl Rng) -> Vec<Addr> {
+    let heard =
+        view.nodes.iter().filter(|node| view.peers.report(node).is_some() && view.intent(node) == Intent::Serve);
+    heard.cloned().choose_multiple(rng, SURVEY_SIZE / 2)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::capacity;
+    use crate::testing::{Fixture, capacity, rng};
 
-    fn choose(replicas: usize, avoid: &[&str], candidates: &[NodeCapacity]) -> Result<String, String> {
-        let need = Need { replicas, accounts: 100, avoid: avoid.iter().map(|&machine| machine.into()).collect() };
-        Ok(need.least_loaded(candidates)?.iter().map(|node| &*node.name).collect())
+    /// Where "11" goes when "1" splits, among nine nodes of which the lettered ones answer.
+    fn split(answering: &str, change: impl Fn(&mut NodeCapacity)) -> Result<String, String> {
+        let mut it = Fixture::new();
+        it.world.join("ghi");
+        it.world.place("1", "def");
+        let mut answers: Vec<NodeCapacity> = answering.chars().map(|name| capacity(&name.to_string())).collect();
+        answers.iter_mut().filter(|node| &*node.name < "g").for_each(|node| node.replicas = 1);
+        answers.iter_mut().for_each(change);
+        let new_group = NewGroup::new("11".parse().unwrap(), &it.view(), &mut rng());
+        let chosen = new_group.choose(100, &answers, |nodes| nodes[0].heat < 0.5)?;
+        Ok(chosen.iter().map(|node| &*node.name).collect())
+    }
+
+    fn only(name: &'static str, change: impl Fn(&mut NodeCapacity)) -> impl Fn(&mut NodeCapacity) {
+        move |node| _ = (&*node.name == name).then(|| change(node))
     }
 
     #[test]
-    fn replicas_never_share_a_machine() {
-        let nodes = [capacity("a"), NodeCapacity { machine: "a".into(), ..capacity("b") }, capacity("c")];
-        assert_eq!(choose(2, &[], &nodes).unwrap(), "ac");
-        assert_eq!(choose(1, &["a"], &nodes).unwrap(), "c");
-        assert!(choose(3, &[], &nodes).is_err());
+    fn a_new_group_goes_home_unless_the_home_is_full_busy_or_slow() {
+        assert_eq!(split("abcdefghi", |_| ()).unwrap(), "bca");
+        assert_eq!(split("abcdefghi", only("b", |node| node.replicas = 2)).unwrap(), "ghi");
+        assert_eq!(split("abcdefghi", only("a", |node| node.ops = 600)).unwrap(), "ghi");
+        assert_eq!(split("abcdefghi", only("b", |node| node.heat = 0.6)).unwrap(), "ghi");
+        assert_eq!(split("abcdefghi", only("c", |node| node.condition = Condition::Slow)).unwrap(), "ghi");
+        assert_eq!(split("abcdefghi", only("c", |node| node.accounts_that_fit = 99)).unwrap(), "ghi");
     }
 
     #[test]
-    fn a_new_group_is_led_by_a_node_that_leads_little() {
-        let leader = NodeCapacity { replicas: 1, leader_load: 2_000, ..capacity("a") };
-        let nodes = [leader, NodeCapacity { replicas: 3, ..capacity("b") }];
-        assert_eq!(choose(2, &[], &nodes).unwrap(), "ba");
-        assert_eq!(choose(1, &["z"], &nodes).unwrap(), "a");
+    fn a_copyset_with_a_missing_member_borrows_one() {
+        let busy = |node: &mut NodeCapacity| node.replicas *= 4;
+        assert_eq!(split("abcdefgh", busy).unwrap(), "gha");
+        assert_eq!(split("adg", busy).unwrap(), "gad");
+        assert!(split("ad", busy).is_err());
     }
 
     #[test]
-    fn a_full_node_comes_last_and_a_leaving_one_never() {
-        let nodes = [
-            NodeCapacity { condition: Condition::Leaving, ..capacity("a") },
-            NodeCapacity { accounts_that_fit: 99, ..capacity("b") },
-            NodeCapacity { replicas: 9, ..capacity("c") },
-        ];
-        assert_eq!(choose(2, &[], &nodes).unwrap(), "cb");
+    fn replicas_never_share_a_machine_or_go_to_a_leaving_node() {
+        assert_eq!(split("abcd", only("c", |node| node.machine = "b".into())).unwrap(), "abd");
+        assert_eq!(split("abcd", only("a", |node| node.condition = Condition::Leaving)).unwrap(), "bcd");
+    }
+
+    #[test]
+    fn groups_that_lose_the_same_node_choose_the_same_spare() {
+        let mut it = Fixture::new();
+        let mut answers = ["d", "e", "f"].map(capacity);
+        let choose = |it: &Fixture, answers: &[NodeCapacity]| {
+            let voters = &it.world.shard().roster.voters;
+            Need::replacement(&[&voters[0], &voters[1]], 100, &it.view()).choose(answers).unwrap().name.clone()
+        };
+        let first = choose(&it, &answers);
+        answers.iter_mut().filter(|node| node.name == first).for_each(|node| (node.replicas, node.copies) = (1, 1));
+        assert_eq!(choose(&it, &answers), first, "before the news of the other group's choice");
+        it.world.place("0", &format!("ab{first}"));
+        assert_eq!(choose(&it, &answers), first, "and after it");
     }
 }

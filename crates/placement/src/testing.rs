@@ -50,6 +50,7 @@ pub fn capacity(name: &str) -> NodeCapacity {
         steady_heat: Some(0.0),
         replicas: 0,
         copies: 0,
+        ops: 0,
         leader_load: 0,
         accounts: 0,
         accounts_that_fit: LIMITS.accounts_that_fit,
@@ -71,7 +72,7 @@ pub struct World {
     addr: Addr,
     roster: Roster,
     nodes: BTreeSet<Addr>,
-    records: BTreeMap<Addr, NodeRecord>,
+    pub records: BTreeMap<Addr, NodeRecord>,
     routes: Routes,
     pub peers: BTreeMap<Addr, PeerReport>,
     term: u64,
@@ -86,15 +87,21 @@ impl World {
         self.routes.learn(Arc::new(Route { marker: marker(prefix), roster, term: self.term, leader }));
     }
 
+    pub fn forget_routes(&mut self) {
+        self.routes = Routes::default();
+    }
+
+    /// Adds a node for each letter, on a machine of its own.
+    pub fn join(&mut self, nodes: &str) {
+        for letter in nodes.chars() {
+            let NodeCapacity { addr, name, machine, .. } = capacity(&letter.to_string());
+            self.nodes.insert(addr.clone());
+            self.records.insert(addr.clone(), NodeRecord { addr, version: 1, intent: Intent::Serve, name, machine });
+        }
+    }
+
     pub fn drain(&mut self, name: &str) {
-        let record = NodeRecord {
-            addr: name.into(),
-            version: 1,
-            intent: Intent::Drain,
-            name: name.into(),
-            machine: name.into(),
-        };
-        self.records.insert(name.into(), record);
+        self.records.get_mut(&name.into()).unwrap().intent = Intent::Drain;
     }
 
     pub fn peer(&mut self, name: &str) -> &mut PeerReport {
@@ -171,11 +178,12 @@ impl Fixture {
             addr: nodes[0].clone(),
             roster: roster("abc"),
             peers: nodes[1..].iter().map(|node| (node.clone(), idle)).collect(),
-            nodes: nodes.into(),
+            nodes: BTreeSet::new(),
             records: BTreeMap::new(),
             routes: Routes::default(),
             term: 0,
         };
+        world.join("abcdef");
         world.place("0", "abc");
         world.place("1", "abc");
         let load = ShardLoad::new(&world.shard(), Duration::ZERO, &mut rng());

@@ -278,7 +278,9 @@ pub struct NodeCapacity {
     pub replicas: u32,
     /// The handoffs and snapshots that it takes part in.
     pub copies: u32,
-    /// The load of the shards that it leads: their transfers and reads a second, and 1,000 more for each.
+    /// Transfers and reads a second on the shards that it leads.
+    pub ops: u32,
+    /// The same, and 1,000 more for each of those shards.
     pub leader_load: u32,
     /// In all of its replicas, and the most that its memory should hold.
     pub accounts: u64,

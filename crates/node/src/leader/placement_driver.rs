@@ -70,7 +70,7 @@ impl Placement {
         };
         let answers = survey.answers(&mut cx.env)?;
         let (view, rng) = cx.placement_view();
-        let target = survey.conclude(proposal.target(answers, &shard, &view).ok_or(()))?;
+        let target = survey.conclude(proposal.target(answers, &view).ok_or(()))?;
         let (proposal, _) = self.proposed_move.take()?;
         let target = target.ok().filter(|target| self.rebalancer.try_begin(&proposal, target, &view))?;
         Some(Move { from: proposal.from.replica, to: new_member(target, rng), reason: proposal.explain() })

@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use ledger::{GroupId, Handoff, Marker, Receiver, Refusal, Step};
-use placement::{Constraints, Need, Reshard, ReshardPlan, targets::new_member};
+use placement::{Constraints, NewGroup, Reshard, ReshardPlan, params::HOME_TIMEOUT, targets::new_member};
 use rand::Rng;
 use wire::{Answer, NodeCapacity, Op, Roster, Unavailable};
 
@@ -28,8 +28,17 @@ struct Plan {
 }
 
 enum State {
-    Placing { reshard: Reshard, constraints: Constraints, survey: Survey },
-    Decided { receiver: Receiver, address: Bytes },
+    /// `new_group` is for a split.
+    Placing {
+        reshard: Reshard,
+        constraints: Constraints,
+        new_group: Option<NewGroup>,
+        survey: Survey,
+    },
+    Decided {
+        receiver: Receiver,
+        address: Bytes,
+    },
     Proposed(Handoff),
 }
 
@@ -114,14 +123,20 @@ impl Planner {
         let ReshardPlan { reshard, constraints, reason } = plan;
         let Some(giver) = group.shard.marker() else { return };
         let state = match reshard {
-            Reshard::Split => State::Placing { reshard, constraints, survey: Survey::of_cluster(group, cx) },
+            Reshard::Split => {
+                let Some([_, half]) = giver.prefix.halves() else { return };
+                let (view, rng) = cx.placement_view();
+                let new_group = NewGroup::new(half, &view, rng);
+                let survey = Survey::of(new_group.candidates(), group, cx);
+                State::Placing { reshard, constraints, new_group: Some(new_group), survey }
+            }
             Reshard::Merge(sibling) if constraints == Constraints::NONE => {
                 State::Decided { receiver: Receiver::Sibling(sibling), address: Bytes::new() }
             }
             Reshard::Merge(sibling) => {
                 let route = cx.hints.routes().get(sibling.prefix.first());
                 let nodes = route.iter().flat_map(|route| &route.roster.voters).map(|voter| voter.addr.clone());
-                State::Placing { reshard, constraints, survey: Survey::of(nodes.collect(), group, cx) }
+                State::Placing { reshard, constraints, new_group: None, survey: Survey::of(nodes.collect(), group, cx) }
             }
         };
         self.plan = Some(Plan { giver, reason, state });
@@ -137,23 +152,22 @@ impl Planner {
         cx: &mut Context,
     ) -> Option<Step> {
         let plan = self.plan.as_mut()?;
-        let need = Need {
-            replicas: cx.env.cluster_config().replicas.into(),
-            accounts: group.shard.accounts() / 2,
-            avoid: Vec::new(),
-        };
         let outcome = match &mut plan.state {
-            &mut State::Placing { reshard, constraints, ref survey } => {
+            &mut State::Placing { reshard, constraints, ref new_group, ref survey } => {
                 let answers = survey.answers(&mut cx.env)?;
-                let receivers = survey.conclude(match reshard {
-                    Reshard::Split => need.least_loaded(answers),
-                    Reshard::Merge(_) => Ok(answers.iter().filter(|node| !is_member(node, group)).cloned().collect()),
+                // An operator's split is in no hurry, and a round of them comes out even only if each goes home.
+                let awaits_home = new_group.as_ref().is_some_and(|it| !it.has_home_answered(answers));
+                if awaits_home && !self.operators.is_empty() && !survey.has_waited(HOME_TIMEOUT, &mut cx.env) {
+                    return None;
+                }
+                let (givers, accounts) = (answers.iter().filter(|node| is_member(node, group)), group.shard.accounts());
+                let check =
+                    |receivers: &[NodeCapacity]| constraints.check(reshard, accounts, givers.clone(), receivers);
+                let receivers = survey.conclude(match new_group {
+                    Some(new_group) => new_group.choose(accounts / 2, answers, |nodes| check(nodes).is_ok()),
+                    None => Ok(answers.iter().filter(|node| !is_member(node, group)).cloned().collect()),
                 })?;
-                let givers = answers.iter().filter(|node| is_member(node, group));
-                let checked = receivers.and_then(|receivers| {
-                    constraints.check(reshard, group.shard.accounts(), givers, &receivers)?;
-                    Ok(receivers)
-                });
+                let checked = receivers.and_then(|nodes| check(&nodes).map(|()| nodes).map_err(String::from));
                 match checked {
                     Ok(receivers) => {
                         plan.state = decide(reshard, receivers, cx);

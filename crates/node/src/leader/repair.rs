@@ -32,7 +32,7 @@ pub(super) struct Move {
 pub(super) struct Repair {
     /// When each member last said that it will not follow.
     refusals: BTreeMap<ReplicaId, Duration>,
-    survey: Option<Survey>,
+    survey: Option<(Survey, Need)>,
     moving: Option<Move>,
     next_attempt: Duration,
     roster_version: u64,
@@ -40,7 +40,7 @@ pub(super) struct Repair {
 
 impl Repair {
     pub fn survey(&mut self) -> Option<&mut Survey> {
-        self.survey.as_mut()
+        self.survey.as_mut().map(|(survey, _)| survey)
     }
 
     pub fn is_moving(&self) -> bool {
@@ -159,17 +159,18 @@ impl Repair {
             return Some((promoted, format!("promote the learner on {}: it has caught up", learner.name)));
         }
 
-        let avoid: Vec<_> = kept().map(|voter| voter.machine.clone()).collect();
+        let staying: Vec<&Member> = kept().collect();
         if !is_short {
             self.survey = None;
         } else if self.survey.is_none() && may_place {
-            self.survey = Some(Survey::of_cluster(group, cx));
+            let (view, rng) = cx.placement_view();
+            let need = Need::replacement(&staying, group.shard.accounts(), &view);
+            self.survey = Some((Survey::of(need.candidates(&view, rng), group, cx), need));
         }
-        let need = Need { replicas: 1, accounts: group.shard.accounts(), avoid };
-        let survey = self.survey.as_ref()?;
-        let chosen = survey.conclude(need.least_loaded(survey.answers(&mut cx.env)?))?;
+        let (survey, need) = self.survey.as_ref()?;
+        let chosen = survey.conclude(need.choose(survey.answers(&mut cx.env)?).cloned().ok_or(()))?;
         self.survey = None;
-        let learners: Vec<_> = chosen.ok()?.into_iter().map(|node| new_member(node, &mut cx.env.rng)).collect();
+        let learners = vec![new_member(chosen.ok()?, &mut cx.env.rng)];
         let reason = format!("add a learner on {}: {}", learners[0].name, self.shortfall(group, &cx.env));
         Some((Roster { learners, ..roster.clone() }, reason))
     }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use placement::{params::SURVEY_TIMEOUT, targets};
+use placement::params::SURVEY_TIMEOUT;
 use rand::Rng;
 use routing::Target;
 use wire::{Addr, Answer, NodeCapacity, PeerOp};
@@ -21,12 +21,6 @@ pub(super) struct Survey {
 }
 
 impl Survey {
-    /// Asks the group's own nodes, and a sample of the others.
-    pub fn of_cluster(group: &Group, cx: &mut Context) -> Survey {
-        let (view, rng) = cx.placement_view();
-        Survey::of(targets::sample(&view, rng), group, cx)
-    }
-
     /// Asks the group's own nodes, and these.
     pub fn of(others: Vec<Addr>, group: &Group, cx: &mut Context) -> Survey {
         let own = group.consensus.roster().voters.iter().map(|voter| voter.addr.clone());
@@ -49,7 +43,12 @@ impl Survey {
 
     /// The answers so far. None until every node has answered, or the slow ones have been given their time.
     pub fn answers(&self, env: &mut Env) -> Option<&[NodeCapacity]> {
-        (self.unanswered == 0 || env.is_due(self.started + SURVEY_TIMEOUT)).then_some(&self.answers)
+        self.has_waited(SURVEY_TIMEOUT, env).then_some(&self.answers)
+    }
+
+    /// Whether every node has answered, or `timeout` has passed.
+    pub fn has_waited(&self, timeout: Duration, env: &mut Env) -> bool {
+        self.unanswered == 0 || env.is_due(self.started + timeout)
     }
 
     /// Passes on a choice made from the answers so far, unless it is a failure that later answers could mend.

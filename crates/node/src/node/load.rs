@@ -21,6 +21,7 @@ impl Node {
             steady_heat: load.steady_heat(),
             replicas: self.replicas.len() as u32,
             copies: load.copies,
+            ops: load.ops,
             leader_load: load.leader_load,
             accounts: load.accounts,
             accounts_that_fit: accounts_that_fit(config.memory_bytes),
