@@ -46,6 +46,7 @@ pub use load::Part;
 pub use outside::Outside;
 pub use report::Report;
 pub use scenario::Source;
+pub use site::SiteOptions;
 
 use crate::{
     load::Schedule,
@@ -62,10 +63,9 @@ const CALM: Duration = Duration::from_secs(30);
 /// The demo's load grows with the machine up to this many cores, which get all of it.
 const DEMO_CORES: f64 = 12.0;
 
-/// Runs a scenario on a cluster of its own. `program` is the `pennyrail` binary. If `keep` is given, the nodes'
-/// folders and logs go there, and stay.
-pub fn run(program: &Path, source: &Source, keep: Option<&Path>, tls: bool) -> Result<Report> {
-    run_with(program, source, keep, tls, &mut Lines::default())
+/// Runs a scenario on a cluster of its own. `program` is the `pennyrail` binary.
+pub fn run(program: &Path, source: &Source, options: &SiteOptions) -> Result<Report> {
+    run_with(program, source, options, &mut Lines::default())
 }
 
 /// Plays a day in a minute, with a load that suits this machine.
@@ -74,8 +74,8 @@ pub fn demo(program: &Path) -> Result<Report> {
     let scale = ((cores as f64 / DEMO_CORES).min(1.0) * 100.0).round() / 100.0;
     let source = Source { text: include_str!("demo.toml").into(), scale, seed: None };
     match Screen::new() {
-        Some(mut screen) => run_with(program, &source, None, false, &mut screen),
-        None => run(program, &source, None, false),
+        Some(mut screen) => run_with(program, &source, &SiteOptions::default(), &mut screen),
+        None => run(program, &source, &SiteOptions::default()),
     }
 }
 
@@ -117,9 +117,9 @@ pub fn judge(
     judge::judge(histories.iter().map(read).collect::<Result<_>>()?, outside, clock_error, credentials)
 }
 
-fn run_with(program: &Path, source: &Source, keep: Option<&Path>, tls: bool, view: &mut dyn View) -> Result<Report> {
+fn run_with(program: &Path, source: &Source, options: &SiteOptions, view: &mut dyn View) -> Result<Report> {
     let scenario = read(source)?;
-    let site = start_site(program, &scenario, keep, tls)?;
+    let site = start_site(program, &scenario, options)?;
     let report = operator::find_nodes(&site.urls(), site.credentials()).and_then(|nodes| {
         let operator = &Operator::new(nodes.keys().cloned().collect(), site.credentials().clone())?;
         operator.prepare(&scenario, &nodes)?;
@@ -131,11 +131,11 @@ fn run_with(program: &Path, source: &Source, keep: Option<&Path>, tls: bool, vie
 }
 
 /// An interrupt closes it, and ends the process.
-fn start_site(program: &Path, scenario: &Scenario, keep: Option<&Path>, tls: bool) -> Result<Arc<Site>> {
+fn start_site(program: &Path, scenario: &Scenario, options: &SiteOptions) -> Result<Arc<Site>> {
     site::check_open_files(scenario)?;
     let interrupted = catch_interrupts()?;
     eprintln!("Starting {} nodes", scenario.cluster.nodes);
-    let site = Arc::new(Site::start(program, &scenario.cluster, keep, tls)?);
+    let site = Arc::new(Site::start(program, &scenario.cluster, options)?);
     let doomed = Arc::downgrade(&site);
     thread::spawn(move || {
         interrupted();

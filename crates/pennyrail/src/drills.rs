@@ -36,6 +36,9 @@ pub struct Drill {
     /// Use TLS for every connection: clients, nodes and controls
     #[arg(long)]
     tls: bool,
+    /// Keep history in this empty place, such as http://HOST/BUCKET/PREFIX, and leave it there [default: a temporary folder]
+    #[arg(long, value_name = "PLACE")]
+    archive: Option<archive::Location>,
     #[command(subcommand)]
     step: Option<Step>,
 }
@@ -115,7 +118,8 @@ impl Drill {
         match self.step {
             None => {
                 let source = self.scenario.context("name a scenario file")?.source()?;
-                conclude(self.report, || drill::run(program, &source, self.keep.as_deref(), self.tls))
+                let options = drill::SiteOptions { keep: self.keep, tls: self.tls, archive: self.archive };
+                conclude(self.report, || drill::run(program, &source, &options))
             }
             Some(Step::Prepare { scenario, cluster }) => {
                 drill::prepare(&scenario.source()?, &cluster.nodes, Credentials::from_env()?)

@@ -96,7 +96,7 @@ impl Bench {
     pub fn run(&self, program: &Path) -> Result<Figures> {
         ensure!(self.accounts >= 2 && self.batch >= 1, "it takes two accounts, and a transfer in each request");
         let scenario = self.scenario()?;
-        let site = crate::start_site(program, &scenario, None, false)?;
+        let site = crate::start_site(program, &scenario, &crate::SiteOptions::default())?;
         let figures = self.run_on(&site, &scenario);
         drop(site.close(figures.is_err())?);
         figures

@@ -42,6 +42,16 @@ pub fn check_open_files(scenario: &Scenario) -> Result<()> {
     Ok(())
 }
 
+/// How a drill's own cluster is set up, beyond what its scenario says.
+#[derive(Clone, Default)]
+pub struct SiteOptions {
+    /// The nodes' folders and logs go here, and stay.
+    pub keep: Option<PathBuf>,
+    pub tls: bool,
+    /// With none, a folder beside the nodes' own.
+    pub archive: Option<archive::Location>,
+}
+
 pub struct Site {
     pub dir: PathBuf,
     nodes: BTreeMap<Addr, Mutex<Process>>,
@@ -53,8 +63,9 @@ pub struct Site {
 
 impl Site {
     /// Returns once it serves, with one shard.
-    pub fn start(program: &Path, shape: &scenario::Cluster, keep: Option<&Path>, tls: bool) -> Result<Site> {
-        let dir = match keep {
+    pub fn start(program: &Path, shape: &scenario::Cluster, options: &SiteOptions) -> Result<Site> {
+        let SiteOptions { keep, tls, archive } = options.clone();
+        let dir = match &keep {
             Some(dir) => dir.to_owned(),
             None => tempfile::Builder::new().prefix("pennyrail-drill-").tempdir()?.keep(),
         };
@@ -67,7 +78,7 @@ impl Site {
             nodes,
             replicas,
             base_port: None,
-            archive: None,
+            archive,
             retry_window: shape.retry_window.map(|window| window.0),
             drill: true,
             tls,
