@@ -158,8 +158,9 @@ impl Ledger {
                 Progress::Found(finding) => return (finding, reads),
                 Progress::Absent(_) => return (QueryResult::Outcome(None), reads),
                 Progress::Unfinished(search) => {
-                    let (file, wanted) = search.wants();
-                    (progress, reads) = (search.absorb(self.archive.read(file, wanted).await.unwrap()), reads + 1);
+                    let excerpts = self.archive.read_all(search.wants()).await.unwrap();
+                    reads += excerpts.len() as u32;
+                    progress = search.absorb(excerpts);
                 }
             }
         }

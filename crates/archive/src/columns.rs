@@ -1,6 +1,11 @@
 //! Rows as Parquet columns. Analysts read these names, so they can be added to but never changed.
 
-use std::{collections::BTreeMap, num::NonZeroU64, ops::Range};
+use std::{
+    collections::BTreeMap,
+    num::NonZeroU64,
+    ops::Range,
+    sync::{Arc, LazyLock},
+};
 
 use bytes::Bytes;
 use ledger::{
@@ -18,13 +23,21 @@ use parquet::{
     file::{
         metadata::ColumnChunkMetaData,
         properties::{EnabledStatistics, WriterProperties},
+        serialized_reader::SerializedPageReader,
         writer::{SerializedPageWriter, SerializedRowGroupWriter, TrackedWrite},
     },
-    schema::types::{ColumnDescPtr, SchemaDescriptor},
+    schema::{
+        parser::parse_message_type,
+        types::{ColumnDescPtr, SchemaDescriptor},
+    },
 };
+use serde::{Deserialize, Serialize};
 use zstd::bulk::Compressor;
 
-pub const SCHEMA: &str = "message history {
+pub static SCHEMA: LazyLock<SchemaDescriptor> =
+    LazyLock::new(|| SchemaDescriptor::new(parse_message_type(MESSAGE).expect("the schema is not valid").into()));
+
+const MESSAGE: &str = "message history {
     required fixed_len_byte_array(16) account (UUID);
     required binary kind (STRING);
     optional int64 sequence;
@@ -44,6 +57,15 @@ const ACCOUNT: usize = 0;
 const SEQUENCE: usize = 2;
 const TRANSFER: usize = 6;
 const COUNTERPARTY: usize = 7;
+const COLUMNS: usize = 12;
+
+/// What it takes to decode a row group without Parquet's footer.
+#[derive(Serialize, Deserialize)]
+pub struct Layout {
+    rows: usize,
+    /// The columns follow each other without a gap.
+    column_bytes: [u32; COLUMNS],
+}
 
 type Group<'a> = SerializedRowGroupWriter<'a, Vec<u8>>;
 
@@ -86,14 +108,20 @@ pub fn state(record: &Record) -> Option<(u64, u64)> {
     }
 }
 
+pub fn write(mut group: Group, zstd: &mut Compressor, rows: &[&Row]) -> Result<Layout> {
+    write_columns(&mut group, zstd, rows)?;
+    let written = group.close()?;
+    Ok(Layout { rows: rows.len(), column_bytes: std::array::from_fn(|at| written.column(at).compressed_size() as u32) })
+}
+
 /// Writes every column, in the schema's order.
-pub fn write(group: &mut Group, schema: &SchemaDescriptor, zstd: &mut Compressor, rows: &[&Row]) -> Result<()> {
+fn write_columns(group: &mut Group, zstd: &mut Compressor, rows: &[&Row]) -> Result<()> {
     let records = || rows.iter().map(|row| &row.record);
     let is_payers = |record: &Record| record.outcome().is_some();
     let receipt = |record: &Record| if let Fact::Debited(_, receipt) = record.fact { receipt } else { None };
     let text = |text: &'static str| ByteArray::from(Bytes::from(text));
 
-    write_ids(group, schema.column(ACCOUNT), zstd, records().map(|it| it.account().into()))?;
+    write_ids(group, SCHEMA.column(ACCOUNT), zstd, records().map(|it| it.account().into()))?;
     write_column::<ByteArrayType>(group, records().map(|it| Some(text(kind(it.fact)))))?;
     write_numbers(group, records().map(|it| Some(state(it)?.0)))?;
     let amounts = records().map(|it| Some(it.transfer.amount.get() as i64 * if is_payers(it) { -1 } else { 1 }));
@@ -103,9 +131,9 @@ pub fn write(group: &mut Group, schema: &SchemaDescriptor, zstd: &mut Compressor
     let mut code =
         |currency: Currency| codes.entry(currency).or_insert_with(|| Bytes::from(currency.to_string())).clone();
     write_column::<ByteArrayType>(group, records().map(|it| Some(code(it.entry()?.currency).into())))?;
-    write_ids(group, schema.column(TRANSFER), zstd, records().map(|it| it.transfer.id.into()))?;
+    write_ids(group, SCHEMA.column(TRANSFER), zstd, records().map(|it| it.transfer.id.into()))?;
     let counterparties = records().map(|it| if is_payers(it) { it.transfer.to } else { it.transfer.from }.into());
-    write_ids(group, schema.column(COUNTERPARTY), zstd, counterparties)?;
+    write_ids(group, SCHEMA.column(COUNTERPARTY), zstd, counterparties)?;
     write_numbers(group, records().map(|it| Some(it.at.0)))?;
     write_numbers(group, records().map(|it| Some(receipt(it)?.stream.0.0)))?;
     write_numbers(group, records().map(|it| Some(receipt(it)?.number)))?;
@@ -159,18 +187,12 @@ fn write_column<T: DataType>(group: &mut Group, cells: impl Iterator<Item = Opti
     column.close()
 }
 
-pub type Column = (ColumnDescPtr, Box<dyn PageReader>);
-
-/// Reads the wanted rows of one row group. `column` opens a column by its place in the schema.
+/// Reads the wanted rows of one row group.
 ///
 /// Two columns are enough to find them, and of the others only those rows are decoded.
-pub fn read(
-    column: impl Fn(usize) -> Result<Column>,
-    rows: usize,
-    account: AccountId,
-    which: Rows,
-) -> Result<Vec<Row>> {
-    let reader = |next, rows| Reader { column: &column, next, rows };
+pub fn read(group: &Bytes, layout: &Layout, account: AccountId, which: Rows) -> Result<Vec<Row>> {
+    let (group, rows) = (Arc::new(group.clone()), layout.rows);
+    let reader = |next, rows| Reader { group: &group, layout, next, rows };
     let own = reader(ACCOUNT, 0..rows).narrow(Reader::ids, |id| AccountId::from(id) == account)?;
     let Some(own) = own else { return Ok(Vec::new()) };
     let near = match which {
@@ -222,7 +244,8 @@ fn decode(mut reader: Reader) -> Result<Vec<Row>> {
 
 /// Reads the same rows of one column after another.
 struct Reader<'a> {
-    column: &'a dyn Fn(usize) -> Result<Column>,
+    group: &'a Arc<Bytes>,
+    layout: &'a Layout,
     next: usize,
     rows: Range<usize>,
 }
@@ -238,9 +261,16 @@ impl Reader<'_> {
         Ok(wanted.map(|(_, at)| at..at + 1).reduce(|first, last| first.start..last.end))
     }
 
-    fn open(&mut self) -> Result<Column> {
+    fn open(&mut self) -> Result<(ColumnDescPtr, Box<dyn PageReader>)> {
+        let (at, Layout { rows, column_bytes }) = (self.next, self.layout);
         self.next += 1;
-        (self.column)(self.next - 1)
+        let is_ids = [ACCOUNT, TRANSFER, COUNTERPARTY].contains(&at);
+        let chunk = ColumnChunkMetaData::builder(SCHEMA.column(at))
+            .set_compression(if is_ids { Compression::ZSTD(ZstdLevel::default()) } else { Compression::UNCOMPRESSED })
+            .set_data_page_offset(column_bytes[..at].iter().copied().map(i64::from).sum())
+            .set_total_compressed_size(column_bytes[at].into())
+            .build()?;
+        Ok((SCHEMA.column(at), Box::new(SerializedPageReader::new(self.group.clone(), &chunk, *rows, None)?)))
     }
 
     /// A page of these is just the ids in a row. The library would count a reference for each, at ten times the cost.

@@ -3,6 +3,8 @@
 //! **Invariant:** no error holds the body of a store's response, in which S3 repeats the request's access key and
 //! session token. An error's text is for the node's log. Only its [`Error::summary`] may leave the node.
 
+use std::time::Duration;
+
 use ledger::FileId;
 
 use crate::Location;
@@ -26,6 +28,8 @@ pub enum Error {
     Denied(String),
     #[error("the archive cannot be reached: {0}")]
     Unreachable(String),
+    #[error("the archive did not answer within {0:?}")]
+    TimedOut(Duration),
     #[error("the archive's folder cannot be made: {0}")]
     Folder(#[from] std::io::Error),
 }
@@ -41,6 +45,7 @@ impl Error {
             Error::Taken(_) => "an archive file already exists with other contents",
             Error::Denied(_) => "the archive refuses this node's credentials",
             Error::Unreachable(_) => "the archive cannot be reached, or fails requests",
+            Error::TimedOut(_) => "the archive does not answer",
             Error::Folder(_) => "the archive's folder cannot be made",
         }
     }

@@ -7,43 +7,30 @@
 mod columns;
 mod error;
 mod file;
+mod filter;
 mod folder;
+mod index;
 mod location;
+mod reader;
 
 use std::{ffi::OsString, sync::Arc};
 
 use bytes::Bytes;
 use ledger::{Contents, Excerpt, FileId, Wanted};
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, path::Path};
-use quick_cache::{Weighter, sync::Cache};
 
-use crate::file::Footer;
+use crate::reader::Reader;
 pub use crate::{error::Error, folder::make_folder, location::Location};
 
 /// Holds the id of the cluster that the archive belongs to.
 const OWNER: &str = "cluster";
-
-/// Bytes read from the end of a file in the hope that they hold its footer: enough for 400,000 rows.
-const TAIL_BYTES: u64 = 128 << 10;
-
-/// Memory for the footers of the files that were read lately: those of 100 full files, or thousands of small ones.
-const FOOTER_BYTES: u64 = 32 << 20;
 
 /// One cluster's archive.
 pub struct Archive {
     store: Arc<dyn ObjectStore>,
     location: Location,
     owner: Bytes,
-    footers: Cache<FileId, Arc<Footer>, ByMemory>,
-}
-
-#[derive(Clone)]
-struct ByMemory;
-
-impl Weighter<FileId, Arc<Footer>> for ByMemory {
-    fn weight(&self, _: &FileId, footer: &Arc<Footer>) -> u64 {
-        footer.memory() as u64
-    }
+    reader: Reader,
 }
 
 impl Archive {
@@ -60,7 +47,7 @@ impl Archive {
         variables: impl IntoIterator<Item = (String, String)>,
     ) -> Result<Archive, Error> {
         let (store, owner) = (location.connect(variables)?, format!("{cluster:016x}\n").into());
-        Ok(Archive { store, location, owner, footers: Cache::with_weighter(256, FOOTER_BYTES, ByMemory) })
+        Ok(Archive { reader: Reader::new(store.clone()), store, location, owner })
     }
 
     /// Marks the archive as this cluster's. Only founding does this, so that a node with a folder of its own
@@ -97,29 +84,15 @@ impl Archive {
         self.create(&path(id), contents).await?.then_some(size).ok_or(Error::Taken(id))
     }
 
-    /// However big the file, this takes one request, and three more at most if it has not been read lately.
-    /// It decodes on the caller's thread, for some hundreds of microseconds.
+    /// However big the file, this fetches only its index, a filter and a row group or two, unless they are cached.
+    /// It decodes rows on the caller's thread, for some hundreds of microseconds.
     pub async fn read(&self, id: FileId, wanted: Wanted) -> Result<Excerpt, Error> {
-        let footer = self.footers.get_or_insert_async(&id, self.footer(id)).await?;
-        let bytes = match footer.span(wanted) {
-            Some(span) => self.store.get_range(&path(id), span).await.map_err(failed(id))?,
-            None => Bytes::new(),
-        };
-        footer.decode(wanted, bytes).map_err(damaged(id))
+        self.reader.read(id, wanted).await
     }
 
-    async fn footer(&self, id: FileId) -> Result<Arc<Footer>, Error> {
-        let path = path(id);
-        // Not every server can give "the last n bytes" of a shorter object, so ask for its size.
-        let size = self.store.head(&path).await.map_err(failed(id))?.size;
-        let last =
-            async |bytes| self.store.get_range(&path, size.saturating_sub(bytes)..size).await.map_err(failed(id));
-        let mut tail = last(TAIL_BYTES).await?;
-        let wanted = Footer::size(&tail).map_err(damaged(id))?;
-        if wanted > tail.len() as u64 {
-            tail = last(wanted).await?;
-        }
-        Footer::parse(id, &tail).map(Arc::new).map_err(damaged(id))
+    /// Reads several parts at once, and gives them in the same order. It fails if any of them does.
+    pub async fn read_all(&self, parts: Vec<(FileId, Wanted)>) -> Result<Vec<Excerpt>, Error> {
+        self.reader.read_all(parts).await
     }
 
     async fn get(&self, path: &Path) -> object_store::Result<Bytes> {
@@ -133,17 +106,6 @@ impl Archive {
             result => result.map(|_| true),
         }
     }
-}
-
-fn failed(id: FileId) -> impl Fn(object_store::Error) -> Error {
-    move |error| match error {
-        object_store::Error::NotFound { .. } => Error::Missing(id),
-        error => error.into(),
-    }
-}
-
-fn damaged(id: FileId) -> impl Fn(parquet::errors::ParquetError) -> Error {
-    move |error| Error::Damaged(id, error.to_string())
 }
 
 /// In 256 folders, so that none grows too long to list.

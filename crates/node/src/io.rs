@@ -92,11 +92,10 @@ pub enum ArchiveTask {
         file: FileId,
         contents: Contents,
     },
-    /// A part of the file, for the search with this question.
+    /// Parts of files, for the search with this question.
     Read {
         query: Query,
-        file: FileId,
-        wanted: Wanted,
+        parts: Vec<(FileId, Wanted)>,
     },
 }
 
@@ -106,6 +105,6 @@ pub enum ArchiveResult {
     Checked(Result<(), String>),
     /// `Ok` only once the file is durable. After an error it may or may not exist.
     Written(FileId, Result<(), String>),
-    /// None if the file could not be read.
-    Read(Query, Option<Excerpt>),
+    /// An excerpt for each part, in order. None if any of them could not be read.
+    Read(Query, Option<Vec<Excerpt>>),
 }

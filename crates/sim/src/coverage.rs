@@ -67,6 +67,7 @@ pub enum Path {
     FileWritten,
     FileNotWritten,
     FileRead,
+    FilesReadTogether,
     LateFirstAttempt,
     LateKeyReplayed,
     ArchiveBehind,

@@ -148,12 +148,14 @@ async fn on_s3_and_through_an_outage() {
     assert!(matches!(on_s3(&server, "eu/2", CLUSTER).verify().await, Err(Error::NotShared(_))));
     assert!(matches!(on_s3(&server, "eu/1", CLUSTER + 1).claim().await, Err(Error::Foreign(_))));
 
+    let cold = on_s3(&server, "eu/1", CLUSTER);
     drop(server);
     assert!(matches!(archive.write(file(5), oddities()).await, Err(Error::Unreachable(_))));
-    assert!(matches!(archive.read(file(2), ODD_FORK).await, Err(Error::Unreachable(_))));
+    assert!(matches!(cold.read(file(2), ODD_FORK).await, Err(Error::Unreachable(_))));
+    assert_eq!(archive.read(file(2), ODD_FORK).await.unwrap(), oddities().excerpt(ODD_FORK), "it is cached");
     let _server = s3::Server::start(root.path(), Some(port));
     archive.write(file(5), oddities()).await.unwrap();
-    assert_eq!(archive.read(file(5), ODD_FORK).await.unwrap(), archive.read(file(2), ODD_FORK).await.unwrap());
+    assert_eq!(archive.read(file(5), ODD_FORK).await.unwrap(), cold.read(file(2), ODD_FORK).await.unwrap());
 }
 
 #[tokio::test]
@@ -230,8 +232,8 @@ async fn a_transfer_takes_at_most_100_bytes() {
     let written = started.elapsed();
     assert_eq!(archive.read(file(1), around(&first)[0]).await.unwrap(), Excerpt::Rows(vec![first]));
     println!(
-        "{} bytes a transfer, written in {written:?}; a look-up took {:?}",
-        size / FARES,
+        "{:.1} bytes a transfer, written in {written:?}; a look-up took {:?}",
+        size as f64 / FARES as f64,
         started.elapsed() - written
     );
     assert!(size <= 100 * FARES);

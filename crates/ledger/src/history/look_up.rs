@@ -11,8 +11,11 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::Link;
+use super::{Excerpt, Link, Record};
 use crate::{Key, TransferId, store::Store};
+
+/// The most links that a look-up follows at once.
+const MAX_ROUND_LINKS: usize = 64;
 
 /// Proof that one payer's id has no outcome before some position in the history of the payer's bucket. It is good for
 /// that payer and id only. The default proves nothing, and only a look-up makes any other.
@@ -43,27 +46,51 @@ pub(super) struct LookUp {
     unknown: Range<u64>,
     /// The links that it has yet to follow, the oldest last.
     pending: Vec<Link>,
+    /// How many of those it follows at once. Most ids are used soon after their date, so it starts with the oldest link
+    /// alone. If that file does not have the id, it is late or unused, and every other file is as likely to be needed.
+    width: usize,
 }
+
+/// A file did not have what its link promised.
+pub(super) struct BrokenLink;
 
 impl LookUp {
     /// For an id that the bucket at this key does not remember.
     pub fn new(store: &Store, key: Key, id: TransferId, known: Absence) -> LookUp {
         let unknown = known.before..store.header(key).forgotten;
-        let mut look_up = LookUp { id, absence: Absence::as_of(store, key), unknown, pending: Vec::new() };
+        let mut look_up = LookUp { id, absence: Absence::as_of(store, key), unknown, pending: Vec::new(), width: 1 };
         look_up.descend(store.catalogue(key));
         look_up
     }
 
     /// Takes the links of a catalogue or a fork. This is the only place that decides which files are read: a filter
     /// added here may pass any link, but must never drop one that leads to the id.
-    pub fn descend(&mut self, links: &[Link]) {
+    fn descend(&mut self, links: &[Link]) {
         let first = links.iter().rposition(|link| link.start <= self.unknown.start).unwrap_or(0);
         let may_hold = |link: &&Link| link.start < self.unknown.end && link.may_hold(self.id.date());
         self.pending.extend(links[first..].iter().rev().filter(may_hold));
     }
 
-    /// The oldest first, since most ids are used soon after their date.
-    pub fn next_link(&mut self) -> Option<Link> {
-        self.pending.pop()
+    /// The links to follow next, the oldest first. With none, the id is absent.
+    pub fn round(&self) -> impl ExactSizeIterator<Item = &Link> {
+        self.pending.iter().rev().take(self.width)
+    }
+
+    /// Takes what each link of the round led to, and gives the id's outcome if it is there.
+    pub fn absorb(&mut self, excerpts: Vec<Excerpt>) -> Result<Option<Record>, BrokenLink> {
+        let round = self.pending.split_off(self.pending.len().saturating_sub(self.width));
+        if excerpts.len() != round.len() {
+            return Err(BrokenLink);
+        }
+        // The newest first, so that the oldest links end up last in `pending` again.
+        for (link, excerpt) in round.into_iter().zip(excerpts.into_iter().rev()) {
+            match (link.level, excerpt) {
+                (0, Excerpt::Rows(rows)) if rows.is_empty() => self.width = MAX_ROUND_LINKS,
+                (0, Excerpt::Rows(rows)) => return Ok(Some(rows[0].record)),
+                (1.., Excerpt::Fork(fork)) if !fork.is_empty() => self.descend(&fork),
+                _ => return Err(BrokenLink),
+            }
+        }
+        Ok(None)
     }
 }

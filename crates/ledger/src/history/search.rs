@@ -7,7 +7,10 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Absence, Excerpt, FileId, Link, Record, Rows, Wanted, catalogue, look_up::LookUp};
+use super::{
+    Absence, Excerpt, FileId, Link, Record, Rows, Wanted, catalogue,
+    look_up::{BrokenLink, LookUp},
+};
 use crate::{AccountId, Invalid, Key, Refusal, Shard, TransferId, account::mix};
 
 /// Files of rows that a page may read. Each but the first gives it an entry at least, so only a long page ends short.
@@ -74,8 +77,7 @@ enum Goal {
     Position(Draft, u64, Link),
     /// A page, on the account's chain.
     Entries(Draft, FileId),
-    /// A look-up, and the link that it follows now.
-    Outcome(LookUp, Link),
+    Outcome(LookUp),
 }
 
 /// A page that is being filled.
@@ -171,28 +173,37 @@ impl Search {
         self.query
     }
 
-    /// What it needs next.
-    pub fn wants(&self) -> (FileId, Wanted) {
-        let rows = |which| Wanted::Rows(self.query.account(), which);
+    /// What it needs next. The parts may be read in any order, or all at once.
+    pub fn wants(&self) -> Vec<(FileId, Wanted)> {
+        let (rows, fork) = (|which| Wanted::Rows(self.query.account(), which), Wanted::Fork(self.bucket));
         match &self.goal {
-            Goal::Outcome(look_up, Link { file, level: 0, .. }) => (*file, rows(Rows::Outcome(look_up.id))),
-            Goal::Outcome(_, link) | Goal::Position(_, _, link) => (link.file, Wanted::Fork(self.bucket)),
+            Goal::Outcome(look_up) => {
+                let outcome = rows(Rows::Outcome(look_up.id));
+                look_up.round().map(|link| (link.file, if link.level == 0 { outcome } else { fork })).collect()
+            }
+            Goal::Position(_, _, link) => vec![(link.file, fork)],
             // The entry after the next is asked for too: it may be all that the file has, and it names the file before.
             Goal::Entries(Draft { found, sequence, limit, .. }, file) => {
                 let after = sequence + 1;
-                (*file, rows(Rows::Entries(after.saturating_sub((limit - found.len()) as u64), after)))
+                vec![(*file, rows(Rows::Entries(after.saturating_sub((limit - found.len()) as u64), after)))]
             }
         }
     }
 
-    /// Fails if the excerpt is not what the link promised.
-    pub fn absorb(self, excerpt: Excerpt) -> Result<Progress, Invalid> {
+    /// Takes an excerpt for each part that it wanted, in order. Fails if one is not what its link promised.
+    pub fn absorb(self, excerpts: Vec<Excerpt>) -> Result<Progress, Invalid> {
         let Search { query, bucket, goal } = self;
-        let goal = match (goal, excerpt) {
-            (Goal::Position(draft, position, _), Excerpt::Fork(fork)) => draft.towards(position, &fork)?,
-            (Goal::Entries(mut draft, file), Excerpt::Rows(rows)) => {
+        let goal = match (goal, &excerpts[..]) {
+            (Goal::Outcome(mut look_up), _) => {
+                return Ok(match look_up.absorb(excerpts).map_err(|BrokenLink| BROKEN)? {
+                    Some(record) => Progress::Found(QueryResult::Outcome(Some(Box::new(record)))),
+                    None => follow(query, bucket, look_up),
+                });
+            }
+            (Goal::Position(draft, position, _), [Excerpt::Fork(fork)]) => draft.towards(position, fork)?,
+            (Goal::Entries(mut draft, file), [Excerpt::Rows(rows)]) => {
                 let (previous, next) = (rows.first().ok_or(BROKEN)?.previous, draft.sequence);
-                let records = rows.into_iter().rev().map(|row| row.record);
+                let records = rows.iter().rev().map(|row| row.record);
                 records
                     .filter(|record| record.sequence() != Some(next + 1))
                     .try_for_each(|record| draft.add(record))?;
@@ -202,26 +213,17 @@ impl Search {
                 }
                 Goal::Entries(draft, previous.ok_or(BROKEN)?)
             }
-            (Goal::Outcome(mut look_up, _), Excerpt::Fork(fork)) if !fork.is_empty() => {
-                look_up.descend(&fork);
-                return Ok(follow(query, bucket, look_up));
-            }
-            (Goal::Outcome(look_up, _), Excerpt::Rows(rows)) => {
-                return Ok(match rows.first() {
-                    Some(row) => Progress::Found(QueryResult::Outcome(Some(Box::new(row.record)))),
-                    None => follow(query, bucket, look_up),
-                });
-            }
             _ => return Err(BROKEN),
         };
         Ok(Progress::Unfinished(Search { query, bucket, goal }))
     }
 }
 
-fn follow(query: Query, bucket: Key, mut look_up: LookUp) -> Progress {
-    match look_up.next_link() {
-        Some(link) => Progress::Unfinished(Search { query, bucket, goal: Goal::Outcome(look_up, link) }),
-        None => Progress::Absent(look_up.absence),
+fn follow(query: Query, bucket: Key, look_up: LookUp) -> Progress {
+    if look_up.round().len() == 0 {
+        Progress::Absent(look_up.absence)
+    } else {
+        Progress::Unfinished(Search { query, bucket, goal: Goal::Outcome(look_up) })
     }
 }
 

@@ -43,9 +43,10 @@ impl Archive {
     fn search(&self, shard: &Shard, query: Query, known: Absence) -> (Progress, u16) {
         let (mut progress, mut reads) = (shard.search(query, known).unwrap().unwrap(), 0);
         while let Progress::Unfinished(search) = progress {
-            let (file, wanted) = search.wants();
-            progress = search.absorb(self.0[file.0.get() as usize - 1].excerpt(wanted)).unwrap();
-            reads += 1;
+            let read = |(file, wanted): (FileId, Wanted)| self.0[file.0.get() as usize - 1].excerpt(wanted);
+            let excerpts = Vec::from_iter(search.wants().into_iter().map(read));
+            reads += excerpts.len() as u16;
+            progress = search.absorb(excerpts).unwrap();
         }
         (progress, reads)
     }

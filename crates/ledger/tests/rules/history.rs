@@ -1,3 +1,5 @@
+mod late_keys;
+
 use std::time::Duration;
 
 use ledger::*;
@@ -40,12 +42,18 @@ fn start(shard: &Shard, query: Query) -> Search {
     search
 }
 
-/// Runs a search to its end, and counts its reads. The files are numbered from 1.
+/// What the search wants next. The files are numbered from 1.
+fn read(files: &[Contents], search: &Search) -> Vec<Excerpt> {
+    search.wants().into_iter().map(|(file, wanted)| files[file.0.get() as usize - 1].excerpt(wanted)).collect()
+}
+
+/// Runs a search to its end, and counts its reads.
 fn search(shard: &Shard, files: &[Contents], query: Query, known: Absence) -> (Progress, u32) {
     let (mut progress, mut reads) = (shard.search(query, known).unwrap().unwrap(), 0);
     while let Progress::Unfinished(search) = progress {
-        let (file, wanted) = search.wants();
-        (progress, reads) = (search.absorb(files[file.0.get() as usize - 1].excerpt(wanted)).unwrap(), reads + 1);
+        let excerpts = read(files, &search);
+        reads += excerpts.len() as u32;
+        progress = search.absorb(excerpts).unwrap();
     }
     (progress, reads)
 }
@@ -253,8 +261,8 @@ fn a_file_without_what_its_link_promised_is_an_error_and_not_an_answer() {
     forget_all(&mut shard);
     let fails = |query, contents: &Contents| {
         let search = start(&shard, query);
-        let (_, wanted) = search.wants();
-        search.absorb(contents.excerpt(wanted)).is_err()
+        let excerpts = search.wants().into_iter().map(|(_, wanted)| contents.excerpt(wanted)).collect();
+        search.absorb(excerpts).is_err()
     };
     let outcome = Query::Outcome { payer: a, id: transfer(5, a, b, 1).id };
     let statement = Query::Statement { account: a, limit: 20, from: None };

@@ -46,7 +46,7 @@ struct Health {
 }
 
 enum Job {
-    /// One read is with the driver.
+    /// One round of reads is with the driver.
     Reading {
         search: Search,
         requests: Vec<PendingRequest>,
@@ -152,9 +152,9 @@ impl Archive {
         }
     }
 
-    pub fn read(&mut self, query: Query, excerpt: Option<Excerpt>, env: &mut Env) {
+    pub fn read(&mut self, query: Query, excerpts: Option<Vec<Excerpt>>, env: &mut Env) {
         let Some((Job::Reading { search, requests, asked }, claim)) = self.searches.remove(&query) else { return };
-        let ending = match excerpt.map(|excerpt| search.absorb(excerpt)) {
+        let ending = match excerpts.map(|excerpts| search.absorb(excerpts)) {
             None => {
                 self.health.missed_until = env.now + 3 * RECHECK_INTERVAL;
                 Ending::Unreadable
@@ -180,8 +180,8 @@ impl Archive {
         asked: Duration,
         env: &mut Env,
     ) {
-        let (query, (file, wanted)) = (search.query(), search.wants());
-        env.use_archive(ArchiveTask::Read { query, file, wanted });
+        let query = search.query();
+        env.use_archive(ArchiveTask::Read { query, parts: search.wants() });
         self.searches.insert(query, (Job::Reading { search, requests, asked }, claim));
     }
 

@@ -248,7 +248,7 @@ impl Node {
                 leaders.for_each(|leader| leader.file_written(file, result.is_ok()));
                 result.unwrap_or_else(|reason| self.cx.archive.write_failed(reason, &self.cx.env));
             }
-            ArchiveResult::Read(query, excerpt) => self.cx.archive.read(query, excerpt, &mut self.cx.env),
+            ArchiveResult::Read(query, excerpts) => self.cx.archive.read(query, excerpts, &mut self.cx.env),
         }
     }
 

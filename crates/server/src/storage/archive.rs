@@ -1,8 +1,8 @@
 //! The threads that wait for the archive. Whatever happens to a task, the node hears how it ended, and it has only a
 //! few open at a time.
 //!
-//! Anybody who may pay can cause searches. So they have a few threads of their own, and only a few reads at a time,
-//! which leaves the store room for writes. Their priority is not lowered: they share queues with the event loop, which
+//! Anybody who may pay can cause searches. So they have a few threads and connections of their own.
+//! Their priority is not lowered: they share queues with the event loop, which
 //! would wait for any that a crowded machine starved.
 
 use std::{
@@ -16,19 +16,16 @@ use archive::{Archive, Location};
 use node::{ArchiveResult, ArchiveTask, Event};
 use tokio::{
     runtime::{Builder, Runtime},
-    sync::Semaphore,
     time::{sleep, timeout},
 };
 use wire::ClusterId;
 
 use crate::inbox::{InboxSender, Message};
 
-const READ_TIMEOUT: Duration = Duration::from_secs(5);
+const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 /// Between checks that nobody asked for. Without them, a node with nothing to write would never notice an outage.
 const WATCH_INTERVAL: Duration = Duration::from_secs(3);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
-/// Other reads wait their turn. With no such limit a slow store was sent thousands, and could then take no write.
-const MAX_CONCURRENT_READS: usize = 16;
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// For compression and local files.
 const BLOCKING_THREADS: usize = 8;
@@ -83,7 +80,6 @@ struct Store {
     last_warning: Mutex<Option<Instant>>,
     /// From this time a check must also write, since the last write has failed or is overdue. None once one succeeds.
     probe_from: Mutex<Option<Instant>>,
-    reads: Semaphore,
 }
 
 impl Archiver {
@@ -116,7 +112,6 @@ impl WorkerPool {
             to_loop,
             last_warning: Mutex::default(),
             probe_from: Mutex::default(),
-            reads: Semaphore::new(MAX_CONCURRENT_READS),
         });
         Ok(WorkerPool { runtime: Box::leak(Box::new(runtime)), store })
     }
@@ -145,22 +140,21 @@ impl Store {
         match task {
             ArchiveTask::Check if self.probe_from().is_some_and(|from| from <= Instant::now()) => {
                 let probe = async { self.archive(cluster)?.probe(rand::random()).await };
-                ArchiveResult::Checked(self.note_write(self.within(READ_TIMEOUT, probe).await))
+                ArchiveResult::Checked(self.note_write(self.within(CHECK_TIMEOUT, probe).await))
             }
             ArchiveTask::Check => {
                 let check = async { self.archive(cluster)?.verify().await };
-                ArchiveResult::Checked(self.within(READ_TIMEOUT, check).await)
+                ArchiveResult::Checked(self.within(CHECK_TIMEOUT, check).await)
             }
             ArchiveTask::Write { file, contents } => {
-                self.probe_from().get_or_insert(Instant::now() + READ_TIMEOUT);
+                self.probe_from().get_or_insert(Instant::now() + CHECK_TIMEOUT);
                 let write = async { self.archive(cluster)?.write(file, contents).await.map(drop) };
                 ArchiveResult::Written(file, self.note_write(self.within(WRITE_TIMEOUT, write).await))
             }
-            ArchiveTask::Read { query, file, wanted } => {
-                // Its time starts with its turn, or under a long queue every read would be given up half done.
-                let _turn = self.reads.acquire().await;
-                let read = async { self.archive(cluster)?.read(file, wanted).await };
-                ArchiveResult::Read(query, self.within(READ_TIMEOUT, read).await.ok())
+            ArchiveTask::Read { query, parts } => {
+                // The reader limits and times its own requests, so that what it has cached waits for none of them.
+                let read = async { self.archive(cluster)?.read_all(parts).await };
+                ArchiveResult::Read(query, self.report(read.await).ok())
             }
         }
     }
@@ -173,25 +167,25 @@ impl Store {
         Ok(self.archive.get_or_init(|| archive))
     }
 
-    /// Logs a failure in full, and gives only its summary: whoever can reach the node may be shown that.
     async fn within<T>(
         &self,
         limit: Duration,
         work: impl Future<Output = Result<T, archive::Error>>,
     ) -> Result<T, String> {
-        let result = match timeout(limit, work).await {
-            Ok(result) => result.map_err(|error| (error.summary(), error.to_string())),
-            Err(_) => Err(("the archive does not answer", format!("the archive did not answer within {limit:?}"))),
-        };
+        self.report(timeout(limit, work).await.unwrap_or(Err(archive::Error::TimedOut(limit))))
+    }
+
+    /// Logs a failure in full, and gives only its summary: whoever can reach the node may be shown that.
+    fn report<T>(&self, result: Result<T, archive::Error>) -> Result<T, String> {
         // An outage fails every retry alike, and must not flood the log.
         let mut last_warning = self.last_warning.lock().expect("a thread panicked while it held this lock");
-        if let Err((_, reason)) = &result
+        if let Err(reason) = &result
             && last_warning.is_none_or(|at| at.elapsed() >= WARNING_INTERVAL)
         {
             tracing::warn!(event = "archive_failed", "{reason}");
             *last_warning = Some(Instant::now());
         }
-        result.map_err(|(summary, _)| summary.into())
+        result.map_err(|error| error.summary().into())
     }
 
     /// Only a write shows that the archive works again: a store that is full or read-only can still be read.

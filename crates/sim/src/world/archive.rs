@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use ledger::{Contents, FileId, Query, Row, Transfer};
+use ledger::{Contents, FileId, Query, Row, Transfer, Wanted};
 use node::{ArchiveResult, ArchiveTask, Event};
 use rand::Rng;
 
@@ -15,7 +15,8 @@ use crate::Path;
 /// The simulator makes no Parquet, so it takes each row to be about as large as in a real file.
 const ROW_BYTES: u64 = 40;
 
-/// A read fetches one group of rows, which has this many at most.
+/// Each part of a read fetches one group of rows, which has this many at most. That is the worst case, in which no filter
+/// or cache helps.
 const GROUP_ROWS: usize = 4096;
 
 pub type Files = BTreeMap<FileId, Contents>;
@@ -45,14 +46,17 @@ impl World {
         let carried = self.shape.capacity.archive_bandwidth.map_or(self.now, |bandwidth| {
             self.archive_pipe.carry(self.now, self.rows_moved(&task) as u64 * ROW_BYTES, bandwidth)
         });
-        let due = carried + self.shape.network_latency + up_to(&mut self.rng, slowest);
+        // At worst, a busy driver fetches the parts of a read one after another.
+        let waits = (0..requests(&task)).map(|_| self.shape.network_latency + up_to(&mut self.rng, slowest));
+        let due = carried + waits.sum::<Duration>();
         self.hosts[node].process.as_mut().expect("it has just had its turn").start_archive_task(due, task);
     }
 
     pub(super) fn finish_archive_task(&mut self, node: usize) {
         let task = self.hosts[node].process.as_mut().expect("it was due").finish_archive_task();
         let failing = self.archive_trouble(node).map_or(0.0, |(_, failing)| failing);
-        let result = if self.rng.random_bool(failing) { Err("the store is down".to_string()) } else { Ok(()) };
+        let has_failed = (0..requests(&task)).any(|_| self.rng.random_bool(failing));
+        let result = if has_failed { Err("the store is down".to_string()) } else { Ok(()) };
         let result = match task {
             ArchiveTask::Check => ArchiveResult::Checked(result),
             ArchiveTask::Write { file, contents } => {
@@ -63,12 +67,16 @@ impl World {
                 }
                 ArchiveResult::Written(file, result)
             }
-            ArchiveTask::Read { query, file, wanted } => {
+            ArchiveTask::Read { query, parts } => {
                 self.coverage.count_if(result.is_ok(), Path::FileRead);
                 self.look_ups.asked.insert(query);
-                let contents =
-                    self.archive.get(&file).unwrap_or_else(|| panic!("a link names the missing file {file}"));
-                ArchiveResult::Read(query, result.is_ok().then(|| contents.excerpt(wanted)))
+                self.coverage.count_if(result.is_ok() && parts.len() > 1, Path::FilesReadTogether);
+                let read = |(file, wanted): (FileId, Wanted)| match self.archive.get(&file) {
+                    Some(contents) => contents.excerpt(wanted),
+                    None => panic!("a link names the missing file {file}"),
+                };
+                let excerpts = parts.into_iter().map(read).collect();
+                ArchiveResult::Read(query, result.is_ok().then_some(excerpts))
             }
         };
         self.hosts[node].tell(self.now, Event::Archive(result));
@@ -78,7 +86,10 @@ impl World {
         match task {
             ArchiveTask::Check => 0,
             ArchiveTask::Write { contents, .. } => contents.rows().count(),
-            ArchiveTask::Read { file, .. } => self.archive.get(file).map_or(0, |it| it.rows().take(GROUP_ROWS).count()),
+            ArchiveTask::Read { parts, .. } => {
+                let files = parts.iter().filter_map(|(file, _)| self.archive.get(file));
+                files.map(|contents| contents.rows().take(GROUP_ROWS).count()).sum()
+            }
         }
     }
 
@@ -88,4 +99,8 @@ impl World {
             _ => None,
         })
     }
+}
+
+fn requests(task: &ArchiveTask) -> usize {
+    if let ArchiveTask::Read { parts, .. } = task { parts.len() } else { 1 }
 }

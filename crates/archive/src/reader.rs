@@ -1,0 +1,184 @@
+//! Reads parts of files, through one cache in memory.
+//!
+//! **Invariant:** the cache holds only parts that have passed their checksums, and files never change. So nothing in it
+//! can be stale, and losing it costs only time.
+//!
+//! Keys that are retried together were mostly paid together, so they lie in the same few row groups, whatever their age.
+//! Each part is fetched once, however many reads are waiting for it, and a read that the cache can answer never waits
+//! for the store. The cache is empty until something is read.
+
+use std::{any::Any, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use ledger::{AccountId, Excerpt, FileId, Key, Link, Row, Rows, Wanted};
+use object_store::{ObjectStore, ObjectStoreExt};
+use parquet::errors::ParquetError;
+use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter, sync::Cache};
+use tokio::{sync::Semaphore, time::timeout};
+
+use crate::{
+    Error, columns,
+    file::{self, Forks},
+    filter::{BloomFilter, Verdict},
+    index::{Extent, Group, Index},
+    path,
+};
+
+/// Enough for the row groups of a million transfers, or for the indexes and filters of fifty million.
+const CACHE_BYTES: u64 = 128 << 20;
+/// Roughly what an entry of the cache takes, besides its part.
+const ENTRY_BYTES: usize = 256;
+/// Bytes read from the end of a file in the hope that they hold its index: enough for a full file with few late ids.
+const TAIL_BYTES: u64 = 64 << 10;
+/// Other requests wait their turn. With no such limit a slow store was sent thousands, and could then take no write.
+const MAX_REQUESTS: usize = 16;
+/// One search leaves half of those for others.
+const MAX_REQUESTS_PER_SEARCH: usize = MAX_REQUESTS / 2;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub struct Reader {
+    store: Arc<dyn ObjectStore>,
+    /// By file and offset. No part starts at 0, so that stands for the index.
+    cache: Cache<(FileId, u64), Cached, ByMemory>,
+    requests: Semaphore,
+}
+
+#[derive(Clone)]
+struct Cached {
+    part: Arc<dyn Any + Send + Sync>,
+    memory: usize,
+}
+
+#[derive(Clone)]
+struct ByMemory;
+
+impl Weighter<(FileId, u64), Cached> for ByMemory {
+    fn weight(&self, _: &(FileId, u64), cached: &Cached) -> u64 {
+        (cached.memory + ENTRY_BYTES) as u64
+    }
+}
+
+impl Reader {
+    pub fn new(store: Arc<dyn ObjectStore>) -> Reader {
+        // One shard, because a part must fit in its shard's share of the capacity.
+        let options =
+            OptionsBuilder::new().shards(1).estimated_items_capacity(4096).weight_capacity(CACHE_BYTES).build();
+        let options = options.expect("the cache's options are not valid");
+        let cache = Cache::with_options(options, ByMemory, DefaultHashBuilder::default(), Default::default());
+        Reader { store, cache, requests: Semaphore::new(MAX_REQUESTS) }
+    }
+
+    pub async fn read_all(&self, parts: Vec<(FileId, Wanted)>) -> Result<Vec<Excerpt>, Error> {
+        let reads = stream::iter(parts).map(|(file, wanted)| self.read(file, wanted));
+        reads.buffered(MAX_REQUESTS_PER_SEARCH).try_collect().await
+    }
+
+    pub async fn read(&self, file: FileId, wanted: Wanted) -> Result<Excerpt, Error> {
+        let index = self.cached((file, 0), Index::memory, || self.fetch_index(file)).await?;
+        Ok(match wanted {
+            Wanted::Fork(bucket) => Excerpt::Fork(self.fork(&index, bucket).await?),
+            Wanted::Rows(account, which) => Excerpt::Rows(self.rows(&index, account, which).await?),
+        })
+    }
+
+    async fn fork(&self, index: &Index, bucket: Key) -> Result<Vec<Link>, Error> {
+        let Some(block) = index.block_of(bucket) else { return Ok(Vec::new()) };
+        let memory =
+            |forks: &Forks| forks.values().map(|links| size_of::<(Key, Vec<Link>)>() + size_of_val(&links[..])).sum();
+        let forks = self.part(index.file, &block.forks, memory, |bytes| file::decode_forks(&bytes)).await?;
+        Ok(forks.get(&bucket).cloned().unwrap_or_default())
+    }
+
+    async fn rows(&self, index: &Index, account: AccountId, which: Rows) -> Result<Vec<Row>, Error> {
+        let mut rows = Vec::new();
+        for group in index.groups_of(account) {
+            if self.may_hold(index.file, group, account, which).await? {
+                let bytes = self.part(index.file, &group.rows, Bytes::len, Ok).await?;
+                rows.extend(columns::read(&bytes, &group.layout, account, which).map_err(damaged(index.file))?);
+            }
+        }
+        Ok(rows)
+    }
+
+    async fn may_hold(&self, file: FileId, group: &Group, account: AccountId, which: Rows) -> Result<bool, Error> {
+        Ok(match which {
+            Rows::Entries(first, last) => {
+                group.sequences.as_ref().is_some_and(|held| first <= *held.end() && *held.start() <= last)
+            }
+            Rows::Outcome(id) => match group.ids.test(account, id) {
+                Verdict::Absent => false,
+                Verdict::Likely => true,
+                Verdict::AskBloomFilter => {
+                    let decode = |bytes: Bytes| Ok(BloomFilter::new(&bytes));
+                    self.part(file, &group.bloom_filter, BloomFilter::memory, decode).await?.may_hold(account, id)
+                }
+            },
+        })
+    }
+
+    /// One part of a file, checked and decoded.
+    async fn part<T: Send + Sync + 'static>(
+        &self,
+        file: FileId,
+        extent: &Extent,
+        memory: fn(&T) -> usize,
+        decode: fn(Bytes) -> Result<T, ParquetError>,
+    ) -> Result<Arc<T>, Error> {
+        let fetch = || async move {
+            let bytes = self.request(file, self.store.get_range(&path(file), extent.span.clone())).await?;
+            extent.check(&bytes).map_err(damaged(file))?;
+            // The bytes may share a larger buffer with the rest of the response, which the cache would not count.
+            decode(Bytes::copy_from_slice(&bytes)).map_err(damaged(file))
+        };
+        self.cached((file, extent.span.start), memory, fetch).await
+    }
+
+    async fn fetch_index(&self, file: FileId) -> Result<Index, Error> {
+        let path = path(file);
+        // Not every server can give "the last n bytes" of a shorter object, so ask for its size.
+        let size = self.request(file, self.store.head(&path)).await?.size;
+        let mut length = TAIL_BYTES;
+        loop {
+            let tail = self.request(file, self.store.get_range(&path, size.saturating_sub(length)..size)).await?;
+            let needed = Index::tail_bytes(&tail).map_err(damaged(file))? as u64;
+            if needed <= length || size <= length {
+                return Index::parse(file, &tail).map_err(damaged(file));
+            }
+            length = needed + TAIL_BYTES;
+        }
+    }
+
+    /// Only one caller at a time fetches a part, and the others wait for it. A failure is not cached.
+    async fn cached<T: Send + Sync + 'static, F: Future<Output = Result<T, Error>>>(
+        &self,
+        key: (FileId, u64),
+        memory: fn(&T) -> usize,
+        fetch: impl FnOnce() -> F,
+    ) -> Result<Arc<T>, Error> {
+        let load = async {
+            // Boxed, so that the many reads which hit the cache stay small.
+            let part = Box::pin(fetch()).await?;
+            Ok::<_, Error>(Cached { memory: memory(&part), part: Arc::new(part) })
+        };
+        let cached = self.cache.get_or_insert_async(&key, load).await?;
+        Ok(cached.part.downcast().expect("two parts of a file start at the same offset"))
+    }
+
+    async fn request<T>(&self, file: FileId, send: impl Future<Output = object_store::Result<T>>) -> Result<T, Error> {
+        // Its time starts with its turn, or under a long queue every request would be given up half done.
+        let _turn = self.requests.acquire().await;
+        match timeout(REQUEST_TIMEOUT, send).await {
+            Ok(Err(object_store::Error::NotFound { .. })) => Err(Error::Missing(file)),
+            Ok(result) => Ok(result?),
+            Err(_) => Err(Error::TimedOut(REQUEST_TIMEOUT)),
+        }
+    }
+}
+
+fn damaged(file: FileId) -> impl Fn(ParquetError) -> Error {
+    move |error| Error::Damaged(file, error.to_string())
+}
+
+#[cfg(test)]
+mod tests;
