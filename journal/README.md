@@ -41,6 +41,7 @@ Older entries also use these words:
 - [gateways.md](decisions/gateways.md): clients that ask every leader, against one node that forwards.
 - [audit.md](decisions/audit.md): adding up the money without stopping it.
 - [history.md](decisions/history.md): how history leaves a shard and can still be paged.
+- [cheap-look-ups.md](decisions/cheap-look-ups.md): filters and a cache, so that late keys do not swamp the store.
 - [late-keys.md](decisions/late-keys.md): a first attempt of any age is applied, and only once.
 - [old-keys.md](decisions/old-keys.md): finding any key or page in a few reads, however old the ledger.
 - [archive-files.md](decisions/archive-files.md): Parquet at under 100 bytes a transfer.

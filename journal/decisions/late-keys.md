@@ -44,6 +44,7 @@ Each bucket now has its own weight in the sum. `no_damage_to_a_parcel_hides_a_us
 **What it still costs.** A late key widens the range of dates on its file's link, so later look-ups in that bucket read that file too,
 one file after another. With a steady stream of keys an hour old, a look-up for an unused key reads every file of that hour in which its bucket
 had one. `LookUp::descend` is the only place that chooses files, so a filter for each link belongs there.
+[cheap-look-ups.md](cheap-look-ups.md) says what was done instead.
 
 **Evidence.** The times were taken on 32 cores that other builds shared, with a load average near 50.
 

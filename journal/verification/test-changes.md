@@ -569,3 +569,15 @@ each time in a detail that follows from which nodes were picked:
 `overload/credits-do-not-outrun-a-copy` and `nodes/swamped-in-a-full-cluster` failed too. The policy was mended, and they are unchanged.
 A draft of the new test `splits_for_load_give_even_leads_and_few_partners` also asked that every node lead something. After the first of
 those mends it failed with a node that led nothing, and it now bounds only the busiest node.
+## Cheap look-ups
+
+See [cheap-look-ups.md](../decisions/cheap-look-ups.md). **Not yet checked by anyone else.**
+
+- `on_s3_and_through_an_outage` failed, because the part that it reads during the outage is now cached. A second reader with an empty cache
+  must fail as the first used to, and must read the part once the store is back. The first must now succeed throughout.
+- The script `hard-cases/look-up-outlasts-its-key` was regenerated. Two callers back off for random times, and now commit in the other order.
+  Its commands are unchanged.
+- A read in the simulator may have several parts. They are fetched one after another, each with its own delay and chance of failure,
+  and with no filter or cache. The first draft drew all the delays at once, so healing the archive did not speed up a read under way, and
+  that script failed. The model was corrected, and the script's timing was left alone.
+- The planted bug `unreadable-is-absent` follows its code.

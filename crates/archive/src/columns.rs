@@ -14,7 +14,7 @@ use ledger::{
 use parquet::{
     basic::{Compression, Encoding, ZstdLevel},
     column::{
-        page::{CompressedPage, Page, PageReader, PageWriter},
+        page::{CompressedPage, Page, PageWriter},
         reader::ColumnReaderImpl,
         writer::ColumnCloseResult,
     },
@@ -187,13 +187,64 @@ fn write_column<T: DataType>(group: &mut Group, cells: impl Iterator<Item = Opti
     column.close()
 }
 
+/// A row group as the cache keeps it. Its ids are decompressed, which is most of the work of reading a row.
+pub struct RowGroup {
+    rows: usize,
+    columns: Vec<Column>,
+}
+
+enum Column {
+    Ids(Vec<u128>),
+    /// Parquet pages, which are not compressed.
+    Pages(Arc<Bytes>),
+}
+
+impl RowGroup {
+    pub fn open(mut bytes: &[u8], &Layout { rows, column_bytes }: &Layout) -> Result<RowGroup> {
+        let open = |at: usize| {
+            let pages = bytes.split_off(..column_bytes[at] as usize).ok_or_else(|| malformed("a column is missing"))?;
+            let pages = Arc::new(Bytes::copy_from_slice(pages));
+            if ![ACCOUNT, TRANSFER, COUNTERPARTY].contains(&at) {
+                return Ok(Column::Pages(pages));
+            }
+            // A page of these is just the ids in a row. The library would count a reference for each, at ten times the cost.
+            let mut ids = Vec::with_capacity(rows);
+            for page in page_reader(pages, at, rows, Compression::ZSTD(ZstdLevel::default()))? {
+                ids.extend(page?.buffer().as_chunks().0.iter().map(|id| u128::from_be_bytes(*id)));
+            }
+            (ids.len() == rows).then_some(Column::Ids(ids)).ok_or_else(|| malformed("a column is short"))
+        };
+        Ok(RowGroup { rows, columns: (0..COLUMNS).map(open).collect::<Result<_>>()? })
+    }
+
+    pub fn memory(&self) -> usize {
+        let memory = |column: &Column| match column {
+            Column::Ids(ids) => size_of_val(&ids[..]),
+            Column::Pages(pages) => pages.len(),
+        };
+        self.columns.iter().map(memory).sum()
+    }
+}
+
+fn page_reader(
+    pages: Arc<Bytes>,
+    at: usize,
+    rows: usize,
+    compression: Compression,
+) -> Result<SerializedPageReader<Bytes>> {
+    let chunk = ColumnChunkMetaData::builder(SCHEMA.column(at))
+        .set_compression(compression)
+        .set_total_compressed_size(pages.len() as i64)
+        .build()?;
+    SerializedPageReader::new(pages, &chunk, rows, None)
+}
+
 /// Reads the wanted rows of one row group.
 ///
 /// Two columns are enough to find them, and of the others only those rows are decoded.
-pub fn read(group: &Bytes, layout: &Layout, account: AccountId, which: Rows) -> Result<Vec<Row>> {
-    let (group, rows) = (Arc::new(group.clone()), layout.rows);
-    let reader = |next, rows| Reader { group: &group, layout, next, rows };
-    let own = reader(ACCOUNT, 0..rows).narrow(Reader::ids, |id| AccountId::from(id) == account)?;
+pub fn read(group: &RowGroup, account: AccountId, which: Rows) -> Result<Vec<Row>> {
+    let reader = |next, rows| Reader { group, next, rows };
+    let own = reader(ACCOUNT, 0..group.rows).narrow(Reader::ids, |id| AccountId::from(id) == account)?;
     let Some(own) = own else { return Ok(Vec::new()) };
     let near = match which {
         Rows::Outcome(wanted) => reader(TRANSFER, own).narrow(Reader::ids, |id| id == u128::from(wanted))?,
@@ -244,13 +295,12 @@ fn decode(mut reader: Reader) -> Result<Vec<Row>> {
 
 /// Reads the same rows of one column after another.
 struct Reader<'a> {
-    group: &'a Arc<Bytes>,
-    layout: &'a Layout,
+    group: &'a RowGroup,
     next: usize,
     rows: Range<usize>,
 }
 
-impl Reader<'_> {
+impl<'a> Reader<'a> {
     /// From the first row whose cell is wanted to the last, if there is one.
     fn narrow<T: Copy>(
         mut self,
@@ -261,24 +311,14 @@ impl Reader<'_> {
         Ok(wanted.map(|(_, at)| at..at + 1).reduce(|first, last| first.start..last.end))
     }
 
-    fn open(&mut self) -> Result<(ColumnDescPtr, Box<dyn PageReader>)> {
-        let (at, Layout { rows, column_bytes }) = (self.next, self.layout);
+    fn take_next(&mut self) -> &'a Column {
         self.next += 1;
-        let is_ids = [ACCOUNT, TRANSFER, COUNTERPARTY].contains(&at);
-        let chunk = ColumnChunkMetaData::builder(SCHEMA.column(at))
-            .set_compression(if is_ids { Compression::ZSTD(ZstdLevel::default()) } else { Compression::UNCOMPRESSED })
-            .set_data_page_offset(column_bytes[..at].iter().copied().map(i64::from).sum())
-            .set_total_compressed_size(column_bytes[at].into())
-            .build()?;
-        Ok((SCHEMA.column(at), Box::new(SerializedPageReader::new(self.group.clone(), &chunk, *rows, None)?)))
+        &self.group.columns[self.next - 1]
     }
 
-    /// A page of these is just the ids in a row. The library would count a reference for each, at ten times the cost.
     fn ids(&mut self) -> Result<Vec<u128>> {
-        let pages = self.open()?.1.collect::<Result<Vec<_>>>()?;
-        let ids = pages.iter().flat_map(|page| page.buffer().as_chunks().0).skip(self.rows.start).take(self.rows.len());
-        let ids = Vec::from_iter(ids.map(|id| u128::from_be_bytes(*id)));
-        (ids.len() == self.rows.len()).then_some(ids).ok_or_else(|| malformed("a column is short"))
+        let Column::Ids(ids) = self.take_next() else { unreachable!("a column of another type was read as ids") };
+        Ok(ids[self.rows.clone()].to_vec())
     }
 
     fn numbers(&mut self) -> Result<Vec<Option<u64>>> {
@@ -286,8 +326,10 @@ impl Reader<'_> {
     }
 
     fn column<T: DataType>(&mut self) -> Result<Vec<Option<T::T>>> {
-        let (description, pages) = self.open()?;
-        let mut column = ColumnReaderImpl::<T>::new(description, pages);
+        let at = self.next;
+        let Column::Pages(pages) = self.take_next() else { unreachable!("a column of ids was read as another type") };
+        let pages = page_reader(pages.clone(), at, self.group.rows, Compression::UNCOMPRESSED)?;
+        let mut column = ColumnReaderImpl::<T>::new(SCHEMA.column(at), Box::new(pages));
         let (mut present, mut values) = (Vec::new(), Vec::new());
         let skipped = column.skip_records(self.rows.start)?;
         if skipped + column.read_records(self.rows.len(), Some(&mut present), None, &mut values)?.0 != self.rows.end {

@@ -131,7 +131,8 @@ mod tests {
             let account = row.record.account();
             let [group] = Vec::from_iter(index.groups_of(account))[..] else { panic!("it is not in just one group") };
             let bytes = file.slice(group.rows.span.start as usize..group.rows.span.end as usize);
-            assert_eq!(columns::read(&bytes, &group.layout, account, Rows::Outcome(id)).unwrap(), [row]);
+            let opened = columns::RowGroup::open(&bytes, &group.layout).unwrap();
+            assert_eq!(columns::read(&opened, account, Rows::Outcome(id)).unwrap(), [row]);
         }
     }
 }

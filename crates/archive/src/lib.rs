@@ -85,7 +85,7 @@ impl Archive {
     }
 
     /// However big the file, this fetches only its index, a filter and a row group or two, unless they are cached.
-    /// It decodes rows on the caller's thread, for some hundreds of microseconds.
+    /// It decodes rows on the caller's thread, for some hundreds of microseconds at most.
     pub async fn read(&self, id: FileId, wanted: Wanted) -> Result<Excerpt, Error> {
         self.reader.read(id, wanted).await
     }

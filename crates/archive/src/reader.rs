@@ -9,7 +9,6 @@
 
 use std::{any::Any, sync::Arc, time::Duration};
 
-use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ledger::{AccountId, Excerpt, FileId, Key, Link, Row, Rows, Wanted};
 use object_store::{ObjectStore, ObjectStoreExt};
@@ -18,7 +17,8 @@ use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter, sync::Cache};
 use tokio::{sync::Semaphore, time::timeout};
 
 use crate::{
-    Error, columns,
+    Error,
+    columns::{self, RowGroup},
     file::{self, Forks},
     filter::{BloomFilter, Verdict},
     index::{Extent, Group, Index},
@@ -86,7 +86,7 @@ impl Reader {
         let Some(block) = index.block_of(bucket) else { return Ok(Vec::new()) };
         let memory =
             |forks: &Forks| forks.values().map(|links| size_of::<(Key, Vec<Link>)>() + size_of_val(&links[..])).sum();
-        let forks = self.part(index.file, &block.forks, memory, |bytes| file::decode_forks(&bytes)).await?;
+        let forks = self.part(index.file, &block.forks, memory, file::decode_forks).await?;
         Ok(forks.get(&bucket).cloned().unwrap_or_default())
     }
 
@@ -94,8 +94,9 @@ impl Reader {
         let mut rows = Vec::new();
         for group in index.groups_of(account) {
             if self.may_hold(index.file, group, account, which).await? {
-                let bytes = self.part(index.file, &group.rows, Bytes::len, Ok).await?;
-                rows.extend(columns::read(&bytes, &group.layout, account, which).map_err(damaged(index.file))?);
+                let open = |bytes: &[u8]| RowGroup::open(bytes, &group.layout);
+                let opened = self.part(index.file, &group.rows, RowGroup::memory, open).await?;
+                rows.extend(columns::read(&opened, account, which).map_err(damaged(index.file))?);
             }
         }
         Ok(rows)
@@ -110,7 +111,7 @@ impl Reader {
                 Verdict::Absent => false,
                 Verdict::Likely => true,
                 Verdict::AskBloomFilter => {
-                    let decode = |bytes: Bytes| Ok(BloomFilter::new(&bytes));
+                    let decode = |bytes: &[u8]| Ok(BloomFilter::new(bytes));
                     self.part(file, &group.bloom_filter, BloomFilter::memory, decode).await?.may_hold(account, id)
                 }
             },
@@ -123,13 +124,12 @@ impl Reader {
         file: FileId,
         extent: &Extent,
         memory: fn(&T) -> usize,
-        decode: fn(Bytes) -> Result<T, ParquetError>,
+        decode: impl FnOnce(&[u8]) -> Result<T, ParquetError>,
     ) -> Result<Arc<T>, Error> {
         let fetch = || async move {
             let bytes = self.request(file, self.store.get_range(&path(file), extent.span.clone())).await?;
             extent.check(&bytes).map_err(damaged(file))?;
-            // The bytes may share a larger buffer with the rest of the response, which the cache would not count.
-            decode(Bytes::copy_from_slice(&bytes)).map_err(damaged(file))
+            decode(&bytes).map_err(damaged(file))
         };
         self.cached((file, extent.span.start), memory, fetch).await
     }

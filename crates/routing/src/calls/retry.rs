@@ -61,7 +61,12 @@ impl<T> Calls<T> {
             }
             let is_lasting = matches!(
                 reason,
-                Unavailable::ArchiveBehind | Unavailable::Crowded | Unavailable::TooFast | Unavailable::OutOfMemory
+                Unavailable::ArchiveUnreadable
+                    | Unavailable::Searching
+                    | Unavailable::ArchiveBehind
+                    | Unavailable::Crowded
+                    | Unavailable::TooFast
+                    | Unavailable::OutOfMemory
             );
             self.pause(now, if is_lasting { OVERLOAD_BACKOFF } else { BACKOFF }, call);
         }

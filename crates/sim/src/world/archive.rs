@@ -21,6 +21,12 @@ const GROUP_ROWS: usize = 4096;
 
 pub type Files = BTreeMap<FileId, Contents>;
 
+/// One request to the store. The parts of a read are fetched one after another, as the busiest driver would.
+pub struct ArchiveRequest {
+    task: ArchiveTask,
+    part: usize,
+}
+
 /// The queries that files were read for, and which of them a first attempt has been committed after.
 #[derive(Default)]
 pub struct LookUps {
@@ -42,21 +48,26 @@ impl World {
     }
 
     pub(super) fn start_archive_task(&mut self, node: usize, task: ArchiveTask) {
+        self.start_archive_request(node, ArchiveRequest { task, part: 0 });
+    }
+
+    fn start_archive_request(&mut self, node: usize, request: ArchiveRequest) {
         let slowest = self.archive_trouble(node).map_or(self.shape.disk_latency, |(delay, _)| delay);
         let carried = self.shape.capacity.archive_bandwidth.map_or(self.now, |bandwidth| {
-            self.archive_pipe.carry(self.now, self.rows_moved(&task) as u64 * ROW_BYTES, bandwidth)
+            self.archive_pipe.carry(self.now, self.rows_moved(&request) as u64 * ROW_BYTES, bandwidth)
         });
-        // At worst, a busy driver fetches the parts of a read one after another.
-        let waits = (0..requests(&task)).map(|_| self.shape.network_latency + up_to(&mut self.rng, slowest));
-        let due = carried + waits.sum::<Duration>();
-        self.hosts[node].process.as_mut().expect("it has just had its turn").start_archive_task(due, task);
+        let due = carried + self.shape.network_latency + up_to(&mut self.rng, slowest);
+        self.hosts[node].process.as_mut().expect("it has just had its turn").start_archive_task(due, request);
     }
 
     pub(super) fn finish_archive_task(&mut self, node: usize) {
-        let task = self.hosts[node].process.as_mut().expect("it was due").finish_archive_task();
+        let ArchiveRequest { task, part } =
+            self.hosts[node].process.as_mut().expect("it was due").finish_archive_task();
         let failing = self.archive_trouble(node).map_or(0.0, |(_, failing)| failing);
-        let has_failed = (0..requests(&task)).any(|_| self.rng.random_bool(failing));
-        let result = if has_failed { Err("the store is down".to_string()) } else { Ok(()) };
+        let result = if self.rng.random_bool(failing) { Err("the store is down".to_string()) } else { Ok(()) };
+        if result.is_ok() && matches!(&task, ArchiveTask::Read { parts, .. } if part + 1 < parts.len()) {
+            return self.start_archive_request(node, ArchiveRequest { task, part: part + 1 });
+        }
         let result = match task {
             ArchiveTask::Check => ArchiveResult::Checked(result),
             ArchiveTask::Write { file, contents } => {
@@ -82,13 +93,12 @@ impl World {
         self.hosts[node].tell(self.now, Event::Archive(result));
     }
 
-    fn rows_moved(&self, task: &ArchiveTask) -> usize {
+    fn rows_moved(&self, ArchiveRequest { task, part }: &ArchiveRequest) -> usize {
         match task {
             ArchiveTask::Check => 0,
             ArchiveTask::Write { contents, .. } => contents.rows().count(),
             ArchiveTask::Read { parts, .. } => {
-                let files = parts.iter().filter_map(|(file, _)| self.archive.get(file));
-                files.map(|contents| contents.rows().take(GROUP_ROWS).count()).sum()
+                self.archive.get(&parts[*part].0).map_or(0, |contents| contents.rows().take(GROUP_ROWS).count())
             }
         }
     }
@@ -99,8 +109,4 @@ impl World {
             _ => None,
         })
     }
-}
-
-fn requests(task: &ArchiveTask) -> usize {
-    if let ArchiveTask::Read { parts, .. } = task { parts.len() } else { 1 }
 }

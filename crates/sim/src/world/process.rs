@@ -4,9 +4,11 @@
 use std::{collections::VecDeque, io, time::Duration};
 
 use disk::{Chore, Log, Memory, Opened, Snapshots};
-use node::{ArchiveTask, Effect, Event, LogWrite, Node, SnapshotId, SnapshotWrite};
+use node::{Effect, Event, LogWrite, Node, SnapshotId, SnapshotWrite};
 use strum::{EnumIter, IntoEnumIterator};
 use wire::ReplicaId;
+
+use super::archive::ArchiveRequest;
 
 const NEVER: Duration = Duration::MAX;
 
@@ -39,7 +41,7 @@ pub struct Process {
     snapshots: Snapshots<Memory>,
     snapshot_queue: VecDeque<(SnapshotId, SnapshotWrite)>,
     /// By when each ends, the last first.
-    archive_tasks: Vec<(Duration, ArchiveTask)>,
+    archive_tasks: Vec<(Duration, ArchiveRequest)>,
 }
 
 enum LogJob {
@@ -104,12 +106,12 @@ impl Process {
         None
     }
 
-    pub fn start_archive_task(&mut self, due: Duration, task: ArchiveTask) {
+    pub fn start_archive_task(&mut self, due: Duration, task: ArchiveRequest) {
         self.archive_tasks.insert(self.archive_tasks.partition_point(|(other, _)| *other > due), (due, task));
         self.wake(Thread::Archive, due);
     }
 
-    pub fn finish_archive_task(&mut self) -> ArchiveTask {
+    pub fn finish_archive_task(&mut self) -> ArchiveRequest {
         let (_, task) = self.archive_tasks.pop().expect("it was woken for one");
         self.sleep(Thread::Archive);
         self.wake(Thread::Archive, self.archive_tasks.last().map_or(NEVER, |(due, _)| *due));

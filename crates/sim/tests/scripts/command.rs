@@ -190,6 +190,12 @@ pub enum Command {
         #[arg(key, optional)]
         merges: u64,
     },
+    /// Runs for a second, and prints how often callers were told to try again because of the archive. It prints the bound
+    /// instead, unless the true figure is higher.
+    CountArchiveRetries {
+        #[arg(key)]
+        at_most: u64,
+    },
     /// Starts to count, from zero, what nodes send each other.
     CountTraffic,
     /// Prints the most packets of this kind that any of these nodes has sent since, and the most nodes that any has sent

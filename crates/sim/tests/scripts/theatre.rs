@@ -161,6 +161,13 @@ impl Theatre {
                     return Err(format!("only {done:?} splits and merges have finished").into());
                 }
             }
+            Command::CountArchiveRetries { at_most } => {
+                let count =
+                    |world: &World| world.coverage()[Path::SlowSearch] + world.coverage()[Path::ArchiveUnreadable];
+                let before = count(&self.world);
+                self.run_until(SECOND, |_| false)?;
+                said = format!("at most {} retries a second\n", (count(&self.world) - before).max(*at_most));
+            }
             Command::CountTraffic => self.world.count_traffic(),
             Command::Traffic { name, kind, packets, peers } => {
                 let nodes = self.cast.nodes(name)?.into_iter().map(|node| self.world.traffic(node));
