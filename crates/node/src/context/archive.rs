@@ -91,6 +91,9 @@ impl Archive {
     pub fn tick(&mut self, env: &mut Env) {
         let now = env.now;
         let is_in_doubt = !self.is_reached() || self.is_missed(now);
+        // A caller that has backed off may miss its own search's failure, and should still hear that the store is down.
+        let is_down = !self.is_reached() && self.is_missed(now);
+        let reason = if is_down { Unavailable::ArchiveUnreadable } else { Unavailable::Searching };
         let health = &mut self.health;
         if env.cluster_config.is_some() && is_in_doubt && !health.is_checking && now >= health.next_check {
             health.is_checking = true;
@@ -99,7 +102,7 @@ impl Archive {
         self.searches.retain(|_, (job, _)| match job {
             Job::Reading { requests, .. } => {
                 let impatient = requests.extract_if(.., |request| request.deadline <= now);
-                impatient.for_each(|request| env.output.answer(request.caller, Answer::Retry(Unavailable::Searching)));
+                impatient.for_each(|request| env.output.answer(request.caller, Answer::Retry(reason)));
                 true
             }
             Job::Ended { at, .. } => now - *at < RESULT_TTL,
