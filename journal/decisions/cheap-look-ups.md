@@ -75,7 +75,7 @@ retries came at their full rate, the median of fresh payments was 2.3 to 3.3 ms,
 
 ## Evidence that no used key is called new
 
-`ledger/tests/rules/history/late_keys.rs` runs the real shard and look-up through every order of ten steps, among paying with any of three proofs,
+`ledger/tests/rules/history/rounds.rs` runs the real shard and look-up through every order of ten steps, among paying with any of three proofs,
 beginning or resuming a look-up, reading a round, archiving and forgetting. That is 10,308 states. Its second test puts the key in each of 150 files, and
 resumes from every earlier position. The simulator fetches the parts of a round one by one, and any may fail. It does not run the file format, so the
 filters and the cache have their own exhaustive test, pinned hashes, and the test that damages every byte of a file. Seven new planted bugs are aimed at these.

@@ -1,4 +1,4 @@
-mod late_keys;
+mod rounds;
 
 use std::time::Duration;
 

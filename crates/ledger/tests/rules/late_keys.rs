@@ -148,8 +148,9 @@ impl World {
         loop {
             progress = match progress {
                 Progress::Unfinished(search) => {
-                    let (file, wanted) = search.wants();
-                    search.absorb(self.files[file.0.get() as usize - 1].excerpt(wanted)).unwrap()
+                    let read = |(file, wanted): (FileId, Wanted)| self.files[file.0.get() as usize - 1].excerpt(wanted);
+                    let excerpts = search.wants().into_iter().map(read).collect();
+                    search.absorb(excerpts).unwrap()
                 }
                 Progress::Found(QueryResult::Outcome(Some(record))) => return Ok(record.outcome().unwrap()),
                 Progress::Absent(absence) => return Err(absence),

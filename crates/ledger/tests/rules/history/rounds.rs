@@ -1,4 +1,5 @@
-//! Exhaustive searches of small cases of the late-key rule, on the real shard and the real look-up.
+//! Exhaustive searches of look-ups that take several rounds of reads, while the shard goes on changing. The model in
+//! `late_keys` covers handoffs, and takes each look-up as one step.
 
 use std::collections::BTreeSet;
 
