@@ -40,6 +40,8 @@ Older entries also use these words:
 - [integrating.md](decisions/integrating.md): batches over HTTP, derived keys, and what Schemathesis found.
 - [gateways.md](decisions/gateways.md): clients that ask every leader, against one node that forwards.
 - [audit.md](decisions/audit.md): adding up the money without stopping it.
+- [growth.md](decisions/growth.md): cursors, audits, gossip and tokens that grew with the square or with the past.
+- [cashiers.md](decisions/cashiers.md): topping up faster than one account can.
 - [history.md](decisions/history.md): how history leaves a shard and can still be paged.
 - [cheap-look-ups.md](decisions/cheap-look-ups.md): filters and a cache, so that late keys do not swamp the store.
 - [late-keys.md](decisions/late-keys.md): a first attempt of any age is applied, and only once.

@@ -14,7 +14,7 @@ times before the credit arrives, and the record of what was credited must not gr
 **How it works.** A stream is filed under the lowest key of the shard that writes it, moves with that key, and never
 restarts. A receipt names only its payee. The receiver's cursor is a step function over the key space: a split clips it,
 and a merge lays two side by side, until one delivery over both levels them. There are at most as many streams as buckets,
-and a stream that is being delivered has about one step.
+and a stream that is being delivered has about one step. One that is not is [levelled by its watermark](growth.md).
 
 A credit cannot fail, so nothing is ever refunded: the payee is checked before the debit, accounts are never deleted, and
 no balance can exceed the supply.

@@ -22,6 +22,9 @@ impl Client {
     /// Brings each of the currency's cashiers to this balance, and opens any that does not exist. Top-ups may go on
     /// meanwhile, and it is safe to repeat. The token needs the scopes `reserve` and `read`.
     pub async fn refill_cashiers(&self, currency: Currency, balance: u64) -> Result<Refill, Error> {
+        if balance > Amount::MAX.get() {
+            return Err(Error::Invalid("a balance is at most 2^53 - 1".into()));
+        }
         let (reserve, cashiers) = (AccountId::reserve(currency), Vec::from_iter(AccountId::cashiers(currency)));
         let found = self.account_batch(&cashiers).await.into_iter().collect::<Result<Vec<_>, _>>()?;
         let missing = cashiers.iter().zip(&found).filter(|(_, account)| account.is_none());
@@ -30,9 +33,8 @@ impl Client {
 
         let held: Vec<u64> = found.iter().map(|account| account.map_or(0, |account| account.balance)).collect();
         let (mut draws, mut returns) = (Vec::new(), Vec::new());
-        for (&cashier, &held) in cashiers.iter().zip(&held).filter(|(_, held)| **held != balance) {
-            let amount =
-                Amount::try_from(held.abs_diff(balance)).map_err(|invalid| Error::Invalid(invalid.to_string()))?;
+        for (&cashier, &held) in cashiers.iter().zip(&held) {
+            let Ok(amount) = Amount::try_from(held.abs_diff(balance)) else { continue };
             let (list, from, to) =
                 if held < balance { (&mut draws, reserve, cashier) } else { (&mut returns, cashier, reserve) };
             list.push(Transfer { id: new_transfer_id(), from, to, amount });
