@@ -581,3 +581,17 @@ See [cheap-look-ups.md](../decisions/cheap-look-ups.md). **Not yet checked by an
   and with no filter or cache. The first draft drew all the delays at once, so healing the archive did not speed up a read under way, and
   that script failed. The model was corrected, and the script's timing was left alone.
 - The planted bug `unreadable-is-absent` follows its code.
+
+## Failover on evidence
+
+- **`routing/tests/calls`.** The pretend nodes now answer `WhoLeads` as real ones do, and in the crowd an inquiry costs a node as much as a payment.
+  - `a_leader_that_answers_a_great_burst_late_…` still requires that no call is copied, and now allows exactly three inquiries beside its 20,000 calls.
+  - `one_failover_does_not_make_the_next_slower` expects its first call to take 122 ms, not 141. Its bound for the second is unchanged.
+  - `a_caller_that_an_overload_made_patient_…` has the nodes report their queue, since that is now what makes a caller patient.
+  - The crowd's two slowest cases must recover in 5 and 15 s, where 15 and 20 were allowed.
+- **`disks/term-won-twice`** names its winner as the `successor`. It had relied on a draw of the roster's order. Its output is unchanged.
+- **Regenerated:** `hard-cases/look-up-outlasts-its-key` (two answers are printed in the other order), `nodes/no-gathering-in-the-rush` (the last
+  replicas gather by a merge alone), and `slow/two-slow-of-three` (one election fewer).
+- **Seeds** have a new fault, `Resets`, and a killed process now resets its connections. A late caller no longer waits for the settlement of a key
+  that is dated in the future, as other callers already did not: in seed 9001439 it gave up after its 2 s, and the simulator took that for a senseless answer.
+- **Planted bugs:** `slow-failover` and `older-route-wins` are the same bugs in the new code.

@@ -229,7 +229,7 @@ impl<T: Clone> Session<T> {
         self.calls.len()
     }
 
-    /// The longest that an answer has lately taken.
+    /// The furthest that any leader has lately been said to run behind.
     pub fn feared_lag(&self, now: Duration) -> Duration {
         self.calls.feared_lag(now)
     }

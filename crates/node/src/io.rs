@@ -28,6 +28,8 @@ pub struct SnapshotId(pub u64);
 pub enum Event {
     Request(ClientId, Request),
     Packet(Addr, Packet),
+    /// The connection to this node broke, or could not be made. It is only a hint that the node has failed.
+    Disconnected(Addr),
     /// Every [`LogWrite`] up to this number is synced, and the witness says so.
     Logged(u64),
     /// One [`SnapshotWrite::Append`] has been taken, though perhaps not written yet.

@@ -3,14 +3,13 @@
 //! Nothing here bears on safety: every request may be sent again, to any node, and only an owner answers it.
 //! A wrong guess costs time. There is no I/O and no clock; times are durations since any fixed moment.
 
-mod attempt;
 mod calls;
 mod peer_health;
 mod routes;
-mod search;
+mod target;
 mod throttle;
 mod timer_queue;
 
 pub use calls::{Calls, Work};
 pub use routes::Routes;
-pub use search::Target;
+pub use target::Target;

@@ -54,6 +54,8 @@ pub struct Links {
     /// Channels that have input, each once, and those that may have output.
     ready: Vec<usize>,
     fed: Vec<usize>,
+    /// Nodes whose links have failed, of which the node has yet to be told.
+    broken: Vec<Addr>,
     buffer: Vec<u8>,
     lookups: usize,
     next_sweep: Instant,
@@ -89,6 +91,7 @@ impl Links {
             max_links,
             ready,
             fed,
+            broken: Vec::new(),
             buffer,
             lookups: 0,
             next_sweep,
@@ -152,7 +155,7 @@ impl Links {
     }
 
     pub fn has_input(&self) -> bool {
-        !self.ready.is_empty()
+        !self.ready.is_empty() || !self.broken.is_empty()
     }
 
     pub fn receive(&mut self, now: Instant, mut deliver: impl FnMut(Event)) {
@@ -165,6 +168,7 @@ impl Links {
             }
             self.look_for_twin(now, slot);
         }
+        self.broken.drain(..).map(Event::Disconnected).for_each(deliver);
     }
 
     /// Takes over a connection that another node opened. It would not have done so if an older one still worked, unless
@@ -249,7 +253,10 @@ impl Links {
             });
         match slot {
             Ok(slot) => self.switch(now, addr, slot),
-            Err(_) => self.link(now, addr).fail(now),
+            Err(_) => {
+                self.link(now, addr).fail(now);
+                self.broken.push(addr.clone());
+            }
         }
     }
 
@@ -280,6 +287,7 @@ impl Links {
             }
         }
         link.fail(now);
+        self.broken.push(to);
     }
 
     fn sweep(&mut self, now: Instant) {

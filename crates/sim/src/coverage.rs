@@ -54,6 +54,8 @@ pub enum Path {
     IdempotencyConflict,
     Redirected,
     Relayed,
+    LeaderConfirmed,
+    Reset,
     Overloaded,
     PayeeUnreachable,
     Forwarded,

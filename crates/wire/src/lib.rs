@@ -19,7 +19,7 @@ mod token;
 pub use counters::{Counters, HandoffReport, Histogram};
 pub use frame::{FrameError, Hello, MAX_FRAME_BYTES, VERSION, decode, encode};
 pub use health::{Health, PacketCounts};
-pub use member::{Addr, Boot, ClusterId, DiskId, Member, ReplicaId, Roster, Route};
+pub use member::{Addr, Boot, ClusterId, DiskId, Member, ReplicaId, Roster, Route, RouteVersion};
 pub use node_record::{Condition, Intent, NodeRecord};
 pub use note::{Failpoint, Note, Stage};
 pub use peer::{

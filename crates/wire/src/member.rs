@@ -140,7 +140,14 @@ impl Route {
     }
 
     /// Of two routes to one key, the one with the greater version is the later.
-    pub fn version(&self) -> impl Ord + use<> {
-        (self.marker.epoch, self.term, self.roster.version)
+    pub fn version(&self) -> RouteVersion {
+        RouteVersion { epoch: self.marker.epoch, term: self.term, roster: self.roster.version }
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RouteVersion {
+    epoch: ledger::Epoch,
+    term: u64,
+    roster: u64,
 }

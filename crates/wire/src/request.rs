@@ -9,7 +9,8 @@ use ledger::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Addr, Boot, Condition, Denial, DiskId, Intent, NodeRecord, NodeStatus, NodesDigest, Policy, Route, Token, TokenId,
+    Addr, Boot, Condition, Denial, DiskId, Intent, NodeRecord, NodeStatus, NodesDigest, Policy, Route, RouteVersion,
+    Token, TokenId,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -86,6 +87,8 @@ pub enum Op {
     PutToken(Arc<Token>, NodesDigest),
     /// Refused from clients.
     Peer(PeerOp),
+    /// `Redirect` to a later route than the `known` one, or `StillLeads`. The node holds it until it can tell which.
+    WhoLeads { key: Key, known: RouteVersion },
 }
 
 // A payment is moved a dozen times, and no rarer operation may make it larger.
@@ -133,7 +136,7 @@ impl Op {
             Op::Merge(prefix) => Some(prefix.parent().unwrap_or(*prefix).last()),
             Op::Peer(PeerOp::Deliver(delivery)) => Some(delivery.prefix.first()),
             Op::Peer(PeerOp::Load(key) | PeerOp::Cut { key, .. } | PeerOp::Cursors { key, .. }) => Some(*key),
-            Op::Routes | Op::Status | Op::NodeRecords | Op::Audit | Op::Tokens => None,
+            Op::Routes | Op::Status | Op::NodeRecords | Op::Audit | Op::Tokens | Op::WhoLeads { .. } => None,
             Op::SetPolicy(_) | Op::Assign(..) | Op::Trust(_) | Op::PutToken(..) => None,
             Op::Peer(PeerOp::Expect(_) | PeerOp::Import { .. } | PeerOp::Capacity) => None,
         }
@@ -215,6 +218,10 @@ pub enum Answer {
     /// Every node that this one knows, and so every one that has had its tokens from it. It is empty if those
     /// are exactly the nodes of the caller's digest.
     TokenPut(Vec<Addr>),
+    /// The node has just heard from the leader, whose answers may be this late.
+    StillLeads {
+        lag_ms: u16,
+    },
 }
 
 /// Why a request cannot be answered now.

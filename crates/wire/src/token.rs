@@ -135,7 +135,7 @@ impl Grant {
     /// It has no catch-all, so nobody can add an operation without saying who may ask it.
     pub fn allows(&self, op: &Op) -> bool {
         match op {
-            Op::Routes => true,
+            Op::Routes | Op::WhoLeads { .. } => true,
             Op::Pay(transfer) => self.may_pay_from(transfer.from),
             Op::Open { account, .. } => self.may_pay_from(*account),
             // It is part of paying, and of looking up an outcome.

@@ -47,12 +47,15 @@ impl Peers {
         self.clock.time(now)
     }
 
+    pub fn last_heard(&self, node: &Addr) -> Option<Duration> {
+        self.nodes.get(node).map(|node| node.report.heard)
+    }
+
     pub fn reaches_archive(&self, node: &Addr) -> bool {
         self.nodes.get(node).is_some_and(|node| node.report.reaches_archive)
     }
 
     /// The standing queueing delay that a node last reported. Zero if it has not written lately.
-    #[expect(dead_code, reason = "followers are about to pass it on to callers")]
     pub fn queueing_delay(&self, node: &Addr) -> Duration {
         Duration::from_millis(self.nodes.get(node).map_or(0, |node| node.queueing_ms.into()))
     }

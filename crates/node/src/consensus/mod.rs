@@ -1,7 +1,8 @@
 //! One replica's part in Raft, over the node's shared log. It knows nothing of accounts.
 //!
 //! This file takes messages in. `ready` holds messages back until the log is synced, `members` tracks the roster,
-//! `timing` runs elections, `tail` is Raft's storage, and `vouching` keeps a disk that may be stale out of quorums.
+//! `detector` notices a failed leader, `timing` runs elections, `tail` is Raft's storage, and `vouching` keeps a disk that
+//! may be stale out of quorums.
 //!
 //! Raft itself is the `raft` crate (raft-rs), with PreVote, joint consensus and asynchronous log writes. Some of its
 //! features are avoided because they have faults. Appends are never merged (`batch_append`). ReadIndex is not used,
@@ -9,6 +10,7 @@
 //! leader. Election timeouts come from the node's seeded generator.
 
 mod codec;
+mod detector;
 mod members;
 mod ready;
 mod tail;
@@ -28,6 +30,7 @@ use wire::{Addr, PeerMessage, RaftEntry, RaftMessage, ReplicaId, Role, Roster};
 
 pub(crate) use self::tail::Position;
 use self::{
+    detector::Detector,
     members::Heard,
     ready::Unsynced,
     tail::Tail,
@@ -65,6 +68,7 @@ pub(crate) struct Consensus {
     roster: Roster,
     vouching: Vouching,
     timing: Timing,
+    detector: Detector,
     /// The numbers of the latest log writes that hold anything of this replica, its term and vote, and its roster.
     last_write: u64,
     vote_write: u64,
@@ -116,6 +120,7 @@ impl Consensus {
         let raw = raw.expect("Raft rejected its configuration");
         Consensus {
             timing: Timing::new(raw.raft.term),
+            detector: Detector::new(env),
             raw,
             roster,
             vouching: Vouching::new(vouched, env.rng.random(), env.cluster_config().replicas.into()),
@@ -199,6 +204,7 @@ impl Consensus {
         if self.unsynced.len() >= MAX_UNSYNCED {
             return;
         }
+        self.observe(&message, env);
         let raft = &self.raw.raft;
         // A heartbeat that commits beyond the end of this log means that acknowledged entries were lost. That happens
         // only if an operator trusted a stale disk, and Raft would panic on it.
@@ -227,6 +233,7 @@ impl Consensus {
                 env.output.send(from, PeerMessage::Unvouched { from: envelope.to, to: envelope.from });
             }
         }
+        self.campaign_if_due(env);
     }
 
     /// A member reports only once that it has installed a snapshot. If that report is lost, the commit index in its

@@ -6,20 +6,19 @@ use raft::{
     eraftpb::{Message, MessageType},
 };
 use rand::Rng;
-use wire::{Role, Roster};
+use wire::Role;
 
 use super::{Consensus, Raft};
 use crate::env::Env;
 
 pub(super) const HEARTBEAT_TICKS: usize = 5;
-/// Leader stickiness: a follower that has heard from its leader this recently votes for nobody else.
+/// Leader stickiness: the longest that a follower trusts a silent leader, and so votes for nobody else.
 pub(super) const STICKINESS_TICKS: usize = 25;
-/// The election timeout. Two leaders may fail one after the other while a range is sealed, and both elections must fit
-/// in the two seconds allowed for that. The range starts above `STICKINESS_TICKS`, so that a follower whose tick comes
-/// a little later does not ignore the first campaign.
+/// How long a replica that knows no leader waits before it campaigns, or campaigns again. Raft requires the range to
+/// start above `STICKINESS_TICKS`.
 const ELECTION_TICKS: std::ops::Range<usize> = 27..40;
 /// When a leader fails, its followers campaign in the roster's order, this far apart, so that no vote is split.
-const STAGGER_TICKS: usize = 3;
+pub(super) const STAGGER_TICKS: usize = 3;
 /// When elections keep failing, as on a slow network or disk, the timeout grows to at most this multiple.
 const MAX_BACKOFF: usize = 4;
 pub(super) const MAX_ELECTION_TICKS: usize = ELECTION_TICKS.end * MAX_BACKOFF;
@@ -38,17 +37,12 @@ impl Timing {
     }
 
     /// Overrides the timeout that Raft draws from the thread's generator, which no seed could replay.
-    fn set_election_timeout(&mut self, raft: &mut Raft, roster: &Roster, env: &mut Env) {
+    fn set_election_timeout(&mut self, raft: &mut Raft, env: &mut Env) {
         if raft.leader_id != raft::INVALID_ID {
             self.last_term_with_leader = raft.term;
-        }
-        if raft.election_elapsed == 0 {
+        } else if raft.election_elapsed == 0 {
             let backoff = ((raft.term - self.last_term_with_leader) as usize).clamp(1, MAX_BACKOFF);
-            let mut followers = roster.voters.iter().filter(|voter| voter.replica.0 != raft.leader_id);
-            self.election_ticks = match followers.position(|voter| voter.replica.0 == raft.id) {
-                Some(place) if raft.leader_id != raft::INVALID_ID => ELECTION_TICKS.start + place * STAGGER_TICKS,
-                _ => env.rng.random_range(ELECTION_TICKS) * backoff,
-            };
+            self.election_ticks = env.rng.random_range(ELECTION_TICKS) * backoff;
         }
         raft.set_randomized_election_timeout(self.election_ticks);
     }
@@ -56,7 +50,7 @@ impl Timing {
 
 impl Consensus {
     /// Advances Raft's timers by one tick. Returns whether this replica began a campaign.
-    pub fn tick(&mut self, env: &mut Env) -> bool {
+    pub fn tick(&mut self, is_slow: bool, env: &mut Env) -> bool {
         if self.leads() {
             self.check_quorum(env);
         }
@@ -68,8 +62,8 @@ impl Consensus {
             // Forget the leader and restart the election timer, so that this replica never campaigns.
             raft.become_follower(raft.term, raft::INVALID_ID);
         }
-        self.timing.set_election_timeout(raft, &self.roster, env);
-        self.raw.tick() && self.role() == Role::Candidate
+        self.timing.set_election_timeout(raft, env);
+        (self.raw.tick() | self.tick_detector(is_slow, env)) && self.role() == Role::Candidate
     }
 
     /// Breaks a tie. Two replicas that start campaigning at once would each grant the other's pre-vote, and then split

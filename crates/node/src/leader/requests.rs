@@ -71,6 +71,7 @@ impl Leader {
                 Err(Answer::Cursors(shard.cut(*number).map(|cut| (cut.sums.marker, cut.cursors(streams)))))
             }
             Op::Routes
+            | Op::WhoLeads { .. }
             | Op::Audit
             | Op::Tokens
             | Op::PutToken(..)

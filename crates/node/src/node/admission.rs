@@ -39,6 +39,7 @@ impl Node {
             (_, &Op::Trust(prefix)) => Answer::Trusted(self.trust(prefix)),
             (_, Op::Peer(PeerOp::Capacity)) => Answer::Capacity(Box::new(self.capacity())),
             _ if self.cx.env.cluster_config.is_none() => Answer::Retry(Unavailable::NoOwner),
+            (_, &Op::WhoLeads { key, known }) => return self.take_inquiry(caller, key, known),
             (_, Op::SetPolicy(policy)) => {
                 self.cx.hints.set_policy(*policy, &mut self.cx.env);
                 return self.answer_once_synced(caller, Answer::Done);

@@ -175,7 +175,7 @@ impl Node {
 }
 
 /// This node's replica of a group. If it has two, the one that leads or knows a leader is chosen.
-fn replica_of(replicas: &BTreeMap<ReplicaId, Replica>, group: GroupId) -> Option<&Replica> {
+pub(super) fn replica_of(replicas: &BTreeMap<ReplicaId, Replica>, group: GroupId) -> Option<&Replica> {
     let replicas = replicas.values().filter(|replica| replica.group.id == group);
     replicas.max_by_key(|replica| (replica.leader.is_some(), replica.group.consensus.leader().is_some()))
 }

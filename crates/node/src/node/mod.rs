@@ -11,6 +11,7 @@ mod rpc;
 mod shutdown;
 mod status;
 mod trust;
+mod witness;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -21,7 +22,7 @@ use placement::NodeLoad;
 use routing::Calls;
 use wire::{Addr, Birth, Create, Note, Op, Packet, Payload, PeerMessage, PeerOp, ReplicaId, Request, Token};
 
-use self::{audit::Auditor, checkpoint::Checkpoint, dispatch::Waiting, payees::Payees};
+use self::{audit::Auditor, checkpoint::Checkpoint, dispatch::Waiting, payees::Payees, witness::Inquiry};
 use crate::{
     ArchiveResult, CaughtUp, Config, Damaged, Effect, Event, Identity, Now, Recovery, Replay, Tokens,
     cluster::{gossip::Hints, join::Joining, overlay::Overlay, peers::Peers},
@@ -51,6 +52,7 @@ pub struct Node {
     pub(crate) payees: Payees,
     pub(crate) auditor: Auditor,
     pub(crate) checkpoint: Option<Checkpoint>,
+    inquiries: Vec<Inquiry>,
     tokens: Tokens,
     joining: Joining,
     /// Messages from this node to itself, for the next turn.
@@ -98,6 +100,7 @@ impl Node {
             payees: Payees::new(cx.env.config.limits.cached_payees, cx.env.config.hash_secret),
             auditor: Auditor::default(),
             checkpoint: None,
+            inquiries: Vec::new(),
             tokens: recovery.tokens,
             joining: Joining::Asking,
             own_messages: Vec::new(),
@@ -114,6 +117,7 @@ impl Node {
         match event {
             Event::Request(client, request) => self.admit(Caller::Client(client, request.id), request),
             Event::Packet(from, packet) => self.receive_packet(&from, packet),
+            Event::Disconnected(node) => self.disconnected(&node),
             Event::Logged(write) => self.cx.env.wal.synced(write),
             Event::SnapshotAppended(file) => {
                 self.replicas.values_mut().for_each(|replica| replica.snapshot_appended(file, &mut self.cx.env))
@@ -147,6 +151,7 @@ impl Node {
         if std::mem::take(&mut self.cx.hints.owners_changed) {
             self.drop_ended_replicas();
             self.retry_waiting();
+            self.answer_inquiries();
         }
         self.cx.env.profiler.charge(Work::Timers);
         self.check_payees();
@@ -238,6 +243,13 @@ impl Node {
         load::probe_links(cx);
         cx.archive.tick(&mut cx.env);
         self.expire_waiting();
+        self.answer_inquiries();
+    }
+
+    fn disconnected(&mut self, node: &Addr) {
+        let cx = &mut self.cx;
+        self.replicas.values_mut().for_each(|replica| replica.group.consensus.disconnected(node, &cx.env));
+        cx.calls.unreachable(cx.env.now, cx.hints.routes(), node);
     }
 
     fn hear_archive(&mut self, result: ArchiveResult) {

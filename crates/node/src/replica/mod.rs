@@ -85,7 +85,7 @@ impl Replica {
 
     pub fn tick(&mut self, cx: &mut Context) {
         // A new group may lose its leader before every member has been created, and then needs their votes.
-        if self.group.consensus.tick(&mut cx.env) {
+        if self.group.consensus.tick(cx.condition().is_slow(), &mut cx.env) {
             crate::leader::invite(&self.group, &mut cx.env);
         }
         if let Some(giving) = self.group.shard.giving() {

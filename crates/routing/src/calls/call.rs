@@ -1,11 +1,12 @@
 //! One call, and what has happened to it so far.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use wire::{Addr, Op, PeerOp, Request, TokenId, Unavailable};
+use ledger::Key;
+use wire::{Addr, Op, PeerOp, Request, Route, TokenId, Unavailable};
 
-use super::Work;
-use crate::{attempt::Attempt, search::Search, throttle::Queue};
+use super::{Work, doubt::RouteId};
+use crate::{Routes, Target, throttle::Queue};
 
 /// Out of `Calls::open` and without a timer while it is being worked on, until `park` puts it back.
 pub(super) struct Call<T> {
@@ -13,20 +14,19 @@ pub(super) struct Call<T> {
     pub op: Op,
     pub token: TokenId,
     pub tag: T,
-    pub search: Search,
+    pub target: Target,
+    /// The key whose owner must answer, and the latest route that is known for it.
+    pub key: Option<Key>,
+    pub route: Option<Arc<Route>>,
+    /// With no leader to ask: how many nodes have been tried in vain.
+    pub turn: u16,
     pub may_relay: bool,
     pub deadline: Duration,
     pub timer: Duration,
     /// None during a pause, and while a throttle holds it.
     pub attempt: Option<Attempt>,
-    /// Kept until its node answers: a late answer is how a caller learns that nodes are slow.
-    pub first_overdue: Option<Attempt>,
-    /// Whether it went elsewhere only because another call had found the leader silent.
-    pub has_passed_leader: bool,
-    /// Who has been asked whether the node of this attempt still leads.
-    pub leader_probe: Option<Addr>,
     pub pauses: u8,
-    /// Attempts that were given up unanswered.
+    /// Attempts that were given up unanswered, since the leader last changed.
     pub timeouts: u8,
     /// Why it was last refused.
     pub reason: Option<Unavailable>,
@@ -34,11 +34,20 @@ pub(super) struct Call<T> {
     pub searches_full: Option<Addr>,
 }
 
+pub(super) struct Attempt {
+    pub node: Addr,
+    pub sent: Duration,
+    pub relay: bool,
+}
+
 impl<T> Call<T> {
-    pub fn new(id: u64, Work { op, token }: Work, search: Search, deadline: Duration, tag: T) -> Self {
+    pub fn new(id: u64, Work { op, token }: Work, target: Target, deadline: Duration, tag: T) -> Self {
         Call {
             id,
-            search,
+            key: op.key().filter(|_| target == Target::Owner),
+            route: None,
+            turn: 0,
+            target,
             op,
             token,
             tag,
@@ -46,14 +55,38 @@ impl<T> Call<T> {
             deadline,
             timer: deadline,
             attempt: None,
-            first_overdue: None,
-            has_passed_leader: false,
-            leader_probe: None,
             pauses: 0,
             timeouts: 0,
             reason: None,
             searches_full: None,
         }
+    }
+
+    /// Takes up a later route, if there is one. Returns whether it names another leader.
+    pub fn follow(&mut self, routes: &Routes) -> bool {
+        let Some(route) = self.key.and_then(|key| routes.get(key)) else { return false };
+        if self.route.as_ref().is_some_and(|followed| followed.version() >= route.version()) {
+            return false;
+        }
+        let has_moved = self.leader() != route.leader().map(|leader| &leader.addr);
+        self.route = Some(route.clone());
+        if has_moved {
+            self.timeouts = 0;
+        }
+        has_moved
+    }
+
+    pub fn leader(&self) -> Option<&Addr> {
+        Some(&self.route.as_ref()?.leader()?.addr)
+    }
+
+    pub fn is_for(&self, leader: &Addr) -> bool {
+        self.leader() == Some(leader)
+    }
+
+    /// None unless the call has a leader to go to.
+    pub fn route_id(&self) -> Option<RouteId> {
+        self.route.as_ref().filter(|route| route.leader().is_some()).map(|route| (route.marker.prefix, route.version()))
     }
 
     pub fn request(&self, relay: bool) -> Request {
@@ -64,6 +97,10 @@ impl<T> Call<T> {
         self.attempt.as_ref().is_some_and(|attempt| attempt.node == *node)
     }
 
+    pub fn suits_any_replica(&self) -> bool {
+        matches!(self.op, Op::Peer(PeerOp::CurrencyOf(_) | PeerOp::CurrenciesOf(_)))
+    }
+
     pub fn queue_at(&self, node: &Addr) -> Queue {
         if self.searches_full.as_ref() == Some(node) { Queue::Searches(self.token) } else { Queue::All(self.token) }
     }
@@ -72,7 +109,7 @@ impl<T> Call<T> {
     pub fn sent_to(&self, node: &Addr) -> Option<Duration> {
         // A split or a search takes its own time, however idle the node.
         let is_prompt = matches!(self.op, Op::Pay(_) | Op::Read(_) | Op::Open { .. } | Op::Peer(PeerOp::Deliver(_)));
-        let attempt = self.first_overdue.as_ref().or(self.attempt.as_ref().filter(|_| self.timeouts == 0));
-        attempt.filter(|it| is_prompt && !it.relay && it.node == *node).map(|attempt| attempt.sent)
+        let attempt = self.attempt.as_ref().filter(|_| is_prompt && self.timeouts == 0);
+        attempt.filter(|it| !it.relay && it.node == *node).map(|attempt| attempt.sent)
     }
 }

@@ -5,10 +5,10 @@
 //!
 //! It holds because a call has one owner. It is in `open`, under its timer, or else a step has taken it out, and each
 //! step either ends it or hands it to `park`. `send` chooses a node, `retry` deals with all that is not an answer,
-//! `throttled` with an overloaded node, and `leader_probe` with a leader that may have failed.
+//! `throttled` with an overloaded node, and `doubt` with a leader that may have failed.
 
 mod call;
-mod leader_probe;
+mod doubt;
 mod retry;
 mod send;
 mod throttled;
@@ -18,12 +18,13 @@ use std::{collections::BTreeMap, time::Duration};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use wire::{Addr, Answer, Op, Request, Response, TokenId, Unavailable};
 
-use self::call::Call;
+use self::{
+    call::Call,
+    doubt::{Doubt, RouteId},
+};
 use crate::{
     Routes, Target,
-    attempt::HICCUP,
     peer_health::PeerHealth,
-    search::Search,
     throttle::{Queue, Throttle, is_full},
     timer_queue::TimerQueue,
 };
@@ -46,12 +47,12 @@ pub struct Calls<T> {
     /// Boxed, because calls are large and move often.
     open: TimerQueue<Box<Call<T>>>,
     health: PeerHealth,
+    doubts: BTreeMap<RouteId, Doubt>,
+    next_early_inquiry: Duration,
     throttles: BTreeMap<(Addr, Queue), Throttle>,
     seeds: Vec<Addr>,
     outgoing: Vec<(Addr, Request)>,
     last_id: u64,
-    /// When the caller itself last came out of a stall. A wait that began earlier says nothing about a node.
-    woke: Duration,
     rng: SmallRng,
 }
 
@@ -62,11 +63,12 @@ impl<T> Calls<T> {
         Calls {
             open: TimerQueue::new(),
             health: PeerHealth::default(),
+            doubts: BTreeMap::new(),
+            next_early_inquiry: Duration::ZERO,
             throttles: BTreeMap::new(),
             seeds: Vec::new(),
             outgoing: Vec::new(),
             last_id: rng.random::<u64>() >> 1,
-            woke: Duration::ZERO,
             rng,
         }
     }
@@ -113,16 +115,17 @@ impl<T> Calls<T> {
         from: &Addr,
         response: Response,
     ) -> Option<(T, Answer)> {
-        self.notice_stall(now);
         self.health.hear(now, from);
         if let Answer::Redirect(route) = &response.answer {
             routes.learn(route.clone());
         }
-        let mut call = self.open.remove(response.id)?;
-        self.measure_lag(now, from, &call, &response.answer);
-        let is_first_overdue = call.first_overdue.take_if(|attempt| attempt.node == *from).is_some();
-        if call.leader_probe.take_if(|asked| asked == from).is_some() {
-            self.end_leader_probe(&call, &response.answer);
+        let Some(call) = self.open.remove(response.id) else {
+            self.review_doubts(now, routes);
+            self.hear_testimony(now, routes, from, response.id, &response.answer);
+            return None;
+        };
+        if let Some(sent) = call.sent_to(from) {
+            self.health.note_round_trip(from, now.saturating_sub(sent));
         }
         let queue = call.queue_at(from);
         let has_room = !matches!(response.answer, Answer::Retry(reason) if is_full(reason));
@@ -131,11 +134,10 @@ impl<T> Calls<T> {
             Answer::Redirect(_) => self.redirected(now, routes, from, call),
             Answer::Retry(reason) => self.refused(now, routes, from, reason, call),
             answer => {
-                if let Target::Group(members) = &call.search.target {
+                if let Target::Group(members) = &call.target {
                     self.health.note_served(now, from, members);
-                }
-                if call.timeouts > 0 && !is_first_overdue {
-                    self.health.note_overtaken(now);
+                } else if let Some(which) = call.route_id().filter(|_| !self.doubts.is_empty() && call.is_for(from)) {
+                    self.end_doubt(now, routes, which);
                 }
                 ended = Some((call.tag, answer));
             }
@@ -147,16 +149,11 @@ impl<T> Calls<T> {
         ended
     }
 
-    /// The connection to `node` broke, so calls that wait on it move on at once.
+    /// The connection to `node` broke, or could not be made.
     pub fn unreachable(&mut self, now: Duration, routes: &Routes, node: &Addr) {
-        if !self.health.note_silent(node) {
-            return;
-        }
-        let stranded: Vec<u64> = self.open.items().filter(|call| call.is_asking(node)).map(|call| call.id).collect();
-        for id in stranded {
-            let mut call = self.open.remove(id).expect("an open call is missing from the timer queue");
-            call.search.move_on_from(node);
-            self.send(now, routes, call);
+        for id in self.find(|call| call.is_asking(node)) {
+            let call = self.take(id);
+            self.hung_up(now, routes, node, call);
         }
     }
 
@@ -170,7 +167,7 @@ impl<T> Calls<T> {
 
     /// Sends again what is due. Returns the calls that are past their deadline, each with the last reason given.
     pub fn tick(&mut self, now: Duration, routes: &Routes) -> Vec<(T, Option<Unavailable>)> {
-        self.notice_stall(now);
+        self.review_doubts(now, routes);
         let mut expired = Vec::new();
         while let Some(call) = self.open.pop_due(now) {
             if call.deadline <= now {
@@ -193,7 +190,7 @@ impl<T> Calls<T> {
         self.outgoing.drain(..)
     }
 
-    /// The longest that an answer has lately taken.
+    /// The furthest that any leader has lately been said to run behind.
     pub fn feared_lag(&self, now: Duration) -> Duration {
         self.health.feared_lag(now)
     }
@@ -206,30 +203,17 @@ impl<T> Calls<T> {
         self.len() == 0
     }
 
-    /// Learns how long `from` takes, if this answer tells.
-    fn measure_lag(&mut self, now: Duration, from: &Addr, call: &Call<T>, answer: &Answer) {
-        let is_telling = match *answer {
-            // A leader that gave way held the request until it did. That is a failover, and no sign of overload.
-            Answer::Redirect(_) => call.search.leader() != Some(from),
-            // Other refusals come after the node has held the request on purpose.
-            Answer::Retry(reason) => is_full(reason),
-            _ => true,
-        };
-        if let Some(sent) = call.sent_to(from).filter(|&sent| is_telling && sent >= self.woke) {
-            self.health.note_lag(now, from, now.saturating_sub(sent));
-        }
-    }
-
-    fn notice_stall(&mut self, now: Duration) {
-        if self.open.next_due().is_some_and(|due| now.saturating_sub(due) > HICCUP) {
-            self.woke = now;
-        }
-    }
-
     fn new_call(&mut self, work: Work, target: Target, deadline: Duration, tag: T) -> Box<Call<T>> {
         self.last_id += 1;
-        let search = Search::new(target, work.op.key(), self.rng.random());
-        Box::new(Call::new(self.last_id, work, search, deadline, tag))
+        Box::new(Call::new(self.last_id, work, target, deadline, tag))
+    }
+
+    fn find(&self, is_wanted: impl Fn(&Call<T>) -> bool) -> Vec<u64> {
+        self.open.items().filter(|call| is_wanted(call)).map(|call| call.id).collect()
+    }
+
+    fn take(&mut self, id: u64) -> Box<Call<T>> {
+        self.open.remove(id).expect("an open call is missing from the timer queue")
     }
 
     fn park(&mut self, until: Duration, mut call: Box<Call<T>>) {

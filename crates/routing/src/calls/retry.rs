@@ -1,19 +1,22 @@
 //! What follows a redirect, a refusal or a silence.
 //!
-//! There are no hot loops. A call is sent again at once only for a later route, for a node newly found silent
-//! or back, or to turn a plain attempt into a relayed one. Anything else waits for the timer.
+//! There are no hot loops. A call is sent again at once only for another leader, or another path to the same one.
+//! Anything else waits for the timer.
 
 use std::time::Duration;
 
 use rand::{Rng, rngs::SmallRng};
 use wire::{Addr, Unavailable};
 
-use super::{Call, Calls};
-use crate::{
-    Routes,
-    attempt::{SILENCE, Verdict},
-    throttle::is_full,
-};
+use super::{Call, Calls, call::Attempt, doubt::Path};
+use crate::{Routes, throttle::is_full};
+
+/// A node that owes an answer and says nothing at all for this long is doubted. Nodes hold a request for less, and a
+/// leader's followers give up on it at about the same time.
+pub(super) const SILENCE: Duration = Duration::from_millis(120);
+
+/// A node that answers other calls gets this long for one, or twice its latest round trip, before it is taken as lost.
+const LOST_CALL_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// The first and the longest pause after "try again".
 pub(super) const BACKOFF: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(100)];
@@ -21,18 +24,17 @@ pub(super) const BACKOFF: [Duration; 2] = [Duration::from_millis(5), Duration::f
 /// The same after "overloaded". Retries are load too.
 pub(super) const OVERLOAD_BACKOFF: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(1000)];
 
+/// However patient an overload has made a caller, it may inquire after this much silence, to keep a failover under a
+/// second. More than one fruitless inquiry in `EARLY_INQUIRY_INTERVAL` would keep a slow cluster overloaded.
+const EARLY_INQUIRY_AFTER: Duration = Duration::from_millis(600);
+const EARLY_INQUIRY_INTERVAL: Duration = Duration::from_secs(5);
+
 impl<T> Calls<T> {
     pub(super) fn redirected(&mut self, now: Duration, routes: &Routes, from: &Addr, mut call: Box<Call<T>>) {
-        let has_moved = call.search.follow(routes);
-        let is_cut_off = call.search.leader().is_some_and(|leader| self.health.note_named(now, leader));
-        let is_relayed = call.attempt.as_ref().is_some_and(|attempt| attempt.relay);
-        let is_back = !is_cut_off && std::mem::take(&mut call.has_passed_leader);
-        if has_moved || is_back {
+        if call.follow(routes) {
             self.send(now, routes, call);
-        } else if is_cut_off && call.may_relay && !is_relayed {
-            self.send_to(now, from.clone(), true, call);
         } else if call.is_asking(from) {
-            call.search.move_on_from(from);
+            self.look_elsewhere(now, routes, &mut call);
             self.pause(now, BACKOFF, call);
         } else {
             self.park(call.timer, call);
@@ -51,13 +53,13 @@ impl<T> Calls<T> {
         call.searches_full = (reason == Unavailable::SearchesFull).then(|| from.clone());
         if !call.is_asking(from) {
             self.park(call.timer, call);
-        } else if call.search.follow(routes) {
+        } else if call.follow(routes) {
             self.send(now, routes, call);
         } else if is_full(reason) {
             self.throttle(now, from, call);
         } else {
             if matches!(reason, Unavailable::NoOwner | Unavailable::TooFewNodes) {
-                call.search.move_on_from(from);
+                self.look_elsewhere(now, routes, &mut call);
             }
             let is_lasting = matches!(
                 reason,
@@ -72,35 +74,74 @@ impl<T> Calls<T> {
         }
     }
 
+    /// The node that was asked has no leader to offer.
+    fn look_elsewhere(&mut self, now: Duration, routes: &Routes, call: &mut Call<T>) {
+        call.turn = call.turn.wrapping_add(1);
+        if self.doubt(now, routes, call).is_some_and(|doubt| call.is_asking(doubt.next_hop())) {
+            self.change_path(now, routes, call.route_id().expect("it was doubted"), Path::Direct);
+        }
+    }
+
+    /// The connection on which the call was waiting has broken.
+    pub(super) fn hung_up(&mut self, now: Duration, routes: &Routes, node: &Addr, mut call: Box<Call<T>>) {
+        if call.follow(routes) {
+            return self.send(now, routes, call);
+        }
+        let Some(doubt) = self.doubt(now, routes, &call) else {
+            call.turn = call.turn.wrapping_add(1);
+            return self.pause(now, BACKOFF, call);
+        };
+        if doubt.next_hop() == node {
+            doubt.path = Path::Broken;
+        }
+        match self.destination(routes, &call) {
+            Some((next, _)) if next != *node => self.send(now, routes, call),
+            _ => self.park(call.timer, call),
+        }
+    }
+
     /// The call's timer has fired.
     pub(super) fn wake(&mut self, now: Duration, routes: &Routes, mut call: Box<Call<T>>) {
-        let Some(attempt) = &call.attempt else { return self.send(now, routes, call) };
-        match attempt.judge(now, call.timeouts, &self.health) {
-            Verdict::Silent => {
-                self.health.note_overdue(now, &attempt.node);
-                call.search.move_on_from(&attempt.node);
+        let has_moved = call.follow(routes);
+        let Some(Attempt { node, sent, .. }) = call.attempt.as_ref().filter(|_| !has_moved) else {
+            return self.send(now, routes, call);
+        };
+        // A call that has been sent again may simply be slow work, so it waits longer. With no leader to inquire about,
+        // it stays quick for as long as two elections take.
+        let doublings = if call.leader().is_some() { call.timeouts } else { call.timeouts / 8 };
+        let (contact, patience) = (self.health.of(node), self.patience(now).max(SILENCE * (1 << doublings.min(2))));
+        let quiet_since = contact.heard.max(*sent);
+        let timeout = (LOST_CALL_TIMEOUT * (1 << call.timeouts.min(2))).max(2 * contact.round_trip).max(patience);
+        // Only a node that has spoken since can have lost it.
+        let lost_at = if contact.heard > *sent { *sent + timeout } else { Duration::MAX };
+
+        let mut due = quiet_since + patience;
+        if due <= now {
+            let Some(doubt) = self.doubt(now, routes, &call) else {
+                call.turn = call.turn.wrapping_add(1);
+                return self.resend(now, routes, call);
+            };
+            if doubt.next_hop() == node {
+                doubt.note_quiet(quiet_since, contact.heard);
             }
-            Verdict::WaitUntil(due) => {
-                // A later route with the same leader is no reason to ask again, which would start this wait afresh.
-                let former = call.search.leader().cloned();
-                let has_moved = call.search.follow(routes)
-                    && call.search.leader() != Some(&attempt.node)
-                    && call.search.leader() != former.as_ref();
-                let is_back = call.search.leader().is_some_and(|leader| !self.health.is_silent(leader));
-                if !(has_moved || is_back && call.has_passed_leader) {
-                    self.probe_leader(now, routes, &mut call);
-                    // Looks again soon, in case another call learns something.
-                    return self.park(due.min(now + SILENCE), call);
-                }
+            due = doubt.next_round;
+            if self.destination(routes, &call).is_some_and(|(next, _)| next != *node) {
+                return self.resend(now, routes, call);
             }
-            Verdict::Lost if attempt.is_held => call.search.move_on_from(&attempt.node),
-            Verdict::Lost => {}
+        } else if call.leader().is_some() && now >= self.next_early_inquiry.max(quiet_since + EARLY_INQUIRY_AFTER) {
+            self.next_early_inquiry = now + EARLY_INQUIRY_INTERVAL;
+            self.doubt(now, routes, &call);
         }
-        if call.timeouts == 0 {
-            call.first_overdue = call.attempt.take();
+        if lost_at <= now {
+            return self.resend(now, routes, call);
         }
-        call.timeouts = call.timeouts.saturating_add(1);
-        self.send(now, routes, call);
+        // Looks again soon, in case another call learns something.
+        self.park(due.min(lost_at).min(now + SILENCE), call);
+    }
+
+    /// How long a node may be quiet before anybody is asked about it.
+    pub(super) fn patience(&self, now: Duration) -> Duration {
+        SILENCE.max(2 * self.health.feared_lag(now))
     }
 
     pub(super) fn pause(&mut self, now: Duration, range: [Duration; 2], mut call: Box<Call<T>>) {

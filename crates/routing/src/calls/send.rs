@@ -4,53 +4,78 @@ use std::time::Duration;
 
 use wire::Addr;
 
-use super::{Call, Calls, retry::BACKOFF};
+use super::{
+    Call, Calls,
+    call::Attempt,
+    doubt::Path,
+    retry::{BACKOFF, SILENCE},
+};
 use crate::{
     Routes, Target,
-    attempt::{Attempt, SILENCE},
+    target::{Contacts, voters},
 };
 
 impl<T> Calls<T> {
-    /// Asks the best node that is not silent. The silent ones passed over get a copy now and then, as a probe.
     pub(super) fn send(&mut self, now: Duration, routes: &Routes, mut call: Box<Call<T>>) {
-        call.search.follow(routes);
-        let search = &call.search;
-        let is_for_group = call.may_relay && matches!(search.target, Target::Group(_));
-        if let Some(node) = search.first_choice().filter(|node| !self.health.is_silent(node)) {
-            call.has_passed_leader = false;
-            return self.send_to(now, node.clone(), false, call);
-        }
-
-        let others = search.other_choices(routes, &self.seeds, &self.health);
-        let last_resort = search.first_choice().or(search.leader());
-        let choices = || others.iter().copied().chain(last_resort);
-        let Some(node) = choices().find(|node| !self.health.is_silent(node)).or(choices().next()) else {
-            return self.pause(now, BACKOFF, call);
-        };
-        let has_other_way = call.may_relay && search.leader().is_some();
-        for passed in last_resort.into_iter().chain(choices().take_while(|choice| *choice != node)) {
-            let has_it = call.first_overdue.as_ref().is_some_and(|attempt| attempt.node == *passed);
-            let is_spared = has_other_way && self.health.is_spared(now, passed);
-            if passed != node && !has_it && !is_spared && self.health.take_probe(now, passed) {
-                self.outgoing.push((passed.clone(), call.request(is_for_group)));
+        call.follow(routes);
+        let Some((node, relay)) = self.destination(routes, &call) else { return self.pause(now, BACKOFF, call) };
+        if let Some((&which, doubt)) = call.route_id().and_then(|which| self.doubts.get_key_value(&which)) {
+            let is_stranded = doubt.path == Path::Broken && call.is_for(&node);
+            // A call that goes straight to the leader is its own inquiry.
+            if is_stranded || !call.is_for(&node) {
+                self.inquire(now, routes, which);
+            }
+            if is_stranded {
+                return self.wait_for(now, node, false, call);
             }
         }
-        let is_cut_off = search.leader().is_some_and(|leader| self.health.needs_relay(now, leader));
-        call.has_passed_leader |= call.timeouts == 0 && search.first_choice().is_some();
-        self.send_to(now, node.clone(), is_for_group || call.may_relay && is_cut_off, call);
+        self.send_to(now, node, relay, call);
+    }
+
+    /// Gives up the present attempt, and makes another.
+    pub(super) fn resend(&mut self, now: Duration, routes: &Routes, mut call: Box<Call<T>>) {
+        call.timeouts = call.timeouts.saturating_add(1);
+        self.send(now, routes, call);
+    }
+
+    /// The node to ask now, and whether it is to relay the call.
+    pub(super) fn destination(&self, routes: &Routes, call: &Call<T>) -> Option<(Addr, bool)> {
+        let turn = usize::from(call.turn);
+        let (node, relay) = match (&call.target, call.leader()) {
+            (Target::Node(node), _) => (node, false),
+            (Target::Group(members), _) => {
+                let latest =
+                    (0..members.len()).rev().max_by_key(|&index| self.health.last_served(&members[index], members))?;
+                (&members[(latest + turn) % members.len()], call.may_relay)
+            }
+            (Target::Owner, None) => {
+                let contacts = Contacts { routes, seeds: &self.seeds, health: &self.health };
+                (contacts.informant(call.route.as_ref(), call.id as u16 as usize, turn)?, false)
+            }
+            (Target::Owner, Some(leader)) => match call.route_id().and_then(|which| self.doubts.get(&which)) {
+                Some(doubt) if call.may_relay && doubt.next_hop() != leader => (doubt.next_hop(), true),
+                // It need not wait for an election, and must not wait for a majority.
+                Some(_) if call.may_relay && call.suits_any_replica() => {
+                    let followers = voters(call.route.as_ref()).filter(|voter| *voter != leader);
+                    (followers.max_by_key(|voter| self.health.of(voter).heard).unwrap_or(leader), true)
+                }
+                _ => (leader, false),
+            },
+        };
+        Some((node.clone(), relay))
     }
 
     pub(super) fn send_to(&mut self, now: Duration, node: Addr, relay: bool, mut call: Box<Call<T>>) {
-        call.leader_probe = None;
         if !self.admit(&node, &call) {
             call.attempt = None;
             return self.park(call.deadline, call);
         }
-        // With two attempts there, an answer would not say how long either took.
-        call.first_overdue.take_if(|attempt| attempt.node == node);
         self.outgoing.push((node.clone(), call.request(relay)));
-        let is_held = relay && call.search.target == Target::Owner;
-        call.attempt = Some(Attempt { node, sent: now, relay, is_held, behind: self.open.len() as u32 });
+        self.wait_for(now, node, relay, call);
+    }
+
+    fn wait_for(&mut self, now: Duration, node: Addr, relay: bool, mut call: Box<Call<T>>) {
+        call.attempt = Some(Attempt { node, sent: now, relay });
         self.park(now + SILENCE, call);
     }
 }

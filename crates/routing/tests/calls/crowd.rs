@@ -23,8 +23,10 @@ struct Node {
     /// Requests a millisecond, and what is left of that.
     speed: f64,
     credit: f64,
-    /// Each request with its caller, and the node that the caller sent it to.
-    queue: VecDeque<(usize, usize, Request)>,
+    /// Each request with its caller, the node that the caller sent it to, and when it joined the queue.
+    queue: VecDeque<(usize, usize, Request, u64)>,
+    /// How long the last request that it took up had waited, which is what it tells the other nodes.
+    delay: u16,
 }
 
 struct Crowd {
@@ -46,7 +48,8 @@ impl Crowd {
             routes.learn(Arc::new(Route { marker, ..Route::clone(&led) }));
         }
         let callers = (0..callers).map(|_| Calls::new(rng.random())).collect();
-        let node = |_| Node { speed: SLOWEST * rng.random_range(1.0..1.4), credit: 0.0, queue: VecDeque::new() };
+        let node =
+            |_| Node { speed: SLOWEST * rng.random_range(1.0..1.4), credit: 0.0, queue: VecDeque::new(), delay: 0 };
         Crowd { now: 0, nodes: (0..NODES).map(node).collect(), rng, routes, callers, last_slow: 0 }
     }
 
@@ -70,7 +73,7 @@ impl Crowd {
             calls.tick(now, &self.routes);
             for (node, request) in calls.drain() {
                 let node: usize = node.as_str().parse().unwrap();
-                self.nodes[node].queue.push_back((caller, node, request));
+                self.nodes[node].queue.push_back((caller, node, request, self.now));
             }
         }
     }
@@ -80,15 +83,21 @@ impl Crowd {
         node.credit = node.credit.min(1.0) + node.speed * share;
         let served = (node.credit as usize).min(node.queue.len());
         node.credit -= served as f64;
-        for (caller, asked, request) in Vec::from_iter(node.queue.drain(..served)) {
-            let route = self.routes.get(request.op.key().unwrap()).unwrap().clone();
+        for (caller, asked, request, queued) in Vec::from_iter(node.queue.drain(..served)) {
+            self.nodes[index].delay = (self.now - queued) as u16;
+            let key = if let Op::WhoLeads { key, .. } = request.op { key } else { request.op.key().unwrap() };
+            let route = self.routes.get(key).unwrap().clone();
             let leader: usize = route.leader().unwrap().addr.as_str().parse().unwrap();
             if leader != index && request.relay {
-                self.nodes[leader].queue.push_back((caller, asked, request));
+                self.nodes[leader].queue.push_back((caller, asked, request, self.now));
                 continue;
             }
-            let response =
-                Response::new(request.id, if leader == index { Answer::Done } else { Answer::Redirect(route) });
+            let answer = match request.op {
+                Op::WhoLeads { .. } => Answer::StillLeads { lag_ms: self.nodes[leader].delay },
+                _ if leader == index => Answer::Done,
+                _ => Answer::Redirect(route),
+            };
+            let response = Response::new(request.id, answer);
             let ended =
                 self.callers[caller].handle(Duration::from_millis(self.now), &mut self.routes, &addr(asked), response);
             if ended.is_some_and(|(started, _)| self.now - started > 150) {
@@ -112,10 +121,9 @@ fn a_crowd_lets_slow_nodes_catch_up() {
     }
 }
 
-/// Each caller's first doubt costs a slow node one copy, so these take longer than promise 12 allows.
 #[test]
 fn the_busiest_node_catches_up_and_so_do_half_of_them_under_a_thin_crowd() {
-    for (callers, seed, slowed, most) in [(CALLERS, 3, 1, 15_000), (5 * CALLERS, 1, NODES / 2, 20_000)] {
+    for (callers, seed, slowed, most) in [(CALLERS, 3, 1, 5_000), (5 * CALLERS, 1, NODES / 2, 15_000)] {
         let mut crowd = Crowd::new(callers, seed);
         crowd.run(2000, 0, 1.0);
         crowd.run(3000, slowed, 0.4);

@@ -127,7 +127,9 @@ fn a_leader_that_answers_a_great_burst_late_is_not_taken_for_silent() {
     world.run(99);
     world.round_trip = 400;
     (0..10_000).for_each(|_| world.call(Target::Owner));
-    assert_eq!((world.max_latency(), world.sent.len()), (400, 20_000));
+    assert_eq!(world.max_latency(), 400);
+    let inquiries = world.sent.iter().filter(|(_, request)| matches!(request.op, Op::WhoLeads { .. })).count();
+    assert_eq!((world.sent.len() - inquiries, inquiries), (20_000, 3));
 }
 
 #[test]
@@ -213,7 +215,7 @@ fn one_failover_does_not_make_the_next_slower() {
     world.run(1);
     world.round_trip = 1;
     world.run(200);
-    assert_eq!(std::mem::take(&mut world.latencies), [141]);
+    assert_eq!(std::mem::take(&mut world.latencies), [122]);
 
     (world.moods[1], world.truth) = (Mood::Paused, route(3, [2, 0, 1]));
     world.call(Target::Owner);
@@ -224,9 +226,9 @@ fn one_failover_does_not_make_the_next_slower() {
 fn a_caller_that_an_overload_made_patient_still_leaves_a_paused_leader() {
     for entropy in 0..10 {
         let mut world = World::new(entropy);
-        world.round_trip = 2000;
+        (world.round_trip, world.queueing) = (2000, 2000);
         world.load(6000, 1000);
-        world.round_trip = 1;
+        (world.round_trip, world.queueing) = (1, 0);
         assert!(world.max_latency() >= 2000);
 
         // One leader fails after another. Each is replaced 400 ms later.
@@ -252,5 +254,24 @@ fn a_caller_that_has_seen_a_slow_answer_leaves_two_silent_nodes_within_a_second(
         (world.round_trip, world.truth) = (1, route(2, [2, 0, 1]));
         world.call(Target::Owner);
         assert!(world.max_latency() <= 950);
+    }
+}
+
+/// Seed 6377769 of the simulator: the caller held a past fault against the new leader, and asked the old one to relay.
+#[test]
+fn a_new_leader_is_asked_at_once_although_it_was_lately_silent() {
+    for entropy in 0..10 {
+        let mut world = World::new(entropy);
+        world.moods[0] = Mood::Paused;
+        world.call(Target::Owner);
+        world.run(140);
+        (world.moods[1], world.truth) = (Mood::Paused, route(2, [1, 2, 0]));
+        world.routes.learn(world.truth.clone());
+        world.run(20);
+
+        (world.moods[0], world.moods[1], world.truth) = (Mood::Well, Mood::MuteToNodes, route(3, [0, 1, 2]));
+        world.call(Target::Owner);
+        world.run(2);
+        assert!(world.latencies.contains(&2), "{entropy}: {:?}", world.max_latency());
     }
 }

@@ -79,6 +79,12 @@ fn every_call_ends_once_and_none_is_forgotten_until_its_deadline() {
                         true => (rng.random_range(0..1000) >> rng.random_range(0..10), any_answer(&mut rng, millis)),
                         false => (0, Answer::Done),
                     };
+                    let answer = match (&request.op, answer) {
+                        (Op::WhoLeads { .. }, Answer::Done | Answer::Retry(Unavailable::Crowded)) => {
+                            Answer::StillLeads { lag_ms: delay as u16 }
+                        }
+                        (_, answer) => answer,
+                    };
                     let response = Response::new(request.id, answer);
                     arriving.entry(millis + 1 + delay).or_default().push((node.clone(), response));
                 }

@@ -4,7 +4,9 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use ledger::{Epoch, GroupId, Marker, Prefix};
 use routing::{Calls, Routes, Target};
-use wire::{Addr, Answer, Boot, DiskId, Member, Op, ReplicaId, Request, Response, Roster, Route, Unavailable};
+use wire::{
+    Addr, Answer, Boot, DiskId, Member, Op, ReplicaId, Request, Response, Roster, Route, RouteVersion, Unavailable,
+};
 
 #[derive(Clone)]
 pub enum Mood {
@@ -15,6 +17,8 @@ pub enum Mood {
     Paused,
     /// Only other nodes reach it.
     CutOffFromCaller,
+    /// It hears everybody, but can write only to the caller. So it redirects, and what it should relay is lost.
+    MuteToNodes,
     Says(Answer),
 }
 
@@ -22,6 +26,8 @@ pub struct World {
     /// In milliseconds, like every number here.
     pub now: u64,
     pub round_trip: u64,
+    /// The part of that for which the leader's input queues, as it tells the other nodes.
+    pub queueing: u16,
     pub calls: Calls<u64>,
     pub routes: Routes,
     pub truth: Arc<Route>,
@@ -34,6 +40,8 @@ pub struct World {
     /// Of the next requests, this many are lost.
     pub losses: u32,
     relays: Vec<(usize, u64)>,
+    /// Each with its node, the route that it asks about, and when the node gives up on it.
+    inquiries: Vec<(usize, u64, RouteVersion, u64)>,
     /// None stands for a refused connection.
     arriving: BTreeMap<u64, Vec<(usize, Option<Response>)>>,
 }
@@ -63,6 +71,7 @@ impl World {
         let mut world = World {
             now: 0,
             round_trip: 1,
+            queueing: 0,
             calls: Calls::new(entropy),
             routes: Routes::default(),
             truth: route(1, [0, 1, 2]),
@@ -72,6 +81,7 @@ impl World {
             expired: Vec::new(),
             losses: 0,
             relays: Vec::new(),
+            inquiries: Vec::new(),
             arriving: BTreeMap::new(),
         };
         world.calls.set_seeds(vec![addr(4)]);
@@ -104,9 +114,10 @@ impl World {
             for (node, request) in self.calls.drain().collect::<Vec<_>>() {
                 self.receive(node.as_str().parse().unwrap(), request);
             }
-            if matches!(self.moods[self.leader()], Mood::Well | Mood::CutOffFromCaller) {
+            if self.is_leader_alive() {
                 std::mem::take(&mut self.relays).into_iter().for_each(|(node, id)| self.answer(node, id, Answer::Done));
             }
+            self.answer_inquiries();
             self.now += 1;
             for (node, response) in self.arriving.remove(&self.now).unwrap_or_default() {
                 match response {
@@ -133,6 +144,24 @@ impl World {
         self.truth.leader.0 as usize - 1
     }
 
+    fn is_leader_alive(&self) -> bool {
+        matches!(self.moods[self.leader()], Mood::Well | Mood::CutOffFromCaller)
+    }
+
+    fn answer_inquiries(&mut self) {
+        for (node, id, known, until) in std::mem::take(&mut self.inquiries) {
+            if self.truth.version() > known {
+                self.answer(node, id, Answer::Redirect(self.truth.clone()));
+            } else if self.is_leader_alive() {
+                self.answer(node, id, Answer::StillLeads { lag_ms: self.queueing });
+            } else if self.now >= until {
+                self.answer(node, id, Answer::Retry(Unavailable::NoOwner));
+            } else {
+                self.inquiries.push((node, id, known, until));
+            }
+        }
+    }
+
     fn receive(&mut self, node: usize, request: Request) {
         self.sent.push((node, request.clone()));
         if self.losses > 0 {
@@ -140,9 +169,13 @@ impl World {
             return;
         }
         match self.moods[node].clone() {
+            Mood::Well | Mood::MuteToNodes if let Op::WhoLeads { known, .. } = request.op => {
+                self.inquiries.push((node, request.id, known, self.now + 100))
+            }
             Mood::Well if node == self.leader() => self.answer(node, request.id, Answer::Done),
             Mood::Well if request.relay => self.relays.push((node, request.id)),
-            Mood::Well => self.answer(node, request.id, Answer::Redirect(self.truth.clone())),
+            Mood::MuteToNodes if request.relay => {}
+            Mood::Well | Mood::MuteToNodes => self.answer(node, request.id, Answer::Redirect(self.truth.clone())),
             Mood::Says(answer) => self.answer(node, request.id, answer),
             Mood::Killed => self.arriving.entry(self.now + self.round_trip).or_default().push((node, None)),
             Mood::Paused | Mood::CutOffFromCaller => {}

@@ -70,18 +70,14 @@ impl Load {
             let is_issued = world.calls()[..self.currencies.len()].iter().all(|call| !call.is_open());
             for _ in 0..pick(&mut self.rng, &[1, 1, 1, 2, 4]) {
                 if is_issued && world.open_calls() < MAX_OPEN_CALLS {
-                    let ask = match self.call(world) {
-                        // Its caller may give up, so it could not be sure to hear of the settlement.
-                        Ask::Pay(early, _) if early.id.date() > world.date() => Ask::Pay(early, Wait::Committed),
-                        ask => ask,
-                    };
+                    let ask = answerable(self.call(world), world);
                     world.ask(self.client(world), ask)?;
                 }
             }
         }
         while let Some((client, ask)) = self.late.call(now, &self.sent, world.shape().clients) {
             if world.open_calls() < MAX_OPEN_CALLS {
-                world.ask(client, ask)?;
+                world.ask(client, answerable(ask, world))?;
             }
         }
         if now >= self.handoff_due {
@@ -180,4 +176,12 @@ impl Load {
 
 fn amount(units: u64) -> Amount {
     units.try_into().expect("a small positive amount")
+}
+
+/// The caller of a key that is dated in the future may give up, so it could not be sure to hear of the settlement.
+fn answerable(ask: Ask, world: &World) -> Ask {
+    match ask {
+        Ask::Pay(early, _) if early.id.date() > world.date() => Ask::Pay(early, Wait::Committed),
+        ask => ask,
+    }
 }

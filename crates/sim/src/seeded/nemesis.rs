@@ -27,6 +27,7 @@ enum Kind {
     Echo,
     Lag,
     Garble,
+    Resets,
     Pause,
     SlowDisk,
     HungDisk,
@@ -105,7 +106,9 @@ impl Nemesis {
         use Kind::*;
         let mut kinds = vec![Rollback, StallLink, StallLink];
         kinds.extend(
-            [Rollback, Reboot, PowerCut, Kill, Pause, Isolate, Stall, Echo, Lag].iter().choose_multiple(&mut rng, 4),
+            [Rollback, Reboot, PowerCut, Kill, Pause, Isolate, Stall, Echo, Lag, Resets]
+                .iter()
+                .choose_multiple(&mut rng, 4),
         );
         let pace = (pick(&mut rng, &[500, 1000]), pick(&mut rng, &[1000, 2000]));
         Nemesis { kinds, pace, stalks_ballots: true, ..Nemesis::new(world, rng) }
@@ -173,6 +176,7 @@ impl Nemesis {
             Kind::Echo => Fault::Echo { from: pick(rng, &[from, from, Parties::CLIENTS]), to: to | others },
             Kind::Lag => Fault::Lag(node),
             Kind::Garble => Fault::Garble(0.3),
+            Kind::Resets => Fault::Resets { node, share: pick(rng, &[0.01, 0.1, 0.5]) },
             Kind::Pause => Fault::Pause { node, suspended: rng.random() },
             Kind::SlowDisk => Fault::SlowDisk { node, delay: span(rng, 5, 1000) },
             Kind::HungDisk => Fault::HungDisk(node),

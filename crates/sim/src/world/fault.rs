@@ -61,6 +61,12 @@ pub enum Fault {
         share: f64,
         resend_after: Option<Duration>,
     },
+    /// This share of the messages to and from the node is lost to a reset, which both ends are told of. The node is sound,
+    /// so it is false evidence of a failure.
+    Resets {
+        node: usize,
+        share: f64,
+    },
     /// No write or sync returns until the healing.
     HungDisk(usize),
     /// After this many more changes the disk fails, and the node must stop at that very step.
@@ -130,7 +136,7 @@ impl Fault {
             Fault::Cut { from, to, both_ways } => goes(from, to) || both_ways && goes(to, from),
             Fault::Stall { from, to } | Fault::Echo { from, to } => goes(from, to),
             Fault::Lag(node) => receiver == Party::Node(node),
-            Fault::Lossy { node, .. } => [sender, receiver].contains(&Party::Node(node)),
+            Fault::Lossy { node, .. } | Fault::Resets { node, .. } => [sender, receiver].contains(&Party::Node(node)),
             Fault::Weather(_) | Fault::Garble(_) => true,
             _ => false,
         }

@@ -270,9 +270,15 @@ impl World {
         if loses_power {
             host.folder.lose_power(self.rng.random());
             host.memory = Memory::default();
+        } else {
+            // The kernel closes the connections of a process that has died.
+            let others = self.nodes().filter(|&other| other != node).map(Party::Node);
+            for to in Vec::from_iter(others.chain((0..self.shape.clients).map(Party::Client))) {
+                self.send(Party::Node(node), to, Message::Reset);
+            }
         }
         if let Some(damage) = damage {
-            host.is_harmed = true;
+            self.hosts[node].is_harmed = true;
             self.damage(node, damage);
         }
     }

@@ -286,15 +286,22 @@ impl World {
         if self.coverage[Path::SpoiledParcel] > 0 && !self.network.has_garbled {
             return Err(Failure::Spoiled);
         }
+        if let (Party::Node(node), Message::Packet(_) | Message::Request(_)) = (to, &message) {
+            let is_killed =
+                |it| matches!(it, Fault::Crash { node: at, loses_power: false, .. } | Fault::Stop(at) if at == node);
+            if !self.is_running(node) && self.faults().any(is_killed) {
+                self.send(to, from, Message::Reset);
+            }
+        }
         match (from, to, message) {
+            (Party::Node(from), Party::Node(to), Message::Reset) => {
+                self.hosts[to].tell(self.now, Event::Disconnected(self.addrs[from].clone()));
+            }
+            (Party::Client(_), _, Message::Reset) => {}
             (Party::Node(from), Party::Node(to), Message::Packet(packet)) => {
                 self.hosts[to].tell(self.now, Event::Packet(self.addrs[from].clone(), packet));
             }
             (Party::Client(client), Party::Node(node), Message::Request(request)) => {
-                let is_killed = |it| matches!(it, Fault::Crash { node: at, loses_power: false, .. } | Fault::Stop(at) if at == node);
-                if !self.is_running(node) && self.faults().any(is_killed) {
-                    self.send(to, from, Message::Refused);
-                }
                 let request = Request { token: TokenId(client as u32 + 1), ..request };
                 self.hosts[node].tell(self.now, Event::Request(ClientId(client as u64), request));
             }

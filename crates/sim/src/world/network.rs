@@ -13,8 +13,8 @@ pub enum Message {
     Packet(Packet),
     Request(Request),
     Response(Response),
-    /// The machine is up, but nothing listens.
-    Refused,
+    /// The connection was reset, or the machine is up and nothing listens.
+    Reset,
 }
 
 impl Message {
@@ -25,7 +25,7 @@ impl Message {
             Message::Packet(packet) => wire::encode(packet, &mut frame),
             Message::Request(request) => wire::encode(request, &mut frame),
             Message::Response(response) => wire::encode(response, &mut frame),
-            Message::Refused => {}
+            Message::Reset => {}
         }
         frame.len() as u64
     }
@@ -102,6 +102,10 @@ impl Network {
                         link.blocked_until = link.blocked_until.max(arrival);
                     }
                     arrival = arrival.max(link.blocked_until);
+                }
+                (Fault::Resets { share, .. }, _) if self.rng.random_bool(share) => {
+                    self.schedule(arrival, Envelope { from: to, to: from, message: Message::Reset });
+                    return self.schedule(arrival, Envelope { from, to, message: Message::Reset });
                 }
                 (Fault::Weather(weather), _) => {
                     if self.rng.random_bool(weather.loss) {

@@ -8,6 +8,7 @@ use crate::{Failure, Path};
 impl World {
     pub(super) fn count_message(&mut self, message: &Message) {
         let of_answer = |answer: &Answer| match answer {
+            Answer::StillLeads { .. } => Some(Path::LeaderConfirmed),
             Answer::Redirect(_) => Some(Path::Redirected),
             Answer::Retry(Unavailable::Overloaded) => Some(Path::Overloaded),
             Answer::Retry(Unavailable::Unreachable) => Some(Path::PayeeUnreachable),
@@ -35,7 +36,7 @@ impl World {
             Message::Packet(packet) => packet.messages.iter().filter_map(of_peer).for_each(count),
             Message::Request(request) => request.relay.then_some(Path::Relayed).into_iter().for_each(count),
             Message::Response(response) => of_answer(&response.answer).into_iter().for_each(count),
-            Message::Refused => {}
+            Message::Reset => self.coverage.count(Path::Reset),
         }
     }
 

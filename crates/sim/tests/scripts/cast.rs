@@ -31,6 +31,13 @@ impl Cast {
         let nodes: Vec<usize> = match part {
             "leader" => vec![leader(giver)?],
             "follower" => followers.filter(is_unnamed).take(1).collect(),
+            "successor" => {
+                let node = leader(giver)?;
+                let replica =
+                    world.replicas(node).into_iter().find(|it| it.group == giver).ok_or("it has no leader")?;
+                let next = replica.roster.voters.iter().find(|voter| voter.replica != replica.replica);
+                vec![sim::Party::node_at(&next.ok_or("it has no follower")?.addr)]
+            }
             "followers" => followers.collect(),
             "outsider" => world.nodes().filter(|node| !holds(*node, giver)).filter(is_unnamed).take(1).collect(),
             "idle" => world.nodes().filter(|node| world.replicas(*node).is_empty()).collect(),

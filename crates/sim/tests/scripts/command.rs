@@ -54,8 +54,8 @@ pub enum Command {
         #[arg(key, optional)]
         min_nodes: u32,
     },
-    /// Names the `leader`, a `follower`, the `followers` or the `replicas` of the shard that has this prefix's first
-    /// key, or an `outsider` to it; the `idle` nodes; or the `receiver` (its leader) or a `newcomer` (a follower) in a
+    /// Names the `leader`, a `follower`, the `successor` (who campaigns first), the `followers` or the `replicas` of the
+    /// shard that has this prefix's first key, or an `outsider` to it; the `idle` nodes; or the `receiver` (its leader) or a `newcomer` (a follower) in a
     /// handoff of that key.
     Name(String, String, Bits),
     /// Opens and funds an account, or `count` of them, whose keys start so.
@@ -239,6 +239,8 @@ pub enum Command {
     SlowCpu(String, u32),
     /// Stopped for this many milliseconds of every hundred.
     Stutter(String, Percent),
+    /// This percentage of the messages to and from it is lost to a reset of the connection.
+    Resets(String, Percent),
     /// This percentage of the messages to and from it is lost, or with `resend_after` delayed as over TCP.
     Lossy(String, Percent, #[arg(key = "resend_after")] Option<Duration>),
     HangDisk(String),

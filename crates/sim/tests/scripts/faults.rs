@@ -49,6 +49,9 @@ pub fn of(command: &Command, cast: &Cast) -> Result<(&'static str, Vec<Fault>)> 
             let (share, resend_after) = (f64::from(lost.0) / 100.0, resend_after.map(Duration::from));
             ("lossy", each(name, &|node| Fault::Lossy { node, share, resend_after })?)
         }
+        Command::Resets(name, lost) => {
+            ("resets", each(name, &|node| Fault::Resets { node, share: f64::from(lost.0) / 100.0 })?)
+        }
         Command::HangDisk(name) => ("hang_disk", each(name, &Fault::HungDisk)?),
         Command::FailDisk(name) => {
             ("fail_disk", each(name, &|node| Fault::FailingDisk { node, after: 1, loses_power: false })?)

@@ -26,6 +26,7 @@ test_each_path! { in "crates/sim/scripts/traps" as traps => play }
 test_each_path! { in "crates/sim/scripts/clocks" as clocks => play }
 test_each_path! { in "crates/sim/scripts/disks" as disks => play }
 test_each_path! { in "crates/sim/scripts/nodes" as nodes => play }
+test_each_path! { in "crates/sim/scripts/failover" as failover => play }
 test_each_path! { in "crates/sim/scripts/slow" as slow => play }
 test_each_path! { in "crates/sim/scripts/overload" as overload => play }
 

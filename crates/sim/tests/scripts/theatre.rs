@@ -33,7 +33,11 @@ pub struct Theatre {
 
 impl Theatre {
     pub fn open(command: &Command) -> Result<Theatre> {
-        let mut world = World::new(cluster::shape(command)?, 0, std::env::var_os("TRACE").is_some().into())?;
+        let mut world = World::new(
+            cluster::shape(command)?,
+            0,
+            std::env::var("TRACE").map_or(0, |level| level.parse().unwrap_or(1)),
+        )?;
         world.back_up(0);
         let currency = "PNY".parse()?;
         world.ask(0, Ask::Issue(currency, 1_000_000_000.try_into()?))?;

@@ -165,8 +165,10 @@ impl Group {
         let may_roll_back = (0..self.voters.len()).all(|voter| voter == me || !self.voters[voter].is_harmed);
         let Voter { consensus, env, disks, is_harmed } = &mut self.voters[me];
         match upset {
-            Upset::Timeout if consensus.leads() => (0..timing::HEARTBEAT_TICKS).for_each(|_| _ = consensus.tick(env)),
-            Upset::Timeout => _ = (0..timing::MAX_ELECTION_TICKS).any(|_| consensus.tick(env)),
+            Upset::Timeout if consensus.leads() => {
+                (0..timing::HEARTBEAT_TICKS).for_each(|_| _ = consensus.tick(false, env))
+            }
+            Upset::Timeout => _ = (0..timing::MAX_ELECTION_TICKS).any(|_| consensus.tick(false, env)),
             Upset::Lapse => {
                 let followers = self.voters.iter_mut().filter(|it| !it.consensus.leads());
                 followers.for_each(|it| it.consensus.raw.raft.election_elapsed = timing::STICKINESS_TICKS);

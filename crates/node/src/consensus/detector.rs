@@ -1,0 +1,144 @@
+//! A follower's failure detector: it decides when to give up on the leader, and who campaigns first.
+//!
+//! **Invariant:** giving up changes nothing durable. The follower forgets who leads and asks for pre-votes, so no term
+//! rises unless a majority has given up too, and the leader's next message undoes it. False evidence costs a few packets.
+//!
+//! A follower gives up when its connection to the leader breaks, or when the leader has been silent for much longer than
+//! it lately ever was. So a busy link between quiet machines is judged quickly, and an idle or jittery one slowly.
+
+use std::time::Duration;
+
+use raft::{
+    INVALID_ID, StateRole,
+    eraftpb::{Message, MessageType},
+};
+use wire::{Addr, ReplicaId};
+
+use super::{
+    Consensus,
+    timing::{HEARTBEAT_TICKS, STAGGER_TICKS, STICKINESS_TICKS},
+};
+use crate::env::Env;
+
+/// The least silence that counts as a failure. Sound virtual machines often stall for up to 100 ms.
+const MIN_SILENCE_TICKS: usize = 11;
+/// A silence must also be this many times the longest recent gap.
+const GAP_MULTIPLE: usize = 3;
+/// The longest gap shrinks by this fraction at each tick, which halves it in about 350 ticks.
+const FADE: u32 = 512;
+
+pub(super) struct Detector {
+    /// The longest recent time between two messages from a leader.
+    longest_gap: Duration,
+    /// A pre-vote request that came while this replica still trusted its leader, and when. It is answered if that changes.
+    early_request: Option<(Message, Duration)>,
+    /// Ticks until this replica campaigns, once it has given up on the leader of this term.
+    countdown: Option<(usize, u64)>,
+    /// Whether this node is known to be slow, and so would make a poor leader.
+    is_slow: bool,
+}
+
+impl Detector {
+    /// It starts with the longest timeout, since it knows nothing of the link.
+    pub fn new(env: &Env) -> Detector {
+        Detector {
+            longest_gap: max_silence(env) / GAP_MULTIPLE as u32,
+            early_request: None,
+            countdown: None,
+            is_slow: false,
+        }
+    }
+
+    fn timeout_ticks(&self, env: &Env) -> usize {
+        let gap = self.longest_gap.div_duration_f32(env.config.limits.tick);
+        ((gap * GAP_MULTIPLE as f32) as usize).clamp(MIN_SILENCE_TICKS, STICKINESS_TICKS)
+    }
+}
+
+fn max_silence(env: &Env) -> Duration {
+    env.config.limits.tick * STICKINESS_TICKS as u32
+}
+
+impl Consensus {
+    /// The connection to `node` has broken.
+    pub fn disconnected(&mut self, node: &Addr, env: &Env) {
+        if self.leader().and_then(|leader| self.addr_of(leader)) == Some(node) {
+            self.give_up_on_leader(env);
+            self.campaign_if_due(env);
+        }
+    }
+
+    /// By how much the leader has lately been late with a heartbeat.
+    pub fn leader_jitter(&self, env: &Env) -> Duration {
+        self.detector.longest_gap.saturating_sub(env.config.limits.tick * HEARTBEAT_TICKS as u32)
+    }
+
+    /// Sees each message before Raft does.
+    pub(super) fn observe(&mut self, message: &Message, env: &Env) {
+        match message.msg_type {
+            // A deposed leader's count too, so that one needless election prevents the next. A longer gap was a failure.
+            MessageType::MsgAppend | MessageType::MsgHeartbeat => {
+                let gap = self.heard.get(&ReplicaId(message.from)).map(|heard| env.now - heard.at);
+                let gap = gap.filter(|&gap| gap < max_silence(env)).unwrap_or_default();
+                self.detector.longest_gap = self.detector.longest_gap.max(gap);
+            }
+            MessageType::MsgRequestPreVote if self.leader().is_some() => {
+                self.detector.early_request = Some((message.clone(), env.now));
+            }
+            MessageType::MsgRequestPreVote => self.make_way_for(message),
+            _ => {}
+        }
+    }
+
+    /// Returns whether this replica began a campaign.
+    pub(super) fn tick_detector(&mut self, is_slow: bool, env: &Env) -> bool {
+        self.detector.is_slow = is_slow;
+        self.detector.longest_gap -= self.detector.longest_gap / FADE;
+        if let Some((ticks, _)) = &mut self.detector.countdown {
+            *ticks = ticks.saturating_sub(1);
+        }
+        if self.raw.raft.election_elapsed >= self.detector.timeout_ticks(env) {
+            self.give_up_on_leader(env);
+        }
+        self.campaign_if_due(env)
+    }
+
+    /// The followers take turns in the roster's order, so that they do not split the vote. Slow nodes go last.
+    fn give_up_on_leader(&mut self, env: &Env) {
+        let raft = &mut self.raw.raft;
+        let mut followers = self.roster.voters.iter().filter(|voter| voter.replica.0 != raft.leader_id);
+        let place = followers.position(|voter| voter.replica.0 == raft.id);
+        let Some(place) = place.filter(|_| raft.leader_id != INVALID_ID && self.vouching.is_vouched()) else { return };
+        let place = place + if self.detector.is_slow { self.roster.voters.len() - 1 } else { 0 };
+        raft.become_follower(raft.term, INVALID_ID);
+        self.detector.countdown = Some((place * STAGGER_TICKS, raft.term));
+        if let Some((request, _)) =
+            self.detector.early_request.take().filter(|(_, at)| env.now - *at < max_silence(env))
+        {
+            self.make_way_for(&request);
+            self.step(request, env);
+        }
+    }
+
+    /// A rival that can win is given time to. One whose log is too short cannot, so there is no reason to wait.
+    fn make_way_for(&mut self, rival: &Message) {
+        if let Some((ticks, term)) = &mut self.detector.countdown
+            && rival.term > *term
+        {
+            let can_win = self.raw.raft.raft_log.is_up_to_date(rival.index, rival.log_term);
+            *ticks = if can_win { STAGGER_TICKS.max(*ticks) } else { 0 };
+        }
+    }
+
+    pub(super) fn campaign_if_due(&mut self, env: &Env) -> bool {
+        let Some((_, term)) = self.detector.countdown.take_if(|(ticks, _)| *ticks == 0) else { return false };
+        let raft = &mut self.raw.raft;
+        let is_leaderless = raft.term == term && raft.leader_id == INVALID_ID && raft.state == StateRole::Follower;
+        let is_due = is_leaderless && raft.promotable() && !env.disk_stall.must_go_silent();
+        if is_due {
+            raft.election_elapsed = 0;
+            self.campaign();
+        }
+        is_due
+    }
+}

@@ -1,0 +1,143 @@
+//! What a caller does when a shard's leader goes quiet, hangs up, or denies that it leads.
+//!
+//! **Invariant:** calls leave a leader only on evidence, never because a timer ran out. Silence only starts an *inquiry*:
+//! one small question for the whole shard, which another node holds until it can say one of two things.
+//!
+//! - There is a later route. Every call for the shard then follows it at once.
+//! - It has just heard from the leader, which is running so far behind. If that does not explain the silence, the fault
+//!   is in the path, and the calls go by way of that node until the leader is reached directly again.
+//!
+//! So a slow leader is sent no copies, and a call is relayed only by a node that has just shown that it reaches both ends.
+
+use std::{sync::Arc, time::Duration};
+
+use ledger::{Key, Prefix};
+use wire::{Addr, Answer, Op, Request, Route, RouteVersion};
+
+use super::{Call, Calls, retry::SILENCE};
+use crate::{Routes, target::Contacts};
+
+/// After this many rounds an outage is no mere election, and they come half as often.
+const QUICK_ROUNDS: usize = 8;
+
+/// A doubt that no call has needed for this long is dropped.
+const FORGET_AFTER: Duration = Duration::from_secs(30);
+
+pub(super) type RouteId = (Prefix, RouteVersion);
+
+pub(super) struct Doubt {
+    /// Of every inquiry, so that a late answer counts too.
+    id: u64,
+    key: Key,
+    route: Arc<Route>,
+    pub path: Path,
+    /// Since when some call has had no word from the end of that path.
+    quiet_since: Option<Duration>,
+    rounds: usize,
+    pub next_round: Duration,
+}
+
+/// How calls reach the leader meanwhile.
+#[derive(Clone, PartialEq)]
+pub(super) enum Path {
+    Direct,
+    /// The connection broke. Calls wait unsent, and only inquiries dial again.
+    Broken,
+    Via(Addr),
+}
+
+impl Doubt {
+    fn leader(&self) -> &Addr {
+        &self.route.leader().expect("only a route with a leader is doubted").addr
+    }
+
+    pub fn next_hop(&self) -> &Addr {
+        if let Path::Via(node) = &self.path { node } else { self.leader() }
+    }
+
+    /// A call has had no word since `since` from the next hop, which last spoke at `heard`.
+    pub fn note_quiet(&mut self, since: Duration, heard: Duration) {
+        self.quiet_since = Some(self.quiet_since.filter(|&earlier| heard <= earlier).map_or(since, |it| it.min(since)));
+    }
+}
+
+impl<T> Calls<T> {
+    /// Doubts the call's leader, if it has one, and asks about it unless that has just been done.
+    pub(super) fn doubt(&mut self, now: Duration, routes: &Routes, call: &Call<T>) -> Option<&mut Doubt> {
+        let (which, key, route) = (call.route_id()?, call.key?, call.route.as_ref()?);
+        self.doubts.entry(which).or_insert_with(|| {
+            self.last_id += 1;
+            let (id, route) = (self.last_id, route.clone());
+            Doubt { id, key, route, path: Path::Direct, quiet_since: None, rounds: 0, next_round: now }
+        });
+        self.inquire(now, routes, which);
+        self.doubts.get_mut(&which)
+    }
+
+    /// Asks the next informant, if a round is due. While calls avoid the leader, it is asked too.
+    pub(super) fn inquire(&mut self, now: Duration, routes: &Routes, which: RouteId) {
+        let patience = self.patience(now);
+        let Some(doubt) = self.doubts.get_mut(&which).filter(|doubt| doubt.next_round <= now) else { return };
+        let contacts = Contacts { routes, seeds: &self.seeds, health: &self.health };
+        let informant = contacts.informant(Some(&doubt.route), doubt.id as u16 as usize, doubt.rounds);
+        let leader = Some(doubt.leader()).filter(|&leader| doubt.path != Path::Direct && Some(leader) != informant);
+        for node in informant.into_iter().chain(leader) {
+            let op = Op::WhoLeads { key: doubt.key, known: doubt.route.version() };
+            self.outgoing.push((node.clone(), Request::new(doubt.id, false, op)));
+        }
+        doubt.rounds += 1;
+        doubt.next_round = now + patience.max(if doubt.rounds < QUICK_ROUNDS { SILENCE } else { 2 * SILENCE });
+    }
+
+    /// Takes a response that is for no open call, and so may be for an inquiry.
+    pub(super) fn hear_testimony(&mut self, now: Duration, routes: &Routes, from: &Addr, id: u64, answer: &Answer) {
+        let &Answer::StillLeads { lag_ms } = answer else { return };
+        let lag = Duration::from_millis(lag_ms.into());
+        self.health.note_lag(now, lag);
+        let Some((&which, doubt)) = self.doubts.iter().find(|(_, doubt)| doubt.id == id) else { return };
+        let quiet_since = doubt.quiet_since.filter(|&since| self.health.of(doubt.next_hop()).heard <= since);
+        if from == doubt.leader() {
+            self.change_path(now, routes, which, Path::Direct);
+        } else if doubt.path == Path::Broken || quiet_since.is_some_and(|since| now >= since + SILENCE + 2 * lag) {
+            self.change_path(now, routes, which, Path::Via(from.clone()));
+        }
+    }
+
+    /// The leader itself has answered a call.
+    pub(super) fn end_doubt(&mut self, now: Duration, routes: &Routes, which: RouteId) {
+        self.change_path(now, routes, which, Path::Direct);
+        self.doubts.remove(&which);
+    }
+
+    /// Calls that were on the old path take the new one, unless they are with a relay that may well be working.
+    pub(super) fn change_path(&mut self, now: Duration, routes: &Routes, which: RouteId, path: Path) {
+        let Some(doubt) = self.doubts.get_mut(&which).filter(|doubt| doubt.path != path) else { return };
+        let old_hop = doubt.next_hop().clone();
+        let (old, new) = (std::mem::replace(&mut doubt.path, path.clone()), path);
+        doubt.quiet_since = None;
+        if !matches!((old, &new), (Path::Via(_), Path::Direct)) {
+            let can_move = |call: &Call<T>| call.may_relay || new == Path::Direct;
+            for id in self.find(|call| call.route_id() == Some(which) && call.is_asking(&old_hop) && can_move(call)) {
+                let call = self.take(id);
+                self.resend(now, routes, call);
+            }
+        }
+    }
+
+    /// Ends each doubt that a later route has settled, and sends its calls to their new leaders.
+    pub(super) fn review_doubts(&mut self, now: Duration, routes: &Routes) {
+        let is_settled = |doubt: &Doubt| routes.get(doubt.key).is_some_and(|it| it.version() > doubt.route.version());
+        self.doubts.retain(|_, doubt| now < doubt.next_round + FORGET_AFTER);
+        for (which, _) in Vec::from_iter(self.doubts.extract_if(.., |_, doubt| is_settled(doubt))) {
+            self.next_early_inquiry = now;
+            for id in self.find(|call| call.route_id() == Some(which)) {
+                let mut call = self.take(id);
+                match call.follow(routes) {
+                    true => self.send(now, routes, call),
+                    // The silence still stands, so the new route is asked about at once.
+                    false => self.park(if call.attempt.is_some() { now } else { call.timer }, call),
+                }
+            }
+        }
+    }
+}
