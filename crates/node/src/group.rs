@@ -81,6 +81,11 @@ impl Group {
         )));
     }
 
+    /// A running count of what adds to a copy of the shard: commands applied, and records appended.
+    pub fn inflow(&self) -> u64 {
+        self.commands + self.shard.appended()
+    }
+
     pub fn snapshot_end(&self) -> SnapshotEnd {
         let Position { index, term } = self.applied;
         SnapshotEnd { index, term, commands: self.commands, roster: self.consensus.roster().clone() }

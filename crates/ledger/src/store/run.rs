@@ -136,3 +136,43 @@ fn account_of([high, low, currency, latest, file, balance, sequence, floor]: Fie
     };
     (balance.max(sequence) <= U56::MAX && floor <= U48::MAX).then_some(account)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{HashSecret, account::mix};
+
+    /// Its numbers have every length, and those that a run shares between neighbours sometimes repeat.
+    fn account(number: u64) -> StoredAccount {
+        let draw =
+            |field: u64, max: u64| (mix(number / (1 + field % 2) * 8 + field) & max) >> (mix(number ^ field) % 64);
+        let fields = [u64::MAX, u64::MAX, 0, u32::MAX.into(), u64::MAX, U56::MAX, U56::MAX, U48::MAX];
+        let mut fields: Fields = std::array::from_fn(|field| draw(field as u64, fields[field]));
+        (fields[1], fields[2]) = (mix(number), 2_000 + number % 3);
+        account_of(fields).unwrap()
+    }
+
+    fn packed(numbers: std::ops::Range<u32>) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        pack_accounts(numbers.map(|number| account(number.into())), &mut bytes);
+        bytes
+    }
+
+    #[test]
+    fn accounts_of_every_size_arrive_whole_and_can_be_found() {
+        let mut store = Store::new(0, HashSecret::new(1));
+        for first in (0..20_000).step_by(500) {
+            let bytes = packed(first..first + 500);
+            assert_eq!(store.absorb_accounts(Key(0), [first, 500, 20_000], &bytes), Ok(&[][..]));
+        }
+        assert!((0..20_000).map(account).all(|account| store.account(account.id) == Some(account)));
+    }
+
+    #[test]
+    fn a_run_that_is_short_or_out_of_place_is_refused() {
+        let (bytes, empty) = (packed(0..50), |depth| Store::new(depth, HashSecret::new(1)));
+        assert_eq!(empty(0).absorb_accounts(Key(0), [0, 50, 50], &bytes[..bytes.len() - 1]), Err(DAMAGED));
+        assert_eq!(empty(0).absorb_accounts(Key(0), [1, 50, 51], &bytes), Err(MISPLACED));
+        assert_eq!(empty(1).absorb_accounts(Key(0), [0, 50, 50], &bytes), Err(DAMAGED), "some are of the other bucket");
+    }
+}

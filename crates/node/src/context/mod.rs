@@ -14,7 +14,11 @@ pub(crate) use self::pending::{Check, HOLD_TIMEOUT, LeaderRpc, PendingRequest, R
 use crate::{
     cluster::{gossip::Hints, overlay::Overlay, peers::Peers},
     env::Env,
-    flow::{batching::BatchTimer, delay::QueueingDelay},
+    flow::{
+        batching::BatchTimer,
+        budget::{Budget, CopyJob, Priority},
+        delay::QueueingDelay,
+    },
 };
 
 pub(crate) struct Context {
@@ -28,6 +32,7 @@ pub(crate) struct Context {
     pub load: NodeLoad,
     pub batch_timer: BatchTimer,
     pub delay: QueueingDelay,
+    pub budget: Budget,
     /// The highest audit cut that this node has heard of. It spreads like a Lamport clock: see `node::audit`.
     pub cut: u64,
     /// Requests that a replica could not answer after all. They are dispatched again at the end of the turn.
@@ -48,6 +53,14 @@ impl Context {
             Ok(progress) => self.archive.search(progress, request, &mut self.env),
             Err(_not_owner) => self.returned.push(request),
         }
+    }
+
+    /// The number of records in a copy's next step, if its turn has come. `inflow` is its group's.
+    pub fn next_step(&mut self, copy: &mut CopyJob, priority: Priority, inflow: u64) -> Option<u32> {
+        copy.job.is_due(&mut self.env).then(|| {
+            self.budget.spend(&mut copy.job, priority, &self.delay, &mut self.env);
+            copy.step_size(priority, inflow, &self.env.config.limits)
+        })
     }
 
     /// Logs a leader's decision and the reason for it, for operators.

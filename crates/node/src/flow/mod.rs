@@ -3,6 +3,6 @@
 
 pub(crate) mod backpressure;
 pub(crate) mod batching;
+pub(crate) mod budget;
 pub(crate) mod delay;
-pub(crate) mod pacer;
 pub(crate) mod shares;

@@ -9,10 +9,14 @@ use ledger::{Collected, Collecting, Command, FileId, Forgetting};
 use rand::Rng;
 
 use super::proposals::{Proposals, Waiter};
-use crate::{ArchiveTask, context::Context, env::Env, group::Group};
+use crate::{
+    ArchiveTask,
+    context::Context,
+    env::Env,
+    flow::budget::{Job, Priority},
+    group::Group,
+};
 
-/// The pause between steps, so that a payment never queues behind more than one.
-const PAUSE: Duration = Duration::from_millis(2);
 /// How many `Archived` commands, and how many `Forget` commands, may be proposed and not yet applied.
 const WINDOW: usize = 4;
 /// `inflow` is a decaying maximum, with a time constant of this many steps. A burst's records still need archiving
@@ -34,7 +38,7 @@ pub(super) struct Archiving {
     appended: u64,
     /// The most records that have lately been added between two steps.
     inflow: u64,
-    next_step: Duration,
+    job: Job,
     next_file: Duration,
     next_pass: Duration,
 }
@@ -58,22 +62,21 @@ impl Archiving {
             forgets: 0,
             appended: 0,
             inflow: 0,
-            next_step: now,
+            job: Job::default(),
             next_file: now,
             next_pass: now,
         }
     }
 
     pub fn advance(&mut self, proposals: &mut Proposals, group: &Group, cx: &mut Context) {
-        if group.shard.served().is_none() || !cx.env.is_due(self.next_step) {
+        if group.shard.served().is_none() || !self.job.is_due(&mut cx.env) {
             return;
         }
         let appended = group.shard.appended() - std::mem::replace(&mut self.appended, group.shard.appended());
         self.inflow = appended.max(self.inflow - self.inflow.div_ceil(INFLOW_FADES));
         let has_worked = [self.archive(proposals, group, cx), self.forget(proposals, group, cx)].contains(&true);
         if has_worked {
-            self.next_step = cx.env.now + PAUSE;
-            cx.env.wake_by(self.next_step);
+            cx.budget.spend(&mut self.job, Priority::Low, &cx.delay, &mut cx.env);
         }
     }
 

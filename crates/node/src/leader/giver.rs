@@ -19,7 +19,7 @@ use crate::{
     env::Env,
     flow::{
         backpressure::CopyBacklog,
-        pacer::{CopyPacer, Pressure},
+        budget::{CopyJob, Priority},
     },
     group::Group,
 };
@@ -31,6 +31,10 @@ const IDLE_INTERVAL: Duration = Duration::from_millis(20);
 /// to shrink and for the receiver's voters to catch up.
 const MAX_ROUNDS: u32 = 100;
 const CONVERGE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The sliding window: how many parcels may be asked for before the oldest is imported.
+const WINDOW: u64 = 8;
+/// The size of a sealed range's parcels. A window of these keeps both groups busy, and leaves time for heartbeats.
+const SEALED_PARCEL_SLICES: u32 = 8;
 
 pub(crate) fn stage(giving: &Giving) -> Stage {
     match giving {
@@ -54,7 +58,8 @@ pub(super) struct Giver {
     rounds: u32,
     /// When every record had been packed, so that only changes were left to send.
     packed_at: Option<Duration>,
-    pacer: CopyPacer,
+    copy: CopyJob,
+    priority: Priority,
     heard_at: Duration,
     next_call: Duration,
 }
@@ -88,12 +93,13 @@ impl Giver {
         // Nothing is packed until the receiver has agreed.
         let receiver =
             if stage == Stage::Begun { ReceiverState::Unasked } else { ReceiverState::Staging { ready: false } };
-        let (now, mut pacer) = (cx.env.now, CopyPacer::new(handoff, group.commands, cx.env.now));
-        // A new leader has not measured the load yet, and the copy may already have been falling behind it.
-        let policy = cx.hints.policy();
-        if stage == Stage::Copying && handoff.is_split() && policy.autoscale && policy.split_above.is_none() {
-            pacer.make_urgent();
-        }
+        let (now, policy) = (cx.env.now, cx.hints.policy());
+        let priority = match stage {
+            _ if !handoff.is_split() => Priority::Low,
+            // A new leader has not measured the load yet, and the copy may already have been falling behind it.
+            Stage::Copying if policy.autoscale && policy.split_above.is_none() => Priority::Urgent,
+            _ => Priority::High,
+        };
         Giver {
             handoff,
             stage,
@@ -104,7 +110,8 @@ impl Giver {
             calls: 0,
             rounds: 0,
             packed_at: None,
-            pacer,
+            copy: CopyJob::new(group.inflow()),
+            priority,
             heard_at: now,
             next_call: now,
         }
@@ -129,7 +136,7 @@ impl Giver {
     /// Makes the copy go at full speed, if this is a split. A merge is never urgent.
     pub fn make_urgent(&mut self) {
         if self.handoff.is_split() {
-            self.pacer.make_urgent();
+            self.priority = Priority::Urgent;
         }
     }
 
@@ -228,7 +235,7 @@ impl Giver {
         };
 
         if !giving.is_packed() {
-            return self.pack(proposals, group, &mut cx.env);
+            return self.pack(proposals, group, cx);
         }
         let is_held = cx.env.is_held(handoff, Stage::Copying);
         if !is_held {
@@ -243,9 +250,9 @@ impl Giver {
         if !is_held && is_fresh && (ready && backlog.is_small() || has_waited && backlog.allows_seal()) {
             return Some(Step::Seal(handoff));
         }
-        let round = self.pack(proposals, group, &mut cx.env)?;
+        let round = self.pack(proposals, group, cx)?;
         if is_held {
-            self.pacer.rest(cx.env.now + IDLE_INTERVAL);
+            self.copy.job.rest(cx.env.now + IDLE_INTERVAL);
         } else {
             self.rounds += 1;
         }
@@ -254,23 +261,29 @@ impl Giver {
 
     /// Packs the next parcel of the first pass while earlier steps are still in the log. That is safe, since one `Pack`
     /// too many only makes a small parcel.
-    pub fn pack_ahead(&mut self, proposals: &Proposals, group: &Group, env: &mut Env) -> Option<Step> {
+    pub fn pack_ahead(&mut self, proposals: &Proposals, group: &Group, cx: &mut Context) -> Option<Step> {
         let giving = group.shard.giving().filter(|giving| !giving.is_packed())?;
-        self.reason_to_abort(giving, env).is_none().then(|| self.pack(proposals, group, env))?
+        self.reason_to_abort(giving, &cx.env).is_none().then(|| self.pack(proposals, group, cx))?
     }
 
-    fn pack(&mut self, proposals: &Proposals, group: &Group, env: &mut Env) -> Option<Step> {
+    fn pack(&mut self, proposals: &Proposals, group: &Group, cx: &mut Context) -> Option<Step> {
         let (giving, ReceiverState::Staging { ready }) = (group.shard.giving()?, &self.receiver) else { return None };
         let imported = self.oldest_parcel(giving);
-        let pressure = Pressure {
-            parcels: imported..giving.next_parcel() + proposals.own_steps(),
-            is_sealed: giving.is_sealed(),
-            keep_up: *ready && group.keeps_up(env),
-            open_requests: proposals.len(),
-            commands: group.commands,
-            credits: proposals.credits(),
+        // A split is what relieves a congested node, so it does not yield as other jobs do.
+        let is_relief = self.handoff.is_split() && cx.delay.is_congested();
+        let priority = if is_relief { Priority::Urgent } else { self.priority };
+        // A voter that lags is waited for, except in a race: on a slow network one always lags.
+        let is_race = giving.is_sealed() || priority == Priority::Urgent;
+        let window = if is_race || *ready && group.keeps_up(&cx.env) { WINDOW } else { 1 };
+        if giving.next_parcel() + proposals.own_steps() >= imported + window {
+            return None;
+        }
+        let records = if giving.is_sealed() {
+            cx.env.config.limits.slice_records * SEALED_PARCEL_SLICES
+        } else {
+            cx.next_step(&mut self.copy, priority, group.inflow())?
         };
-        Some(Step::Pack { handoff: self.handoff, imported, records: self.pacer.next(pressure, env)? })
+        Some(Step::Pack { handoff: self.handoff, imported, records })
     }
 
     /// The number of the first parcel that is not known to be imported.

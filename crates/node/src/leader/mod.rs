@@ -151,7 +151,7 @@ impl Leader {
             giver.send(group, cx);
         }
         match &mut self.giver {
-            Some(giver) if has_step => giver.pack_ahead(&self.proposals, group, &mut cx.env),
+            Some(giver) if has_step => giver.pack_ahead(&self.proposals, group, cx),
             None if has_step => None,
             Some(giver) => begin.or_else(|| giver.next_step(&self.proposals, group, cx)),
             None => begin.or_else(|| drop_staging(group, cx)),

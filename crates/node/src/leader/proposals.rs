@@ -50,7 +50,6 @@ pub(super) struct Proposals {
     /// The number of the last audit cut that this leader proposed.
     cut: u64,
     own_steps: u64,
-    credits: u64,
     len: usize,
 }
 
@@ -64,9 +63,6 @@ impl Proposals {
     pub fn push_by(&mut self, due: Duration, command: Command, waiter: Waiter) {
         self.due = Some(self.due.map_or(due, |other| other.min(due)));
         self.own_steps += u64::from(matches!(waiter, Waiter::Step));
-        if let Command::Deliver(delivery) = &command {
-            self.credits += delivery.receipts.len() as u64;
-        }
         let queue = if matches!(command, Command::Handoff(_)) { &mut self.steps } else { &mut self.commands };
         queue.push_back((command, waiter));
         self.len += 1;
@@ -81,11 +77,6 @@ impl Proposals {
     /// This leader's own steps that are not applied yet.
     pub fn own_steps(&self) -> u64 {
         self.own_steps
-    }
-
-    /// A running count of the receipts that have been delivered to this leader.
-    pub fn credits(&self) -> u64 {
-        self.credits
     }
 
     /// Commands and reads that are not applied yet.

@@ -28,7 +28,7 @@ impl Node {
         };
         needed.retain(|id, index| self.replicas.get(id).is_some_and(|replica| replica.snapshot_index() < *index));
         if let Some(replica) = needed.keys().next().and_then(|id| self.replicas.get_mut(id)) {
-            replica.save(&mut self.cx.env);
+            replica.save(&mut self.cx);
         } else {
             self.checkpoint = None;
             self.cx.env.wal.after_sync(Effect::TrimLog);

@@ -34,7 +34,7 @@ use crate::{
         profile::{Profile, Profiler, Work},
         wal::{Record, Wal},
     },
-    flow::{batching::BatchTimer, delay::QueueingDelay},
+    flow::{batching::BatchTimer, budget::Budget, delay::QueueingDelay},
     replica::{Replica, recovery::Recovered},
 };
 
@@ -86,6 +86,7 @@ impl Node {
             archive: Archive::default(),
             load: NodeLoad::default(),
             batch_timer: BatchTimer::default(),
+            budget: Budget::default(),
             delay: QueueingDelay::default(),
             cut: 0,
             returned: Vec::new(),

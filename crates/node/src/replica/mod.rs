@@ -112,7 +112,7 @@ impl Replica {
             self.follow_log(cx);
         }
         let is_move = self.leader.as_ref().is_some_and(Leader::is_moving);
-        self.sending.iter_mut().for_each(|sending| sending.advance(is_move, &mut self.group, &mut cx.env));
+        self.sending.iter_mut().for_each(|sending| sending.advance(is_move, &mut self.group, cx));
         cx.env.profiler.charge(Work::Snapshot);
         if self.group.shard.sweep() || self.group.consensus.has_work() {
             cx.env.wake_by(cx.env.now);

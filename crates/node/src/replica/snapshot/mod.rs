@@ -10,8 +10,6 @@ mod receive;
 mod save;
 mod send;
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use rand::Rng;
 
@@ -26,8 +24,6 @@ use crate::{
     },
 };
 
-/// The pause between slices, which leaves most of the thread to payments.
-const SLICE_INTERVAL: Duration = Duration::from_millis(1);
 /// The sliding window: how many slices may be taken before the oldest is written or acknowledged.
 const WINDOW: u64 = 8;
 

@@ -1,14 +1,14 @@
 //! Writes a replica's own snapshot, for a checkpoint.
 
-use std::time::Duration;
-
 use ledger::{CopyId, Shard};
 use wire::SnapshotEnd;
 
-use super::{File, SLICE_INTERVAL, WINDOW};
+use super::{File, WINDOW};
 use crate::{
     SnapshotId,
+    context::Context,
     env::{Env, wal::Saved},
+    flow::budget::{CopyJob, Priority},
     replica::Replica,
 };
 
@@ -18,7 +18,7 @@ pub(crate) struct Saving {
 }
 
 enum State {
-    Copying { copy: CopyId, next_slice: Duration },
+    Copying { copy: CopyId, job: CopyJob },
     Syncing(SnapshotEnd),
 }
 
@@ -37,18 +37,18 @@ impl Saving {
 
 impl Replica {
     /// Starts a snapshot, or takes its next slice if that is due.
-    pub(crate) fn save(&mut self, env: &mut Env) {
+    pub(crate) fn save(&mut self, cx: &mut Context) {
         let group = &mut self.group;
         let Saving { file, state } = self.saving.get_or_insert_with(|| Saving {
-            file: File::new(env),
-            state: State::Copying { copy: group.shard.start_copy(), next_slice: env.now },
+            file: File::new(&mut cx.env),
+            state: State::Copying { copy: group.shard.start_copy(), job: CopyJob::new(group.inflow()) },
         });
-        let State::Copying { copy, next_slice } = state else { return };
-        if file.appended < file.written + WINDOW && env.is_due(*next_slice) {
-            // Nobody waits for a checkpoint, so it goes at half the pace of other copies.
-            *next_slice = env.now + 2 * SLICE_INTERVAL;
-            let slice = group.shard.next_slice(*copy, env.config.limits.slice_records);
-            file.append(slice.contents, slice.last, env);
+        let State::Copying { copy, job } = state else { return };
+        if file.appended < file.written + WINDOW
+            && let Some(records) = cx.next_step(job, Priority::Low, group.inflow())
+        {
+            let slice = group.shard.next_slice(*copy, records);
+            file.append(slice.contents, slice.last, &mut cx.env);
             if slice.last {
                 *state = State::Syncing(group.snapshot_end());
             }

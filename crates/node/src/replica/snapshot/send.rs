@@ -6,8 +6,14 @@ use ledger::CopyId;
 use rand::Rng;
 use wire::{Member, PeerMessage, SnapshotSlice};
 
-use super::{SLICE_INTERVAL, WINDOW};
-use crate::{env::Env, group::Group, replica::Replica};
+use super::WINDOW;
+use crate::{
+    context::Context,
+    env::Env,
+    flow::budget::{CopyJob, Priority},
+    group::Group,
+    replica::Replica,
+};
 
 /// A slice is sent this many times before the copy counts as stalled.
 const ATTEMPTS: u32 = 10;
@@ -26,7 +32,7 @@ pub(crate) struct Sending {
     name: u64,
     taken: u64,
     unacknowledged: VecDeque<SnapshotSlice>,
-    next_slice: Duration,
+    job: CopyJob,
     resend_at: Duration,
     progress_at: Duration,
     /// Whether the member has lost slices that it had acknowledged.
@@ -65,23 +71,25 @@ impl Sending {
             name: env.rng.random(),
             taken: 0,
             unacknowledged: VecDeque::new(),
-            next_slice: env.now,
+            job: CopyJob::new(group.inflow()),
             resend_at: resend_time(env),
             progress_at: env.now,
             is_lost: false,
         }
     }
 
-    pub fn advance(&mut self, is_move: bool, group: &mut Group, env: &mut Env) {
-        if env.now >= self.resend_at {
-            self.resend_at = resend_time(env);
-            self.unacknowledged.iter().for_each(|slice| self.send(slice, env));
+    pub fn advance(&mut self, is_move: bool, group: &mut Group, cx: &mut Context) {
+        if cx.env.now >= self.resend_at {
+            self.resend_at = resend_time(&cx.env);
+            self.unacknowledged.iter().for_each(|slice| self.send(slice, &mut cx.env));
         }
-        if self.index.is_none() && (self.unacknowledged.len() as u64) < WINDOW && env.is_due(self.next_slice) {
-            // During a move the group still has all its voters, so the snapshot goes at half the rate of a repair.
-            self.next_slice = env.now + SLICE_INTERVAL * if is_move { 2 } else { 1 };
-            env.wake_by(self.next_slice);
-            let slice = group.shard.next_slice(self.copy, env.config.limits.slice_records);
+        // During a move the group still has all its voters.
+        let priority = if is_move { Priority::Low } else { Priority::High };
+        if self.index.is_none()
+            && (self.unacknowledged.len() as u64) < WINDOW
+            && let Some(records) = cx.next_step(&mut self.job, priority, group.inflow())
+        {
+            let slice = group.shard.next_slice(self.copy, records);
             self.index = slice.last.then_some(group.applied.index);
             let slice = SnapshotSlice {
                 from: group.consensus.id(),
@@ -93,7 +101,7 @@ impl Sending {
                 end: slice.last.then(|| group.snapshot_end()),
             };
             self.taken += 1;
-            self.send(&slice, env);
+            self.send(&slice, &mut cx.env);
             self.unacknowledged.push_back(slice);
         }
     }

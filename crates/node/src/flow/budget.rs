@@ -1,0 +1,138 @@
+//! The node's one budget for background work: handoffs, snapshots, checkpoints and archiving.
+//!
+//! Each of these is a *job* that works in steps on the event loop, where payments wait behind it. The node has one slot
+//! for a step every 2 ms, and its jobs take the slots in turn. So ten jobs delay a payment no more than one does. While
+//! the node is congested the slots are further apart.
+//!
+//! **Invariant:** every job ends. However seldom its turn comes, a step covers several times the work that has been
+//! added to the job since the last. A sealed range is no job, and is never paced: nobody serves it meanwhile.
+
+use std::time::Duration;
+
+use super::delay::QueueingDelay;
+use crate::{config::Limits, env::Env};
+
+const SLOT: Duration = Duration::from_millis(2);
+const CONGESTED_SLOT: Duration = Duration::from_millis(8);
+/// What a copy does for each command that its shard applies, and for each record that the shard appends. A record adds
+/// three to what is left to copy, and a command one at most.
+const RECORDS_PER_INFLOW: u64 = 12;
+/// No step is larger, so that the node has time for heartbeats.
+const MAX_STEP_SLICES: u64 = 32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Priority {
+    /// Nobody waits for it: a merge, a move, a checkpoint, archiving.
+    Low,
+    /// A split, or a snapshot for a group that is short of a voter.
+    High,
+    /// A split that races the load. It waits for no other job and yields to no congestion, since payments would wait far
+    /// longer if it lost.
+    Urgent,
+}
+
+impl Priority {
+    /// The size of an ordinary step, in slices.
+    fn slices(self) -> u64 {
+        match self {
+            Priority::Low => 1,
+            Priority::High => 2,
+            Priority::Urgent => 4,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Budget {
+    /// The last slot that a job has taken.
+    last_slot: Duration,
+}
+
+/// One job's place in the queue. A new job goes at once.
+#[derive(Default)]
+pub(crate) struct Job {
+    next_step: Duration,
+}
+
+impl Job {
+    /// Whether it may take a step. If not, there will be a turn when it may.
+    pub fn is_due(&self, env: &mut Env) -> bool {
+        env.is_due(self.next_step)
+    }
+
+    pub fn rest(&mut self, until: Duration) {
+        self.next_step = until;
+    }
+}
+
+impl Budget {
+    /// Sends a job that has just taken a step to the back of the queue.
+    pub fn spend(&mut self, job: &mut Job, priority: Priority, delay: &QueueingDelay, env: &mut Env) {
+        job.next_step = self.next_slot(priority, delay.is_congested(), env.now);
+        env.wake_by(job.next_step);
+    }
+
+    fn next_slot(&mut self, priority: Priority, is_congested: bool, now: Duration) -> Duration {
+        if priority == Priority::Urgent {
+            return now + SLOT;
+        }
+        self.last_slot = self.last_slot.max(now) + if is_congested { CONGESTED_SLOT } else { SLOT };
+        self.last_slot
+    }
+}
+
+/// A job that copies a shard while the shard grows.
+pub(crate) struct CopyJob {
+    pub job: Job,
+    /// The shard's running count of commands and records, at the last step.
+    inflow: u64,
+}
+
+impl CopyJob {
+    pub fn new(inflow: u64) -> CopyJob {
+        CopyJob { job: Job::default(), inflow }
+    }
+
+    /// The number of records in the step that is about to be taken.
+    pub fn step_size(&mut self, priority: Priority, inflow: u64, limits: &Limits) -> u32 {
+        let added = inflow.saturating_sub(std::mem::replace(&mut self.inflow, inflow));
+        let slice = u64::from(limits.slice_records);
+        (slice.max(added * RECORDS_PER_INFLOW) * priority.slices()).min(slice * MAX_STEP_SLICES) as u32
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many steps each of these jobs takes in a second.
+    fn steps<const N: usize>(priorities: [Priority; N], is_congested: bool) -> [u32; N] {
+        let (mut budget, mut due, mut steps) = (Budget::default(), [Duration::ZERO; N], [0; N]);
+        for now in (0..1000).map(Duration::from_millis) {
+            for job in (0..N).filter(|&job| due[job] <= now).collect::<Vec<_>>() {
+                due[job] = budget.next_slot(priorities[job], is_congested, now);
+                steps[job] += 1;
+            }
+        }
+        steps
+    }
+
+    #[test]
+    fn jobs_share_the_slots_evenly_and_there_are_fewer_under_congestion() {
+        assert_eq!(steps([Priority::Low], false), [500]);
+        assert_eq!(steps([Priority::Low, Priority::High, Priority::Low, Priority::Low], false), [126, 126, 126, 125]);
+        assert_eq!(steps([Priority::Low, Priority::High], true), [63, 63]);
+    }
+
+    #[test]
+    fn an_urgent_job_yields_to_nothing_and_starves_nobody() {
+        assert_eq!(steps([Priority::Urgent, Priority::Low], true), [500, 125]);
+    }
+
+    #[test]
+    fn a_step_outruns_the_inflow_since_the_last() {
+        let (limits, mut copy) = (Limits::default(), CopyJob::new(100));
+        let sizes = [100, 1_100, 1_101, 1_000_000].map(|inflow| copy.step_size(Priority::Low, inflow, &limits));
+        assert_eq!(sizes, [2560, 12_000, 2560, 32 * 2560]);
+    }
+}
