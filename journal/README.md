@@ -25,6 +25,7 @@ Older entries also use these words:
 
 - [main-job.md](decisions/main-job.md): the job, and the one number that we chase. Start here.
 - [handoff.md](decisions/handoff.md): one protocol for split and merge, and what real systems taught.
+- [slow-seconds.md](decisions/slow-seconds.md): a trace that names the cause of each spike, and what it found.
 - [receipts.md](decisions/receipts.md): crediting exactly once between shards that keep changing.
 - [idempotency.md](decisions/idempotency.md): at most once, for ever, in bounded memory.
 - [wrong-clocks.md](decisions/wrong-clocks.md): keeping keys from a wrong date apart, with no clock to say which date is wrong.

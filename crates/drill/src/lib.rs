@@ -120,6 +120,8 @@ pub fn judge(
 fn run_with(program: &Path, source: &Source, options: &SiteOptions, view: &mut dyn View) -> Result<Report> {
     let scenario = read(source)?;
     let site = start_site(program, &scenario, options)?;
+    // The clients share the nodes' machine. Real ones would not be held up by the nodes' disk.
+    server::avoid_disk_interrupts(&site.dir);
     let report = operator::find_nodes(&site.urls(), site.credentials()).and_then(|nodes| {
         let operator = &Operator::new(nodes.keys().cloned().collect(), site.credentials().clone())?;
         operator.prepare(&scenario, &nodes)?;

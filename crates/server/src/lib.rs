@@ -27,7 +27,7 @@
 //! | the loop | `event_loop` |
 //! | I/O | `clients`, `links`, `storage`, `drill`, `hiccups` |
 //! | messages to the loop | `inbox` |
-//! | leaves | `net`, `control`, `clock`, `logging`, `trace`, `machine` |
+//! | leaves | `net`, `control`, `clock`, `interrupts`, `logging`, `trace`, `machine` |
 
 mod clients;
 mod clock;
@@ -36,6 +36,7 @@ pub mod drill;
 mod event_loop;
 mod hiccups;
 mod inbox;
+mod interrupts;
 mod links;
 pub mod local;
 mod logging;
@@ -45,6 +46,7 @@ mod start;
 mod storage;
 mod trace;
 
+pub use interrupts::avoid_disk_interrupts;
 pub use machine::{host_name, memory_bytes};
 pub use net::{fd_budget::max_client_connections, socket::send_unpaced};
 pub use start::{Options, found, serve, stop_signal};

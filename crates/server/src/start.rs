@@ -79,6 +79,7 @@ pub fn serve(folder: &DataFolder, config: &Config, options: &Options) -> Result<
     let opened = folder.disk(&config.addr).open(config, options.cluster, clock::now(Duration::ZERO, 0));
     let Opened { mut node, standing, log, snapshots, .. } = opened.with_context(|| folder.unusable())?;
     report(&standing);
+    crate::avoid_disk_interrupts(folder.path());
 
     let poll = Poll::new()?;
     let (to_loop, inbox) = InboxSender::new(poll.registry())?;

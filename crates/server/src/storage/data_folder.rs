@@ -51,6 +51,10 @@ impl DataFolder {
         Ok(if_there(fs::remove_file(witness_path(&self.path, node, &self.witness_dir)))?)
     }
 
+    pub(crate) fn path(&self) -> &Path {
+        &self.path
+    }
+
     pub(crate) fn unusable(&self) -> String {
         format!("cannot use the data folder {}", self.path.display())
     }
