@@ -31,3 +31,5 @@ byte of a file, and cuts it short at every byte, and each is an error in the par
 
 **A folder that is not shared** is found by a mark. Only founding writes it, and a node looks for it before every
 write. So a node with a folder of its own writes nothing, and its shards keep their records.
+
+Since then the footer's lists have become an index of our own, with filters of each group's ids: see [cheap-look-ups.md](cheap-look-ups.md).

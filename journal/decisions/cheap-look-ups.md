@@ -23,7 +23,7 @@ latency by more.
 | --- | --- |
 | **A cache of parts of files, with shared requests** | Chosen. Retries that arrive together share row groups at any age, so the store sends each byte about once. |
 | **Filters on each row group's ids** | Chosen. They show an unused key to be new, which no cache of rows can do for keys that are scattered over an hour. |
-| **Following 64 links at once** | Chosen. 150 files take 8 rounds at most, where they took 170. |
+| **Following 64 links at once** | Chosen. 150 files take 8 rounds at most, where each file and fork used to take one. |
 | Smaller row groups | Measured: groups of 512 rows make a fetch an eighth as large, and take 110.1 bytes a transfer, where the aim is 100. A retry would still cost a request. |
 | A second copy of each outcome, in pages ordered by hash | Not built. It adds about 50 bytes to a transfer's 100, for ever, and a retry still costs a request. |
 | An account's last outcome, or a second floor | Not built. They take about 50 or 6 bytes for each account, on every replica and in every handoff, and help only a payer who has paid at most once since. |
@@ -63,6 +63,9 @@ the p99 of fresh payments between 7 and 440 ms within one run, so these runs can
 In the second run of retries the load generator itself lagged by 1,016 ms at the p99. In seconds 124 to 132, when the machine was quieter and
 retries came at their full rate, the median of fresh payments was 2.3 to 3.3 ms, as it was before any retry.
 
+**A store that hangs.** We stopped the S3 server for 30 seconds of `late-for-hours.toml`, and every promise held. Late keys waited up to 31.5 s.
+The longest wait of a fresh key in the whole run was 383 ms, and the nodes' CPU did not rise.
+
 ## What it costs
 
 - **Memory:** a cache of up to 128 MiB on each node, where there was one of 32 MiB for footers. It is empty until something is read. Accounts,
@@ -78,4 +81,5 @@ retries came at their full rate, the median of fresh payments was 2.3 to 3.3 ms,
 `ledger/tests/rules/history/rounds.rs` runs the real shard and look-up through every order of ten steps, among paying with any of three proofs,
 beginning or resuming a look-up, reading a round, archiving and forgetting. That is 10,308 states. Its second test puts the key in each of 150 files, and
 resumes from every earlier position. The simulator fetches the parts of a round one by one, and any may fail. It does not run the file format, so the
-filters and the cache have their own exhaustive test, pinned hashes, and the test that damages every byte of a file. Seven new planted bugs are aimed at these.
+filters and the cache have their own exhaustive test, pinned hashes, and the test that damages every byte of a file. Seven new planted bugs are aimed at these,
+and each was caught. 3,000 fresh seeds passed, and 1,936 of them read several files in one round. DuckDB still reads the files.

@@ -580,7 +580,8 @@ See [cheap-look-ups.md](../decisions/cheap-look-ups.md). **Not yet checked by an
 - A read in the simulator may have several parts. They are fetched one after another, each with its own delay and chance of failure,
   and with no filter or cache. The first draft drew all the delays at once, so healing the archive did not speed up a read under way, and
   that script failed. The model was corrected, and the script's timing was left alone.
-- The planted bug `unreadable-is-absent` follows its code.
+- The planted bug `unreadable-is-absent` follows its code, and is still caught. So is `kept-absence-answers-a-look-up`, by the regenerated script.
+- The ledger's tests and its model of late keys read every part that a search wants, where they read one. No assertion changed.
 
 ## Failover on evidence
 
