@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use ledger::{Collected, Collecting, Command, FileId, Forgetting};
+use ledger::{Collected, Collecting, Command, FileId, Forgetting, GroupId};
 use rand::Rng;
 
 use super::proposals::{Proposals, Waiter};
@@ -50,6 +50,13 @@ enum State {
     Writing(FileId, Vec<Collected>),
     /// The file is durable, and its records are being marked as archived through the log.
     Marking(FileId, VecDeque<Collected>),
+}
+
+/// The start of the group's next period. Each group has its own phase, or shards that began together would all write
+/// their files at the same moment, for ever.
+fn next_slot(now: Duration, period: Duration, group: GroupId) -> Duration {
+    let into_period = (now.as_nanos() + u128::from(group.0)) % period.as_nanos().max(1);
+    now + period - Duration::from_nanos(into_period as u64)
 }
 
 impl Archiving {
@@ -104,7 +111,7 @@ impl Archiving {
                     return false;
                 }
                 self.state = State::Collecting;
-                self.next_file = cx.env.now + limits.retry_window / FILES_A_WINDOW;
+                self.next_file = next_slot(cx.env.now, limits.retry_window / FILES_A_WINDOW, group.id);
             }
             State::Collecting => {
                 let has_more = self.collecting.step(shard, step_size(shard.unarchived(), self.inflow, &cx.env));
