@@ -27,6 +27,7 @@ Older entries also use these words:
 - [handoff.md](decisions/handoff.md): one protocol for split and merge, and what real systems taught.
 - [slow-seconds.md](decisions/slow-seconds.md): a trace that names the cause of each spike, and what it found.
 - [receipts.md](decisions/receipts.md): crediting exactly once between shards that keep changing.
+- [overlay.md](decisions/overlay.md): why receipts ride on replication's packets, and not through hubs or a mesh.
 - [idempotency.md](decisions/idempotency.md): at most once, for ever, in bounded memory.
 - [wrong-clocks.md](decisions/wrong-clocks.md): keeping keys from a wrong date apart, with no clock to say which date is wrong.
 - [reads.md](decisions/reads.md): why a read rides on a log entry.

@@ -554,7 +554,7 @@ The README's long first payment moved to `docs/start.md`, where the same test ru
 
 - `nodes/strain` was regenerated. Its twelve replicas now end as `[3, 2, 2, 2, 2, 1]` rather than two on each node, since the
   random draws fell differently. All six nodes are still taken into use, and nothing moves afterwards.
-- Seeds set `mesh_side` (2, or 3 where time is judged) in place of `round_prefixes`, so that their few nodes forward for each other.
+- Seeds set `direct_nodes` to 0 in place of `round_prefixes`, so that their few nodes forward for each other.
 - The ledger's random test gives one delivery in four a random `after`.
 
 ## Copysets

@@ -43,8 +43,8 @@ pub struct Limits {
     pub batch_commands: usize,
     /// The most receipts in one delivery.
     pub delivery_receipts: usize,
-    /// Nodes along one dimension of the overlay. In a cluster of no more than this, every node is a neighbour of every other.
-    pub mesh_side: usize,
+    /// While no more nodes than this hold replicas, they reach each other directly. Beyond it they forward for each other.
+    pub direct_nodes: usize,
     /// Unacknowledged receipts on one shard, beyond which it refuses transfers to other shards.
     pub outbox_receipts: u64,
     /// The records in one parcel, or one slice of a snapshot. This bounds how long a copy blocks the event loop.
@@ -82,7 +82,7 @@ impl Default for Limits {
             open_requests: 16_384,
             batch_commands: 4096,
             delivery_receipts: 4096,
-            mesh_side: 12,
+            direct_nodes: 12,
             outbox_receipts: 2_000_000,
             slice_records: 2560,
             tail_bytes: 64 << 20,

@@ -3,13 +3,13 @@
 //! Each test prints what it measured. To run them at another size:
 //! `SHARDS=1024 cargo test --release -p sim --test growth -- --nocapture`
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use client::{Ask, Reply, Wait};
 use disk::Sizes;
 use ledger::{AccountId, Currency, Key, Prefix, Transfer, TransferId};
 use node::Limits;
-use sim::{Capacity, Shape, World};
+use sim::{Capacity, Fault, Shape, World};
 use wire::{Note, Policy, Stage};
 
 const MS: Duration = Duration::from_millis(1);
@@ -65,10 +65,12 @@ impl Cluster {
     }
 
     fn pay(&mut self, from: AccountId, to: AccountId, amount: u64) {
+        self.pay_and(Wait::Committed, from, to, amount);
+    }
+
+    fn pay_and(&mut self, wait: Wait, from: AccountId, to: AccountId, amount: u64) {
         let id = TransferId::new(self.world.date(), self.world.calls().len() as u128);
-        self.world
-            .ask(0, Ask::Pay(Transfer { id, from, to, amount: amount.try_into().unwrap() }, Wait::Committed))
-            .unwrap();
+        self.world.ask(0, Ask::Pay(Transfer { id, from, to, amount: amount.try_into().unwrap() }, wait)).unwrap();
     }
 
     /// Splits or merges a level at a time, until every shard has this depth.
@@ -189,4 +191,46 @@ fn a_change_of_route_costs_a_node_a_few_copies_of_that_route_and_none_of_the_oth
     println!("each of {nodes} nodes gossips {bytes} bytes for each of {changes} changes");
     // A route takes about 150 bytes, and is pushed to log n nodes.
     assert!(bytes < 200 * u64::from(nodes.ilog2()));
+}
+
+#[test]
+fn under_load_a_node_replicates_delivers_and_checks_payees_with_a_few_neighbours_at_any_size() {
+    let mut cluster = Cluster::new(1 << peak_depth());
+    cluster.reshard(peak_depth());
+    cluster.world.run_for(3_000 * MS).unwrap();
+    cluster.world.count_traffic();
+    cluster.peak();
+
+    let kinds = ["raft", "forward", "request.deliver", "request.currencies_of", "response.delivered"];
+    let peers = cluster.world.nodes().map(|node| {
+        let traffic = cluster.world.traffic(node).unwrap();
+        BTreeSet::from_iter(kinds.iter().filter_map(|kind| traffic.get(*kind)).flat_map(|sent| &sent.peers)).len()
+    });
+    let most = peers.max().unwrap();
+    println!("with {} nodes, each has {most} peers at most", cluster.accounts.len());
+    assert!(most <= 12);
+}
+
+#[test]
+fn receipts_go_around_a_node_that_stops_forwarding() {
+    let mut cluster = Cluster::new(64);
+    cluster.peak();
+    // The founder leads a shard too. Once that has a new leader, a receipt could wait for it only as a forwarder.
+    let fault = cluster.world.inject(Fault::Pause { node: 0, suspended: false }).unwrap();
+    let mut slowest = Vec::new();
+    for round in 1..60 {
+        let (accounts, first) = (cluster.accounts.clone(), cluster.world.calls().len());
+        for (place, &from) in accounts.iter().enumerate() {
+            cluster.pay_and(Wait::Settled, from, accounts[(place + round) % accounts.len()], 1);
+        }
+        while cluster.world.open_calls() > 0 {
+            cluster.world.run_for(MS).unwrap();
+        }
+        slowest.extend(cluster.world.calls()[first..].iter().map(|call| call.settled.unwrap() - call.start).max());
+    }
+    println!("the slowest transfer of each round: {slowest:?}");
+    // A retry would take over 100 ms.
+    assert!(slowest[10..].iter().all(|&took| took < 100 * MS));
+    cluster.world.heal(fault).unwrap();
+    cluster.world.finish(Vec::new()).unwrap();
 }

@@ -74,12 +74,14 @@ pub struct Envelope {
     pub to: Addr,
     /// How many nodes have forwarded it.
     pub hops: u8,
+    /// The nodes that it must still pass, last first, if it is on its way around a failed one.
+    pub detour: Vec<Addr>,
     pub payload: Payload,
 }
 
 impl Envelope {
     pub fn new(from: Addr, to: Addr, payload: Payload) -> Envelope {
-        Envelope { from, to, hops: 0, payload }
+        Envelope { from, to, hops: 0, detour: Vec::new(), payload }
     }
 }
 

@@ -26,7 +26,7 @@ use crate::{
 };
 
 /// Deliveries in flight for one queue: about a round trip through the overlay, at one delivery a round.
-const MAX_IN_FLIGHT: usize = 4;
+const MAX_IN_FLIGHT: usize = 8;
 /// Nobody waits for credited receipts to be dropped, so that may wait this long for an entry that goes anyway.
 const ACKNOWLEDGE_WITHIN: Duration = Duration::from_millis(200);
 /// A queue is long with this share of the receipts that a shard may hold: about half a second of deliveries.

@@ -41,6 +41,6 @@ impl Link {
 
     /// Whether it holds nothing that a new link would not.
     pub fn is_idle(&self, now: Duration) -> bool {
-        self.queue.is_empty() && self.unanswered_since.is_none() && now >= self.next_probe.max(self.last_packet)
+        self.queue.is_empty() && self.unanswered_since.is_none() && now >= self.last_packet + PROBE_INTERVAL
     }
 }

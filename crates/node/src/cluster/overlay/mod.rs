@@ -5,51 +5,66 @@
 //! any packet may be. Only a call's first attempt goes this way, so a retry depends on no third node. A node forwards in its
 //! own packets, which carry its own number of the audit's cut, so that number reaches a shard no later than the message.
 //!
-//! Packets go in rounds. The more neighbours a node has, the longer a round takes, so its rate of packets is the same at any
-//! size. An envelope leaves sooner if a packet goes to that neighbour anyway, or if a payment waits for it.
+//! An envelope leaves with the next packet that goes to that neighbour anyway. Failing that, a link sends once a round, and
+//! a round is longer the more neighbours a node has, so that its rate of packets is bounded.
 
+mod graph;
 mod link;
-mod mesh;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use wire::{Addr, Answer, Envelope, Intent, Op, Payload, PeerMessage, PeerOp, Request, Response};
+use placement::Peers;
+use wire::{Addr, Answer, Envelope, Op, Payload, PeerMessage, PeerOp, Request, Response};
 
-use self::{link::Link, mesh::Mesh};
+use self::{
+    graph::{Graph, Paths},
+    link::Link,
+};
 use super::gossip::Hints;
 use crate::env::Env;
 
 /// A round takes this long for each neighbour.
 const ROUND_PER_NEIGHBOUR: Duration = Duration::from_micros(750);
-/// A link may send this many packets in a round, for envelopes that a payment waits for.
+/// A link may send this many packets in a round for payee checks, since payments wait for those.
 const URGENT_PACKETS_PER_ROUND: u32 = 4;
 /// A request with more receipts or accounts than this fills a packet by itself, so it goes at once, and straight there.
 const MAX_GATHERED_ITEMS: usize = 256;
+/// Nodes whose routes differ can pass an envelope in a circle. After this many hops it goes straight to its destination.
+const MAX_HOPS: u8 = 16;
 
 #[derive(Default)]
 pub(crate) struct Overlay {
-    mesh: Mesh,
-    /// The other shards. If they are no more than a node's neighbours, forwarding would save nothing.
-    other_shards: usize,
+    /// Empty while the cluster is small enough for every node to be a neighbour of every other.
+    graph: Graph,
+    paths: Paths,
+    /// Neighbours that are slow or have stopped forwarding, and the paths that avoid them.
+    avoided: Vec<Addr>,
+    detours: Paths,
     links: BTreeMap<Addr, Link>,
+    round: Duration,
     next_round: Duration,
     /// The id of the latest call. Ids rise, so a request with no higher id is a retry.
     latest_call: u64,
 }
 
 impl Overlay {
-    /// Follows changes in the nodes and shards. Nodes need not agree: a difference costs only an extra hop.
-    pub fn review(&mut self, hints: &Hints, env: &Env) {
-        let serving = hints.current_node_records().filter(|node| node.intent == Intent::Serve);
-        let nodes = Vec::from_iter(serving.map(|node| node.addr.clone()));
-        if nodes != self.mesh.nodes() {
-            self.mesh = Mesh::new(nodes, &env.config.addr, env.config.limits.mesh_side);
-        }
-        self.other_shards = hints.routes().spans().count().saturating_sub(1);
+    /// Follows changes in the routes. Nodes need not agree on them: a difference costs only extra hops.
+    pub fn review(&mut self, hints: &Hints, peers: &impl Peers, env: &Env) {
+        let own = &env.config.addr;
+        let graph = Graph::new(hints.routes());
+        let is_small = graph.len() <= env.config.limits.direct_nodes;
+        let neighbours =
+            if is_small { graph.len().min(hints.routes().spans().count()) } else { graph.neighbours(own).count() };
+        self.round = ROUND_PER_NEIGHBOUR * neighbours.max(1) as u32;
+        self.graph = if is_small { Graph::default() } else { graph };
+        self.paths = self.graph.paths(own, &[]);
+        let is_slow = |node: &&Addr| peers.report(node).is_some_and(|report| report.condition.is_slow());
+        self.avoided = self.graph.neighbours(own).filter(is_slow).cloned().collect();
+        self.detours = self.graph.paths(own, &self.avoided);
         self.links.retain(|node, link| !link.is_idle(env.now) && hints.nodes().contains(node));
     }
 
-    /// When the next packets go. Leaders make their deliveries then, so that those hold all that they can.
+    /// When leaders may next make deliveries. Making them once a round lets each hold more receipts.
     pub fn next_round(&self) -> Duration {
         self.next_round
     }
@@ -89,26 +104,21 @@ impl Overlay {
         for (to, response) in env.output.take_overlay_responses() {
             self.enqueue(Envelope::new(env.config.addr.clone(), to, Payload::Response(response)), env);
         }
-        let round = ROUND_PER_NEIGHBOUR * self.other_shards.min(self.mesh.degree()).max(1) as u32;
-        let next_round = self.next_round;
+        if env.now >= self.next_round && self.links.values().any(|link| !link.queue.is_empty()) {
+            self.next_round = env.now + self.round;
+        }
         for (node, link) in self.links.iter_mut().filter(|(_, link)| !link.queue.is_empty()) {
-            let due = match link.is_urgent {
-                true => next_round.min(link.last_packet + round / URGENT_PACKETS_PER_ROUND),
-                false => next_round,
-            };
-            if env.output.has_messages_for(node) || env.is_due(due) {
+            let interval = if link.is_urgent { self.round / URGENT_PACKETS_PER_ROUND } else { self.round };
+            if env.output.has_messages_for(node) || env.is_due(link.last_packet + interval) {
                 link.queue.drain(..).for_each(|envelope| env.output.send(node, PeerMessage::Forward(envelope)));
                 link.is_urgent = false;
                 link.last_packet = env.now;
-                if env.now >= next_round {
-                    self.next_round = env.now + round;
-                }
             }
         }
     }
 
-    fn enqueue(&mut self, envelope: Envelope, env: &Env) {
-        let hop = self.choose_hop(&envelope, env).unwrap_or_else(|| envelope.to.clone());
+    fn enqueue(&mut self, mut envelope: Envelope, env: &Env) {
+        let hop = self.choose_hop(&mut envelope, env).unwrap_or_else(|| envelope.to.clone());
         let link = self.links.entry(hop).or_default();
         link.is_urgent |= matches!(
             envelope.payload,
@@ -118,21 +128,30 @@ impl Overlay {
         link.queue.push(envelope);
     }
 
-    /// The first neighbour on the way that forwards. With none, the envelope goes straight to its destination.
-    fn choose_hop(&mut self, envelope: &Envelope, env: &Env) -> Option<Addr> {
-        let is_last_hop = u32::from(envelope.hops) + 1 >= self.mesh.dimensions();
-        if is_last_hop || self.other_shards <= self.mesh.degree() || envelope.payload == Payload::Probe {
+    /// The next node on the envelope's way. With none, it goes straight to its destination.
+    fn choose_hop(&mut self, envelope: &mut Envelope, env: &Env) -> Option<Addr> {
+        if envelope.hops >= MAX_HOPS || envelope.payload == Payload::Probe {
             return None;
         }
-        for hop in self.mesh.hops_towards(&envelope.to).take_while(|&hop| *hop != envelope.to) {
-            let link = self.links.entry(hop.clone()).or_default();
-            if link.take_probe(env.now) {
-                link.queue.push(Envelope::new(env.config.addr.clone(), env.config.addr.clone(), Payload::Probe));
+        let mut hop = envelope.detour.pop().or_else(|| self.graph.first_hop(&self.paths, &envelope.to).cloned())?;
+        // Other nodes may not know of the failure, so the envelope carries the whole way round it (source routing).
+        while hop != envelope.to && !self.forwards(&hop, env) {
+            if !self.avoided.contains(&hop) {
+                self.avoided.push(hop);
+                self.detours = self.graph.paths(&env.config.addr, &self.avoided);
             }
-            if link.forwards(env.now) {
-                return Some(hop.clone());
-            }
+            envelope.detour = self.graph.path_back_from(&self.detours, &envelope.to);
+            hop = envelope.detour.pop()?;
         }
-        None
+        Some(hop)
+    }
+
+    /// Whether a neighbour can be relied on to forward. Asking is what has it probed.
+    fn forwards(&mut self, neighbour: &Addr, env: &Env) -> bool {
+        let link = self.links.entry(neighbour.clone()).or_default();
+        if link.take_probe(env.now) {
+            link.queue.push(Envelope::new(env.config.addr.clone(), env.config.addr.clone(), Payload::Probe));
+        }
+        link.forwards(env.now) && !self.avoided.contains(neighbour)
     }
 }

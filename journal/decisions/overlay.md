@@ -1,0 +1,64 @@
+# The overlay: receipts ride on replication's packets
+
+**The problem.** On many small machines the ledger slowed as it grew. Every leader sent deliveries and payee checks straight to every
+other, so a node's peers, and its packets to peers that it seldom talks to, grew with the cluster.
+
+All figures here are from one set of 64 virtual machines of 2 cores, with 24 more of 4 cores for 1,600 clients, within 25 minutes. The load
+is 160,000 transfers a second for 45 s on 64 fixed shards: nine in ten go to 32,000 merchants, and the rest to random riders and wait to
+settle. Every answer was checked. **Each row is one run**, and the machines' host took 15 to 22% of a core from each on average, and up to 80% from the worst,
+so a difference of a few milliseconds means nothing. Traffic goes through tunnels that use the machines' own cores. Latencies are in ms.
+
+## The cause
+
+| `224d617`, with one suspect removed | commit p50 / p99 | settle p99 | packets a machine sends a second |
+| --- | --- | --- | --- |
+| as it is | 11.9 / **45.7** | 153 | 7,140 |
+| no payee checks: every payee is taken on trust | 10.8 / 38.5 | 128 | 6,830 |
+| and a quarter as many deliveries | 8.1 / 28.2 | 412 | 6,470 |
+| every payee in its payer's shard | 7.2 / **23.6** | | 5,070 |
+| **the control:** the same machines as 8 ledgers of 8, the median of their p99s | 8.3 / **21.6** | 48 | 6,650 |
+| the control, with every ledger's clients spread over all 24 machines | 9.3 / 33.5 | 73 | 6,020 |
+
+So size alone costs nothing, and traffic between shards doubles the p99. Both deliveries and checks count.
+
+**The wrong guess** was that the number of packets is the cost. The control sends nearly as many as the slow ledger. What differs is to whom: among 8
+machines most deliveries share a packet, or at least a busy connection, with Raft. We did not separate those two.
+
+## What we tried
+
+| design | neighbours | commit p50 / p99 | settle p50 / p99 | packets |
+| --- | --- | --- | --- | --- |
+| direct, as before | 63 | 11.9 / 45.7 | 75 / 153 | 7,140 |
+| hubs: one node in 8 gathers for the others (a prototype) | 1, or 14 for a hub | 7.7 / 38.2 | 71 / 165 | 5,900 |
+| a mesh of 8 by 8, with pipelined deliveries (`6d02584`) | 14 | 11.8 / 44.1 | 46 / 103 | 6,500 |
+| the mesh, with rounds twice as long | 14 | 10.6 / 43.5 | 62 / 122 | 5,830 |
+| a prototype of the mesh with no payee checks | 14 | 8.1 / 31.1 | 44 / 99 | 5,930 |
+| replication's links only, with replicas placed at random, twice | about 4 | 9.0 / 34.0, and 9.1 / 41.8 | 47 / 107, and 49 / 112 | 4,910, and 5,010 |
+| replication's links in copysets of three, and one ring | 4 | 8.7 / 34.1 | 52 / 106 | 5,270 |
+| **the same, and two rings** | 6 | 9.2 / 37.1 | 46 / **93** | 5,540 |
+
+In the last three runs one machine lost 75 to 82% of a core, against 32 to 66% in the others. One leader in 64 has more than 1% of the payments, so it sets the p99.
+
+- **Hubs** gave ordinary nodes the control's median. But all 64 machines lead, so the hubs' own payments made the tail, and a payee check took six hops. Machines
+  that only gather would mend that, at the price of a second kind of node, which must be sized, and whose failure delays a quarter of all credits.
+- **The mesh** did almost nothing for commits. Its 14 links each carry a packet every few milliseconds for the checks alone, which is as many as before.
+- **Replication's links** carry a packet every 1 to 3 ms in any case. Paths are longer, 3 or 4 hops here, but each hop waits little and costs nothing.
+  They cannot stand alone: copysets are islands. So rings in hash order join them, and only those links send packets of their own.
+
+We chose the last. Two rings settle sooner than one, and keep paths short at 1,000 nodes. The commits' p99 does not tell them apart.
+It replaced four rules: the pause and the limit for a round of deliveries, the lingering of small deliveries, and the rounds of payee checks.
+
+## Two things found on the way
+
+**Deliveries had to be pipelined.** With one in flight for each shard, a receipt waited for a whole round trip before it left: the mesh's median to settle was 60 ms
+without pipelining and 46 with it. Sending a short queue again from its front would need no change to the ledger, but it multiplies the bytes in the log by the
+deliveries in flight. So a delivery says which one it follows, and the ledger refuses a gap.
+
+**Every shard wrote its archive file in the same second.** The p99 of a second had a peak every ten seconds, of about 55 ms against 40. Shards that began together kept the
+same phase. Each group now has its own, and the peaks were gone in all three runs since.
+
+## What is left
+
+- A payee check now takes 20 to 30 ms at this size, where a direct one took about 10. A new cluster asks about each merchant two or three times, and in a run
+  of 45 s that is over 1% of the payments: the p99 of the first ten seconds is about 44, and of the rest about 30.
+- Forwarding costs the node's process about 0.1 of a core at 2,500 transfers a second (0.32 before, 0.41 to 0.43 now, with other changes included). The machine as a whole is as busy as before.
