@@ -6,15 +6,16 @@ three in the simulator, where bytes and time do not depend on the machine. `crat
 
 | shards | 64 | 256 | 1,024 |
 | --- | --- | --- | --- |
-| the first seal | 1.0 ms, 70 B | 1.0 ms, 70 B | 1.1 ms, 70 B |
+| the first seal | 1.0 ms, 70 B | 1.0 ms, 70 B | 1.1 to 1.2 ms, 70 B |
 | the seal after merging back to one shard, before | 1.6 ms, 46,506 B | 7.1 ms, 379,831 B | **72 ms, 5,893,786 B** |
-| the same, now | 1.0 ms, 328 B | | **1.2 ms, 12,180 B** |
+| the same, now | 1.0 ms, 328 B | | **1.3 ms, 6,090 B** |
 | an audit at rest, before | 85,881 B | 1,333,221 B | **4,313,251 B** |
 | the same, now | 7,533 B | | **121,594 B** |
 | now, with one receipt in flight from each shard | 12,852 B | | 201,780 B |
 | a node's gossip for each change of route, among half as many nodes, before | 863 B | 1,172 B | **2,489 B** |
 | the same, now | 900 B | 1,232 B | **1,664 B** |
 
+The bytes count each copy that is sent, and a relay can double them: an earlier run of the mended seal sent 12,180.
 The simulator charges nothing for packing or digesting a parcel, so real seals were longer still. Had every shard paid every other, the old audit at 1,024 would have been four times larger.
 
 ## Cursors of retired streams
@@ -29,6 +30,8 @@ A merge lays two cursors side by side, and only that stream's next delivery leve
 
 **What is left** is one number for each stream that ever existed, about 6 bytes, since a stream counts on if its shard returns. There are never more streams than buckets. A live stream
 that sends a shard nothing also keeps its steps there. Keys that begin a prefix are now encoded in 2 bytes rather than 10.
+
+Two planted bugs level past an open receipt. Seeds catch them late, at 1,088 and 2,702, so a test of the ledger's rules catches both as well.
 
 `Cursors::raise` used to rebuild a tree for each delivery. Steps are now a vector, and the usual delivery changes one number in place.
 
