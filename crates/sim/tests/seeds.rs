@@ -43,6 +43,14 @@ fn volumes_may_be_mounted_late_and_moved() {
 }
 
 #[test]
+fn nodes_may_stall_and_lose_packets() {
+    (0..40).into_par_iter().for_each(|seed| {
+        let hint = "to see why: cargo run --release -p sim -- trace --faults slow";
+        seeded::run(Faults::Slow, seed, 0).unwrap_or_else(|failure| panic!("seed {seed}: {failure}\n{hint} {seed}"));
+    });
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("failed-seeds.txt").lines().map(|line| line.split('#').next().unwrap_or_default());
     let seeds: Vec<u64> = lines.flat_map(str::split_whitespace).map(|seed| seed.parse().expect("a seed")).collect();

@@ -52,13 +52,15 @@ pub enum Faults {
     Lasting,
     /// Volumes that are mounted late or move between machines, with crashes and rollbacks
     Volumes,
+    /// Nodes that stall or lose packets, in runs that are long enough for their replicas to move
+    Slow,
 }
 
 /// Runs one seed. A panic is a failure like any other, in builds where panics unwind.
 pub fn run(faults: Faults, seed: u64, verbosity: u8) -> Result<Report, Failure> {
     let rng = &mut SmallRng::seed_from_u64(seed);
     let simulate = || match faults {
-        Faults::Passing | Faults::Volumes => simulate(faults, rng, verbosity),
+        Faults::Passing | Faults::Volumes | Faults::Slow => simulate(faults, rng, verbosity),
         Faults::Lasting => lasting::simulate(rng, verbosity),
     };
     panic::catch_unwind(AssertUnwindSafe(simulate)).unwrap_or_else(|panic| {
@@ -73,7 +75,7 @@ fn simulate(faults: Faults, rng: &mut SmallRng, verbosity: u8) -> Result<Report,
     let mut world = World::new(shape, rng.random(), verbosity)?;
     world.trace(|| format!("{:?}", world.shape()));
     let mut load = Load::start(&mut world, SmallRng::from_rng(rng))?;
-    let length = Duration::from_secs(rng.random_range(8..=20));
+    let length = Duration::from_secs(rng.random_range(if matches!(faults, Faults::Slow) { 35..=45 } else { 8..=20 }));
 
     let mut longest_waits = None;
     if is_timely {
@@ -91,6 +93,7 @@ fn simulate(faults: Faults, rng: &mut SmallRng, verbosity: u8) -> Result<Report,
         }
         let make = match faults {
             Faults::Volumes => Nemesis::of_volumes,
+            Faults::Slow => Nemesis::of_slow_nodes,
             _ if rng.random_ratio(1, 6) => Nemesis::of_elections,
             _ => Nemesis::new,
         };

@@ -49,6 +49,9 @@ enum Kind {
     LateMount,
     #[strum(disabled)]
     Move,
+    /// Drawn only by [`Nemesis::of_slow_nodes`].
+    #[strum(disabled)]
+    Slow,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -124,6 +127,16 @@ impl Nemesis {
                 .choose_multiple(&mut rng, 3),
         );
         Nemesis { kinds, ..Nemesis::new(world, rng) }
+    }
+
+    /// One that makes nodes stall or lose packets for long enough to lose their leads and replicas, among other faults.
+    pub fn of_slow_nodes(world: &World, mut rng: SmallRng) -> Nemesis {
+        use Kind::*;
+        let mut kinds = vec![Slow];
+        kinds.extend(
+            [Kill, Pause, Isolate, Reboot, Wipe, Hold, Drain, Archive, Stop].iter().choose_multiple(&mut rng, 3),
+        );
+        Nemesis { kinds, pace: (8000, 2000), ..Nemesis::new(world, rng) }
     }
 
     /// A node with a part in what was noted, if that is the moment awaited.
@@ -211,6 +224,15 @@ impl Nemesis {
                 for fault in [Fault::Cut { from, to, both_ways: true }, Fault::Unmounted(node)] {
                     self.healings.push((until, world.inject(fault)?));
                 }
+                return Ok(());
+            }
+            Kind::Slow => {
+                let stutter = Fault::Stutter { node, stopped_ms: pick(rng, &[30, 80, 95]) };
+                let resend_after = pick(rng, &[None, Some(Duration::from_millis(200))]);
+                let lossy = Fault::Lossy { node, share: pick(rng, &[0.03, 0.1]), resend_after };
+                let (fault, until) =
+                    (pick(rng, &[stutter, lossy]), world.now() + pick(rng, &[1, 5, 60]) * Duration::from_secs(1));
+                self.healings.push((until, world.inject(fault)?));
                 return Ok(());
             }
             Kind::Move => {
