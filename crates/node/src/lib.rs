@@ -21,8 +21,6 @@
 //! So a signature shows what a function can touch: `&mut Env` is the log and the output, `&mut Context` adds what all
 //! replicas share, and only the methods of [`Node`] see more than one replica.
 
-pub(crate) static MODE: std::sync::LazyLock<u8> =
-    std::sync::LazyLock::new(|| std::env::var("MODE").map_or(0, |v| v.parse().unwrap()));
 mod cluster;
 mod config;
 mod consensus;

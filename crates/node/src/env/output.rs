@@ -38,10 +38,6 @@ impl Output {
         }
     }
 
-    pub fn has_packet_for(&self, to: &Addr) -> bool {
-        self.messages.contains_key(to)
-    }
-
     pub fn answer(&mut self, caller: Caller, answer: Answer) {
         match caller {
             Caller::Client(client, id) => self.responses.push(Effect::Respond(client, Response::new(id, answer))),
@@ -74,12 +70,8 @@ impl Output {
 
     /// Turns the queued messages into packets. Responses to clients go last, since a delayed write or packet holds up a
     /// whole batch and a delayed response only one caller.
-    pub fn flush(&mut self, hold: bool, packet: impl Fn(Vec<PeerMessage>) -> Packet) {
+    pub fn flush(&mut self, packet: impl Fn(Vec<PeerMessage>) -> Packet) {
         for (to, mut messages) in std::mem::take(&mut self.messages) {
-            if hold && messages.iter().all(|it| matches!(it, PeerMessage::Raft(raft) if raft.entries.is_empty())) {
-                self.messages.insert(to, messages);
-                continue;
-            }
             while !messages.is_empty() {
                 let mut bulky = messages.iter().enumerate().filter(|(_, message)| message.is_bulky());
                 let end = bulky.nth(PACKET_BULKY_MESSAGES).map_or(messages.len(), |(position, _)| position);

@@ -15,7 +15,6 @@ pub(crate) struct BatchTimer {
     /// A moving average of the time from proposing an entry to applying it.
     commit_time: Duration,
     last: Duration,
-    pub waiting: Option<Duration>,
 }
 
 impl BatchTimer {
@@ -32,12 +31,6 @@ impl BatchTimer {
         if self.last == now { now } else { self.last + self.interval() }
     }
 
-    pub fn is_near(&self, now: Duration) -> bool {
-        now >= self.last + self.interval() / 2
-    }
-    pub fn start(&mut self, now: Duration) {
-        self.last = now;
-    }
     pub fn record_proposal(&mut self, now: Duration) {
         if self.next(now) <= now {
             self.last = now;

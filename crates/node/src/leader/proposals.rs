@@ -94,14 +94,7 @@ impl Proposals {
         }
         let limit = if is_throttled { trickle(&cx.env.config.limits) } else { cx.env.config.limits.batch_commands };
         let may_linger = self.steps.is_empty() && self.commands.len() < limit;
-        if *crate::MODE & 1 != 0
-            && cx.batch_timer.is_near(cx.env.now)
-            && group.consensus.roster().voters.iter().any(|it| cx.env.output.has_packet_for(&it.addr))
-        {
-            cx.batch_timer.start(cx.env.now);
-        }
         if may_linger && !cx.env.is_due(cx.batch_timer.next(cx.env.now).max(due)) {
-            cx.batch_timer.waiting = Some(cx.env.now);
             return;
         }
 

@@ -157,13 +157,6 @@ impl Node {
         self.cx.env.profiler.charge(Work::Timers);
         self.check_payees();
         self.cx.env.profiler.charge(Work::Payees);
-        if *crate::MODE & 1 != 0 {
-            self.replicas
-                .values_mut()
-                .filter(|it| it.leader.is_none())
-                .for_each(|replica| replica.advance(&mut self.cx));
-        }
-        self.cx.batch_timer.waiting = None;
         self.replicas.values_mut().for_each(|replica| replica.advance(&mut self.cx));
         self.advance_checkpoint();
         self.cx.env.profiler.charge(Work::Snapshot);
@@ -183,21 +176,18 @@ impl Node {
             (cx.env.cluster_config.map(|cluster_config| cluster_config.cluster), cx.load.leader_load, cx.cut);
         let (reaches_archive, condition, tokens) = (cx.archive.is_reached(), cx.condition(), self.tokens.version());
         let queueing_ms = cx.delay.standing().as_millis().try_into().unwrap_or(u16::MAX);
-        cx.env.output.flush(
-            *crate::MODE & 2 != 0 && cx.batch_timer.waiting.is_some() && cx.batch_timer.next(now.elapsed) > now.elapsed,
-            |messages| Packet {
-                cluster,
-                clock: now.wall,
-                leader_load,
-                condition,
-                queueing_ms,
-                health: cx.load.health.published(),
-                reaches_archive,
-                cut,
-                tokens,
-                messages,
-            },
-        );
+        cx.env.output.flush(|messages| Packet {
+            cluster,
+            clock: now.wall,
+            leader_load,
+            condition,
+            queueing_ms,
+            health: cx.load.health.published(),
+            reaches_archive,
+            cut,
+            tokens,
+            messages,
+        });
         cx.env.metrics.observe(&cx.env.output.effects, cx.env.now);
         cx.env.output.effects.drain(..)
     }
