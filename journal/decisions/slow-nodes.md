@@ -31,3 +31,32 @@ node called itself slow after 1.1 s. A trace showed why. Its peer's report took 
 mostly of the clean second before the fault, so it said 1% against the node's own 3% to 13%. Now a node reports loss only while it
 sees a lossy link, and only for packets sent since. A report can still be late, but it cannot be from before the trouble.
 
+## Figures
+
+In the simulator, with 1 to 8 shards on 3 to 8 nodes, four layouts each (`cargo test -p sim --test placement -- --nocapture`).
+Payments stay within their shards, so this shows replication alone.
+
+| fault on the busiest leader | named slow and leading nothing, after | p99 afterwards, over p99 before |
+| --- | --- | --- |
+| stopped 80 ms of every 100 | 0.40 to 0.47 s | 1.04 at most |
+| 10% of packets dropped | 0.8 to 0.9 s | 1.04 at most |
+| 10% dropped, each holding up its link for 200 ms | 1.2 to 2.2 s | 1.08 at most |
+| any of those on every node | never, and there was no election | |
+
+With real processes: six nodes at 4,000 transfers a second, unoptimised, on 32 cores that other work kept at a load average of
+about 10. One run each. The run with loss came before the mend above.
+
+| scenario | p99 of each second, in ms: the one before the fault, and then each in turn | its replicas began to move after |
+| --- | --- | --- |
+| `stuttering-leader.toml` | 7; 79, 5, 5, 6, 5 | 25 s |
+| `lossy-leader.toml` | 9; 323, 59, 5, 6, 5 | 22 s |
+
+- While the lossy node still followed, six of its 20 seconds had a p99 of 11 to 27 ms. We did not find out why. Payee checks could
+  still go to it.
+- At a load average of 55, the drill's polls saw the leads gone after 0.7 s and 1.1 s.
+- In `equally-slow.toml` no node handed over for slowness. With every link losing 10%, Raft's timers started three elections in 20 s,
+  and the balancer then moved one lead.
+- Three nodes pinned to a core each were offered 60,000 a second. The p99 reached 224 ms, and none called itself slow.
+- 1,500 seeds of `--faults slow` passed. In the first 40, every seed had a handover for slowness, and seven moved a replica.
+
+The drill drops packets with a socket filter, so TCP's recovery is the real one. Nothing here has run on separate machines.
