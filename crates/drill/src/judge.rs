@@ -82,7 +82,7 @@ pub fn judge(
         *verdict.broken.entry(promise).or_default() += 1;
     }
     let findings = Findings { verdict, tally, picture, outages: run.outages, watched };
-    Ok(Report::new(&scenario, source.scale, findings))
+    Ok(Report::new(&scenario, &source, findings))
 }
 
 /// A missing part would look like money out of nowhere, so every part of one run must be there, once.
@@ -93,7 +93,7 @@ fn first_of_all(mut headings: Vec<Heading>) -> Result<Heading> {
         |it: &Heading| (&it.source, it.start, it.part.count) == (&first.source, first.start, first.part.count);
     ensure!(
         headings.iter().all(is_alike),
-        "the histories differ in scenario, --scale, --seed, --start or number of parts"
+        "the histories differ in scenario, --scale, --seed, --http, --start or number of parts"
     );
     let parts: Vec<_> = headings.iter().map(|heading| heading.part.index + 1).collect();
     let count = first.part.count;

@@ -72,7 +72,7 @@ pub fn run(program: &Path, source: &Source, options: &SiteOptions) -> Result<Rep
 pub fn demo(program: &Path) -> Result<Report> {
     let cores = thread::available_parallelism().map_or(1, |cores| cores.get());
     let scale = ((cores as f64 / DEMO_CORES).min(1.0) * 100.0).round() / 100.0;
-    let source = Source { text: include_str!("demo.toml").into(), scale, seed: None };
+    let source = Source { text: include_str!("demo.toml").into(), scale, seed: None, http: false };
     match Screen::new() {
         Some(mut screen) => run_with(program, &source, &SiteOptions::default(), &mut screen),
         None => run(program, &source, &SiteOptions::default()),

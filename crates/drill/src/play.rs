@@ -76,7 +76,8 @@ pub struct Play<'a> {
 impl Play<'_> {
     pub fn run(&self, view: &mut dyn View) -> Result<Recording> {
         let nodes: Vec<_> = self.nodes.keys().cloned().collect();
-        let mut fleet = Fleet::muster(self.program, self.source, self.part, &nodes, &self.operator.credentials)?;
+        let ports = if self.source.http { self.nodes.values().map(Remote::addr).collect() } else { nodes.clone() };
+        let mut fleet = Fleet::muster(self.program, self.source, self.part, &ports, &self.operator.credentials)?;
         let markers = (self.part.index == 0).then(|| operator::shards_at_rest(self.nodes)).transpose()?;
         let start = self.start.unwrap_or(SystemTime::now() + LEAD);
         if let Ok(late) = start.elapsed() {

@@ -30,12 +30,32 @@ pub struct Problem {
     pub code: &'static str,
     /// For people: what is wrong, and what to do.
     pub detail: String,
+    /// With `insufficient_funds`: the payer's balance when the transfer was rejected.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    balance: Option<u64>,
+    /// With `insufficient_funds`: the payer's sequence number at that balance.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    sequence: Option<u64>,
+    /// With `unknown_account`: which of the transfer's two accounts does not exist.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false, inline)]
+    field: Option<Field>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+enum Field {
+    From,
+    To,
 }
 
 impl Problem {
     fn new(status: StatusCode, code: &'static str, detail: impl ToString) -> Problem {
         let title = status.canonical_reason().unwrap_or_default();
-        Problem { r#type: "about:blank", title, status: status.as_u16(), code, detail: detail.to_string() }
+        let (status, detail) = (status.as_u16(), detail.to_string());
+        Problem { r#type: "about:blank", title, status, code, detail, balance: None, sequence: None, field: None }
     }
 
     pub fn invalid(detail: impl ToString) -> Problem {
@@ -94,7 +114,7 @@ impl Problem {
 
 impl From<PayError> for Problem {
     fn from(error: PayError) -> Problem {
-        let code = match error {
+        let reason = match error {
             PayError::Invalid(_) => return Problem::invalid(error),
             // No fault of the server's, but not final either: the key's time will come.
             PayError::Unknown(Unknown::Unavailable(Unavailable::FutureId)) => {
@@ -105,10 +125,18 @@ impl From<PayError> for Problem {
                 return Problem { detail, ..denial.into() };
             }
             PayError::Unknown(_) => return Problem::new(StatusCode::SERVICE_UNAVAILABLE, "outcome_unknown", error),
-            PayError::Conflict => code_of(Rejection::IdempotencyConflict),
-            PayError::Rejected { reason, .. } => code_of(reason),
+            PayError::Conflict => Rejection::IdempotencyConflict,
+            PayError::Rejected { reason, .. } => reason,
         };
-        Problem::new(StatusCode::UNPROCESSABLE_ENTITY, code, error)
+        let problem = Problem::new(StatusCode::UNPROCESSABLE_ENTITY, code_of(reason), error);
+        match reason {
+            Rejection::InsufficientFunds { sequence, balance } => {
+                Problem { balance: Some(balance), sequence: Some(sequence), ..problem }
+            }
+            Rejection::UnknownPayer => Problem { field: Some(Field::From), ..problem },
+            Rejection::UnknownPayee => Problem { field: Some(Field::To), ..problem },
+            Rejection::CurrencyMismatch | Rejection::IdempotencyConflict => problem,
+        }
     }
 }
 

@@ -93,6 +93,9 @@ struct Scenario {
     /// In place of the scenario's own
     #[arg(long)]
     seed: Option<u64>,
+    /// Send the load over HTTP, to any node, instead of in the binary protocol to the leaders
+    #[arg(long)]
+    http: bool,
 }
 
 #[derive(Args)]
@@ -146,7 +149,7 @@ impl Drill {
 
 impl Scenario {
     fn source(self) -> Result<Source> {
-        Ok(Source { text: read(&self.file)?, scale: self.scale, seed: self.seed })
+        Ok(Source { text: read(&self.file)?, scale: self.scale, seed: self.seed, http: self.http })
     }
 }
 

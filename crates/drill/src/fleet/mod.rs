@@ -1,9 +1,11 @@
-//! The clients. They run as several processes, because each has its own connection to each node, and one process
+//! The clients. They run as several processes, because each has its own connections, and one process
 //! may open only so many files.
 
-mod links;
+mod binary;
+mod http;
 mod packed;
 mod recorder;
+mod sockets;
 mod worker;
 
 use std::{
@@ -56,7 +58,7 @@ pub struct Fleet {
 }
 
 impl Fleet {
-    /// Returns once every client of `part` is connected to every node. None has yet asked anything.
+    /// Returns once every client of `part` is connected. `nodes` are the ports of the source's protocol.
     pub fn muster(
         program: &Path,
         source: &Source,
@@ -66,7 +68,8 @@ impl Fleet {
     ) -> Result<Fleet> {
         let mut fleet = Fleet { processes: Vec::new(), readers: Vec::new(), batches: Arc::default() };
         let mut readiness = Vec::new();
-        for part in part.divide(processes(&source.read()?, part, nodes.len())?) {
+        let connections = if source.http { http::CONNECTIONS } else { nodes.len() };
+        for part in part.divide(processes(&source.read()?, part, connections)?) {
             let mut command = Command::new(program);
             // In a group of its own, it leaves Ctrl-C to the drill.
             command.arg(WORKER_COMMAND).stdin(Stdio::piped()).stdout(Stdio::piped()).process_group(0);
@@ -130,11 +133,11 @@ impl Drop for Fleet {
     }
 }
 
-/// How many processes a part needs. They inherit this one's limit on open files.
-fn processes(scenario: &Scenario, part: Part, nodes: usize) -> Result<u32> {
+/// How many processes a part needs, with so many connections for each client. They inherit this one's limit on open files.
+fn processes(scenario: &Scenario, part: Part, connections: usize) -> Result<u32> {
     let limit = getrlimit(Resource::Nofile).current;
-    let clients_each = limit.unwrap_or(u64::MAX).saturating_sub(SPARE_FILES) / nodes.max(1) as u64;
-    ensure!(clients_each > 0, "one client cannot connect to {nodes} nodes; raise `ulimit -Hn`");
+    let clients_each = limit.unwrap_or(u64::MAX).saturating_sub(SPARE_FILES) / connections.max(1) as u64;
+    ensure!(clients_each > 0, "one client cannot open {connections} connections; raise `ulimit -Hn`");
 
     let clients = part.clients(scenario.clients.count).len() as u64;
     let peaks = scenario.flows.iter().map(|flow| flow.rate.iter().map(|(_, rate)| *rate).fold(0.0, f64::max));

@@ -15,6 +15,7 @@ pub use latencies::{Latencies, Percentiles, Tally};
 use slow_nodes::{SlowNode, slow_nodes};
 
 use crate::{
+    Source,
     clock::seconds,
     conduct::Occurrence,
     play::Watched,
@@ -42,6 +43,8 @@ pub struct Report {
     pub name: String,
     pub seed: u64,
     pub scale: f64,
+    /// Whether the load went over HTTP.
+    pub http: bool,
     /// Every promise held, no event was missed, and every expectation was met.
     pub passed: bool,
     pub promises: Vec<Judged>,
@@ -144,7 +147,7 @@ pub struct Point {
 }
 
 impl Report {
-    pub(crate) fn new(scenario: &Scenario, scale: f64, findings: Findings) -> Report {
+    pub(crate) fn new(scenario: &Scenario, source: &Source, findings: Findings) -> Report {
         let Findings { verdict, mut tally, picture, outages, watched } = findings;
         // Only of its own nodes can a drill tell whether they stopped.
         let stays_up = watched.usage.as_ref().map(|usage| (STAYS_UP, usage.deaths.clone()));
@@ -198,7 +201,8 @@ impl Report {
         Report {
             name: scenario.name.clone(),
             seed: scenario.seed,
-            scale,
+            scale: source.scale,
+            http: source.http,
             passed: promises.iter().all(|it| it.held) && events_missed.is_empty() && expectations_unmet.is_empty(),
             promises,
             violations,

@@ -8,7 +8,8 @@ use super::{FailedOver, Percentiles, Report};
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        writeln!(f, "\n{} (seed {}, scale {})", self.name, self.seed, self.scale)?;
+        let protocol = if self.http { ", over HTTP" } else { "" };
+        writeln!(f, "\n{} (seed {}, scale {}{protocol})", self.name, self.seed, self.scale)?;
         self.story(f)?;
         self.figures(f)?;
         self.verdict(f)

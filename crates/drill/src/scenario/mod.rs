@@ -22,6 +22,8 @@ pub struct Source {
     pub text: String,
     pub scale: f64,
     pub seed: Option<u64>,
+    /// The load goes over HTTP instead of the binary protocol.
+    pub http: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -188,7 +190,7 @@ pub(crate) mod tests {
     "#;
 
     fn read(text: String, scale: f64) -> Result<Scenario, String> {
-        Source { text, scale, seed: None }.read().map_err(|error| error.to_string())
+        Source { text, scale, seed: None, http: false }.read().map_err(|error| error.to_string())
     }
 
     /// A small scenario, with these flows and events.

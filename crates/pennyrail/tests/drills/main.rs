@@ -63,6 +63,18 @@ fn a_drill_holds_over_tls_through_a_power_cut() {
 }
 
 #[test]
+fn a_drill_holds_over_http_through_a_power_cut_in_a_handoff() {
+    for flags in ["--http", "--http --tls"] {
+        let dir = tempfile::tempdir().unwrap();
+        let power_cut = "[[event]]\nat = 4\ndo = 'reboot'\non = 'all'\nwhen = 'sealed'\nfor = 1";
+        fs::write(dir.path().join("short.toml"), format!("{SHORT}{power_cut}")).unwrap();
+        let report = report(dir.path(), &format!("short.toml {flags}"), true);
+        assert!(report["committed"].as_u64() > Some(1_000) && report["rejected"].as_u64() > Some(0), "{report}");
+        assert!(report["http"] == true && report["unanswered"] == 0, "{report}");
+    }
+}
+
+#[test]
 fn a_stutter_delays_payments_for_as_long_as_it_lasts() {
     let dir = tempfile::tempdir().unwrap();
     let (load, _) = SHORT.split_once("[[event]]").unwrap();

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::Deserializer;
 use socket2::{SockRef, TcpKeepalive};
-use wire::{Failpoint, NodeStatus};
+use wire::{Addr, Failpoint, NodeStatus};
 
 use super::{Faults, Noted};
 
@@ -33,6 +33,11 @@ impl Remote {
     /// `http` is like `http://127.0.0.1:7101`. Whether it is TLS goes by the credentials, which must be an admin's.
     pub fn new(http: &str, credentials: Credentials) -> Remote {
         Remote { http: http.rsplit("://").next().unwrap_or(http).trim_end_matches('/').into(), credentials }
+    }
+
+    /// The HTTP port.
+    pub fn addr(&self) -> Addr {
+        self.http.as_str().into()
     }
 
     pub fn set_faults(&self, faults: &Faults) -> Result<()> {

@@ -1,0 +1,198 @@
+//! The sockets of one fleet process, and the timer that it sleeps on.
+
+use std::{
+    io::{self, ErrorKind, Read, Write},
+    net::{SocketAddr, ToSocketAddrs},
+    ops::{Index, IndexMut},
+    os::fd::{AsRawFd, OwnedFd},
+    time::{Duration, Instant},
+};
+
+use access::{Credentials, Tls};
+use mio::{Events, Interest, Poll, Token, event::Event, net::TcpStream, unix::SourceFd};
+use rustc_hash::FxHashMap;
+use rustix::{
+    event::{PollFd, PollFlags},
+    time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec},
+};
+use slab::Slab;
+use wire::Addr;
+
+const TIMER: Token = Token(usize::MAX);
+
+/// Before the load, connections are opened this many at a time, so that a node's queue of new ones never overflows.
+pub const OPENED_AT_ONCE: usize = 32;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Each connection goes by a key, and has a `T` that says what it is for.
+pub struct Sockets<T> {
+    credentials: Credentials,
+    poll: Poll,
+    /// `Poll` rounds a timeout up to a millisecond, which would show in every wait.
+    timer: OwnedFd,
+    connections: Slab<Connection<T>>,
+    resolved: FxHashMap<Addr, SocketAddr>,
+    /// Shared, so that an idle connection holds no buffer.
+    scratch: Vec<u8>,
+}
+
+pub struct Connection<T> {
+    pub purpose: T,
+    /// What has arrived, in the clear.
+    pub unread: Vec<u8>,
+    unsent: Vec<u8>,
+    stream: TcpStream,
+    tls: Option<Tls>,
+}
+
+impl<T> Sockets<T> {
+    pub fn new(credentials: Credentials) -> io::Result<Sockets<T>> {
+        let poll = Poll::new()?;
+        let timer = rustix::time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
+        poll.registry().register(&mut SourceFd(&timer.as_raw_fd()), TIMER, Interest::READABLE)?;
+        let (connections, resolved, scratch) = (Slab::new(), FxHashMap::default(), vec![0; 64 << 10]);
+        Ok(Sockets { credentials, poll, timer, connections, resolved, scratch })
+    }
+
+    /// Starts to connect. What is sent meanwhile waits.
+    pub fn connect(&mut self, node: &Addr, purpose: T) -> io::Result<usize> {
+        let stream = TcpStream::connect(self.resolve(node)?)?;
+        self.adopt(stream, purpose)
+    }
+
+    /// Blocks until TCP has connected.
+    pub fn connect_now(&mut self, node: &Addr, purpose: T) -> io::Result<usize> {
+        let stream = std::net::TcpStream::connect_timeout(&self.resolve(node)?, CONNECT_TIMEOUT)?;
+        stream.set_nonblocking(true)?;
+        self.adopt(TcpStream::from_std(stream), purpose)
+    }
+
+    /// Blocks, and serves only this connection, until `is_ready`.
+    pub fn await_ready(
+        &mut self,
+        key: usize,
+        mut is_ready: impl FnMut(&mut Connection<T>) -> io::Result<bool>,
+    ) -> io::Result<()> {
+        let (connection, deadline) = (&mut self.connections[key], Instant::now() + CONNECT_TIMEOUT);
+        while !is_ready(connection)? {
+            let left = deadline.checked_duration_since(Instant::now()).ok_or(ErrorKind::TimedOut)?;
+            let left = left.try_into().map_err(io::Error::other)?;
+            rustix::event::poll(&mut [PollFd::new(&connection.stream, PollFlags::IN)], Some(&left))?;
+            connection.read(&mut self.scratch, false).and_then(|()| connection.flush())?;
+        }
+        Ok(())
+    }
+
+    /// Sleeps until a connection needs a turn, or for `span`.
+    pub fn wait(&mut self, events: &mut Events, span: Duration) -> io::Result<()> {
+        if !span.is_zero() {
+            let once =
+                Itimerspec { it_interval: Timespec::default(), it_value: span.try_into().map_err(io::Error::other)? };
+            rustix::time::timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once)?;
+        }
+        match self.poll.poll(events, span.is_zero().then_some(span)) {
+            Err(error) if error.kind() == ErrorKind::Interrupted => Ok(()),
+            result => result,
+        }
+    }
+
+    /// Reads and writes the event's connection. Gives its key, and whether it is broken and must be closed.
+    pub fn turn(&mut self, event: &Event) -> Option<(usize, bool)> {
+        let Token(key) = event.token();
+        let connection = self.connections.get_mut(key)?;
+        let is_closing = event.is_read_closed() || event.is_error();
+        Some((key, connection.read(&mut self.scratch, is_closing).and_then(|()| connection.flush()).is_err()))
+    }
+
+    pub fn close(&mut self, key: usize) -> T {
+        self.connections.remove(key).purpose
+    }
+
+    fn resolve(&mut self, node: &Addr) -> io::Result<SocketAddr> {
+        if let Some(address) = self.resolved.get(node) {
+            return Ok(*address);
+        }
+        let address = node.as_str().to_socket_addrs()?.min().ok_or(ErrorKind::NotFound)?;
+        self.resolved.insert(node.clone(), address);
+        Ok(address)
+    }
+
+    fn adopt(&mut self, mut stream: TcpStream, purpose: T) -> io::Result<usize> {
+        stream.set_nodelay(true)?;
+        server::send_unpaced((&stream).into());
+        // A hundred thousand sockets left in TIME_WAIT would use up the ports that the next drill needs.
+        rustix::net::sockopt::set_socket_linger(&stream, Some(Duration::ZERO))?;
+        let key = self.connections.vacant_key();
+        self.poll.registry().register(&mut stream, Token(key), Interest::READABLE | Interest::WRITABLE)?;
+        let tls = self.credentials.tls().map(Tls::client).transpose()?;
+        Ok(self.connections.insert(Connection { purpose, unread: Vec::new(), unsent: Vec::new(), stream, tls }))
+    }
+}
+
+impl<T> Index<usize> for Sockets<T> {
+    type Output = Connection<T>;
+
+    fn index(&self, key: usize) -> &Connection<T> {
+        &self.connections[key]
+    }
+}
+
+impl<T> IndexMut<usize> for Sockets<T> {
+    fn index_mut(&mut self, key: usize) -> &mut Connection<T> {
+        &mut self.connections[key]
+    }
+}
+
+impl<T> Connection<T> {
+    pub fn is_handshaking(&self) -> bool {
+        self.tls.as_ref().is_some_and(Tls::is_handshaking)
+    }
+
+    pub fn unsent_bytes(&self) -> usize {
+        self.unsent.len()
+    }
+
+    /// Sends what `write` appends to its buffer. An error means that the connection is broken.
+    pub fn send(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> io::Result<()> {
+        let end = self.unsent.len();
+        write(&mut self.unsent);
+        if let Some(tls) = &mut self.tls {
+            tls.seal(&mut self.unsent, end)?;
+        }
+        self.flush()
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        while !self.unsent.is_empty() {
+            match self.stream.write(&self.unsent) {
+                Ok(bytes) => drop(self.unsent.drain(..bytes)),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    fn read(&mut self, scratch: &mut [u8], is_closing: bool) -> io::Result<()> {
+        loop {
+            let bytes = match self.stream.read(scratch) {
+                Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+                Ok(bytes) => bytes,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
+                Err(error) => return Err(error),
+            };
+            match &mut self.tls {
+                None => self.unread.extend_from_slice(&scratch[..bytes]),
+                Some(tls) => {
+                    tls.open(&scratch[..bytes], &mut self.unread)?;
+                    let end = self.unsent.len();
+                    tls.seal(&mut self.unsent, end)?;
+                }
+            }
+            // A short read has emptied the socket, which saves a system call for each answer.
+            if bytes < scratch.len() && !is_closing {
+                return Ok(());
+            }
+        }
+    }
+}
