@@ -52,7 +52,7 @@ nodes must lead two.
 ## Sharing packets between appends and acknowledgements
 
 In a trio a node sends each partner an append and an acknowledgement in every batch interval, in separate packets. We tried two ways
-to join them, in the commit "Try two ways for appends and acknowledgements to share packets", and removed both in the next.
+to join them, in commit ade8a9d, "Try two ways for appends and acknowledgements to share packets", and removed both in the next.
 
 | 12 shards on 12 simulated nodes: packets a second, p50, p99 | 30 µs a packet, syncs of 0.25-0.5 ms | 60 µs a packet, syncs of 1-2 ms |
 | --- | --- | --- |

@@ -39,8 +39,8 @@ Payments stay within their shards, so this shows replication alone.
 | fault on the busiest leader | named slow and leading nothing, after | p99 afterwards, over p99 before |
 | --- | --- | --- |
 | stopped 80 ms of every 100 | 0.40 to 0.47 s | 1.04 at most |
-| 10% of packets dropped | 0.8 to 0.9 s | 1.04 at most |
-| 10% dropped, each holding up its link for 200 ms | 1.2 to 2.2 s | 1.08 at most |
+| 10% of packets dropped | 0.8 to 1.1 s | 1.04 at most |
+| 10% dropped, each holding up its link for 200 ms | 1.4 to 2.5 s | 1.11 at most |
 | any of those on every node | never, and there was no election | |
 
 With real processes: six nodes at 4,000 transfers a second, unoptimised, on 32 cores that other work kept at a load average of
@@ -53,9 +53,10 @@ about 10. One run each. The run with loss came before the mend above.
 
 - While the lossy node still followed, six of its 20 seconds had a p99 of 11 to 27 ms. We did not find out why. Payee checks could
   still go to it.
-- At a load average of 55, the drill's polls saw the leads gone after 0.7 s and 1.1 s.
+- In two later runs, at a load average of about 60, the drill's polls saw the leads gone after 0.6 and 0.7 s of stalls, and after
+  1.1 and 1.7 s of loss. That machine was too noisy to compare p99s.
 - In `equally-slow.toml` no node handed over for slowness. With every link losing 10%, Raft's timers started three elections in 20 s,
-  and the balancer then moved one lead.
+  and the balancer then moved one lead. A second run gave the same counts.
 - Three nodes pinned to a core each were offered 60,000 a second. The p99 reached 224 ms, and none called itself slow.
 - 1,500 seeds of `--faults slow` passed. In the first 40, every seed had a handover for slowness, and seven moved a replica.
 
