@@ -1,22 +1,27 @@
-//! Holds back the calls for a node that has said it is overloaded.
+//! Holds back the calls for a node that is congested, or that has refused one for lack of room.
 //!
-//! If each call backed off by itself, a caller with a million open calls would still send a million retries a
-//! second, and the node would spend itself on refusing them. So they queue here, and only a few go as a trial. Each
-//! answer lets two more through, which finds the node's pace within a few round trips, in ever larger batches.
+//! A congested node sets the caller's [`Pace`], which says *when* the next frame may leave. Calls gather until then,
+//! and share it. A refusal closes the [`Window`], which says *how many* calls may leave.
 
 use std::{collections::VecDeque, time::Duration};
 
 use wire::{TokenId, Unavailable};
 
-/// Calls let through after each pause.
+/// Calls let through after each backoff.
 const TRIAL: usize = 4;
+
+/// A pace is forgotten this long after its next frame could have left.
+const PACE_LASTS: Duration = Duration::from_secs(5);
+
+/// The longest that calls wait for the answer to the frame before.
+const MAX_ANSWER_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Whether a refusal for this reason means that more calls would be refused too.
 pub(crate) fn is_full(reason: Unavailable) -> bool {
     matches!(reason, Unavailable::Overloaded | Unavailable::SearchesFull)
 }
 
-/// Which of a node's calls a throttle holds. A node refuses each token beyond its own share, so each has its own queues.
+/// Which of a node's calls a throttle holds. A node paces and refuses each token by itself, so each has its own queues.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Queue {
     All(TokenId),
@@ -24,48 +29,117 @@ pub(crate) enum Queue {
     Searches(TokenId),
 }
 
+/// One frame at a time: each waits for the answer to the last, and then for the pause that came with that answer.
+struct Pace {
+    next_frame: Duration,
+    /// When the frame that is not answered yet was sent.
+    unanswered: Option<Duration>,
+    /// How long the next frame would wait for that answer. It doubles with each frame that gets none.
+    timeout: Duration,
+}
+
+/// If each refused call backed off by itself, a caller with a million open calls would still send a million retries a
+/// second. So only a few go as a trial, and each answer lets two more through, as in TCP's slow start.
 #[derive(Default)]
-pub(crate) struct Throttle {
-    waiting: VecDeque<u64>,
+struct Window {
     allowed: usize,
     /// Whether the node has refused a call since the last trial.
     has_refused: bool,
-    pub pauses: u8,
-    pub next_trial: Duration,
+    backoffs: u8,
+    next_trial: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct Throttle {
+    waiting: VecDeque<u64>,
+    pace: Option<Pace>,
+    window: Option<Window>,
 }
 
 impl Throttle {
-    /// Whether this call may go now. If not, it is queued.
-    pub fn admit(&mut self, call: u64) -> bool {
-        let is_allowed = self.allowed > 0;
-        if is_allowed {
-            self.allowed -= 1;
-        } else {
+    /// Whether this call may go now. If not, it is queued. One that `is_exempt` waits for no pause.
+    pub fn admit(&mut self, call: u64, is_exempt: bool, now: Duration) -> bool {
+        if !self.has_room() || !is_exempt && !self.is_time(now) {
             self.waiting.push_back(call);
+            return false;
         }
-        is_allowed
+        if let Some(window) = &mut self.window {
+            window.allowed -= 1;
+        }
+        if let Some(pace) = self.pace.as_mut().filter(|pace| !is_exempt && pace.unanswered != Some(now)) {
+            pace.unanswered = Some(now);
+            pace.timeout = (2 * pace.timeout).min(MAX_ANSWER_TIMEOUT);
+            pace.next_frame = now + pace.timeout;
+        }
+        true
+    }
+
+    fn has_room(&self) -> bool {
+        self.window.as_ref().is_none_or(|window| window.allowed > 0)
+    }
+
+    /// Calls that leave at the same instant share a frame.
+    fn is_time(&self, now: Duration) -> bool {
+        self.pace.as_ref().is_none_or(|pace| pace.next_frame <= now || pace.unanswered == Some(now))
     }
 
     /// The next queued call, if one may go.
-    pub fn next(&mut self) -> Option<u64> {
-        self.waiting.pop_front_if(|_| self.allowed > 0)
+    pub fn next(&mut self, now: Duration) -> Option<u64> {
+        (self.has_room() && self.is_time(now)).then(|| self.waiting.pop_front())?
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty()
+    /// Whether it has nothing left to hold back, and can be dropped.
+    pub fn is_spent(&self) -> bool {
+        self.waiting.is_empty() && self.pace.is_none() && self.window.is_none()
     }
 
-    /// Returns whether this is the first refusal since the last trial, which starts a longer pause.
-    pub fn refused(&mut self) -> bool {
-        self.allowed = 0;
-        !std::mem::replace(&mut self.has_refused, true)
+    /// When it must next be ticked.
+    pub fn due(&self) -> Duration {
+        let for_pace = match &self.pace {
+            Some(pace) if self.has_room() && !self.waiting.is_empty() => pace.next_frame,
+            Some(pace) => pace.next_frame + PACE_LASTS,
+            None if self.is_spent() || self.has_room() && !self.waiting.is_empty() => Duration::ZERO,
+            None => Duration::MAX,
+        };
+        self.window.as_ref().map_or(for_pace, |window| window.next_trial.min(for_pace))
     }
 
+    /// `backoff` gives the length of a backoff that follows so many others.
+    pub fn tick(&mut self, now: Duration, backoff: impl FnOnce(u8) -> Duration) {
+        self.pace.take_if(|pace| pace.next_frame + PACE_LASTS <= now);
+        self.window.take_if(|window| window.next_trial <= now && self.waiting.is_empty());
+        if let Some(window) = self.window.as_mut().filter(|window| window.next_trial <= now) {
+            window.allowed = window.allowed.max(TRIAL);
+            window.has_refused = false;
+            window.next_trial = now + backoff(window.backoffs);
+        }
+    }
+
+    /// Takes the pause that came with an answer. Only the first answer to a frame starts one, or later answers could
+    /// extend it again and again.
+    pub fn pause(&mut self, pause: Duration, now: Duration) {
+        if pause.is_zero() {
+            self.pace = None;
+        } else if self.pace.as_ref().is_none_or(|pace| pace.unanswered.is_some()) {
+            self.pace = Some(Pace { next_frame: now + pause, unanswered: None, timeout: pause });
+        }
+    }
+
+    /// Only the first refusal since the last trial starts a longer backoff.
+    pub fn refused(&mut self, now: Duration, backoff: impl FnOnce(u8) -> Duration) {
+        let window = self.window.get_or_insert_default();
+        window.allowed = 0;
+        if !std::mem::replace(&mut window.has_refused, true) {
+            window.next_trial = now + backoff(window.backoffs);
+            window.backoffs = window.backoffs.saturating_add(1);
+        }
+    }
+
+    /// The node has taken a call.
     pub fn answered(&mut self) {
-        self.allowed += if self.has_refused { 1 } else { 2 };
-    }
-
-    pub fn begin_trial(&mut self) {
-        (self.allowed, self.has_refused) = (TRIAL, false);
+        self.window.take_if(|_| self.waiting.is_empty());
+        if let Some(window) = &mut self.window {
+            window.allowed += if window.has_refused { 1 } else { 2 };
+        }
     }
 }

@@ -82,8 +82,8 @@ impl EventLoop {
         Ok(())
     }
 
-    fn wait(&self, start: Instant, now: Instant) -> Duration {
-        if self.links.has_input() || self.gate.has_released() {
+    fn wait(&mut self, start: Instant, now: Instant) -> Duration {
+        if self.links.has_input() || self.clients.has_input() || self.gate.has_released() {
             return Duration::ZERO;
         }
         let for_gate = self.gate.next_due().map_or(MAX_SLEEP, |due| due.saturating_duration_since(now));
@@ -127,10 +127,13 @@ impl EventLoop {
 
     fn read_sockets(&mut self, instant: Instant, now: Now) {
         self.gate.released().for_each(|event| self.node.handle(now, event));
+        let takes_requests = self.node.takes_requests();
         let mut deliver = |event| self.gate.admit(event).into_iter().for_each(|event| self.node.handle(now, event));
         self.links.receive(instant, &mut deliver);
         self.trace.lap("packets");
-        self.clients.requests().for_each(deliver);
+        if takes_requests {
+            self.clients.receive(deliver);
+        }
         self.trace.lap("requests");
     }
 

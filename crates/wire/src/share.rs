@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::Fingerprint;
 
 /// Names the token whose share a request takes. It allows nothing, so two tokens with the same id only have less room.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TokenId(pub u32);
 
 impl TokenId {
@@ -46,13 +46,18 @@ impl Share {
         max_alone + max_alone / HELD_PER_FREE
     }
 
+    /// The most that one holder may have and still take more, while so much is free.
+    pub const fn max_held(free: usize) -> usize {
+        free.saturating_mul(HELD_PER_FREE)
+    }
+
     pub fn held(&self) -> usize {
         self.0.load(Relaxed)
     }
 
     /// Whether the token is within its share. One that holds nothing always is, even with nothing free.
     pub fn is_within(&self, free: usize) -> bool {
-        self.held() <= free.saturating_mul(HELD_PER_FREE)
+        self.held() <= Share::max_held(free)
     }
 
     pub fn claim(&self, amount: usize) -> Claim {
@@ -66,6 +71,13 @@ impl Share {
 pub struct Claim {
     held: Arc<AtomicUsize>,
     amount: usize,
+}
+
+impl Claim {
+    /// What its token holds in all.
+    pub fn held_by_token(&self) -> usize {
+        self.held.load(Relaxed)
+    }
 }
 
 impl Drop for Claim {

@@ -145,7 +145,7 @@ impl Tokens {
             _ if is_new && self.known.len() >= MAX_TOKENS => {
                 Answer::Conflict(format!("a cluster can make {MAX_TOKENS} tokens in its life, and this one has"))
             }
-            (_, &Caller::Client(client, id)) => {
+            (_, &Caller::Client(client, _, id)) => {
                 self.learn(token, env);
                 let is_news = NodesDigest::of(hints.nodes()) != nodes;
                 let answer = Answer::TokenPut(hints.nodes().iter().filter(|_| is_news).cloned().collect());

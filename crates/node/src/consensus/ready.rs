@@ -37,8 +37,7 @@ impl Consensus {
         if !self.raw.has_ready() {
             return Vec::new();
         }
-        let log = &self.raw.raft.raft_log;
-        let unapplied = log.committed.min(log.persisted).saturating_sub(log.applied);
+        let unapplied = self.applicable().saturating_sub(self.raw.raft.raft_log.applied);
         let steps = (1 + unapplied / BACKLOG_STEP).min(MAX_BACKLOG_STEPS);
         self.raw.raft.set_max_committed_size_per_ready(TURN_BYTES * steps);
         let mut ready = self.raw.ready();
@@ -81,6 +80,11 @@ impl Consensus {
         self.raw.advance_append_async(ready);
         self.release_synced(env);
         committed
+    }
+
+    /// The last entry that is both committed and synced here.
+    pub fn applicable(&self) -> u64 {
+        self.raw.raft.raft_log.committed.min(self.raw.raft.raft_log.persisted)
     }
 
     /// Whether `advance` has more to do at once.

@@ -4,6 +4,8 @@ pub(crate) mod archive;
 mod pending;
 mod placement_view;
 
+use std::time::Duration;
+
 use ledger::{GroupId, Query, Shard};
 use placement::NodeLoad;
 use routing::{Calls, Target};
@@ -18,6 +20,7 @@ use crate::{
         batching::BatchTimer,
         budget::{Budget, CopyJob, Priority},
         delay::QueueingDelay,
+        pacing::Pacing,
     },
 };
 
@@ -33,6 +36,7 @@ pub(crate) struct Context {
     pub batch_timer: BatchTimer,
     pub delay: QueueingDelay,
     pub budget: Budget,
+    pub pacing: Pacing,
     /// The highest audit cut that this node has heard of. It spreads like a Lamport clock: see `node::audit`.
     pub cut: u64,
     /// Requests that a replica could not answer after all. They are dispatched again at the end of the turn.
@@ -40,6 +44,11 @@ pub(crate) struct Context {
 }
 
 impl Context {
+    /// How long a request may wait before this node sees it: in its caller's pause, and then in the node's queues.
+    pub fn callers_wait(&self) -> Duration {
+        self.pacing.longest_pause(self.env.now) + self.delay.standing()
+    }
+
     /// Calls another node. `routing` finds it and retries, and the answer goes to whatever `tag` names.
     pub fn call(&mut self, op: PeerOp, target: Target, tag: RpcTag) {
         let now = self.env.now;

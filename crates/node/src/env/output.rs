@@ -3,17 +3,23 @@
 
 use std::collections::BTreeMap;
 
-use wire::{Addr, Answer, Note, Packet, PeerMessage, Response};
+use wire::{Addr, Answer, Note, Packet, PeerMessage, Response, TokenId};
 
 use crate::{ClientId, Effect, SnapshotId, SnapshotWrite};
 
 /// Who waits for an answer, and under which request id.
 #[derive(Clone, Debug, Hash)]
 pub(crate) enum Caller {
-    Client(ClientId, u64),
+    Client(ClientId, TokenId, u64),
     Node(Addr, u64),
     /// A node whose request came through the overlay. The answer returns that way.
     Overlay(Addr, u64),
+}
+
+pub(crate) struct ClientResponse {
+    pub client: ClientId,
+    pub token: TokenId,
+    pub response: Response,
 }
 
 /// The most bulky messages in one packet. Entries, slices and parcels may be megabytes each, and this many stay well
@@ -26,7 +32,7 @@ const PACKET_MESSAGES: usize = 1024;
 pub(crate) struct Output {
     pub effects: Vec<Effect>,
     messages: BTreeMap<Addr, Vec<PeerMessage>>,
-    responses: Vec<Effect>,
+    pub responses: Vec<ClientResponse>,
     overlay_responses: Vec<(Addr, Response)>,
 }
 
@@ -40,7 +46,9 @@ impl Output {
 
     pub fn answer(&mut self, caller: Caller, answer: Answer) {
         match caller {
-            Caller::Client(client, id) => self.responses.push(Effect::Respond(client, Response::new(id, answer))),
+            Caller::Client(client, token, id) => {
+                self.responses.push(ClientResponse { client, token, response: Response::new(id, answer) })
+            }
             Caller::Node(addr, id) => self.send(&addr, PeerMessage::Response(Response::new(id, answer))),
             Caller::Overlay(addr, id) => self.overlay_responses.push((addr, Response::new(id, answer))),
         }
@@ -79,6 +87,6 @@ impl Output {
                 self.effects.push(Effect::Send(to.clone(), packet(std::mem::replace(&mut messages, rest))));
             }
         }
-        self.effects.append(&mut self.responses);
+        self.effects.extend(self.responses.drain(..).map(|it| Effect::Respond(it.client, it.response)));
     }
 }

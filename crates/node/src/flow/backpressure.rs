@@ -1,55 +1,131 @@
-//! Slows a shard whose payments outrun the copy that it is giving.
+//! Slows whoever fills a backlog to the pace of whoever drains it.
 //!
-//! **Invariant:** the changes that wait to be copied are bounded, and so is what a seal leaves to send. A flooded shard
-//! makes changes faster than its receiver imports them, so each round of the copy would be longer than the last. Once
-//! too many wait, only a trickle of commands goes into the log until they are packed. The rest queue, and are refused
-//! as in any overload. A receiver that is silent gains nothing by that, so then the handoff is given up instead.
+//! **Invariant:** no backlog grows beyond its hard limit, and one over its soft limit shrinks while it is drained at
+//! all. Over the soft limit, only half as much is admitted as is drained. But a consumer that has fallen silent would
+//! gain nothing by that, and its outage would spread. So then only the hard limit applies.
 
 use std::time::Duration;
 
-use ledger::Giving;
+use wire::Share;
 
 use crate::config::Limits;
 
-/// While the brake is on, an entry goes this often, so that callers still hear from the shard.
-pub(crate) const TRICKLE_INTERVAL: Duration = Duration::from_millis(100);
-
-/// The commands in such an entry. As payments they make less than a slice of changes; a delivery goes whole.
-pub(crate) fn trickle(limits: &Limits) -> usize {
-    (limits.slice_records as usize).div_ceil(10).min(limits.batch_commands)
+/// The limits on one kind of backlog, in that backlog's own units.
+#[derive(Clone, Copy)]
+pub(crate) struct Bounds {
+    soft: u64,
+    hard: u64,
+    /// A consumer that has drained nothing for this long is silent.
+    silence: Duration,
 }
 
-/// The changes of about 25,000 payments. A sound receiver leaves that many waiting only in a flood.
-const BACKPRESSURE_SLICES: usize = 64;
-/// What is in the log already when the brake goes on comes on top.
-const SEAL_SLICES: usize = 2 * BACKPRESSURE_SLICES;
-const ABORT_SLICES: usize = 8 * BACKPRESSURE_SLICES;
-/// Long enough for the receiver to elect a leader.
-const SILENCE: Duration = Duration::from_secs(1);
-
-/// The changes that wait for the next parcel, in slices.
-#[derive(Clone, Copy)]
-pub(crate) struct CopyBacklog(usize);
-
-impl CopyBacklog {
-    pub fn of(giving: &Giving, limits: &Limits) -> CopyBacklog {
-        CopyBacklog(giving.unpacked_changes().div_ceil(limits.slice_records as usize))
+impl Bounds {
+    /// Receipts that a shard holds for one other shard. The soft limit is about half a second of deliveries. The hard
+    /// limit is that shard's [`Share`] of the outbox, so that one shard's outage leaves room for the others' receipts.
+    pub fn receipts(in_outbox: u64, limits: &Limits) -> Bounds {
+        let free = Share::capacity_for(limits.outbox_receipts as usize).saturating_sub(in_outbox as usize);
+        let hard = Share::max_held(free) as u64;
+        Bounds { soft: (limits.outbox_receipts / 32).max(1), hard, silence: Duration::from_millis(500) }
     }
 
-    /// A seal would cost no more than its two commits.
-    pub fn is_small(self) -> bool {
-        self.0 <= 1
+    /// Changes that wait for the next parcel of a handoff. The soft limit is about 25,000 payments. At the hard limit
+    /// the handoff is aborted. The silence is long enough for the receiver to elect a leader.
+    pub fn uncopied(limits: &Limits) -> Bounds {
+        let soft = 64 * u64::from(limits.slice_records);
+        Bounds { soft, hard: 8 * soft, silence: Duration::from_secs(1) }
     }
 
-    pub fn allows_seal(self) -> bool {
-        self.0 <= SEAL_SLICES
+    /// Records that are not in the archive yet. An archive that is only slow leaves a quarter of the budget for an outage.
+    pub fn unarchived(limits: &Limits) -> Bounds {
+        let hard = limits.unarchived_records;
+        Bounds { soft: hard - hard / 4, hard, silence: Duration::from_secs(1) }
     }
 
-    pub fn needs_backpressure(self, receiver_silence: Duration) -> bool {
-        self.0 > BACKPRESSURE_SLICES && receiver_silence < SILENCE
+    /// Milliseconds for which a leader's oldest request has queued. Admission control bounds their number.
+    pub const QUEUE_TIME: Bounds = Bounds { soft: 100, hard: u64::MAX, silence: Duration::from_millis(500) };
+
+    pub fn soft(self) -> u64 {
+        self.soft
     }
 
-    pub fn is_hopeless(self) -> bool {
-        self.0 > ABORT_SLICES
+    pub fn hard(self) -> u64 {
+        self.hard
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Backpressure {
+    /// What has been drained since the backlog was last under its soft limit, less twice what has been admitted.
+    credit: u64,
+    drained_at: Option<Duration>,
+    observed: u64,
+}
+
+impl Backpressure {
+    pub fn drained(&mut self, amount: u64, now: Duration) {
+        if amount > 0 {
+            self.credit += amount;
+            self.drained_at = Some(now);
+        }
+    }
+
+    /// For a backlog of which only the size can be seen: any fall counts as drained.
+    pub fn observe(&mut self, backlog: u64, now: Duration) {
+        let before = std::mem::replace(&mut self.observed, backlog);
+        self.drained(before.saturating_sub(backlog), now);
+    }
+
+    /// How much may be added to the backlog just now. None if it is not being held back.
+    pub fn room(&mut self, backlog: u64, bounds: Bounds, now: Duration) -> Option<u64> {
+        if backlog >= bounds.hard {
+            Some(0)
+        } else if backlog <= bounds.soft {
+            self.credit = 0;
+            None
+        } else {
+            self.drained_at.filter(|&at| now < at + bounds.silence).map(|_| self.credit.div_ceil(2))
+        }
+    }
+
+    pub fn spend(&mut self, amount: u64) {
+        self.credit = self.credit.saturating_sub(2 * amount);
+    }
+
+    /// Whether `amount` more may be added. If so, it is counted.
+    pub fn admits(&mut self, amount: u64, backlog: u64, bounds: Bounds, now: Duration) -> bool {
+        let has_room = self.room(backlog, bounds, now) != Some(0);
+        if has_room {
+            self.spend(amount);
+        }
+        has_room
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+    const BOUNDS: Bounds = Bounds { soft: 100, hard: 1000, silence: SECOND };
+
+    /// Adds to the backlog for as long as that is admitted, and returns its new size.
+    fn fill(backpressure: &mut Backpressure, backlog: u64, now: Duration) -> u64 {
+        (backlog..).find(|&backlog| !backpressure.admits(1, backlog, BOUNDS, now)).unwrap()
+    }
+
+    #[test]
+    fn a_slow_consumer_holds_the_backlog_at_the_soft_limit_and_a_silent_one_at_the_hard() {
+        let mut backpressure = Backpressure::default();
+        backpressure.drained(1, SECOND);
+        assert_eq!(fill(&mut backpressure, 0, SECOND), 101);
+        assert_eq!(fill(&mut backpressure, 101, 2 * SECOND), 1000);
+    }
+
+    #[test]
+    fn over_the_soft_limit_half_as_much_is_admitted_as_is_drained() {
+        let mut backpressure = Backpressure::default();
+        backpressure.observe(900, SECOND);
+        backpressure.observe(700, SECOND);
+        assert_eq!(fill(&mut backpressure, 700, SECOND), 800);
     }
 }

@@ -5,4 +5,5 @@ pub(crate) mod backpressure;
 pub(crate) mod batching;
 pub(crate) mod budget;
 pub(crate) mod delay;
+pub(crate) mod pacing;
 pub(crate) mod shares;

@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use ledger::{Collected, Collecting, Command, FileId, Forgetting, GroupId};
+use ledger::{Collected, Collecting, Command, FileId, Forgetting, GroupId, Shard};
 use rand::Rng;
 
 use super::proposals::{Proposals, Waiter};
@@ -13,7 +13,10 @@ use crate::{
     ArchiveTask,
     context::Context,
     env::Env,
-    flow::budget::{Job, Priority},
+    flow::{
+        backpressure::{Backpressure, Bounds},
+        budget::{Job, Priority},
+    },
     group::Group,
 };
 
@@ -38,6 +41,7 @@ pub(super) struct Archiving {
     appended: u64,
     /// The most records that have lately been added between two steps.
     inflow: u64,
+    backpressure: Backpressure,
     job: Job,
     next_file: Duration,
     next_pass: Duration,
@@ -69,6 +73,7 @@ impl Archiving {
             forgets: 0,
             appended: 0,
             inflow: 0,
+            backpressure: Backpressure::default(),
             job: Job::default(),
             next_file: now,
             next_pass: now,
@@ -76,6 +81,7 @@ impl Archiving {
     }
 
     pub fn advance(&mut self, proposals: &mut Proposals, group: &Group, cx: &mut Context) {
+        self.backpressure.observe(group.shard.unarchived(), cx.env.now);
         if group.shard.served().is_none() || !self.job.is_due(&mut cx.env) {
             return;
         }
@@ -85,6 +91,11 @@ impl Archiving {
         if has_worked {
             cx.budget.spend(&mut self.job, Priority::Low, &cx.delay, &mut cx.env);
         }
+    }
+
+    /// Whether a new transfer may add its records, the payer's and the payee's. If so, they are counted.
+    pub fn admits_transfer(&mut self, shard: &Shard, env: &Env) -> bool {
+        self.backpressure.admits(2, shard.unarchived(), Bounds::unarchived(&env.config.limits), env.now)
     }
 
     pub fn written(&mut self, written: FileId, is_durable: bool) {

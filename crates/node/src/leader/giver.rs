@@ -18,7 +18,7 @@ use crate::{
     context::{Context, LeaderRpc},
     env::Env,
     flow::{
-        backpressure::CopyBacklog,
+        backpressure::Bounds,
         budget::{CopyJob, Priority},
     },
     group::Group,
@@ -154,11 +154,6 @@ impl Giver {
         self.stage < Stage::Sealed && self.packed_at.is_some_and(|packed_at| env.now - packed_at <= CONVERGE_TIMEOUT)
     }
 
-    pub fn needs_backpressure(&self, group: &Group, env: &Env) -> bool {
-        let backlog = group.shard.giving().map(|giving| CopyBacklog::of(giving, &env.config.limits));
-        backlog.is_some_and(|backlog| backlog.needs_backpressure(env.now - self.heard_at))
-    }
-
     /// Sends the receiver what it lacks.
     pub fn send(&mut self, group: &Group, cx: &mut Context) {
         let Some(giving) = group.shard.giving() else { return };
@@ -244,10 +239,14 @@ impl Giver {
         if giving.is_sealed() || self.oldest_parcel(giving) < giving.next_parcel() {
             return None;
         }
-        let backlog = CopyBacklog::of(giving, &cx.env.config.limits);
+        // With one slice of changes a seal costs no more than its two commits. Under backpressure the backlog is the
+        // soft limit, and what was in the log when that was reached.
+        let (backlog, limits) = (giving.unpacked_changes() as u64, &cx.env.config.limits);
+        let (is_small, is_bounded) =
+            (backlog <= limits.slice_records.into(), backlog <= 2 * Bounds::uncopied(limits).soft());
         let is_fresh = self.imported > 0 && cx.env.now - self.heard_at < IDLE_INTERVAL;
         let has_waited = self.rounds >= MAX_ROUNDS || !self.is_about_to_seal(&cx.env);
-        if !is_held && is_fresh && (ready && backlog.is_small() || has_waited && backlog.allows_seal()) {
+        if !is_held && is_fresh && (ready && is_small || has_waited && is_bounded) {
             return Some(Step::Seal(handoff));
         }
         let round = self.pack(proposals, group, cx)?;
@@ -297,7 +296,9 @@ impl Giver {
             _ if giving.is_sealed() => None,
             ReceiverState::Refused(reason) => Some(reason.clone()),
             _ if env.now - self.heard_at > env.config.limits.abort_after => Some("the receiver does not answer".into()),
-            _ if CopyBacklog::of(giving, &env.config.limits).is_hopeless() => Some("the copy is too far behind".into()),
+            _ if giving.unpacked_changes() as u64 >= Bounds::uncopied(&env.config.limits).hard() => {
+                Some("the copy is too far behind".into())
+            }
             _ => self.withdrawn.map(String::from),
         }
     }

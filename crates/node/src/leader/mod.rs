@@ -137,8 +137,7 @@ impl Leader {
             self.archiving.advance(&mut self.proposals, group, cx);
         }
         cx.env.profiler.charge(Work::Archive);
-        let is_throttled = self.giver.as_ref().is_some_and(|giver| giver.needs_backpressure(group, &cx.env));
-        self.proposals.propose(is_throttled, group, cx);
+        self.proposals.propose(group, cx);
         cx.env.profiler.charge(Work::Lead);
     }
 

@@ -86,13 +86,15 @@ impl Leader {
         }
 
         let Placement { load, scaler, .. } = &mut self.placement;
+        // By Little's law, so many more are on their way.
+        let open_requests = self.proposals.len() + (load.ops() as f32 * cx.callers_wait().as_secs_f32()) as usize;
         let (view, rng) = cx.placement_view();
         if let Some(giver) = self.giver.as_mut().filter(|_| placement::is_split_urgent(load, &view)) {
             giver.make_urgent();
         }
         // The node's total is from before the new sample, so this shard's part of it must be too.
         let other_load = view.load.leader_load.saturating_sub(load.leader_load());
-        if !load.tick(self.proposals.len(), &shard_view(group), &view, rng) {
+        if !load.tick(open_requests, &shard_view(group), &view, rng) {
             return;
         }
         if let Some(giver) = self.giver.as_mut().filter(|giver| scaler.should_abort(giver.handoff(), load, &view)) {

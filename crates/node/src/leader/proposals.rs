@@ -7,16 +7,23 @@
 use std::{collections::VecDeque, time::Duration};
 
 use ledger::{AccountId, Collected, Command};
+use wire::Claim;
 
 use crate::{
     context::{Context, PendingRequest},
-    env::wal::encode,
-    flow::backpressure::{TRICKLE_INTERVAL, trickle},
+    env::{Env, wal::encode},
+    flow::backpressure::{Backpressure, Bounds},
     group::{Batch, Group},
 };
 
 /// The depth of the pipeline: how many entries may be proposed and not yet applied.
 const MAX_IN_FLIGHT: usize = 32;
+
+/// What a payment adds to the changes that a handoff must copy. A credit adds about half as many.
+const CHANGES_PER_COMMAND: u64 = 6;
+
+/// A token that holds less than this share of a slow queue is not to blame for it, and is still admitted.
+const BLAMELESS_SHARE: usize = 64;
 
 /// Who is told the result of a command.
 pub(super) enum Waiter {
@@ -32,6 +39,8 @@ pub(super) enum Waiter {
 pub(super) struct Proposal {
     index: u64,
     proposed: Duration,
+    /// When it was first seen to be committed and still not applied.
+    committed: Option<Duration>,
     /// One waiter for each command in the entry, in order.
     pub waiters: Vec<Waiter>,
     pub reads: Vec<(AccountId, PendingRequest)>,
@@ -46,7 +55,12 @@ pub(super) struct Proposals {
     /// The earliest deadline of any queued command or read. None if nothing is queued.
     due: Option<Duration>,
     in_flight: VecDeque<Proposal>,
-    last_entry: Duration,
+    /// How long the oldest request has queued for this node, as of the last turn.
+    queue_time: Duration,
+    /// Keeps that time short.
+    queue: Backpressure,
+    /// Keeps commands from changing a moving range faster than the handoff copies it.
+    copy: Backpressure,
     /// The number of the last audit cut that this leader proposed.
     cut: u64,
     own_steps: u64,
@@ -84,41 +98,71 @@ impl Proposals {
         self.len
     }
 
-    pub fn propose(&mut self, is_throttled: bool, group: &mut Group, cx: &mut Context) {
+    /// Whether a client's request may join the queue. If so, it is counted.
+    pub fn admits(&mut self, claim: &Claim, now: Duration) -> bool {
+        claim.held_by_token() < self.len / BLAMELESS_SHARE
+            || self.queue.admits(1, self.queue_time.as_millis() as u64, Bounds::QUEUE_TIME, now)
+    }
+
+    /// Requests queue to be proposed, when the next entry cannot hold them all, and again to be applied. The time
+    /// between is replication, which a shorter queue would not speed up.
+    fn measure_queue(&mut self, limit: usize, group: &Group, now: Duration) {
+        let committed = group.consensus.applicable();
+        for proposal in self.in_flight.iter_mut().take_while(|proposal| proposal.index <= committed) {
+            proposal.committed.get_or_insert(now);
+        }
+        let to_apply = self.in_flight.front().and_then(|proposal| proposal.committed);
+        let to_propose = self.commands.iter().take_while(|_| self.commands.len() > limit).find_map(|it| match it {
+            (_, Waiter::Caller(request)) => Some(request.arrival()),
+            _ => None,
+        });
+        self.queue_time = now - to_apply.into_iter().chain(to_propose).fold(now, Duration::min);
+    }
+
+    /// The most commands that the next entry may hold, besides a step.
+    fn entry_limit(&mut self, group: &Group, env: &Env) -> usize {
+        let unsealed = group.shard.giving().filter(|giving| !giving.is_sealed());
+        let backlog = unsealed.map_or(0, |giving| giving.unpacked_changes() as u64);
+        self.copy.observe(backlog, env.now);
+        let room = self.copy.room(backlog, Bounds::uncopied(&env.config.limits), env.now).unwrap_or(u64::MAX);
+        env.config.limits.batch_commands.min(room.div_ceil(CHANGES_PER_COMMAND) as usize)
+    }
+
+    pub fn propose(&mut self, group: &mut Group, cx: &mut Context) {
+        let limit = self.entry_limit(group, &cx.env);
+        self.measure_queue(limit, group, cx.env.now);
         let Some(due) = self.due else { return };
-        if self.in_flight.len() >= MAX_IN_FLIGHT || !group.consensus.can_propose() {
+        let is_held_back = limit == 0 && self.steps.is_empty() && self.reads.is_empty();
+        if is_held_back || self.in_flight.len() >= MAX_IN_FLIGHT || !group.consensus.can_propose() {
             return;
         }
-        if is_throttled && self.steps.is_empty() && !cx.env.is_due(self.last_entry + TRICKLE_INTERVAL) {
-            return;
-        }
-        let limit = if is_throttled { trickle(&cx.env.config.limits) } else { cx.env.config.limits.batch_commands };
-        let may_linger = self.steps.is_empty() && self.commands.len() < limit;
+        let may_linger = self.steps.is_empty() && self.commands.len() < cx.env.config.limits.batch_commands;
         if may_linger && !cx.env.is_due(cx.batch_timer.next(cx.env.now).max(due)) {
             return;
         }
 
         // One step goes in each entry, because a replica applies a whole entry in one turn and a step may be large.
         // Steps keep their order, which `ParcelDedup` relies on.
+        let mut ahead = 0;
         if let Some(step) = self.steps.pop_front() {
             self.commands.push_front(step);
+            ahead += 1;
         }
         // Anything queued may have been caused after another shard took this cut, so the cut goes first.
         if std::mem::replace(&mut self.cut, cx.cut) < cx.cut {
             self.commands.push_front((Command::Cut(cx.cut), Waiter::Nobody));
             self.len += 1;
+            ahead += 1;
         }
         let room = self.commands.len().min(limit);
         let (mut commands, mut waiters, mut work) = (Vec::with_capacity(room), Vec::with_capacity(room), 0);
-        while let Some((command, waiter)) = self.commands.pop_front_if(|_| work < limit) {
+        while let Some((command, waiter)) = self.commands.pop_front_if(|_| commands.len() < ahead || work < limit) {
             work += match &command {
                 Command::Deliver(delivery) => 1 + delivery.receipts.len(),
                 Command::Archived(_, Collected { spans, .. }) | Command::Forget(spans) => {
                     spans.iter().map(|span| (span.end - span.start) as usize).sum()
                 }
-                // A cut counts as no work. Otherwise it could push the step behind it into the next entry, where the
-                // following step would overtake it.
-                Command::Cut(_) => 0,
+                Command::Cut(_) | Command::Handoff(_) => 0,
                 _ => 1,
             };
             commands.push(command);
@@ -128,10 +172,11 @@ impl Proposals {
         self.in_flight.push_back(Proposal {
             index,
             proposed: cx.env.now,
+            committed: None,
             waiters,
             reads: std::mem::take(&mut self.reads),
         });
-        self.last_entry = cx.env.now;
+        self.copy.spend(work as u64 * CHANGES_PER_COMMAND);
         cx.batch_timer.record_proposal(cx.env.now);
         if self.commands.is_empty() && self.steps.is_empty() {
             self.due = None;
@@ -148,7 +193,9 @@ impl Proposals {
         cx.batch_timer.committed(cx.env.now - proposal.proposed);
         cx.env.profiler.committed(cx.env.now - proposal.proposed);
         self.own_steps -= proposal.waiters.iter().filter(|waiter| matches!(waiter, Waiter::Step)).count() as u64;
-        self.len -= proposal.waiters.len() + proposal.reads.len();
+        let answered = proposal.waiters.len() + proposal.reads.len();
+        self.len -= answered;
+        self.queue.drained(answered as u64, cx.env.now);
         proposal
     }
 
@@ -156,6 +203,7 @@ impl Proposals {
         let queued = Proposal {
             index: 0,
             proposed: Duration::ZERO,
+            committed: None,
             waiters: self.steps.into_iter().chain(self.commands).map(|(_, waiter)| waiter).collect(),
             reads: self.reads,
         };

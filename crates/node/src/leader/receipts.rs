@@ -22,6 +22,7 @@ use super::proposals::{Proposals, Waiter};
 use crate::{
     context::{Context, LeaderRpc},
     env::Env,
+    flow::backpressure::{Backpressure, Bounds},
     group::Group,
 };
 
@@ -29,10 +30,6 @@ use crate::{
 const MAX_IN_FLIGHT: usize = 8;
 /// Nobody waits for credited receipts to be dropped, so that may wait this long for an entry that goes anyway.
 const ACKNOWLEDGE_WITHIN: Duration = Duration::from_millis(200);
-/// A queue is long with this share of the receipts that a shard may hold: about half a second of deliveries.
-const LONG_QUEUE_SHARE: u64 = 32;
-/// A shard that takes no delivery for this long may be out, and transfers to it must then go on.
-const ALLOWANCE_LASTS: Duration = Duration::from_millis(500);
 /// Receipts sorted in one turn, so that a long backlog cannot hold the thread.
 const SORTED_PER_TURN: usize = 16_384;
 
@@ -46,6 +43,8 @@ pub(super) struct ReceiptSender {
     credited: BTreeMap<Stream, Vec<u64>>,
     /// Whether receipts are left to sort, which does not wait for the next round.
     has_backlog: bool,
+    /// For each of `prefixes`.
+    backpressure: BTreeMap<Prefix, Backpressure>,
 }
 
 #[derive(Default)]
@@ -62,7 +61,6 @@ struct DeliveryQueue {
     filled: u64,
     /// In the order sent.
     in_flight: Vec<Sent>,
-    allowance: Option<Allowance>,
 }
 
 /// The range of numbers in one delivery.
@@ -70,13 +68,6 @@ struct DeliveryQueue {
 struct Sent {
     after: u64,
     through: u64,
-}
-
-/// What a long queue may still take, until its next delivery is answered or is overdue.
-#[derive(Clone, Copy)]
-struct Allowance {
-    receipts: usize,
-    until: Duration,
 }
 
 impl ReceiptSender {
@@ -87,6 +78,7 @@ impl ReceiptSender {
         if self.layout != cx.hints.layout() {
             self.layout = cx.hints.layout();
             self.prefixes = cx.hints.routes().spans().map(|(prefix, _)| prefix).collect();
+            self.backpressure.retain(|prefix, _| self.prefixes.contains(prefix));
             self.streams.retain(|&stream, _| group.shard.outboxes().any(|(held, _)| held == stream));
             self.streams.values_mut().for_each(|queues| queues.divide(&self.prefixes));
         }
@@ -120,15 +112,13 @@ impl ReceiptSender {
         }
     }
 
-    /// Whether a new transfer may add a receipt for this key, which is then counted. The outbox is large so that payments
-    /// outlive an outage of their payee's shard. A flood that filled it would take many seconds to settle, so a long queue
-    /// whose shard does answer takes only half as many as it delivers.
-    pub fn admits(&mut self, payee: Key, env: &Env) -> bool {
-        let Some(prefix) = prefix_of(payee, &self.prefixes) else { return true };
-        let queues = self.streams.values_mut().filter_map(|queues| queues.by_prefix.get_mut(&prefix));
-        let mut allowances =
-            queues.filter_map(|queue| queue.allowance.as_mut()).filter(|allowance| env.now < allowance.until);
-        allowances.all(|allowance| allowance.receipts.checked_sub(1).map(|left| allowance.receipts = left).is_some())
+    /// Whether a new transfer may add a receipt for this key to an outbox that holds `in_outbox`. If so, it is counted.
+    pub fn admits(&mut self, payee: Key, in_outbox: u64, env: &Env) -> bool {
+        let bounds = Bounds::receipts(in_outbox, &env.config.limits);
+        let Some(prefix) = prefix_of(payee, &self.prefixes) else { return in_outbox < bounds.hard() };
+        let queues = self.streams.values().filter_map(|queues| queues.by_prefix.get(&prefix));
+        let backlog = queues.map(|queue| queue.numbers.len() as u64).sum();
+        self.backpressure.entry(prefix).or_default().admits(1, backlog, bounds, env.now)
     }
 
     pub fn answered(&mut self, delivery: &Delivery, answer: Answer, env: &Env) {
@@ -139,12 +129,7 @@ impl ReceiptSender {
         let queues = self.streams.get_mut(&delivery.stream);
         if let Some(queue) = queues.and_then(|queues| queues.by_prefix.get_mut(&delivery.prefix)) {
             queue.answered(delivery, &credited);
-            if !credited.is_empty() {
-                let limits = &env.config.limits;
-                let is_long = queue.numbers.len() as u64 > (limits.outbox_receipts / LONG_QUEUE_SHARE).max(1);
-                let allowance = Allowance { receipts: credited.len().div_ceil(2), until: env.now + ALLOWANCE_LASTS };
-                queue.allowance = is_long.then_some(allowance);
-            }
+            self.backpressure.entry(delivery.prefix).or_default().drained(credited.len() as u64, env.now);
         }
         if !credited.is_empty() {
             self.credited.entry(delivery.stream).or_default().extend(credited);

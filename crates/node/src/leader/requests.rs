@@ -28,6 +28,9 @@ impl Leader {
             _ if group.consensus.roster().voters.len() < cx.env.cluster_config().replicas.into() => {
                 Err(Answer::Retry(Unavailable::TooFewNodes))
             }
+            _ if request.claim.as_ref().is_some_and(|claim| !self.proposals.admits(claim, cx.env.now)) => {
+                Err(Answer::Retry(Unavailable::Overloaded))
+            }
             &Op::Pay(transfer) => match self.reason_to_defer(transfer, request.absence, shard, cx) {
                 Some(reason) => Err(Answer::Retry(reason)),
                 None => Ok(Command::Pay {
@@ -98,17 +101,17 @@ impl Leader {
         shard: &Shard,
         cx: &Context,
     ) -> Option<Unavailable> {
-        let (limits, payee) = (&cx.env.config.limits, transfer.to.key());
-        let is_new = || shard.is_new(transfer.from, transfer.id, absence);
-        let mut has_no_room_for_receipt =
-            || shard.receipts() >= limits.outbox_receipts || !self.receipts.admits(payee, &cx.env) && is_new();
-        if transfer.id.date() > cx.peers.latest_time(cx.env.now).plus(FUTURE_TOLERANCE) && is_new() {
-            Some(Unavailable::FutureId)
-        } else if !shard.serves(payee) && has_no_room_for_receipt() {
-            Some(Unavailable::Crowded)
+        let (env, payee) = (&cx.env, transfer.to.key());
+        let reason = if transfer.id.date() > cx.peers.latest_time(env.now).plus(FUTURE_TOLERANCE) {
+            Unavailable::FutureId
+        } else if !shard.serves(payee) && !self.receipts.admits(payee, shard.receipts(), env) {
+            Unavailable::Crowded
+        } else if !self.archiving.admits_transfer(shard, env) {
+            Unavailable::ArchiveBehind
         } else {
-            (shard.unarchived() >= limits.unarchived_records && is_new()).then_some(Unavailable::ArchiveBehind)
-        }
+            return None;
+        };
+        shard.is_new(transfer.from, transfer.id, absence).then_some(reason)
     }
 
     /// Answers the callers of the entry just applied.
@@ -159,7 +162,7 @@ fn has_memory_for(account: AccountId, group: &Group, cx: &Context) -> bool {
 fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Group, cx: &mut Context) {
     let answer = match (result, &request.op) {
         (Ok(Applied::Paid { outcome, replayed }), _) => {
-            cx.load.record_payment(cx.env.now - request.arrival());
+            cx.load.record_payment(cx.callers_wait() + (cx.env.now - request.arrival()));
             cx.env.metrics.paid(outcome, replayed, cx.env.now - request.arrival());
             Answer::Paid { outcome, replayed }
         }

@@ -16,6 +16,13 @@ impl Node {
         self.cx.env.now < self.overloaded_until || self.cx.delay.is_congested()
     }
 
+    /// Whether the driver should read more from its clients. A congested node first answers what it has committed.
+    /// Requests that wait in their sockets meanwhile cost it nothing, where a refusal would cost as much as an answer.
+    pub fn takes_requests(&self) -> bool {
+        let mut led = self.replicas.values().filter(|replica| replica.leader.is_some());
+        !self.cx.delay.is_congested() || led.all(|it| it.group.applied.index >= it.group.consensus.applicable())
+    }
+
     pub(crate) fn admit(&mut self, caller: Caller, Request { relay, token, op, .. }: Request) {
         // Handoffs and deliveries are how an overloaded node gets out of it, so they are refused last.
         let limit = self.cx.env.config.limits.open_requests
@@ -73,7 +80,7 @@ impl Node {
     /// An operator who has heard "done" may cut the power.
     fn answer_once_synced(&mut self, caller: Caller, answer: Answer) {
         match caller {
-            Caller::Client(client, id) => {
+            Caller::Client(client, _, id) => {
                 self.cx.env.wal.after_sync(Effect::Respond(client, Response::new(id, answer)))
             }
             Caller::Node(..) | Caller::Overlay(..) => self.cx.env.output.answer(caller, answer),

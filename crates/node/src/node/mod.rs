@@ -34,7 +34,7 @@ use crate::{
         profile::{Profile, Profiler, Work},
         wal::{Record, Wal},
     },
-    flow::{batching::BatchTimer, budget::Budget, delay::QueueingDelay},
+    flow::{batching::BatchTimer, budget::Budget, delay::QueueingDelay, pacing::Pacing},
     replica::{Replica, recovery::Recovered},
 };
 
@@ -88,6 +88,7 @@ impl Node {
             batch_timer: BatchTimer::default(),
             budget: Budget::default(),
             delay: QueueingDelay::default(),
+            pacing: Pacing::default(),
             cut: 0,
             returned: Vec::new(),
         };
@@ -116,7 +117,7 @@ impl Node {
         self.cx.env.now = now.elapsed;
         self.cx.env.wake_by(now.elapsed);
         match event {
-            Event::Request(client, request) => self.admit(Caller::Client(client, request.id), request),
+            Event::Request(client, request) => self.admit(Caller::Client(client, request.token, request.id), request),
             Event::Packet(from, packet) => self.receive_packet(&from, packet),
             Event::Disconnected(node) => self.disconnected(&node),
             Event::Logged(write) => self.cx.env.wal.synced(write),
@@ -127,6 +128,8 @@ impl Node {
                 self.replicas.values_mut().for_each(|replica| replica.snapshot_finished(file, &mut self.cx))
             }
             Event::Archive(result) => self.hear_archive(result),
+            // A node that keeps callers waiting has no time to spare, however their pauses spread its work.
+            Event::Busy(_) if self.cx.callers_wait() > placement::params::SLOW_LATENCY => self.cx.load.report(1.0),
             Event::Busy(share) => self.cx.load.report(share),
             Event::Waited(waited) => self.cx.delay.record(now.elapsed, waited),
             Event::Health(sample) => self.cx.load.sample_health(sample, &self.cx.peers, now.elapsed),
@@ -175,7 +178,8 @@ impl Node {
         let (cluster, leader_load, cut) =
             (cx.env.cluster_config.map(|cluster_config| cluster_config.cluster), cx.load.leader_load, cx.cut);
         let (reaches_archive, condition, tokens) = (cx.archive.is_reached(), cx.condition(), self.tokens.version());
-        let queueing_ms = cx.delay.standing().as_millis().try_into().unwrap_or(u16::MAX);
+        cx.pacing.pace(&mut cx.env.output.responses, &cx.delay, cx.env.now);
+        let queueing_ms = cx.delay.longest().as_millis().try_into().unwrap_or(u16::MAX);
         cx.env.output.flush(|messages| Packet {
             cluster,
             clock: now.wall,

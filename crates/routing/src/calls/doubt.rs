@@ -12,7 +12,7 @@
 use std::{sync::Arc, time::Duration};
 
 use ledger::{Key, Prefix};
-use wire::{Addr, Answer, Op, Request, Route, RouteVersion};
+use wire::{Addr, Answer, Op, Request, Route, RouteVersion, TokenId};
 
 use super::{Call, Calls, retry::SILENCE};
 use crate::{Routes, target::Contacts};
@@ -95,6 +95,11 @@ impl<T> Calls<T> {
         let lag = Duration::from_millis(lag_ms.into());
         self.health.note_lag(now, lag);
         let Some((&which, doubt)) = self.doubts.iter().find(|(_, doubt)| doubt.id == id) else { return };
+        if 2 * lag >= SILENCE {
+            // The leader's own request for a pause is stuck behind its queue.
+            self.pace(now, &doubt.leader().clone(), TokenId::NONE, lag_ms);
+        }
+        let doubt = &self.doubts[&which];
         let quiet_since = doubt.quiet_since.filter(|&since| self.health.of(doubt.next_hop()).heard <= since);
         if from == doubt.leader() {
             self.change_path(now, routes, which, Path::Direct);

@@ -127,6 +127,7 @@ impl<T> Calls<T> {
         if let Some(sent) = call.sent_to(from) {
             self.health.note_round_trip(from, now.saturating_sub(sent));
         }
+        self.pace(now, from, call.token, response.pause_ms);
         let queue = call.queue_at(from);
         let has_room = !matches!(response.answer, Answer::Retry(reason) if is_full(reason));
         let mut ended = None;
@@ -144,7 +145,7 @@ impl<T> Calls<T> {
         }
         // Only now: this call may be queued itself, and would lose its place if its turn came while it was out.
         if has_room && !self.throttles.is_empty() {
-            self.ease(now, routes, &(from.clone(), queue), Throttle::answered);
+            self.ease(now, routes, &(from.clone(), queue));
         }
         ended
     }
@@ -181,7 +182,7 @@ impl<T> Calls<T> {
     }
 
     pub fn next_tick(&self) -> Option<Duration> {
-        let trials = self.throttles.values().map(|throttle| throttle.next_trial);
+        let trials = self.throttles.values().map(Throttle::due);
         trials.chain(self.open.next_due()).min()
     }
 

@@ -66,7 +66,7 @@ impl<T> Calls<T> {
     }
 
     pub(super) fn send_to(&mut self, now: Duration, node: Addr, relay: bool, mut call: Box<Call<T>>) {
-        if !self.admit(&node, &call) {
+        if !self.admit(now, &node, &call) {
             call.attempt = None;
             return self.park(call.deadline, call);
         }

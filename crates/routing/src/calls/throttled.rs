@@ -1,61 +1,72 @@
-//! Calls that wait in a [`Throttle`].
+//! Calls that wait in a [`Throttle`](crate::throttle::Throttle).
 //!
-//! Such a call has no attempt, and its own timer is its deadline. It is not forgotten, because a throttle has a timer
-//! too, and is dropped only when it is empty.
+//! Such a call has no attempt, so the time that it waits here is never taken for a node's silence. Its own timer is its
+//! deadline. It is not forgotten, because a throttle has a timer too, and is dropped only when it is empty.
 
 use std::time::Duration;
 
-use wire::Addr;
+use wire::{Addr, TokenId};
 
 use super::{
     Call, Calls,
     retry::{OVERLOAD_BACKOFF, backoff},
 };
-use crate::{
-    Routes,
-    throttle::{Queue, Throttle},
-};
+use crate::{Routes, throttle::Queue};
 
 impl<T> Calls<T> {
     /// `node` had no room for the call. It is queued, and so is every later one of its kind for that node.
     pub(super) fn throttle(&mut self, now: Duration, node: &Addr, call: Box<Call<T>>) {
         let throttle = self.throttles.entry((node.clone(), call.queue_at(node))).or_default();
-        if throttle.refused() {
-            throttle.next_trial = now + backoff(OVERLOAD_BACKOFF, throttle.pauses, &mut self.rng);
-            throttle.pauses = throttle.pauses.saturating_add(1);
-        }
+        throttle.refused(now, |backoffs| backoff(OVERLOAD_BACKOFF, backoffs, &mut self.rng));
         self.send_to(now, node.clone(), false, call);
     }
 
-    /// Whether the call may go to `node` now. If not, it is queued.
-    pub(super) fn admit(&mut self, node: &Addr, call: &Call<T>) -> bool {
-        self.throttles.is_empty()
-            || self.throttles.get_mut(&(node.clone(), call.queue_at(node))).is_none_or(|it| it.admit(call.id))
+    /// Takes the pause that `node` asks for before the next frame. Zero ends its pacing.
+    pub(super) fn pace(&mut self, now: Duration, node: &Addr, token: TokenId, pause_ms: u16) {
+        if pause_ms > 0 || !self.throttles.is_empty() {
+            let which = (node.clone(), Queue::All(token));
+            if pause_ms > 0 || self.throttles.contains_key(&which) {
+                self.throttles.entry(which).or_default().pause(Duration::from_millis(pause_ms.into()), now);
+            }
+        }
     }
 
-    /// Makes a trial of each throttle whose pause is over.
+    /// Whether the call may go to `node` now. If not, it is queued. A question about the cluster is never paused.
+    pub(super) fn admit(&mut self, now: Duration, node: &Addr, call: &Call<T>) -> bool {
+        if self.throttles.is_empty() {
+            return true;
+        }
+        let throttle = self.throttles.get_mut(&(node.clone(), call.queue_at(node)));
+        throttle.is_none_or(|throttle| throttle.admit(call.id, call.op.key().is_none(), now))
+    }
+
+    /// The node has taken a call from this queue, so more may follow.
+    pub(super) fn ease(&mut self, now: Duration, routes: &Routes, which: &(Addr, Queue)) {
+        if let Some(throttle) = self.throttles.get_mut(which) {
+            throttle.answered();
+            self.release(now, routes, which);
+        }
+    }
+
     pub(super) fn retry_throttled(&mut self, now: Duration, routes: &Routes) {
-        while let Some((which, throttle)) = self.throttles.iter_mut().find(|(_, throttle)| throttle.next_trial <= now) {
-            throttle.next_trial = now + backoff(OVERLOAD_BACKOFF, throttle.pauses, &mut self.rng);
+        while let Some((which, throttle)) = self.throttles.iter_mut().find(|(_, throttle)| throttle.due() <= now) {
+            throttle.tick(now, |backoffs| backoff(OVERLOAD_BACKOFF, backoffs, &mut self.rng));
             let which = which.clone();
-            self.ease(now, routes, &which, Throttle::begin_trial);
+            self.release(now, routes, &which);
         }
     }
 
-    /// Lets more calls through a throttle, if there is one. Those that now belong elsewhere all leave.
-    pub(super) fn ease(&mut self, now: Duration, routes: &Routes, which: &(Addr, Queue), by: fn(&mut Throttle)) {
-        let Some(throttle) = self.throttles.get_mut(which) else { return };
-        if throttle.is_empty() {
-            self.throttles.remove(which);
-            return;
-        }
-        by(throttle);
-        while let Some(id) = self.throttles.get_mut(which).and_then(Throttle::next) {
+    /// Sends what a throttle lets through. Calls that now belong elsewhere all leave.
+    fn release(&mut self, now: Duration, routes: &Routes, which: &(Addr, Queue)) {
+        while let Some(id) = self.throttles.get_mut(which).and_then(|throttle| throttle.next(now)) {
             // A late answer may have ended it, or sent it on.
             if self.open.get(id).is_some_and(|call| call.attempt.is_none()) {
                 let call = self.open.remove(id).expect("an open call is missing from the timer queue");
                 self.send(now, routes, call);
             }
+        }
+        if self.throttles.get(which).is_some_and(|throttle| throttle.is_spent()) {
+            self.throttles.remove(which);
         }
     }
 }

@@ -31,7 +31,7 @@ use crate::{
 const ACCEPTS: usize = 64;
 const HANDSHAKES: usize = 8;
 const CLIENT_READS: usize = 512;
-const CLIENT_REQUESTS: usize = 8192;
+const CLIENT_REQUESTS: usize = 2048;
 
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -144,11 +144,11 @@ impl Clients {
             }
         }
         for _ in 0..self.ready.len().min(CLIENT_READS) {
-            let (id, _) = self.ready.pop_front().expect("the ready queue is shorter than its count");
-            self.read(id, events);
             if events.len() >= CLIENT_REQUESTS {
                 break;
             }
+            let (id, _) = self.ready.pop_front().expect("the ready queue is shorter than its count");
+            self.read(id, events);
         }
         peers
     }

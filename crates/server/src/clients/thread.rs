@@ -6,7 +6,7 @@ use std::{
     sync::{
         Arc,
         atomic::{AtomicU32, Ordering},
-        mpsc::{self, Receiver, Sender, SyncSender},
+        mpsc::{self, Receiver, Sender, SyncSender, TrySendError},
     },
     thread,
     time::{Duration, Instant},
@@ -28,12 +28,20 @@ use crate::{
 /// Batches of requests that may wait for the event loop. Beyond this, requests wait in their sockets.
 const QUEUED_BATCHES: usize = 4;
 
+/// The event loop takes no further batch in a pass once it has this many requests, so that heartbeats wait for few.
+const REQUESTS_PER_PASS: usize = 1024;
+
+/// How soon a batch for which the event loop had no room is offered again. Responses are sent meanwhile.
+const OFFER_INTERVAL: Duration = Duration::from_millis(1);
+
 /// An idle thread wakes this often, to report its utilization.
 const MAX_SLEEP: Duration = Duration::from_millis(500);
 
 /// The event loop's end.
 pub struct ClientThread {
     requests: Receiver<Vec<Event>>,
+    /// The oldest of those, once it has been seen.
+    next_batch: Option<Vec<Event>>,
     responses: Sender<Vec<(ClientId, Response)>>,
     unsent: Vec<(ClientId, Response)>,
     waker: Waker,
@@ -66,11 +74,22 @@ impl ClientThread {
             gauges: gauges.clone(),
         };
         thread::Builder::new().name("clients".into()).spawn(|| work.run())?;
-        Ok(ClientThread { requests, responses, unsent: Vec::new(), waker, gauges })
+        Ok(ClientThread { requests, next_batch: None, responses, unsent: Vec::new(), waker, gauges })
     }
 
-    pub fn requests(&self) -> impl Iterator<Item = Event> {
-        self.requests.try_iter().take(QUEUED_BATCHES).flatten()
+    /// Delivers one pass's requests.
+    pub fn receive(&mut self, mut deliver: impl FnMut(Event)) {
+        let mut taken = 0;
+        while self.has_input() && taken < REQUESTS_PER_PASS {
+            let batch = self.next_batch.take().unwrap_or_default();
+            taken += batch.len();
+            batch.into_iter().for_each(&mut deliver);
+        }
+    }
+
+    pub fn has_input(&mut self) -> bool {
+        self.next_batch = self.next_batch.take().or_else(|| self.requests.try_recv().ok());
+        self.next_batch.is_some()
     }
 
     /// Holds a response until [`ClientThread::flush`].
@@ -109,8 +128,9 @@ impl Work {
     /// Until the event loop has gone.
     fn run(mut self) {
         let mut trace = Trace::new("clients");
+        let mut requests = Vec::new();
         loop {
-            let wait = self.clients.next_pass().unwrap_or(MAX_SLEEP);
+            let wait = if requests.is_empty() { self.clients.next_pass().unwrap_or(MAX_SLEEP) } else { OFFER_INTERVAL };
             if let Some(share) = self.poller.wait(wait).expect("polling the clients' sockets failed") {
                 self.gauges.busy.store(share.to_bits(), Ordering::Relaxed);
             }
@@ -123,13 +143,15 @@ impl Work {
                     Source::Inbox | Source::Link(_) => {}
                 }
             }
-            let mut requests = Vec::new();
             let peers = self.clients.receive(self.poller.registry(), &mut requests);
             peers.into_iter().for_each(|peer| self.to_loop.post(Message::Peer(Box::new(peer))));
             trace.lap("receive");
             if !requests.is_empty() {
-                let Ok(()) = self.requests.send(requests) else { return };
-                self.to_loop.wake();
+                match self.requests.try_send(std::mem::take(&mut requests)) {
+                    Ok(()) => self.to_loop.wake(),
+                    Err(TrySendError::Full(batch)) => requests = batch,
+                    Err(TrySendError::Disconnected(_)) => return,
+                }
             }
             trace.lap("enqueue");
             self.responses.try_iter().flatten().for_each(|(client, response)| self.clients.respond(client, response));

@@ -6,6 +6,8 @@ use std::time::Duration;
 pub struct Capacity {
     /// The time that a node's thread spends on each packet that it sends: one for each node or client in a turn.
     pub packet_cost: Duration,
+    /// The time that it spends on each frame from a client. With this set, frames wait in their sockets to be read.
+    pub frame_cost: Duration,
     /// Bytes a second, from each node or client to each other.
     pub link_bandwidth: Option<u64>,
     /// Bytes a second, shared by the reads and writes of all nodes.

@@ -3,7 +3,7 @@
 use std::{hash::Hash, time::Duration};
 
 use disk::{Disk, Memory, Standing};
-use node::{Config, Effect, Event, HEALTH_PERIOD, HealthSample, Identity};
+use node::{ClientId, Config, Effect, Event, HEALTH_PERIOD, HealthSample, Identity};
 use rand::Rng;
 use wire::{Failpoint, Op, ReplicaStatus, Request};
 
@@ -149,6 +149,13 @@ impl Host {
                 process.inbox_since = now;
             }
             process.inbox.push(event);
+            process.wake(Thread::Node, now.max(self.free_at));
+        }
+    }
+
+    pub fn fill_socket(&mut self, now: Duration, client: ClientId, request: Request) {
+        if let Some(process) = &mut self.process {
+            process.sockets.fill(now, client, request);
             process.wake(Thread::Node, now.max(self.free_at));
         }
     }
@@ -329,9 +336,11 @@ impl World {
         let health =
             host.stalls.sample(self.now).map(|stalled| HealthSample { stalled, links: self.network.take_counts(node) });
         let process = host.process.as_mut().expect("it was due");
-        let mut work = self.shape.event_cost * host.cpu_factor * (1 + process.inbox.len() as u32);
         let waited = if process.inbox.is_empty() { Duration::ZERO } else { self.now - process.inbox_since };
-        process.node.handle(now, Event::Waited(waited));
+        process.node.handle(now, Event::Waited(waited.max(process.sockets.longest_wait(self.now))));
+        let frames = if process.node.takes_requests() { process.sockets.read(&mut process.inbox) } else { 0 };
+        let events = 1 + process.inbox.len() as u32;
+        let mut work = (self.shape.event_cost * events + self.shape.capacity.frame_cost * frames) * host.cpu_factor;
         for event in process.inbox.drain(..).chain(busy).chain(health.map(Event::Health)) {
             let is_trust = matches!(event, Event::Request(_, Request { op: Op::Trust(_), .. }));
             let before = is_trust.then(|| process.node.status().replicas);
@@ -349,6 +358,9 @@ impl World {
         (host.free_at, host.worked.1) = (self.now + work, host.worked.1 + work);
         process.sleep(Thread::Node);
         process.wake(Thread::Node, host.clock.when(process.node.next_turn()).max(host.free_at));
+        if !process.sockets.is_empty() {
+            process.wake(Thread::Node, host.free_at);
+        }
         self.invariants.observe(self.now, node, process.node.shards(), &mut self.coverage)?;
         process
             .node

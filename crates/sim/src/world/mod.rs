@@ -12,9 +12,14 @@ mod network;
 mod overhearing;
 mod party;
 mod process;
+mod sockets;
 mod traffic;
 
-use std::{collections::BTreeMap, hash::Hasher, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    hash::Hasher,
+    time::Duration,
+};
 
 use check::TimedHandoff;
 use client::Session;
@@ -42,6 +47,9 @@ use self::{
     network::{Envelope, Message, Network},
 };
 use crate::{Coverage, Failure, Path};
+
+/// A crowd of clients shares this many tokens.
+const TOKENS: u32 = 8;
 
 #[derive(Clone, Debug)]
 pub struct Shape {
@@ -72,6 +80,8 @@ pub struct World {
     addrs: Vec<Addr>,
     hosts: Vec<Host>,
     clients: Vec<Client>,
+    /// When each client must next be ticked, by client and in order of time.
+    client_ticks: (Vec<Duration>, BTreeSet<(Duration, usize)>),
     network: Network,
     archive: archive::Files,
     archive_pipe: Pipe,
@@ -101,6 +111,10 @@ impl World {
             skipped: Duration::ZERO,
             hosts: (0..shape.nodes).map(|_| Host::new()).collect(),
             clients: (0..shape.clients).map(|_| Session::new(rng.random(), addrs.clone())).collect(),
+            client_ticks: (
+                vec![Duration::MAX; shape.clients],
+                (0..shape.clients).map(|it| (Duration::MAX, it)).collect(),
+            ),
             network: Network::new(shape.network_latency, shape.capacity.link_bandwidth, SmallRng::from_rng(&mut rng)),
             addrs,
             archive: archive::Files::new(),
@@ -136,8 +150,7 @@ impl World {
         let arrival = self.network.next_arrival();
         let threads = self.hosts.iter().map(|host| host.next(self.now)).enumerate();
         let (node, (work, thread)) = threads.min_by_key(|(_, (due, _))| *due).expect("there are nodes");
-        let ticks = self.clients.iter().map(|client| client.next_tick().unwrap_or(Duration::MAX)).enumerate();
-        let (client, tick) = ticks.min_by_key(|(_, due)| *due).expect("there are clients");
+        let &(tick, client) = self.client_ticks.1.first().expect("there are clients");
 
         let next = arrival.min(work).min(tick);
         self.now = self.now.max(next.min(until));
@@ -302,8 +315,12 @@ impl World {
                 self.hosts[to].tell(self.now, Event::Packet(self.addrs[from].clone(), packet));
             }
             (Party::Client(client), Party::Node(node), Message::Request(request)) => {
-                let request = Request { token: TokenId(client as u32 + 1), ..request };
-                self.hosts[node].tell(self.now, Event::Request(ClientId(client as u64), request));
+                let request = Request { token: TokenId(client as u32 % TOKENS + 1), ..request };
+                if self.shape.capacity.frame_cost.is_zero() {
+                    self.hosts[node].tell(self.now, Event::Request(ClientId(client as u64), request));
+                } else {
+                    self.hosts[node].fill_socket(self.now, ClientId(client as u64), request);
+                }
             }
             (Party::Node(node), Party::Client(client), message) => {
                 match message {

@@ -8,7 +8,7 @@ use node::{Effect, Event, LogWrite, Node, SnapshotId, SnapshotWrite};
 use strum::{EnumIter, IntoEnumIterator};
 use wire::ReplicaId;
 
-use super::archive::ArchiveRequest;
+use super::{archive::ArchiveRequest, sockets::Sockets};
 
 const NEVER: Duration = Duration::MAX;
 
@@ -28,6 +28,7 @@ pub struct Process {
     pub inbox: Vec<Event>,
     /// When the first of those came.
     pub inbox_since: Duration,
+    pub sockets: Sockets,
     /// The replicas that it has dropped in this run.
     pub dropped: Vec<ReplicaId>,
     /// When each [`Thread`] next has something to do.
@@ -57,6 +58,7 @@ impl Process {
             run,
             inbox: Vec::new(),
             inbox_since: now,
+            sockets: Sockets::default(),
             due: [now, NEVER, NEVER, NEVER, NEVER],
             dropped: Vec::new(),
             next: (now, Thread::Node),

@@ -59,6 +59,7 @@ pub fn shape(command: &Command) -> Result<Shape> {
             packet_cost: packet_cost.map_or(Duration::ZERO, Duration::from),
             link_bandwidth,
             archive_bandwidth,
+            ..Capacity::default()
         },
     })
 }

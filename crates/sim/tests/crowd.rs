@@ -1,0 +1,152 @@
+//! 10,000 clients that each call seldom, at machines where a frame costs far more than a payment.
+//!
+//! `cargo test -p sim --test crowd -- --nocapture` prints each second of each run.
+
+use std::time::Duration;
+
+use client::{Ask, Wait};
+use disk::Sizes;
+use ledger::{AccountId, Transfer, TransferId};
+use node::Limits;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use sim::{Capacity, Fault, Shape, World};
+use wire::{Note, Policy};
+
+const MS: Duration = Duration::from_millis(1);
+const MICROS: Duration = Duration::from_micros(1);
+const CLIENTS: usize = 10_000;
+const ACCOUNTS: u128 = 256;
+
+/// About the most that one leader commits in a second, when each payment has its own frame and its own answer.
+const BEST_RATE: u32 = 9_000;
+
+struct Crowd {
+    world: World,
+    rng: SmallRng,
+    /// The first of the crowd's calls, and when it was made.
+    first: usize,
+    start: Duration,
+}
+
+/// What the crowd saw in one second.
+#[derive(Clone, Copy, Default)]
+struct Second {
+    committed: u32,
+    /// Of the calls that began in it.
+    p99: Duration,
+    longest: Duration,
+}
+
+impl Crowd {
+    /// A cluster with one shard, whose route every client has learned.
+    fn new(nodes: usize, autoscale: bool) -> Crowd {
+        let shape = Shape {
+            nodes,
+            machines: nodes,
+            clients: CLIENTS,
+            replicas: 3,
+            max_depth: 4,
+            policy: Policy { autoscale, ..Policy::default() },
+            memory_bytes: 1 << 30,
+            limits: Limits::default(),
+            sizes: Sizes::default(),
+            network_latency: 200 * MICROS,
+            disk_latency: 200 * MICROS,
+            event_cost: 8 * MICROS,
+            capacity: Capacity { frame_cost: 50 * MICROS, packet_cost: 50 * MICROS, ..Capacity::default() },
+        };
+        let (mut world, currency) = (World::new(shape, 1, 0).unwrap(), "PNY".parse().unwrap());
+        let mut ask_all = |asks: Vec<Ask>| {
+            for (client, ask) in asks.into_iter().enumerate() {
+                world.ask(client, ask).and_then(|_| world.run_for(MS / 2)).unwrap();
+            }
+            world.settle().unwrap();
+            world.date()
+        };
+        ask_all(vec![Ask::Issue(currency, 1_000_000_000.try_into().unwrap())]);
+        let date = ask_all((1..=ACCOUNTS).map(|id| Ask::Open(id.into(), currency)).collect());
+        let (from, amount) = (AccountId::reserve(currency), 1_000_000.try_into().unwrap());
+        let top_up = |to: u128| Transfer { id: TransferId::new(date, to), from, to: to.into(), amount };
+        ask_all((1..=ACCOUNTS).map(|to| Ask::Pay(top_up(to), Wait::Settled)).collect());
+        ask_all(vec![Ask::Read(1.into()); CLIENTS]);
+        world.take_notes();
+        Crowd { first: world.calls().len(), start: world.now(), world, rng: SmallRng::seed_from_u64(1) }
+    }
+
+    fn offer(&mut self, rate: u32, seconds: u32) {
+        for _ in 0..rate * seconds {
+            let from = self.rng.random_range(1..=ACCOUNTS);
+            let to = 1 + (from + self.rng.random_range(0..ACCOUNTS - 1)) % ACCOUNTS;
+            let id = TransferId::new(self.world.date(), self.world.calls().len() as _);
+            let transfer = Transfer { id, from: from.into(), to: to.into(), amount: 1.try_into().unwrap() };
+            self.world.ask(self.rng.random_range(0..CLIENTS), Ask::Pay(transfer, Wait::Committed)).unwrap();
+            self.world.run_for(Duration::from_secs(1) / rate).unwrap();
+        }
+    }
+
+    fn elections(&mut self) -> usize {
+        self.world.take_notes().iter().filter(|(_, note)| matches!(note, Note::Leads { .. })).count()
+    }
+
+    /// A call that is still open counts as ending now.
+    fn seconds(&self) -> Vec<Second> {
+        let (now, second) = (self.world.now(), |time: Duration| (time - self.start).as_secs() as usize);
+        let mut seconds = vec![(Second::default(), Vec::new()); second(now) + 1];
+        for call in &self.world.calls()[self.first..] {
+            let end = call.reply.as_ref().map(|(end, _)| *end);
+            seconds[second(call.start)].1.push(end.unwrap_or(now) - call.start);
+            if let Some(end) = end {
+                seconds[second(end)].0.committed += 1;
+            }
+        }
+        seconds.truncate(second(now + MS));
+        let summary = |(number, (second, mut waits)): (usize, (Second, Vec<Duration>))| {
+            waits.sort();
+            let [p50, p99, longest] = [50, 99, 100].map(|rank| waits[(waits.len() - 1) * rank / 100]);
+            println!(
+                "{number:2}: {:6} offered {:6} committed {p50:7.0?} p50 {p99:7.0?} p99",
+                waits.len(),
+                second.committed
+            );
+            Second { p99, longest, ..second }
+        };
+        let seconds: Vec<Second> = seconds.into_iter().enumerate().map(summary).collect();
+        println!("longest wait: {:.1?}", seconds.iter().map(|second| second.longest).max().unwrap());
+        seconds
+    }
+}
+
+#[test]
+fn the_best_rate_is_about_the_most_that_one_leader_takes_promptly() {
+    let mut crowd = Crowd::new(3, false);
+    crowd.offer(BEST_RATE * 9 / 10, 1);
+    crowd.offer(BEST_RATE * 11 / 10, 1);
+    let seconds = crowd.seconds();
+    assert!(seconds[0].p99 < 10 * MS && seconds[1].p99 > 25 * MS);
+}
+
+#[test]
+fn offered_three_times_what_it_can_take_a_cluster_keeps_its_rate_and_its_leader_and_recovers() {
+    let mut crowd = Crowd::new(3, false);
+    crowd.offer(BEST_RATE / 2, 1);
+    crowd.offer(3 * BEST_RATE, 10);
+    crowd.offer(BEST_RATE / 2, 8);
+    let seconds = crowd.seconds();
+    assert!(seconds[1..11].iter().all(|second| second.committed >= BEST_RATE * 9 / 10));
+    assert!(seconds[16..].iter().all(|second| second.p99 < 2 * seconds[0].p99));
+    assert_eq!(crowd.elections(), 0);
+}
+
+#[test]
+fn a_rush_that_meets_starved_machines_keeps_nobody_waiting_five_seconds() {
+    let mut crowd = Crowd::new(9, true);
+    let night = Vec::from_iter((0..9).filter(|&node| !crowd.world.replicas(node).is_empty()));
+    for node in night {
+        crowd.world.inject(Fault::Stutter { node, stopped_ms: 60 }).unwrap();
+    }
+    // At the dusk of `long-night.toml`, each leader's load grows by a twentieth of its best rate in a second.
+    (2..=20).for_each(|step| crowd.offer(BEST_RATE * step / 10, 1));
+    crowd.offer(BEST_RATE / 10, 5);
+    println!("{} elections, {} handoffs", crowd.elections(), crowd.world.handoffs().len());
+    assert!(crowd.seconds().iter().all(|second| second.longest < 5_000 * MS));
+}
