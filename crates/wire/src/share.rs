@@ -73,13 +73,6 @@ pub struct Claim {
     amount: usize,
 }
 
-impl Claim {
-    /// What its token holds in all.
-    pub fn held_by_token(&self) -> usize {
-        self.held.load(Relaxed)
-    }
-}
-
 impl Drop for Claim {
     fn drop(&mut self) {
         self.held.fetch_sub(self.amount, Relaxed);

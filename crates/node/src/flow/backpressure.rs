@@ -41,9 +41,6 @@ impl Bounds {
         Bounds { soft: hard - hard / 4, hard, silence: Duration::from_secs(1) }
     }
 
-    /// Milliseconds for which a leader's oldest request has queued. Admission control bounds their number.
-    pub const QUEUE_TIME: Bounds = Bounds { soft: 100, hard: u64::MAX, silence: Duration::from_millis(500) };
-
     pub fn soft(self) -> u64 {
         self.soft
     }

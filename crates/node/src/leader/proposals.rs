@@ -7,7 +7,6 @@
 use std::{collections::VecDeque, time::Duration};
 
 use ledger::{AccountId, Collected, Command};
-use wire::Claim;
 
 use crate::{
     context::{Context, PendingRequest},
@@ -21,9 +20,6 @@ const MAX_IN_FLIGHT: usize = 32;
 
 /// What a payment adds to the changes that a handoff must copy. A credit adds about half as many.
 const CHANGES_PER_COMMAND: u64 = 6;
-
-/// A token that holds less than this share of a slow queue is not to blame for it, and is still admitted.
-const BLAMELESS_SHARE: usize = 64;
 
 /// Who is told the result of a command.
 pub(super) enum Waiter {
@@ -39,8 +35,6 @@ pub(super) enum Waiter {
 pub(super) struct Proposal {
     index: u64,
     proposed: Duration,
-    /// When it was first seen to be committed and still not applied.
-    committed: Option<Duration>,
     /// One waiter for each command in the entry, in order.
     pub waiters: Vec<Waiter>,
     pub reads: Vec<(AccountId, PendingRequest)>,
@@ -55,10 +49,6 @@ pub(super) struct Proposals {
     /// The earliest deadline of any queued command or read. None if nothing is queued.
     due: Option<Duration>,
     in_flight: VecDeque<Proposal>,
-    /// How long the oldest request has queued for this node, as of the last turn.
-    queue_time: Duration,
-    /// Keeps that time short.
-    queue: Backpressure,
     /// Keeps commands from changing a moving range faster than the handoff copies it.
     copy: Backpressure,
     /// The number of the last audit cut that this leader proposed.
@@ -98,27 +88,6 @@ impl Proposals {
         self.len
     }
 
-    /// Whether a client's request may join the queue. If so, it is counted.
-    pub fn admits(&mut self, claim: &Claim, now: Duration) -> bool {
-        claim.held_by_token() < self.len / BLAMELESS_SHARE
-            || self.queue.admits(1, self.queue_time.as_millis() as u64, Bounds::QUEUE_TIME, now)
-    }
-
-    /// Requests queue to be proposed, when the next entry cannot hold them all, and again to be applied. The time
-    /// between is replication, which a shorter queue would not speed up.
-    fn measure_queue(&mut self, limit: usize, group: &Group, now: Duration) {
-        let committed = group.consensus.applicable();
-        for proposal in self.in_flight.iter_mut().take_while(|proposal| proposal.index <= committed) {
-            proposal.committed.get_or_insert(now);
-        }
-        let to_apply = self.in_flight.front().and_then(|proposal| proposal.committed);
-        let to_propose = self.commands.iter().take_while(|_| self.commands.len() > limit).find_map(|it| match it {
-            (_, Waiter::Caller(request)) => Some(request.arrival()),
-            _ => None,
-        });
-        self.queue_time = now - to_apply.into_iter().chain(to_propose).fold(now, Duration::min);
-    }
-
     /// The most commands that the next entry may hold, besides a step.
     fn entry_limit(&mut self, group: &Group, env: &Env) -> usize {
         let unsealed = group.shard.giving().filter(|giving| !giving.is_sealed());
@@ -130,7 +99,6 @@ impl Proposals {
 
     pub fn propose(&mut self, group: &mut Group, cx: &mut Context) {
         let limit = self.entry_limit(group, &cx.env);
-        self.measure_queue(limit, group, cx.env.now);
         let Some(due) = self.due else { return };
         let is_held_back = limit == 0 && self.steps.is_empty() && self.reads.is_empty();
         if is_held_back || self.in_flight.len() >= MAX_IN_FLIGHT || !group.consensus.can_propose() {
@@ -172,7 +140,6 @@ impl Proposals {
         self.in_flight.push_back(Proposal {
             index,
             proposed: cx.env.now,
-            committed: None,
             waiters,
             reads: std::mem::take(&mut self.reads),
         });
@@ -193,9 +160,7 @@ impl Proposals {
         cx.batch_timer.committed(cx.env.now - proposal.proposed);
         cx.env.profiler.committed(cx.env.now - proposal.proposed);
         self.own_steps -= proposal.waiters.iter().filter(|waiter| matches!(waiter, Waiter::Step)).count() as u64;
-        let answered = proposal.waiters.len() + proposal.reads.len();
-        self.len -= answered;
-        self.queue.drained(answered as u64, cx.env.now);
+        self.len -= proposal.waiters.len() + proposal.reads.len();
         proposal
     }
 
@@ -203,7 +168,6 @@ impl Proposals {
         let queued = Proposal {
             index: 0,
             proposed: Duration::ZERO,
-            committed: None,
             waiters: self.steps.into_iter().chain(self.commands).map(|(_, waiter)| waiter).collect(),
             reads: self.reads,
         };

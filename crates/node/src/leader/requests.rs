@@ -28,9 +28,6 @@ impl Leader {
             _ if group.consensus.roster().voters.len() < cx.env.cluster_config().replicas.into() => {
                 Err(Answer::Retry(Unavailable::TooFewNodes))
             }
-            _ if request.claim.as_ref().is_some_and(|claim| !self.proposals.admits(claim, cx.env.now)) => {
-                Err(Answer::Retry(Unavailable::Overloaded))
-            }
             &Op::Pay(transfer) => match self.reason_to_defer(transfer, request.absence, shard, cx) {
                 Some(reason) => Err(Answer::Retry(reason)),
                 None => Ok(Command::Pay {
