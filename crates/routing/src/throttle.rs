@@ -88,6 +88,10 @@ impl Throttle {
         (self.has_room() && self.is_time(now)).then(|| self.waiting.pop_front())?
     }
 
+    pub fn is_paced(&self) -> bool {
+        self.pace.is_some()
+    }
+
     /// Whether it has nothing left to hold back, and can be dropped.
     pub fn is_spent(&self) -> bool {
         self.waiting.is_empty() && self.pace.is_none() && self.window.is_none()

@@ -21,7 +21,7 @@ pub struct Packet {
     /// The load of the shards that the sender leads, as in [`NodeCapacity`](crate::NodeCapacity).
     pub leader_load: u32,
     pub condition: Condition,
-    /// The longest that input has lately waited at the sender, in milliseconds.
+    /// How long all input has lately waited at the sender, in milliseconds.
     pub queueing_ms: u16,
     pub health: Health,
     /// Whether the sender has found the cluster's archive.

@@ -18,9 +18,6 @@ pub(crate) struct QueueingDelay {
     /// The shortest wait in the interval under way, and in the one before.
     shortest: Duration,
     shortest_before: Duration,
-    /// The same of the longest.
-    longest: Duration,
-    longest_before: Duration,
     interval_ends: Duration,
 }
 
@@ -28,9 +25,7 @@ impl QueueingDelay {
     /// Takes the wait of this turn's oldest input.
     pub fn record(&mut self, now: Duration, waited: Duration) {
         self.shortest = self.shortest.min(waited);
-        self.longest = self.longest.max(waited);
         if now >= self.interval_ends {
-            self.longest_before = std::mem::take(&mut self.longest);
             self.standing = self.shortest.min(self.shortest_before);
             self.shortest_before = std::mem::replace(&mut self.shortest, Duration::MAX);
             self.interval_ends = now + INTERVAL;
@@ -40,11 +35,6 @@ impl QueueingDelay {
     /// The delay that all input has met for the last 100 ms or so.
     pub fn standing(&self) -> Duration {
         self.standing.min(self.shortest)
-    }
-
-    /// The longest wait in that time, which is what may explain a late answer.
-    pub fn longest(&self) -> Duration {
-        self.longest.max(self.longest_before)
     }
 
     /// Whether work arrives faster than the node does it.

@@ -179,7 +179,7 @@ impl Node {
             (cx.env.cluster_config.map(|cluster_config| cluster_config.cluster), cx.load.leader_load, cx.cut);
         let (reaches_archive, condition, tokens) = (cx.archive.is_reached(), cx.condition(), self.tokens.version());
         cx.pacing.pace(&mut cx.env.output.responses, &cx.delay, cx.env.now);
-        let queueing_ms = cx.delay.longest().as_millis().try_into().unwrap_or(u16::MAX);
+        let queueing_ms = cx.delay.standing().as_millis().try_into().unwrap_or(u16::MAX);
         cx.env.output.flush(|messages| Packet {
             cluster,
             clock: now.wall,

@@ -65,7 +65,7 @@ impl Node {
             None => is_heard,
         };
         let lag = match consensus {
-            Some(consensus) if consensus.leads() => self.cx.delay.longest(),
+            Some(consensus) if consensus.leads() => self.cx.delay.standing(),
             _ => self.cx.peers.queueing_delay(leader).max(consensus.map_or(Duration::ZERO, |it| it.leader_jitter(env))),
         };
         leads.then(|| Answer::StillLeads { lag_ms: lag.as_millis().try_into().unwrap_or(u16::MAX) })

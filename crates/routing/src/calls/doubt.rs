@@ -14,7 +14,7 @@ use std::{sync::Arc, time::Duration};
 use ledger::{Key, Prefix};
 use wire::{Addr, Answer, Op, Request, Route, RouteVersion, TokenId};
 
-use super::{Call, Calls, retry::SILENCE};
+use super::{Call, Calls, retry::SILENCE, throttled::is_paced};
 use crate::{Routes, target::Contacts};
 
 /// After this many rounds an outage is no mere election, and they come half as often.
@@ -74,13 +74,15 @@ impl<T> Calls<T> {
         self.doubts.get_mut(&which)
     }
 
-    /// Asks the next informant, if a round is due. While calls avoid the leader, it is asked too.
+    /// Asks the next informant, if a round is due. While calls avoid the leader, it is asked too, unless it is
+    /// congested.
     pub(super) fn inquire(&mut self, now: Duration, routes: &Routes, which: RouteId) {
         let patience = self.patience(now);
         let Some(doubt) = self.doubts.get_mut(&which).filter(|doubt| doubt.next_round <= now) else { return };
         let contacts = Contacts { routes, seeds: &self.seeds, health: &self.health };
         let informant = contacts.informant(Some(&doubt.route), doubt.id as u16 as usize, doubt.rounds);
         let leader = Some(doubt.leader()).filter(|&leader| doubt.path != Path::Direct && Some(leader) != informant);
+        let leader = leader.filter(|&leader| !is_paced(&self.throttles, leader));
         for node in informant.into_iter().chain(leader) {
             let op = Op::WhoLeads { key: doubt.key, known: doubt.route.version() };
             self.outgoing.push((node.clone(), Request::new(doubt.id, false, op)));

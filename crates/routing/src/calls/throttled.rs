@@ -1,9 +1,9 @@
-//! Calls that wait in a [`Throttle`](crate::throttle::Throttle).
+//! Calls that wait in a [`Throttle`].
 //!
 //! Such a call has no attempt, so the time that it waits here is never taken for a node's silence. Its own timer is its
 //! deadline. It is not forgotten, because a throttle has a timer too, and is dropped only when it is empty.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use wire::{Addr, TokenId};
 
@@ -11,7 +11,15 @@ use super::{
     Call, Calls,
     retry::{OVERLOAD_BACKOFF, backoff},
 };
-use crate::{Routes, throttle::Queue};
+use crate::{
+    Routes,
+    throttle::{Queue, Throttle},
+};
+
+/// Whether `node` paces the caller's own calls.
+pub(super) fn is_paced(throttles: &BTreeMap<(Addr, Queue), Throttle>, node: &Addr) -> bool {
+    throttles.get(&(node.clone(), Queue::All(TokenId::NONE))).is_some_and(Throttle::is_paced)
+}
 
 impl<T> Calls<T> {
     /// `node` had no room for the call. It is queued, and so is every later one of its kind for that node.

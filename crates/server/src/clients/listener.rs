@@ -103,9 +103,9 @@ impl Clients {
         }
     }
 
-    /// How long the connection that is next to be read has had input.
-    pub fn longest_wait(&self) -> Duration {
-        self.ready.front().map_or(Duration::ZERO, |(_, since)| since.elapsed())
+    /// Since when the connection that is next to be read has had input.
+    pub fn unread_since(&self) -> Option<Instant> {
+        self.ready.front().map(|&(_, since)| since)
     }
 
     pub fn begin_pass(&mut self, now: Instant) {

@@ -4,7 +4,7 @@
 use std::{
     io,
     sync::{
-        Arc,
+        Arc, Mutex, MutexGuard,
         atomic::{AtomicU32, Ordering},
         mpsc::{self, Receiver, Sender, SyncSender, TrySendError},
     },
@@ -53,8 +53,14 @@ pub struct ClientThread {
 struct Gauges {
     /// The bits of an `f32`.
     busy: AtomicU32,
-    /// How long input that it has yet to read has waited.
-    backlog_micros: AtomicU32,
+    /// Since when the oldest input that it has yet to read has waited.
+    unread_since: Mutex<Option<Instant>>,
+}
+
+impl Gauges {
+    fn unread_since(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.unread_since.lock().expect("a thread panicked while it held this lock")
+    }
 }
 
 impl ClientThread {
@@ -111,7 +117,7 @@ impl ClientThread {
 
     /// How long requests wait in their sockets for this thread.
     pub fn waited(&self) -> Duration {
-        Duration::from_micros(self.gauges.backlog_micros.load(Ordering::Relaxed).into())
+        self.gauges.unread_since().map_or(Duration::ZERO, |since| since.elapsed())
     }
 }
 
@@ -145,6 +151,7 @@ impl Work {
             }
             let peers = self.clients.receive(self.poller.registry(), &mut requests);
             peers.into_iter().for_each(|peer| self.to_loop.post(Message::Peer(Box::new(peer))));
+            *self.gauges.unread_since() = self.clients.unread_since();
             trace.lap("receive");
             if !requests.is_empty() {
                 match self.requests.try_send(std::mem::take(&mut requests)) {
@@ -156,8 +163,6 @@ impl Work {
             trace.lap("enqueue");
             self.responses.try_iter().flatten().for_each(|(client, response)| self.clients.respond(client, response));
             self.clients.flush();
-            let waited = self.clients.longest_wait().as_micros().try_into().unwrap_or(u32::MAX);
-            self.gauges.backlog_micros.store(waited, Ordering::Relaxed);
             trace.lap("send");
             trace.end_pass();
         }
