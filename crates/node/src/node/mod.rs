@@ -4,6 +4,7 @@ mod admission;
 mod audit;
 mod checkpoint;
 mod dispatch;
+mod inquiries;
 mod load;
 mod payees;
 mod replica_gc;
@@ -11,7 +12,6 @@ mod rpc;
 mod shutdown;
 mod status;
 mod trust;
-mod witness;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -22,7 +22,7 @@ use placement::NodeLoad;
 use routing::Calls;
 use wire::{Addr, Birth, Create, Note, Op, Packet, Payload, PeerMessage, PeerOp, ReplicaId, Request, Token};
 
-use self::{audit::Auditor, checkpoint::Checkpoint, dispatch::Waiting, payees::Payees, witness::Inquiry};
+use self::{audit::Auditor, checkpoint::Checkpoint, dispatch::Waiting, inquiries::Inquiry, payees::Payees};
 use crate::{
     ArchiveResult, CaughtUp, Config, Damaged, Effect, Event, Identity, Now, Recovery, Replay, Tokens,
     cluster::{gossip::Hints, join::Joining, overlay::Overlay, peers::Peers},
