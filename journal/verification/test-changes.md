@@ -589,6 +589,7 @@ See [cheap-look-ups.md](../decisions/cheap-look-ups.md). **Not yet checked by an
   - `a_leader_that_answers_a_great_burst_late_…` still requires that no call is copied, and now allows exactly three inquiries beside its 20,000 calls.
   - `one_failover_does_not_make_the_next_slower` expects its first call to take 122 ms, not 141. Its bound for the second is unchanged.
   - `a_caller_that_an_overload_made_patient_…` has the nodes report their queue, since that is now what makes a caller patient.
+  - A lost request is sent again after exactly 240 ms, not 400.
   - The crowd's two slowest cases must recover in 5 and 15 s, where 15 and 20 were allowed.
 - **`disks/term-won-twice`** names its winner as the `successor`. It had relied on a draw of the roster's order. Its output is unchanged.
 - **Regenerated:** `hard-cases/look-up-outlasts-its-key` (two answers are printed in the other order), `nodes/no-gathering-in-the-rush` (the last

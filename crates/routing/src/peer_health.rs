@@ -23,6 +23,8 @@ pub(crate) struct PeerHealth {
 pub(crate) struct Contact {
     /// When it last sent anything.
     pub heard: Duration,
+    /// When the latest request that it has answered was sent.
+    pub answered: Duration,
     /// How long its latest answer took.
     pub round_trip: Duration,
 }
@@ -44,9 +46,11 @@ impl PeerHealth {
         wanted.max_by_key(|&(node, contact)| (contact.heard, node)).map(|(node, _)| node)
     }
 
-    pub fn note_round_trip(&mut self, node: &Addr, round_trip: Duration) {
+    /// `round_trip` is None if this answer says nothing of the node's speed.
+    pub fn note_answer(&mut self, node: &Addr, sent: Duration, round_trip: Option<Duration>) {
         if let Some(contact) = self.nodes.get_mut(node) {
-            contact.round_trip = round_trip;
+            contact.answered = contact.answered.max(sent);
+            contact.round_trip = round_trip.unwrap_or(contact.round_trip);
         }
     }
 

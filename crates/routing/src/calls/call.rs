@@ -105,11 +105,9 @@ impl<T> Call<T> {
         if self.searches_full.as_ref() == Some(node) { Queue::Searches(self.token) } else { Queue::All(self.token) }
     }
 
-    /// When the attempt that `node` has just answered was sent, if that tells how long the node takes.
-    pub fn sent_to(&self, node: &Addr) -> Option<Duration> {
-        // A split or a search takes its own time, however idle the node.
-        let is_prompt = matches!(self.op, Op::Pay(_) | Op::Read(_) | Op::Open { .. } | Op::Peer(PeerOp::Deliver(_)));
-        let attempt = self.attempt.as_ref().filter(|_| is_prompt && self.timeouts == 0);
-        attempt.filter(|it| !it.relay && it.node == *node).map(|attempt| attempt.sent)
+    /// Whether an idle node answers it at once. A split or a search takes its own time.
+    pub fn is_prompt(&self) -> bool {
+        matches!(self.op, Op::Pay(_) | Op::Read(_) | Op::Open { .. } | Op::Peer(PeerOp::Deliver(_)))
+            || self.suits_any_replica()
     }
 }

@@ -34,6 +34,7 @@ pub(super) struct Doubt {
     /// Since when some call has had no word from the end of that path.
     quiet_since: Option<Duration>,
     rounds: usize,
+    last_round: Duration,
     pub next_round: Duration,
 }
 
@@ -57,7 +58,8 @@ impl Doubt {
 
     /// A call has had no word since `since` from the next hop, which last spoke at `heard`.
     pub fn note_quiet(&mut self, since: Duration, heard: Duration) {
-        self.quiet_since = Some(self.quiet_since.filter(|&earlier| heard <= earlier).map_or(since, |it| it.min(since)));
+        self.quiet_since =
+            Some(self.quiet_since.filter(|&earlier| heard <= earlier).map_or(since, |it| it.min(since)).max(heard));
     }
 }
 
@@ -68,7 +70,7 @@ impl<T> Calls<T> {
         self.doubts.entry(which).or_insert_with(|| {
             self.last_id += 1;
             let (id, route) = (self.last_id, route.clone());
-            Doubt { id, key, route, path: Path::Direct, quiet_since: None, rounds: 0, next_round: now }
+            Doubt { id, key, route, path: Path::Direct, quiet_since: None, rounds: 0, last_round: now, next_round: now }
         });
         self.inquire(now, routes, which);
         self.doubts.get_mut(&which)
@@ -87,16 +89,22 @@ impl<T> Calls<T> {
             let op = Op::WhoLeads { key: doubt.key, known: doubt.route.version() };
             self.outgoing.push((node.clone(), Request::new(doubt.id, false, op)));
         }
-        doubt.rounds += 1;
+        (doubt.rounds, doubt.last_round) = (doubt.rounds + 1, now);
         doubt.next_round = now + patience.max(if doubt.rounds < QUICK_ROUNDS { SILENCE } else { 2 * SILENCE });
     }
 
     /// Takes a response that is for no open call, and so may be for an inquiry.
     pub(super) fn hear_testimony(&mut self, now: Duration, routes: &Routes, from: &Addr, id: u64, answer: &Answer) {
+        let inquiry =
+            self.doubts.iter().find(|(_, doubt)| doubt.id == id).map(|(&which, doubt)| (which, doubt.last_round));
+        if let Some((_, sent)) = inquiry {
+            self.health.note_answer(from, sent, None);
+        }
         let &Answer::StillLeads { lag_ms } = answer else { return };
         let lag = Duration::from_millis(lag_ms.into());
         self.health.note_lag(now, lag);
-        let Some((&which, doubt)) = self.doubts.iter().find(|(_, doubt)| doubt.id == id) else { return };
+        let Some((which, _)) = inquiry else { return };
+        let doubt = &self.doubts[&which];
         if 2 * lag >= SILENCE {
             // The leader's own request for a pause is stuck behind its queue.
             self.pace(now, &doubt.leader().clone(), TokenId::NONE, lag_ms);

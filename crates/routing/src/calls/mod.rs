@@ -124,8 +124,10 @@ impl<T> Calls<T> {
             self.hear_testimony(now, routes, from, response.id, &response.answer);
             return None;
         };
-        if let Some(sent) = call.sent_to(from) {
-            self.health.note_round_trip(from, now.saturating_sub(sent));
+        if let Some(attempt) = call.attempt.as_ref().filter(|attempt| attempt.node == *from) {
+            // After a retry, an answer does not say which attempt it is for.
+            let is_telling = call.is_prompt() && call.timeouts == 0 && !attempt.relay;
+            self.health.note_answer(from, attempt.sent, is_telling.then(|| now.saturating_sub(attempt.sent)));
         }
         self.pace(now, from, call.token, response.pause_ms);
         let queue = call.queue_at(from);

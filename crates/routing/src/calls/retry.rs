@@ -15,9 +15,6 @@ use crate::{Routes, throttle::is_full};
 /// leader's followers give up on it at about the same time.
 pub(super) const SILENCE: Duration = Duration::from_millis(120);
 
-/// A node that answers other calls gets this long for one, or twice its latest round trip, before it is taken as lost.
-const LOST_CALL_TIMEOUT: Duration = Duration::from_millis(400);
-
 /// The first and the longest pause after "try again".
 pub(super) const BACKOFF: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(100)];
 
@@ -103,17 +100,19 @@ impl<T> Calls<T> {
     /// The call's timer has fired.
     pub(super) fn wake(&mut self, now: Duration, routes: &Routes, mut call: Box<Call<T>>) {
         let has_moved = call.follow(routes);
-        let Some(Attempt { node, sent, .. }) = call.attempt.as_ref().filter(|_| !has_moved) else {
+        let Some(Attempt { node, sent, relay }) = call.attempt.as_ref().filter(|_| !has_moved) else {
             return self.send(now, routes, call);
         };
         // A call that has been sent again may simply be slow work, so it waits longer. With no leader to inquire about,
         // it stays quick for as long as two elections take.
         let doublings = if call.leader().is_some() { call.timeouts } else { call.timeouts / 8 };
         let (contact, patience) = (self.health.of(node), self.patience(now).max(SILENCE * (1 << doublings.min(2))));
-        let quiet_since = contact.heard.max(*sent);
-        let timeout = (LOST_CALL_TIMEOUT * (1 << call.timeouts.min(2))).max(2 * contact.round_trip).max(patience);
-        // Only a node that has spoken since can have lost it.
-        let lost_at = if contact.heard > *sent { *sent + timeout } else { Duration::MAX };
+        // What else a relay says shows nothing of its link to the leader.
+        let quiet_since = if *relay && call.leader().is_some() { *sent } else { contact.heard.max(*sent) };
+        // A call is taken as lost only if its node has answered a later one, and has had twice its latest round trip.
+        let timeout = SILENCE * if call.is_prompt() { 2 } else { 4 } * (1 << call.timeouts.min(2));
+        let timeout = timeout.max(2 * contact.round_trip).max(patience);
+        let lost_at = if contact.answered > *sent { *sent + timeout } else { Duration::MAX };
 
         let mut due = quiet_since + patience;
         if due <= now {

@@ -104,7 +104,7 @@ fn a_lost_request_is_sent_again_to_a_leader_that_answers_others() {
     let mut world = World::new(0);
     world.losses = 1;
     world.load(1000, 10);
-    assert_eq!(world.max_latency(), 401);
+    assert_eq!(world.max_latency(), 241);
     assert_eq!(world.sent.len(), 101);
     assert!(world.sent.iter().all(|(node, _)| *node == 0));
 }
