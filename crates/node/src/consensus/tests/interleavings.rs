@@ -40,6 +40,8 @@ enum Upset {
     Timeout,
     /// Followers have heard nothing for long enough to listen to a candidate.
     Lapse,
+    /// A follower's connection to its leader breaks, so it gives up at once, though the leader may be sound.
+    Reset,
     Propose,
     /// A leader takes the next step in replacing a voter with the learner.
     Swap,
@@ -116,7 +118,7 @@ impl Group {
         Group { rng, voters, pending, delayed, sent, stalled, committed, recoveries: 0 }
     }
 
-    fn run(&mut self) -> Result<(), String> {
+    fn run(&mut self, extra: &[(Upset, i32)]) -> Result<(), String> {
         use Upset::*;
         // Each run has its own mix, and leaves some kinds of upset out.
         let usual = [
@@ -132,7 +134,7 @@ impl Group {
         let mut mix =
             usual.map(|(upset, weight)| (upset, weight * [0, 1, 1, 3].choose(&mut self.rng).unwrap())).to_vec();
         mix.push((Timeout, 10));
-        mix.extend((self.voters.len() > VOTERS).then_some((Swap, 12)));
+        mix.extend(extra);
         let [delaying, upsetting] = [[0.0, 0.1, 0.3], [0.05, 0.1, 0.3]].map(|it| *it.choose(&mut self.rng).unwrap());
         for _ in 0..STEPS {
             let is_open = |it: &RaftMessage| !self.stalled[place(it.from)][place(it.to)];
@@ -172,6 +174,9 @@ impl Group {
             Upset::Lapse => {
                 let followers = self.voters.iter_mut().filter(|it| !it.consensus.leads());
                 followers.for_each(|it| it.consensus.raw.raft.election_elapsed = timing::STICKINESS_TICKS);
+            }
+            Upset::Reset => {
+                consensus.leader().into_iter().for_each(|it| consensus.disconnected(&member(place(it)).addr, env))
             }
             Upset::Propose if consensus.can_propose() => _ = consensus.propose(self.rng.random::<[u8; 8]>().to_vec()),
             Upset::Swap if consensus.can_change_roster() => {
@@ -276,12 +281,12 @@ impl Group {
 }
 
 /// `INTERLEAVINGS=10000000 cargo test --release -p node interleaving` runs more.
-fn search(replicas: usize) {
+fn search(replicas: usize, extra: &[(Upset, i32)]) {
     let runs = std::env::var("INTERLEAVINGS").map_or(20_000, |runs| runs.parse().unwrap());
     let (mut recoveries, mut swaps) = (0, 0);
     for seed in 0..runs {
         let mut group = Group::new(seed, replicas);
-        group.run().unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
+        group.run(extra).unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
         recoveries += group.recoveries;
         swaps += group.committed.values().filter(|entry| entry.changes_roster).count() as u64 / 2;
     }
@@ -291,10 +296,15 @@ fn search(replicas: usize) {
 
 #[test]
 fn no_interleaving_commits_two_entries_at_one_index() {
-    search(VOTERS);
+    search(VOTERS, &[]);
 }
 
 #[test]
 fn no_interleaving_does_so_while_voters_are_swapped() {
-    search(REPLICAS);
+    search(REPLICAS, &[(Upset::Swap, 12)]);
+}
+
+#[test]
+fn no_interleaving_does_so_while_followers_give_up_on_sound_leaders() {
+    search(REPLICAS, &[(Upset::Swap, 12), (Upset::Reset, 12)]);
 }
