@@ -1,7 +1,7 @@
 //! Writes one file. Its rows are sorted by their account's key and cut into small row groups, so those of any account
 //! lie together.
 //!
-//! It is plain Parquet, with additions that other readers ignore: a [filter](crate::filter) after each row group, then
+//! It is plain Parquet, with additions that other readers ignore: a [filter] after each row group, then
 //! the forks in blocks, and an [index](crate::index) of all these before the footer.
 
 use std::{collections::BTreeMap, ops::RangeInclusive};
