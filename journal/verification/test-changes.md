@@ -597,3 +597,9 @@ See [cheap-look-ups.md](../decisions/cheap-look-ups.md). **Not yet checked by an
 - **Seeds** have a new fault, `Resets`, and a killed process now resets its connections. A late caller no longer waits for the settlement of a key
   that is dated in the future, as other callers already did not: in seed 9001439 it gave up after its 2 s, and the simulator took that for a senseless answer.
 - **Planted bugs:** `slow-failover` and `older-route-wins` are the same bugs in the new code.
+
+## A path that needs the scope `reserve`
+
+`every_path_is_as_shut_as_its_description_says` failed on `PUT /v1/currencies/CODE/cashiers`. The test was wrong: it required that a token with only
+`read` be refused on exactly the paths described as needing `admin`, and this is the first that needs a third scope. It now requires a refusal on
+exactly the paths described as needing any scope but `read`. For every older path that is the same assertion. **Not yet checked by anyone else.**

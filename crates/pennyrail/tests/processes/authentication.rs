@@ -66,8 +66,8 @@ fn every_path_is_as_shut_as_its_description_says() {
             let is_open = bench.http(0, &nobody, &request, "").0 != 401;
             assert_eq!(is_open, operation["security"].is_null(), "{request}");
             open.extend(is_open.then(|| request.clone()));
-            let needs_admin = operation["security"][0]["token"][0] == "admin";
-            assert_eq!(bench.http(0, &reader, &request, "").0 == 403, needs_admin, "{request}");
+            let needs_another_scope = operation["security"][0]["token"][0].as_str().is_some_and(|it| it != "read");
+            assert_eq!(bench.http(0, &reader, &request, "").0 == 403, needs_another_scope, "{request}");
         }
     }
     assert_eq!(open, ["GET /healthz", "GET /readyz"]);
