@@ -3,14 +3,13 @@
 //! The index hashes the id with a secret. An account's key would not do: its formula is public, so a caller can give
 //! any number of accounts the same key. It can also crowd them all into one bucket, so the index grows in small steps.
 
-use std::{hash::BuildHasher, hint::black_box, ops::Range};
+use std::{hash::BuildHasher, hint::black_box, num::NonZeroU64, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
 use super::{
-    chunks::Chunks,
+    chunks::{Chunks, Row},
     index::{Index, Probe},
-    narrow::{U48, U56},
 };
 use crate::{Account, AccountId, Currency, FileId, HashSecret, Key, Timestamp};
 
@@ -34,31 +33,73 @@ impl From<StoredAccount> for Account {
     }
 }
 
-/// The same, at rest. It is slow to copy just after one of its odd-sized fields was written, so nothing else sees it.
-#[derive(Clone, Copy)]
-#[repr(C, packed(4))]
-struct Packed {
-    id: AccountId,
-    currency: Currency,
-    latest: u32,
-    file: Option<FileId>,
-    balance: U56,
-    sequence: U56,
-    floor: U48,
-}
+/// The largest balance or count that a copy may hold. A sum is below 2^53, and a million a second take 2,000 years to
+/// reach this, so adding to one cannot overflow.
+pub(super) const MAX_NUMBER: u64 = (1 << 56) - 1;
+/// The latest date that a UUIDv7 can hold.
+pub(super) const MAX_DATE: u64 = (1 << 48) - 1;
 
-const _: () = assert!(size_of::<Packed>() == 52);
-
-impl Packed {
-    fn new(&StoredAccount { id, currency, latest, file, balance, sequence, floor }: &StoredAccount) -> Packed {
-        let (balance, sequence, floor) = (U56::new(balance), U56::new(sequence), U48::new(floor.0));
-        Packed { id, currency, latest, file, balance, sequence, floor }
+impl StoredAccount {
+    #[inline(always)]
+    pub(super) fn fields(&self) -> Row {
+        let &StoredAccount { id, currency, latest, file, balance, sequence, floor } = self;
+        let (id, file) = (u128::from(id), file.map_or(0, |file| file.0.get()));
+        [(id >> 64) as u64, id as u64, u32::from(currency).into(), latest.into(), file, balance, sequence, floor.0]
     }
 
-    fn get(&self) -> StoredAccount {
-        let Packed { id, currency, latest, file, balance, sequence, floor } = *self;
-        let (balance, sequence, floor) = (balance.get(), sequence.get(), Timestamp(floor.get()));
-        StoredAccount { id, currency, latest, file, balance, sequence, floor }
+    /// None if no account has these [`fields`](StoredAccount::fields).
+    #[inline(always)]
+    pub(super) fn from_fields([high, low, currency, latest, file, balance, sequence, floor]: Row) -> Option<Self> {
+        let account = StoredAccount {
+            id: AccountId::from(u128::from(high) << 64 | u128::from(low)),
+            currency: u32::try_from(currency).ok()?.try_into().ok()?,
+            latest: latest.try_into().ok()?,
+            file: NonZeroU64::new(file).map(FileId),
+            balance,
+            sequence,
+            floor: Timestamp(floor),
+        };
+        (balance.max(sequence) <= MAX_NUMBER && floor <= MAX_DATE).then_some(account)
+    }
+}
+
+/// Accounts at rest. Each id and currency is XORed with the first account's, so the bytes that they share take no room.
+#[derive(Default)]
+struct Slots {
+    rows: Chunks,
+    base: [u64; 3],
+}
+
+impl Slots {
+    #[inline(always)]
+    fn id(&self, slot: u32) -> AccountId {
+        let [high, low, ..] = self.xor(self.rows.get(slot as usize));
+        AccountId::from(u128::from(high) << 64 | u128::from(low))
+    }
+
+    #[inline(always)]
+    fn get(&self, slot: u32) -> StoredAccount {
+        StoredAccount::from_fields(self.xor(self.rows.get(slot as usize))).expect("a stored account is unreadable")
+    }
+
+    #[inline(always)]
+    fn set(&mut self, slot: u32, account: &StoredAccount) {
+        self.rows.set(slot as usize, &self.xor(account.fields()));
+    }
+
+    #[inline(always)]
+    fn push(&mut self, account: &StoredAccount) {
+        let fields @ [high, low, currency, ..] = account.fields();
+        if self.rows.len() == 0 {
+            self.base = [high, low, currency];
+        }
+        self.rows.push(&self.xor(fields));
+    }
+
+    #[inline(always)]
+    fn xor(&self, mut row: Row) -> Row {
+        row.iter_mut().zip(self.base).for_each(|(number, base)| *number ^= base);
+        row
     }
 }
 
@@ -71,8 +112,9 @@ pub(crate) struct Found {
 }
 
 pub(super) struct Accounts {
-    slots: Chunks<Packed>,
-    index: Index,
+    slots: Slots,
+    /// It keeps no hashes, which would nearly double it. A table that grows reads its accounts' ids again.
+    index: Index<u32>,
     secret: HashSecret,
     /// The sum of the balances in `slots`, in order of currency. It follows what is stored, and knows nothing of why.
     pub balances: Vec<(Currency, u128)>,
@@ -80,27 +122,27 @@ pub(super) struct Accounts {
 
 impl Accounts {
     pub fn new(secret: HashSecret) -> Accounts {
-        Accounts { slots: Chunks::default(), index: Index::default(), secret, balances: Vec::new() }
+        Accounts { slots: Slots::default(), index: Index::default(), secret, balances: Vec::new() }
     }
 
     #[inline]
     pub fn hash(&self, id: AccountId) -> u32 {
-        self.secret.hash_one(u128::from(id)) as u32
+        hash(self.secret, id)
     }
 
     pub fn len(&self) -> usize {
-        self.slots.len()
+        self.slots.rows.len()
     }
 
     #[inline]
     pub fn get(&self, key: Key, id: AccountId) -> Option<Found> {
-        let slot = self.index.find(self.hash(id), |slot| { self.slots[slot as usize].id } == id)?;
-        Some(Found { key, slot, account: self.slots[slot as usize].get() })
+        let slot = self.index.find(self.hash(id), |slot| self.slots.id(slot) == id)?;
+        Some(Found { key, slot, account: self.slots.get(slot) })
     }
 
     /// Loads its own fields.
     pub fn touch(&self) -> usize {
-        self.slots.len() ^ self.index.touch() ^ self.balances.len()
+        self.slots.rows.len() ^ self.index.touch() ^ self.balances.len()
     }
 
     /// By the index alone, which is seldom wrong.
@@ -108,21 +150,20 @@ impl Accounts {
         self.index.find(hash, |_| true)
     }
 
-    pub fn probe(&self, hash: u32) -> Option<Probe<'_>> {
+    pub fn probe(&self, hash: u32) -> Option<Probe<'_, u32>> {
         self.index.probe(hash)
     }
 
     /// Loads both ends of an account.
-    pub fn touch_slot(&self, slot: u32) -> (AccountId, U48) {
-        let account = &self.slots[slot as usize];
-        (account.id, account.floor)
+    pub fn touch_slot(&self, slot: u32) -> u8 {
+        self.slots.rows.touch(slot as usize)
     }
 
     #[inline]
     pub fn push(&mut self, account: &StoredAccount) -> u32 {
-        let slot = u32::try_from(self.slots.len()).expect("a bucket has more than 2^32 accounts");
-        self.slots.push(Packed::new(account));
-        self.index.insert(self.hash(account.id), slot);
+        let slot = u32::try_from(self.slots.rows.len()).expect("a bucket has more than 2^32 accounts");
+        self.slots.push(account);
+        self.index.insert(self.hash(account.id), slot, |&slot| hash(self.secret, self.slots.id(slot)));
         *self.sum(account.currency) += u128::from(account.balance);
         slot
     }
@@ -130,10 +171,9 @@ impl Accounts {
     /// Gives what was there.
     #[inline]
     pub fn replace(&mut self, slot: u32, account: &StoredAccount) -> StoredAccount {
-        let packed = &mut self.slots[slot as usize];
-        let old = packed.get();
+        let old = self.slots.get(slot);
         assert!(old.id == account.id, "an account's slot holds another account");
-        *packed = Packed::new(account);
+        self.slots.set(slot, account);
         if (old.currency, old.balance) != (account.currency, account.balance) {
             *self.sum(account.currency) += u128::from(account.balance);
             *self.sum(old.currency) -= u128::from(old.balance);
@@ -143,8 +183,8 @@ impl Accounts {
 
     pub fn slots(&self, slots: Range<u32>) -> impl ExactSizeIterator<Item = StoredAccount> {
         // Chunks lie far apart. A loop this short has many of them on their way from memory at once.
-        black_box(slots.clone().fold(0, |all, slot| all ^ self.slots[slot as usize].latest));
-        slots.map(|slot| self.slots[slot as usize].get())
+        black_box(slots.clone().fold(0, |all, slot| all ^ self.touch_slot(slot)));
+        slots.map(|slot| self.slots.get(slot))
     }
 
     /// Sizes the index for this many accounts, if it has none yet.
@@ -153,7 +193,7 @@ impl Accounts {
     }
 
     pub fn shed(&mut self) -> bool {
-        self.slots.shed() || self.index.shed()
+        self.slots.rows.shed() || self.index.shed()
     }
 
     fn sum(&mut self, currency: Currency) -> &mut u128 {
@@ -164,4 +204,9 @@ impl Accounts {
         });
         &mut self.balances[place].1
     }
+}
+
+#[inline]
+fn hash(secret: HashSecret, id: AccountId) -> u32 {
+    secret.hash_one(u128::from(id)) as u32
 }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Header, Store, StoredAccount, StoredRecord,
-    narrow::{U48, U56},
+    accounts::{MAX_DATE, MAX_NUMBER},
 };
 use crate::{AccountId, Amount, Currency, Invalid, Key, Link, Prefix, Receipt, Stream, Timestamp};
 
@@ -75,9 +75,9 @@ impl Store {
             }
             Change::Header(_, Header { forgotten: one, archived: other, floor })
             | Change::Account(StoredAccount { balance: one, sequence: other, floor, .. })
-                if one.max(other) > U56::MAX || floor.0 > U48::MAX =>
+                if one.max(other) > MAX_NUMBER || floor.0 > MAX_DATE =>
             {
-                "a number is too large for its stored field"
+                "a number is larger than any ledger makes"
             }
             Change::Record(position, _) if position != end() => "a history has no gaps",
             Change::Receipt(_, Receipt { number: 0, .. }) => "receipts are numbered from 1",

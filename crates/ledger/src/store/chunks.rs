@@ -1,53 +1,174 @@
-//! A list in small chunks. It never moves an item, and wastes less than a chunk.
+//! A list of rows of numbers, in small chunks. Each column of a chunk takes only the bytes that its largest number
+//! needs, as in a column store's frame-of-reference encoding.
+//!
+//! Accounts are most of a node's memory. Their numbers could all be large, and few are. Unlike a [tape](super::tape),
+//! this finds any row at once and changes it in place. A number that does not fit rewrites its own chunk and no other.
 
-use std::ops::{Index, IndexMut};
+use super::tape::MASKS;
 
-const CHUNK: usize = 32;
+pub(super) type Row = [u64; COLUMNS];
+const COLUMNS: usize = 8;
 
-pub(super) struct Chunks<T> {
-    chunks: Vec<Box<[T; CHUNK]>>,
+/// One short of a power of two, so that a chunk with its padding just fits one of the allocator's sizes.
+const CHUNK_ROWS: usize = 63;
+/// Numbers are read and written as whole words, so the last may reach this far beyond the last row.
+const PADDING: usize = 8;
+
+#[derive(Default)]
+pub(super) struct Chunks {
+    chunks: Vec<Chunk>,
     len: usize,
 }
 
-impl<T> Default for Chunks<T> {
-    fn default() -> Self {
-        Chunks { chunks: Vec::new(), len: 0 }
-    }
-}
-
-impl<T: Copy> Chunks<T> {
+impl Chunks {
     pub fn len(&self) -> usize {
         self.len
     }
 
-    pub fn push(&mut self, item: T) {
-        match self.chunks.get_mut(self.len / CHUNK) {
-            Some(chunk) => chunk[self.len % CHUNK] = item,
-            None => self.chunks.push(Box::new([item; CHUNK])),
+    /// Inlined, it reads only the columns that its caller looks at.
+    #[inline(always)]
+    pub fn get(&self, place: usize) -> Row {
+        assert!(place < self.len);
+        self.chunks[place / CHUNK_ROWS].get(place % CHUNK_ROWS)
+    }
+
+    /// Loads both ends of a row.
+    pub fn touch(&self, place: usize) -> u8 {
+        let chunk = &self.chunks[place / CHUNK_ROWS];
+        let start = place % CHUNK_ROWS * chunk.widths.total();
+        chunk.bytes[start] ^ chunk.bytes[start + chunk.widths.total()]
+    }
+
+    #[inline]
+    pub fn set(&mut self, place: usize, row: &Row) {
+        assert!(place < self.len);
+        let (chunk, place, rows) =
+            (&mut self.chunks[place / CHUNK_ROWS], place % CHUNK_ROWS, self.len - place / CHUNK_ROWS * CHUNK_ROWS);
+        if !chunk.widths.fit(row) {
+            chunk.widen(row, rows.min(CHUNK_ROWS));
+        }
+        chunk.set(place, row);
+    }
+
+    #[inline]
+    pub fn push(&mut self, row: &Row) {
+        if self.len.is_multiple_of(CHUNK_ROWS) {
+            self.chunks.push(Chunk::new(Widths::default().widened_for(row)));
         }
         self.len += 1;
+        self.set(self.len - 1, row);
     }
 
     /// Frees the last chunk, if there is one.
     pub fn shed(&mut self) -> bool {
         let shed = self.chunks.pop().is_some();
-        self.len = self.chunks.len() * CHUNK;
+        self.len = self.chunks.len() * CHUNK_ROWS;
         shed
     }
 }
 
-impl<T> Index<usize> for Chunks<T> {
-    type Output = T;
+/// The bytes that each column takes, from 0 to 8.
+#[derive(Clone, Copy, Default)]
+struct Widths([u8; COLUMNS]);
 
-    fn index(&self, place: usize) -> &T {
-        assert!(place < self.len);
-        &self.chunks[place / CHUNK][place % CHUNK]
+impl Widths {
+    /// The product's top byte is the sum of the eight.
+    #[inline(always)]
+    fn total(self) -> usize {
+        (u64::from_le_bytes(self.0).wrapping_mul(0x0101_0101_0101_0101) >> 56) as usize
+    }
+
+    #[inline(always)]
+    fn mask(self, column: usize) -> u64 {
+        MASKS[usize::from(self.0[column].min(8))]
+    }
+
+    #[inline(always)]
+    fn fit(self, row: &Row) -> bool {
+        (0..COLUMNS).fold(0, |excess, column| excess | row[column] & !self.mask(column)) == 0
+    }
+
+    fn widened_for(self, row: &Row) -> Widths {
+        Widths(std::array::from_fn(|column| self.0[column].max(8 - row[column].leading_zeros() as u8 / 8)))
     }
 }
 
-impl<T> IndexMut<usize> for Chunks<T> {
-    fn index_mut(&mut self, place: usize) -> &mut T {
-        assert!(place < self.len);
-        &mut self.chunks[place / CHUNK][place % CHUNK]
+struct Chunk {
+    bytes: Box<[u8]>,
+    widths: Widths,
+}
+
+impl Chunk {
+    fn new(widths: Widths) -> Chunk {
+        Chunk { bytes: vec![0; CHUNK_ROWS * widths.total() + PADDING].into(), widths }
+    }
+
+    #[inline(always)]
+    fn get(&self, place: usize) -> Row {
+        let (mut offset, mut row) = (place * self.widths.total(), Row::default());
+        for (column, number) in row.iter_mut().enumerate() {
+            *number = self.word(offset) & self.widths.mask(column);
+            offset += usize::from(self.widths.0[column]);
+        }
+        row
+    }
+
+    /// The row must fit. Each number is written whole and the next overwrites its zeros, so nothing here branches.
+    #[inline(always)]
+    fn set(&mut self, place: usize, row: &Row) {
+        let mut offset = place * self.widths.total();
+        let next_row = self.word(offset + self.widths.total());
+        for (number, width) in row.iter().zip(self.widths.0) {
+            self.bytes[offset..offset + 8].copy_from_slice(&number.to_le_bytes());
+            offset += usize::from(width);
+        }
+        self.bytes[offset..offset + 8].copy_from_slice(&next_row.to_le_bytes());
+    }
+
+    /// Rewrites its first `rows` rows, with columns in which `row` fits too.
+    #[cold]
+    fn widen(&mut self, row: &Row, rows: usize) {
+        let mut wider = Chunk::new(self.widths.widened_for(row));
+        (0..rows).for_each(|place| wider.set(place, &self.get(place)));
+        *self = wider;
+    }
+
+    #[inline(always)]
+    fn word(&self, offset: usize) -> u64 {
+        u64::from_le_bytes(self.bytes[offset..offset + 8].try_into().expect("a word is not eight bytes"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::account::mix;
+
+    #[test]
+    fn it_is_a_list_whatever_the_sizes_of_its_numbers() {
+        let (mut chunks, mut model) = (Chunks::default(), Vec::new());
+        for step in 0..6_000 {
+            // Numbers grow as the test goes on, so that chunks which are full are widened too.
+            let shortened = |number: u64| number.checked_shr(64 - (mix(number) % (1 + step / 90)).min(64) as u32);
+            let row: Row = std::array::from_fn(|column| shortened(mix(step << 3 | column as u64)).unwrap_or(0));
+            if step % 10 == 0 {
+                chunks.push(&row);
+                model.push(row);
+            } else {
+                let place = mix(step) as usize % model.len();
+                chunks.set(place, &row);
+                model[place] = row;
+            }
+            assert!((0..chunks.len()).map(|place| chunks.get(place)).eq(model.iter().copied()));
+        }
+        assert!(chunks.chunks.iter().any(|chunk| chunk.widths.0.contains(&8)));
+    }
+
+    #[test]
+    fn a_large_number_widens_only_its_own_column_of_its_own_chunk() {
+        let mut chunks = Chunks::default();
+        (0..3 * CHUNK_ROWS).for_each(|_| chunks.push(&[0, 1, 0x100, 0, 0, 0, 0, 0]));
+        chunks.set(CHUNK_ROWS, &[0, 1, 0x100, 0, 0, 0, 0, u64::MAX]);
+        assert_eq!(Vec::from_iter(chunks.chunks.iter().map(|chunk| chunk.widths.total())), [3, 11, 3]);
     }
 }

@@ -13,9 +13,16 @@ use crate::{AccountId, HashSecret, Record, TransferId};
 
 pub(crate) struct History {
     records: Tape,
-    /// The low bits of each outcome's position.
-    outcomes: Index,
+    outcomes: Index<Indexed>,
     secret: HashSecret,
+}
+
+/// Where an outcome is. The hash is kept, because reading a record takes a walk over its page.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Indexed {
+    hash: u32,
+    /// Of its position.
+    low_bits: u32,
 }
 
 impl History {
@@ -45,8 +52,9 @@ impl History {
     /// The debit or rejection that this payer got for this id.
     pub fn outcome(&self, payer: AccountId, id: TransferId) -> Option<Record> {
         let is_it = |(_, stored): (u64, StoredRecord)| stored.id() == id && stored.account() == payer;
-        let found = self.outcomes.find(self.hash(payer, id), |low_bits| self.near(low_bits).is_some_and(is_it))?;
-        self.near(found).map(|(_, stored)| stored.record())
+        let hash = self.hash(payer, id);
+        let found = self.outcomes.find(hash, |it| it.hash == hash && self.near(it.low_bits).is_some_and(is_it))?;
+        self.near(found.low_bits).map(|(_, stored)| stored.record())
     }
 
     /// Loads the room where the next record will go.
@@ -54,13 +62,14 @@ impl History {
         self.records.touch_end()
     }
 
-    pub(super) fn outcome_place(&self, payer: AccountId, id: TransferId) -> Option<Probe<'_>> {
+    pub(super) fn outcome_place(&self, payer: AccountId, id: TransferId) -> Option<Probe<'_, Indexed>> {
         self.outcomes.probe(self.hash(payer, id))
     }
 
     pub(super) fn push(&mut self, stored: &StoredRecord) {
         if stored.is_outcome() {
-            self.outcomes.insert(self.hash(stored.account(), stored.id()), self.positions().end as u32);
+            let hash = self.hash(stored.account(), stored.id());
+            self.outcomes.insert(hash, Indexed { hash, low_bits: self.positions().end as u32 }, |it| it.hash);
         }
         self.records.push(&stored.0);
     }
@@ -81,13 +90,13 @@ impl History {
         for (position, stored) in self.from(held.start).take(count) {
             if stored.is_outcome() {
                 outcomes.push((stored.account(), stored.id()));
-                indexed.push((self.hash(stored.account(), stored.id()), position as u32));
+                indexed.push(Indexed { hash: self.hash(stored.account(), stored.id()), low_bits: position as u32 });
             }
             dropped(position, &stored);
         }
         for indexed in indexed.chunks(prefetch::PREFETCHED) {
-            prefetch::load_places(indexed.iter().filter_map(|&(hash, _)| self.outcomes.probe(hash)));
-            indexed.iter().for_each(|&(hash, low_bits)| self.outcomes.remove(hash, low_bits));
+            prefetch::load_places(indexed.iter().filter_map(|it| self.outcomes.probe(it.hash)));
+            indexed.iter().for_each(|&it| self.outcomes.remove(it.hash, it, |it| it.hash));
         }
         self.records.start_at(position);
         outcomes

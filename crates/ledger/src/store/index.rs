@@ -12,55 +12,47 @@ const TABLE: usize = 1024;
 /// The most entries that room is made for at once, which takes a few microseconds.
 const MAX_RESERVED: usize = 16 * TABLE;
 
-/// Maps 32-bit hashes to 32-bit values. The caller tells apart values whose hashes collide, and must use a
-/// keyed hash, so that few do.
-#[derive(Default)]
-pub(super) struct Index {
-    tables: Vec<HashTable<Slot>>,
+/// Finds entries by 32-bit hashes. The caller tells apart entries whose hashes collide, and must use a keyed hash, so
+/// that few do. Whatever may move entries takes `hash_of`, which gives an entry's hash.
+pub(super) struct Index<T> {
+    tables: Vec<HashTable<T>>,
     len: usize,
 }
 
-/// The hash is kept, so that moving a slot does not touch the record that it points to.
-#[derive(Clone, Copy, PartialEq)]
-struct Slot {
-    hash: u32,
-    value: u32,
-}
-
-impl Slot {
-    fn spread(&self) -> u64 {
-        mix(self.hash.into())
+impl<T> Default for Index<T> {
+    fn default() -> Self {
+        Index { tables: Vec::new(), len: 0 }
     }
 }
 
 /// Where a hash would be.
-pub(super) struct Probe<'a>(&'a HashTable<Slot>, u64);
+pub(super) struct Probe<'a, T>(&'a HashTable<T>, u64);
 
-impl Probe<'_> {
+impl<T: Copy> Probe<'_, T> {
     pub fn touch_tags(&self) -> bool {
         self.0.get_bucket(self.1 as usize & (self.0.num_buckets() - 1)).is_some()
     }
 
     /// Only a slot that is in use can be read, so this takes the first one nearby.
-    pub fn touch_slots(&self) -> Option<u32> {
+    pub fn touch_slots(&self) -> Option<T> {
         let first = self.1 as usize & (self.0.num_buckets() - 1);
-        (first..first + 4).find_map(|place| self.0.get_bucket(place)).map(|slot| slot.value)
+        (first..first + 4).find_map(|place| self.0.get_bucket(place)).copied()
     }
 }
 
-impl Index {
+impl<T: Copy + PartialEq> Index<T> {
     /// Loads its own fields.
     pub fn touch(&self) -> usize {
         self.len
     }
 
-    pub fn probe(&self, hash: u32) -> Option<Probe<'_>> {
+    pub fn probe(&self, hash: u32) -> Option<Probe<'_, T>> {
         Some(Probe(self.tables.get(self.table_of(hash)).filter(|table| !table.is_empty())?, mix(hash.into())))
     }
 
-    pub fn find(&self, hash: u32, matches: impl Fn(u32) -> bool) -> Option<u32> {
+    pub fn find(&self, hash: u32, matches: impl Fn(T) -> bool) -> Option<T> {
         let table = self.tables.get(self.table_of(hash))?;
-        table.find(mix(hash.into()), |slot| slot.hash == hash && matches(slot.value)).map(|slot| slot.value)
+        table.find(mix(hash.into()), |&entry| matches(entry)).copied()
     }
 
     /// Makes the tables that this many entries would come to need, if it has none yet. Growing to that size one entry
@@ -76,21 +68,21 @@ impl Index {
     }
 
     #[inline]
-    pub fn insert(&mut self, hash: u32, value: u32) {
+    pub fn insert(&mut self, hash: u32, entry: T, hash_of: impl Fn(&T) -> u32) {
         if self.len >= self.tables.len() * TABLE {
-            self.grow();
+            self.grow(&hash_of);
         }
-        self.place(Slot { hash, value });
+        self.place(hash, entry, &hash_of);
         self.len += 1;
     }
 
-    pub fn remove(&mut self, hash: u32, value: u32) {
-        let (slot, table) = (Slot { hash, value }, self.table_of(hash));
-        let entry = self.tables[table].find_entry(slot.spread(), |found| *found == slot);
-        entry.ok().expect("an entry that is not in the index was removed").remove();
+    pub fn remove(&mut self, hash: u32, entry: T, hash_of: impl Fn(&T) -> u32) {
+        let table = self.table_of(hash);
+        let found = self.tables[table].find_entry(mix(hash.into()), |found| *found == entry);
+        found.ok().expect("an entry that is not in the index was removed").remove();
         self.len -= 1;
         if self.len <= (self.tables.len() - 1) * TABLE / 4 {
-            self.tables.pop().into_iter().flatten().for_each(|slot| self.place(slot));
+            self.tables.pop().into_iter().flatten().for_each(|entry| self.place(hash_of(&entry), entry, &hash_of));
         }
     }
 
@@ -100,18 +92,22 @@ impl Index {
     }
 
     /// Adds a table, which takes its share from the one whose number differs only in the top bit.
-    fn grow(&mut self) {
+    fn grow(&mut self, hash_of: impl Fn(&T) -> u32) {
         let new = self.tables.len();
         self.tables.push(HashTable::new());
         if let Some(bit) = new.checked_ilog2() {
-            std::mem::take(&mut self.tables[new ^ 1 << bit]).into_iter().for_each(|slot| self.place(slot));
+            let entries = std::mem::take(&mut self.tables[new ^ 1 << bit]);
+            for half in [new, new ^ 1 << bit] {
+                self.tables[half] = HashTable::with_capacity(entries.len() / 2);
+            }
+            entries.into_iter().for_each(|entry| self.place(hash_of(&entry), entry, &hash_of));
         }
     }
 
     #[inline]
-    fn place(&mut self, slot: Slot) {
-        let table = self.table_of(slot.hash);
-        self.tables[table].insert_unique(slot.spread(), slot, Slot::spread);
+    fn place(&mut self, hash: u32, entry: T, hash_of: impl Fn(&T) -> u32) {
+        let table = self.table_of(hash);
+        self.tables[table].insert_unique(mix(hash.into()), entry, |entry| mix(hash_of(entry).into()));
     }
 
     fn table_of(&self, hash: u32) -> usize {
@@ -128,13 +124,13 @@ mod tests {
     #[test]
     fn tables_stay_small_as_the_index_grows_and_go_as_it_shrinks() {
         let hash = |value: u32| mix(value.into()) as u32;
-        let holds = |index: &Index, value| index.find(hash(value), |found| found == value).is_some();
+        let holds = |index: &Index<u32>, value| index.find(hash(value), |found| found == value).is_some();
         let mut index = Index::default();
-        (0..100_000).for_each(|value| index.insert(hash(value), value));
+        (0..100_000).for_each(|value| index.insert(hash(value), value, |&value| hash(value)));
         assert!(index.tables.iter().all(|table| table.len() < 3 * TABLE));
-        (0..99_000).for_each(|value| index.remove(hash(value), value));
+        (0..99_000).for_each(|value| index.remove(hash(value), value, |&value| hash(value)));
         assert!((0..100_000).all(|value| holds(&index, value) == (value >= 99_000)));
-        (99_000..100_000).for_each(|value| index.remove(hash(value), value));
+        (99_000..100_000).for_each(|value| index.remove(hash(value), value, |&value| hash(value)));
         assert!(index.tables.is_empty());
     }
 }

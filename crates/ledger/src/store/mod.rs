@@ -15,7 +15,6 @@ mod dates;
 mod editor;
 mod history;
 mod index;
-mod narrow;
 mod prefetch;
 mod record;
 mod run;

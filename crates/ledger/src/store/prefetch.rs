@@ -39,7 +39,7 @@ impl Store {
     }
 }
 
-pub(super) fn load_places<'a>(probes: impl Iterator<Item = Probe<'a>>) {
+pub(super) fn load_places<'a, T: Copy + 'a>(probes: impl Iterator<Item = Probe<'a, T>>) {
     let mut places = Vec::with_capacity(PREFETCHED);
     places.extend(probes);
     places.iter().for_each(|place| _ = black_box(place.touch_tags()));

@@ -7,14 +7,11 @@
 //! **Invariant:** a run is not trusted. Each item is checked and then stored through the editor, so the bucket's digest
 //! is worked out afresh from what the receiver holds.
 
-use std::num::NonZeroU64;
-
 use super::{
     Store, StoredAccount, StoredRecord,
-    narrow::{U48, U56},
     tape::{self, LONGEST_ROW},
 };
-use crate::{AccountId, FileId, Invalid, Key, Timestamp};
+use crate::{Invalid, Key};
 
 /// An account as numbers. Each is XORed with the previous account's where that is likely to be the same.
 type Fields = [u64; 8];
@@ -31,7 +28,7 @@ pub(super) fn pack_accounts(accounts: impl ExactSizeIterator<Item = StoredAccoun
     out.resize(end + accounts.len() * LONGEST_ACCOUNT, 0);
     for account in accounts {
         let room: &mut [u8; LONGEST_ACCOUNT] = out[end..].first_chunk_mut().expect("a run outgrew its buffer");
-        let (fields, mut lengths, mut used) = (fields_of(&account), 0u32, 4);
+        let (fields, mut lengths, mut used) = (account.fields(), 0u32, 4);
         for place in 0..fields.len() {
             let number = fields[place] ^ previous[place] & SHARED_FIELDS[place];
             let length = 8 - number.leading_zeros() / 8;
@@ -61,7 +58,9 @@ impl Store {
         editor.expect_accounts(total);
         for _ in 0..count {
             let used = with_room(bytes, |room| unpack_fields(room, &mut fields));
-            let account = account_of(fields).filter(|account| bucket.contains(account.id.key())).ok_or(DAMAGED)?;
+            let account = StoredAccount::from_fields(fields)
+                .filter(|account| bucket.contains(account.id.key()))
+                .ok_or(DAMAGED)?;
             bytes = bytes.get(used..).ok_or(DAMAGED)?;
             editor.open(account);
         }
@@ -117,39 +116,23 @@ fn unpack_fields(room: &[u8; LONGEST_ACCOUNT], fields: &mut Fields) -> usize {
     used
 }
 
-#[inline(always)]
-fn fields_of(&StoredAccount { id, currency, latest, file, balance, sequence, floor }: &StoredAccount) -> Fields {
-    let (id, file) = (u128::from(id), file.map_or(0, |file| file.0.get()));
-    [(id >> 64) as u64, id as u64, u32::from(currency).into(), latest.into(), file, balance, sequence, floor.0]
-}
-
-#[inline(always)]
-fn account_of([high, low, currency, latest, file, balance, sequence, floor]: Fields) -> Option<StoredAccount> {
-    let account = StoredAccount {
-        id: AccountId::from(u128::from(high) << 64 | u128::from(low)),
-        currency: u32::try_from(currency).ok()?.try_into().ok()?,
-        latest: latest.try_into().ok()?,
-        file: NonZeroU64::new(file).map(FileId),
-        balance,
-        sequence,
-        floor: Timestamp(floor),
-    };
-    (balance.max(sequence) <= U56::MAX && floor <= U48::MAX).then_some(account)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{HashSecret, account::mix};
+    use crate::{
+        HashSecret,
+        account::mix,
+        store::accounts::{MAX_DATE, MAX_NUMBER},
+    };
 
     /// Its numbers have every length, and those that a run shares between neighbours sometimes repeat.
     fn account(number: u64) -> StoredAccount {
         let draw =
             |field: u64, max: u64| (mix(number / (1 + field % 2) * 8 + field) & max) >> (mix(number ^ field) % 64);
-        let fields = [u64::MAX, u64::MAX, 0, u32::MAX.into(), u64::MAX, U56::MAX, U56::MAX, U48::MAX];
+        let fields = [u64::MAX, u64::MAX, 0, u32::MAX.into(), u64::MAX, MAX_NUMBER, MAX_NUMBER, MAX_DATE];
         let mut fields: Fields = std::array::from_fn(|field| draw(field as u64, fields[field]));
         (fields[1], fields[2]) = (mix(number), 2_000 + number % 3);
-        account_of(fields).unwrap()
+        StoredAccount::from_fields(fields).unwrap()
     }
 
     fn packed(numbers: std::ops::Range<u32>) -> Vec<u8> {
