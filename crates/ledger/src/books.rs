@@ -89,7 +89,7 @@ impl Books<'_> {
             return Err(Refusal::OutOfOrder);
         }
         for receipts in delivery.receipts.chunks(PREFETCHED) {
-            self.store.prefetch_changes(receipts.iter().map(|receipt| receipt.to));
+            self.store.prefetch_changes(receipts.iter().map(|receipt| receipt.to), std::iter::empty());
             for &Receipt { number, transfer: id, from, to, amount, currency } in receipts {
                 let is_new = |key| number > self.cursors.get(delivery.stream, key) && number <= delivery.through;
                 if part.contains(to.key()) && is_new(to.key()) {

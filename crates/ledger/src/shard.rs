@@ -138,8 +138,8 @@ impl Shard {
             Command::Pay { transfer, .. } => Some(transfer),
             _ => None,
         });
-        self.store.prefetch_changes(transfers.clone().flat_map(|transfer| [transfer.from, transfer.to]));
-        self.store.prefetch_outcomes(transfers.map(|transfer| (transfer.from, transfer.id)));
+        let accounts = transfers.clone().flat_map(|transfer| [transfer.from, transfer.to]);
+        self.store.prefetch_changes(accounts, transfers.map(|transfer| (transfer.from, transfer.id)));
     }
 
     /// Whether it has been given a command that no sound log holds. Nothing that it says can be believed then.

@@ -3,13 +3,14 @@
 //! The index hashes the id with a secret. An account's key would not do: its formula is public, so a caller can give
 //! any number of accounts the same key. It can also crowd them all into one bucket, so the index grows in small steps.
 
-use std::{hash::BuildHasher, hint::black_box, num::NonZeroU64, ops::Range};
+use std::{hash::BuildHasher, num::NonZeroU64, ops::Range};
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::{
     chunks::{Chunks, Row},
-    index::{Index, Probe},
+    index::Index,
 };
 use crate::{Account, AccountId, Currency, FileId, HashSecret, Key, Timestamp};
 
@@ -113,20 +114,20 @@ pub(crate) struct Found {
 
 pub(super) struct Accounts {
     slots: Slots,
-    /// It keeps no hashes, which would nearly double it. A table that grows reads its accounts' ids again.
-    index: Index<u32>,
+    /// It keeps a byte of each hash, since all four would nearly double it. A table that grows reads its accounts' ids again.
+    index: Index<u8, 12>,
     secret: HashSecret,
     /// The sum of the balances in `slots`, in order of currency. It follows what is stored, and knows nothing of why.
-    pub balances: Vec<(Currency, u128)>,
+    pub balances: SmallVec<[(Currency, u128); 1]>,
 }
 
 impl Accounts {
     pub fn new(secret: HashSecret) -> Accounts {
-        Accounts { slots: Slots::default(), index: Index::default(), secret, balances: Vec::new() }
+        Accounts { slots: Slots::default(), index: Index::default(), secret, balances: SmallVec::new() }
     }
 
     #[inline]
-    pub fn hash(&self, id: AccountId) -> u32 {
+    fn hash(&self, id: AccountId) -> u32 {
         hash(self.secret, id)
     }
 
@@ -140,30 +141,31 @@ impl Accounts {
         Some(Found { key, slot, account: self.slots.get(slot) })
     }
 
-    /// Loads its own fields.
-    pub fn touch(&self) -> usize {
-        self.slots.rows.len() ^ self.index.touch() ^ self.balances.len()
+    /// The first of three steps that prefetch an account. Each returns what the next one takes.
+    #[inline(always)]
+    pub fn prefetch_index(&self, id: AccountId) -> u32 {
+        let hash = self.hash(id);
+        self.index.prefetch(hash);
+        hash
     }
 
-    /// By the index alone, which is seldom wrong.
-    pub fn likely_slot(&self, hash: u32) -> Option<u32> {
-        self.index.find(hash, |_| true)
+    #[inline(always)]
+    pub fn prefetch_chunk(&self, hash: u32) -> u32 {
+        let slot = self.index.guess(hash);
+        self.slots.rows.prefetch_chunk(slot as usize);
+        slot
     }
 
-    pub fn probe(&self, hash: u32) -> Option<Probe<'_, u32>> {
-        self.index.probe(hash)
-    }
-
-    /// Loads both ends of an account.
-    pub fn touch_slot(&self, slot: u32) -> u8 {
-        self.slots.rows.touch(slot as usize)
+    #[inline(always)]
+    pub fn prefetch_row(&self, slot: u32) {
+        self.slots.rows.prefetch_row(slot as usize);
     }
 
     #[inline]
     pub fn push(&mut self, account: &StoredAccount) -> u32 {
         let slot = u32::try_from(self.slots.rows.len()).expect("a bucket has more than 2^32 accounts");
         self.slots.push(account);
-        self.index.insert(self.hash(account.id), slot, |&slot| hash(self.secret, self.slots.id(slot)));
+        self.index.insert(self.hash(account.id), slot, |_, slot| hash(self.secret, self.slots.id(slot)));
         *self.sum(account.currency) += u128::from(account.balance);
         slot
     }
@@ -182,8 +184,7 @@ impl Accounts {
     }
 
     pub fn slots(&self, slots: Range<u32>) -> impl ExactSizeIterator<Item = StoredAccount> {
-        // Chunks lie far apart. A loop this short has many of them on their way from memory at once.
-        black_box(slots.clone().fold(0, |all, slot| all ^ self.touch_slot(slot)));
+        slots.clone().for_each(|slot| self.prefetch_row(slot));
         slots.map(|slot| self.slots.get(slot))
     }
 

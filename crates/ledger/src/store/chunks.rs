@@ -4,7 +4,10 @@
 //! Accounts are most of a node's memory. Their numbers could all be large, and few are. Unlike a [tape](super::tape),
 //! this finds any row at once and changes it in place. A number that does not fit rewrites its own chunk and no other.
 
-use super::tape::MASKS;
+use super::{
+    prefetch::{fetch, fetch_all},
+    tape::MASKS,
+};
 
 pub(super) type Row = [u64; COLUMNS];
 const COLUMNS: usize = 8;
@@ -32,11 +35,19 @@ impl Chunks {
         self.chunks[place / CHUNK_ROWS].get(place % CHUNK_ROWS)
     }
 
-    /// Loads both ends of a row.
-    pub fn touch(&self, place: usize) -> u8 {
-        let chunk = &self.chunks[place / CHUNK_ROWS];
-        let start = place % CHUNK_ROWS * chunk.widths.total();
-        chunk.bytes[start] ^ chunk.bytes[start + chunk.widths.total()]
+    /// Prefetches what says where a row is. There need be no such row.
+    #[inline(always)]
+    pub fn prefetch_chunk(&self, place: usize) {
+        self.chunks.get(place / CHUNK_ROWS).map(fetch_all);
+    }
+
+    #[inline(always)]
+    pub fn prefetch_row(&self, place: usize) {
+        if let Some(Chunk { bytes, widths }) = self.chunks.get(place / CHUNK_ROWS) {
+            let start = bytes.as_ptr().wrapping_add(place % CHUNK_ROWS * widths.total());
+            fetch(start);
+            fetch(start.wrapping_add(widths.total() + PADDING - 1));
+        }
     }
 
     #[inline]

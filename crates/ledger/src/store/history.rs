@@ -3,26 +3,14 @@
 
 use std::{hash::BuildHasher, ops::Range};
 
-use super::{
-    StoredRecord,
-    index::{Index, Probe},
-    prefetch,
-    tape::Tape,
-};
+use super::{StoredRecord, index::Index, tape::Tape};
 use crate::{AccountId, HashSecret, Record, TransferId};
 
 pub(crate) struct History {
     records: Tape,
-    outcomes: Index<Indexed>,
+    /// The low bits of each outcome's position. It keeps whole hashes, because reading a record takes a walk over its page.
+    outcomes: Index<u32, 7>,
     secret: HashSecret,
-}
-
-/// Where an outcome is. The hash is kept, because reading a record takes a walk over its page.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) struct Indexed {
-    hash: u32,
-    /// Of its position.
-    low_bits: u32,
 }
 
 impl History {
@@ -52,24 +40,31 @@ impl History {
     /// The debit or rejection that this payer got for this id.
     pub fn outcome(&self, payer: AccountId, id: TransferId) -> Option<Record> {
         let is_it = |(_, stored): (u64, StoredRecord)| stored.id() == id && stored.account() == payer;
-        let hash = self.hash(payer, id);
-        let found = self.outcomes.find(hash, |it| it.hash == hash && self.near(it.low_bits).is_some_and(is_it))?;
-        self.near(found.low_bits).map(|(_, stored)| stored.record())
+        let found = self.outcomes.find(self.hash(payer, id), |low_bits| self.near(low_bits).is_some_and(is_it))?;
+        self.near(found).map(|(_, stored)| stored.record())
     }
 
-    /// Loads the room where the next record will go.
-    pub(super) fn touch_end(&self) -> Option<u8> {
-        self.records.touch_end()
+    /// Prefetches what says where the next record will go.
+    #[inline(always)]
+    pub(super) fn prefetch_last_page(&self) {
+        self.records.prefetch_last_page();
     }
 
-    pub(super) fn outcome_place(&self, payer: AccountId, id: TransferId) -> Option<Probe<'_, Indexed>> {
-        self.outcomes.probe(self.hash(payer, id))
+    /// Prefetches the room where it will go.
+    #[inline(always)]
+    pub(super) fn prefetch_end(&self) {
+        self.records.prefetch_end();
+    }
+
+    #[inline(always)]
+    pub(super) fn prefetch_outcome(&self, payer: AccountId, id: TransferId) {
+        self.outcomes.prefetch(self.hash(payer, id));
     }
 
     pub(super) fn push(&mut self, stored: &StoredRecord) {
         if stored.is_outcome() {
             let hash = self.hash(stored.account(), stored.id());
-            self.outcomes.insert(hash, Indexed { hash, low_bits: self.positions().end as u32 }, |it| it.hash);
+            self.outcomes.insert(hash, self.positions().end as u32, |hash, _| hash);
         }
         self.records.push(&stored.0);
     }
@@ -90,14 +85,13 @@ impl History {
         for (position, stored) in self.from(held.start).take(count) {
             if stored.is_outcome() {
                 outcomes.push((stored.account(), stored.id()));
-                indexed.push(Indexed { hash: self.hash(stored.account(), stored.id()), low_bits: position as u32 });
+                let hash = self.hash(stored.account(), stored.id());
+                self.outcomes.prefetch(hash);
+                indexed.push((hash, position as u32));
             }
             dropped(position, &stored);
         }
-        for indexed in indexed.chunks(prefetch::PREFETCHED) {
-            prefetch::load_places(indexed.iter().filter_map(|it| self.outcomes.probe(it.hash)));
-            indexed.iter().for_each(|&it| self.outcomes.remove(it.hash, it, |it| it.hash));
-        }
+        indexed.into_iter().for_each(|(hash, low_bits)| self.outcomes.remove(hash, low_bits, |hash, _| hash));
         self.records.start_at(position);
         outcomes
     }

@@ -18,6 +18,7 @@ mod index;
 mod prefetch;
 mod record;
 mod run;
+mod table;
 mod tape;
 
 use std::{collections::BTreeSet, num::Wrapping, ops::Range};

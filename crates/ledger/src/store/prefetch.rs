@@ -1,61 +1,96 @@
-//! Reads what a batch will need before it is applied, so that the processor fetches it all at once.
+//! Asks the processor for what a batch will need before it is applied, so that it fetches it all at once.
 //!
-//! An account is half a dozen dependent loads from memory, and waiting for them in turn was half the cost of a payment.
-//! The processor looks only a few hundred instructions ahead, so each loop here is short, and goes one or two loads
-//! further than the one before. Nothing here changes anything.
+//! An account is four dependent loads from memory: its bucket, a line of the index, its chunk and its row. Waiting for
+//! them in turn was half the cost of a payment. So each loop here goes over the whole batch, reads what the loop before
+//! it asked for, and asks for the next level. None branches on a value that is still on its way. Nothing here changes
+//! anything.
 
-use std::hint::black_box;
+use smallvec::SmallVec;
 
-use super::{Bucket, Store, index::Probe};
+use super::{Bucket, Store};
 use crate::{AccountId, TransferId};
 
 /// Accounts to prefetch at once: enough to keep memory busy, and few enough to stay in the cache.
 pub(crate) const PREFETCHED: usize = 32;
 
+const CACHE_LINE: usize = 64;
+
+/// An account on its way into the cache.
+struct Wanted<'a> {
+    id: AccountId,
+    bucket: &'a Bucket,
+    hash: u32,
+    slot: u32,
+}
+
+type Batch<'a> = SmallVec<[Wanted<'a>; 2 * PREFETCHED]>;
+
 impl Store {
     /// For reading these accounts.
     pub fn prefetch_accounts(&self, accounts: impl Iterator<Item = AccountId>) {
-        load_accounts(&self.filed(accounts));
+        let mut batch = Batch::new();
+        self.fetch_buckets(accounts, &mut batch);
+        fetch_index_lines(&mut batch);
+        fetch_chunks(&mut batch);
+        fetch_rows(&batch);
     }
 
-    /// For changing them, and adding to their history.
-    pub fn prefetch_changes(&self, accounts: impl Iterator<Item = AccountId>) {
-        let filed = self.filed(accounts);
-        each(&filed, |id, bucket| (bucket.unarchived(), self.digests[self.number(id.key())]));
-        load_accounts(&filed);
-        each(&filed, |_, bucket| bucket.accounts.balances.first().copied());
-        each(&filed, |_, bucket| bucket.history.touch_end());
+    /// For changing them and adding to their history, and for looking up and remembering these payers' ids.
+    pub fn prefetch_changes(
+        &self,
+        accounts: impl Iterator<Item = AccountId>,
+        ids: impl Iterator<Item = (AccountId, TransferId)>,
+    ) {
+        let mut batch = Batch::new();
+        self.fetch_buckets(accounts, &mut batch);
+        for Wanted { id, bucket, .. } in &batch {
+            fetch_all(&bucket.history);
+            fetch(&bucket.header.archived);
+            fetch(&self.digests[self.number(id.key())]);
+        }
+        fetch_index_lines(&mut batch);
+        batch.iter().for_each(|it| it.bucket.history.prefetch_last_page());
+        for (payer, id) in ids {
+            self.bucket(payer.key()).inspect(|bucket| bucket.history.prefetch_outcome(payer, id));
+        }
+        fetch_chunks(&mut batch);
+        batch.iter().for_each(|it| it.bucket.history.prefetch_end());
+        fetch_rows(&batch);
     }
 
-    /// For looking up these payers' ids, and remembering them.
-    pub fn prefetch_outcomes(&self, ids: impl Iterator<Item = (AccountId, TransferId)>) {
-        load_places(ids.filter_map(|(payer, id)| self.bucket(payer.key())?.history.outcome_place(payer, id)));
-    }
-
-    fn filed(&self, accounts: impl Iterator<Item = AccountId>) -> Vec<(AccountId, &Bucket)> {
-        let mut filed = Vec::with_capacity(2 * PREFETCHED);
-        filed.extend(accounts.filter_map(|id| Some((id, self.bucket(id.key())?))));
-        filed
+    #[inline(always)]
+    fn fetch_buckets<'a>(&'a self, accounts: impl Iterator<Item = AccountId>, batch: &mut Batch<'a>) {
+        accounts.for_each(|id| {
+            if let Some(bucket) = self.bucket(id.key()) {
+                fetch_all(&bucket.accounts);
+                batch.push(Wanted { id, bucket, hash: 0, slot: 0 });
+            }
+        });
     }
 }
 
-pub(super) fn load_places<'a, T: Copy + 'a>(probes: impl Iterator<Item = Probe<'a, T>>) {
-    let mut places = Vec::with_capacity(PREFETCHED);
-    places.extend(probes);
-    places.iter().for_each(|place| _ = black_box(place.touch_tags()));
-    places.iter().for_each(|place| _ = black_box(place.touch_slots()));
+fn fetch_index_lines(batch: &mut [Wanted]) {
+    batch.iter_mut().for_each(|it| it.hash = it.bucket.accounts.prefetch_index(it.id));
 }
 
-fn load_accounts(filed: &[(AccountId, &Bucket)]) {
-    each(filed, |_, bucket| bucket.accounts.touch());
-    let hashes = Vec::from_iter(filed.iter().map(|&(id, bucket)| bucket.accounts.hash(id)));
-    load_places(filed.iter().zip(&hashes).filter_map(|((_, bucket), &hash)| bucket.accounts.probe(hash)));
-    let slots = Vec::from_iter(filed.iter().zip(hashes).map(|((_, bucket), hash)| bucket.accounts.likely_slot(hash)));
-    for ((_, bucket), slot) in filed.iter().zip(slots) {
-        black_box(slot.map(|slot| bucket.accounts.touch_slot(slot)));
-    }
+fn fetch_chunks(batch: &mut [Wanted]) {
+    batch.iter_mut().for_each(|it| it.slot = it.bucket.accounts.prefetch_chunk(it.hash));
 }
 
-fn each<T>(filed: &[(AccountId, &Bucket)], load: impl Fn(AccountId, &Bucket) -> T) {
-    filed.iter().for_each(|&(id, bucket)| _ = black_box(load(id, bucket)));
+fn fetch_rows(batch: &[Wanted]) {
+    batch.iter().for_each(|it| it.bucket.accounts.prefetch_row(it.slot));
+}
+
+/// Asks for the cache line at an address, and does not wait for it. The address need not be valid.
+#[inline(always)]
+pub(super) fn fetch<T>(address: *const T) {
+    branches::prefetch_read_data::<T, 0>(address);
+}
+
+/// Likewise for every line of a value.
+#[inline(always)]
+pub(super) fn fetch_all<T: ?Sized>(value: &T) {
+    let (start, size) = (std::ptr::from_ref(value).cast::<u8>(), size_of_val(value));
+    (0..size.div_ceil(CACHE_LINE)).for_each(|line| fetch(start.wrapping_add(line * CACHE_LINE)));
+    fetch(start.wrapping_add(size).wrapping_sub(1));
 }

@@ -4,7 +4,9 @@
 //! all be large, and few are, so this halves it. Rows are nearly always read in order; finding one takes a walk over
 //! its page.
 
-use std::{collections::VecDeque, hint::black_box, ops::Range};
+use std::{collections::VecDeque, ops::Range};
+
+use super::prefetch::{fetch, fetch_all};
 
 pub(super) type Row = [u64; WIDTH];
 const WIDTH: usize = 14;
@@ -41,7 +43,7 @@ impl Page {
 
     /// Each row says where the next is, so a walk alone would wait for one line of memory after another.
     fn prefetch(&self) {
-        black_box(self.bytes.iter().step_by(64).fold(0, |all, byte| all ^ byte));
+        fetch_all(&*self.bytes);
     }
 
     fn after(&self, offset: usize) -> usize {
@@ -87,9 +89,19 @@ impl Tape {
         }
     }
 
-    /// Loads the room where the next row is likely to go.
-    pub fn touch_end(&self) -> Option<u8> {
-        self.pages.back()?.room(self.tail).map(|room| room[0] ^ room[63])
+    #[inline(always)]
+    pub fn prefetch_last_page(&self) {
+        self.pages.back().map(fetch_all);
+    }
+
+    /// Prefetches the room where the next row is likely to go.
+    #[inline(always)]
+    pub fn prefetch_end(&self) {
+        if let Some(page) = self.pages.back() {
+            let room = page.bytes.as_ptr().wrapping_add(self.tail);
+            fetch(room);
+            fetch(room.wrapping_add(63));
+        }
     }
 
     pub fn push(&mut self, row: &Row) {

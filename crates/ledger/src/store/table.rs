@@ -1,0 +1,180 @@
+//! A small hash table of 32-bit values, in which a search nearly always reads one cache line, at an address that
+//! follows from the hash alone. The design is that of Folly's F14.
+//!
+//! A general table keeps its tags and its values apart and shows the address of neither, so it cannot be
+//! [prefetched](super::prefetch). Waiting for such tables was a third of the cost of a payment.
+//!
+//! **Invariant:** a value is in its hash's home line, or in the first line after it that had room. Each line counts the
+//! values that have passed it by, so a search stops at the first line that none has passed.
+
+use super::prefetch::fetch;
+
+/// What a table keeps of each hash.
+pub(super) trait Tag: Copy + Default + PartialEq {
+    fn of(hash: u32) -> Self;
+}
+
+impl Tag for u32 {
+    fn of(hash: u32) -> u32 {
+        hash
+    }
+}
+
+impl Tag for u8 {
+    /// The low bits of a hash choose a table, and the high bits a line.
+    fn of(hash: u32) -> u8 {
+        (hash >> 14) as u8
+    }
+}
+
+/// Up to `N` values, at the front of its arrays.
+#[derive(Clone, Copy)]
+#[repr(align(64))]
+struct Line<T, const N: usize> {
+    tags: [T; N],
+    values: [u32; N],
+    len: u16,
+    passed: u16,
+}
+
+impl<T: Tag, const N: usize> Line<T, N> {
+    /// A bit for each value that has this tag.
+    #[inline(always)]
+    fn matches(&self, tag: T) -> u32 {
+        let all = (0..N).fold(0, |all, place| all | u32::from(self.tags[place] == tag) << place);
+        all & !(u32::MAX << (self.len % 32))
+    }
+}
+
+pub(super) struct Table<T, const N: usize> {
+    lines: Box<[Line<T, N>]>,
+    len: usize,
+}
+
+impl<T: Tag, const N: usize> Table<T, N> {
+    /// A table is at most three quarters full.
+    pub fn with_capacity(values: usize) -> Self {
+        const { assert!(size_of::<Line<T, N>>() == 64) };
+        let empty = Line { tags: [T::default(); N], values: [0; N], len: 0, passed: 0 };
+        Table { lines: vec![empty; (4 * values).div_ceil(3 * N).max(1)].into(), len: 0 }
+    }
+
+    pub fn capacity(&self) -> usize {
+        3 * N * self.lines.len() / 4
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self, hash: u32) {
+        fetch(self.lines.as_ptr().wrapping_add(self.home(hash)).cast::<u8>());
+    }
+
+    /// The value that has this hash, most of the time, and otherwise any number. It does not branch on what it reads.
+    #[inline(always)]
+    pub fn guess(&self, hash: u32) -> u32 {
+        let line = &self.lines[self.home(hash)];
+        line.values[(line.matches(T::of(hash)).trailing_zeros() as usize).min(N - 1)]
+    }
+
+    #[inline(always)]
+    pub fn find(&self, hash: u32, is_wanted: impl Fn(u32) -> bool) -> Option<u32> {
+        self.locate(hash, is_wanted).map(|(line, place)| self.lines[line].values[place])
+    }
+
+    /// It must be below its capacity.
+    #[inline]
+    pub fn insert(&mut self, hash: u32, value: u32) {
+        assert!(self.len < self.capacity(), "a value was put in a full table");
+        let mut number = self.home(hash);
+        while usize::from(self.lines[number].len) == N {
+            self.lines[number].passed += 1;
+            number = self.after(number);
+        }
+        let line = &mut self.lines[number];
+        (line.tags[usize::from(line.len)], line.values[usize::from(line.len)]) = (T::of(hash), value);
+        line.len += 1;
+        self.len += 1;
+    }
+
+    #[inline]
+    pub fn remove(&mut self, hash: u32, value: u32) {
+        let (holder, place) = self.locate(hash, |it| it == value).expect("a value that is not in a table was removed");
+        let mut number = self.home(hash);
+        while number != holder {
+            self.lines[number].passed -= 1;
+            number = self.after(number);
+        }
+        let line = &mut self.lines[holder];
+        line.len -= 1;
+        (line.tags[place], line.values[place]) = (line.tags[usize::from(line.len)], line.values[usize::from(line.len)]);
+        self.len -= 1;
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = (T, u32)> {
+        self.lines.iter().flat_map(|line| line.tags.into_iter().zip(line.values).take(line.len.into()))
+    }
+
+    /// The line that holds a value, and its place there.
+    #[inline(always)]
+    fn locate(&self, hash: u32, is_wanted: impl Fn(u32) -> bool) -> Option<(usize, usize)> {
+        let mut number = self.home(hash);
+        for _ in 0..self.lines.len() {
+            let line = &self.lines[number];
+            let mut matches = line.matches(T::of(hash));
+            while matches != 0 {
+                let place = matches.trailing_zeros() as usize;
+                if is_wanted(line.values[place]) {
+                    return Some((number, place));
+                }
+                matches &= matches - 1;
+            }
+            if line.passed == 0 {
+                break;
+            }
+            number = self.after(number);
+        }
+        None
+    }
+
+    #[inline(always)]
+    fn home(&self, hash: u32) -> usize {
+        (u64::from(hash).wrapping_mul(self.lines.len() as u64) >> 32) as usize
+    }
+
+    fn after(&self, number: usize) -> usize {
+        if number + 1 == self.lines.len() { 0 } else { number + 1 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::account::mix;
+
+    /// With few hashes, tags collide, lines overflow and searches wrap around the end.
+    #[test]
+    fn it_is_a_set_however_its_hashes_collide() {
+        for hashes in [1, 2, 5, 20, 1 << 30] {
+            let hash = |value: u32| mix(mix(value.into()) % hashes) as u32;
+            let (mut table, mut model) = (Table::<u8, 12>::with_capacity(50), BTreeSet::new());
+            for step in 0..3_000 {
+                let value = (mix(step) % 110) as u32;
+                if model.remove(&value) {
+                    table.remove(hash(value), value);
+                } else if table.len() < table.capacity() {
+                    table.insert(hash(value), value);
+                    model.insert(value);
+                }
+                assert!((0..110).filter_map(|it| table.find(hash(it), |found| found == it)).eq(model.iter().copied()));
+                assert_eq!(BTreeSet::from_iter(table.entries().map(|(_, value)| value)), model);
+            }
+            model.iter().for_each(|&value| table.remove(hash(value), value));
+            assert!(table.lines.iter().all(|line| line.len == 0 && line.passed == 0));
+        }
+    }
+}
