@@ -16,7 +16,7 @@ use tokio::sync::broadcast;
 use crate::{
     clients::auth::Auth,
     clients::http::Shutdown,
-    clients::thread::ClientThread,
+    clients::sockets::ClientSockets,
     clock,
     control::Control,
     drill::{Gate, Noted},
@@ -36,7 +36,7 @@ pub struct EventLoop {
     pub node: Node,
     pub poller: Poller,
     pub inbox: Receiver<Message>,
-    pub clients: ClientThread,
+    pub clients: ClientSockets,
     pub links: Links,
     pub writers: Writers,
     pub archiver: Archiver,
@@ -52,7 +52,7 @@ impl EventLoop {
     /// Serves until `stop` is set and every lead is handed over. Nothing needs to be saved then:
     /// all that anyone was told is on the disk.
     pub fn run(mut self, stop: &AtomicBool) -> Result<()> {
-        let (start, cores) = (Instant::now(), std::thread::available_parallelism().map_or(1, usize::from));
+        let start = Instant::now();
         self.node.start_profiling(Instant::now);
         while !(self.node.may_stop() && self.http.is_closed()) {
             let timeout = self.wait(start, Instant::now());
@@ -61,9 +61,8 @@ impl EventLoop {
             let instant = Instant::now();
             let now = clock::now(instant - start, self.gate.skew_ms());
             if let Some(own) = busy {
-                // Either thread can be the limit, and on one core they both are.
-                let share = if cores == 1 { own + self.clients.busy() } else { own.max(self.clients.busy()) };
-                self.node.handle(now, Event::Busy(share.min(1.0)));
+                // Either thread can be the limit.
+                self.node.handle(now, Event::Busy(own.max(self.clients.busy())));
             }
             self.node.handle(now, Event::Waited(self.clients.waited() + self.poller.waited()));
             if stop.swap(false, Ordering::Relaxed) {
@@ -87,7 +86,12 @@ impl EventLoop {
             return Duration::ZERO;
         }
         let for_gate = self.gate.next_due().map_or(MAX_SLEEP, |due| due.saturating_duration_since(now));
-        self.node.next_turn().saturating_sub(now - start).min(for_gate).min(MAX_SLEEP)
+        self.node
+            .next_turn()
+            .saturating_sub(now - start)
+            .min(for_gate)
+            .min(self.clients.next_pass().unwrap_or(MAX_SLEEP))
+            .min(MAX_SLEEP)
     }
 
     fn wake_links(&mut self) {
@@ -131,8 +135,12 @@ impl EventLoop {
         let mut deliver = |event| self.gate.admit(event).into_iter().for_each(|event| self.node.handle(now, event));
         self.links.receive(instant, &mut deliver);
         self.trace.lap("packets");
+        let peers = self.clients.read(instant, self.poller.registry(), self.poller.events());
         if takes_requests {
-            self.clients.receive(deliver);
+            self.clients.deliver(deliver);
+        }
+        for peer in peers {
+            self.links.adopt(instant, peer);
         }
         self.trace.lap("requests");
     }
@@ -163,9 +171,10 @@ impl EventLoop {
         self.trace.delayed("a commit", profile.slowest_commit);
         self.auth.follow(&self.node);
         self.trace.lap("effects");
-        self.clients.flush()?;
         self.links.flush(instant);
         self.trace.lap("send");
+        self.clients.flush()?;
+        self.trace.lap("respond");
         Ok(())
     }
 }

@@ -20,7 +20,7 @@ use crate::{
     ArchivePlace, DataFolder, MAX_DEPTH,
     clients::auth::Auth,
     clients::http,
-    clients::thread::ClientThread,
+    clients::sockets::ClientSockets,
     clock,
     drill::{self, Gate},
     event_loop::EventLoop,
@@ -89,7 +89,7 @@ pub fn serve(folder: &DataFolder, config: &Config, options: &Options) -> Result<
         node.learn_token(token.clone());
     }
     auth.follow(&node);
-    let clients = ClientThread::spawn(listen(frames, "--listen")?, auth.clone(), to_loop.clone())?;
+    let clients = ClientSockets::new(listen(frames, "--listen")?, auth.clone(), poll.registry(), &to_loop)?;
     let links = Links::new(config.addr.clone(), membership.clone(), to_loop.clone(), poll.registry().try_clone()?);
     let writers = Writers::spawn(log, snapshots, &to_loop)?;
     let archiver = Archiver::spawn(options.archive.clone(), to_loop.clone())?;

@@ -1,10 +1,12 @@
 //! Clients that do not play by the rules get an error or a closed connection, and others are still served.
 
 use std::{
+    fs,
     io::{Read, Write},
     net::TcpStream,
 };
 
+use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 use wire::{Answer, Hello, MAX_FRAME_BYTES, Op, Request, Response};
 
 use crate::harness::{Bench, TEST_TIMEOUT};
@@ -103,4 +105,25 @@ fn no_crowd_of_connections_takes_the_files_that_the_log_needs() {
         let outcomes = bench.pay_within(1000, TEST_TIMEOUT / 6);
         assert!(outcomes.iter().all(Result::is_ok) && limited.0.try_wait().unwrap().is_none());
     }
+}
+
+/// On one core the event loop serves the clients' sockets itself, and takes other nodes' connections from among them.
+#[test]
+fn nodes_on_one_core_serve_clients_without_a_thread_for_them() {
+    let (all, mut one) = (sched_getaffinity(None).unwrap(), CpuSet::new());
+    one.set(sched_getcpu());
+    // Processes inherit the cores of the thread that starts them.
+    sched_setaffinity(None, &one).unwrap();
+    let bench = Bench::start(3);
+    sched_setaffinity(None, &all).unwrap();
+
+    bench.pay(1000);
+    assert_eq!(bench.balance(), 1000);
+    let mut socket = connect(&bench);
+    socket.write_all(&[hello(&bench), frame(0..30_000, &Op::Read(7.into()))].concat()).unwrap();
+    assert_eq!(responses(&mut socket, 30_000).len(), 30_000);
+
+    let threads = fs::read_dir(format!("/proc/{}/task", bench.cluster.nodes[0].pid().unwrap())).unwrap();
+    let names = Vec::from_iter(threads.filter_map(|task| fs::read_to_string(task.ok()?.path().join("comm")).ok()));
+    assert!(names.contains(&"log\n".into()) && !names.contains(&"clients\n".into()), "{names:?}");
 }

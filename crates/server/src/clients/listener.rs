@@ -11,7 +11,7 @@ use std::{
 };
 
 use mio::{
-    Interest, Registry,
+    Events, Interest, Registry,
     net::{TcpListener, TcpStream},
 };
 use node::{ClientId, Event};
@@ -108,15 +108,7 @@ impl Clients {
         self.ready.front().map(|&(_, since)| since)
     }
 
-    pub fn begin_pass(&mut self, now: Instant) {
-        self.pass_began = now;
-    }
-
-    pub fn wake_listener(&mut self) {
-        self.accepting = true;
-    }
-
-    pub fn wake(&mut self, slot: usize, event: &mio::event::Event) {
+    fn wake(&mut self, slot: usize, event: &mio::event::Event) {
         let Some(connection) = self.connections.get_mut(slot) else { return };
         let (id, queued) = (connection.id, connection.has_input());
         connection.wake(event);
@@ -128,9 +120,23 @@ impl Clients {
         }
     }
 
-    /// Adds one pass's requests to `events`, and returns the connections that are other nodes'.
-    pub fn receive(&mut self, registry: &Registry, events: &mut Vec<Event>) -> Vec<PeerConnection> {
-        let now = self.pass_began;
+    /// Takes note of what was `polled`, adds one pass's requests to `events`, and returns the connections that are
+    /// other nodes'.
+    pub fn receive(
+        &mut self,
+        now: Instant,
+        registry: &Registry,
+        polled: &Events,
+        events: &mut Vec<Event>,
+    ) -> Vec<PeerConnection> {
+        self.pass_began = now;
+        for event in polled {
+            match event.token().into() {
+                Source::Listener => self.accepting = true,
+                Source::Connection(slot) => self.wake(slot, event),
+                Source::Inbox | Source::Link(_) => {}
+            }
+        }
         self.review(now);
         self.accept(registry, now);
         let mut peers = Vec::new();

@@ -1,4 +1,4 @@
-//! The thread that talks to clients. A request costs more in system calls than in the ledger, so on the event loop
+//! The thread that talks to clients, on a machine with cores to spare. A request costs more in system calls than in the ledger, so on the event loop
 //! they would halve what a node can carry. Requests and responses cross between the two in batches.
 
 use std::{
@@ -140,16 +140,9 @@ impl Work {
             if let Some(share) = self.poller.wait(wait).expect("polling the clients' sockets failed") {
                 self.gauges.busy.store(share.to_bits(), Ordering::Relaxed);
             }
-            self.clients.begin_pass(Instant::now());
             trace.woke(wait);
-            for event in self.poller.events() {
-                match event.token().into() {
-                    Source::Listener => self.clients.wake_listener(),
-                    Source::Connection(slot) => self.clients.wake(slot, event),
-                    Source::Inbox | Source::Link(_) => {}
-                }
-            }
-            let peers = self.clients.receive(self.poller.registry(), &mut requests);
+            let peers =
+                self.clients.receive(Instant::now(), self.poller.registry(), self.poller.events(), &mut requests);
             peers.into_iter().for_each(|peer| self.to_loop.post(Message::Peer(Box::new(peer))));
             *self.gauges.unread_since() = self.clients.unread_since();
             trace.lap("receive");
