@@ -26,7 +26,7 @@ const PURGE_DELAY_OPTION: mi_option_t = 15;
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// The reserve is a quarter of what the process holds, up to this.
-const MAX_RESERVE_BYTES: usize = 128 << 20;
+const MAX_RESERVE_BYTES: usize = 64 << 20;
 const INTERVAL: Duration = Duration::from_millis(50);
 /// A process this small is idle, and there may be hundreds on the machine. It gets no huge pages either: with them, a
 /// node with a few thousand accounts touched 90 MB, and without them 20.
