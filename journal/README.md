@@ -80,6 +80,7 @@ Older entries also use these words:
 - [overload.md](measurements/overload.md): what happens under more load than a cluster can take.
 - [pacing.md](measurements/pacing.md): why a handoff was felt, and sealing first against copying first.
 - [speed.md](measurements/speed.md): what made it faster, and what did not.
+- [cost.md](measurements/cost.md): where a node's CPU goes, and one thread against two.
 - [packets.md](measurements/packets.md): what nodes send each other, and why the slowest machine sets the p99.
 - [scale.md](measurements/scale.md): more machines, a thousand nodes, and what breaks first.
 - [peers.md](measurements/peers.md): against PostgreSQL, and the cost of a batched transfer.

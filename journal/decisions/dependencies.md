@@ -8,7 +8,7 @@ the project began, on the same kind of machine.
 | consensus | `raft` 0.7 | A plain state machine, so the simulator can run it and many groups can share a log. `openraft` is better maintained, but is made of async tasks, and 1,000 idle groups took 47% of a core against 3%†. |
 | wire | length-prefixed `postcard` frames on `mio` | 4 to 5 µs a request, nearly all in the kernel, against 28 to 40 for unary gRPC†. Postcard has no field tags, so frames and files carry a version. |
 | HTTP | `axum` | About 11 µs a request†. It sits outside the node, as an ordinary client. |
-| account table | `hashbrown`, one small table a bucket | One big table stalled 2 s when it grew†. See [store.md](store.md). |
+| account table | our own, one small table a bucket; `branches` for the prefetch instruction | One big table stalled 2 s when it grew†. Small ones of `hashbrown` cannot be prefetched, and a payment was half as dear again. See [store.md](store.md#narrow-accounts-and-one-cache-line-a-search). |
 | keyed hash | `ahash` | SipHash made a payment 30% dearer in the ledger. See [keyed-hashes.md](keyed-hashes.md). |
 | log | our own | `raft-engine` and `fjall` both kept half a log without a word when its middle was damaged†, and neither runs on a fake disk. See [log.md](log.md). |
 | gossip | our own, in one file | See below. |

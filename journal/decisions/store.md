@@ -9,7 +9,7 @@ millions of recent records.
 
 - *One store over the whole key space*, in 16,384 buckets. Served, frozen and staged records lie at their own keys, and
   the marker alone tells them apart. Sealing and activating move nothing. Dropped buckets are freed a little at a time.
-- *Accounts* are 52-byte records in chunks of 32, with a table of 4-byte slots beside them ([since replaced](keyed-hashes.md#a-crowded-bucket)). The same trial put them in
+- *Accounts* are 52-byte records in chunks of 32, with a table of 4-byte slots beside them ([both since replaced](#narrow-accounts-and-one-cache-line-a-search)). The same trial put them in
   per-bucket hash maps, which was simpler, and took 90 bytes an account.
 - *History* was a chunked queue of 96-byte records, and [is now packed](#smaller-records). Its index is linear hashing over tables of about 1,000 slots that keep
   their hashes, so growth never reads a record.
@@ -46,3 +46,34 @@ The price is that finding one record takes a walk over its page, which only retr
 a second form for large numbers. Dropping credits once they are archived would save nearly half again, but a bucket's positions would then have gaps.
 
 Mutations now go through an editor (`f71cdb1`), which builds the `Change` only while a copy is running. [peers.md](../measurements/peers.md#a-second-round) has the times.
+
+## Narrow accounts, and one cache line a search
+
+**The problem.** An account took 73 bytes: 52 for its record and 21 for the [keyed index](keyed-hashes.md#a-crowded-bucket). Three replicas of 40 million
+are 8 GiB. And in a profile of batched transfers, finding accounts was 35 to 40% of the nodes' CPU, although they were prefetched.
+
+**The cause of the second** was that our prefetching was made of real loads, and `hashbrown` shows no address without first testing a tag that is still in memory.
+So the prefetching itself waited. A change also visited about 17 cache lines, in chains up to seven long.
+
+**What we chose.**
+
+- *Each column of a chunk of 63 accounts takes the bytes that its largest number needs.* Ids and currencies are XORed with the bucket's first. A number that does not
+  fit rewrites one chunk. Nothing is bounded more tightly than before, and digests, copies and snapshots do not see it.
+- *Tables whose unit is one cache line*, as in Folly's F14: 12 accounts with a byte of each hash, or 7 outcomes with all of it. The line's address follows from the hash, so a
+  prefetch instruction can ask for it. A bucket's first table and first currency are inside the bucket, which takes two links out of the chain.
+
+One shard of 250,000 accounts in 4,096 buckets, with batches of 2,048 transfers inside it. These are a thread's CPU times in nanoseconds a transfer, from one run of the
+three side by side on a crowded machine. Other runs moved all three by up to half.
+
+| | paying | collecting | `Archived` | `Forget` | sum |
+| --- | --- | --- | --- | --- | --- |
+| before | 1,216 | 318 | 317 | 488 | 2,339 |
+| narrow accounts, `hashbrown` without stored hashes | 1,064 | 318 | 336 | 458 | 2,176 |
+| and tables of cache lines | 687 | 245 | 286 | 361 | 1,579 |
+
+With 3 million accounts and batches of 16, paying went only from 1,327 to 1,167 ns: a short batch has little to overlap.
+
+An account that has paid, been archived and been forgotten takes 23 or 24 bytes with ids that count up, and 35 to 40 with random UUIDs. The allocator's rounding adds up to a
+quarter, and the index 7 to 11. Those are sums of the columns. What we measured is an account that was only opened: **14 bytes, where it was 73**. [cost.md](../measurements/cost.md) has whole nodes.
+
+**Not built.** A table of each bucket's file ids would save 7 bytes in a drill of five minutes, and nothing after a week, when most accounts name different files.

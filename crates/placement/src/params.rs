@@ -22,7 +22,7 @@ pub const SATURATED_BUSY: f32 = 0.9;
 pub const SLOW_LATENCY: Duration = Duration::from_millis(12);
 /// When this share of payments is slow, the node's working time counts double in its heat.
 pub const SLOW_SHARE: f32 = 0.2;
-/// Memory for each account. It takes 64 bytes, and as much again is left for its history and for an incoming copy.
+/// Memory for each account. It takes under 64 bytes, and the rest is left for its history and for an incoming copy.
 pub const BYTES_PER_ACCOUNT: u64 = 128;
 /// A node refuses more accounts when it has only this much memory for each. That is a third more accounts than
 /// [`BYTES_PER_ACCOUNT`] allows, so a node that has grown too full can move a replica away before any caller is refused.
