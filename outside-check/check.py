@@ -15,8 +15,8 @@ from pathlib import Path
 
 import judge
 import record
-from faults import episodes, floods, mistakes, network, strain, tides, upkeep
-from faults.cluster import local_cluster
+from faults import clocks, episodes, floods, hostility, mistakes, network, readiness, slowness, strain, tides, upkeep
+from faults.cluster import SMALL, WIDE, local_cluster
 from recorder.meetings import MEETINGS, meet
 from recorder.run import run
 
@@ -27,15 +27,19 @@ SETS = {
     "floods": floods.FLOODS,
     "tides": tides.TIDES,
     "mistakes": mistakes.MISTAKES,
+    "clocks": clocks.CLOCKS,
+    "slowness": slowness.SLOWNESS,
+    "hostility": hostility.HOSTILITY,
 }
-WHOLE = ["round", "upkeep", "strain"]  # together they try all but scaling, which `tides` does
-FAULTS = sorted({*SETS, *sum(SETS.values(), []), "sabotage"})
-SHIMS = {"sync.c": upkeep.SYNC_FAULTS + strain.SYNC_FAULTS, "slow.c": ["flood_with_slow_archive"]}
+WHOLE = ["round", "upkeep", "strain"]
+ELSEWHERE = {"scales", "late", "clocks", "slow", "fair", "ready", "cashiers", "settles"}  # what those do not try
+FAULTS = sorted({*SETS, *sum(SETS.values(), []), "sabotage", "kill_when_ready"})
+SHIMS = {"sync.c": upkeep.SYNC_FAULTS + strain.SYNC_FAULTS, "slow.c": ["flood_with_slow_archive"], "clock.c": clocks.CLOCKS}
 ON = {"action": argparse.BooleanOptionalAction, "default": True}
 STILL = 40  # seconds without handoffs, in which it is known which shards a fault leaves a majority
 
 
-class Faults(tides.Tides, mistakes.Mistakes):
+class Faults(tides.Tides, mistakes.Mistakes, clocks.Clocks, slowness.Slowness, hostility.Hostility, readiness.Readiness):
     """Every fault, as a method of its name."""
 
 
@@ -45,13 +49,14 @@ async def run_locally(args):
     with closing(record.Writer(args.folder, "faults", lines_at_once=1)) as writer:
         faults = [name for word in args.faults for name in SETS.get(word, [word])]
         shims = [shim for shim, users in SHIMS.items() if not set(faults).isdisjoint(users)]
-        async with local_cluster(binary, args.folder / "cluster", writer, args.tls, shims) as (cluster, nodes):
+        shape = WIDE if args.wide else SMALL
+        async with local_cluster(binary, args.folder / "cluster", writer, args.tls, shims, shape) as (cluster, nodes):
 
             def break_things(steward):
                 rng = random.Random(f"{args.seed} faults")
                 return episodes.play(Faults(nodes, steward, writer, rng), faults)
 
-            await run(cluster, args.folder, args.seed, args.rate, args.guests, break_things)
+            await run(cluster, args.folder, args.seed, args.rate, args.guests, args.specialists, break_things)
 
 
 async def record_remotely(args):
@@ -74,7 +79,7 @@ async def record_remotely(args):
             for name in args.floods:
                 await meet(steward, writer, name, processes=8)
 
-    await run(cluster, args.folder, args.seed, args.rate, args.guests, stand_by)
+    await run(cluster, args.folder, args.seed, args.rate, args.guests, args.specialists, stand_by)
 
 
 def arguments():
@@ -90,6 +95,8 @@ def arguments():
         command.add_argument("--seed", type=int, default=1)
         command.add_argument("--rate", type=int, default=1600, help="client actions a second, each one or more requests")
         command.add_argument("--guests", **ON, help="clients of batches, tokens and locked doors")
+        command.add_argument("--specialists", action="store_true", help="clients of late keys, credits, cashiers and /readyz")
+    local.add_argument("--wide", action="store_true", help="18 nodes and 16 to 32 shards, so that nodes forward receipts")
     local.add_argument("--binary", default=Path(__file__).resolve().parents[1] / "target/release/pennyrail")
     local.add_argument("--faults", nargs="*", choices=FAULTS, default=WHOLE)
     local.add_argument("--tls", **ON, help="between the nodes, and for HTTP")
@@ -115,7 +122,7 @@ def main():
     verdicts = judge.judge(record.read(args.folder))
     print(verdicts.report(most=None if args.command == "judge" and args.all else 10))
     whole = args.command == "run" and args.faults == WHOLE and args.guests
-    return 1 if verdicts.broken() or whole and verdicts.untested() - {"scales"} else 0
+    return 1 if verdicts.broken() or whole and verdicts.untested() - ELSEWHERE else 0
 
 
 if __name__ == "__main__":

@@ -10,8 +10,19 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 FINAL = (201, 422)  # the only statuses that say what became of a transfer
-DEPTH = 3  # the operator splits no shard further, though the ledger's own policy may
-EIGHTHS = [f"{n:0{DEPTH}b}" for n in range(2**DEPTH)]
+DEPTH = 3  # the operator splits no shard of a small cluster further, though the ledger's own policy may
+
+
+def prefixes_of(depth):
+    return [f"{n:0{depth}b}" for n in range(2**depth)]
+
+
+def depths_of(cluster):
+    """The shortest and the longest prefix that the operator makes."""
+    return cluster.get("depths", (0, DEPTH))
+
+
+EIGHTHS = prefixes_of(DEPTH)
 
 
 class Writer:

@@ -12,18 +12,21 @@ from contextlib import asynccontextmanager
 from pathlib import Path
 
 from faults.node import Node
+from record import DEPTH
 
-NODES = 5
+SMALL = {"nodes": 5, "shards": 4, "depths": (0, DEPTH)}  # the operator keeps a prefix's length within `depths`
+WIDE = {"nodes": 18, "shards": 32, "depths": (4, 5)}
 BALLAST = 200_000  # idle accounts, so that a handoff lasts long enough to be hit
 IDLE_SUPPLY, IDLE_BALANCE = 10**12, 7
 
 
 @asynccontextmanager
-async def local_cluster(binary, folder, writer, tls, shims):
+async def local_cluster(binary, folder, writer, tls, shims, shape):
     """Yields cluster.json and the nodes. It leaves their logs and data, and nothing running."""
     with tempfile.TemporaryDirectory(dir="/dev/shm", prefix="outside-check-") as witnesses:
         Path(witnesses).chmod(0o777)
-        cluster, nodes = found(binary, folder, Path(witnesses), writer)
+        cluster, nodes = found(binary, folder, Path(witnesses), writer, shape)
+        cluster["depths"] = shape["depths"]
         if shims:
             sources = [Path(__file__).with_name(shim) for shim in shims]
             subprocess.run(["cc", "-shared", "-fPIC", "-o", folder / "shims.so", *sources], check=True)
@@ -38,9 +41,9 @@ async def local_cluster(binary, folder, writer, tls, shims):
         search_for_tokens(nodes, writer)
 
 
-def found(binary, folder, witnesses, writer):
-    shape = ["--nodes", str(NODES), "--shards", "4", "--base-port", "10000", "--no-autoscale"]
-    up = subprocess.Popen([binary, "up", "--data", folder, *shape], stdout=subprocess.DEVNULL)
+def found(binary, folder, witnesses, writer, shape):
+    flags = ["--nodes", str(shape["nodes"]), "--shards", str(shape["shards"]), "--base-port", "10000", "--no-autoscale"]
+    up = subprocess.Popen([binary, "up", "--data", folder, *flags], stdout=subprocess.DEVNULL)
     try:
         while not (folder / "cluster.json").exists():
             if up.poll() is not None:

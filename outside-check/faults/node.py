@@ -4,6 +4,7 @@ import asyncio
 import os
 import shutil
 import signal
+import struct
 import subprocess
 import time
 from pathlib import Path
@@ -68,8 +69,13 @@ class Node:
         return process.returncode
 
     def preload(self, library):
-        """Puts sync.c or slow.c between the node and its disk, from its next start."""
+        """Puts the shims between the node and its disk or its clock, from its next start."""
         self.environment.update(LD_PRELOAD=str(library), SYNC_FAULT=str(self.flag("hit").with_suffix("")))
+        self.flag("clock").write_bytes(bytes(8))
+
+    def set_clock(self, error):
+        with open(self.flag("clock"), "r+b") as file:  # not truncated, since the node has it mapped
+            file.write(struct.pack("q", error))
 
     def flag(self, fault):
         return self.witnesses.with_suffix(f".{fault}")

@@ -1,13 +1,13 @@
 """Judges a record against each promise, from what the clients saw and the faults that were stated."""
 
-from judge import balances, doors, floods, inputs, mending, outcomes, scaling
-from judge import service, shards, stalls, statements, totals, upkeep
+from judge import ages, balances, cashiers, crossings, doors, fairness, floods, inputs, mending, outcomes
+from judge import readiness, scaling, service, shards, slowness, stalls, statements, totals, upkeep
 from judge.history import History
 from judge.verdicts import Verdicts
 
-MONEY = (outcomes, balances, totals, statements)
-SERVICE = (shards, stalls, service, floods, mending, scaling)
-OPERATING = (inputs, doors, upkeep)
+MONEY = (outcomes, balances, totals, statements, ages, cashiers)
+SERVICE = (shards, stalls, service, floods, mending, scaling, crossings, slowness, fairness)
+OPERATING = (inputs, doors, upkeep, readiness)
 
 
 def judge(lines):

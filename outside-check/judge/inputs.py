@@ -44,6 +44,7 @@ def judge(history, verdicts):
             if line["status"] >= 300 and not ("bearer" in line and line["status"] == 401):  # doors.py judges those
                 known = line["reply"].get("code") in CODES.get(line["status"], ()) and line["reply"].get("detail")
                 known = known or line["reply"].get("code") == "id_in_future" and is_skewed(line, lines["fault"])
+                known = known or line["reply"].get("code") == "id_in_future" and line.get("misdated")  # ages.py judges those
                 verdicts.expect("form", known, "an error is not as documented", line)
     for line in lines["transfer"]:
         if line["status"] == 201:

@@ -3,6 +3,7 @@
 from itertools import pairwise
 
 from judge.shards import views
+from judge.slowness import is_only_warned_of_a_stutter
 
 REPLACED = 15  # 10 s of silence, and 5 s to copy a small shard
 CALM = 10  # seconds without a fault, in which the cluster must once be found whole, and a handoff begin
@@ -22,7 +23,7 @@ def judge(history, verdicts):
                 verdicts.expect("mends", whole, f"{fault['nodes']} was not replaced in {limit} s", view)
     for start, end in calms(history.lines["fault"]):
         asked = [line for line in history.lines["status"] if start < line["start"] < end and line["status"] == 200]
-        whole = any(line["reply"]["health"] == "ok" for line in asked)
+        whole = any(line["reply"]["health"] == "ok" or is_only_warned_of_a_stutter(line, history.lines["fault"]) for line in asked)
         verdicts.expect("mends", whole, f"the cluster was never whole in {end - start:.0f} s of calm", *asked[-1:])
         begun = any(line["status"] == 202 for line in handoffs_owed(start, end, history.lines))
         verdicts.expect("mends", begun, f"no handoff began in {end - start:.0f} s of calm from {start}")

@@ -4,12 +4,13 @@ from collections import defaultdict
 
 from judge.floods import sink_balances
 from judge.shards import finest
-from record import EIGHTHS
+from record import DEPTH
 
 
 def judge(history, verdicts):
     lines = history.lines
-    if not lines["decided"] and (ranges := finest(lines)) != EIGHTHS:
+    depth = max([DEPTH] + [line["bits"] for line in lines["depth"]])
+    if not lines["decided"] and max(map(len, ranges := finest(lines))) > depth:
         verdicts.expect("scales", False, "a shard was split unasked, with scaling off", ranges)
     counted, paid = sink_balances(lines), defaultdict(int)
     for line in lines["tide"]:

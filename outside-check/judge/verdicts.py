@@ -20,6 +20,8 @@ PROMISES = {
     "statements": "14. Statements are complete and in order",
     "look_ups": "14. A look-up gives the transfer's outcome",
     "forgotten": "15. A key that is forgotten still has its first outcome",
+    "late": "15. A late first attempt gets an outcome, and keeps it",
+    "clocks": "15. A key that wrong clocks let in keeps its outcome, and the status finds them",
     "archive": "16. Shards serve without the archive, up to their budget",
     "reasons": "API: a rejection's reason is true",
     "form": "API: answers have their documented form",
@@ -33,10 +35,16 @@ PROMISES = {
     "drain": "Upkeep: a drain empties its node, and lasts until it is undone",
     "policy": "Upkeep: a change of policy is durable",
     "scales": "Scaling: shards split and merge by themselves",
+    "settles": "Receipts: a payment between healthy shards settles",
+    "slow": "Slow nodes: one that is slower than its peers is named, and leads nothing",
+    "fair": "Security: a hostile token hurts no other caller",
+    "cashiers": "Cashiers: a top-up is paid once, by its payee's cashier, whatever is refilled",
+    "ready": "Upkeep: /readyz is 200 only with a majority, and after a restart",
     "disk": "Upkeep: a failed sync stops its node",
 }
 EXCHANGES = ("transfer", "read", "open", "page", "look_up", "audit", "shards", "handoff", "nonsense")
 EXTRAS = ("batch", "bad_batch", "mint", "revoke", "door", "without_tls", "future", "status", "flood", "tide")
+SPECIAL = ("crossing", "top_up", "refill", "ready")
 FLOODED = ("sent", "paid", "put_off")
 
 
@@ -64,7 +72,7 @@ class Verdicts:
         faults.update(f"{blow} (in a storm)" for fault in self.lines["fault"] for blow in fault.get("blows", ()))
         loads = [line["load"] for line in self.lines["machine"]] or [0]
         out = [
-            "requests: " + listed({kind: len(self.lines[kind]) for kind in EXCHANGES + EXTRAS}),
+            "requests: " + listed({kind: len(self.lines[kind]) for kind in EXCHANGES + EXTRAS + SPECIAL}),
             "answers to transfers: " + listed(Counter(map(answer, self.lines["transfer"]))),
             "handoffs begun: " + listed(Counter(h["verb"] for h in self.lines["handoff"] if h["status"] == 202)),
             "decided by the ledger: " + listed(Counter(map(decision, self.lines["decided"]))),

@@ -51,6 +51,9 @@ class Api:
     def health(self, **about):
         return self.call("status", "GET", "/v1/status", **about)
 
+    def ready(self, node):
+        return self.call("ready", "GET", "/readyz", node=node)
+
     def shards(self):
         return self.call("shards", "GET", "/v1/shards", patience=0.5)
 

@@ -66,7 +66,7 @@ def spare_copies(status):
 async def check_nothing_is_stuck(api):
     """A shard with an open handoff refuses another, so merging all into one shows that none is left."""
     prefixes = None
-    for _ in range(150):
+    for _ in range(150 * 2 ** (record.depths_of(api.cluster)[1] - record.DEPTH)):
         status, reply = await api.shards()
         if status == 200:
             prefixes = [shard["prefix"] for shard in reply["shards"]]

@@ -80,9 +80,9 @@ class Flood:
         await insist(lambda: self.api.call("sink", "GET", f"/v1/accounts/{self.sink}", sink=self.sink), (200,))
 
 
-def dated(template, rng):
+def dated(template, rng, age=0):
     """A batch with new keys."""
-    return template.replace(b"?" * STEM, new_key(rng)[:STEM].encode())
+    return template.replace(b"?" * STEM, new_key(rng, age)[:STEM].encode())
 
 
 async def send(api, sink, body):

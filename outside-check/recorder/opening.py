@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 from ids import bits_of, new_account, new_key
-from record import EIGHTHS
+from record import depths_of, prefixes_of
 from recorder.api import each, insist
 
 SUPPLY = 10**15
@@ -23,7 +23,8 @@ async def open_world(api):
     wallets = [new_account(rng) for _ in range(1500)]
     foreign = [new_account(rng) for _ in range(20)]
     spare = [new_account(rng) for _ in range(500)]
-    probes = {prefix: [a for a in spare if bits_of(a).startswith(prefix)][:2] for prefix in EIGHTHS}
+    prefixes = prefixes_of(depths_of(api.cluster)[1])
+    probes = {prefix: [a for a in spare if bits_of(a).startswith(prefix)][:2] for prefix in prefixes}
     ours, theirs = (f"{letter}{rng.randrange(10**5):05}" for letter in "AB")
     await fund(api, ours, wallets + sum(probes.values(), []))
     await fund(api, theirs, foreign)

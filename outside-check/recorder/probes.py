@@ -7,7 +7,7 @@ import time
 from ids import new_key
 from recorder.api import open_loop
 
-RATE = 40  # a second, for each prefix
+RATE = 320  # a second, over all prefixes
 
 
 async def probe(api, world, prefixes, stop):
@@ -16,7 +16,7 @@ async def probe(api, world, prefixes, stop):
             payer, payee = api.rng.sample(world.probes[prefix], 2)
             return api.transfer(new_key(api.rng), payer, payee, 1, "committed", probe=prefix)
 
-        return open_loop(write, RATE, stop)
+        return open_loop(write, RATE / len(world.probes), stop)
 
     await asyncio.gather(*map(writes, prefixes), watch_machine(api.writer, stop))
 

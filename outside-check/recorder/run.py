@@ -15,13 +15,14 @@ from recorder.closing import close_books
 from recorder.guests import Guests
 from recorder.opening import open_world
 from recorder.probes import probe
+from recorder.specialists import SPECIALISTS
 from recorder.steward import Steward
 
 PROCESSES = 4
 CLOSING = 1800  # seconds. A broken ledger may never answer, and the judge then holds that against it
 
 
-async def run(cluster, folder, seed, rate, guests, meanwhile):
+async def run(cluster, folder, seed, rate, guests, specialists, meanwhile):
     """Keeps `rate` actions a second going for as long as `meanwhile(steward)` takes."""
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
@@ -31,14 +32,15 @@ async def run(cluster, folder, seed, rate, guests, meanwhile):
         api = Api(cluster, writer, random.Random(f"{seed} steward"))
         for node in cluster["nodes"]:
             writer.write("node", name=node["name"], addr=node["addr"])
+        writer.write("depth", bits=record.depths_of(cluster)[1])
         world = await open_world(api)
         names = [f"{job}-{n}" for job in ("probes", "clients") for n in range(PROCESSES)]
-        names += ["guests", "batches"] * guests
+        names += ["guests", "batches"] * guests + list(SPECIALISTS) * specialists
         shared = (cluster, folder, seed, rate / PROCESSES, world, stop)
         processes = [context.Process(target=play, args=(name, *shared), daemon=True) for name in names]
         for process in processes:
             process.start()
-        steward = Steward(api, cluster)
+        steward = Steward(api, cluster, world)
         working = asyncio.create_task(steward.run(stop))
         try:
             await meanwhile(steward)
@@ -70,5 +72,7 @@ def play(name, cluster, folder, seed, rate, world, stop):
                 asyncio.run(Guests(api, cluster, world).run(stop))
             case ["batches"]:
                 asyncio.run(open_loop(batches.Batches(api, world).act, batches.RATE, stop))
+            case [job] if job in SPECIALISTS:
+                asyncio.run(SPECIALISTS[job](api, world, stop))
             case _:
                 asyncio.run(open_loop(Clients(api, world).act, rate, stop))

@@ -4,15 +4,15 @@ import asyncio
 import time
 from contextlib import asynccontextmanager
 
-from record import DEPTH
+from record import depths_of
 from recorder import nonsense
 from recorder.api import open_loop
 from recorder.flood import Flood
 
 
 class Steward:
-    def __init__(self, api, cluster):
-        self.api, self.cluster = api, cluster
+    def __init__(self, api, cluster, world):
+        self.api, self.cluster, self.world = api, cluster, world
         self.shards = []
         self.hands_off = asyncio.Lock()  # whoever holds this keeps new handoffs from starting
         self.begun = asyncio.Event()
@@ -43,8 +43,9 @@ class Steward:
     async def reshape(self):
         async with self.hands_off:
             prefixes = [shard["prefix"] for shard in self.shards]
-        splits = [("split", p) for p in prefixes if len(p) < DEPTH]
-        merges = [("merge", p) for p in prefixes if p.endswith("1") and p[:-1] + "0" in prefixes]
+        shortest, longest = depths_of(self.cluster)
+        splits = [("split", p) for p in prefixes if len(p) < longest]
+        merges = [("merge", p) for p in prefixes if len(p) > shortest and p.endswith("1") and p[:-1] + "0" in prefixes]
         if splits + merges:
             await self.ask(*self.api.rng.choice(splits + merges * 2))
 
