@@ -10,15 +10,17 @@ from recorder.api import Api, each, open_loop
 from recorder.flood import dated, send
 
 SECONDS = 8
-STAMPEDE = 3000
+PIPELINES, STAMPEDE = 990, 3000  # connections
+PROCESSES = 10  # one alone needs 12 s of CPU for 3,000 handshakes, and a node allows 10 s
 
 
-def run(how, cluster, *arguments):
-    return dict(asyncio.run(how(Api(cluster, None, random.Random(0)), *arguments)))
+def run(begin, how, cluster, *arguments):
+    time.sleep(max(0, begin - time.time()))
+    return asyncio.run(how(Api(cluster, None, random.Random(0)), *arguments))
 
 
 async def pipeline(api):
-    """Asks for the largest free document on 990 connections, without waiting for answers."""
+    """Asks for the largest free document on many connections, without waiting for answers."""
     [endpoint], counted = api.nodes.values(), Counter()
     head = "".join(f"{name}: {value}\r\n" for name, value in endpoint.headers.items())
     requests = f"GET /v1/shards HTTP/1.1\r\n{head}\r\n" + f"HEAD /openapi.json HTTP/1.1\r\n{head}\r\n" * 200
@@ -36,14 +38,14 @@ async def pipeline(api):
                         writer.write(requests.encode() * (writer.transport.get_write_buffer_size() == 0))
             await asyncio.sleep(0.1)
 
-    await each(range(990), pester, at_once=990)
+    await each(range(PIPELINES // PROCESSES), pester, at_once=PIPELINES)
     return counted
 
 
 async def stampede(api):
     """Opens thousands of connections at once, for one request each."""
     [endpoint] = api.nodes.values()
-    calls = (endpoint.exchange("GET", "/v1/accounts/1", None, {}, 30) for _ in range(STAMPEDE))
+    calls = (endpoint.exchange("GET", "/v1/accounts/1", None, {}, 30) for _ in range(STAMPEDE // PROCESSES))
     return Counter(status for status, _, _ in await asyncio.gather(*calls))
 
 
