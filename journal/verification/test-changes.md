@@ -603,3 +603,14 @@ See [cheap-look-ups.md](../decisions/cheap-look-ups.md). **Not yet checked by an
 `every_path_is_as_shut_as_its_description_says` failed on `PUT /v1/currencies/CODE/cashiers`. The test was wrong: it required that a token with only
 `read` be refused on exactly the paths described as needing `admin`, and this is the first that needs a third scope. It now requires a refusal on
 exactly the paths described as needing any scope but `read`. For every older path that is the same assertion. **Not yet checked by anyone else.**
+## The outside check tries this round's promises
+
+New faults are in sets of their own, and new clients behind `--specialists` and `--wide`, so every older seed has the faults, load and draws that it had.
+These changes have not yet been checked by somebody else.
+
+| change | after a failure? | what it lets pass |
+| --- | --- | --- |
+| A calm counts as whole if its only warning is `node_slow`, of a node that the check stuttered in the last 35 s | No | Nothing in a run without `stutter` |
+| A shard may be as deep as the record says that the operator goes: 5 bits with `--wide`, and 3 as before without | No | Nothing without `--wide` |
+| `id_in_future` is a documented answer to a key that the check itself dated ahead, until that key has been used | No | Nothing in a run without `clocks` |
+| The 3,000 connections of `stampede`, and the 990 of `pipeline`, are opened by ten processes at once, and no longer by one | **Yes**, seed 21. One process needed 12.5 s of CPU for its TLS handshakes, and a node allows 10 s. It got no answer from an idle node either | Nothing: the connections and the rule are the same, and they now arrive faster |
