@@ -218,9 +218,12 @@ pub enum Answer {
     /// Every node that this one knows, and so every one that has had its tokens from it. It is empty if those
     /// are exactly the nodes of the caller's digest.
     TokenPut(Vec<Addr>),
-    /// The node has just heard from the leader, whose answers may be this late.
+    /// The node has just heard from the leader. Either of these may make that leader's answers late.
     StillLeads {
-        lag_ms: u16,
+        /// The leader's standing queueing delay.
+        queueing_ms: u16,
+        /// By how much it has lately been late with a heartbeat.
+        jitter_ms: u16,
     },
 }
 

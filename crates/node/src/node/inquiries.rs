@@ -64,10 +64,11 @@ impl Node {
             Some(consensus) => consensus.leader() == Some(route.leader) && (is_heard || consensus.leads()),
             None => is_heard,
         };
-        let lag = match consensus {
-            Some(consensus) if consensus.leads() => self.cx.delay.standing(),
-            _ => self.cx.peers.queueing_delay(leader).max(consensus.map_or(Duration::ZERO, |it| it.leader_jitter(env))),
+        let (queueing, jitter) = match consensus {
+            Some(consensus) if consensus.leads() => (self.cx.delay.standing(), Duration::ZERO),
+            _ => (self.cx.peers.queueing_delay(leader), consensus.map_or(Duration::ZERO, |it| it.leader_jitter(env))),
         };
-        leads.then(|| Answer::StillLeads { lag_ms: lag.as_millis().try_into().unwrap_or(u16::MAX) })
+        let [queueing_ms, jitter_ms] = [queueing, jitter].map(|span| span.as_millis().try_into().unwrap_or(u16::MAX));
+        leads.then_some(Answer::StillLeads { queueing_ms, jitter_ms })
     }
 }

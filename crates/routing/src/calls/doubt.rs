@@ -100,20 +100,23 @@ impl<T> Calls<T> {
         if let Some((_, sent)) = inquiry {
             self.health.note_answer(from, sent, None);
         }
-        let &Answer::StillLeads { lag_ms } = answer else { return };
-        let lag = Duration::from_millis(lag_ms.into());
-        self.health.note_lag(now, lag);
+        let &Answer::StillLeads { queueing_ms, jitter_ms } = answer else { return };
+        let [queueing, jitter] = [queueing_ms, jitter_ms].map(|ms| Duration::from_millis(ms.into()));
+        self.health.note_lag(now, queueing);
         let Some((which, _)) = inquiry else { return };
         let doubt = &self.doubts[&which];
-        if 2 * lag >= SILENCE {
-            // The leader's own request for a pause is stuck behind its queue.
-            self.pace(now, &doubt.leader().clone(), TokenId::NONE, lag_ms);
-        }
-        let doubt = &self.doubts[&which];
+        let (leader, is_broken) = (doubt.leader().clone(), doubt.path == Path::Broken);
         let quiet_since = doubt.quiet_since.filter(|&since| self.health.of(doubt.next_hop()).heard <= since);
-        if from == doubt.leader() {
+        let is_unexplained = quiet_since.is_some_and(|since| now >= since + SILENCE + 2 * queueing.max(jitter));
+        if 2 * queueing >= SILENCE {
+            // The leader's own request for a pause is stuck behind its queue.
+            self.pace(now, &leader, TokenId::NONE, queueing_ms);
+        } else if is_unexplained {
+            self.end_pacing(&leader, now);
+        }
+        if *from == leader {
             self.change_path(now, routes, which, Path::Direct);
-        } else if doubt.path == Path::Broken || quiet_since.is_some_and(|since| now >= since + SILENCE + 2 * lag) {
+        } else if is_broken || is_unexplained {
             self.change_path(now, routes, which, Path::Via(from.clone()));
         }
     }
@@ -143,7 +146,11 @@ impl<T> Calls<T> {
     pub(super) fn review_doubts(&mut self, now: Duration, routes: &Routes) {
         let is_settled = |doubt: &Doubt| routes.get(doubt.key).is_some_and(|it| it.version() > doubt.route.version());
         self.doubts.retain(|_, doubt| now < doubt.next_round + FORGET_AFTER);
-        for (which, _) in Vec::from_iter(self.doubts.extract_if(.., |_, doubt| is_settled(doubt))) {
+        for (which, doubt) in Vec::from_iter(self.doubts.extract_if(.., |_, doubt| is_settled(doubt))) {
+            let route = routes.get(doubt.key).expect("a settled doubt has a route");
+            if route.marker == doubt.route.marker && route.leader != doubt.route.leader {
+                self.end_pacing(doubt.leader(), now);
+            }
             self.next_early_inquiry = now;
             for id in self.find(|call| call.route_id() == Some(which)) {
                 let mut call = self.take(id);

@@ -154,6 +154,7 @@ impl<T> Calls<T> {
 
     /// The connection to `node` broke, or could not be made.
     pub fn unreachable(&mut self, now: Duration, routes: &Routes, node: &Addr) {
+        self.end_pacing(node, now);
         for id in self.find(|call| call.is_asking(node)) {
             let call = self.take(id);
             self.hung_up(now, routes, node, call);

@@ -39,6 +39,12 @@ impl<T> Calls<T> {
         }
     }
 
+    /// There is evidence that `node` will never answer the last frame, so no call is to wait for that.
+    pub(super) fn end_pacing(&mut self, node: &Addr, now: Duration) {
+        let throttles = self.throttles.iter_mut().filter(|((paced_by, _), _)| paced_by == node);
+        throttles.for_each(|(_, throttle)| throttle.pause(Duration::ZERO, now));
+    }
+
     /// Whether the call may go to `node` now. If not, it is queued. A question about the cluster is never paused.
     pub(super) fn admit(&mut self, now: Duration, node: &Addr, call: &Call<T>) -> bool {
         if self.throttles.is_empty() {

@@ -93,7 +93,7 @@ impl Crowd {
                 continue;
             }
             let answer = match request.op {
-                Op::WhoLeads { .. } => Answer::StillLeads { lag_ms: self.nodes[leader].delay },
+                Op::WhoLeads { .. } => Answer::StillLeads { queueing_ms: self.nodes[leader].delay, jitter_ms: 0 },
                 _ if leader == index => Answer::Done,
                 _ => Answer::Redirect(route),
             };

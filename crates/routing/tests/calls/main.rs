@@ -275,3 +275,20 @@ fn a_new_leader_is_asked_at_once_although_it_was_lately_silent() {
         assert!(world.latencies.contains(&2), "{entropy}: {:?}", world.max_latency());
     }
 }
+
+/// Seed 9243267 of the simulator: calls queued behind a frame whose answer would never come, for ever longer.
+#[test]
+fn a_caller_that_was_paced_by_a_leader_does_not_wait_for_it_once_it_is_cut_off() {
+    for (mut world, _) in callers() {
+        (world.moods[0], world.queueing) = (Mood::CutOffFromCaller, 70);
+        world.load(130, 130);
+        world.queueing = 0;
+        // Splits and merges give it one route after another, all with the same leader.
+        for term in 2..12 {
+            world.load(400, 100);
+            world.truth = route(term, [0, 1, 2]);
+        }
+        let longest = world.max_latency();
+        assert!(longest <= 400, "{longest}");
+    }
+}

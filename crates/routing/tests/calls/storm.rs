@@ -81,7 +81,7 @@ fn every_call_ends_once_and_none_is_forgotten_until_its_deadline() {
                     };
                     let answer = match (&request.op, answer) {
                         (Op::WhoLeads { .. }, Answer::Done | Answer::Retry(Unavailable::Crowded)) => {
-                            Answer::StillLeads { lag_ms: delay as u16 }
+                            Answer::StillLeads { queueing_ms: delay as u16, jitter_ms: 0 }
                         }
                         (_, answer) => answer,
                     };

@@ -153,7 +153,7 @@ impl World {
             if self.truth.version() > known {
                 self.answer(node, id, Answer::Redirect(self.truth.clone()));
             } else if self.is_leader_alive() {
-                self.answer(node, id, Answer::StillLeads { lag_ms: self.queueing });
+                self.answer(node, id, Answer::StillLeads { queueing_ms: self.queueing, jitter_ms: 0 });
             } else if self.now >= until {
                 self.answer(node, id, Answer::Retry(Unavailable::NoOwner));
             } else {
