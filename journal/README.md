@@ -38,6 +38,7 @@ Older entries also use these words:
 - [keyed-hashes.md](decisions/keyed-hashes.md): tables that a caller cannot flood, and digests that outlive a compiler.
 - [log.md](decisions/log.md): the shared log, torn tails, and the threads around it.
 - [clients.md](decisions/clients.md): finding the leader, and loading forty million accounts.
+- [failover.md](decisions/failover.md): elections and retries that go by evidence, and the timers that they replaced.
 - [retries.md](decisions/retries.md): how a crowd of callers kept a slow cluster down, and what stops it.
 - [integrating.md](decisions/integrating.md): batches over HTTP, derived keys, and what Schemathesis found.
 - [gateways.md](decisions/gateways.md): clients that ask every leader, against one node that forwards.

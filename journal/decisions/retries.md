@@ -1,5 +1,7 @@
 # Retries: a crowd that kept a slow cluster down
 
+The design on this page has been [replaced](failover.md). The model of the crowd remains.
+
 **The problem.** Every run of the rush on [small machines](../measurements/small-machines.md) collapsed the same way. One leader fell 150 ms behind, its clients took that for a
 failure and asked its followers, and the cluster never caught up again. The simulator could not show it, since its nodes work in no time.
 

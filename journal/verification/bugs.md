@@ -642,12 +642,14 @@ Each has a test that failed first.
 - **Cause:** six seconds after the death the lead was handed over for balance, and a new leader counts a member's silence from its own election.
 - **Fix:** a leader does not hand over for balance while it is timing a silent voter. The script `balance-while-a-voter-is-lost` fails without that. Any other change of leader still starts the count again, which [the promises](../../docs/concepts/guarantees.md#others) now say.
 
-## Not mended: a call relied on a relay that could not send
+## A call relied on a relay that could not send
 
-- **Symptom:** a payment waited 1.14 s, where 1 s is promised. Its answer was right. `sim trace 6377769 --messages` shows it.
-- **Found:** by the simulator, the one failure among 100,000 fresh seeds on `905b9b6`. `4ada74d` fails it too. It joins `failed-seeds.txt` once it passes.
+- **Symptom:** a payment waited 1.14 s, where 1 s is promised. Its answer was right. `sim trace 6377769 --messages` shows it on `905b9b6`.
+- **Found:** by the simulator, the one failure among 100,000 fresh seeds on `905b9b6`. `4ada74d` fails it too.
 - **Cause, as far as the trace shows:** the leader could hear the others, but not write to them. It named its successor at once, but the caller still took that node for silent, and so asked the old leader to relay, twice. It sent the successor nothing for 0.95 s.
   We have not found why no probe went. Seed 7101231 and its like were of this kind.
+- **Fix:** callers [no longer remember which nodes were silent](../decisions/failover.md), and relay only through a node that has just heard from the leader. The seed now takes another course, so
+  `a_new_leader_is_asked_at_once_although_it_was_lately_silent` stages its story. That page also has the seeds that failed while the new design was built.
 
 ## Following the guide could pay twice
 

@@ -75,7 +75,7 @@ range, and after a power cut.
 | `51c0c2e` | 100,000, and 10,000 lasting | 1,923,439 | 950, 969, 1,801 | **5659114**: [the other half of that bug](bugs.md#trust-for-one-group-also-reached-an-ended-one) |
 | `d2fee58` | 100,000, and 10,000 lasting | 1,926,460 | 957, 895, 1,709 | **5811678**: [a wait of 2.7 s](bugs.md#each-new-route-made-a-call-wait-afresh-on-a-paused-node) |
 | `4726587` | 6,000,000..6,100,000, and the next 10,000 lasting | 1,917,779 | 951, 959, 1,693 | none |
-| **`905b9b6`** | 6,300,000..6,400,000, and the next 5,000 lasting | 1,924,210 | 927, 1,017, 1,768 in the others | **6377769**: [a wait of 1.14 s](bugs.md#not-mended-a-call-relied-on-a-relay-that-could-not-send), **not mended** |
+| **`905b9b6`** | 6,300,000..6,400,000, and the next 5,000 lasting | 1,924,210 | 927, 1,017, 1,768 in the others | **6377769**: [a wait of 1.14 s](bugs.md#a-call-relied-on-a-relay-that-could-not-send), since mended |
 
 Each of the last six rows had seeds of its own. Four of their 700,000 failed, all on faults that were old, and none on an answer about money.
 So a clean 100,000 is weak evidence that no stuck group or long wait is left.

@@ -593,7 +593,8 @@ See [cheap-look-ups.md](../decisions/cheap-look-ups.md). **Not yet checked by an
   - The crowd's two slowest cases must recover in 5 and 15 s, where 15 and 20 were allowed.
 - **`disks/term-won-twice`** names its winner as the `successor`. It had relied on a draw of the roster's order. Its output is unchanged.
 - **Regenerated:** `hard-cases/look-up-outlasts-its-key` (two answers are printed in the other order), `nodes/no-gathering-in-the-rush` (the last
-  replicas gather by a merge alone), and `slow/two-slow-of-three` (one election fewer).
+  replicas gather by a merge alone), `slow/two-slow-of-three` (one election fewer), and `nodes/swamped-in-a-full-cluster` (its hot shard
+  still splits first, and two more now do in the last half second of the flood).
 - **Seeds** have a new fault, `Resets`, and a killed process now resets its connections. A late caller no longer waits for the settlement of a key
   that is dated in the future, as other callers already did not: in seed 9001439 it gave up after its 2 s, and the simulator took that for a senseless answer.
 - **Planted bugs:** `slow-failover` and `older-route-wins` are the same bugs in the new code.

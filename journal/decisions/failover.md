@@ -1,0 +1,70 @@
+# Failover on evidence
+
+[docs/internals/failover.md](../../docs/internals/failover.md) says how it works now. It came in with "Fail over on evidence: followers judge a leader by its link, and callers ask them" (`77d7fdf`).
+
+**The problem.** At the peak, a killed leader's payers waited 340 to 370 ms, and a paused one's 460 to 570. Followers always waited 270 ms, even when the kernel had
+already told them that the leader was gone. Callers could not tell a slow leader from a dead one, so they guessed with [timers](retries.md), and remembered which nodes had been silent.
+Seeds kept finding two faults in turn for which that memory was wrong. In [6377769](../verification/bugs.md#a-call-relied-on-a-relay-that-could-not-send) a caller avoided the new leader, and asked the old one to relay.
+We first turned that story into a routing test. The old code made a call wait 403 ms in it, where two round trips would do.
+
+## When followers give up
+
+A simulated leader under load was stopped 60 times, a second apart, and then for good. The last column is the longest wait after that final pause.
+
+| silence that starts an election | elections in stalls of 50 to 100 ms | in stalls of 50 to 200 ms | the real failover, ms |
+| --- | --- | --- | --- |
+| 60 ms | 50 | 56 | 125, since callers ask after 120 |
+| 110 ms | 1 | 41 | 125 |
+| 250 ms | 0 | 0 | 250 |
+| **three times the longest recent gap, from 110 to 250 ms** | 0 | 3 | 200 and 250 after those stalls; under 130 without them |
+
+These were one-line changes to `consensus/detector.rs`, and were not committed.
+
+We planned to require a refused redial after a reset. It adds nothing: a reset on one link moves one follower, and pre-vote needs a majority. `failover/false-resets`
+resets a fifth of one follower's messages for 5 s, with no election and no wait over 20 ms.
+
+## How callers find out
+
+- **The winner tells every connected client.** Not built. It cannot reach a client that has no connection to the winner, so callers need a way to ask in any case. And it puts a burst of
+  10,000 packets on the one node that has a backlog to serve. It would spare each client's first call after a pause its 120 ms, which is the cost of our choice. It would not shorten the longest wait.
+- **The call itself waits at a follower.** Not built. It saves a round trip if that follower wins, but a busy caller would copy thousands of calls at every false alarm.
+- **One inquiry for the shard waits at a follower.** Chosen. Routing lost its memory of silent nodes, its probes with copies of calls, and 8 of its 16 timing constants. Its code is only 5% shorter.
+
+What should make a caller patient? Seconds to recover in `routing/tests/calls/crowd.rs`, on one draw, with 400 callers and with 2,000 that make the same load:
+
+| patience follows | 400: all stop for 0.4 s | all slow for 3 s | half slow | one slow | 2,000: all stop | all slow | half slow |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| the old design | 2.4 | 2.9 | 4.2 | 3.8 to 13 | under 10 | under 10 | 10 to 17 |
+| **twice the queueing delay that followers report** | 2.8 | 4.4 | 4.7 | 0.7 | 6.0 | 17.4 | 11.9 |
+| that, or twice the caller's own slowest answer | 2.1 | 2.5 | 3.1 | 0.7 | 4.2 | 8.7 | 9.6 |
+
+Over more draws the chosen design took 6.0 s at most in all 32 cases with 400 callers. With 2,000, it took under 12 s in every case but that of all nodes slow, which took 14 to 17 s.
+**That case is worse than before.** The third row mends it, but one slow answer for any reason, such as a payee check that met a failover, then delays that caller's next
+failover for seconds. That was the cause of several failed seeds in the old design. The model's nodes do not pace their callers, as real ones now do.
+
+## On real processes
+
+`pennyrail drill scenarios/peak-failover.toml --scale 0.1`, on 32 cores that others were using, with a load average of 65 to 100. The longest wait of the failed leader's payers, in ms:
+
+| | three kills | three pauses | the load generator's own lag, p99 |
+| --- | --- | --- | --- |
+| before | 363, 406, 331 | 650, 475, 1,337 | 159 |
+| after, in the run before that one | 155, 317, 255 | 189, 271, 334 | 162 |
+| after, in a quieter minute | 87, 63, 233 | 214, 255, 228 | 30 |
+
+The machine was too busy for these to show the targets of 150 and 300 ms, or whether the others' p99 doubles: it moved by more than that with no fault at all.
+
+In the kill that took 233 ms, the election came about 140 ms after the signal, against 45 in the others. The likely cause is that Linux frees a process's memory before it closes its sockets.
+A test process on that machine closed its socket 8 ms after `SIGKILL` with 10 MB, 47 ms with 250 MB, and 487 ms with 1 GB, in pages of 4 KB.
+
+## What the seeds found
+
+We ran only the seeds with one fault at a time, with the limits cut to 620 and 900 ms, to see the tail before it broke a promise.
+
+- **9012662, 1.01 s.** Each split began a caller's doubt afresh, and the youngest call's silence hid the oldest's. A new route with the same leader is now asked about at once, and the oldest silence counts.
+- **9135810 and 9133306, 0.78 and 0.91 s.** A relay's answers to other calls excused its silence about this one. And a lost request waited 400 ms, and then met a second fault.
+  It now waits 240, and only counts as lost once a later request has been answered.
+- **9243267, 1.09 s.** A follower reported the leader's jitter as if it were a queue, so the caller paced itself. The leader was cut off from it, and each unanswered frame doubled the pause.
+  The report now has both figures, and evidence that a leader has failed or cannot be reached ends its pacing.
+
+**A wrong guess.** Our first runs of the crowd never recovered, and we tried eight tunings of patience. The cause was in the model, whose shards all had one group id: one doubt relayed every shard's calls. Counting requests by kind showed it at once.
