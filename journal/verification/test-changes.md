@@ -543,7 +543,7 @@ somebody who wrote none of them. It was by reading the diffs, except where it sa
 | Scripts and scenarios | No script's expected output changed. Scenarios changed in their comments only. |
 
 This check changed one test itself: `a_copy_from_an_earlier_boot_is_unvouched` became `a_copy_from_two_boots_ago_is_unvouched`, beside the stricter
-`a_copy_from_the_previous_boot_is_set_aside`. **That has not been checked by anyone else.**
+`a_copy_from_the_previous_boot_is_set_aside`. See [the check of both](#the-check-of-the-witnesss-tests-and-the-overlays).
 
 ## Renamed with the documents
 
@@ -615,3 +615,19 @@ These changes have not yet been checked by somebody else.
 | A shard may be as deep as the record says that the operator goes: 5 bits with `--wide`, and 3 as before without | No | Nothing without `--wide` |
 | `id_in_future` is a documented answer to a key that the check itself dated ahead, until that key has been used | No | Nothing in a run without `clocks` |
 | The 3,000 connections of `stampede`, and the 990 of `pipeline`, are opened by ten processes at once, and no longer by one | **Yes**, seed 21. One process needed 12.5 s of CPU for its TLS handshakes, and a node allows 10 s. It got no answer from an idle node either | Nothing: the connections and the rule are the same, and they now arrive faster |
+## The check of the witness's tests and the overlay's
+
+Made by somebody who wrote none of these changes, by reading their diffs.
+
+| change | is it as strict? |
+| --- | --- |
+| `a_copy_from_an_earlier_boot_is_unvouched` became two tests | Yes, stricter. `a_copy_from_the_previous_boot_is_set_aside` plays the same story, also after one and two restarts, and requires that nothing of the copy be used. `a_copy_from_two_boots_ago_is_unvouched` keeps every old assertion for the case that the witness cannot judge. That case is still looser than before seed 1115, as the rule is. |
+| `nodes/strain` was regenerated with `[3, 2, 2, 2, 2, 1]` | It was looser about evenness. The copysets have since brought back two on each node, so nothing is lost now. |
+| Seeds set `direct_nodes` to 0 | Yes for forwarding, which they now always reach. **But no seed runs with the default**, in which up to 12 nodes never forward. Neighbours send directly in either case, and scripts and real processes use the default, so the gap is small. Seeds should draw it. |
+| The ledger's random test gives one delivery in four a random `after` | Yes. It adds gaps that must be refused, and the checks of the outcome are unchanged. |
+| Not listed: the last line of `nodes/no-gathering-in-the-rush` loses `and none has moved` | Yes. That line is after the rush, when replicas should gather, and it read so before the failover change. The line during the rush is unchanged. |
+| Not listed: the path `PayeesCheckedTogether` needs more than one payee | Stricter. |
+
+## HTTP
+
+No existing fault test was loosened. The test of `out_of_memory` now also bounds how long the 507 takes.

@@ -190,8 +190,10 @@ impl Driver {
             }
             Heard::Responses(responses) => {
                 for response in responses {
-                    // A wrong clock will not mend within a timeout, so the caller had better hear of it now.
-                    let (id, is_hopeless) = (response.id, response.answer == Answer::Retry(Unavailable::FutureId));
+                    // Neither a wrong clock nor a full memory mends within a timeout, so the caller had better hear now.
+                    let is_hopeless =
+                        matches!(response.answer, Answer::Retry(Unavailable::FutureId | Unavailable::OutOfMemory));
+                    let id = response.id;
                     self.session.handle(now, node, response);
                     if is_hopeless {
                         self.session.give_up(now, id);

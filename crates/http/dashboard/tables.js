@@ -44,6 +44,7 @@ export function nodes({ status, isAdmin, pinned }) {
       title: `${name}: ${state}`,
       style: `--heat: ${busy.toFixed(2)}`,
     });
+  const meter = (share) => [h("span.meter", { style: `--share: ${share.toFixed(2)}` }), `${Math.round(100 * share)}%`];
   const row = (node) => {
     const isUp = node.state !== "dead" && node.state !== "off";
     return h(
@@ -55,10 +56,8 @@ export function nodes({ status, isAdmin, pinned }) {
         h(`span.state.${node.state}`, node.state, node.drained && node.state === "idle" && ", drained"),
         node.archive_trouble != null && h("span.trouble", { title: node.archive_trouble }, "no archive"),
       ),
-      h(
-        "td",
-        isUp && [h("span.meter", { style: `--share: ${node.busy.toFixed(2)}` }), `${Math.round(100 * node.busy)}%`],
-      ),
+      h("td", isUp && meter(node.busy)),
+      h("td", { title: `${whole(node.http_connections)} connections` }, isUp && meter(node.http_busy)),
       h("td.number", whole(node.replicas)),
       h("td.number", whole(node.leads)),
       isAdmin && h("td.number", isUp && drain(node)),
@@ -70,7 +69,7 @@ export function nodes({ status, isAdmin, pinned }) {
     h("div.aside", summary.join(" · ")),
     isMany && h("div.squares", status.nodes.map(square)),
     table(
-      ["Name", "State", "Busy", ">Replicas", ">Leads", ...(isAdmin ? [""] : [])],
+      ["Name", "State", "Busy", "HTTP", ">Replicas", ">Leads", ...(isAdmin ? [""] : [])],
       (isMany ? notable() : status.nodes).slice(0, NODE_ROWS).map(row),
     ),
   );

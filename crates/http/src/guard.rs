@@ -115,11 +115,29 @@ pub fn guarded(routes: Router) -> Router {
     routes.layer(middleware::from_fn(guard))
 }
 
-async fn guard(request: Request, next: Next) -> Response {
+async fn guard(mut request: Request, next: Next) -> Response {
     let Some(connection) = request.extensions().get::<Arc<ConnectionAuth>>().cloned() else {
         return Problem::from(Denial::NoToken).into_response();
     };
-    let response = authorize_and_run(&connection, request, next).await.into_response();
+    let route = request.extensions().get().map(MatchedPath::as_str);
+    let response = match authorize(&connection, request.method(), route, request.headers()).await {
+        Err(problem) => problem.into_response(),
+        Ok(caller) => {
+            if let Some(caller) = caller {
+                request.extensions_mut().insert(caller);
+            }
+            in_time(next.run(request)).await.into_response()
+        }
+    };
+    charge_refusal(&connection, response).await
+}
+
+pub(crate) async fn in_time<T>(work: impl Future<Output = T>) -> Result<T, Problem> {
+    tokio::time::timeout(REQUEST_TIMEOUT, work).await.map_err(|_| Problem::incomplete())
+}
+
+/// Every response must pass through this.
+pub(crate) async fn charge_refusal(connection: &ConnectionAuth, response: Response) -> Response {
     let refusals = [StatusCode::UNAUTHORIZED, StatusCode::FORBIDDEN, StatusCode::TOO_MANY_REQUESTS];
     if refusals.contains(&response.status())
         && let Some(token) = connection.token()
@@ -134,24 +152,26 @@ async fn guard(request: Request, next: Next) -> Response {
     response
 }
 
-async fn authorize_and_run(connection: &ConnectionAuth, mut request: Request, next: Next) -> Result<Response, Problem> {
+/// Charges the request to its token. Gives that token, unless the route needs none.
+pub(crate) async fn authorize(
+    connection: &ConnectionAuth,
+    method: &Method,
+    route: Option<&str>,
+    headers: &HeaderMap,
+) -> Result<Option<Arc<TokenState>>, Problem> {
     // With no route, there is only a 404 to be had.
-    let path = request.extensions().get().map(MatchedPath::as_str);
-    let need = path.map_or(Need::Nothing, |path| need(request.method(), path));
+    let need = route.map_or(Need::Nothing, |route| need(method, route));
     let token = match need {
         Need::Nothing => connection.token(),
-        Need::Token | Need::Scope(_) => Some(connection.admit(bearer(request.headers())).await?),
+        Need::Token | Need::Scope(_) => Some(connection.admit(bearer(headers)).await?),
     };
-    if let Some(token) = token {
-        token.spend(weight(&need, path))?;
-        if matches!(need, Need::Scope(scope) if !token.grant.has(scope)) {
-            return Err(Denial::Forbidden.into());
-        }
-        if !matches!(need, Need::Nothing) {
-            request.extensions_mut().insert(token);
-        }
+    let Some(token) = token else { return Ok(None) };
+    token.spend(weight(&need, route))?;
+    match need {
+        Need::Nothing => Ok(None),
+        Need::Scope(scope) if !token.grant.has(scope) => Err(Denial::Forbidden.into()),
+        Need::Token | Need::Scope(_) => Ok(Some(token)),
     }
-    tokio::time::timeout(REQUEST_TIMEOUT, next.run(request)).await.map_err(|_| Problem::incomplete())
 }
 
 fn bearer(headers: &HeaderMap) -> Secret {

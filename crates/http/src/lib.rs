@@ -7,6 +7,7 @@ pub mod audit;
 mod batch;
 pub mod cashiers;
 mod dashboard;
+mod fast_path;
 mod guard;
 mod history;
 mod lag;
@@ -40,6 +41,7 @@ use utoipa::OpenApi;
 
 use crate::guard::Description;
 pub use crate::{
+    fast_path::FastPath,
     guard::{ConnectionAuth, guarded},
     lag::LagMonitor,
     problem::Problem,
@@ -98,10 +100,10 @@ pub fn router(client: Client) -> Router {
     Router::new()
         .route("/v1/currencies/{code}", put(money::put_currency))
         .route("/v1/currencies/{code}/cashiers", put(cashiers::put_cashiers))
-        .route("/v1/accounts/{id}", put(money::put_account).get(money::get_account))
+        .route(fast_path::ACCOUNT, put(money::put_account).get(money::get_account))
         .route("/v1/accounts/{id}/entries", get(history::get_entries))
         .route("/v1/accounts/{id}/transfers/{key}", get(history::get_transfer))
-        .route("/v1/transfers", post(money::post_transfer))
+        .route(fast_path::TRANSFERS, post(money::post_transfer))
         .route("/v1/transfers/batch", post(batch::post_batch).layer(DefaultBodyLimit::max(batch::MAX_BODY_BYTES)))
         .route("/v1/shards", get(shards::list))
         .route("/v1/shards/split", post(shards::split))

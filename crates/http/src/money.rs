@@ -1,11 +1,13 @@
 //! Currencies, accounts and transfers.
 
+use access::TokenState;
 use axum::{
     Json,
     http::{HeaderMap, HeaderValue, StatusCode},
     response::{IntoResponse, Response},
 };
-use client::{Commit, Opened, PayError};
+use client::{Client, Commit, Opened, PayError};
+use ledger::AccountId;
 use wire::Op;
 
 use crate::{
@@ -84,7 +86,10 @@ pub async fn put_account(
     )
 )]
 pub async fn get_account(CallersClient(client): CallersClient, id: Segment) -> Result<Json<view::Account>, Problem> {
-    let id = parse::text("id", &id?)?;
+    read(&client, parse::text("id", &id?)?).await
+}
+
+pub(crate) async fn read(client: &Client, id: AccountId) -> Result<Json<view::Account>, Problem> {
     let account = client.account(id).await?.ok_or_else(|| Problem::no_such_account(id))?;
     Ok(Json(account.into()))
 }
@@ -112,8 +117,17 @@ pub async fn post_transfer(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, Problem> {
+    pay(&client, &caller, &headers, &body?).await
+}
+
+pub(crate) async fn pay(
+    client: &Client,
+    caller: &TokenState,
+    headers: &HeaderMap,
+    body: &[u8],
+) -> Result<Response, Problem> {
     let keys: Vec<_> = headers.get_all("idempotency-key").iter().map(HeaderValue::as_bytes).collect();
-    let (transfer, wait) = parse::transfer(&keys, &body?)?;
+    let (transfer, wait) = parse::transfer(&keys, body)?;
     caller.permit(&Op::Pay(transfer))?;
     let outcome = client.transfer(transfer, wait).await;
     let mark = is_replayed(&outcome).then_some([("idempotent-replayed", "true")]);

@@ -18,6 +18,8 @@ const STUCK_SEALED_MS: f64 = 2_000.0;
 const STUCK_MS: f64 = 60_000.0;
 /// A receipt is acknowledged in milliseconds, so a shard never has more than a few, plus a second's worth.
 const USUAL_RECEIPTS: u64 = 1_000;
+/// An HTTP thread that works for more of its time than this has a queue.
+const MAX_HTTP_BUSY: f32 = 0.9;
 /// Half of the 10 seconds by which a key may be dated ahead.
 const MAX_CLOCK_ERROR_MS: u64 = 5_000;
 
@@ -60,10 +62,12 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         short(status, survey),
         stuck_handoffs(status),
         archive(status),
+        lost_files(survey),
         receipts(status),
         clocks(status),
         slow(status),
         out_of_memory(status),
+        http_saturated(status),
         strained(status),
         draining(status),
         idle(status),
@@ -221,6 +225,14 @@ fn archive(status: &Status) -> Option<Finding> {
     finding(if held >= budget { Severity::Critical } else { Severity::Warning }, code, summary, advice)
 }
 
+fn lost_files(survey: &Survey) -> Option<Finding> {
+    let files = BTreeSet::from_iter(survey.up().flat_map(|node| &node.lost_files).map(ToString::to_string));
+    let summary = format!("Missing or damaged in the archive: {}.", list(files.into_iter().collect())?);
+    let advice = "Restore each under its own name, from a backup of the archive. Until then, the statements and old \
+                  keys that need one are answered with 503. Balances do not depend on it.";
+    finding(Severity::Critical, "archive_file_lost", summary, advice)
+}
+
 fn receipts(status: &Status) -> Option<Finding> {
     let piled = shards(status, |shard| shard.receipts > USUAL_RECEIPTS + u64::from(shard.ops))?;
     let summary = format!("Receipts are piling up on {piled}: {} credits are in flight.", status.receipts);
@@ -251,6 +263,14 @@ fn out_of_memory(status: &Status) -> Option<Finding> {
     let summary =
         format!("No memory for more accounts on {full}. Shards with a replica there open none, and still pay.");
     finding(Severity::Warning, "out_of_memory", summary, "Add machines, or restart those nodes with more --memory.")
+}
+
+fn http_saturated(status: &Status) -> Option<Finding> {
+    let summary =
+        format!("An HTTP thread has no time to spare on {}.", nodes(status, |node| node.http_busy > MAX_HTTP_BUSY)?);
+    let advice = "Splitting shards does not help. Spread callers over more nodes, raise --http-threads if the machine \
+                  has idle cores, or send transfers in batches.";
+    finding(Severity::Warning, "http_saturated", summary, advice)
 }
 
 fn strained(status: &Status) -> Option<Finding> {

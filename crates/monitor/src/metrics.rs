@@ -10,7 +10,7 @@ use prometheus_client::{
     registry::Registry,
 };
 use strum::VariantArray;
-use wire::{Histogram, NodeStatus, ReplicaStatus, Role, Stage, Unavailable};
+use wire::{Histogram, HttpStatus, NodeStatus, ReplicaStatus, Role, Stage, Unavailable};
 
 pub const METRICS_MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -29,6 +29,7 @@ impl Collector for Metrics {
         let mut page = Page(encoder);
         self.work(&mut page)?;
         self.node(&mut page)?;
+        self.http(&mut page)?;
         self.shards(&mut page)
     }
 }
@@ -64,13 +65,28 @@ impl Metrics {
         let served = self.led().filter(|leader| !is_sealed_whole(leader)).filter_map(|leader| leader.marker);
         let served = served.fold(0.0, |share, marker| share + 0.5f64.powi(marker.prefix.depth().into()));
         [
-            ("busy_ratio", "The share of its time that the node works.", node.busy.into()),
+            ("busy_ratio", "The share of its time that its busiest thread works.", node.busy.into()),
             ("known_nodes", "Nodes that it has heard of.", node.known_nodes.into()),
             ("replicas", "Replicas that it holds.", count(|_| true)),
             ("unvouched_replicas", "Replicas whose disk nothing vouches for yet.", count(|replica| !replica.vouched)),
             ("served_keys_ratio", "The share of all keys that it serves. A cluster's sum should be 1.", served),
             ("archive_up", "1 unless it fails to use the archive.", u8::from(node.archive_trouble.is_none()).into()),
+            ("archive_lost_files", "Files that it has found missing or damaged.", node.lost_files.len() as f64),
             ("archive_budget_records", "The unarchived records at which a shard stops.", node.archive_budget as f64),
+        ]
+        .into_iter()
+        .try_for_each(|(name, help, value): (_, _, f64)| page.one(name, help, ConstGauge::new(value)))
+    }
+
+    fn http(&self, page: &mut Page) -> fmt::Result {
+        let http = &self.0.http;
+        let responses = HttpStatus::CLASSES.into_iter().zip(http.responses);
+        page.counters("http_responses", "Responses of its HTTP server.", "class", responses)?;
+        page.histogram("http_request_seconds", "From reading a request's head to its response.", &http.latency)?;
+        [
+            ("http_busy_ratio", "The share of its time that its busiest HTTP thread works.", http.busy.into()),
+            ("http_threads", "Threads that serve HTTP.", http.threads.into()),
+            ("http_connections", "Open HTTP connections.", http.connections.into()),
         ]
         .into_iter()
         .try_for_each(|(name, help, value): (_, _, f64)| page.one(name, help, ConstGauge::new(value)))

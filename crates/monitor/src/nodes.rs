@@ -22,8 +22,11 @@ pub struct Node {
     pub slow: bool,
     /// Whether it holds so many accounts that its shards refuse to open more.
     pub out_of_memory: bool,
-    /// The share of its time that it works.
+    /// The share of its time that its busiest thread works.
     pub busy: f32,
+    /// The same, among the threads that serve HTTP.
+    pub http_busy: f32,
+    pub http_connections: u32,
     /// For a dead node, those that their shards still count on.
     pub replicas: usize,
     pub leads: usize,
@@ -78,6 +81,8 @@ impl Node {
             slow: status.is_some_and(|status| status.condition.is_slow()),
             out_of_memory: status.is_some_and(|status| status.condition == Condition::OutOfMemory),
             busy: status.map_or(0.0, |status| status.busy),
+            http_busy: status.map_or(0.0, |status| status.http.busy),
+            http_connections: status.map_or(0, |status| status.http.connections),
             replicas,
             leads: held.iter().filter(|replica| replica.role == Role::Leader).count(),
             clock_error_ms: status.map_or(0, |status| status.clock_error_ms),

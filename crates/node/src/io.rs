@@ -39,6 +39,8 @@ pub enum Event {
     Archive(ArchiveResult),
     /// The fraction of recent time for which the driver's thread was busy. It is sent about twice a second.
     Busy(f32),
+    /// It is only shown in the status. Moving shards would not relieve the HTTP server.
+    HttpStatus(Box<wire::HttpStatus>),
     /// How long the oldest input of this turn has waited, in sockets and between threads. It is sent before every turn.
     Waited(Duration),
     /// Stalls and packet loss since the last such event. It is sent about ten times a second.
@@ -109,4 +111,6 @@ pub enum ArchiveResult {
     Written(FileId, Result<(), String>),
     /// An excerpt for each part, in order. None if any of them could not be read.
     Read(Query, Option<Vec<Excerpt>>),
+    /// It answers no task: these are the files that the driver now knows to be missing or damaged.
+    Lost(Vec<FileId>),
 }

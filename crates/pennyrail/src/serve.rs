@@ -17,6 +17,9 @@ pub struct Args {
     /// Where to serve the HTTP API
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7101", value_parser = address)]
     http: Addr,
+    /// The threads that serve HTTP [default: half of the cores, from 1 to 8]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
+    http_threads: Option<u8>,
     /// Nodes of the cluster. Any one that is up is enough
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = address)]
     join: Vec<Addr>,
@@ -117,6 +120,7 @@ impl Args {
         let options = Options {
             listen: self.node.listen.to_string(),
             http: self.http.to_string(),
+            http_threads: self.http_threads.map_or_else(|| server::http_threads(server::cores()), usize::from),
             cluster: self.cluster,
             archive: self.node.archive(),
             membership: self.credentials.as_deref().map(Membership::read).transpose()?.unwrap_or_default(),

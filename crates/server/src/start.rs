@@ -44,6 +44,8 @@ pub struct Options {
     /// For clients and other nodes, as `host:port`.
     pub listen: String,
     pub http: String,
+    /// At least 1.
+    pub http_threads: usize,
     /// If given, a folder of any other cluster is refused.
     pub cluster: Option<ClusterId>,
     pub archive: ArchivePlace,
@@ -95,9 +97,9 @@ pub fn serve(folder: &DataFolder, config: &Config, options: &Options) -> Result<
     let archiver = Archiver::spawn(options.archive.clone(), to_loop.clone())?;
     crate::hiccups::spawn(to_loop.clone())?;
     let notes = tokio::sync::broadcast::Sender::new(if options.drill { NOTES } else { 1 });
-    let controls = options.drill.then(|| drill::router(to_loop, notes.subscribe()));
+    let controls = if options.drill { drill::router(to_loop.clone(), notes.subscribe()) } else { axum::Router::new() };
     let own = (config.addr.clone(), membership.credentials.clone());
-    let http = http::start(listen(http_socket, "--http")?, auth.clone(), own, controls.unwrap_or_default())?;
+    let http = http::start(listen(http_socket, "--http")?, options.http_threads, auth.clone(), own, controls, to_loop)?;
 
     let stop = stop_signal()?;
     tracing::info!("{} serves on {}, and HTTP on {}", config.name, config.addr, options.http);

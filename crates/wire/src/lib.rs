@@ -28,5 +28,5 @@ pub use peer::{
 pub use request::{Answer, NodeCapacity, Op, PeerOp, Request, Response, Unavailable};
 pub use settings::{ClusterConfig, DEFAULT_RETRY_WINDOW, Policy};
 pub use share::{Claim, Share, TokenId};
-pub use status::{NodeStatus, ReplicaStatus, Role};
+pub use status::{HttpStatus, NodeStatus, ReplicaStatus, Role};
 pub use token::{Denial, Fingerprint, Grant, NodesDigest, Scope, Secret, Token, TokensVersion};

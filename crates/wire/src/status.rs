@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use ledger::{GroupId, Handoff, Key, Marker};
+use ledger::{FileId, GroupId, Handoff, Key, Marker};
 use serde::{Deserialize, Serialize};
 
-use crate::{Addr, ClusterConfig, Condition, Counters, DiskId, Policy, ReplicaId, Roster, Stage};
+use crate::{Addr, ClusterConfig, Condition, Counters, DiskId, Histogram, Policy, ReplicaId, Roster, Stage};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -17,18 +17,38 @@ pub struct NodeStatus {
     pub cluster_config: Option<ClusterConfig>,
     pub policy: Policy,
     pub condition: Condition,
-    /// The share of its time that it works.
+    /// The share of its time that its busiest thread works, HTTP's included.
     pub busy: f32,
+    pub http: HttpStatus,
     /// How far its wall clock is ahead of the time that the cluster has been keeping. Negative if it is behind.
     pub clock_error_ms: i64,
     /// Why it cannot use the archive, if it cannot.
     pub archive_trouble: Option<String>,
     /// The unarchived records at which a shard that it leads refuses new transfers.
     pub archive_budget: u64,
+    /// Some of the archive's files that it has needed and found missing or damaged, and that still are.
+    pub lost_files: Vec<FileId>,
     /// How many nodes it has a record of, itself included. They are not listed, or surveying n nodes would cost n².
     pub known_nodes: u32,
     pub replicas: Vec<ReplicaStatus>,
     pub counters: Counters,
+}
+
+/// A node's HTTP server, as it was up to a second ago.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct HttpStatus {
+    pub threads: u32,
+    /// The share of its time that the busiest of them works.
+    pub busy: f32,
+    pub connections: u32,
+    /// How many it has sent in each of [`HttpStatus::CLASSES`].
+    pub responses: [u64; HttpStatus::CLASSES.len()],
+    /// From reading a request's head to having its response.
+    pub latency: Histogram,
+}
+
+impl HttpStatus {
+    pub const CLASSES: [&str; 3] = ["2xx", "4xx", "5xx"];
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

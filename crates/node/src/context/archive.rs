@@ -10,7 +10,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use ledger::{Absence, Excerpt, Invalid, Progress, Query, QueryResult, Search};
+use ledger::{Absence, Excerpt, FileId, Invalid, Progress, Query, QueryResult, Search};
 use wire::{Answer, Claim, Op, Unavailable};
 
 use super::{HOLD_TIMEOUT, PendingRequest};
@@ -33,6 +33,8 @@ pub(crate) struct Archive {
     shares: Shares,
     /// Requests whose id was not found. They are dispatched again at the end of the turn.
     pub not_found: Vec<PendingRequest>,
+    /// For the status.
+    pub lost_files: Vec<FileId>,
 }
 
 #[derive(Default)]

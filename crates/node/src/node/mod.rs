@@ -57,6 +57,7 @@ pub struct Node {
     joining: Joining,
     /// Messages from this node to itself, for the next turn.
     own_messages: Vec<PeerMessage>,
+    http: wire::HttpStatus,
     ticks: u64,
     next_tick: Duration,
 }
@@ -98,6 +99,7 @@ impl Node {
             replicas: replicas.collect(),
             tombstones: recovery.tombstones,
             waiting: Waiting::default(),
+            http: wire::HttpStatus::default(),
             overloaded_until: Duration::ZERO,
             payees: Payees::new(cx.env.config.limits.cached_payees, cx.env.config.hash_secret),
             auditor: Auditor::default(),
@@ -131,6 +133,7 @@ impl Node {
             // A node that keeps callers waiting has no time to spare, however their pauses spread its work.
             Event::Busy(_) if self.cx.callers_wait() > placement::params::SLOW_LATENCY => self.cx.load.report(1.0),
             Event::Busy(share) => self.cx.load.report(share),
+            Event::HttpStatus(status) => self.http = *status,
             Event::Waited(waited) => self.cx.delay.record(now.elapsed, waited),
             Event::Health(sample) => self.cx.load.sample_health(sample, &self.cx.peers, now.elapsed),
             Event::Stop => _ = self.cx.load.stopping.get_or_insert(now.elapsed),
@@ -265,6 +268,7 @@ impl Node {
                 leaders.for_each(|leader| leader.file_written(file, result.is_ok()));
                 result.unwrap_or_else(|reason| self.cx.archive.write_failed(reason, &self.cx.env));
             }
+            ArchiveResult::Lost(files) => self.cx.archive.lost_files = files,
             ArchiveResult::Read(query, excerpts) => self.cx.archive.read(query, excerpts, &mut self.cx.env),
         }
     }

@@ -338,8 +338,10 @@ fn a_shard_with_a_node_that_is_out_of_memory_opens_no_more_accounts_and_still_pa
     assert!(matches!(error, Error::Unknown(Unknown::Unavailable(_))) && error.to_string().contains("memory"));
     assert!(opened >= MAX_ACCOUNTS - 2, "{opened}");
 
+    let asked = Instant::now();
     let (status, problem) = bench.http(0, &bench.cluster.admin, "PUT /v1/accounts/7", r#"{"currency":"PNY"}"#);
     assert_eq!((status, &problem["code"]), (507, &json!("out_of_memory")));
+    assert!(asked.elapsed() < Duration::from_secs(4), "the node retried until its timeout");
     eventually(|| {
         let (_, status) = bench.http(0, &bench.cluster.admin, "GET /v1/status", "");
         let is_warning = |it: &serde_json::Value| it["code"] == "out_of_memory" && it["severity"] == "warning";

@@ -4,6 +4,7 @@ use std::{
     fs,
     io::{Read, Write},
     net::{TcpListener, TcpStream},
+    sync::Barrier,
     thread,
     time::{Duration, Instant},
 };
@@ -123,6 +124,32 @@ fn a_rolling_restart_that_waits_for_readiness_never_costs_the_majority() {
     bench.cluster.nodes[1].kill();
     bench.pay(10);
     assert_eq!(bench.balance(), 20);
+}
+
+#[test]
+fn a_node_that_stops_tells_each_busy_connection_before_it_closes_it() {
+    const CALLERS: usize = 32;
+    let mut bench = Bench::start(3);
+    let webs = Vec::from_iter((0..CALLERS).map(|_| bench.web(0, &bench.cluster.admin)));
+    let (read, all_have_begun) = (&format!("GET /v1/accounts/{}", wallet()), &Barrier::new(CALLERS + 1));
+    let cut_off = thread::scope(|scope| {
+        let callers = Vec::from_iter(webs.into_iter().map(|mut web| {
+            scope.spawn(move || {
+                let first = web.send(read, "");
+                all_have_begun.wait();
+                let mut is_cut_off = first.is_none();
+                while !is_cut_off && !web.is_ended {
+                    thread::sleep(Duration::from_millis(5));
+                    is_cut_off = web.send(read, "").is_none();
+                }
+                usize::from(is_cut_off)
+            })
+        }));
+        all_have_begun.wait();
+        assert!(bench.cluster.nodes[0].stop().unwrap());
+        callers.into_iter().map(|caller| caller.join().unwrap()).sum::<usize>()
+    });
+    assert_eq!(cut_off, 0, "of {CALLERS} callers");
 }
 
 #[test]

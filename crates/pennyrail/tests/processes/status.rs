@@ -3,8 +3,10 @@
 use std::{
     collections::BTreeSet,
     fs,
+    path::{Path, PathBuf},
     process::{Command, Stdio},
-    time::Duration,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::{Duration, Instant},
 };
 
 use client::{Wait, new_transfer_id};
@@ -13,7 +15,7 @@ use serde_json::{Value, json};
 use server::drill::{Faults, Nodes};
 use wire::{Failpoint, Stage};
 
-use crate::harness::{Bench, PROGRAM, Running, TEST_TIMEOUT, currency, eventually, run};
+use crate::harness::{Bench, PROGRAM, Running, TEST_TIMEOUT, currency, eventually, run, top_up};
 
 const ALERTS: &str = include_str!("../../../../docs/guides/alerts.yml");
 
@@ -252,6 +254,82 @@ fn it_says_how_much_of_the_budget_an_outage_of_the_archive_has_spent() {
 
     bench.cluster.nodes[0].remote().set_faults(&Faults::default()).unwrap();
     expect(&bench, &[]);
+}
+
+#[test]
+fn it_names_an_archive_file_that_is_missing_or_misnamed_until_it_is_restored() {
+    let mut bench = Bench::start(1);
+    let node = &mut bench.cluster.nodes[0];
+    node.kill();
+    node.command.extend(["--retry-window".into(), "60ms".into()]);
+    node.start().unwrap();
+    let history =
+        Path::new(node.command.iter().skip_while(|word| *word != "--archive").nth(1).unwrap()).join("history");
+    let files = || -> BTreeSet<PathBuf> {
+        let folders = fs::read_dir(&history).into_iter().flatten();
+        folders.flat_map(|folder| fs::read_dir(folder.unwrap().path()).unwrap()).map(|it| it.unwrap().path()).collect()
+    };
+    let pay = |transfer| {
+        bench.runtime.block_on(bench.client.with_timeout(Duration::from_secs(2)).transfer(transfer, Wait::Committed))
+    };
+    let pay_and_forget = |transfer| {
+        let before = files();
+        eventually(|| pay(transfer).ok());
+        eventually(|| bench.cluster.statuses()[0].replicas.iter().all(|replica| replica.records == 0).then_some(()));
+        files().difference(&before).cloned().collect::<Vec<_>>()
+    };
+    let (other, transfer) = (pay_and_forget(top_up()).remove(0), top_up());
+    let newest = pay_and_forget(transfer);
+    let contents = Vec::from_iter(newest.iter().map(|file| fs::read(file).unwrap()));
+
+    newest.iter().for_each(|file| fs::remove_file(file).unwrap());
+    assert!(pay(transfer).is_err());
+    let summary = expect(&bench, &["archive_file_lost"])["findings"][0]["summary"].to_string();
+    assert!(newest.iter().any(|file| summary.contains(file.file_stem().unwrap().to_str().unwrap())), "{summary}");
+
+    newest.iter().for_each(|file| _ = fs::copy(&other, file).unwrap());
+    std::thread::sleep(Duration::from_secs(4));
+    assert_eq!(total(&bench, "archive_lost_files"), 1.0, "another file's contents are no restore");
+
+    newest.iter().zip(contents).for_each(|(file, contents)| fs::write(file, contents).unwrap());
+    expect(&bench, &[]);
+    assert!(eventually(|| pay(transfer).ok()).replayed);
+}
+
+#[test]
+fn a_node_whose_http_thread_is_full_is_shown_as_busy() {
+    let mut bench = Bench::start(1);
+    let node = &mut bench.cluster.nodes[0];
+    node.kill();
+    let flag = node.command.iter().position(|word| word == "--http-threads").unwrap();
+    node.command[flag + 1] = "1".into();
+    node.start().unwrap();
+    bench.pay(1);
+
+    // A batch whose last transfer is malformed is all parsing, and never reaches the ledger.
+    let transfer = json!({"id": new_transfer_id().to_string(), "from": "1", "to": "2", "amount": 1});
+    let batch =
+        json!({"transfers": Vec::from_iter((0..1000).map(|i| if i < 999 { transfer.clone() } else { json!({}) }))});
+    let (batch, is_over) = (batch.to_string(), AtomicBool::new(false));
+    let status = std::thread::scope(|scope| {
+        for mut web in (0..16).map(|_| bench.web(0, &bench.cluster.admin)) {
+            let (batch, is_over, began) = (&batch, &is_over, Instant::now());
+            scope.spawn(move || {
+                while !is_over.load(Relaxed) && began.elapsed() < TEST_TIMEOUT {
+                    assert_eq!(web.send("POST /v1/transfers/batch", batch).unwrap().0, 400);
+                }
+            });
+        }
+        let status = expect(&bench, &["http_saturated"]);
+        is_over.store(true, Relaxed);
+        status
+    });
+    let node = &status["nodes"][0];
+    assert!(node["busy"].as_f64() > Some(0.9) && node["http_busy"].as_f64() > Some(0.9), "{node}");
+    expect(&bench, &[]);
+    let refused = total(&bench, "http_responses_total{class=\"4xx\"");
+    assert!(refused > 0.0 && total(&bench, "http_request_seconds_count") >= refused);
+    assert_eq!(total(&bench, "http_threads"), 1.0);
 }
 
 #[test]

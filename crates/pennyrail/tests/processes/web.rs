@@ -13,13 +13,19 @@ use crate::harness::TEST_TIMEOUT;
 pub struct Web {
     stream: BufReader<Box<dyn Stream>>,
     token: String,
+    /// The last response said that it was the connection's last.
+    pub is_ended: bool,
 }
 
 impl Web {
     pub fn connect(url: &str, credentials: &Credentials) -> Web {
         let socket = TcpStream::connect(url.rsplit('/').next().unwrap()).unwrap();
         socket.set_read_timeout(Some(TEST_TIMEOUT)).unwrap();
-        Web { stream: BufReader::new(credentials.wrap(socket).unwrap()), token: credentials.secret().reveal().into() }
+        Web {
+            stream: BufReader::new(credentials.wrap(socket).unwrap()),
+            token: credentials.secret().reveal().into(),
+            is_ended: false,
+        }
     }
 
     /// `request` is a method and a path. Gives the status and any JSON, or None if the connection has closed.
@@ -33,6 +39,7 @@ impl Web {
 
         let lines = self.stream.by_ref().lines().map_while(Result::ok);
         let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
+        self.is_ended = head.iter().any(|line| line == "connection: close");
         let mut body = vec![0; head.iter().find_map(|line| line.strip_prefix("content-length: "))?.parse().unwrap()];
         self.stream.read_exact(&mut body).ok()?;
         Some((head[0].split(' ').nth(1)?.parse().unwrap(), serde_json::from_slice(&body).unwrap_or_default()))

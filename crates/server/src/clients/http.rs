@@ -1,24 +1,26 @@
-//! The HTTP server. It has a thread of its own, and reaches the node through the binary protocol like any other client.
+//! The HTTP server. It has threads of its own, and reaches the node through the binary protocol like any other client.
 //! It authenticates there with the nodes' secret, so the HTTP API itself must check each caller's token.
+//!
+//! The first thread accepts connections, and deals them out to all the threads in turn.
 
 use std::{
-    cell::RefCell,
     collections::HashMap,
     convert::Infallible,
     io,
     net::SocketAddr,
     pin::pin,
-    rc::Rc,
-    sync::Arc,
-    thread,
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
 use access::Credentials;
-use axum::{Extension, Router, extract::Request, serve::Listener};
-use client::Client;
-use http::{ConnectionAuth, LagMonitor};
+use axum::{Router, extract::Request, response::Response, serve::Listener};
+use http::{ConnectionAuth, FastPath};
 use hyper::{
+    body::Incoming,
     header::{CONNECTION, HeaderValue},
     server::conn::http1,
     service::Service,
@@ -27,19 +29,23 @@ use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
+use node::Event;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
     sync::watch,
-    task::{AbortHandle, LocalSet, spawn_local},
+    task::AbortHandle,
+    time::sleep,
 };
 use tokio_rustls::TlsAcceptor;
-use wire::Addr;
+use wire::{Addr, HttpStatus};
 
 use crate::{
     clients::auth::Auth,
+    clients::http_thread::HttpThread,
     clients::unauthenticated::{ACCEPT_RETRY_INTERVAL, Unauthenticated},
-    net::fd_budget::FdPermit,
+    inbox::{InboxSender, Message},
+    net::fd_budget::{FdPermit, max_links},
 };
 
 /// From the end of one request to the end of the next one's head.
@@ -48,19 +54,26 @@ const HEAD_BYTES: usize = 32 << 10;
 const MAX_ACCEPTS_AT_ONCE: usize = 256;
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 
-/// For the requests that are under way when the node stops. A transfer waits a second at most to settle.
+/// Each thread connects to the leaders itself, so a process that may open few files has few threads.
+const LINKS_PER_THREAD: usize = 128;
+
+/// When the node stops, each connection is told so in its next response. One that is idle for this long is closed
+/// without notice. To close it at once would cut off the requests that are on their way.
+const DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Then this is for the requests that are under way. A transfer waits a second at most to settle.
 const SHUTDOWN_GRACE: Duration = Duration::from_secs(2);
 
 /// Signals a graceful shutdown to the HTTP server and its connections, and tells when all of them have ended.
-pub struct Shutdown(watch::Sender<()>);
+pub struct Shutdown(watch::Sender<bool>);
 
 impl Shutdown {
-    /// No more requests are taken.
+    /// No more connections are accepted, and each that is open gets one more response at most.
     pub fn close(&self) {
-        self.0.send_replace(());
+        self.0.send_replace(true);
     }
 
-    /// Whether the last one has been answered.
+    /// Whether the last one has ended.
     pub fn is_closed(&self) -> bool {
         self.0.is_closed()
     }
@@ -69,106 +82,141 @@ impl Shutdown {
 /// `controls` is served beside the API.
 pub fn start(
     listener: std::net::TcpListener,
+    threads: usize,
     auth: Auth,
     (node, credentials): (Addr, Credentials),
     controls: Router,
+    to_loop: InboxSender,
 ) -> io::Result<Shutdown> {
-    let (shutdown, closing) = watch::channel(());
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let _inside = runtime.enter();
-    let listener = TcpListener::from_std(listener)?;
-    let lag = LagMonitor::default();
-    let routes = http::router(Client::new(vec![node], credentials)).layer(Extension(lag.clone()));
-    let routes = http::guarded(routes.merge(controls));
-    let run = move || {
-        let unauthenticated = RefCell::new(Unauthenticated::new(auth.fds.max_unauthenticated()));
-        let server = Rc::new(HttpServer { auth, routes, unauthenticated, open: RefCell::default() });
-        let tasks = LocalSet::new();
-        tasks.spawn_local(lag.beat());
-        tasks.block_on(&runtime, server.run(listener, closing));
-    };
-    thread::Builder::new().name("http".into()).spawn(run).map(|_| Shutdown(shutdown))
+    let threads = threads.min(max_links() / LINKS_PER_THREAD).max(1);
+    let threads = (0..threads).map(|_| HttpThread::spawn(&node, &credentials)).collect::<io::Result<Vec<_>>>()?;
+    let first = threads[0].runtime.clone();
+    let _inside = first.enter();
+    // All that the router serves shares one client, so that its limits and caches are the node's and not a thread's.
+    let routes = TowerToHyperService::new(http::guarded(http::router(threads[0].client.clone()).merge(controls)));
+    let unauthenticated = Unauthenticated::new(auth.fds.max_unauthenticated());
+    let connections = Mutex::new(Connections { unauthenticated, open: HashMap::new() });
+    let server = Arc::new(HttpServer { auth, routes, threads, connections, is_draining: AtomicBool::new(false) });
+    let (shutdown, closing) = watch::channel(false);
+    first.spawn(server.run(TcpListener::from_std(listener)?, closing, to_loop));
+    Ok(Shutdown(shutdown))
 }
 
 struct HttpServer {
     auth: Auth,
-    routes: Router,
-    unauthenticated: RefCell<Unauthenticated>,
-    open: RefCell<HashMap<u64, (AbortHandle, Arc<ConnectionAuth>)>>,
+    routes: TowerToHyperService<Router>,
+    threads: Vec<HttpThread>,
+    connections: Mutex<Connections>,
+    is_draining: AtomicBool,
+}
+
+struct Connections {
+    unauthenticated: Unauthenticated,
+    open: HashMap<u64, (AbortHandle, Arc<ConnectionAuth>)>,
 }
 
 impl HttpServer {
-    async fn run(self: Rc<HttpServer>, mut listener: TcpListener, mut closing: watch::Receiver<()>) {
-        let mut reviews = tokio::time::interval(REVIEW_INTERVAL);
+    async fn run(self: Arc<Self>, mut listener: TcpListener, mut closing: watch::Receiver<bool>, to_loop: InboxSender) {
+        let mut reviews = tokio::time::interval_at((Instant::now() + REVIEW_INTERVAL).into(), REVIEW_INTERVAL);
+        reviews.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         // A crowd that came in one at a time would be served so, and queue at the port, where nothing can refuse it.
         let at_once = self.auth.fds.max_unauthenticated().div_ceil(8).min(MAX_ACCEPTS_AT_ONCE) as u64;
-        for id in 0.. {
+        let mut id = 0;
+        loop {
             tokio::select! {
                 (socket, from) = self.accept(&mut listener) => {
-                    let fds = &self.auth.fds;
-                    let Some(fd) = fds.take().filter(|_| !fds.are_scarce()) else { continue };
-                    let caller = Arc::new(ConnectionAuth::new(self.auth.keyring.clone(), fds.free_for_clients()));
-                    let task = spawn_local(self.clone().serve_connection(id, socket, fd, caller.clone(), closing.clone()));
-                    self.open.borrow_mut().insert(id, (task.abort_handle(), caller));
-                    let displaced = self.unauthenticated.borrow_mut().enter(id, from.ip(), Instant::now());
-                    displaced.into_iter().for_each(|id| self.turn_away(id));
+                    id += 1;
+                    _ = socket.into_std().map(|socket| self.adopt(id, socket, from, &closing));
                     // Those inside get their turn, and a newcomer has its say before later ones can displace it.
                     // A mere yield would let only some of them run, where a new task queues behind them all.
                     if id % at_once == 0 {
-                        _ = spawn_local(async {}).await;
+                        for thread in &self.threads {
+                            _ = thread.runtime.spawn(async {}).await;
+                        }
                     }
                 }
-                _ = reviews.tick() => self.review(),
+                _ = reviews.tick() => {
+                    self.connections().review();
+                    to_loop.post(Message::Event(Event::HttpStatus(Box::new(self.status()))));
+                }
                 _ = closing.changed() => break,
             }
         }
-        drop((listener, closing));
-        tokio::time::sleep(SHUTDOWN_GRACE).await;
+        self.is_draining.store(true, Relaxed);
+        // To their callers, the connections in the kernel's backlog are open already.
+        if let Ok(listener) = listener.into_std() {
+            let backlog = std::iter::from_fn(|| listener.accept().ok()).take(MAX_ACCEPTS_AT_ONCE);
+            for (id, (socket, from)) in (id + 1..).zip(backlog) {
+                _ = socket.set_nonblocking(true).map(|()| self.adopt(id, socket, from, &closing));
+            }
+        }
+        drop(closing);
+        sleep(DRAIN_TIMEOUT + SHUTDOWN_GRACE).await;
+        self.connections().open.drain().for_each(|(_, (task, _))| task.abort());
     }
 
     async fn accept(&self, listener: &mut TcpListener) -> (TcpStream, SocketAddr) {
-        while !self.unauthenticated.borrow().is_open(Instant::now()) {
-            tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
+        while !self.connections().unauthenticated.is_open(Instant::now()) {
+            sleep(ACCEPT_RETRY_INTERVAL).await;
         }
         Listener::accept(listener).await
     }
 
-    fn review(&self) {
-        while let Some(id) = self.unauthenticated.borrow_mut().overdue(Instant::now()) {
-            self.turn_away(id);
+    /// Closes the socket if there is no room for it.
+    fn adopt(
+        self: &Arc<Self>,
+        id: u64,
+        socket: std::net::TcpStream,
+        from: SocketAddr,
+        closing: &watch::Receiver<bool>,
+    ) {
+        let fds = &self.auth.fds;
+        let Some(fd) = fds.take().filter(|_| !fds.are_scarce()) else { return };
+        let caller = Arc::new(ConnectionAuth::new(self.auth.keyring.clone(), fds.free_for_clients()));
+        // Locked first, or another thread could end the connection before it was on record.
+        let mut connections = self.connections();
+        let serving = self.clone().serve_connection(id, socket, fd, caller.clone(), closing.clone());
+        connections.open.insert(id, (self.thread_of(id).runtime.spawn(serving).abort_handle(), caller));
+        if let Some(displaced) = connections.unauthenticated.enter(id, from.ip(), Instant::now()) {
+            connections.turn_away(displaced);
         }
-        // The next request would be refused anyway. This is for a response that streams.
-        let mut open = self.open.borrow_mut();
-        open.extract_if(|_, (_, caller)| caller.is_revoked()).for_each(|(_, (task, _))| task.abort());
     }
 
-    /// Closes a connection that is no longer tracked as unauthenticated, unless it has shown a token.
-    fn turn_away(&self, id: u64) {
-        let mut open = self.open.borrow_mut();
-        if open.get(&id).is_some_and(|(_, caller)| !caller.is_known()) {
-            open.remove(&id).into_iter().for_each(|(task, _)| task.abort());
-        }
+    fn status(&self) -> HttpStatus {
+        let mut status = HttpStatus { connections: self.connections().open.len() as u32, ..HttpStatus::default() };
+        self.threads.iter().for_each(|thread| thread.report(&mut status));
+        status
+    }
+
+    fn thread_of(&self, connection: u64) -> &HttpThread {
+        &self.threads[connection as usize % self.threads.len()]
+    }
+
+    fn connections(&self) -> MutexGuard<'_, Connections> {
+        self.connections.lock().expect("a thread panicked while it held this lock")
     }
 
     async fn serve_connection(
-        self: Rc<HttpServer>,
+        self: Arc<Self>,
         id: u64,
-        socket: TcpStream,
+        socket: std::net::TcpStream,
         _fd: FdPermit,
         caller: Arc<ConnectionAuth>,
-        closing: watch::Receiver<()>,
+        closing: watch::Receiver<bool>,
     ) {
         let _ = socket.set_nodelay(true);
-        match &self.auth.tls {
-            None => self.serve_requests(id, socket, caller, closing).await,
-            Some(tls) => {
+        match (TcpStream::from_std(socket), &self.auth.tls) {
+            (Err(_), _) => {}
+            (Ok(socket), None) => self.serve_requests(id, socket, caller, closing).await,
+            (Ok(socket), Some(tls)) => {
                 if let Ok(stream) = TlsAcceptor::from(tls.http.clone()).accept(socket).await {
                     self.serve_requests(id, stream, caller, closing).await;
                 }
             }
         }
-        self.unauthenticated.borrow_mut().leave(id);
-        self.open.borrow_mut().remove(&id);
+        let mut connections = self.connections();
+        connections.unauthenticated.leave(id);
+        connections.open.remove(&id);
     }
 
     async fn serve_requests(
@@ -176,35 +224,71 @@ impl HttpServer {
         id: u64,
         stream: impl AsyncRead + AsyncWrite + Unpin,
         caller: Arc<ConnectionAuth>,
-        mut closing: watch::Receiver<()>,
+        mut closing: watch::Receiver<bool>,
     ) {
-        let routes = TowerToHyperService::new(self.routes.clone());
-        let service = hyper::service::service_fn(|mut request: Request<_>| {
-            request.extensions_mut().insert(caller.clone());
-            let answer = routes.call(request);
-            async {
-                let mut response = answer.await?;
-                if caller.is_known() {
-                    self.unauthenticated.borrow_mut().leave(id);
-                } else {
-                    // Otherwise a caller with no token could keep this thread busy from one connection.
-                    response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
-                }
-                Ok::<_, Infallible>(response)
-            }
-        });
+        let service = hyper::service::service_fn(|request| self.respond(id, &caller, request));
         let mut http = http1::Builder::new();
-        http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(HEAD_BYTES);
+        http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(HEAD_BYTES).writev(false);
         // A request runs to its end even if its caller hangs up. Its calls to the cluster go on in any case, and must
         // count against the token's share for as long as they do.
         http.half_close(true);
         let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
+        let drained = async {
+            _ = closing.wait_for(|is_closing| *is_closing).await;
+            sleep(DRAIN_TIMEOUT).await;
+        };
         // However it ends, there is nobody left to tell.
         tokio::select! {
             biased;
             _ = connection.as_mut() => return,
-            _ = closing.changed() => connection.as_mut().graceful_shutdown(),
+            () = drained => connection.as_mut().graceful_shutdown(),
         }
         let _ = connection.await;
+    }
+
+    async fn respond(
+        &self,
+        id: u64,
+        caller: &Arc<ConnectionAuth>,
+        mut request: Request<Incoming>,
+    ) -> Result<Response, Infallible> {
+        let (thread, began, was_known) = (self.thread_of(id), Instant::now(), caller.is_known());
+        let mut response = match FastPath::of(&request).filter(|_| *FAST) {
+            Some(fast) => fast.serve(&thread.client, caller, request).await,
+            None => {
+                request.extensions_mut().insert(caller.clone());
+                request.extensions_mut().insert(thread.lag.clone());
+                self.routes.call(request).await?
+            }
+        };
+        thread.count_response(response.status(), began.elapsed());
+        let is_known = was_known || caller.is_known();
+        if is_known && !was_known {
+            self.connections().unauthenticated.leave(id);
+        }
+        // A caller with no token could otherwise keep this thread busy from one connection.
+        if !is_known || self.is_draining.load(Relaxed) {
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        Ok(response)
+    }
+}
+
+static FAST: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("PR_SLOW").is_err()); // KNOB
+
+impl Connections {
+    fn review(&mut self) {
+        while let Some(id) = self.unauthenticated.overdue(Instant::now()) {
+            self.turn_away(id);
+        }
+        // The next request would be refused anyway. This is for a response that streams.
+        self.open.extract_if(|_, (_, caller)| caller.is_revoked()).for_each(|(_, (task, _))| task.abort());
+    }
+
+    /// Closes a connection that is no longer tracked as unauthenticated, unless it has shown a token.
+    fn turn_away(&mut self, id: u64) {
+        if self.open.get(&id).is_some_and(|(_, caller)| !caller.is_known()) {
+            self.open.remove(&id).into_iter().for_each(|(task, _)| task.abort());
+        }
     }
 }

@@ -1,8 +1,9 @@
-//! Incoming connections: the binary protocol on the client thread or the event loop, and the HTTP API on a thread of its own.
+//! Incoming connections: the binary protocol on the client thread or the event loop, and the HTTP API on threads of its own.
 
 pub mod auth;
 mod connection;
 pub mod http;
+pub mod http_thread;
 mod listener;
 pub mod sockets;
 mod thread;

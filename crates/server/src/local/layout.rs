@@ -69,6 +69,7 @@ impl Layout {
         let port = |i: u16| self.base_port + 2 * (i - 1);
         let addr = |i| format!("127.0.0.1:{}", port(i));
         let memory = crate::memory_bytes() / u64::from(self.nodes);
+        let http_threads = crate::http_threads(crate::cores() / usize::from(self.nodes));
         let process = |i: u16| {
             let (name, http) = (format!("n{i}"), format!("127.0.0.1:{}", port(i) + 1));
             let data = dir.join(&name);
@@ -83,6 +84,7 @@ impl Layout {
             flag("archive", self.archive(dir));
             plan.retry_window.iter().for_each(|window| flag("retry-window", format!("{}ms", window.as_millis())));
             flag("memory", memory.to_string());
+            flag("http-threads", http_threads.to_string());
             flag("cluster", format!("{:016x}", self.cluster));
             (1..=self.nodes).filter(|&seed| seed != i).take(4).for_each(|seed| flag("join", addr(seed)));
             command.extend(plan.drill.then(|| "--drill".into()));

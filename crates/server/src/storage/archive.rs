@@ -6,6 +6,7 @@
 //! would wait for any that a crowded machine starved.
 
 use std::{
+    collections::BTreeMap,
     io,
     path::PathBuf,
     sync::{Arc, Mutex, MutexGuard, Once, OnceLock},
@@ -13,6 +14,7 @@ use std::{
 };
 
 use archive::{Archive, Location};
+use ledger::{Excerpt, FileId, Query, Wanted};
 use node::{ArchiveResult, ArchiveTask, Event};
 use tokio::{
     runtime::{Builder, Runtime},
@@ -27,6 +29,8 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 const WATCH_INTERVAL: Duration = Duration::from_secs(3);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+/// More would not tell an operator more, and each is read again at every check.
+const MAX_LOST_FILES: usize = 16;
 /// For compression and local files.
 const BLOCKING_THREADS: usize = 8;
 /// Searches decode on one thread for this many cores, and on four at most.
@@ -80,6 +84,8 @@ struct Store {
     last_warning: Mutex<Option<Instant>>,
     /// From this time a check must also write, since the last write has failed or is overdue. None once one succeeds.
     probe_from: Mutex<Option<Instant>>,
+    /// The files that a look-up found missing or damaged, each with the read that showed it.
+    lost: Mutex<BTreeMap<FileId, Wanted>>,
 }
 
 impl Archiver {
@@ -97,7 +103,10 @@ impl Archiver {
 
     pub fn start(&self, cluster: ClusterId, task: ArchiveTask) {
         // A node's first task comes as soon as it knows its cluster.
-        self.watching.call_once(|| drop(self.writing.runtime.spawn(self.writing.store.clone().watch(cluster))));
+        self.watching.call_once(|| {
+            self.writing.runtime.spawn(self.writing.store.clone().watch(cluster));
+            self.searching.runtime.spawn(self.searching.store.clone().watch_lost_files(cluster));
+        });
         let pool = if matches!(task, ArchiveTask::Read { .. }) { &self.searching } else { &self.writing };
         pool.start(cluster, task);
     }
@@ -112,6 +121,7 @@ impl WorkerPool {
             to_loop,
             last_warning: Mutex::default(),
             probe_from: Mutex::default(),
+            lost: Mutex::default(),
         });
         Ok(WorkerPool { runtime: Box::leak(Box::new(runtime)), store })
     }
@@ -136,6 +146,46 @@ impl Store {
         }
     }
 
+    /// Tells the node which files are lost, and reads each again until it has been restored.
+    async fn watch_lost_files(self: Arc<Store>, cluster: ClusterId) {
+        loop {
+            sleep(WATCH_INTERVAL).await;
+            let lost = self.lost().clone();
+            for (&file, &wanted) in &lost {
+                if async { self.archive(cluster)?.read_all(vec![(file, wanted)]).await }.await.is_ok() {
+                    self.lost().remove(&file);
+                }
+            }
+            if !lost.is_empty() {
+                let files = self.lost().keys().copied().collect();
+                self.to_loop.post(Message::Event(Event::Archive(ArchiveResult::Lost(files))));
+            }
+        }
+    }
+
+    async fn read(
+        &self,
+        cluster: ClusterId,
+        query: Query,
+        parts: Vec<(FileId, Wanted)>,
+    ) -> Result<Vec<Excerpt>, archive::Error> {
+        let result = self.archive(cluster)?.read_all(parts.clone()).await;
+        // A statement starts from a cursor, and a caller can make up one that names a file that never existed.
+        if let Err(archive::Error::Missing(file) | archive::Error::Damaged(file, _)) = &result
+            && matches!(query, Query::Outcome { .. })
+        {
+            let mut lost = self.lost();
+            if lost.len() < MAX_LOST_FILES {
+                lost.extend(parts.into_iter().find(|(part, _)| part == file));
+            }
+        }
+        result
+    }
+
+    fn lost(&self) -> MutexGuard<'_, BTreeMap<FileId, Wanted>> {
+        self.lost.lock().expect("a thread panicked while it held this lock")
+    }
+
     async fn run(&self, cluster: ClusterId, task: ArchiveTask) -> ArchiveResult {
         match task {
             ArchiveTask::Check if self.probe_from().is_some_and(|from| from <= Instant::now()) => {
@@ -153,8 +203,7 @@ impl Store {
             }
             ArchiveTask::Read { query, parts } => {
                 // The reader limits and times its own requests, so that what it has cached waits for none of them.
-                let read = async { self.archive(cluster)?.read_all(parts).await };
-                ArchiveResult::Read(query, self.report(read.await).ok())
+                ArchiveResult::Read(query, self.report(self.read(cluster, query, parts).await).ok())
             }
         }
     }
