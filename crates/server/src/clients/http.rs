@@ -253,7 +253,7 @@ impl HttpServer {
         mut request: Request<Incoming>,
     ) -> Result<Response, Infallible> {
         let (thread, began, was_known) = (self.thread_of(id), Instant::now(), caller.is_known());
-        let mut response = match FastPath::of(&request).filter(|_| *FAST) {
+        let mut response = match FastPath::of(&request) {
             Some(fast) => fast.serve(&thread.client, caller, request).await,
             None => {
                 request.extensions_mut().insert(caller.clone());
@@ -273,8 +273,6 @@ impl HttpServer {
         Ok(response)
     }
 }
-
-static FAST: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("PR_SLOW").is_err()); // KNOB
 
 impl Connections {
     fn review(&mut self) {

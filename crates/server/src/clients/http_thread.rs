@@ -53,23 +53,17 @@ impl HttpThread {
         let (now, (worked, responses, latency)) = (Instant::now(), Default::default());
         let meter = Arc::new(Mutex::new(Meter { working_since: None, worked, window_began: now, responses, latency }));
         let (at_end, at_start) = (meter.clone(), meter.clone());
-        let knob = |name, default: u32| std::env::var(name).map_or(default, |it| it.parse().unwrap()); // KNOB
-        let (per_work, max_pass) = (
-            knob("PR_REST", REST_PER_WORK),
-            Duration::from_micros(knob("PR_MAX", MAX_PASS_INTERVAL.as_micros() as u32).into()),
-        ); // KNOB
         let runtime = Builder::new_current_thread()
             .enable_all()
             .on_thread_park(move || {
                 let work = lock(&at_end).end_pass();
-                thread::sleep((per_work * work).min(max_pass.saturating_sub(work)));
+                thread::sleep((REST_PER_WORK * work).min(MAX_PASS_INTERVAL.saturating_sub(work)));
             })
             .on_thread_unpark(move || lock(&at_start).working_since = Some(Instant::now()))
             .build()?;
         let (handle, lag) = (runtime.handle().clone(), LagMonitor::default());
         let client = runtime.block_on(async { Client::new(vec![node.clone()], credentials.clone()) });
-        let beat = lag.clone().beat();
-        runtime.spawn(beat);
+        runtime.spawn(lag.clone().beat());
         thread::Builder::new().name("http".into()).spawn(move || runtime.block_on(std::future::pending::<()>()))?;
         Ok(HttpThread { runtime: handle, client, lag, meter })
     }
