@@ -51,6 +51,10 @@ pub struct HttpClients {
     calls: Slab<Call>,
     /// Holds each call's `timer`, and earlier ones that it no longer needs.
     timers: BinaryHeap<Reverse<(Duration, usize)>>,
+    last_tick: Duration,
+    /// All that arrived before this has been read. Only timers up to it fire: a process that ran late would otherwise
+    /// close connections whose answers were waiting, and run later still for the handshakes of new ones.
+    heard_until: Duration,
     replies: Vec<(Ticket, Reply)>,
     rng: SmallRng,
 }
@@ -99,6 +103,8 @@ impl HttpClients {
             pools: part.clients(scenario.clients.count).map(pool).collect(),
             calls: Slab::new(),
             timers: BinaryHeap::new(),
+            last_tick: Duration::ZERO,
+            heard_until: Duration::ZERO,
             replies: Vec::new(),
             rng: SmallRng::seed_from_u64(part.index.into()),
         };
@@ -235,7 +241,11 @@ impl HttpClients {
 
 impl Clients for HttpClients {
     fn wait(&mut self, events: &mut Events, span: Duration) -> io::Result<()> {
-        self.sockets.wait(events, span)
+        self.sockets.wait(events, span)?;
+        if events.iter().count() < events.capacity() {
+            self.heard_until = self.last_tick;
+        }
+        Ok(())
     }
 
     fn start(&mut self, now: Duration, client: usize, ask: Ask, ticket: Ticket) {
@@ -284,7 +294,9 @@ impl Clients for HttpClients {
     }
 
     fn tick(&mut self, now: Duration) {
-        while let Some(&Reverse((time, id))) = self.timers.peek().filter(|Reverse((time, _))| *time <= now) {
+        self.last_tick = now;
+        while let Some(&Reverse((time, id))) = self.timers.peek().filter(|Reverse((time, _))| *time <= self.heard_until)
+        {
             self.timers.pop();
             match self.calls.get(id).filter(|call| call.timer == time) {
                 None => {}
