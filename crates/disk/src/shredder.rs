@@ -1,25 +1,30 @@
 //! Gives the space of deleted files back a little at a time.
 //!
-//! A file system may tell the device of every block that it frees, and the log's syncs queue behind that: deleting
-//! one snapshot of 120 MB held them for 30 ms. The files have no names by now, so a crash frees them too.
+//! A file system may tell the device of every block that it frees, and the log's syncs queue behind that. Six nodes that
+//! each freed 200 MB a second held the syncs on their shared disk for 60 ms at a time. So space is freed only as fast
+//! as it must be: in proportion to what waits. The files have no names by now, so a crash frees them too.
 
 use std::{
     fs::File,
     os::unix::fs::MetadataExt,
     sync::{
         LazyLock,
+        atomic::{AtomicU64, Ordering},
         mpsc::{self, SyncSender},
     },
     thread,
     time::Duration,
 };
 
-const STEP_BYTES: u64 = 2 << 20;
 const PAUSE: Duration = Duration::from_millis(10);
+/// A step frees this fraction of what waits, so what waits is about half a minute's deletions.
+const STEPS: u64 = 3000;
+const MIN_STEP_BYTES: u64 = 128 << 10;
 /// Files that may wait. More are freed at once: a full disk is worse than a slow one.
 const QUEUE: usize = 128;
 
-static SHREDDER: LazyLock<SyncSender<File>> = LazyLock::new(|| {
+static WAITING_BYTES: AtomicU64 = AtomicU64::new(0);
+static SHREDDER: LazyLock<SyncSender<(File, u64)>> = LazyLock::new(|| {
     let (sender, files) = mpsc::sync_channel(QUEUE);
     let _ = thread::Builder::new().name("shredder".into()).spawn(|| files.into_iter().for_each(shorten));
     sender
@@ -28,16 +33,21 @@ static SHREDDER: LazyLock<SyncSender<File>> = LazyLock::new(|| {
 /// Takes a file that was opened for writing and then deleted. Whatever fails here, closing it frees the rest.
 pub fn shred(file: File) {
     // Somebody may have given it another name.
-    if file.metadata().is_ok_and(|it| it.nlink() == 0 && it.len() > STEP_BYTES) {
-        let _ = SHREDDER.try_send(file);
+    let Some(bytes) = file.metadata().ok().filter(|it| it.nlink() == 0).map(|it| it.len()) else { return };
+    WAITING_BYTES.fetch_add(bytes, Ordering::Relaxed);
+    if bytes <= MIN_STEP_BYTES || SHREDDER.try_send((file, bytes)).is_err() {
+        WAITING_BYTES.fetch_sub(bytes, Ordering::Relaxed);
     }
 }
 
-fn shorten(file: File) {
-    let mut bytes = file.metadata().map_or(0, |it| it.len());
+fn shorten((file, mut bytes): (File, u64)) {
     while bytes > 0 {
-        bytes = bytes.saturating_sub(STEP_BYTES);
-        let Ok(()) = file.set_len(bytes) else { return };
+        let step = (WAITING_BYTES.load(Ordering::Relaxed) / STEPS).max(MIN_STEP_BYTES);
+        // A file that ends inside a block would have the rest of that block written with zeros.
+        let step = bytes - bytes.saturating_sub(step) / MIN_STEP_BYTES * MIN_STEP_BYTES;
+        bytes -= step;
+        WAITING_BYTES.fetch_sub(step, Ordering::Relaxed);
+        let _ = file.set_len(bytes);
         thread::sleep(PAUSE);
     }
 }
