@@ -193,6 +193,8 @@ pub enum Answer {
     Staged {
         next: u64,
         ready: bool,
+        /// Whether the receiving leader's node has used up its budget for background work.
+        is_booked: bool,
         /// The receiver's unarchived records, including those that it has imported.
         unarchived: u64,
     },

@@ -99,6 +99,11 @@ impl Editor<'_> {
         self.note(Part::Account(slot), |_| Change::Account(*account));
     }
 
+    /// Makes room for the records that a copy is about to bring. Only speed depends on the number.
+    pub(super) fn expect_records(&mut self, records: u32) {
+        self.bucket.history.reserve(records as usize);
+    }
+
     /// Gives its position.
     pub fn append(&mut self, record: &StoredRecord) -> u64 {
         let position = self.bucket.history.positions().end;

@@ -61,6 +61,11 @@ impl History {
         self.outcomes.prefetch(self.hash(payer, id));
     }
 
+    /// Sizes the index for this many records, if it has none yet. A payment is one outcome and one credit.
+    pub(super) fn reserve(&mut self, records: usize) {
+        self.outcomes.reserve(records / 2);
+    }
+
     pub(super) fn push(&mut self, stored: &StoredRecord) {
         if stored.is_outcome() {
             let hash = self.hash(stored.account(), stored.id());

@@ -74,6 +74,7 @@ impl StoredRecord {
         self.read().expect("a stored record is unreadable, though it was checked on arrival")
     }
 
+    #[inline(always)]
     fn read(&self) -> Option<Record> {
         let [kind, _, _, _, _, _, stream, number, other_high, other_low, amount, sequence, balance, _] = self.0;
         let currency = || Currency::try_from(u32::try_from(kind / KINDS).ok()?).ok();

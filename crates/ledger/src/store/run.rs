@@ -79,6 +79,7 @@ impl Store {
             return Err(MISPLACED);
         }
         let (bucket, mut editor) = (self.prefix_of(key), self.edit(key));
+        editor.expect_records(count);
         for _ in 0..count {
             let (row, used) = with_room::<LONGEST_ROW, _>(bytes, |room| (tape::unpack(room), usize::from(room[0])));
             let record = StoredRecord::checked(row).filter(|record| bucket.contains(record.account().key()));

@@ -4,6 +4,9 @@
 //! for a step every 2 ms, and its jobs take the slots in turn. So ten jobs delay a payment no more than one does. While
 //! the node is congested the slots are further apart.
 //!
+//! Importing a parcel is a step too, but another node chose its time. It takes a slot after the event, so this node's
+//! own jobs wait for it. A receiver whose slots are all taken says so, and its givers then slow down.
+//!
 //! **Invariant:** every job ends. However seldom its turn comes, a step covers several times the work that has been
 //! added to the job since the last. A sealed range is no job, and is never paced: nobody serves it meanwhile.
 
@@ -14,6 +17,10 @@ use crate::{config::Limits, env::Env};
 
 const SLOT: Duration = Duration::from_millis(2);
 const CONGESTED_SLOT: Duration = Duration::from_millis(8);
+/// A node is fully booked when this many slots ahead are taken.
+const BOOKED_SLOTS: u32 = 3;
+/// Imports take no slots further ahead than this, or an urgent one could starve the node's own jobs.
+const MAX_IMPORT_SLOTS: u32 = 8;
 /// What a copy does for each command that its shard applies, and for each record that the shard appends. A record adds
 /// three to what is left to copy, and a command one at most.
 const RECORDS_PER_INFLOW: u64 = 12;
@@ -72,6 +79,14 @@ impl Budget {
         env.wake_by(job.next_step);
     }
 
+    pub fn imported(&mut self, now: Duration) {
+        self.last_slot = (self.last_slot.max(now) + SLOT).min(now + SLOT * MAX_IMPORT_SLOTS).max(self.last_slot);
+    }
+
+    pub fn is_booked(&self, now: Duration) -> bool {
+        self.last_slot > now + SLOT * BOOKED_SLOTS
+    }
+
     fn next_slot(&mut self, priority: Priority, is_congested: bool, now: Duration) -> Duration {
         if priority == Priority::Urgent {
             return now + SLOT;
@@ -97,7 +112,9 @@ impl CopyJob {
     pub fn step_size(&mut self, priority: Priority, inflow: u64, limits: &Limits) -> u32 {
         let added = inflow.saturating_sub(std::mem::replace(&mut self.inflow, inflow));
         let slice = u64::from(limits.slice_records);
-        (slice.max(added * RECORDS_PER_INFLOW) * priority.slices()).min(slice * MAX_STEP_SLICES) as u32
+        // A race is lost unless it gains on the inflow quickly. Other jobs only have to end.
+        let needed = added * RECORDS_PER_INFLOW * if priority == Priority::Urgent { priority.slices() } else { 1 };
+        (slice * priority.slices()).max(needed).min(slice * MAX_STEP_SLICES) as u32
     }
 }
 
@@ -127,6 +144,16 @@ mod tests {
     #[test]
     fn an_urgent_job_yields_to_nothing_and_starves_nobody() {
         assert_eq!(steps([Priority::Urgent, Priority::Low], true), [500, 125]);
+    }
+
+    #[test]
+    fn imports_book_the_node_and_delay_its_own_jobs_by_a_bounded_time() {
+        let (mut budget, now) = (Budget::default(), Duration::from_secs(1));
+        budget.imported(now);
+        assert!(!budget.is_booked(now));
+        (0..100).for_each(|_| budget.imported(now));
+        assert!(budget.is_booked(now) && !budget.is_booked(now + 5 * SLOT));
+        assert_eq!(budget.next_slot(Priority::Low, false, now), now + 9 * SLOT);
     }
 
     #[test]

@@ -60,6 +60,7 @@ pub(super) struct Giver {
     packed_at: Option<Duration>,
     copy: CopyJob,
     priority: Priority,
+    is_receiver_booked: bool,
     heard_at: Duration,
     next_call: Duration,
 }
@@ -112,6 +113,7 @@ impl Giver {
             packed_at: None,
             copy: CopyJob::new(group.inflow()),
             priority,
+            is_receiver_booked: false,
             heard_at: now,
             next_call: now,
         }
@@ -188,7 +190,8 @@ impl Giver {
     pub fn answered(&mut self, answer: &Answer, group: &Group, env: &Env) {
         self.calls -= 1;
         match answer {
-            &Answer::Staged { next, ready, unarchived } => {
+            &Answer::Staged { next, ready, is_booked, unarchived } => {
+                self.is_receiver_booked = is_booked;
                 self.receiver = ReceiverState::Staging { ready };
                 self.heard_at = env.now;
                 self.imported = self.imported.max(next);
@@ -271,9 +274,10 @@ impl Giver {
         // A split is what relieves a congested node, so it does not yield as other jobs do.
         let is_relief = self.handoff.is_split() && cx.delay.is_congested();
         let priority = if is_relief { Priority::Urgent } else { self.priority };
-        // A voter that lags is waited for, except in a race: on a slow network one always lags.
+        // A busy receiver or a lagging voter is waited for, except in a race: on a slow network a voter always lags.
         let is_race = giving.is_sealed() || priority == Priority::Urgent;
-        let window = if is_race || *ready && group.keeps_up(&cx.env) { WINDOW } else { 1 };
+        let has_room = *ready && !self.is_receiver_booked && group.keeps_up(&cx.env);
+        let window = if is_race || has_room { WINDOW } else { 1 };
         if giving.next_parcel() + proposals.own_steps() >= imported + window {
             return None;
         }

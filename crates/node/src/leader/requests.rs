@@ -165,9 +165,12 @@ fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Gro
         }
         (Ok(Applied::Opened { created, .. }), _) => Answer::Opened { created },
         (Ok(Applied::Delivered(prefix)), _) => Answer::Delivered(prefix),
-        (Ok(Applied::Staged { next }), _) => {
-            Answer::Staged { next, ready: group.keeps_up(&cx.env), unarchived: group.shard.unarchived() }
-        }
+        (Ok(Applied::Staged { next }), _) => Answer::Staged {
+            next,
+            ready: group.keeps_up(&cx.env),
+            is_booked: cx.budget.is_booked(cx.env.now),
+            unarchived: group.shard.unarchived(),
+        },
         (Ok(Applied::Done), Op::Peer(PeerOp::Import { handoff, .. })) => {
             cx.env.output.note(Note::Handoff { handoff: **handoff, stage: Stage::Activated });
             Answer::Routes(group.route().into_iter().collect())

@@ -7,7 +7,7 @@ pub(crate) mod recovery;
 pub(crate) mod replay;
 mod snapshot;
 
-use ledger::Command;
+use ledger::{Command, Step};
 use wire::{Birth, Boot, Create, Note, RaftEntry, ReplicaId};
 
 use self::snapshot::{Receiving, Saving, Sending};
@@ -151,7 +151,11 @@ impl Replica {
             Change::Batch(batch) => batch,
         };
         group.commands += batch.commands.len() as u64;
-        let has_step = batch.commands.iter().any(|command| matches!(command, Command::Handoff(_)));
+        let step = batch.commands.iter().find_map(|it| if let Command::Handoff(step) = it { Some(step) } else { None });
+        if step.is_some_and(|step| matches!(**step, Step::Import { .. })) {
+            cx.budget.imported(cx.env.now);
+        }
+        let work = if step.is_some() { Work::Handoff } else { Work::Apply };
         if let Some(leader) = &mut self.leader {
             let mut results = Vec::with_capacity(batch.commands.len());
             group.shard.apply_all(batch.at, batch.commands, |result| results.push(result));
@@ -159,7 +163,7 @@ impl Replica {
         } else {
             group.shard.apply_all(batch.at, batch.commands, drop);
         }
-        cx.env.profiler.charge(if has_step { Work::Handoff } else { Work::Apply });
+        cx.env.profiler.charge(work);
     }
 
     fn review_leadership(&mut self, cx: &mut Context) {
