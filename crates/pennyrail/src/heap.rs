@@ -2,6 +2,10 @@
 //!
 //! A virtual machine may be given its memory only as it first touches it. We measured 50 ms for one huge page while
 //! a dozen processes grew at once, and a shard grows with every payment. Giving back a gigabyte took as long.
+//!
+//! So huge pages are allowed only while that thread touches its reserve. Another thread that strays beyond the reserve
+//! then waits for one small page. And the kernel does not merge small pages into huge ones under a serving node, which
+//! stopped all of its threads for 20 to 36 ms.
 #![expect(unsafe_code, reason = "neither the allocator's options nor madvise have a safe binding")]
 
 use std::{
@@ -39,6 +43,7 @@ const ROUNDS_BETWEEN_PURGES: usize = 200;
 
 /// An overloaded node takes no reserve: its memory must stay flat, and its callers wait anyway. Whenever the allocator
 /// starts on the reserve, for however little, a whole new one is touched beyond it, and bursts make it do that.
+/// Nor does a node that is still reading its disk, which would outrun any reserve. Both get huge pages as they go.
 pub static IS_OVERLOADED: AtomicBool = AtomicBool::new(false);
 
 /// For the processes that somebody waits for: nodes, and the clients of a drill.
@@ -59,6 +64,7 @@ pub fn keep_warm() {
                 let is_quiet = round == 0 && cpu_time() - worked < QUIET_CPU;
                 if !IS_OVERLOADED.load(Ordering::Relaxed) {
                     tend((resident / 4).min(MAX_RESERVE_BYTES), is_quiet);
+                    let _ = disable_transparent_huge_pages(true);
                 }
                 thread::sleep(INTERVAL);
             }

@@ -1,6 +1,8 @@
 //! `pennyrail node`
 
-use std::{io, net::SocketAddr, num::ParseIntError, path::PathBuf, process, thread, time::Duration};
+use std::{
+    io, net::SocketAddr, num::ParseIntError, path::PathBuf, process, sync::atomic::Ordering, thread, time::Duration,
+};
 
 use access::Membership;
 use anyhow::{Result, ensure};
@@ -128,6 +130,8 @@ impl Args {
             drill: self.drill,
             is_overloaded: &crate::heap::IS_OVERLOADED,
         };
+        // It takes no load until its event loop runs.
+        options.is_overloaded.store(true, Ordering::Relaxed);
         server::serve(&self.node.lock()?, &config, &options)
     }
 }
