@@ -37,3 +37,20 @@ a busy thread to it. A loop that only counts, pinned for a second while twelve t
 So a node with eight cores or more now stays off a core that has had most of its disk's interrupts, as do a drill's own clients (`crates/server/src/interrupts.rs`).
 [An earlier guess](../measurements/speed.md#the-plateau-on-a-machine-that-is-nearly-full), that two busy threads share a core, was wrong. We tested it too: a time slice of 0.3 ms for the three
 busy threads, and the batch policy for the others, gave a p99 of 33.5 ms against 35.0, in one run each. We did not keep that.
+
+## Deleting a snapshot
+
+Most of the first row came in the six seconds after six nodes had finished a checkpoint together: syncs of 40 to 65 ms, on every node at the same moment. Each node was freeing its
+old snapshot at 200 MB a second, though it makes only a few megabytes of garbage a second. It now frees a fixed share of what waits, which is about 15 to 50 MB a second
+(`crates/disk/src/shredder.rs`). In the next full-size run, the longest sync was 20 ms.
+
+**That is a correlation.** A small program that wrote six files and shortened them at the old rate raised a sync's p99 only from 0.3 to 2.7 ms, and at the new rate to 0.8.
+It did not reproduce the stalls. Its files were seconds old, and a snapshot's are minutes.
+
+## The kernel merges pages
+
+With those two mended, what was left had a period: every 10.24 s, all the threads of one or two nodes were blocked for 17 to 36 ms, each with two or three page faults. That is
+the period of `khugepaged`, which copies small pages into fresh huge ones, and on this kind of machine a fresh huge page takes 8 ms. The longest passes that were
+spent on a handoff were the same 8 ms, two or three times over: an import had outrun the heap's reserve.
+
+So huge pages are now allowed only while the heap's thread touches that reserve (`crates/pennyrail/src/heap.rs`).
