@@ -78,7 +78,7 @@ impl ReceiptSender {
         if self.layout != cx.hints.layout() {
             self.layout = cx.hints.layout();
             self.prefixes = cx.hints.routes().spans().map(|(prefix, _)| prefix).collect();
-            self.backpressure.retain(|prefix, _| self.prefixes.contains(prefix));
+            self.backpressure.retain(|&prefix, _| is_among(prefix, &self.prefixes));
             self.streams.retain(|&stream, _| group.shard.outboxes().any(|(held, _)| held == stream));
             self.streams.values_mut().for_each(|queues| queues.divide(&self.prefixes));
         }
@@ -141,7 +141,7 @@ impl StreamQueues {
     /// Keeps the queues that still have a shard. Among hundreds of shards some other is always changing, and to begin
     /// them all again would send every delivery that is on its way a second time.
     fn divide(&mut self, prefixes: &[Prefix]) {
-        self.by_prefix.retain(|&prefix, _| prefix_of(prefix.first(), prefixes) == Some(prefix));
+        self.by_prefix.retain(|&prefix, _| is_among(prefix, prefixes));
         self.sorted = 0;
     }
 
@@ -164,6 +164,10 @@ impl StreamQueues {
 
 fn prefix_of(key: Key, prefixes: &[Prefix]) -> Option<Prefix> {
     prefixes.get(prefixes.partition_point(|prefix| prefix.last() < key)).copied().filter(|prefix| prefix.contains(key))
+}
+
+fn is_among(prefix: Prefix, prefixes: &[Prefix]) -> bool {
+    prefix_of(prefix.first(), prefixes) == Some(prefix)
 }
 
 impl DeliveryQueue {
