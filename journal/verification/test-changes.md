@@ -14,6 +14,7 @@ again, and three had hidden a fault in the ledger, which was then mended (the [f
 | The outside check allows 60 s, and not 30, to shape the shards before a flood | [the ninth](#the-ninth-check) |
 | On separate machines the outside check gives a fault the benefit of its clock's doubt, of 5 ms at most. Earlier runs dated a kill 30 ms early | [the twelfth](#the-twelfth-check) |
 | A new check of the archive gives scripts 120 s, after two failed it at the 30 that seeds have | [the change](#the-simulator-asks-which-replica-was-trusted) |
+| A new test of placement no longer asks that every node lead something. A node can still be left leading nothing | [the check of the speed work](#the-check-of-the-speed-work) |
 
 Runs that failed on overloaded machines are [among the known limits](../../docs/concepts/guarantees.md#on-machines-with-no-time-to-spare).
 
@@ -544,6 +545,7 @@ somebody who wrote none of them. It was by reading the diffs, except where it sa
 
 This check changed one test itself: `a_copy_from_an_earlier_boot_is_unvouched` became `a_copy_from_two_boots_ago_is_unvouched`, beside the stricter
 `a_copy_from_the_previous_boot_is_set_aside`. See [the check of both](#the-check-of-the-witnesss-tests-and-the-overlays).
+`a_copy_from_the_previous_boot_is_set_aside`. See [the check of the speed work](#the-check-of-the-speed-work).
 
 ## Renamed with the documents
 
@@ -559,7 +561,7 @@ The README's long first payment moved to `docs/start.md`, where the same test ru
 
 ## Copysets
 
-See [copysets.md](../decisions/copysets.md). **Not yet checked by anyone else.** No command of any script changed. Expected output changed in three,
+See [copysets.md](../decisions/copysets.md), and [the check](#the-check-of-the-speed-work). No command of any script changed. Expected output changed in three,
 each time in a detail that follows from which nodes were picked:
 
 - `nodes/drain`: the node whose drain is undone is given a replica of the new shard, as before, but does not lead it at that moment.
@@ -569,9 +571,10 @@ each time in a detail that follows from which nodes were picked:
 `overload/credits-do-not-outrun-a-copy` and `nodes/swamped-in-a-full-cluster` failed too. The policy was mended, and they are unchanged.
 A draft of the new test `splits_for_load_give_even_leads_and_few_partners` also asked that every node lead something. After the first of
 those mends it failed with a node that led nothing, and it now bounds only the busiest node.
+
 ## Cheap look-ups
 
-See [cheap-look-ups.md](../decisions/cheap-look-ups.md). **Not yet checked by anyone else.**
+See [cheap-look-ups.md](../decisions/cheap-look-ups.md), and [the check](#the-check-of-the-speed-work).
 
 - `on_s3_and_through_an_outage` failed, because the part that it reads during the outage is now cached. A second reader with an empty cache
   must fail as the first used to, and must read the part once the store is back. The first must now succeed throughout.
@@ -604,10 +607,11 @@ See [cheap-look-ups.md](../decisions/cheap-look-ups.md). **Not yet checked by an
 `every_path_is_as_shut_as_its_description_says` failed on `PUT /v1/currencies/CODE/cashiers`. The test was wrong: it required that a token with only
 `read` be refused on exactly the paths described as needing `admin`, and this is the first that needs a third scope. It now requires a refusal on
 exactly the paths described as needing any scope but `read`. For every older path that is the same assertion. **Not yet checked by anyone else.**
+
 ## The outside check tries this round's promises
 
 New faults are in sets of their own, and new clients behind `--specialists` and `--wide`, so every older seed has the faults, load and draws that it had.
-These changes have not yet been checked by somebody else.
+See [the check](#the-check-of-the-speed-work).
 
 | change | after a failure? | what it lets pass |
 | --- | --- | --- |
@@ -631,3 +635,30 @@ Made by somebody who wrote none of these changes, by reading their diffs.
 ## HTTP
 
 No existing fault test was loosened. The test of `out_of_memory` now also bounds how long the 507 takes.
+
+## The check of the speed work
+
+It covers every change to a test, script, scenario, checker or planted bug after `0a8f5f4`, listed above or not, and was made by somebody who
+wrote none of them. It was by reading the diffs and by planting bugs. **One script had stopped testing anything, and one new test was eased.**
+
+| change | is it as strict? |
+| --- | --- |
+| Not listed: `disks/election-that-straddles-a-rollback` was not changed, but elections were | **No.** It passed with `election-straddles-rollback` planted. The other follower now campaigned first, so the election that it stages never happened. **Mended:** it names its candidate as the `successor`, and catches the bug again. Its expected output is the same. |
+| `splits_for_load_give_even_leads_and_few_partners` bounds only the busiest node | **No**, against its draft, which failed. **It stands.** The bound on the busiest node is the best possible, and no document promises that every node leads after splits for load. |
+| `nodes/drain` and `nodes/slow-rise` | Yes. The first still shows that the node is used again. The second still shows that nothing merges or gathers while the load rises. |
+| `nodes/strain` and `nodes/no-gathering-in-the-rush` | Yes. Each changed twice, and is back to what it was. |
+| `hard-cases/look-up-outlasts-its-key` | Yes. It still catches `kept-absence-answers-a-look-up`. |
+| `disks/term-won-twice` | Yes. It still catches `vote-for-an-earlier-run` and `unvouched-candidate-reuses-a-term`. |
+| `slow/two-slow-of-three`, `failover/followers-notice-apart`, and the figures in `routing/tests/calls` | Stricter. Every bound that moved came down. The three inquiries of the great burst are new traffic, and are counted exactly. |
+| A killed process resets its connections | Yes, as a model. It makes a kill easier to survive, so silent failures are now tried only by pauses, cuts and losses of power. Seeds have all three. |
+| A late caller does not wait for the settlement of a key dated in the future | Yes. The test was wrong, as that caller gives up by design. The transfer must still get a final answer at its date, and its money is still counted. |
+| `on_s3_and_through_an_outage`, and reads with several parts | Stricter. A cold reader is held to the old assertions, and each part of a read can fail. |
+| `a_copy_from_two_boots_ago_is_unvouched` | Stricter, with its new neighbour. The case that it gave up must now be set aside. |
+| Not listed: the simulator's clients share eight tokens | Yes. No seed or script has more than eight clients. |
+| Not listed: `no-brake` and `no-ration` were rewritten for the one rule of backpressure | Yes. Each is still caught by a script. |
+| Not listed: two unit tests of `placement/src/targets.rs` went with the code that they tried | Yes. Their successors cover full, busy and leaving nodes, and machines. |
+| Not listed: the pinned digest of a snapshot changed | Yes. The version of the files rose with it. |
+| The outside check's four changes | Yes. Without the new flags and faults, each rule, rate and limit works out to what it was. |
+
+The interleavings of `node/src/consensus/tests` had no broken connections, which now start elections. A third search adds them, and the first two draw what they did.
+**That search and the mended script have not been checked by anyone else.**
