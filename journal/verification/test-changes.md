@@ -662,3 +662,12 @@ wrote none of them. It was by reading the diffs and by planting bugs. **One scri
 
 The interleavings of `node/src/consensus/tests` had no broken connections, which now start elections. A third search adds them, and the first two draw what they did.
 **That search and the mended script have not been checked by anyone else.**
+
+## Runs and the budget for background work
+
+See [copy-cost.md](../decisions/copy-cost.md). **Not yet checked by anyone else.**
+
+- `nodes/swamped-in-a-full-cluster` failed once `a0e569f` met the new failover. It has the expected output again that it had before `91b3b0a`: the saturated
+  shard splits once, and not three times. Its commands are unchanged. How often it splits after the first time depends on the timing.
+- `the_digest_never_changes` has a new value, because its shard holds a parcel and the format of parcels changed. The disk's version changed with it.
+- The planted bug `trim-before-snapshots` follows its code.
