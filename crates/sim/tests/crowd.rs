@@ -2,11 +2,11 @@
 //!
 //! `cargo test -p sim --test crowd -- --nocapture` prints each second of each run.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use client::{Ask, Wait};
 use disk::Sizes;
-use ledger::{AccountId, Transfer, TransferId};
+use ledger::{AccountId, Prefix, Transfer, TransferId};
 use node::Limits;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use sim::{Capacity, Fault, Shape, World};
@@ -38,12 +38,12 @@ struct Second {
 }
 
 impl Crowd {
-    /// A cluster with one shard, whose route every client has learned.
-    fn new(nodes: usize, autoscale: bool) -> Crowd {
+    /// A cluster that has been split evenly in these steps, and whose routes every client has learned.
+    fn new(nodes: usize, clients: usize, autoscale: bool, splits: &[&str]) -> Crowd {
         let shape = Shape {
             nodes,
             machines: nodes,
-            clients: CLIENTS,
+            clients,
             replicas: 3,
             max_depth: 4,
             policy: Policy { autoscale, ..Policy::default() },
@@ -68,7 +68,15 @@ impl Crowd {
         let (from, amount) = (AccountId::reserve(currency), 1_000_000.try_into().unwrap());
         let top_up = |to: u128| Transfer { id: TransferId::new(date, to), from, to: to.into(), amount };
         ask_all((1..=ACCOUNTS).map(|to| Ask::Pay(top_up(to), Wait::Settled)).collect());
-        ask_all(vec![Ask::Read(1.into()); CLIENTS]);
+        for prefix in splits {
+            ask_all(vec![Ask::Split(prefix.parse().unwrap())]);
+        }
+        let depth = (splits.len() + 1).ilog2() as u8;
+        let in_each_shard =
+            BTreeMap::from_iter((1..=ACCOUNTS).map(AccountId::from).map(|id| (Prefix::of(id.key(), depth), id)));
+        for account in in_each_shard.into_values() {
+            ask_all(vec![Ask::Read(account); clients]);
+        }
         world.take_notes();
         Crowd { first: world.calls().len(), start: world.now(), world, rng: SmallRng::seed_from_u64(1) }
     }
@@ -79,7 +87,9 @@ impl Crowd {
             let to = 1 + (from + self.rng.random_range(0..ACCOUNTS - 1)) % ACCOUNTS;
             let id = TransferId::new(self.world.date(), self.world.calls().len() as _);
             let transfer = Transfer { id, from: from.into(), to: to.into(), amount: 1.try_into().unwrap() };
-            self.world.ask(self.rng.random_range(0..CLIENTS), Ask::Pay(transfer, Wait::Committed)).unwrap();
+            self.world
+                .ask(self.rng.random_range(0..self.world.shape().clients), Ask::Pay(transfer, Wait::Committed))
+                .unwrap();
             self.world.run_for(Duration::from_secs(1) / rate).unwrap();
         }
     }
@@ -118,7 +128,7 @@ impl Crowd {
 
 #[test]
 fn the_best_rate_is_about_the_most_that_one_leader_takes_promptly() {
-    let mut crowd = Crowd::new(3, false);
+    let mut crowd = Crowd::new(3, CLIENTS, false, &[]);
     crowd.offer(BEST_RATE * 9 / 10, 1);
     crowd.offer(BEST_RATE * 11 / 10, 1);
     let seconds = crowd.seconds();
@@ -127,7 +137,7 @@ fn the_best_rate_is_about_the_most_that_one_leader_takes_promptly() {
 
 #[test]
 fn offered_three_times_what_it_can_take_a_cluster_keeps_its_rate_and_its_leader_and_recovers() {
-    let mut crowd = Crowd::new(3, false);
+    let mut crowd = Crowd::new(3, CLIENTS, false, &[]);
     crowd.offer(BEST_RATE / 2, 1);
     crowd.offer(3 * BEST_RATE, 10);
     crowd.offer(BEST_RATE / 2, 8);
@@ -139,7 +149,7 @@ fn offered_three_times_what_it_can_take_a_cluster_keeps_its_rate_and_its_leader_
 
 #[test]
 fn a_rush_that_meets_starved_machines_keeps_nobody_waiting_five_seconds() {
-    let mut crowd = Crowd::new(9, true);
+    let mut crowd = Crowd::new(9, CLIENTS, true, &[]);
     let night = Vec::from_iter((0..9).filter(|&node| !crowd.world.replicas(node).is_empty()));
     for node in night {
         crowd.world.inject(Fault::Stutter { node, stopped_ms: 60 }).unwrap();
@@ -149,4 +159,24 @@ fn a_rush_that_meets_starved_machines_keeps_nobody_waiting_five_seconds() {
     crowd.offer(BEST_RATE / 10, 5);
     println!("{} elections, {} handoffs", crowd.elections(), crowd.world.handoffs().len());
     assert!(crowd.seconds().iter().all(|second| second.longest < 5_000 * MS));
+}
+
+/// The checker fails the run if a range with writes waiting answers none for two seconds.
+#[test]
+fn every_promise_holds_while_all_shards_are_overloaded_and_a_leader_dies() {
+    let mut crowd = Crowd::new(7, CLIENTS / 5, false, &["", "0", "1"]);
+    for node in 0..7 {
+        crowd.world.inject(Fault::SlowCpu { node, factor: 3 }).unwrap();
+    }
+    // Three times what the four leaders can take.
+    crowd.offer(4 * BEST_RATE, 4);
+    assert_eq!(crowd.elections(), 0);
+    let leaders = crowd.world.groups().values().filter_map(|group| group.leader);
+    let (_, node) = leaders.last().unwrap();
+    crowd.world.inject(Fault::Crash { node, loses_power: false, damage: None }).unwrap();
+    crowd.offer(4 * BEST_RATE, 3);
+    crowd.offer(BEST_RATE / 3, 10);
+    let seconds = crowd.seconds();
+    assert!(seconds[16].p99 < 50 * MS);
+    crowd.world.finish(Vec::new()).unwrap();
 }
