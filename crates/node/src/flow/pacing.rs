@@ -78,8 +78,6 @@ impl Pacing {
         for frame in responses.chunk_by_mut(|one, other| (one.client, one.token) == (other.client, other.token)) {
             if frame.len() >= FULL_FRAME {
                 self.in_full_frames += frame.len() as f32;
-            } else if !frame.iter().any(|it| matches!(it.response.answer, wire::Answer::Retry(_))) {
-                continue;
             } else if delay.is_congested() || self.schedules.contains_key(&frame[0].token) {
                 let pause = self.schedules.entry(frame[0].token).or_default().book(frame.len(), now);
                 frame.iter_mut().for_each(|it| it.response.pause_ms = pause.as_millis() as u16);

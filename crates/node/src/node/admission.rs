@@ -66,16 +66,6 @@ impl Node {
                 Answer::Holds(currency)
             }
             (_, Op::Peer(PeerOp::CurrenciesOf(accounts))) => self.answer_payee_check(&caller, accounts),
-            // The longer the queue, the greater the share of clients' requests that is refused.
-            _ if matches!(caller, Caller::Client(..))
-                && self.cx.delay.is_congested()
-                && rand::Rng::random_bool(
-                    &mut self.cx.env.rng,
-                    (self.cx.delay.standing().as_secs_f64() * 10.0).min(0.5),
-                ) =>
-            {
-                Answer::Retry(Unavailable::Overloaded)
-            }
             _ => match self.waiting.take_place(token, &op, limit) {
                 Ok(claim) => return self.dispatch_new(caller, token, claim, op, relay),
                 Err(reason) => {
