@@ -157,7 +157,6 @@ fn a_rush_that_meets_starved_machines_keeps_nobody_waiting_five_seconds() {
     // At the dusk of `long-night.toml`, each leader's load grows by a twentieth of its best rate in a second.
     (2..=20).for_each(|step| crowd.offer(BEST_RATE * step / 10, 1));
     crowd.offer(BEST_RATE / 10, 5);
-    println!("{} elections, {} handoffs", crowd.elections(), crowd.world.handoffs().len());
     assert!(crowd.seconds().iter().all(|second| second.longest < 5_000 * MS));
 }
 

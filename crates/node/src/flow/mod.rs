@@ -1,5 +1,18 @@
-//! Flow control: how often to batch, how fast to copy, and when to slow payments down.
-//! Only latency and throughput depend on it, never an answer. Admission control is in `node::admission`.
+//! Flow control: what a node does with more work than it can take. Only latency and throughput depend on it, never an
+//! answer. `docs/internals/flow-control.md` has the whole design, with its limits in figures.
+//!
+//! On a small machine a frame from a client costs far more than a payment in it, and a refusal costs as much as an answer.
+//! So an overloaded node has its callers send fewer and fuller frames, and refuses only what it has no room to hold.
+//!
+//! | part | decides |
+//! | --- | --- |
+//! | [`delay`] | whether the node is *congested*: the one measure, on which the next three depend |
+//! | `node::admission` | what comes first: other nodes' work, then answers, then clients' new requests |
+//! | [`pacing`] | when each caller may send its next frame. `routing::throttle` is the caller's half |
+//! | [`budget`] | when background work may take a step |
+//! | [`backpressure`] | how much may be added to a backlog of receipts, uncopied changes or unarchived records |
+//! | [`shares`] | how much of a bounded queue one token may hold |
+//! | [`batching`] | how often to propose an entry |
 
 pub(crate) mod backpressure;
 pub(crate) mod batching;

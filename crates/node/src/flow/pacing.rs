@@ -54,7 +54,7 @@ pub(crate) struct Pacing {
 struct Schedule {
     spacing: Duration,
     last_slot: Duration,
-    /// Half of the time for which this token has congested the node, so that a brief stall earns only a brief pause.
+    /// The longest queue that this token has caused. A pause stands in for that wait, and should be no longer.
     max_pause: Duration,
     /// What was lately sent, and in how much time.
     frames: f32,
@@ -96,7 +96,7 @@ impl Pacing {
         self.schedules.retain(|_, schedule| {
             schedule.span += elapsed;
             if delay.is_congested() && schedule.answers >= BUSY_SHARE * most && schedule.frames >= 1.0 {
-                schedule.widen(delay.standing() - TARGET, elapsed, now);
+                schedule.widen(delay.standing() - TARGET, now);
             } else {
                 schedule.narrow(elapsed, now);
             }
@@ -121,10 +121,10 @@ impl Schedule {
     }
 
     /// The longer the queue, the faster it must be worked off.
-    fn widen(&mut self, queue: Duration, elapsed: Duration, now: Duration) {
+    fn widen(&mut self, queue: Duration, now: Duration) {
         let factor = WIDENING[0] + queue.div_duration_f32(self.pause(now) + REACTION_TIME);
         self.spacing = self.span.mul_f32(factor.min(WIDENING[1]) / self.frames);
-        self.max_pause = (self.max_pause + elapsed / 2).min(MAX_PAUSE);
+        self.max_pause = self.max_pause.max(queue).min(MAX_PAUSE);
     }
 
     fn narrow(&mut self, elapsed: Duration, now: Duration) {
