@@ -41,6 +41,7 @@ Older entries also use these words:
 - [clients.md](decisions/clients.md): finding the leader, and loading forty million accounts.
 - [failover.md](decisions/failover.md): elections and retries that go by evidence, and the timers that they replaced.
 - [retries.md](decisions/retries.md): how a crowd of callers kept a slow cluster down, and what stops it.
+- [flow-control.md](decisions/flow-control.md): why a node paces its callers, and what became of thirty rules.
 - [integrating.md](decisions/integrating.md): batches over HTTP, derived keys, and what Schemathesis found.
 - [gateways.md](decisions/gateways.md): clients that ask every leader, against one node that forwards.
 - [audit.md](decisions/audit.md): adding up the money without stopping it.

@@ -1,0 +1,93 @@
+# Flow control: one design in place of thirty rules
+
+**The problem.** On small machines an overload fed itself: [payments waited 147 s](../measurements/small-machines.md#slow-machines-among-the-nights), and
+[a crowd of callers that each call seldom](retries.md) could keep a cluster down. About thirty rules refused, paced or batched work, and none of them saw the
+queue that mattered, which was in the sockets. [The design](../../docs/internals/flow-control.md) is described in the docs. This is how it was chosen.
+
+## How we measured
+
+The simulator charged nothing for a client's frame, so it could not show the fault. `crates/sim/tests/crowd.rs` now has 10,000 clients on the shipped code, at nodes
+where a frame costs 50 µs each way and a request 8 µs. One leader then takes 9,000 payments a second with a p99 of 10 ms. Each figure is one run, which replays exactly.
+
+```sh
+cargo test -p sim --test crowd -- --nocapture
+pennyrail drill scenarios/thin-crowd.toml --report crowd.json     # and starved-night.toml
+```
+
+| | before (`1afef95`) | the rest of this build, with no pauses | a pause with refusals only | **a pause with every answer** |
+| --- | --- | --- | --- | --- |
+| **27,000 a second for 10 s:** fewest commits in a second | 11,500 | 10,000 | 5,000 | 9,500 |
+| most commits in a second | 16,100 | 17,200 | 19,600 | 44,000 |
+| longest wait | over 13 s | over 12 s | over 18 s | 4.3 s |
+| normal again, after the load falls | not in 8 s | not in 8 s | not in 8 s | in 3 s |
+| **Four shards, 2,000 clients, three times their capacity, a leader killed:** longest wait | over 16 s | over 16 s | not run | 4.6 s |
+| normal again | not in 10 s | not in 10 s | not run | in 3 s |
+| **A dusk on nodes that are stopped 60% of the time:** longest wait | 3.0 s | **1.1 s** | 16.5 s | 3.5 s |
+
+- **The rival lost** everywhere. A refusal takes a frame each way, as an answer does, and its payment must then come again. It is in the commit "Try the rival to pacing: refuse when
+  congested, and ask for a pause only with a refusal". It refused up to half of the requests, and we did not tune it.
+- **Pacing costs something in a mild overload.** A caller with one call every two seconds gathers nothing in a pause, and only waits. We took that for the collapse that it prevents.
+- **The last row does not reproduce the 147 s**: the old code passes it too. In the simulator no kernel work starves the event loop, so no leader is deposed. With a dusk
+  2.5 times as steep, an earlier draft of pacing kept callers waiting 7 s, and the old code over 5.
+- **Not mended:** 10,000 clients at four leaders that each serve 3,000 frames a second, offered three times that, had not recovered 10 s after the load fell. One round of callers
+  takes longer than the longest pause, and their inquiries about silent leaders alone fill the nodes for two seconds. Callers with no route at all do worse, since they resend on a timer.
+
+### On real processes
+
+These runs shared a machine of 32 cores whose load average was 55 to 140, so they compare only roughly. A stuttering node that also waits for a core misses whole periods.
+
+| scenario | build | load average | longest wait | normal again after | verdict |
+| --- | --- | --- | --- | --- | --- |
+| `thin-crowd.toml` | before | 60 | 16.7 s, with one second of no commits | 5 s | passed |
+| | nearly this one | 60 | 8.0 s | 5 s | passed |
+| | before | 100 | 30.8 s | not in 9 s | **failed**: no answer for 20 s |
+| | two drafts | 70 and 100 | 23 and 32 s | not in 9 s | one passed, and one **failed** with a stall of 3 s |
+| | this one | 110 | 31 s | not in 9 s | passed |
+| `starved-night.toml` | this one, and twice nearly so | 90 to 140 | 41 to 46 s | not in 8 s | **failed** three times: stalls of 3 to 4 s |
+
+**So the gain is not shown on real processes, and `starved-night.toml` has never passed.** From a load average of 70 on, the drill's own clients ran a second or more late. In the last run the
+event loops got about 2% of a core: one pass that applied a step of a handoff ran for 5 to 17 ms and took 300 to 700, and that cost its node the lead. Steps are bounded
+in records and not in time, which is the next thing to mend. Both scenarios are owed a run on a quiet machine.
+
+## What we tried on the way
+
+| idea | result |
+| --- | --- |
+| A pause, after which the caller is free again | The real queue grew to 5 s, since callers went on sending while they waited for the next answer. With one frame at a time it stayed under 2 s. |
+| Only the leader's own answers carry a pause | Longest wait 5.8 s, against 4.3 when a caller also takes the delay that a follower reports. |
+| Slots up to twice as wide as the service rate | 4.1 s, against 3.1 with a bound of 1.4. The node sat idle a pause later. |
+| The service rate of the last 50 ms | On real processes a slow commit made it look tiny, and the pause leapt to its limit. It is now a moving average. |
+| A pause that may grow for as long as congestion lasts | 4.0 s in the dusk, against 3.5 when it is no longer than the longest queue. |
+| Ending a pause only when the schedule has emptied | Normal after 7 s. It now ends when every request could have its own slot. |
+| Refusing requests once a leader's oldest has queued for 100 ms | On real processes it refused up to 17,000 a second, the longest wait was 19.6 s, and the run had not recovered after 9 s. Leaving requests in their sockets until what is committed has been answered gave 8.0 s, and 5. It is in the commit "Pace callers, hold every backlog by one rule, and refuse what has queued for 100 ms". |
+| Telling followers the longest recent delay, not the standing one | After a node's pause of 2 s, callers were patient for twice that. Seed 9012662 caught it. |
+
+**A wrong guess** was that pacing could be invisible to placement. A paced node answers promptly and has few open requests, so its shard waited 5 s for its second split. The pause now counts as latency, and it was 2 s.
+
+## The old rules
+
+*Kept* means that we did not measure it against a rival. Most of those bound memory or a token's share, which the new design does not try to do.
+
+| where | rule | now |
+| --- | --- | --- |
+| node | 16,384 open requests; twice that for payee checks, and four times for other nodes | Kept, as the count. It won against a bound on time (above). |
+| | each token's share of requests, searches and audits | Kept |
+| | "overloaded" for 2 s after a refusal | Kept, for the allocator alone |
+| | a trickle of commands every 100 ms when a copy is behind | **Deleted**: `Backpressure` |
+| | the copy's four thresholds, in `CopyBacklog` | **Deleted**: one soft and one hard limit |
+| | an allowance for a long queue of receipts | **Deleted**: `Backpressure` |
+| | refuse all transfers to other shards at 2 million receipts | **Deleted**: a share for each destination. The script `dead-shard-refuses-only-its-own` shows it. |
+| | refuse at the archive's budget | **Replaced**: `Backpressure`, with a soft limit |
+| | parcels that shrink when their trip grows; larger ones when half of the requests are open; a pause for each of splits, merges, urgent copies and archiving | **Deleted**: one budget, which goes by the queueing delay |
+| | rounds of 16 deliveries; a delivery's lingering; its interval; rounds of payee checks | **Deleted** with [the overlay](overlay.md) |
+| | the batch timer; 4,096 commands an entry; 32 entries in flight; the bytes applied in a turn | Kept: they batch, and refuse nothing |
+| | a request is held 100 ms for an owner or a credit | Kept |
+| placement | saturated: over 90% busy, and most payments slow | Kept, but it now sees the delay and the pause |
+| server | 512 reads and 8,192 requests a pass, and four such batches a turn | **Changed**: 2,048, and one large batch a turn, and none while committed work waits |
+| | the client thread waits for room in that queue | **Deleted**: it goes on sending answers |
+| | a connection's share of a pass; buffers; a token's rate and its delay after refusals; the budget for strangers; bulk on a link | Kept |
+| http | 35,000 unanswered transfers in batches; refuse batches when the thread is 750 ms late | Kept. That thread has its own queue, which the node's measure does not see. |
+| | `Retry-After: 1` | Kept. A request has waited 5 s by then, which is longer than any pause. |
+| client | 50,000 open calls; bulk loads wait for the archive | Kept |
+| routing | a trial of four calls after a refusal, with a backoff | Kept, but a trial now waits for the pause |
+| | patience by the number of open calls, by three times the lag, and for a spared leader; probes | **Deleted**: a caller now leaves a leader only on evidence |
