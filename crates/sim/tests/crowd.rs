@@ -170,8 +170,8 @@ fn every_promise_holds_while_all_shards_are_overloaded_and_a_leader_dies() {
     // Three times what the four leaders can take.
     crowd.offer(4 * BEST_RATE, 4);
     assert_eq!(crowd.elections(), 0);
-    let leaders = crowd.world.groups().values().filter_map(|group| group.leader);
-    let (_, node) = leaders.last().unwrap();
+    let mut leaders = crowd.world.groups().values().filter_map(|group| group.leader);
+    let (_, node) = leaders.next_back().unwrap();
     crowd.world.inject(Fault::Crash { node, loses_power: false, damage: None }).unwrap();
     crowd.offer(4 * BEST_RATE, 3);
     crowd.offer(BEST_RATE / 3, 10);
