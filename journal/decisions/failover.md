@@ -51,8 +51,9 @@ failover for seconds. That was the cause of several failed seeds in the old desi
 | before | 363, 406, 331 | 650, 475, 1,337 | 159 |
 | after, in the run before that one | 155, 317, 255 | 189, 271, 334 | 162 |
 | after, in a quieter minute | 87, 63, 233 | 214, 255, 228 | 30 |
+| after the fixes below, at a load average of 130 | 240, 98, 147 | 275, 146, 202 | 51 |
 
-The machine was too busy for these to show the targets of 150 and 300 ms, or whether the others' p99 doubles: it moved by more than that with no fault at all.
+The machine was too busy for these to show the targets of 150 and 300 ms, or whether the others' p99 doubles. It did in two cases of six in each of the last two runs, but it also moved by more than that with no fault at all.
 
 In the kill that took 233 ms, the election came about 140 ms after the signal, against 45 in the others. The likely cause is that Linux frees a process's memory before it closes its sockets.
 A test process on that machine closed its socket 8 ms after `SIGKILL` with 10 MB, 47 ms with 250 MB, and 487 ms with 1 GB, in pages of 4 KB.
@@ -66,5 +67,7 @@ We ran only the seeds with one fault at a time, with the limits cut to 620 and 9
   It now waits 240, and only counts as lost once a later request has been answered.
 - **9243267, 1.09 s.** A follower reported the leader's jitter as if it were a queue, so the caller paced itself. The leader was cut off from it, and each unanswered frame doubled the pause.
   The report now has both figures, and evidence that a leader has failed or cannot be reached ends its pacing.
+
+After those fixes, the longest wait in the 25,000 such seeds of 9,300,000..9,450,000 was 747 ms where 1 s is promised, and 896 ms where 2 s are. The one that we traced was a slow disk.
 
 **A wrong guess.** Our first runs of the crowd never recovered, and we tried eight tunings of patience. The cause was in the model, whose shards all had one group id: one doubt relayed every shard's calls. Counting requests by kind showed it at once.
