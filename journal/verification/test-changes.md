@@ -673,7 +673,8 @@ See [copy-cost.md](../decisions/copy-cost.md). **Not yet checked by anyone else.
 - The planted bug `trim-before-snapshots` follows its code.
 ## Flow control
 
-No existing script, scenario or seed changed. The planted bugs `no-brake` and `no-ration` are the same bugs in `flow/backpressure.rs`. In the simulator, clients beyond the
+`overload/credits-keep-up-with-a-flood` now has deliveries of 5 receipts, not 20. Once deliveries were pipelined it passed without backpressure; now it fails again
+without it, and its output is unchanged. The planted bugs `no-brake` and `no-ration` are the same bugs in `flow/backpressure.rs`. In the simulator, clients beyond the
 eighth share tokens; no earlier test had so many.
 
 Two tests in the new `sim/tests/crowd.rs` were made milder **after a first draft had failed**, and before they were first committed. The dusk was 2.5 times as steep, and is now twice
