@@ -24,7 +24,7 @@ pennyrail drill scenarios/thin-crowd.toml --report crowd.json     # and starved-
 | normal again | not in 10 s | not in 10 s | not run | in 3 s |
 | **A dusk on nodes that are stopped 60% of the time:** longest wait | 3.0 s | **1.1 s** | 16.5 s | 3.5 s |
 
-- **The rival lost** everywhere. A refusal takes a frame each way, as an answer does, and its payment must then come again. It is in the commit "Try the rival to pacing: refuse when
+- **The rival lost** everywhere. A refusal takes a frame each way, as an answer does, and its payment must then come again. It is in `afd0f2a`, "Try the rival to pacing: refuse when
   congested, and ask for a pause only with a refusal". It refused up to half of the requests, and we did not tune it.
 - **Pacing costs something in a mild overload.** A caller with one call every two seconds gathers nothing in a pause, and only waits. We took that for the collapse that it prevents.
 - **The last row does not reproduce the 147 s**: the old code passes it too. In the simulator no kernel work starves the event loop, so no leader is deposed. With a dusk
@@ -59,7 +59,7 @@ in records and not in time, which is the next thing to mend. Both scenarios are 
 | The service rate of the last 50 ms | On real processes a slow commit made it look tiny, and the pause leapt to its limit. It is now a moving average. |
 | A pause that may grow for as long as congestion lasts | 4.0 s in the dusk, against 3.5 when it is no longer than the longest queue. |
 | Ending a pause only when the schedule has emptied | Normal after 7 s. It now ends when every request could have its own slot. |
-| Refusing requests once a leader's oldest has queued for 100 ms | On real processes it refused up to 17,000 a second, the longest wait was 19.6 s, and the run had not recovered after 9 s. Leaving requests in their sockets until what is committed has been answered gave 8.0 s, and 5. It is in the commit "Pace callers, hold every backlog by one rule, and refuse what has queued for 100 ms". |
+| Refusing requests once a leader's oldest has queued for 100 ms | On real processes it refused up to 17,000 a second, the longest wait was 19.6 s, and the run had not recovered after 9 s. Leaving requests in their sockets until what is committed has been answered gave 8.0 s, and 5. It is in `80c2352`, "Pace callers, hold every backlog by one rule, and refuse what has queued for 100 ms". |
 | Telling followers the longest recent delay, not the standing one | After a node's pause of 2 s, callers were patient for twice that. Seed 9012662 caught it. |
 
 **A wrong guess** was that pacing could be invisible to placement. A paced node answers promptly and has few open requests, so its shard waited 5 s for its second split. The pause now counts as latency, and it was 2 s.
