@@ -209,10 +209,13 @@ impl Shard {
 
     /// Fills in those that are None and that this shard can tell, as [`currency_of`](Shard::currency_of) would but sooner.
     pub fn fill_currencies(&self, accounts: &[AccountId], currencies: &mut [Option<Currency>]) {
-        for (accounts, currencies) in accounts.chunks(PREFETCHED).zip(currencies.chunks_mut(PREFETCHED)) {
-            self.store.prefetch_accounts(accounts.iter().copied());
-            for (&account, currency) in accounts.iter().zip(currencies) {
-                *currency = currency.or_else(|| self.currency_of(account));
+        // A node asks each of its replicas about every account, so the others' keys must cost next to nothing.
+        let Some(held) = self.giving().map(|giving| giving.handoff().giver.prefix).or(self.served()) else { return };
+        let mut wanted = Vec::from_iter(accounts.iter().zip(currencies).filter(|(id, _)| held.contains(id.key())));
+        for wanted in wanted.chunks_mut(PREFETCHED) {
+            self.store.prefetch_accounts(wanted.iter().map(|(id, _)| **id));
+            for (id, currency) in wanted {
+                **currency = currency.or_else(|| self.currency_of(**id));
             }
         }
     }

@@ -21,6 +21,9 @@ fn nobody_serves_the_moving_keys_between_the_seal_and_the_closing_parcel() {
         assert_eq!(shard.account(b), Err(Refusal::NotOwner));
     }
     assert_eq!((low.currency_of(b), high.currency_of(b)), (Some(pny()), None));
+    let mut currencies = [None; 2];
+    low.fill_currencies(&[a, b], &mut currencies);
+    assert_eq!(currencies, [Some(pny()); 2], "a frozen account can still be named as a payee");
     assert_eq!(low.step(Step::Abort(handoff)), Err(Refusal::Stale));
 
     assert_eq!(high.import(handoff, low.parcels()), Ok(Applied::Done));

@@ -4,11 +4,11 @@
 //! it, or say "try again". The owner checks for itself when it applies the entry. The one exception is a fact
 //! that stays true once it is: the outcome that the archive holds for an id.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use ledger::{Absence, AccountId, GroupId, Handoff, Key, Query, Shard, Transfer};
 use routing::{Target, Work};
-use wire::{Answer, Claim, Op, PeerOp, ReplicaId, TokenId, Unavailable};
+use wire::{Answer, Claim, Op, PeerOp, TokenId, Unavailable};
 
 use crate::{
     Node,
@@ -72,7 +72,7 @@ impl Node {
     fn dispatch_to_owner(&mut self, key: Key, request: PendingRequest) {
         let Some(route) = self.cx.hints.routes().get(key) else { return self.waiting.requests.push(request) };
         let group = route.marker.group;
-        let local = replica_of(&self.replicas, group);
+        let local = self.replicas.of(group);
         // A sealed shard refuses an operator's split or merge. Every other request waits for the new owner.
         let is_for_operator = matches!(request.op, Op::Split(_) | Op::Merge(_));
         let can_answer = |shard: &Shard| shard.serves(key) || is_for_operator && shard.marker().is_some();
@@ -108,7 +108,7 @@ impl Node {
         if let Some(route) = self.cx.hints.ending(handoff) {
             return self.cx.env.output.answer(request.caller, Answer::Routes(vec![route.clone()]));
         }
-        let Some(replica) = replica_of(&self.replicas, handoff.receiving_group()) else {
+        let Some(replica) = self.replicas.of(handoff.receiving_group()) else {
             return self.waiting.requests.push(request);
         };
         let consensus = &replica.group.consensus;
@@ -124,8 +124,7 @@ impl Node {
     }
 
     fn hand_to_leader(&mut self, group: GroupId, request: PendingRequest) {
-        let replica = self.replicas.values_mut().find(|replica| replica.group.id == group && replica.leader.is_some());
-        let Some(Replica { leader: Some(leader), group, .. }) = replica else {
+        let Some(Replica { leader: Some(leader), group, .. }) = self.replicas.leader_mut(group) else {
             unreachable!("a request was handed to a group that this node does not lead")
         };
         leader.take(request, group, &mut self.cx);
@@ -172,12 +171,6 @@ impl Node {
             self.cx.env.output.answer(request.caller, Answer::Retry(Unavailable::NoOwner));
         }
     }
-}
-
-/// This node's replica of a group. If it has two, the one that leads or knows a leader is chosen.
-pub(super) fn replica_of(replicas: &BTreeMap<ReplicaId, Replica>, group: GroupId) -> Option<&Replica> {
-    let replicas = replicas.values().filter(|replica| replica.group.id == group);
-    replicas.max_by_key(|replica| (replica.leader.is_some(), replica.group.consensus.leader().is_some()))
 }
 
 /// The account that must be looked up before the request is proposed, if it may lie outside this shard.

@@ -8,7 +8,6 @@ use std::time::Duration;
 use ledger::Key;
 use wire::{Answer, Op, PeerMessage, Request, RouteVersion, Unavailable};
 
-use super::dispatch::replica_of;
 use crate::{Node, context::HOLD_TIMEOUT, env::output::Caller};
 
 /// An [`Op::WhoLeads`] that waits for evidence.
@@ -32,7 +31,7 @@ impl Node {
         // A node with no replica of the shard gets no heartbeats, so it asks the leader for a sign of life.
         if let Some(route) = self.cx.hints.routes().get(key).filter(|route| route.version() == known)
             && let Some(leader) = route.leader().filter(|leader| leader.addr != self.cx.env.config.addr)
-            && replica_of(&self.replicas, route.marker.group).is_none()
+            && self.replicas.of(route.marker.group).is_none()
         {
             let request = Request::new(0, false, Op::WhoLeads { key, known });
             self.cx.env.output.send(&leader.addr, PeerMessage::Request(request));
@@ -58,7 +57,7 @@ impl Node {
             return Some(Answer::Redirect(route.clone()));
         }
         let (leader, env) = (&route.leader()?.addr, &self.cx.env);
-        let consensus = replica_of(&self.replicas, route.marker.group).map(|replica| &replica.group.consensus);
+        let consensus = self.replicas.of(route.marker.group).map(|replica| &replica.group.consensus);
         let is_heard = self.cx.peers.last_heard(leader).is_some_and(|heard| heard > since);
         let leads = match consensus {
             Some(consensus) => consensus.leader() == Some(route.leader) && (is_heard || consensus.leads()),

@@ -14,7 +14,7 @@ mod status;
 mod trust;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
     time::{Duration, Instant},
 };
 
@@ -35,7 +35,7 @@ use crate::{
         wal::{Record, Wal},
     },
     flow::{batching::BatchTimer, budget::Budget, delay::QueueingDelay, pacing::Pacing},
-    replica::{Replica, recovery::Recovered},
+    replica::{Replica, recovery::Recovered, set::Replicas},
 };
 
 /// Ticks between rounds of gossip.
@@ -43,7 +43,7 @@ const GOSSIP_TICKS: u64 = 20;
 
 pub struct Node {
     pub(crate) cx: Context,
-    pub(crate) replicas: BTreeMap<ReplicaId, Replica>,
+    pub(crate) replicas: Replicas,
     /// Replicas that this node has deleted. A late `Create` must not bring one back without the votes and entries that
     /// it had.
     pub(crate) tombstones: BTreeSet<ReplicaId>,
@@ -94,7 +94,7 @@ impl Node {
             returned: Vec::new(),
         };
         recovery.node_records.into_iter().for_each(|node_record| cx.hints.file(node_record, &cx.env.config.addr));
-        let replicas = replicas.into_iter().map(|it| (it.origin.member.replica, Replica::start(it, &mut cx)));
+        let replicas = replicas.into_iter().map(|it| Replica::start(it, &mut cx));
         Ok(Node {
             replicas: replicas.collect(),
             tombstones: recovery.tombstones,
@@ -360,7 +360,7 @@ impl Node {
         };
         let mut replica = Replica::start(empty.apply().expect("an empty log could not be replayed"), cx);
         replica.campaign_if_first();
-        self.replicas.insert(id, replica);
+        self.replicas.insert(replica);
         cx.env.output.note(Note::Created { group, replica: id });
         // A late `Create` may be for a group that has ended already.
         cx.hints.owners_changed = true;
@@ -368,8 +368,7 @@ impl Node {
 
     /// The other replicas of the same group on this node. There is one only while a replica replaces another.
     pub(crate) fn twins(&self, of: &Replica) -> impl Iterator<Item = &Consensus> {
-        let (group, id) = (of.group.id, of.group.consensus.id());
-        let groups = self.replicas.values().map(|replica| &replica.group);
-        groups.filter(move |it| it.id == group && it.consensus.id() != id).map(|it| &it.consensus)
+        let id = of.group.consensus.id();
+        self.replicas.all_of(of.group.id).map(|replica| &replica.group.consensus).filter(move |it| it.id() != id)
     }
 }

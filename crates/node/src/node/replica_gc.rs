@@ -22,7 +22,7 @@ impl Node {
             .iter()
             .filter(|(_, it)| it.has_ended(&self.cx) || self.is_replaced(it) || self.is_outlived(it));
         for id in Vec::from_iter(ended.map(|(id, _)| *id)) {
-            let replica = self.replicas.remove(&id).expect("a replica vanished while it was being looked at");
+            let replica = self.replicas.remove(id).expect("a replica vanished while it was being looked at");
             self.cx.env.wal.append(&Record::Dropped(id));
             self.tombstones.insert(id);
             replica.discard(&mut self.cx);

@@ -5,6 +5,7 @@
 
 pub(crate) mod recovery;
 pub(crate) mod replay;
+pub(crate) mod set;
 mod snapshot;
 
 use ledger::{Command, Step};
