@@ -639,11 +639,13 @@ No existing fault test was loosened. The test of `out_of_memory` now also bounds
 ## The check of the speed work
 
 It covers every change to a test, script, scenario, checker or planted bug after `0a8f5f4`, listed above or not, and was made by somebody who
-wrote none of them. It was by reading the diffs and by planting bugs. **One script had stopped testing anything, and one new test was eased.**
+wrote none of them. It was by reading the diffs and by planting bugs. **Three scripts that nobody had touched no longer staged their faults, and one new test was eased.**
 
 | change | is it as strict? |
 | --- | --- |
 | Not listed: `disks/election-that-straddles-a-rollback` was not changed, but elections were | **No.** It passed with `election-straddles-rollback` planted. The other follower now campaigned first, so the election that it stages never happened. **Mended:** it names its candidate as the `successor`, and catches the bug again. Its expected output is the same. |
+| Not listed: `disks/hung-new-leader`, likewise | **No.** It passed with `only-a-serving-leader-hands-over` planted, since the node whose disk hangs no longer won. **Mended** in the same way. |
+| Not listed: `disks/restart-during-a-snapshot` was not changed, but a snapshot's steps doubled | **No.** It passed with `lost-snapshot-is-waited-for` planted, since the restart no longer came in the middle of a copy. **Mended:** it has 4,000 riders for 2,000, and catches the bug again. Its timing and expected output are the same. |
 | `splits_for_load_give_even_leads_and_few_partners` bounds only the busiest node | **No**, against its draft, which failed. **It stands.** The bound on the busiest node is the best possible, and no document promises that every node leads after splits for load. |
 | `nodes/drain` and `nodes/slow-rise` | Yes. The first still shows that the node is used again. The second still shows that nothing merges or gathers while the load rises. |
 | `nodes/strain` and `nodes/no-gathering-in-the-rush` | Yes. Each changed twice, and is back to what it was. |
@@ -661,7 +663,8 @@ wrote none of them. It was by reading the diffs and by planting bugs. **One scri
 | The outside check's four changes | Yes. Without the new flags and faults, each rule, rate and limit works out to what it was. |
 
 The interleavings of `node/src/consensus/tests` had no broken connections, which now start elections. A third search adds them, and the first two draw what they did.
-**That search and the mended script have not been checked by anyone else.**
+**That search and the three mended scripts have not been checked by anyone else.** A script that passes proves little after a change of timing: run
+`cargo run -p sim --bin plant` as well.
 
 ## Runs and the budget for background work
 
