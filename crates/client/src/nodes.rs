@@ -18,7 +18,7 @@ const DEAD_AFTER: Duration = Duration::from_secs(1);
 pub struct Node {
     /// What the cluster knows of it by gossip.
     pub record: NodeRecord,
-    /// Its own report, or `None` if it did not answer.
+    /// Its own report, or `None` if it did not answer. A released node is not asked.
     pub status: Option<NodeStatus>,
     /// The replicas that it holds, or that shards still expect it to hold.
     pub replicas: usize,
@@ -29,10 +29,12 @@ pub struct Node {
 pub enum NodeState {
     /// It holds replicas.
     Serving,
-    /// It holds nothing, and may be switched off.
+    /// It holds nothing, and may be released.
     Idle,
     /// It has been drained, and is not empty yet.
     Draining,
+    /// It has agreed to be switched off, and has not been started since.
+    Released,
     /// It does not answer.
     Dead,
 }
@@ -48,6 +50,7 @@ impl Node {
     /// What the node is doing.
     pub fn state(&self) -> NodeState {
         match (&self.status, self.replicas, self.record.intent) {
+            (_, 0, Intent::Released) => NodeState::Released,
             (None, ..) => NodeState::Dead,
             (_, 0, _) => NodeState::Idle,
             (.., Intent::Drain) => NodeState::Draining,
@@ -62,8 +65,9 @@ impl Client {
         ask!(self, Ask::NodeRecords, Reply::NodeRecords)
     }
 
+    /// The nodes that are meant to be running.
     pub(crate) async fn addresses(&self) -> Result<Vec<Addr>, Error> {
-        Ok(self.node_records().await?.into_iter().map(|record| record.addr).collect())
+        Ok(self.node_records().await?.into_iter().filter(|record| record.intent.is_on()).map(|record| record.addr).collect())
     }
 
     /// Every node that has not been removed, by name. A dead one makes it take a second.
@@ -84,20 +88,27 @@ impl Client {
         Ok(self.visit(node_records).await?.pop())
     }
 
-    /// Drains a node, lets it serve again, or forgets it. A drain has only begun when this returns.
+    /// Drains a node, lets it serve again, releases it or forgets it. A drain has only begun when this returns.
     pub async fn assign(&self, node: Node, intent: Intent) -> Result<Node, Error> {
         if intent == Intent::Removed && node.status.is_some() {
             return Err(Error::Conflict(format!("{} is running; drain it and stop it first", node.record.name)));
         }
-        ask!(self, Ask::Assign(node.record.addr.clone(), intent), Reply::Done)?;
+        // A released node may be off already, and only it can answer for a release.
+        if (node.record.intent, intent) != (Intent::Released, Intent::Released) {
+            ask!(self, Ask::Assign(node.record.addr.clone(), intent), Reply::Done)?;
+        }
         Ok(Node { record: NodeRecord { intent, ..node.record }, ..node })
     }
 
     async fn visit(&self, node_records: Vec<NodeRecord>) -> Result<Vec<Node>, Error> {
-        let (hasty, asks) =
-            (self.with_timeout(DEAD_AFTER), node_records.iter().map(|it| Ask::Status(Some(it.addr.clone()))));
+        let hasty = self.with_timeout(DEAD_AFTER);
+        let asks = node_records.iter().filter(|it| it.intent.is_on()).map(|it| Ask::Status(Some(it.addr.clone())));
         let statuses: Vec<_> = ask_all!(hasty, asks, Reply::Status).map(|status| status.ok().map(|it| *it)).collect();
-        let routes = self.shards().await?;
-        Ok(node_records.into_iter().zip(statuses).map(|(record, status)| Node::new(record, status, &routes)).collect())
+        let (routes, mut statuses) = (self.shards().await?, statuses.into_iter());
+        let node = |record: NodeRecord| {
+            let status = if record.intent.is_on() { statuses.next().flatten() } else { None };
+            Node::new(record, status, &routes)
+        };
+        Ok(node_records.into_iter().map(node).collect())
     }
 }

@@ -100,6 +100,7 @@ impl Ask {
             Ask::Status(node) => (Op::Status, node),
             Ask::SetPolicy(policy) => (Op::SetPolicy(policy), None),
             Ask::NodeRecords => (Op::NodeRecords, None),
+            Ask::Assign(node, Intent::Released) => (Op::Assign(node.clone(), Intent::Released), Some(node)),
             Ask::Assign(node, intent) => (Op::Assign(node, intent), None),
             Ask::Trust(node, prefix) => (Op::Trust(prefix), Some(node)),
             Ask::Audit => (Op::Audit, None),

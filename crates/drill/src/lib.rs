@@ -6,6 +6,7 @@
 //! | `fleet` | the client processes |
 //! | `site`, `operator` | a cluster of the drill's own; setting up and reading back |
 //! | `watch`, `conduct`, `audits` | what the nodes say, the events, and the audits |
+//! | `scheduler` | stops the nodes that the ledger releases, and starts those that it wants |
 //! | `play`, `clock`, `view` | a run, its time line, and what a person sees meanwhile |
 //! | `judge`, `outside`, `report` | its check, the faults that others caused, and its figures |
 //! | `bench` | not a scenario: the most transfers that a cluster will take |
@@ -24,6 +25,7 @@ mod outside;
 mod play;
 mod report;
 mod scenario;
+mod scheduler;
 mod site;
 mod view;
 mod watch;
@@ -171,6 +173,10 @@ fn read(source: &Source) -> Result<Scenario> {
 
 fn read_for_others(source: &Source) -> Result<Scenario> {
     let scenario = read(source)?;
+    ensure!(
+        scenario.scheduler.is_none(),
+        "a drill cannot stop nodes that are not its own; take `[scheduler]` out, and run examples/scheduler.py"
+    );
     for event in &scenario.events {
         ensure!(
             !matches!(event.action, Action::Fault { fault: Fault::Kill(_) | Fault::Pause | Fault::Stutter { .. }, .. }),

@@ -25,6 +25,7 @@ use crate::{
     load::{Book, Part},
     operator::{self, Operator},
     scenario::Source,
+    scheduler::Scheduler,
     site::{Site, Usage},
     view::{Glimpse, View},
     watch::{Entry, Watch},
@@ -60,6 +61,8 @@ pub struct Watched {
     pub audits: Audits,
     /// None if the nodes are not the drill's own.
     pub usage: Option<Usage>,
+    /// In each second, if there was a scheduler.
+    pub machines_off: Vec<usize>,
 }
 
 pub struct Play<'a> {
@@ -96,7 +99,9 @@ impl Play<'_> {
         let conductor =
             Conductor { scenario, watch, operator, site, occurrences: Mutex::default(), failure: Mutex::default() };
         let mut usage = Usage::default();
-        let audits = thread::scope(|scope| {
+        let (audits, machines_off) = thread::scope(|scope| {
+            let scheduler = scenario.scheduler.zip(site).map(|(it, site)| Scheduler::new(it, operator, site, watch));
+            let scheduler = scope.spawn(move || scheduler.map_or(Ok(Vec::new()), |scheduler| scheduler.run(end)));
             let audits = scope.spawn(|| audits::run(operator, Book::new(scenario).currency, clock, end));
             let events = scope.spawn(|| conductor.run());
             // Nothing new is started after the load, splits and merges included. A cluster that cannot be told so
@@ -128,14 +133,15 @@ impl Play<'_> {
                     break;
                 }
             }
-            policy.join().expect("it does not panic").map(|()| audits.join().expect("it does not panic"))
+            policy.join().expect("it does not panic")?;
+            anyhow::Ok((audits.join().expect("it does not panic"), scheduler.join().expect("it does not panic")?))
         })?;
         let log = watch.stop();
         if let Some(failure) = conductor.failure.into_inner().expect("a thread panicked while it held this lock") {
             return Err(failure.context("the drill could not do one of its events"));
         }
         let occurrences = conductor.occurrences.into_inner().expect("a thread panicked while it held this lock");
-        Ok(Watched { markers, log, occurrences, audits, usage: site.map(|_| usage) })
+        Ok(Watched { markers, log, occurrences, audits, machines_off, usage: site.map(|_| usage) })
     }
 }
 

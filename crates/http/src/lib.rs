@@ -71,6 +71,7 @@ type Segment = Result<Path<String>, PathRejection>;
         nodes::list,
         nodes::drain,
         nodes::undrain,
+        nodes::release,
         nodes::remove,
         policy::get_policy,
         policy::patch_policy,
@@ -81,6 +82,7 @@ type Segment = Result<Path<String>, PathRejection>;
         status::health,
         status::ready,
         status::status,
+        status::fleet,
         status::metrics,
     ),
     modifiers(&Description),
@@ -97,6 +99,7 @@ async fn description() -> impl IntoResponse {
 
 /// The client's first seed should be the node that serves this: `/healthz` and `/readyz` report on it. It must be [`guarded`].
 pub fn router(client: Client) -> Router {
+    let monitor = Extension(Monitor::default());
     Router::new()
         .route("/v1/currencies/{code}", put(money::put_currency))
         .route("/v1/currencies/{code}/cashiers", put(cashiers::put_cashiers))
@@ -111,9 +114,11 @@ pub fn router(client: Client) -> Router {
         .route("/v1/nodes", get(nodes::list))
         .route("/v1/nodes/{name}", delete(nodes::remove))
         .route("/v1/nodes/{name}/drain", post(nodes::drain).delete(nodes::undrain))
+        .route("/v1/nodes/{name}/release", post(nodes::release))
         .route("/v1/policy", get(policy::get_policy).patch(policy::patch_policy))
         .route("/v1/audit", get(audit::audit))
-        .route("/v1/status", get(status::status).layer(Extension(Monitor::default())))
+        .route("/v1/status", get(status::status).layer(monitor.clone()))
+        .route("/v1/fleet", get(status::fleet).layer(monitor))
         .route("/metrics", get(status::metrics))
         .route("/v1/tokens", post(tokens::post_token).get(tokens::get_tokens))
         .route("/v1/tokens/{id}", delete(tokens::delete_token))

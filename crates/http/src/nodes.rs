@@ -1,4 +1,4 @@
-//! The cluster's nodes: listing, draining and removing them.
+//! The cluster's nodes: listing, draining, releasing and removing them.
 
 use axum::{Json, extract::State, http::StatusCode};
 use client::{Client, NodeState};
@@ -18,16 +18,16 @@ pub struct Node {
     pub name: String,
     pub address: String,
     pub machine: String,
-    /// `idle`: it holds nothing, and may be switched off. `draining`: it is drained, and not empty yet. `dead`: it does
-    /// not answer, which does no harm if it has no replicas.
-    #[schema(pattern = "^(serving|idle|draining|dead)$")]
+    /// `idle`: it holds nothing, and may be released. `draining`: it is drained, and not empty yet. `released`: it may be
+    /// switched off, and serves again when it is next started. `dead`: it does not answer, which does no harm if it has no replicas.
+    #[schema(pattern = "^(serving|idle|draining|released|dead)$")]
     pub state: &'static str,
     /// Whether an operator has asked that it hold nothing.
     pub drained: bool,
     pub replicas: usize,
     /// How many of them lead.
     pub leads: usize,
-    /// The share of its time that it works, or null if it is dead.
+    /// The share of its time that it works, or null if it is dead or released.
     pub busy: Option<f32>,
 }
 
@@ -42,6 +42,7 @@ impl From<client::Node> for Node {
                 NodeState::Serving => "serving",
                 NodeState::Idle => "idle",
                 NodeState::Draining => "draining",
+                NodeState::Released => "released",
                 NodeState::Dead => "dead",
             },
             drained: node.record.intent == Intent::Drain,
@@ -104,6 +105,23 @@ pub(crate) async fn drain(State(client): State<Client>, name: Segment) -> Result
 )]
 pub(crate) async fn undrain(State(client): State<Client>, name: Segment) -> Result<Json<Node>, Problem> {
     Ok(Json(assign(&client, &name?, Intent::Serve).await?))
+}
+
+/// Release an idle node
+///
+/// Once this has succeeded the node takes no replica, and may be switched off. It serves again when it is next started.
+#[utoipa::path(
+    post, path = "/v1/nodes/{name}/release",
+    params(("name" = String, Path, description = "The node's name or address", example = "n3")),
+    responses(
+        (status = 200, description = "It may be switched off", body = Node),
+        (status = 404, description = "No such node", body = Problem, content_type = MEDIA_TYPE),
+        (status = 409, description = "It has replicas, or is needed. Leave it on", body = Problem, content_type = MEDIA_TYPE),
+        (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
+    )
+)]
+pub(crate) async fn release(State(client): State<Client>, name: Segment) -> Result<Json<Node>, Problem> {
+    Ok(Json(assign(&client, &name?, Intent::Released).await?))
 }
 
 /// Forget a node that is gone for good

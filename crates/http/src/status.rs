@@ -9,7 +9,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use client::Client;
-use monitor::{METRICS_MEDIA_TYPE, Monitor, Readiness, Status};
+use monitor::{Fleet, METRICS_MEDIA_TYPE, Monitor, Readiness, Status};
 use wire::Unavailable;
 
 use crate::{Problem, problem::MEDIA_TYPE, view};
@@ -30,6 +30,20 @@ const HEALTH_TIMEOUT: Duration = Duration::from_secs(1);
 )]
 pub async fn status(State(client): State<Client>, monitor: Extension<Monitor>) -> Result<Response, Problem> {
     Ok(Json(monitor.status(&client).await?).into_response())
+}
+
+/// Say how many machines are wanted
+///
+/// And which to start or release. It comes from the same survey as `/v1/status`.
+#[utoipa::path(
+    get, path = "/v1/fleet",
+    responses(
+        (status = 200, description = "Advice for a scheduler", body = Fleet),
+        (status = "default", description = "An error", body = Problem, content_type = MEDIA_TYPE),
+    )
+)]
+pub async fn fleet(State(client): State<Client>, monitor: Extension<Monitor>) -> Result<Json<Fleet>, Problem> {
+    Ok(Json(monitor.status(&client).await?.fleet.clone()))
 }
 
 /// Whether this node is alive

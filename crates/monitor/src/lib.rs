@@ -4,6 +4,7 @@
 //! pure function of the answers. They come from slightly different moments, so a finding is advice, never a verdict.
 
 mod findings;
+mod fleet;
 mod handoffs;
 mod metrics;
 mod nodes;
@@ -15,6 +16,7 @@ mod survey;
 mod trend;
 
 pub use findings::{Finding, Severity};
+pub use fleet::Fleet;
 pub use handoffs::Handoff;
 pub use metrics::{METRICS_MEDIA_TYPE, metrics};
 pub use nodes::{Node, NodeState};

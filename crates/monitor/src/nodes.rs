@@ -40,10 +40,12 @@ pub struct Node {
 #[serde(rename_all = "snake_case")]
 pub enum NodeState {
     Serving,
-    /// It holds no replica, and can be switched off.
+    /// It holds no replica, and can be released.
     Idle,
     /// It is drained, and not empty yet.
     Draining,
+    /// It has agreed to be switched off, and has not been started since.
+    Released,
     /// It does not answer, and shards still count on it.
     Dead,
     /// It does not answer, and no shard counts on it.
@@ -70,6 +72,7 @@ impl Node {
             name: node_record.name.to_string(),
             address: node_record.addr.to_string(),
             state: match (status, replicas) {
+                (None, 0) if node_record.intent == Intent::Released => NodeState::Released,
                 (None, 0) => NodeState::Off,
                 (None, _) => NodeState::Dead,
                 (_, 0) => NodeState::Idle,
@@ -91,6 +94,6 @@ impl Node {
     }
 
     pub fn is_up(&self) -> bool {
-        !matches!(self.state, NodeState::Dead | NodeState::Off)
+        !matches!(self.state, NodeState::Released | NodeState::Dead | NodeState::Off)
     }
 }

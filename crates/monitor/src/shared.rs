@@ -48,7 +48,7 @@ async fn refresh(latest: &mut Option<Latest>, client: &Client) -> Result<Arc<Sta
     let mut status = Status::of(&survey);
     trend.add(&survey, status.receipts, began - trend_began);
     status.trend = trend.points.iter().cloned().collect();
-    let (status, stale_at) = (Arc::new(status), began + rest(survey.node_records.len()));
+    let (status, stale_at) = (Arc::new(status), began + rest(survey.asked()));
     *latest = Some(Latest { status: status.clone(), stale_at, trend, trend_began });
     Ok(status)
 }

@@ -3,7 +3,7 @@
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use crate::{Finding, Handoff, Node, Point, Severity, Shard, Survey, findings, handoffs, nodes, shards, shared};
+use crate::{Finding, Fleet, Handoff, Node, Point, Severity, Shard, Survey, findings, handoffs, nodes, shards, shared};
 
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct Status {
@@ -19,6 +19,7 @@ pub struct Status {
     /// The unarchived records at which a shard refuses new transfers.
     pub archive_budget: u64,
     pub nodes: Vec<Node>,
+    pub fleet: Fleet,
     /// In key order. Every key is under exactly one.
     pub shards: Vec<Shard>,
     /// Those under way, and then the latest that have ended.
@@ -40,10 +41,11 @@ impl Status {
             receipts: shards.iter().map(|shard| shard.receipts).sum(),
             archive_budget: survey.up().map(|node| node.archive_budget).min().unwrap_or(u64::MAX),
             nodes: nodes::nodes(survey, &shards),
+            fleet: Fleet::of(survey),
             shards,
             handoffs: handoffs::handoffs(survey),
             trend: Vec::new(),
-            fresh_for_ms: shared::rest(survey.node_records.len()).as_millis() as u64,
+            fresh_for_ms: shared::rest(survey.asked()).as_millis() as u64,
         };
         status.findings = findings::findings(&status, survey);
         status.health = status.findings.first().map_or(Severity::Ok, |worst| worst.severity);

@@ -1,4 +1,4 @@
-//! Asks every node about itself.
+//! Asks every node about itself, except those that have been released.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -25,7 +25,8 @@ impl Survey {
     /// Fails only if no node at all answers.
     pub async fn take(client: &Client) -> Result<Survey, Error> {
         let (node_records, routes) = tokio::try_join!(client.node_records(), client.routes(None))?;
-        let (mut unasked, mut asking, mut statuses) = (node_records.iter(), JoinSet::new(), BTreeMap::new());
+        let mut unasked = node_records.iter().filter(|node_record| node_record.intent.is_on());
+        let (mut asking, mut statuses) = (JoinSet::new(), BTreeMap::new());
         let mut other_versions = BTreeMap::new();
         loop {
             for node_record in unasked.by_ref().take(AT_ONCE - asking.len()) {
@@ -41,6 +42,10 @@ impl Survey {
                 None => return Ok(Survey { node_records, statuses, other_versions, routes }),
             }
         }
+    }
+
+    pub(crate) fn asked(&self) -> usize {
+        self.node_records.iter().filter(|node_record| node_record.intent.is_on()).count()
     }
 
     pub(crate) fn up(&self) -> impl Iterator<Item = &NodeStatus> {

@@ -86,6 +86,7 @@ fn status(node_record: &NodeRecord) -> NodeStatus {
         condition: Default::default(),
         busy: 0.0,
         http: Default::default(),
+        pressure: 0.0,
         clock_error_ms: 0,
         archive_trouble: None,
         archive_budget: 1,

@@ -67,6 +67,9 @@ pub struct Limits {
     pub gathered_accounts: u64,
     /// Accounts on one node, at which no shard with a replica there opens another. See [`max_accounts`](crate::max_accounts).
     pub max_accounts: u64,
+    /// The transfers and reads a second that this machine can lead, if its operator has said. Placement then goes by
+    /// that, and not by how busy the node is.
+    pub capacity: Option<u32>,
     /// How many payees' currencies a node caches.
     pub cached_payees: usize,
     /// A member that is silent for this long is replaced.
@@ -93,6 +96,7 @@ impl Default for Limits {
             file_rows: 1 << 18,
             gathered_accounts: 24_000_000,
             max_accounts: u64::MAX,
+            capacity: None,
             cached_payees: 1 << 19,
             replace_after: Duration::from_secs(10),
             abort_after: Duration::from_secs(5),

@@ -34,6 +34,9 @@ pub struct Args {
     /// The memory that this node may use, such as 8GiB [default: all of the machine's]
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,
+    /// The transfers and reads a second that this machine can lead. Set it on small machines, which look busy at any load
+    #[arg(long, value_name = "OPS", env = "PENNYRAIL_CAPACITY", value_parser = clap::value_parser!(u32).range(1..))]
+    capacity: Option<u32>,
     /// How long a shard remembers each key. An older retry is answered from the archive [default: 60s]
     #[arg(long, value_name = "TIME", env = "PENNYRAIL_RETRY_WINDOW", value_parser = humantime::parse_duration)]
     retry_window: Option<Duration>,
@@ -117,6 +120,7 @@ impl Args {
         let mut config = Config { seeds: self.join, ..self.node.config()? };
         config.memory_bytes = self.memory.map_or(config.memory_bytes, |size| size.0);
         config.limits.max_accounts = node::max_accounts(config.memory_bytes);
+        config.limits.capacity = self.capacity;
         config.limits.retry_window = self.retry_window.unwrap_or(config.limits.retry_window);
         config.limits.unarchived_records = self.archive_budget;
         let options = Options {

@@ -26,6 +26,7 @@ pub(crate) struct Consolidation {
     /// That peak as a multiple of its present load.
     peak_factor: f32,
     max_accounts: u64,
+    light_ops: u32,
 }
 
 impl Consolidation {
@@ -63,7 +64,8 @@ impl Consolidation {
         };
         let candidates: Vec<Addr> = in_use.keys().copied().filter(is_candidate).cloned().collect();
         let candidates = candidates.into_iter().choose_multiple(rng, SURVEY_SIZE);
-        let consolidation = Consolidation { peak_ops, peak_factor, max_accounts: max_accounts(view) };
+        let (max_accounts, light_ops) = (max_accounts(view), view.ops_here(LIGHT_OPS));
+        let consolidation = Consolidation { peak_ops, peak_factor, max_accounts, light_ops };
         (!candidates.is_empty()).then_some((consolidation, from, candidates))
     }
 
@@ -72,7 +74,7 @@ impl Consolidation {
     pub fn target(&self, source: &NodeCapacity, need: &Need, others: &[NodeCapacity]) -> Option<NodeCapacity> {
         let incoming = source.steady_heat?;
         let stays_cool = |node: &NodeCapacity, heat: f32| {
-            let is_light = self.peak_ops.saturating_mul(node.replicas + 1) < LIGHT_OPS;
+            let is_light = self.peak_ops.saturating_mul(node.replicas + 1) < self.light_ops;
             let limit = if is_light { LIGHT_CONSOLIDATED_HEAT } else { CONSOLIDATED_HEAT };
             combined_heat(heat, incoming) * self.peak_factor < limit
         };

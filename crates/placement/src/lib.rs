@@ -15,11 +15,13 @@
 //! | [`rebalance`], with `consolidate` | Should one of its replicas move? | [`MoveProposal`] |
 //! | [`leaders`] | Should another replica lead it? | [`Handover`] |
 //! | [`targets`], with `copysets` | Which nodes should hold new replicas? | [`wire::NodeCapacity`] |
+//! | [`fleet`] | How many machines should be switched on, and which? | [`fleet::FleetPlan`] |
 //!
 //! Every threshold is in [`params`]. `docs/internals/placement.md` describes the whole.
 
 mod consolidate;
 mod copysets;
+pub mod fleet;
 pub mod health;
 pub mod leaders;
 mod merge;

@@ -36,11 +36,11 @@ pub(crate) fn merged_ops(sibling: &SiblingLoad, load: &ShardLoad, shard: &ShardV
 /// Whether the load has come back since a merge was planned for `planned_ops`. The copy itself keeps the node busy,
 /// so this goes by ops and not by heat.
 pub(crate) fn has_load_returned(planned_ops: u32, load: &ShardLoad, view: &View) -> bool {
-    let limit = view.policy.merge_below.unwrap_or(planned_ops.max(MIN_HOT_OPS) * 2);
+    let limit = view.policy.merge_below.unwrap_or(planned_ops.max(view.ops_here(MIN_HOT_OPS)) * 2);
     load.is_recently(|sample| sample.ops > limit)
 }
 
 fn is_cold(ops: u32, heat: f32, view: &View) -> bool {
     let would_stay_merged = view.policy.split_above.is_none_or(|limit| ops <= limit / 4 * 3);
-    would_stay_merged && view.policy.merge_below.map_or(heat < COLD || ops < COLD_OPS, |limit| ops < limit)
+    would_stay_merged && view.policy.merge_below.map_or(heat < COLD || ops < view.ops_here(COLD_OPS), |limit| ops < limit)
 }

@@ -5,10 +5,10 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use wire::{Condition, Intent};
+use wire::{Condition, Intent, Policy};
 
 use crate::params::{
-    BYTES_PER_ACCOUNT, IDLE_LEADER_LOAD, MAX_STEADY_REPORTS, MIN_BYTES_PER_ACCOUNT, MIN_STEADY_REPORTS,
+    APPLIED_PER_LED, HOT, SAMPLE_PERIOD, BYTES_PER_ACCOUNT, IDLE_LEADER_LOAD, MAX_STEADY_REPORTS, MIN_BYTES_PER_ACCOUNT, MIN_STEADY_REPORTS,
     PENDING_LEADER_LOAD, SATURATED_BUSY, SLOW_LATENCY, SLOW_SHARE, STRAINED_HEAT,
 };
 use crate::{HealthSample, Limits, Peers, health::HealthMonitor};
@@ -76,6 +76,12 @@ pub struct NodeLoad {
     /// Payments since the last report, and how many of them were slow.
     payments: u32,
     slow_payments: u32,
+    /// Commands that its replicas have applied since the last report.
+    applied: u32,
+    /// The sum and the count of its turns' queueing delays since the last report.
+    waits: (Duration, u32),
+    /// Its busy share at the lightest load that it has led.
+    overhead: Option<(u32, f32)>,
 }
 
 impl NodeLoad {
@@ -85,12 +91,42 @@ impl NodeLoad {
         self.slow_payments = self.slow_payments.saturating_add(u32::from(latency > SLOW_LATENCY));
     }
 
+    pub fn record_applied(&mut self, commands: usize) {
+        self.applied = self.applied.saturating_add(commands as u32);
+    }
+
+    pub fn record_wait(&mut self, waited: Duration) {
+        self.waits = (self.waits.0 + waited, self.waits.1 + 1);
+    }
+
     /// Takes the share of time that the node has worked since the last report. Reports come about twice a second.
-    pub fn report(&mut self, busy: f32) {
+    /// `capacity` is the ops that its operator says it can lead.
+    pub fn report(&mut self, busy: f32, capacity: Option<u32>) {
         let payments = std::mem::take(&mut self.payments);
         let slow_share = std::mem::take(&mut self.slow_payments) as f32 / payments.max(1) as f32;
         self.busy = busy;
         self.heat = (busy * (1.0 + (slow_share / SLOW_SHARE).min(1.0))).min(1.0);
+        let applied_ops = std::mem::take(&mut self.applied) as f32 / SAMPLE_PERIOD.as_secs_f32();
+        if let Some(capacity) = capacity {
+            self.heat = (applied_ops / APPLIED_PER_LED as f32).max(self.ops as f32) / capacity as f32;
+            self.busy = self.heat;
+        }
+        let (waited, turns) = std::mem::take(&mut self.waits);
+        match std::env::var("HEAT").as_deref() {
+            Ok("queue") => {
+                self.heat = self.heat.min((waited / turns.max(1)).div_duration_f32(Duration::from_millis(2)));
+                self.busy = self.busy.min(self.heat);
+            }
+            Ok("overhead") => {
+                if self.ops > 300 && self.copies == 0 && self.overhead.is_none_or(|(ops, _)| self.ops < ops) {
+                    self.overhead = Some((self.ops, busy));
+                }
+                let overhead = self.overhead.map_or(0.0, |(_, busy)| busy.min(0.9));
+                let work = (busy - overhead).max(0.0) / (1.0 - overhead);
+                (self.heat, self.busy) = ((self.heat * work / busy.max(0.01)).min(1.0), work);
+            }
+            _ => {}
+        }
 
         let answers_nobody = self.leader_load > 0 && payments == 0;
         let is_saturated = busy > SATURATED_BUSY && (slow_share > 0.5 || answers_nobody);
@@ -126,6 +162,15 @@ impl NodeLoad {
         self.is_disturbed |= self.copies > 0;
     }
 
+    /// The load that it leads, as a multiple of the load at which its shards split. A copy's heat is not load.
+    pub fn pressure(&self, policy: &Policy) -> f32 {
+        match policy.split_above {
+            _ if self.ops == 0 => 0.0,
+            Some(limit) => self.ops as f32 / limit as f32,
+            None => self.steady_heat().unwrap_or(self.heat.min(HOT)) / HOT,
+        }
+    }
+
     /// Whether `heat` comes from the load alone, with no copy in it.
     pub fn is_undisturbed(&self) -> bool {
         !self.undisturbed_heat.is_empty()
@@ -144,7 +189,7 @@ impl NodeLoad {
 
     /// What the node tells others of itself. `intent` is the operator's for this node.
     pub fn condition(&self, intent: Intent, limits: &Limits) -> Condition {
-        if self.stopping.is_some() || intent == Intent::Drain {
+        if self.stopping.is_some() || matches!(intent, Intent::Drain | Intent::Released) {
             Condition::Leaving
         } else if self.accounts >= limits.max_accounts {
             Condition::OutOfMemory
@@ -177,10 +222,10 @@ mod tests {
     fn slow_payments_count_work_up_to_twice() {
         let mut load = NodeLoad::default();
         load.record_payment(SLOW_LATENCY);
-        load.report(0.3);
+        load.report(0.3, None);
         assert_eq!(load.heat, 0.3);
         load.record_payment(SLOW_LATENCY * 2);
-        load.report(0.3);
+        load.report(0.3, None);
         assert_eq!(load.heat, 0.6);
     }
 
@@ -189,7 +234,7 @@ mod tests {
         let mut load = NodeLoad::default();
         for _ in 0..MAX_STEADY_REPORTS {
             assert_eq!(condition(&load), Condition::Fit);
-            load.report(0.85);
+            load.report(0.85, None);
         }
         assert_eq!(condition(&load), Condition::Strained);
         assert_eq!(load.condition(Intent::Drain, &LIMITS), Condition::Leaving);
@@ -200,7 +245,7 @@ mod tests {
         let mut load = NodeLoad::default();
         for _ in 0..2 * MAX_STEADY_REPORTS {
             load.recount([ReplicaLoad { is_copying: true, ..ReplicaLoad::default() }].into_iter());
-            load.report(0.85);
+            load.report(0.85, None);
         }
         assert_eq!((load.steady_heat(), condition(&load)), (None, Condition::Fit));
     }

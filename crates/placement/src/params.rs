@@ -22,6 +22,10 @@ pub const SATURATED_BUSY: f32 = 0.9;
 pub const SLOW_LATENCY: Duration = Duration::from_millis(12);
 /// When this share of payments is slow, the node's working time counts double in its heat.
 pub const SLOW_SHARE: f32 = 0.2;
+/// The thresholds in ops suit a machine that can lead at least this many. A smaller stated capacity scales them down.
+pub const ASSUMED_CAPACITY: u32 = 12_000;
+/// A stated capacity assumes that the node also follows others, and so applies this many commands for each that it leads.
+pub const APPLIED_PER_LED: u32 = 3;
 /// Memory for each account. It takes under 64 bytes, and the rest is left for its history and for an incoming copy.
 pub const BYTES_PER_ACCOUNT: u64 = 128;
 /// A node refuses more accounts when it has only this much memory for each. That is a third more accounts than
@@ -171,3 +175,8 @@ pub const LEADER_LOAD_PER_REPLICA_TO_LEAD: u32 = 500;
 pub const HANDOVER_INTERVAL: Duration = Duration::from_secs(2);
 /// A follower that lacks this many committed entries could not take the lead without a pause.
 pub const MAX_SUCCESSOR_LAG: u64 = 4;
+
+// ---- Sizing the fleet
+
+/// How far ahead machines are asked for: time to see a rise, to start one, and to split onto it.
+pub const FLEET_HORIZON: Duration = Duration::from_secs(60);

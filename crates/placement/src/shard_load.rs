@@ -134,7 +134,7 @@ impl ShardLoad {
         }
         // An operator's thresholds are obeyed with no cooldown.
         let has_thresholds = policy.split_above.or(policy.merge_below).is_some();
-        self.is_in_cooldown = !has_thresholds && self.cooldown.is_active(policy.merge_after, now);
+        self.is_in_cooldown = !has_thresholds && self.cooldown.is_active(view);
         let history = policy.merge_after.max(MIN_SAMPLE_HISTORY);
         while self.samples.pop_front_if(|sample| now - sample.end > history).is_some() {}
         true
@@ -171,7 +171,7 @@ impl ShardLoad {
     }
 
     /// The factor by which the load is forecast to grow.
-    pub(crate) fn growth(&self) -> f32 {
+    pub fn growth(&self) -> f32 {
         self.trend().unwrap_or(self.former_growth)
     }
 
@@ -250,9 +250,9 @@ impl MergeCooldown {
     }
 
     /// A load below half of a hot shard's is not a peak.
-    fn is_active(&self, merge_after: Duration, now: Duration) -> bool {
-        self.level.is_some_and(|level| level >= MIN_HOT_OPS / 2)
-            && self.climbed.is_some_and(|climbed| now - climbed < merge_after * COOLDOWN_MERGE_AFTERS)
+    fn is_active(&self, view: &View) -> bool {
+        self.level.is_some_and(|level| level >= view.ops_here(MIN_HOT_OPS / 2))
+            && self.climbed.is_some_and(|climbed| view.now - climbed < view.policy.merge_after * COOLDOWN_MERGE_AFTERS)
     }
 }
 

@@ -30,7 +30,7 @@ pub(crate) fn max_accounts(view: &View) -> u64 {
 /// Whether a split cannot afford to be paced: the load is growing steeply, or has saturated the node. A saturated
 /// node's throughput is level or falling, however fast the offered load grows.
 pub fn is_urgent(load: &ShardLoad, view: &View) -> bool {
-    let is_steep = load.ops() >= MIN_HOT_OPS && load.growth() >= STEEP_GROWTH;
+    let is_steep = load.ops() >= view.ops_here(MIN_HOT_OPS) && load.growth() >= STEEP_GROWTH;
     view.splits_by_heat() && (is_steep || saturates_node(load, view))
 }
 
@@ -88,7 +88,7 @@ impl SplitReason {
             true => 0.0,
         };
         let growth = load.growth();
-        let is_to_blame = load.ops() >= MIN_HOT_OPS || saturates_node(load, view);
+        let is_to_blame = load.ops() >= view.ops_here(MIN_HOT_OPS) || saturates_node(load, view);
         let is_over = |limit| is_to_blame && load.is_recently(|sample| heat(sample) * growth > limit);
         let is_heavy =
             |sample: &Sample| leader_load(sample.ops) as f32 > view.typical_leader_load() as f32 * UNEVEN_LOAD;

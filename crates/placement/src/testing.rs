@@ -24,6 +24,7 @@ pub const LIMITS: Limits = Limits {
     accounts_that_fit: 1_000_000,
     max_accounts: 1_333_333,
     consolidated_accounts: 100_000,
+    capacity: None,
     unarchived_records: 1_000,
     replace_after: Duration::from_secs(10),
 };
@@ -68,6 +69,7 @@ fn roster(nodes: &str) -> Roster {
 pub struct World {
     pub policy: Policy,
     pub accounts: u64,
+    pub capacity: Option<u32>,
     pub node: NodeLoad,
     addr: Addr,
     roster: Roster,
@@ -133,7 +135,7 @@ impl World {
             addr: &self.addr,
             condition: self.node.condition(intent, &LIMITS),
             load: &self.node,
-            limits: LIMITS,
+            limits: Limits { capacity: self.capacity, ..LIMITS },
             cluster: ClusterConfig { cluster: ClusterId(1), replicas: 3, max_depth: 12 },
             policy: self.policy,
             nodes: &self.nodes,
@@ -174,6 +176,7 @@ impl Fixture {
         let mut world = World {
             policy: Policy { merge_after: MERGE_AFTER, min_nodes: 3, ..Policy::default() },
             accounts: 100,
+            capacity: None,
             node: NodeLoad::default(),
             addr: nodes[0].clone(),
             roster: roster("abc"),
@@ -206,7 +209,7 @@ impl Fixture {
         }
         self.world.node.recount([ReplicaLoad { led_ops: Some(ops), ..ReplicaLoad::default() }].into_iter());
         self.world.node.record_payment(Duration::ZERO);
-        self.world.node.report(busy);
+        self.world.node.report(busy, self.world.capacity);
         assert!(self.load.tick(0, &self.world.shard(), &self.world.view(self.now), &mut rng));
     }
 

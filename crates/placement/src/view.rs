@@ -9,7 +9,7 @@ use ledger::{Epoch, Marker, Prefix};
 use routing::Routes;
 use wire::{Addr, ClusterConfig, Condition, Health, Intent, NodeRecord, Policy, Roster};
 
-use crate::NodeLoad;
+use crate::{NodeLoad, params::ASSUMED_CAPACITY};
 
 /// What the deciding node knows of itself and of the cluster.
 #[derive(Clone, Copy)]
@@ -22,7 +22,7 @@ pub struct View<'a> {
     pub limits: Limits,
     pub cluster: ClusterConfig,
     pub policy: Policy,
-    /// Every node that has not been removed.
+    /// Every node that has not been released or removed.
     pub nodes: &'a BTreeSet<Addr>,
     pub records: &'a BTreeMap<Addr, NodeRecord>,
     pub routes: &'a Routes,
@@ -38,6 +38,8 @@ pub struct Limits {
     pub max_accounts: u64,
     /// The accounts beyond which replicas are not consolidated on a node.
     pub consolidated_accounts: u64,
+    /// The ops that the machine can lead, if its operator has said.
+    pub capacity: Option<u32>,
     /// The unarchived records at which a shard refuses transfers.
     pub unarchived_records: u64,
     /// The silence after which a member is replaced.
@@ -86,6 +88,12 @@ impl View<'_> {
     /// Whether the operator has left it to the ledger to tell when a shard is hot.
     pub(crate) fn splits_by_heat(&self) -> bool {
         self.policy.split_above.is_none()
+    }
+
+    /// A threshold in ops, scaled down for a machine whose stated capacity is less than the thresholds assume.
+    pub(crate) fn ops_here(&self, ops: u32) -> u32 {
+        let capacity = self.limits.capacity.map_or(ASSUMED_CAPACITY, |capacity| capacity.min(ASSUMED_CAPACITY));
+        (u64::from(ops) * u64::from(capacity) / u64::from(ASSUMED_CAPACITY)) as u32
     }
 
     /// The median leader load of the peers that lead anything. With none, it is this node's own.

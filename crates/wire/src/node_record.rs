@@ -23,8 +23,17 @@ pub enum Intent {
     Serve,
     /// Its replicas move away, and it is given no more.
     Drain,
+    /// It holds nothing, takes no replica, and may be switched off. Nobody writes to it until it has started again.
+    Released,
     /// It is gone for good, and nobody writes to it. A node that starts at its address joins afresh.
     Removed,
+}
+
+impl Intent {
+    /// Whether the node is meant to be running.
+    pub fn is_on(self) -> bool {
+        matches!(self, Intent::Serve | Intent::Drain)
+    }
 }
 
 /// What a node says of itself, in every packet.
@@ -40,7 +49,7 @@ pub enum Condition {
     Slow,
     /// It has stayed slow while it led nothing. Its replicas move away.
     Degraded,
-    /// It is drained or about to stop, and takes no lead and no replica.
+    /// It is drained, released or about to stop, and takes no lead and no replica.
     Leaving,
 }
 

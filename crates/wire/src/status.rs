@@ -20,6 +20,8 @@ pub struct NodeStatus {
     /// The share of its time that its busiest thread works, HTTP's included.
     pub busy: f32,
     pub http: HttpStatus,
+    /// The load that it leads, as a multiple of the load at which its shards split.
+    pub pressure: f32,
     /// How far its wall clock is ahead of the time that the cluster has been keeping. Negative if it is behind.
     pub clock_error_ms: i64,
     /// Why it cannot use the archive, if it cannot.
@@ -77,6 +79,8 @@ pub struct ReplicaStatus {
     pub unarchived: u64,
     /// Transfers and reads a second, if it leads.
     pub ops: u32,
+    /// The factor by which those are forecast to grow in the next 15 seconds.
+    pub growth: f32,
     pub handoff: Option<(Handoff, Stage)>,
 }
 

@@ -144,6 +144,7 @@ pub struct Point {
     pub fresh_ms: Percentiles,
     pub shards: usize,
     pub nodes: usize,
+    pub machines_off: usize,
 }
 
 impl Report {
@@ -196,6 +197,7 @@ impl Report {
                 fresh_ms: fresh.in_ms(),
                 shards,
                 nodes: nodes[second],
+                machines_off: watched.machines_off.get(second).copied().unwrap_or(0),
             }
         };
         Report {

@@ -41,6 +41,7 @@ pub struct Scenario {
     pub seed: u64,
     pub duration: Seconds,
     pub cluster: Cluster,
+    pub scheduler: Option<Scheduler>,
     pub accounts: Accounts,
     pub clients: Clients,
     #[serde(default)]
@@ -64,6 +65,16 @@ pub struct Cluster {
     #[serde(default)]
     pub min_nodes: u32,
     pub retry_window: Option<Seconds>,
+}
+
+/// With one, nodes are stopped and started as the ledger advises.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scheduler {
+    /// From asking for a machine to the start of its node.
+    pub start_time: Seconds,
+    /// As many machines stay on as the ledger has wanted in this time.
+    pub linger: Seconds,
 }
 
 #[derive(Clone, Debug, Deserialize)]

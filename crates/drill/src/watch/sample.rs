@@ -33,6 +33,7 @@ pub fn status(node: u64, disk: u64) -> Fact {
         condition: wire::Condition::Fit,
         busy: 0.0,
         http: Default::default(),
+        pressure: 0.0,
         clock_error_ms: 0,
         archive_trouble: None,
         archive_budget: 0,

@@ -22,7 +22,7 @@ use std::{
 };
 
 use ledger::{Handoff, Prefix, Stream, Watermark};
-use rand::{Rng, seq::IndexedRandom};
+use rand::{Rng, seq::{IndexedRandom, IteratorRandom}};
 use routing::Routes;
 use serde::Serialize;
 use wire::{Addr, Gossip, Intent, NodeRecord, PeerMessage, Policy, Route};
@@ -38,9 +38,14 @@ const CLUSTER_PUSHES: usize = 20_000;
 /// The lower and upper bounds on one node's share, in packets a second.
 const NODE_PUSHES: [usize; 2] = [20, 1_000];
 
+/// How many nodes one that has come back asks in each round, until it has found the cluster.
+const SEARCH_WIDTH: usize = 16;
+
 pub(crate) struct Hints {
-    /// The address of every known node that has not been removed.
+    /// The address of every known node that has not been released or removed.
     nodes: BTreeSet<Addr>,
+    /// Whether this node has agreed to be switched off. That lasts as long as its process.
+    pub is_released: bool,
     node_records: BTreeMap<Addr, NodeRecord>,
     routes: Routes,
     watermarks: BTreeMap<Stream, Watermark>,
@@ -62,6 +67,7 @@ impl Hints {
         let (nodes, policy) = (nodes.into_iter().collect(), policy.unwrap_or_default());
         Hints {
             nodes,
+            is_released: false,
             node_records: BTreeMap::new(),
             routes: Routes::default(),
             watermarks: BTreeMap::new(),
@@ -85,7 +91,7 @@ impl Hints {
 
     /// Stores a node record without logging or spreading it. It must be the latest for its address.
     pub fn file(&mut self, node_record: NodeRecord, own: &Addr) {
-        if node_record.intent == Intent::Removed && node_record.addr != *own {
+        if !node_record.intent.is_on() && node_record.addr != *own {
             self.nodes.remove(&node_record.addr);
         } else {
             self.nodes.insert(node_record.addr.clone());
@@ -191,9 +197,9 @@ impl Hints {
         }
     }
 
-    /// Adds a node's address to the known ones, unless that node has been removed.
+    /// Adds a node's address to the known ones, unless that node has been released or removed.
     pub fn meet(&mut self, node: &Addr, env: &mut Env) {
-        if !self.nodes.contains(node) && self.intent(node) != Intent::Removed {
+        if !self.nodes.contains(node) && self.intent(node).is_on() {
             self.nodes.insert(node.clone());
             self.news.nodes.push(node.clone());
             env.wal.append(&Record::Met(vec![node.clone()]));
@@ -255,6 +261,9 @@ impl Hints {
     /// One round of anti-entropy. The partner is usually a finger, to which a connection is already open. Sometimes it
     /// is any node at all, in case every finger is dead.
     pub fn pull_from_somebody(&mut self, env: &mut Env) {
+        if self.may_have_been_forgotten(&env.config.addr) && self.routes.spans().next().is_none() {
+            return self.search(env);
+        }
         let sends_summary = env.rng.random_ratio(MIN_SLOTS as u32, self.summary().len() as u32);
         if !sends_summary && env.now < self.next_push {
             return;
@@ -265,7 +274,7 @@ impl Hints {
         } else {
             self.fingers(&env.config.addr).choose(&mut env.rng)
         };
-        match partner.cloned() {
+        match partner.filter(|partner| self.intent(partner) != Intent::Released).cloned() {
             Some(partner) if sends_summary => self.pull(&partner, env),
             // An idle node must still be heard, since every packet carries its clock and its version of the tokens.
             Some(partner) => env.output.send(&partner, PeerMessage::Gossip(Box::default())),
@@ -273,8 +282,23 @@ impl Hints {
         }
     }
 
+    /// Whether a node's record has ever changed. If it was released, nobody will write to it first.
+    fn may_have_been_forgotten(&self, node: &Addr) -> bool {
+        self.node_records.get(node).is_some_and(|record| record.version > 1)
+    }
+
+    /// After a night, the nodes that this one knows to be on may all be off, and the other way round. So it asks any.
+    fn search(&mut self, env: &mut Env) {
+        let known = BTreeSet::from_iter(self.current_node_records().map(|it| &it.addr).chain(&env.config.seeds));
+        let asked = known.into_iter().cloned().choose_multiple(&mut env.rng, SEARCH_WIDTH);
+        asked.iter().for_each(|node| self.pull(node, env));
+    }
+
+    /// The request carries this node's own record, which is news to the other if this one has come back.
     pub fn pull(&mut self, from: &Addr, env: &mut Env) {
-        let request = Gossip { summary: self.summary().to_vec(), policy: Some(self.policy), ..Gossip::default() };
+        let node_records = Vec::from_iter(self.node_records.get(&env.config.addr).cloned());
+        let (summary, policy) = (self.summary().to_vec(), Some(self.policy));
+        let request = Gossip { summary, policy, node_records, ..Gossip::default() };
         env.output.send(from, PeerMessage::Gossip(Box::new(request)));
     }
 }

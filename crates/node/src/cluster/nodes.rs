@@ -1,12 +1,17 @@
-//! The record of each node: its name, its machine, and whether an operator has drained or removed it.
+//! The record of each node: its name, its machine, and whether an operator has drained, released or removed it.
 //!
 //! **Invariant:** a node record is replaced only by a later version, so records are hints like any other and merge in
 //! any order. Every node logs every record. A drain therefore survives the drained node's restart, and even the loss of
 //! its disk.
+//!
+//! Only a node itself agrees to its **release**, and only while it holds nothing. From then until its process ends it
+//! creates no replica, whatever any record says. So stopping a released node never takes a vote from any group.
 
 use std::collections::BTreeSet;
 
-use wire::{Addr, Answer, Intent, NodeRecord, Unavailable};
+use ledger::Key;
+use rand::Rng;
+use wire::{Addr, Answer, Gossip, Intent, NodeRecord, PeerMessage, Unavailable};
 
 use super::gossip::Hints;
 use crate::env::Env;
@@ -20,23 +25,47 @@ impl Hints {
         self.node_records().values().filter(|node_record| node_record.intent != Intent::Removed)
     }
 
-    /// Publishes this node's own record if it is missing or out of date. A node that was removed and runs again returns
-    /// to service.
+    /// Publishes this node's own record if it is missing or out of date. A node that was released or removed, and runs
+    /// again, returns to service.
     pub fn introduce(&mut self, env: &mut Env) {
         let (config, known) = (&env.config, self.node_records().get(&env.config.addr));
         let node_record = NodeRecord {
             addr: config.addr.clone(),
             version: known.map_or(0, |node_record| node_record.version),
-            intent: known
-                .map(|node_record| node_record.intent)
-                .filter(|&intent| intent != Intent::Removed)
-                .unwrap_or(Intent::Serve),
+            intent: match self.intent(&config.addr) {
+                _ if self.is_released => Intent::Released,
+                Intent::Drain => Intent::Drain,
+                Intent::Serve | Intent::Released | Intent::Removed => Intent::Serve,
+            },
             name: config.name.clone(),
             machine: config.machine.clone(),
         };
         if known != Some(&node_record) {
             self.adopt_node_record(NodeRecord { version: node_record.version.saturating_add(1), ..node_record }, env);
         }
+    }
+
+    /// Releases this node, which holds so many `replicas`. It is idempotent.
+    pub fn release(&mut self, replicas: usize, env: &mut Env) -> Answer {
+        let (name, own) = (&env.config.name, env.config.addr.clone());
+        let Some(node_record) = self.node_records().get(&own) else { return Answer::Retry(Unavailable::NoOwner) };
+        let objection = match node_record.intent {
+            _ if self.is_released => None,
+            _ if replicas > 0 || self.is_member(&own) => Some(format!("{name} has replicas, or is being given one")),
+            Intent::Drain => Some(format!("{name} is drained, and may be stopped as it is")),
+            _ => self.why_not_do_without(node_record, env),
+        };
+        if let Some(objection) = objection {
+            return Answer::Conflict(objection);
+        }
+        self.is_released = true;
+        self.introduce(env);
+        // Its fingers may all be going off with it, so it tells some nodes that hold replicas.
+        let news = Gossip { node_records: vec![self.node_records()[&own].clone()], ..Gossip::default() };
+        for voter in self.routes().get(Key(env.rng.random())).iter().flat_map(|route| &route.roster.voters) {
+            env.output.send(&voter.addr, PeerMessage::Gossip(Box::new(news.clone())));
+        }
+        Answer::Done
     }
 
     /// Carries out an operator's order to drain, remove or restore a node. It is idempotent.
@@ -50,9 +79,13 @@ impl Hints {
             _ if node_record.intent == Intent::Removed => {
                 Some(format!("{} has been removed; start it to bring it back", node_record.name))
             }
-            Intent::Serve => None,
-            Intent::Drain => self.why_not_drain(&node_record, env),
             Intent::Removed => self.why_not_remove(&node_record),
+            Intent::Released => Some(format!("only {} itself can agree to be released", node_record.name)),
+            _ if node_record.intent == Intent::Released => {
+                Some(format!("{} has been released; start it again to bring it back", node_record.name))
+            }
+            Intent::Serve => None,
+            Intent::Drain => self.why_not_do_without(&node_record, env),
         };
         objection.map_or_else(
             || {
@@ -66,7 +99,7 @@ impl Hints {
         )
     }
 
-    fn why_not_drain(&self, node_record: &NodeRecord, env: &Env) -> Option<String> {
+    fn why_not_do_without(&self, node_record: &NodeRecord, env: &Env) -> Option<String> {
         let others = self
             .node_records()
             .values()
@@ -78,10 +111,12 @@ impl Hints {
         })
     }
 
+    fn is_member(&self, node: &Addr) -> bool {
+        self.routes().spans().any(|(_, route)| route.roster.members().any(|member| member.addr == *node))
+    }
+
     fn why_not_remove(&self, node_record: &NodeRecord) -> Option<String> {
-        let has_replicas =
-            self.routes().spans().any(|(_, route)| route.roster.members().any(|it| it.addr == node_record.addr));
-        has_replicas
+        self.is_member(&node_record.addr)
             .then(|| format!("{} still has replicas; drain it, or wait until they are replaced", node_record.name))
     }
 }

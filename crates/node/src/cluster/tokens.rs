@@ -112,7 +112,7 @@ impl Tokens {
     /// service.
     pub(crate) fn note_request(&mut self, requester: &Addr, theirs: TokensVersion, hints: &mut Hints, env: &mut Env) {
         hints.meet(requester, env);
-        if hints.nodes().contains(requester) {
+        if hints.intent(requester) != wire::Intent::Removed {
             self.requesters.entry(requester.clone()).or_insert((theirs, env.wal.latest())).0 = theirs;
         }
     }

@@ -86,6 +86,10 @@ impl Leader {
         self.placement.load.ops()
     }
 
+    pub fn growth(&self) -> f32 {
+        self.placement.load.growth()
+    }
+
     pub fn is_moving(&self) -> bool {
         self.repair.is_moving()
     }

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use wire::{Answer, Op, PeerOp, Request, Response, Unavailable};
+use wire::{Answer, Intent, Op, PeerOp, Request, Response, Unavailable};
 
 use crate::{Effect, Node, env::output::Caller};
 
@@ -50,6 +50,10 @@ impl Node {
             (_, Op::SetPolicy(policy)) => {
                 self.cx.hints.set_policy(*policy, &mut self.cx.env);
                 return self.answer_once_synced(caller, Answer::Done);
+            }
+            (_, Op::Assign(node, Intent::Released)) if *node == self.cx.env.config.addr => {
+                let answer = self.cx.hints.release(self.replicas.len(), &mut self.cx.env);
+                return self.answer_once_synced(caller, answer);
             }
             (_, Op::Assign(node, intent)) => {
                 let answer = self.cx.hints.assign(node, *intent, &mut self.cx.env);

@@ -131,10 +131,13 @@ impl Node {
             }
             Event::Archive(result) => self.hear_archive(result),
             // A node that keeps callers waiting has no time to spare, however their pauses spread its work.
-            Event::Busy(_) if self.cx.callers_wait() > placement::params::SLOW_LATENCY => self.cx.load.report(1.0),
-            Event::Busy(share) => self.cx.load.report(share),
+            Event::Busy(_) if self.cx.callers_wait() > placement::params::SLOW_LATENCY => self.cx.load.report(1.0, self.cx.env.config.limits.capacity),
+            Event::Busy(share) => self.cx.load.report(share, self.cx.env.config.limits.capacity),
             Event::HttpStatus(status) => self.http = *status,
-            Event::Waited(waited) => self.cx.delay.record(now.elapsed, waited),
+            Event::Waited(waited) => {
+                self.cx.load.record_wait(waited);
+                self.cx.delay.record(now.elapsed, waited)
+            }
             Event::Health(sample) => self.cx.load.sample_health(sample, &self.cx.peers, now.elapsed),
             Event::Stop => _ = self.cx.load.stopping.get_or_insert(now.elapsed),
             Event::Failpoints(failpoints) => {
@@ -339,11 +342,12 @@ impl Node {
         }
     }
 
-    /// Creates a replica, unless it exists, was deleted, or is meant for another disk. One that was meant for an
-    /// earlier boot of this disk may have run here and been lost in a rollback, so it starts unvouched.
+    /// Creates a replica, unless this node is released, or the replica exists, was deleted, or is meant for another
+    /// disk. One that was meant for an earlier boot of this disk may have run here and been lost in a rollback, so it
+    /// starts unvouched.
     fn create(&mut self, from: &Addr, create: Create) {
         let (cx, id, group) = (&mut self.cx, create.member.replica, create.group);
-        if create.member.disk != cx.env.identity.disk || self.tombstones.contains(&id) {
+        if create.member.disk != cx.env.identity.disk || self.tombstones.contains(&id) || cx.hints.is_released {
             for member in create.roster.members().filter(|member| member.addr == *from) {
                 cx.env.output.send(from, PeerMessage::Unvouched { from: id, to: member.replica });
             }

@@ -24,6 +24,7 @@ impl Node {
             condition: cx.condition(),
             busy: cx.load.busy.max(self.http.busy),
             http: self.http.clone(),
+            pressure: cx.load.pressure(&cx.hints.policy()),
             clock_error_ms: cx.peers.clock_error_ms(),
             archive_trouble: cx.archive.trouble(),
             archive_budget: cx.env.config.limits.unarchived_records,
@@ -69,6 +70,7 @@ impl Replica {
             records: shard.records(),
             unarchived: shard.unarchived(),
             ops: self.leader.as_ref().map_or(0, Leader::ops),
+            growth: self.leader.as_ref().map_or(1.0, Leader::growth),
             handoff: giving.or(shard.taking().map(|taking| (taking.handoff(), Stage::Copying))),
         }
     }

@@ -46,8 +46,12 @@ pub enum Command {
     Split(Remote<shards::Split>),
     /// Merge a shard with its sibling
     Merge(Remote<shards::Merge>),
-    /// Show each node, and whether it is serving, idle, draining or dead
+    /// Show each node, and whether it is serving, idle, draining, released or dead
     Nodes(Remote<nodes::List>),
+    /// Say how many machines the ledger wants, and which to start or release
+    Fleet(Remote<nodes::Advise>),
+    /// Have an idle node agree to be switched off, until it is next started
+    Release(Remote<nodes::Release>),
     /// Move every replica off a node, and keep it empty
     Drain(Remote<nodes::Drain>),
     /// Forget a node that is empty and has stopped for good
@@ -81,6 +85,8 @@ impl Command {
             Command::Split(remote) => remote.run(),
             Command::Merge(remote) => remote.run(),
             Command::Nodes(remote) => remote.run(),
+            Command::Fleet(remote) => remote.run(),
+            Command::Release(remote) => remote.run(),
             Command::Drain(remote) => remote.run(),
             Command::Remove(remote) => remote.run(),
             Command::Policy(remote) => remote.run(),

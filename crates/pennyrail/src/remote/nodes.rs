@@ -1,4 +1,4 @@
-//! `pennyrail nodes`, `drain` and `remove`.
+//! `pennyrail nodes`, `fleet`, `release`, `drain` and `remove`.
 
 use std::time::{Duration, Instant};
 
@@ -8,6 +8,7 @@ use http::{
     Problem,
     nodes::{self, Node, Nodes},
 };
+use monitor::{Fleet, Survey};
 use wire::Intent;
 
 use super::{Action, Report};
@@ -33,6 +34,34 @@ impl Action for List {
             format!("{name:width$}  {state:8}  {address}  {}, {leads} leading{busy}{drained}", replicas(*held))
         };
         Ok(Report::new(nodes.iter().map(line).collect::<Vec<_>>().join("\n"), Nodes { nodes }))
+    }
+}
+
+#[derive(Args)]
+pub struct Advise {}
+
+impl Action for Advise {
+    async fn act(self, client: &Client) -> Result<Report, Problem> {
+        let fleet = Fleet::of(&Survey::take(client).await?);
+        let Fleet { on, in_use, wanted, wanted_soon, start, release, .. } = &fleet;
+        let mut text = format!("{on} on, {in_use} in use; {wanted} wanted now, {wanted_soon} soon");
+        for (verb, names) in [("start", start), ("release", release)].iter().filter(|(_, names)| !names.is_empty()) {
+            text += &format!("\n{verb}: {}", names.join(" "));
+        }
+        Ok(Report::new(text, fleet))
+    }
+}
+
+#[derive(Args)]
+pub struct Release {
+    /// The node's name or address
+    name: String,
+}
+
+impl Action for Release {
+    async fn act(self, client: &Client) -> Result<Report, Problem> {
+        let node = nodes::assign(client, &self.name, Intent::Released).await?;
+        Ok(Report::new(format!("{} may be switched off, and serves again when it is next started", self.name), node))
     }
 }
 

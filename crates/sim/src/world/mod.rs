@@ -208,6 +208,10 @@ impl World {
         &self.shape
     }
 
+    pub fn status(&self, node: usize) -> Option<wire::NodeStatus> {
+        self.hosts[node].process.as_ref().map(|process| process.node.status())
+    }
+
     /// What a node says of itself, if it runs.
     pub fn condition(&self, node: usize) -> Option<Condition> {
         self.hosts[node].process.as_ref().map(|process| process.node.status().condition)

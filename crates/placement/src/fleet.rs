@@ -1,0 +1,87 @@
+//! Says how many machines should be switched on, and which to start or release.
+//!
+//! This is advice for a scheduler, made from one survey of all nodes. It may be stale: a node checks for itself that
+//! it holds nothing before it agrees to be released. It assumes one node on each machine.
+//!
+//! Shards split in halves, so a node whose load is over its limit calls for two nodes, and then for four. Nodes are
+//! added in whole copysets, and are started in address order, which is how empty nodes form copysets.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use wire::{Addr, Intent, NodeRecord, NodeStatus};
+
+use crate::params::{FLEET_HORIZON, FORECAST_HORIZON};
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct FleetPlan<'a> {
+    /// The nodes that answered, and are not drained.
+    pub on: usize,
+    /// The nodes that hold a replica, or that a group counts on.
+    pub in_use: usize,
+    /// These may be more nodes than there are.
+    pub wanted: usize,
+    pub wanted_soon: usize,
+    /// Released nodes, as many as are lacking.
+    pub start: Vec<&'a NodeRecord>,
+    /// Idle nodes, as many as are to spare. The first is the least needed.
+    pub release: Vec<&'a NodeRecord>,
+}
+
+impl<'a> FleetPlan<'a> {
+    /// `records` are of all nodes, and `statuses` of those that answered.
+    pub fn new(records: &'a [NodeRecord], statuses: &BTreeMap<Addr, NodeStatus>) -> FleetPlan<'a> {
+        let Some((cluster, policy)) = statuses.values().find_map(|it| Some((it.cluster_config?, it.policy))) else {
+            return FleetPlan::default();
+        };
+        let holders = statuses.values().filter(|node| !node.replicas.is_empty());
+        let rosters = holders.clone().flat_map(|node| &node.replicas).map(|replica| &replica.roster);
+        let members = rosters.flat_map(|roster| roster.members()).map(|member| &member.addr);
+        let in_use: BTreeSet<&Addr> = holders.map(|node| &node.addr).chain(members).collect();
+
+        // A repair needs one node more than a group has. A node in use that is dead or drained is not on, so it counts
+        // as lacking.
+        let copyset = usize::from(cluster.replicas);
+        let least = in_use.len().max(copyset + 1).max(policy.min_nodes as usize);
+        let wanted_at = |growth| {
+            let leaders: u32 = statuses.values().map(|node| wanted(node, growth)).sum();
+            let more = (leaders as usize).saturating_sub(in_use.len()).next_multiple_of(copyset);
+            least.max(in_use.len() + more)
+        };
+        let (wanted, wanted_soon) = (wanted_at(1.0), wanted_at(growth(statuses.values())));
+
+        let mut records = Vec::from_iter(records);
+        records.sort_by_key(|record| &record.addr);
+        let on = records.iter().filter(|it| it.intent == Intent::Serve && statuses.contains_key(&it.addr));
+        let idle = on.clone().rev().filter(|record| !in_use.contains(&record.addr));
+        let released = records.iter().filter(|record| record.intent == Intent::Released);
+        let on = on.count();
+        FleetPlan {
+            on,
+            in_use: in_use.len(),
+            wanted,
+            wanted_soon,
+            start: released.take(wanted_soon.saturating_sub(on)).copied().collect(),
+            release: idle.take(on.saturating_sub(wanted_soon)).copied().collect(),
+        }
+    }
+}
+
+/// The nodes that it takes to lead what this one does, once that has grown by a factor.
+pub fn wanted(node: &NodeStatus, growth: f32) -> u32 {
+    if node.policy.autoscale { halves(node.pressure * growth) } else { 0 }
+}
+
+/// The pieces into which a load must be halved for each to be at most 1.
+fn halves(pressure: f32) -> u32 {
+    if pressure > 0.0 { (pressure.ceil() as u16).checked_next_power_of_two().map_or(1 << 16, u32::from) } else { 0 }
+}
+
+/// The factor by which these nodes' load will have grown at the [`FLEET_HORIZON`]. One shard's trend is noisy, and keys
+/// are hashed, so this is the mean of all.
+pub fn growth<'a>(nodes: impl IntoIterator<Item = &'a NodeStatus>) -> f32 {
+    let shards = nodes.into_iter().flat_map(|node| &node.replicas);
+    let (ops, rise) = shards.fold((0.0, 0.0), |(ops, rise), shard| {
+        (ops + shard.ops as f32, rise + shard.ops as f32 * (shard.growth - 1.0))
+    });
+    1.0 + rise / f32::max(ops, 1.0) * FLEET_HORIZON.div_duration_f32(FORECAST_HORIZON)
+}
