@@ -56,6 +56,7 @@ Older entries also use these words:
 - [security.md](decisions/security.md): tokens that need no leader, and TLS for 120,000 connections.
 - [fair-shares.md](decisions/fair-shares.md): how one token stopped the others, and the one rule that divides every queue.
 - [placement.md](decisions/placement.md): draining, gathering at night, how a node knows what it can carry, and the race at dusk.
+- [night.md](decisions/night.md): how machines are released, and how many small ones a load needs.
 - [copysets.md](decisions/copysets.md): two partners for each node, and even leads with no coordinator.
 - [slow-nodes.md](decisions/slow-nodes.md): finding a slow node by signals that leading does not cause.
 - [dependencies.md](decisions/dependencies.md): what we build on, and the traps in `raft`.

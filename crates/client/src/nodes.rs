@@ -67,7 +67,13 @@ impl Client {
 
     /// The nodes that are meant to be running.
     pub(crate) async fn addresses(&self) -> Result<Vec<Addr>, Error> {
-        Ok(self.node_records().await?.into_iter().filter(|record| record.intent.is_on()).map(|record| record.addr).collect())
+        Ok(self
+            .node_records()
+            .await?
+            .into_iter()
+            .filter(|record| record.intent.is_on())
+            .map(|record| record.addr)
+            .collect())
     }
 
     /// Every node that has not been removed, by name. A dead one makes it take a second.

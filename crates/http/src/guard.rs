@@ -59,7 +59,7 @@ fn need(method: &Method, path: &str) -> Need {
         ("GET", "/" | "/dashboard/{file}" | "/healthz" | "/readyz" | "/openapi.json") => Need::Nothing,
         ("GET", "/v1/accounts/{id}" | "/v1/accounts/{id}/entries") => Need::Scope(Scope::Read),
         ("GET", "/v1/shards" | "/v1/audit" | "/v1/status" | "/metrics") => Need::Scope(Scope::Read),
-        ("GET", "/v1/nodes" | "/v1/policy") => Need::Scope(Scope::Read),
+        ("GET", "/v1/nodes" | "/v1/fleet" | "/v1/policy") => Need::Scope(Scope::Read),
         ("GET", "/v1/accounts/{id}/transfers/{key}") | ("PUT", "/v1/accounts/{id}") => Need::Token,
         ("POST", "/v1/transfers" | "/v1/transfers/batch") => Need::Token,
         ("PUT", "/v1/currencies/{code}/cashiers") => Need::Scope(Scope::Reserve),

@@ -292,7 +292,8 @@ fn idle(status: &Status) -> Option<Finding> {
     // While a shard lacks a copy, an idle node is where the next one goes.
     let is_spare = status.shards.iter().all(|shard| shard.missing.is_empty());
     let idle = nodes(status, |node| is_spare && node.state == NodeState::Idle)?;
-    let advice = "`pennyrail fleet` says which can be released and switched off. Until then, splits and repairs can use them.";
+    let advice =
+        "`pennyrail fleet` says which can be released and switched off. Until then, splits and repairs can use them.";
     finding(Severity::Ok, "node_idle", format!("Nothing is kept on {idle}."), advice)
 }
 

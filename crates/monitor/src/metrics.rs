@@ -67,7 +67,11 @@ impl Metrics {
         let served = served.fold(0.0, |share, marker| share + 0.5f64.powi(marker.prefix.depth().into()));
         [
             ("busy_ratio", "The share of its time that its busiest thread works.", node.busy.into()),
-            ("nodes_wanted", "The nodes that the load it leads calls for. Sum it over the cluster.", wanted(node, 1.0).into()),
+            (
+                "nodes_wanted",
+                "The nodes that the load it leads calls for. Sum it over the cluster.",
+                wanted(node, 1.0).into(),
+            ),
             ("nodes_wanted_soon", "The same, in a minute.", wanted(node, growth([node])).into()),
             ("known_nodes", "Nodes that it has heard of.", node.known_nodes.into()),
             ("replicas", "Replicas that it holds.", count(|_| true)),

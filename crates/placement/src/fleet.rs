@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use wire::{Addr, Intent, NodeRecord, NodeStatus};
 
-use crate::params::{FLEET_HORIZON, FORECAST_HORIZON};
+use crate::params::FLEET_HORIZON;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct FleetPlan<'a> {
@@ -76,12 +76,21 @@ fn halves(pressure: f32) -> u32 {
     if pressure > 0.0 { (pressure.ceil() as u16).checked_next_power_of_two().map_or(1 << 16, u32::from) } else { 0 }
 }
 
-/// The factor by which these nodes' load will have grown at the [`FLEET_HORIZON`]. One shard's trend is noisy, and keys
-/// are hashed, so this is the mean of all.
+/// The factor by which these nodes' load will have grown at the [`FLEET_HORIZON`]. One shard's slope is noisy, and keys
+/// are hashed, so it is taken from all together.
 pub fn growth<'a>(nodes: impl IntoIterator<Item = &'a NodeStatus>) -> f32 {
     let shards = nodes.into_iter().flat_map(|node| &node.replicas);
-    let (ops, rise) = shards.fold((0.0, 0.0), |(ops, rise), shard| {
-        (ops + shard.ops as f32, rise + shard.ops as f32 * (shard.growth - 1.0))
-    });
-    1.0 + rise / f32::max(ops, 1.0) * FLEET_HORIZON.div_duration_f32(FORECAST_HORIZON)
+    let measured = shards.filter_map(|shard| Some((shard.ops as f32, shard.ops_slope?)));
+    let (ops, slope) = measured.fold((0.0, 0.0), |(ops, slope), shard| (ops + shard.0, slope + shard.1));
+    1.0 + f32::max(slope, 0.0) * FLEET_HORIZON.as_secs_f32() / f32::max(ops, 1.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_load_is_halved_until_it_fits() {
+        assert_eq!([0.0, 0.1, 1.0, 1.1, 2.0, 2.1, 9.0, 1e9].map(halves), [0, 1, 1, 2, 2, 4, 16, 1 << 16]);
+    }
 }

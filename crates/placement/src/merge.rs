@@ -42,5 +42,6 @@ pub(crate) fn has_load_returned(planned_ops: u32, load: &ShardLoad, view: &View)
 
 fn is_cold(ops: u32, heat: f32, view: &View) -> bool {
     let would_stay_merged = view.policy.split_above.is_none_or(|limit| ops <= limit / 4 * 3);
-    would_stay_merged && view.policy.merge_below.map_or(heat < COLD || ops < view.ops_here(COLD_OPS), |limit| ops < limit)
+    would_stay_merged
+        && view.policy.merge_below.map_or(heat < COLD || ops < view.ops_here(COLD_OPS), |limit| ops < limit)
 }

@@ -2,14 +2,17 @@
 //!
 //! A node's **heat** is the share of time that it works, counted up to twice over if its payments are slow. Latency
 //! stands in for what its threads cannot see: on a small machine, the kernel's network stack takes most of the CPU.
+//!
+//! Some machines are busy at any load, because waking up costs more than the work. If the operator has stated a
+//! node's **capacity**, its heat is instead the share of that which it uses, and can be over 1.
 
 use std::{collections::VecDeque, time::Duration};
 
 use wire::{Condition, Intent, Policy};
 
 use crate::params::{
-    APPLIED_PER_LED, HOT, SAMPLE_PERIOD, BYTES_PER_ACCOUNT, IDLE_LEADER_LOAD, MAX_STEADY_REPORTS, MIN_BYTES_PER_ACCOUNT, MIN_STEADY_REPORTS,
-    PENDING_LEADER_LOAD, SATURATED_BUSY, SLOW_LATENCY, SLOW_SHARE, STRAINED_HEAT,
+    APPLIED_PER_LED, BYTES_PER_ACCOUNT, HOT, IDLE_LEADER_LOAD, MAX_STEADY_REPORTS, MIN_BYTES_PER_ACCOUNT,
+    MIN_STEADY_REPORTS, PENDING_LEADER_LOAD, SAMPLE_PERIOD, SATURATED_BUSY, SLOW_LATENCY, SLOW_SHARE, STRAINED_HEAT,
 };
 use crate::{HealthSample, Limits, Peers, health::HealthMonitor};
 
@@ -51,6 +54,8 @@ pub struct ReplicaLoad {
 pub struct NodeLoad {
     /// The share of its time that it works.
     pub busy: f32,
+    /// The part of its heat that is not latency: `busy`, or the share of a stated capacity that is in use.
+    pub(crate) utilization: f32,
     pub heat: f32,
     /// Transfers and reads a second on all the shards that it leads.
     pub ops: u32,
@@ -76,12 +81,8 @@ pub struct NodeLoad {
     /// Payments since the last report, and how many of them were slow.
     payments: u32,
     slow_payments: u32,
-    /// Commands that its replicas have applied since the last report.
+    /// Transfers that its replicas have applied since the last report.
     applied: u32,
-    /// The sum and the count of its turns' queueing delays since the last report.
-    waits: (Duration, u32),
-    /// Its busy share at the lightest load that it has led.
-    overhead: Option<(u32, f32)>,
 }
 
 impl NodeLoad {
@@ -91,12 +92,8 @@ impl NodeLoad {
         self.slow_payments = self.slow_payments.saturating_add(u32::from(latency > SLOW_LATENCY));
     }
 
-    pub fn record_applied(&mut self, commands: usize) {
-        self.applied = self.applied.saturating_add(commands as u32);
-    }
-
-    pub fn record_wait(&mut self, waited: Duration) {
-        self.waits = (self.waits.0 + waited, self.waits.1 + 1);
+    pub fn record_applied(&mut self, transfers: usize) {
+        self.applied = self.applied.saturating_add(transfers as u32);
     }
 
     /// Takes the share of time that the node has worked since the last report. Reports come about twice a second.
@@ -104,33 +101,22 @@ impl NodeLoad {
     pub fn report(&mut self, busy: f32, capacity: Option<u32>) {
         let payments = std::mem::take(&mut self.payments);
         let slow_share = std::mem::take(&mut self.slow_payments) as f32 / payments.max(1) as f32;
-        self.busy = busy;
-        self.heat = (busy * (1.0 + (slow_share / SLOW_SHARE).min(1.0))).min(1.0);
         let applied_ops = std::mem::take(&mut self.applied) as f32 / SAMPLE_PERIOD.as_secs_f32();
-        if let Some(capacity) = capacity {
-            self.heat = (applied_ops / APPLIED_PER_LED as f32).max(self.ops as f32) / capacity as f32;
-            self.busy = self.heat;
-        }
-        let (waited, turns) = std::mem::take(&mut self.waits);
-        match std::env::var("HEAT").as_deref() {
-            Ok("queue") => {
-                self.heat = self.heat.min((waited / turns.max(1)).div_duration_f32(Duration::from_millis(2)));
-                self.busy = self.busy.min(self.heat);
-            }
-            Ok("overhead") => {
-                if self.ops > 300 && self.copies == 0 && self.overhead.is_none_or(|(ops, _)| self.ops < ops) {
-                    self.overhead = Some((self.ops, busy));
-                }
-                let overhead = self.overhead.map_or(0.0, |(_, busy)| busy.min(0.9));
-                let work = (busy - overhead).max(0.0) / (1.0 - overhead);
-                (self.heat, self.busy) = ((self.heat * work / busy.max(0.01)).min(1.0), work);
-            }
-            _ => {}
-        }
 
         let answers_nobody = self.leader_load > 0 && payments == 0;
         let is_saturated = busy > SATURATED_BUSY && (slow_share > 0.5 || answers_nobody);
         self.saturated_reports = if is_saturated { self.saturated_reports + 1 } else { 0 };
+
+        self.busy = busy;
+        (self.utilization, self.heat) = match capacity {
+            // A capacity that was stated too high must not keep a saturated node from splitting.
+            Some(capacity) => {
+                let share = (applied_ops / APPLIED_PER_LED as f32).max(self.ops as f32) / capacity as f32;
+                let share = share.max(if is_saturated { busy } else { 0.0 });
+                (share, share)
+            }
+            None => (busy, (busy * (1.0 + (slow_share / SLOW_SHARE).min(1.0))).min(1.0)),
+        };
 
         if std::mem::take(&mut self.is_disturbed) {
             self.undisturbed_heat.clear();
@@ -227,6 +213,19 @@ mod tests {
         load.record_payment(SLOW_LATENCY * 2);
         load.report(0.3, None);
         assert_eq!(load.heat, 0.6);
+    }
+
+    #[test]
+    fn a_stated_capacity_replaces_busy_time_until_the_node_is_saturated() {
+        let mut load = NodeLoad::default();
+        load.recount([ReplicaLoad { led_ops: Some(1_000), ..ReplicaLoad::default() }].into_iter());
+        let mut heat = |applied, busy| {
+            load.record_applied(applied);
+            load.record_payment(SLOW_LATENCY * 2);
+            load.report(busy, Some(4_000));
+            load.heat
+        };
+        assert_eq!([heat(500, 0.8), heat(3_000, 0.8), heat(500, 0.95)], [0.25, 0.5, 0.95]);
     }
 
     #[test]

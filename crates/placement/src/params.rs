@@ -24,7 +24,7 @@ pub const SLOW_LATENCY: Duration = Duration::from_millis(12);
 pub const SLOW_SHARE: f32 = 0.2;
 /// The thresholds in ops suit a machine that can lead at least this many. A smaller stated capacity scales them down.
 pub const ASSUMED_CAPACITY: u32 = 12_000;
-/// A stated capacity assumes that the node also follows others, and so applies this many commands for each that it leads.
+/// A stated capacity assumes that the node also follows others, and so applies this many transfers for each that it leads.
 pub const APPLIED_PER_LED: u32 = 3;
 /// Memory for each account. It takes under 64 bytes, and the rest is left for its history and for an incoming copy.
 pub const BYTES_PER_ACCOUNT: u64 = 128;
@@ -78,7 +78,8 @@ pub const MIN_SAMPLE_HISTORY: Duration = Duration::from_secs(15);
 pub const MIN_RISE: f32 = 1.04;
 /// A trend is measured over three steps, each of this many samples.
 pub const TREND_STEP_SAMPLES: usize = 3;
-/// This share of growth in each step of a trend is taken for noise.
+/// This share of growth in each step of a trend is taken for noise, at [`MIN_HOT_OPS`] or more. Below that it
+/// grows as the error of a count does, with the inverse of the square root.
 pub const TREND_NOISE: f32 = 0.02;
 /// How far ahead a trend is extrapolated: as long as a large shard may take to split.
 pub const FORECAST_HORIZON: Duration = Duration::from_secs(15);
@@ -178,5 +179,7 @@ pub const MAX_SUCCESSOR_LAG: u64 = 4;
 
 // ---- Sizing the fleet
 
+/// The slope of a load is taken over at most this many samples.
+pub const SLOPE_SAMPLES: usize = 60;
 /// How far ahead machines are asked for: time to see a rise, to start one, and to split onto it.
 pub const FLEET_HORIZON: Duration = Duration::from_secs(60);

@@ -13,7 +13,7 @@ use crate::{
     node_load::leader_load,
     params::{
         COOLDOWN_LOAD_CHANGE, COOLDOWN_MERGE_AFTERS, FORECAST_HORIZON, MIN_HOT_OPS, MIN_RISE, MIN_SAMPLE_HISTORY,
-        RECENT_SAMPLES, REMEMBERED_READS, SAMPLE_PERIOD, SAMPLED_KEYS, TREND_NOISE, TREND_STEP_SAMPLES,
+        RECENT_SAMPLES, REMEMBERED_READS, SAMPLE_PERIOD, SAMPLED_KEYS, SLOPE_SAMPLES, TREND_NOISE, TREND_STEP_SAMPLES,
     },
 };
 
@@ -26,7 +26,7 @@ pub(crate) struct Sample {
     /// The part of the node's heat that this shard accounts for.
     heat: f32,
     pub node_heat: f32,
-    pub node_busy: f32,
+    pub node_utilization: f32,
     /// Whether the node was in no copy.
     pub is_undisturbed: bool,
     pub is_saturated: bool,
@@ -124,7 +124,7 @@ impl ShardLoad {
             ops: self.ops,
             heat: node.heat * share_of_node,
             node_heat: node.heat,
-            node_busy: node.busy,
+            node_utilization: node.utilization,
             is_undisturbed: node.is_undisturbed(),
             is_saturated: node.is_saturated(),
             open_requests,
@@ -171,8 +171,17 @@ impl ShardLoad {
     }
 
     /// The factor by which the load is forecast to grow.
-    pub fn growth(&self) -> f32 {
+    pub(crate) fn growth(&self) -> f32 {
         self.trend().unwrap_or(self.former_growth)
+    }
+
+    /// How fast the load has changed, in ops for each second, between the halves of its recent history. Unlike
+    /// `growth` it keeps its sign and its noise, so that a sum over many shards shows even a slow rise.
+    pub fn slope(&self) -> Option<f32> {
+        let half = self.samples.len().min(SLOPE_SAMPLES) / 2;
+        let mean =
+            |age| self.samples.iter().rev().skip(age).take(half).map(|it| it.ops as f32).sum::<f32>() / half as f32;
+        (half >= RECENT_SAMPLES).then(|| (mean(0) - mean(half)) / (SAMPLE_PERIOD * half as u32).as_secs_f32())
     }
 
     /// Extrapolates the lesser of the last two rises, so that a single jump is not a trend.
@@ -184,7 +193,8 @@ impl ShardLoad {
         let step = |age| median_ops(self.samples.iter().rev().skip(age * STEP).take(STEP)) as f32;
         let [present, middle, past] = [0, 1, 2].map(step);
         let rise = (present - middle).min(middle - past) / present.max(1.0);
-        Some(1.0 + (rise - TREND_NOISE).max(0.0) * FORECAST_HORIZON.div_duration_f32(SAMPLE_PERIOD * STEP as u32))
+        let noise = TREND_NOISE * (MIN_HOT_OPS as f32 / present.max(1.0)).sqrt().max(1.0);
+        Some(1.0 + (rise - noise).max(0.0) * FORECAST_HORIZON.div_duration_f32(SAMPLE_PERIOD * STEP as u32))
     }
 
     /// The most ops in any sample of the last `span`.

@@ -84,7 +84,7 @@ impl SplitReason {
         let has_carried_it = !load.has_risen() && load.was_at_first(|sample| sample.node_heat < COOL);
         let heat = |sample: &Sample| match has_carried_it {
             false => sample.node_heat,
-            true if sample.is_undisturbed => sample.node_busy,
+            true if sample.is_undisturbed => sample.node_utilization,
             true => 0.0,
         };
         let growth = load.growth();
@@ -170,6 +170,16 @@ mod tests {
         let mut it = Fixture::new();
         it.run(5, MIN_HOT_OPS / 2, 0.7);
         assert_eq!(reason(&it), None);
+    }
+
+    #[test]
+    fn a_small_machine_splits_by_its_stated_capacity() {
+        let mut it = Fixture::new();
+        it.world.capacity = Some(3_000);
+        it.run(5, 1_800, 0.85);
+        assert_eq!(reason(&it), None);
+        it.run(5, 2_200, 0.85);
+        assert_eq!(reason(&it), Some(SplitReason::Heat));
     }
 
     #[test]

@@ -9,7 +9,7 @@ use std::{
 
 use client::{Ask, Reply, Wait};
 use disk::Sizes;
-use ledger::{AccountId, Transfer, TransferId};
+use ledger::{AccountId, Key, Prefix, Transfer, TransferId};
 use node::Limits;
 use placement::fleet::FleetPlan;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -21,11 +21,8 @@ const SECOND: Duration = Duration::from_secs(1);
 const BOOT_TIME: Duration = Duration::from_secs(30);
 /// The scheduler keeps as many nodes as the ledger has wanted in this many seconds.
 const LINGER_SECONDS: usize = 10;
+const SEED: u64 = 1;
 const ACCOUNTS: u128 = 4_096;
-
-fn env<T: std::str::FromStr>(name: &str, default: T) -> T {
-    std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(default)
-}
 
 /// Packets cost so much that a leader is over half busy at 700 operations a second.
 fn small_machines(nodes: usize, capacity: Option<u32>) -> Shape {
@@ -36,14 +33,14 @@ fn small_machines(nodes: usize, capacity: Option<u32>) -> Shape {
         replicas: 3,
         max_depth: 10,
         policy: Policy { autoscale: false, merge_after: 8 * SECOND, ..Policy::default() },
-        memory_bytes: env("MEM", 1 << 30),
-        // As with 40 million accounts, the night keeps six nodes.
+        // As with 40 million accounts and 4 GiB, there are eight shards at least, and the night keeps six nodes.
+        memory_bytes: ACCOUNTS as u64 * 107,
         limits: Limits { capacity, gathered_accounts: ACCOUNTS as u64 * 6 / 10, ..Limits::default() },
         sizes: Sizes::default(),
         network_latency: MS / 2,
         disk_latency: MS / 2,
-        event_cost: Duration::from_micros(env("COST", 8)),
-        capacity: Capacity { packet_cost: Duration::from_micros(env("PACKET", 200)), frame_cost: Duration::from_micros(env("FRAME", 0)), ..Capacity::default() },
+        event_cost: Duration::from_micros(12),
+        capacity: Capacity { packet_cost: Duration::from_micros(150), ..Capacity::default() },
     }
 }
 
@@ -58,22 +55,27 @@ struct Cluster {
     records_call: usize,
     splits: usize,
     merges: usize,
-    moves: usize,
+    replicas_made: usize,
+    /// Without a scheduler, every node stays on.
+    has_scheduler: bool,
 }
 
 /// What a stretch of a day ended with.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Stretch {
-    /// The mean of the machines that were on or starting, and of the p99 latency, in its last five seconds.
-    machines: f32,
+    /// The machines that were on or starting, and the nodes that held a replica.
+    machines: usize,
+    in_use: usize,
+    /// Of its worst second.
     p99: Duration,
     shards: usize,
 }
 
 impl Cluster {
-    fn new(shape: Shape, seed: u64) -> Cluster {
+    /// It starts with shards of this `depth`.
+    fn new(shape: Shape, depth: u8) -> Cluster {
         let policy = Policy { autoscale: true, ..shape.policy };
-        let mut world = World::new(shape, seed, env("TRACE", 0)).unwrap();
+        let mut world = World::new(shape, SEED, 0).unwrap();
         world.run_for(2 * SECOND).unwrap();
         let currency = "PNY".parse().unwrap();
         let mut run = |asks: Vec<Ask>| {
@@ -81,8 +83,10 @@ impl Cluster {
             world.settle().unwrap();
         };
         run(vec![Ask::Issue(currency, 1_000_000_000_000.try_into().unwrap())]);
-        for prefixes in [&[""][..], &["0", "1"]] {
-            run(prefixes.iter().map(|prefix| Ask::Split(prefix.parse().unwrap())).collect());
+        for level in 0..depth {
+            let prefixes =
+                (0..1u64 << level).map(|bits| Prefix::of(Key(bits.unbounded_shl(64 - u32::from(level))), level));
+            run(prefixes.map(Ask::Split).collect());
         }
         run((1..=ACCOUNTS).map(|id| Ask::Open(id.into(), currency)).collect());
         for to in 1..=ACCOUNTS {
@@ -94,14 +98,15 @@ impl Cluster {
         world.take_notes();
         Cluster {
             world,
-            rng: SmallRng::seed_from_u64(seed),
+            rng: SmallRng::seed_from_u64(SEED),
             off: BTreeMap::new(),
             releases: Vec::new(),
             lately_wanted: VecDeque::new(),
             records_call,
             splits: 0,
             merges: 0,
-            moves: 0,
+            replicas_made: 0,
+            has_scheduler: true,
         }
     }
 
@@ -134,7 +139,7 @@ impl Cluster {
             match note {
                 Note::Handoff { handoff, stage: Stage::Released, .. } if handoff.is_split() => self.splits += 1,
                 Note::Handoff { stage: Stage::Released, .. } => self.merges += 1,
-                Note::Created { .. } => self.moves += 1,
+                Note::Created { .. } => self.replicas_made += 1,
                 _ => {}
             }
         }
@@ -175,7 +180,7 @@ impl Cluster {
             }
         }
         let spare = plan.on.saturating_sub(self.lately_wanted.iter().copied().max().unwrap_or(0));
-        for record in plan.release.iter().take(spare * env("SCHED", 1)) {
+        for record in plan.release.iter().take(spare).filter(|_| self.has_scheduler) {
             let call = self.world.ask(0, Ask::Assign(record.addr.clone(), Intent::Released)).unwrap();
             self.releases.push((Party::node_at(&record.addr), call));
         }
@@ -184,28 +189,22 @@ impl Cluster {
 
     /// The load goes evenly from one rate to the other in so many seconds.
     fn play(&mut self, seconds: u32, [from, to]: [u32; 2]) -> Stretch {
-        let mut last = Vec::new();
+        let mut stretch = Stretch::default();
         for second in 0..seconds {
             let rate = (from * (seconds - second) + to * second) / seconds;
-            let rate = rate.max(1);
             let (p99, (in_use, wanted)) = (self.second(rate), self.schedule());
-            last.push((self.machines(), p99));
+            stretch = Stretch { machines: self.machines(), in_use, p99: p99.max(stretch.p99), shards: self.shards() };
             if second % 5 == 4 {
                 let busy = self.statuses().map(|status| status.busy).fold(0.0, f32::max);
                 let (now, shards, on) = (self.world.now().as_secs(), self.shards(), self.machines());
-                let Cluster { splits, merges, moves, .. } = self;
+                let Cluster { splits, merges, replicas_made, .. } = self;
                 println!(
                     "{now:4} s {rate:6}/s  p99 {p99:7.1?}  busiest {busy:.2}  {shards:3} shards on {in_use:3} nodes, \
-                     {wanted:3} wanted, {on:3} on; {splits} splits, {merges} merges, {moves} replicas made"
+                     {wanted:3} wanted, {on:3} on; {splits} splits, {merges} merges, {replicas_made} replicas made"
                 );
             }
         }
-        let last = &last[last.len() - 5..];
-        Stretch {
-            machines: last.iter().map(|(machines, _)| *machines as f32).sum::<f32>() / 5.0,
-            p99: last.iter().map(|(_, p99)| *p99).sum::<Duration>() / 5,
-            shards: self.shards(),
-        }
+        stretch
     }
 }
 
@@ -216,16 +215,61 @@ fn pay(world: &mut World, from: AccountId, to: AccountId, amount: u64) {
 }
 
 #[test]
-fn trial() {
-    let capacity = Some(env("CAP", 0)).filter(|it| *it > 0);
-    let mut shape = small_machines(env("NODES", 24), capacity);
-    shape.policy.min_nodes = env("MIN", 0);
-    let mut cluster = Cluster::new(shape, env("SEED", 1));
-    let mut rate = 0;
-    for step in env("DAY", String::new()).split(',') {
-        let (seconds, to) = step.split_once(':').unwrap();
-        let to: u32 = to.parse().unwrap();
-        println!("{:?}", cluster.play(seconds.parse().unwrap(), [if rate == 0 { to } else { rate }, to]));
-        rate = to;
+fn machines_go_off_at_night_and_come_back_for_the_morning() {
+    let mut cluster = Cluster::new(small_machines(18, Some(400)), 3);
+    let night = cluster.play(50, [100, 100]);
+    cluster.play(40, [100, 1_800]);
+    let midday = cluster.play(20, [1_800, 1_800]);
+    assert!(night.machines <= 7 && midday.in_use > night.machines && midday.p99 < 25 * MS, "{night:?} {midday:?}");
+    cluster.world.finish(Vec::new()).unwrap();
+}
+
+#[test]
+#[ignore = "takes ten minutes"]
+fn two_days_take_under_45_percent_of_the_peaks_machines() {
+    let [night_rate, midday_rate, peak_rate] = [300, 2_700, 10_000];
+    let mut cluster = Cluster::new(small_machines(48, Some(1_000)), 3);
+    cluster.play(50, [night_rate; 2]);
+    for _ in 0..2 {
+        let stretches = [
+            cluster.play(60, [night_rate, midday_rate]),
+            cluster.play(40, [midday_rate; 2]),
+            cluster.play(80, [midday_rate, peak_rate]),
+            cluster.play(20, [peak_rate; 2]),
+            cluster.play(10, [peak_rate, midday_rate]),
+            cluster.play(100, [midday_rate; 2]),
+            cluster.play(10, [midday_rate, night_rate]),
+            cluster.play(90, [night_rate; 2]),
+        ];
+        // Four hours of rush, six of midday on each side of it, and eight of night.
+        let hours = [0, 6, 0, 4, 0, 6, 0, 8];
+        let machine_hours: usize = stretches.iter().zip(hours).map(|(it, hours)| it.machines * hours).sum();
+        let share = machine_hours as f32 / (24 * stretches[3].machines) as f32;
+        println!("{share:.3} of the peak's machines: {stretches:?}");
+        assert!(share <= 0.45 && stretches.iter().all(|it| it.p99 < 25 * MS));
     }
+    cluster.world.finish(Vec::new()).unwrap();
+}
+
+#[test]
+#[ignore = "takes three minutes"]
+fn small_machines_are_all_taken_unless_their_capacity_is_stated() {
+    let [by_heat, by_capacity] = [None, Some(12_000)].map(|capacity| {
+        let mut shape = Shape { memory_bytes: 1 << 30, ..small_machines(24, capacity) };
+        shape.capacity.frame_cost = Duration::from_micros(50);
+        let mut cluster = Cluster { has_scheduler: false, ..Cluster::new(shape, 2) };
+        cluster.play(20, [2_000; 2]);
+        cluster.play(40, [2_000, 24_000]);
+        cluster.play(10, [24_000; 2])
+    });
+    assert!(by_heat.in_use == 24 && by_capacity.in_use <= 12, "{by_heat:?} {by_capacity:?}");
+    assert!(by_capacity.p99 < by_heat.p99 * 3 / 2);
+}
+
+#[test]
+#[ignore = "takes five minutes"]
+fn the_shards_of_a_large_peak_merge_and_gather() {
+    let mut cluster = Cluster { has_scheduler: false, ..Cluster::new(small_machines(300, Some(600)), 8) };
+    let night = cluster.play(150, [200; 2]);
+    assert!(night.shards == 8 && night.in_use <= 8, "{night:?}");
 }

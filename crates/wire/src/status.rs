@@ -79,8 +79,8 @@ pub struct ReplicaStatus {
     pub unarchived: u64,
     /// Transfers and reads a second, if it leads.
     pub ops: u32,
-    /// The factor by which those are forecast to grow in the next 15 seconds.
-    pub growth: f32,
+    /// By how much those have lately changed in each second, if it has led for long enough to tell.
+    pub ops_slope: Option<f32>,
     pub handoff: Option<(Handoff, Stage)>,
 }
 

@@ -34,7 +34,7 @@ use crate::{
 };
 
 /// The hidden subcommand that calls [`work`].
-pub const WORKER_COMMAND: &str = "fleet";
+pub const WORKER_COMMAND: &str = "drill-clients";
 
 /// About a third of what one core can start and hear. At a half, its own lag had a p99 of 16 to 26 ms.
 const OPS_PER_PROCESS: f64 = 10_000.0;

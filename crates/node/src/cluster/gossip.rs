@@ -22,7 +22,10 @@ use std::{
 };
 
 use ledger::{Handoff, Prefix, Stream, Watermark};
-use rand::{Rng, seq::{IndexedRandom, IteratorRandom}};
+use rand::{
+    Rng,
+    seq::{IndexedRandom, IteratorRandom},
+};
 use routing::Routes;
 use serde::Serialize;
 use wire::{Addr, Gossip, Intent, NodeRecord, PeerMessage, Policy, Route};

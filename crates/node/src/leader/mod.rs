@@ -86,8 +86,8 @@ impl Leader {
         self.placement.load.ops()
     }
 
-    pub fn growth(&self) -> f32 {
-        self.placement.load.growth()
+    pub fn ops_slope(&self) -> Option<f32> {
+        self.placement.load.slope()
     }
 
     pub fn is_moving(&self) -> bool {

@@ -130,14 +130,14 @@ impl Node {
                 self.replicas.values_mut().for_each(|replica| replica.snapshot_finished(file, &mut self.cx))
             }
             Event::Archive(result) => self.hear_archive(result),
-            // A node that keeps callers waiting has no time to spare, however their pauses spread its work.
-            Event::Busy(_) if self.cx.callers_wait() > placement::params::SLOW_LATENCY => self.cx.load.report(1.0, self.cx.env.config.limits.capacity),
+            // A node that keeps callers waiting has no time to spare, however their pauses spread its work, and
+            // whatever its stated capacity.
+            Event::Busy(_) if self.cx.callers_wait() > placement::params::SLOW_LATENCY => {
+                self.cx.load.report(1.0, None)
+            }
             Event::Busy(share) => self.cx.load.report(share, self.cx.env.config.limits.capacity),
             Event::HttpStatus(status) => self.http = *status,
-            Event::Waited(waited) => {
-                self.cx.load.record_wait(waited);
-                self.cx.delay.record(now.elapsed, waited)
-            }
+            Event::Waited(waited) => self.cx.delay.record(now.elapsed, waited),
             Event::Health(sample) => self.cx.load.sample_health(sample, &self.cx.peers, now.elapsed),
             Event::Stop => _ = self.cx.load.stopping.get_or_insert(now.elapsed),
             Event::Failpoints(failpoints) => {

@@ -70,7 +70,7 @@ impl Replica {
             records: shard.records(),
             unarchived: shard.unarchived(),
             ops: self.leader.as_ref().map_or(0, Leader::ops),
-            growth: self.leader.as_ref().map_or(1.0, Leader::growth),
+            ops_slope: self.leader.as_ref().and_then(Leader::ops_slope),
             handoff: giving.or(shard.taking().map(|taking| (taking.handoff(), Stage::Copying))),
         }
     }

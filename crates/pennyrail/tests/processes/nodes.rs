@@ -91,6 +91,63 @@ fn a_node_is_drained_and_removed_without_a_failed_payment() {
 }
 
 #[test]
+fn a_released_node_is_stopped_unmissed_and_serves_again_when_it_returns() {
+    let mut bench = Bench::start(6);
+    under_load(&mut bench, |bench| {
+        let fleet = |bench: &Bench| request(bench, "GET", "/v1/fleet", Value::Null).1;
+        let advice = eventually(|| Some(fleet(bench)).filter(|fleet| fleet["on"] == 6 && fleet["in_use"] == 3));
+        // The second node is the one that is asked, so it stays on.
+        let mut spare = advice["release"].as_array().unwrap().iter().map(|name| name.as_str().unwrap());
+        let name = spare.find(|name| *name != "n2").unwrap();
+        let node = name[1..].parse::<usize>().unwrap() - 1;
+        assert_eq!(request(bench, "POST", "/v1/nodes/n1/release", Value::Null).0, 409);
+        assert!(command(bench, &["release", name]).status.success());
+        bench.cluster.nodes[node].kill();
+
+        await_state(bench, name, "released");
+        assert_eq!(request(bench, "POST", &format!("/v1/nodes/{name}/release"), Value::Null).0, 200);
+        assert_eq!(request(bench, "PATCH", "/v1/policy", json!({"min_nodes": 6})).0, 200);
+        eventually(|| (fleet(bench)["start"] == json!([name])).then_some(()));
+        let findings = request(bench, "GET", "/v1/status", Value::Null).1["findings"].to_string();
+        assert!(!findings.contains(name), "{findings}");
+
+        bench.cluster.nodes[node].start().unwrap();
+        await_state(bench, name, "idle");
+        bench.cluster.split_to(4, TEST_TIMEOUT).unwrap();
+        await_state(bench, name, "serving");
+    });
+}
+
+#[test]
+#[ignore = "needs Python"]
+fn the_example_scheduler_stops_a_node_once_it_is_released_and_starts_it_when_it_is_wanted() {
+    let (mut bench, orders) = (Bench::start(6), tempfile::tempdir().unwrap());
+    let mut python = std::process::Command::new("python3");
+    python.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/scheduler.py"));
+    python.args(["--stop", "touch stop-{}", "--start", "touch start-{}", "--keep", "n2", "--linger", "1"]);
+    python.arg(&bench.cluster.nodes[1].http).env("PENNYRAIL_TOKEN", bench.cluster.admin.secret().reveal());
+    let mut scheduler = python.current_dir(&orders).spawn().unwrap();
+
+    let checked = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+        let told = |verb| Vec::from_iter((0..6).filter(|n| orders.path().join(format!("{verb}-n{}", n + 1)).exists()));
+        let stopped = eventually(|| Some(told("stop")).filter(|nodes| nodes.len() == 2));
+        for &node in &stopped {
+            await_state(&bench, &format!("n{}", node + 1), "released");
+            bench.cluster.nodes[node].kill();
+        }
+        assert!(told("start").is_empty());
+
+        assert_eq!(request(&bench, "PATCH", "/v1/policy", json!({"min_nodes": 6})).0, 200);
+        eventually(|| (told("start") == stopped).then_some(()));
+        stopped.iter().for_each(|&node| bench.cluster.nodes[node].start().unwrap());
+        eventually(|| (request(&bench, "GET", "/v1/fleet", Value::Null).1["on"] == 6).then_some(()));
+        assert_eq!(told("stop"), stopped);
+    }));
+    scheduler.kill().and_then(|()| scheduler.wait()).unwrap();
+    checked.unwrap();
+}
+
+#[test]
 fn every_node_restarts_in_turn_without_a_failed_payment() {
     let mut bench = Bench::start(4);
     bench.cluster.split_to(4, TEST_TIMEOUT).unwrap();

@@ -132,7 +132,7 @@ impl World {
             Reply::Settled(Ok(())) => Path::Settled,
             Reply::Begun(Err(Error::Conflict(_))) => Path::HandoffRefused,
             Reply::Trusted(Ok(1..)) => Path::OperatorTrusted,
-            Reply::NodeRecords(Ok(_)) => return Ok(()),
+            Reply::NodeRecords(Ok(_)) | Reply::Status(Ok(_)) => return Ok(()),
             Reply::Read(Ok(_)) | Reply::Opened(Ok(_) | Err(Error::Conflict(_))) | Reply::Trusted(Ok(_)) => {
                 return Ok(());
             }

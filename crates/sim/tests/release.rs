@@ -1,0 +1,160 @@
+//! Nodes that agree to be switched off, are stopped, and come back.
+
+use std::time::Duration;
+
+use client::{Ask, Reply};
+use disk::Sizes;
+use ledger::Prefix;
+use node::Limits;
+use sim::{Capacity, Fault, FaultId, Party, Shape, World};
+use wire::{Intent, Policy};
+
+const MS: Duration = Duration::from_millis(1);
+const SECOND: Duration = Duration::from_secs(1);
+
+/// One shard, on three of the nodes.
+fn cluster(nodes: usize, seed: u64) -> World {
+    let shape = Shape {
+        nodes,
+        machines: nodes,
+        clients: 1,
+        replicas: 3,
+        max_depth: 4,
+        policy: Policy { autoscale: false, ..Policy::default() },
+        memory_bytes: 1 << 30,
+        limits: Limits::default(),
+        sizes: Sizes::default(),
+        network_latency: MS / 2,
+        disk_latency: MS / 2,
+        event_cost: Duration::from_micros(2),
+        capacity: Capacity::default(),
+    };
+    let mut world = World::new(shape, seed, 0).unwrap();
+    world.run_for(3 * SECOND).unwrap();
+    world
+}
+
+fn idle(world: &World) -> Vec<usize> {
+    world.nodes().filter(|node| world.replicas(*node).is_empty()).collect()
+}
+
+fn assign(world: &mut World, node: usize, intent: Intent) -> usize {
+    world.ask(0, Ask::Assign(Party::Node(node).addr(), intent)).unwrap()
+}
+
+/// The client has every node for a seed, and most are off. It turns first to the one that it heard last.
+fn hear_from(world: &mut World, node: usize) {
+    world.ask(0, Ask::Status(Some(Party::Node(node).addr()))).unwrap();
+    world.run_for(10 * MS).unwrap();
+}
+
+fn is_done(world: &World, call: usize) -> bool {
+    matches!(world.calls()[call].reply, Some((_, Reply::Done(Ok(())))))
+}
+
+fn power_off(world: &mut World, node: usize) -> FaultId {
+    world.inject(Fault::Crash { node, loses_power: true, damage: None }).unwrap()
+}
+
+/// Cuts the node's power at the very step at which it has agreed.
+fn release(world: &mut World, node: usize) -> FaultId {
+    let (call, deadline) = (assign(world, node, Intent::Released), world.now() + SECOND);
+    while !is_done(world, call) {
+        assert!(world.step(deadline).unwrap(), "n{node} does not agree");
+    }
+    power_off(world, node)
+}
+
+#[test]
+fn a_node_that_is_chosen_as_it_is_released_either_refuses_or_stays_empty() {
+    let (mut agreed_too_late, mut refused) = (0, 0);
+    for seed in 0..48 {
+        let mut world = cluster(6, seed);
+        world.ask(0, Ask::Split(Prefix::ROOT)).unwrap();
+        world.run_for(MS / 2 * (seed as u32 / 3)).unwrap();
+        let asked = idle(&world).into_iter().take(1 + seed as usize % 3);
+        let calls = Vec::from_iter(asked.map(|node| (node, assign(&mut world, node, Intent::Released))));
+        world.run_for(200 * MS).unwrap();
+        for (node, call) in calls {
+            if is_done(&world, call) {
+                assert_eq!(world.replicas(node), [], "seed {seed}: n{node} agreed to be stopped");
+                let held = Vec::from_iter(world.nodes().flat_map(|other| world.replicas(other)));
+                let mut members = held.iter().flat_map(|replica| replica.roster.members());
+                agreed_too_late += usize::from(members.any(|member| Party::node_at(&member.addr) == node));
+                power_off(&mut world, node);
+            } else {
+                refused += 1;
+            }
+        }
+
+        // A group that was promised a released node has been given another, or its split has been given up.
+        world.run_for(20 * SECOND).unwrap();
+        for replica in world.nodes().flat_map(|node| world.replicas(node)) {
+            let running = replica.roster.voters.iter().filter(|it| world.is_running(Party::node_at(&it.addr)));
+            assert_eq!((running.count(), replica.handoff), (3, None), "seed {seed}: {replica:?}");
+        }
+        world.finish(Vec::new()).unwrap();
+    }
+    assert!(agreed_too_late > 0 && refused > 0, "the race was not met: {agreed_too_late}, {refused}");
+}
+
+#[test]
+fn nobody_writes_to_a_released_node_even_to_place_a_split_or_a_repair() {
+    let mut world = cluster(12, 1);
+    let released = idle(&world).split_off(2);
+    released.iter().for_each(|node| _ = release(&mut world, *node));
+    world.run_for(SECOND).unwrap();
+    world.count_traffic();
+    world.ask(0, Ask::Split(Prefix::ROOT)).unwrap();
+    world.run_for(SECOND).unwrap();
+    power_off(&mut world, 0);
+    world.run_for(15 * SECOND).unwrap();
+
+    let running = Vec::from_iter(world.nodes().filter(|node| world.is_running(*node)));
+    assert_eq!(running.iter().map(|node| world.replicas(*node).len()).sum::<usize>(), 6);
+    for node in running {
+        let peers = &world.traffic(node).unwrap()["all"].peers;
+        assert!(released.iter().all(|off| !peers.contains(off)), "n{node} wrote to {peers:?}");
+    }
+}
+
+#[test]
+fn a_node_comes_back_although_every_node_that_it_knew_to_be_on_is_off() {
+    let mut world = cluster(96, 1);
+    let (mut spare, first) = (idle(&world), Vec::from_iter(world.nodes().filter(|n| !world.replicas(*n).is_empty())));
+    let (sleeper, heirs) = (spare.pop().unwrap(), spare.split_off(spare.len() - 3));
+    spare.iter().for_each(|node| _ = release(&mut world, *node));
+    let heirs_off = Vec::from_iter(heirs.iter().map(|node| release(&mut world, *node)));
+    world.run_for(3 * SECOND).unwrap();
+    let sleeper_off = release(&mut world, sleeper);
+
+    heirs_off.into_iter().for_each(|fault| world.heal(fault).unwrap());
+    world.run_for(5 * SECOND).unwrap();
+    for &node in &first {
+        hear_from(&mut world, heirs[0]);
+        assign(&mut world, node, Intent::Drain);
+        world.run_for(3 * SECOND).unwrap();
+        assert_eq!(world.replicas(node), []);
+        power_off(&mut world, node);
+    }
+
+    world.heal(sleeper_off).unwrap();
+    world.run_for(5 * SECOND).unwrap();
+    hear_from(&mut world, heirs[0]);
+    world.ask(0, Ask::Split(Prefix::ROOT)).unwrap();
+    world.run_for(3 * SECOND).unwrap();
+    assert_eq!(world.replicas(sleeper).len(), 1);
+}
+
+#[test]
+fn a_node_with_a_replica_refuses_and_no_order_undoes_a_release() {
+    let mut world = cluster(4, 1);
+    let spare = idle(&world)[0];
+    for (node, intent, expected) in
+        [(0, Intent::Released, false), (spare, Intent::Released, true), (spare, Intent::Serve, false)]
+    {
+        let call = assign(&mut world, node, intent);
+        world.run_for(SECOND).unwrap();
+        assert_eq!(is_done(&world, call), expected, "n{node}: {intent:?}");
+    }
+}
