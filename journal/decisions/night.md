@@ -45,7 +45,10 @@ load. Released nodes lose power, and take 30 s to start. The day is weighted as 
 
 | machines on | night | morning, 27% of the peak | rush | afternoon | share of the peak's, held throughout |
 | --- | --- | --- | --- | --- | --- |
-| simulator | 6 | 9 | 36 | 10 | **35%** |
+| simulator, first day | 6 | 9 | 33 | 10 | **37%** |
+| simulator, second day | 6 | 10 | 33 | 7 | **36%** |
+
+Every payment was answered and checked, and no second had a p99 over 10 ms.
 
 ## The shape of a large run
 
