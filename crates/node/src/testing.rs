@@ -1,11 +1,28 @@
 //! A node for unit tests.
 
 use ledger::HashSecret;
-use wire::{Boot, DiskId};
+use wire::{Boot, ClusterConfig, ClusterId, Condition, DiskId, Packet, PeerMessage};
 
 use crate::{Config, Damaged, Identity, Limits, Node, Now, Recovery, Replay};
 
 pub const IDENTITY: Identity = Identity { disk: DiskId(0), boot: Boot(0) };
+pub const CLUSTER: ClusterConfig = ClusterConfig { cluster: ClusterId(1), replicas: 3, max_depth: 8 };
+
+/// From a healthy and idle node of [`CLUSTER`].
+pub fn packet(messages: Vec<PeerMessage>) -> Packet {
+    Packet {
+        cluster: Some(CLUSTER.cluster),
+        clock: Now::default().wall,
+        leader_load: 0,
+        condition: Condition::Fit,
+        queueing_ms: 0,
+        health: Default::default(),
+        reaches_archive: true,
+        cut: 0,
+        tokens: Default::default(),
+        messages,
+    }
+}
 
 pub fn config(name: &str) -> Config {
     let (name, addr, machine) = (name.into(), name.into(), name.into());

@@ -158,7 +158,7 @@ impl Tokens {
 
 #[cfg(test)]
 mod tests {
-    use wire::{Grant, Op, Packet, Request};
+    use wire::{Grant, Op, Request};
 
     use super::*;
     use crate::{ClientId, Config, Event, Limits, LogWrite, Node, Now, Recovery, testing};
@@ -215,22 +215,10 @@ mod tests {
 
     #[test]
     fn a_node_that_restarts_still_names_the_newcomer_that_had_its_tokens() {
-        let cluster_config = wire::ClusterConfig { cluster: wire::ClusterId(1), replicas: 3, max_depth: 8 };
         let (mut disk, config) = (Recovery::default(), Config { seeds: vec!["n2".into()], ..testing::config("n1") });
         let mut node = testing::start(config.clone(), Recovery::default()).unwrap();
-        let packet = |message| Packet {
-            cluster: Some(cluster_config.cluster),
-            clock: Now::default().wall,
-            leader_load: 0,
-            health: Default::default(),
-            condition: wire::Condition::Fit,
-            queueing_ms: 0,
-            reaches_archive: true,
-            cut: 0,
-            tokens: TokensVersion::default(),
-            messages: vec![message],
-        };
-        node.handle(Now::default(), Event::Packet("n2".into(), packet(PeerMessage::Welcome(cluster_config))));
+        let packet = |message| testing::packet(vec![message]);
+        node.handle(Now::default(), Event::Packet("n2".into(), packet(PeerMessage::Welcome(testing::CLUSTER))));
         turn(&mut node, &mut disk);
 
         node.handle(

@@ -178,7 +178,30 @@ fn gaps(prefix: Prefix, covered: &[Prefix]) -> Vec<Prefix> {
 
 #[cfg(test)]
 mod tests {
+    use wire::{Envelope, Packet, Payload, PeerMessage, Response};
+
     use super::*;
+    use crate::{Config, Effect, Event, Now, Recovery, testing};
+
+    /// Other packets spread the number so fast that the simulator's seeds do not notice when a forwarder drops it.
+    #[test]
+    fn a_forwarded_message_leaves_with_the_cut_that_it_came_with() {
+        let config = Config { seeds: vec!["n1".into()], ..testing::config("n2") };
+        let mut node = testing::start(config, Recovery::default()).unwrap();
+        let welcome = testing::packet(vec![PeerMessage::Welcome(testing::CLUSTER)]);
+        node.handle(Now::default(), Event::Packet("n1".into(), welcome));
+        node.turn(Now::default());
+
+        let envelope = Envelope::new("n1".into(), "n3".into(), Payload::Response(Response::new(1, Answer::Done)));
+        let packet = Packet { cut: 7, ..testing::packet(vec![PeerMessage::Forward(envelope)]) };
+        let now = Now { elapsed: node.next_turn(), ..Now::default() };
+        node.handle(now, Event::Packet("n1".into(), packet));
+        let onward = node.turn(now).find_map(|effect| match effect {
+            Effect::Send(to, packet) if to.as_str() == "n3" => Some(packet),
+            _ => None,
+        });
+        assert_eq!(onward.map(|packet| packet.cut), Some(7));
+    }
 
     #[test]
     fn gaps_are_the_fewest_prefixes_that_complete_the_key_space() {

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
-use wire::{Boot, ClusterConfig, ClusterId, DiskId, Member, Packet};
+use wire::{Boot, ClusterConfig, ClusterId, DiskId, Member};
 
 use crate::{Config, Effect, consensus::*, env::wal::Wal, testing};
 
@@ -244,19 +244,7 @@ impl Group {
         if consensus.is_due_vouching() {
             consensus.vouch(env);
         }
-        let clock = Default::default();
-        env.output.flush(|messages| Packet {
-            cluster: None,
-            clock,
-            leader_load: 0,
-            queueing_ms: 0,
-            health: Default::default(),
-            reaches_archive: false,
-            cut: 0,
-            tokens: <_>::default(),
-            condition: wire::Condition::Fit,
-            messages,
-        });
+        env.output.flush(testing::packet);
         for effect in env.output.effects.drain(..) {
             let Effect::Send(_, packet) = effect else { continue };
             for message in packet.messages {
