@@ -55,6 +55,7 @@ Older entries also use these words:
 - [monitoring.md](decisions/monitoring.md): seeing a whole cluster from any node, at a bounded cost.
 - [security.md](decisions/security.md): tokens that need no leader, and TLS for 120,000 connections.
 - [fair-shares.md](decisions/fair-shares.md): how one token stopped the others, and the one rule that divides every queue.
+- [http-tier.md](decisions/http-tier.md): a drill over HTTP, and what a request costs the node.
 - [placement.md](decisions/placement.md): draining, gathering at night, how a node knows what it can carry, and the race at dusk.
 - [night.md](decisions/night.md): how machines are released, and how many small ones a load needs.
 - [copysets.md](decisions/copysets.md): two partners for each node, and even leads with no coordinator.

@@ -19,6 +19,8 @@ without credentials. Builds shared its 32 cores, with a load average of 50 to 10
 - **`--memory` does not bound the process.** The nodes held 140 to 240 MiB. The 507 also takes 5 s to come, since the node retries first.
 - **Status says nothing of a missing or misnamed archive file**, though the keys in it get 503 until it is restored. Only the log names it.
 
+Since then the 507 comes at once, and status names a file that an old key needs (`archive_file_lost`). For the lost connections, see [the cost of HTTP](../decisions/http-tier.md#stopping).
+
 ## The outside check
 
 One whole run with seed 1, unchanged, had 1,031,816 attempts at a transfer and 871 splits and merges. **Every promise about money held, and it failed on time.**

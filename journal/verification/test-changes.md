@@ -637,6 +637,8 @@ Made by somebody who wrote none of these changes, by reading their diffs.
 ## HTTP
 
 No existing fault test was loosened. The test of `out_of_memory` now also bounds how long the 507 takes.
+The new HTTP clients of the drill were changed after a run with them had failed on progress: a timeout now fires only after waiting answers have been read.
+No limit, rate or rule changed. See [the cost of HTTP](../decisions/http-tier.md#a-load-over-http). **That has not been checked by anyone else.**
 
 ## The check of the speed work
 
