@@ -4,7 +4,7 @@
 through 1,303 splits and merges and 86 faults, with TLS and tokens. They repeat the two seeds that broke promises [11](#a-dead-node-that-was-replaced-late) and [12](#a-node-that-restarted-in-a-flood) on `4726587`, and follow the fixes for both.
 Each was run once, and the check was not changed. [Promise 17 is barely tested, and more was not tried](#not-tried). No run in [the table](#the-runs) gave a wrong answer about money, and [every failure is below](#what-failed).
 
-A later run, on `0a8f5f4` and a shared disk, [kept the money right and failed on time](attacks-replayed.md#the-outside-check).
+[The second round](independent-check-round-2.md) checks later commits. A run on `0a8f5f4` and a shared disk, [kept the money right and failed on time](attacks-replayed.md#the-outside-check).
 
 **No fresh seed, and nothing on separate machines, was run on `905b9b6`.** The last commit for each attack was:
 
