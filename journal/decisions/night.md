@@ -52,12 +52,16 @@ Every payment was answered and checked, and no second had a p99 over 10 ms.
 
 ## The shape of a large run
 
-A million transfers a second on 900 nodes is beyond the simulator, so we ran two parts of it, with a capacity of 600, and memory that holds the night to eight shards on six nodes.
+A million transfers a second on 900 nodes is beyond the simulator, so we ran parts of it, with a capacity of 600 unless stated, and memory that holds the night to eight shards on six nodes.
 
 | run | what happened |
 | --- | --- |
 | 96 nodes, 200 to 18,000 a second in 60 s, and down in 10 | 66 shards at the peak, and 8 on 6 nodes 70 s after the fall. No second that we looked at had a p99 over 10 ms. |
 | 300 nodes, from 256 shards with almost no load | 200 merges in 35 s, and 8 shards on 6 nodes after 110 s, with a `merge_after` of 8 s. 166 replicas moved on the way. |
+| 48 nodes that a frame costs 300 µs, with a capacity of 2,000, from 500 to 24,000 a second in 30 s | 33 shards at the peak. Leaders were 92 to 98% busy, and no second that we looked at had a p99 over 11 ms. |
+| 96 nodes with no stated capacity and 300 µs a packet, from 64 shards at 2,000 a second | 8 shards after 65 s, but on 14 nodes. |
+
+These shards hold a few hundred accounts, so their copies take no time. The runs say nothing of whether real copies keep up with a rise.
 
 ## Wrong guesses
 

@@ -138,6 +138,7 @@ fn a_node_comes_back_although_every_node_that_it_knew_to_be_on_is_off() {
         power_off(&mut world, node);
     }
 
+    world.set_seeds(&first);
     world.heal(sleeper_off).unwrap();
     world.run_for(5 * SECOND).unwrap();
     hear_from(&mut world, heirs[0]);

@@ -183,7 +183,7 @@ impl World {
         Config {
             name: addr.as_str().into(),
             machine: format!("m{}", node % self.shape.machines).into(),
-            seeds: self.addrs.iter().filter(|seed| **seed != addr).cloned().collect(),
+            seeds: self.seeds.iter().filter(|seed| **seed != addr).cloned().collect(),
             addr,
             memory_bytes: self.shape.memory_bytes,
             entropy,

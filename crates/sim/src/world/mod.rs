@@ -78,6 +78,8 @@ pub struct World {
     shape: Shape,
     rng: SmallRng,
     addrs: Vec<Addr>,
+    /// What a node is given to join through when it starts.
+    seeds: Vec<Addr>,
     hosts: Vec<Host>,
     clients: Vec<Client>,
     /// When each client must next be ticked, by client and in order of time.
@@ -116,6 +118,7 @@ impl World {
                 (0..shape.clients).map(|it| (Duration::MAX, it)).collect(),
             ),
             network: Network::new(shape.network_latency, shape.capacity.link_bandwidth, SmallRng::from_rng(&mut rng)),
+            seeds: addrs.clone(),
             addrs,
             archive: archive::Files::new(),
             archive_pipe: Pipe::default(),
@@ -202,6 +205,11 @@ impl World {
             _ => None,
         });
         servers.last()
+    }
+
+    /// Nodes that start from now on are told to join only through these, and not through all.
+    pub fn set_seeds(&mut self, nodes: &[usize]) {
+        self.seeds = nodes.iter().map(|&node| self.addrs[node].clone()).collect();
     }
 
     pub fn shape(&self) -> &Shape {
