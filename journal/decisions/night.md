@@ -50,6 +50,16 @@ load. Released nodes lose power, and take 30 s to start. The day is weighted as 
 
 Every payment was answered and checked, and no second had a p99 over 10 ms.
 
+`scenarios/two-days.toml` plays two days on 24 real processes, which are killed when released. At `--scale 0.05`, with a load average of 60 to 100 on 32 cores, it **passed**:
+all 1,341,137 transfers committed, through 30 splits and 31 merges, and the longest gap was 25 ms.
+
+| machines on | night | end of midday | end of the rush | share | with midday's mean and the rush's most |
+| --- | --- | --- | --- | --- | --- |
+| first day | 4 | 7 | 18 | 44% | **50%** |
+| second day | 4 | 4 | 19 | 34% | **47%** |
+
+Its midday lasts 40 s, so most of it still has the machines that the morning's forecast asked for. The drill therefore does not settle the 45%.
+
 ## The shape of a large run
 
 A million transfers a second on 900 nodes is beyond the simulator, so we ran parts of it, with a capacity of 600 unless stated, and memory that holds the night to eight shards on six nodes.
@@ -75,4 +85,5 @@ These shards hold a few hundred accounts, so their copies take no time. The runs
 
 - At midday one pair of shards merged and split again about every 35 s. A merge looks at the two shards' heat, and not at what else the receiver's node carries.
 - Replicas gather while their shards still have merges ahead, so some are moved for nothing.
+- With a `split_above`, a split does not wait for a cool node, and nothing moves a shard to a machine that arrives later. In the drill, 16 shards were on 10 nodes while 19 were on.
 - No real small machine has run any of this.
