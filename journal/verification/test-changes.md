@@ -638,7 +638,7 @@ Made by somebody who wrote none of these changes, by reading their diffs.
 
 No existing fault test was loosened. The test of `out_of_memory` now also bounds how long the 507 takes.
 The new HTTP clients of the drill were changed after a run with them had failed on progress: a timeout now fires only after waiting answers have been read.
-No limit, rate or rule changed. See [the cost of HTTP](../decisions/http-tier.md#a-load-over-http). **That has not been checked by anyone else.**
+No limit, rate or rule changed. See [the cost of HTTP](../decisions/http-tier.md#a-load-over-http), and [the check](#the-check-of-the-speed-work).
 
 ## The check of the speed work
 
@@ -667,6 +667,8 @@ wrote none of them. It was by reading the diffs and by planting bugs. **Three sc
 | `nodes/swamped-in-a-full-cluster` | Yes. It changed twice, the first time unlisted, and is back to what it was. |
 | `overload/credits-keep-up-with-a-flood` | Stricter. Its consumer is slower, and its expected output is the same. |
 | Two new tests of `sim/tests/crowd.rs` were eased | **No**, as their author says. **It stands:** the steeper dusk and the larger crowd still fail. |
+| The drill's HTTP clients read what has arrived before a timeout fires | Yes. The clients were wrong to drop answers that had come. A timeout fires one pass later, and the judge's limits are the same. |
+| Not listed: the simulator accepts answers to `NodeRecords` and `Status`, and can give a node fewer seeds | Yes. Only the new tests of released nodes use either. |
 | Not listed: the pinned digest of a snapshot changed | Yes. The version of the files rose with it. |
 | The outside check's four changes | Yes. Without the new flags and faults, each rule, rate and limit works out to what it was. |
 

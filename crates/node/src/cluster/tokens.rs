@@ -10,6 +10,7 @@
 //! A node sends its tokens only to nodes whose addresses it has synced to disk, and it returns all of those addresses
 //! to a caller who changes a token. By repeating the change at each node named, the caller reaches every node that may
 //! have the token, or learns which one does not answer. The list is left out if the caller already has the same one.
+//! Released nodes are the exception: they are sent tokens, and are not named, since they are expected to be off.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
