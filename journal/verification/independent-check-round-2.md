@@ -1,7 +1,7 @@
 # The check from outside, second round
 
-**The commits checked are `29c2ac1`, `fcad82e` and, last, `55b8b0a`. No run gave a wrong answer about money**, in 3.6 million attempts at a transfer and
-1.1 million reads, through 3,070 splits and merges and 158 faults. **Seven runs of nine broke some other promise.** [Three defects](#defects) are the ledger's,
+**The commits checked are `29c2ac1`, `fcad82e`, `55b8b0a` and, last, `4c593a0`. No run gave a wrong answer about money**, in 5.0 million attempts at a transfer and
+1.5 million reads, through 4,191 splits and merges and 219 faults. **Twelve runs of fourteen broke some other promise**, and so did [all five on the last commit](#the-last-commit). [Three defects](#defects) are the ledger's,
 whatever the machine. [The other failures](#failures-on-a-crowded-machine) are of time, on a machine with up to five runnable threads to a core, and are owed again on a quiet one.
 None of these commits is the round's last.
 
@@ -10,7 +10,7 @@ and [test-changes.md](test-changes.md#the-outside-check-tries-this-rounds-promis
 
 ## Each promise
 
-Numbered as in [guarantees.md](../../docs/concepts/guarantees.md). The counts are for all nine runs together, and leave out the 148 blows of three storms.
+Numbered as in [guarantees.md](../../docs/concepts/guarantees.md). The counts are for the nine runs before `4c593a0`, as are the verdicts, and leave out the 148 blows of three storms.
 Every operation was judged, but a flood's only in sum. The letters lead to [what failed](#defects).
 
 | | how it was attacked and judged | verdict |
@@ -73,10 +73,23 @@ The load is a likely part of each cause, and is not proved to be.
 
 In seed 21 on `29c2ac1`, none of the 3,000 connections was answered. That was the check's own fault, and [it was replaced](test-changes.md#the-outside-check-tries-this-rounds-promises).
 
+## The last commit
+
+On `4c593a0` five seeds ran at once, in 370 s, with their folders on the shared disk. They made 1,367,006 attempts and 390,167 reads, through 1,121 handoffs and 61 faults.
+The load average rose from 26 to 136, and no sync of the probe took over 73 ms. Every answer about money was right. Late keys and top-ups kept their outcomes, and `/readyz` and the drains held.
+
+| seed | what failed |
+| --- | --- |
+| 21 | A, with 6,431 refusals and a stall of 4.3 s. D, for about 9 s of the stampede, and 17 late reads during the pipelining. Some 55 calls were late or unanswered from 04:32:45. A node that stuttered still held a replica after 35 s, a limit which is the check's own: the documents say only that the move begins after 20 |
+| 22 | G: a node that the check had not slowed was named slow, so one calm was never `ok` |
+| 23 | D, for about 9 s of the stampede. H, once, at 2.3 s. Service returned in time after the flood, so E did not recur |
+| 24 | With no fault in force, four prefixes stalled for up to 1.9 s, 258 calls were late, and one audit got 503, which breaks promises 8 and 5. That was at 04:32:47, when seed 21 was also late and the probes themselves woke 0.3 s late. G, once |
+| 26 | A, with 1,489 refusals, at a load average of 26 to 49 |
+
 ## The runs
 
 Each was run once on each commit named, on a release build with TLS, on one machine of 32 cores that builds and other tests were also using.
-Seed 1 kept its folders on the shared disk. The others kept them in memory, so they say nothing of real syncs. The sync times are of a 4 KiB write to the shared disk, five times a second.
+Of those in this table, seed 1 kept its folders on the shared disk. The others kept them in memory, so they say nothing of real syncs. The sync times are of a 4 KiB write to the shared disk, five times a second.
 
 | ledger | seed | faults | attempts | reads | handoffs | load average | sync p99, max | broken |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -95,8 +108,8 @@ That fits the earlier failure's likely cause, and does not prove it.
 
 ## Repeating them
 
-All of these seeds but 24 have failed, so their faults must stay as they are. Each run has a network namespace of its own. Seeds 21 to 26 took 3 to 5 cores
-or fewer each, so they can run together. Here they took 6, 3.5, 4, 4 and 1.5 minutes, and seed 1 took 17.
+All of these seeds have failed, so their faults must stay as they are. Each run has a network namespace of its own. Seeds 21 to 26 took 3 to 5 cores
+or fewer each, so they can run together. Together, on the crowded machine, they took 370, 263, 279, 276 and 95 s. Seed 1 took 17 minutes.
 
 ```sh
 cargo build --release
