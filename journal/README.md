@@ -81,6 +81,7 @@ Older entries also use these words:
 - [baseline.md](measurements/baseline.md): the first complete version, which later ones are measured against.
 - [earlier-builds.md](measurements/earlier-builds.md): every headline run of earlier builds, side by side.
 - [small-machines.md](measurements/small-machines.md): the day on machines of 2 cores: 32 carry the rush, and miss two to four of the six aims for its waits.
+- [many-small-machines.md](measurements/many-small-machines.md): 64 and 120 machines against the same machines as ledgers of 8.
 - [scenarios.md](measurements/scenarios.md): every scenario at full size.
 - [long-run.md](measurements/long-run.md): half an hour, and what stayed flat.
 - [overload.md](measurements/overload.md): what happens under more load than a cluster can take.
