@@ -62,6 +62,24 @@ ahead from the start, or for over ten minutes, their date is admitted for ten mi
 
 A key that had paid was also refused as `id_in_future` once the clocks were right. Now only a new key is.
 
+### A restart near a step
+
+The [independent check](../verification/independent-check-round-2.md#defects) restarted a node 3 seconds before every clock went a day behind. That node
+trusted no time yet, so it came to trust the wrong one, and its shards refused rightly dated keys. A node that started during the step would have done the same.
+
+| option | verdict |
+| --- | --- |
+| Stop refusing keys from the future, since spans keep them apart. | Any caller could then scatter future dates and close the gap that holds the present, with no clock fault at all. |
+| Trust the first median at once. | It does nothing for a start during the step, and brings back the second fault above. |
+| Keep the trusted time on disk. | The monotonic clock does not survive a reboot, and a new node has no disk. |
+| Send the trusted time in every packet, and let a starting node take the median of its peers'. | Chosen. It needs no new timer or threshold, and adds 7 bytes to a packet. |
+
+The node still waits for 3 steady seconds before it trusts what it inherits, so that one delayed packet cannot fix its time for ten minutes. Meanwhile it admits keys
+up to its peers' trusted time. It counts the ten minutes of a step from its own start, so it can follow a lasting step up to ten minutes after its peers.
+If no peer has a trusted time, nothing can tell that the clocks have stepped: that is [a known limit](../../docs/concepts/guarantees.md#others).
+The script `clocks/restart-around-a-step-back` fails without the fix. The check's own reproduction (seed 26, unchanged, load average about 65) had 1,011 undocumented errors
+and broke promises 7, 8 and 11 before the fix, and broke nothing after it.
+
 ## What else takes a date
 
 | what | under a wrong clock |

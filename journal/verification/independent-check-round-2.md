@@ -51,6 +51,7 @@ None was known to be mended when this was written.
 **A. A node that has just restarted refuses rightly dated keys if all clocks then step back.** [history.md](../../docs/concepts/history.md#wrong-clocks) says that such keys are
 accepted for ten minutes. With a node restarted 3 s before every clock went a day behind, payments got `id_in_future` for as long as the fault lasted: 5,047 answers on `29c2ac1`, and 12,817 on `55b8b0a`.
 Afterwards the status called that node's clock wrong, though it was right, until the run ended. In seed 21 the node had started with a wrong clock. Seed 26 is a control with a plain kill, and fails alike.
+It has [since been mended](../decisions/wrong-clocks.md#a-restart-near-a-step). The author of the fix, not of this check, ran seed 26 again, and it passed.
 
 **B. An acknowledged drain was lost with the node's disk.** [scale.md](../../docs/guides/scale.md#adding-and-removing) says that a drain survives that. In seed 1, n4 answered 202 to a drain of n2, which was
 killed and wiped at once. It came back undrained, and took replicas. It looks like a race: three more tries, in seed 24, held.

@@ -18,6 +18,7 @@ pub fn packet(messages: Vec<PeerMessage>) -> Packet {
         queueing_ms: 0,
         health: Default::default(),
         reaches_archive: true,
+        trusted_time: None,
         cut: 0,
         tokens: Default::default(),
         messages,

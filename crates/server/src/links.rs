@@ -342,6 +342,7 @@ mod tests {
             queueing_ms: 0,
             health: Default::default(),
             reaches_archive: true,
+            trusted_time: None,
             cut: 0,
             condition,
             tokens,

@@ -18,6 +18,8 @@ pub struct Packet {
     pub cluster: Option<ClusterId>,
     /// The sender's wall clock. Nodes go by the median, so that one wrong clock costs nothing.
     pub clock: Timestamp,
+    /// The time that the sender has kept through any recent step of the clocks. None if it has only just started.
+    pub trusted_time: Option<Timestamp>,
     /// The load of the shards that the sender leads, as in [`NodeCapacity`](crate::NodeCapacity).
     pub leader_load: u32,
     pub condition: Condition,

@@ -4,6 +4,7 @@
 //! its own wall clock and its peers'. One bad time server can step most clocks at once, so the node also keeps
 //! a *trusted* time on its monotonic clock, which follows a step of the median only once that has lasted ten minutes.
 //! Until then ids are admitted up to the later of the two, and a step that is undone leaves no trace.
+//! A node that starts cannot know of such a step, so it inherits the trusted time from its peers if any has one.
 //!
 //! Every clock is held as its *origin*: what it would have read when this run's `elapsed` was zero.
 
@@ -28,9 +29,17 @@ pub(crate) struct ClusterClock {
     trust: Trust,
 }
 
+/// The origins of a peer's wall clock and of its trusted time.
+#[derive(Clone, Copy)]
+pub(crate) struct PeerClock {
+    pub wall: Timestamp,
+    pub trusted: Option<Timestamp>,
+}
+
 #[derive(Clone, Copy)]
 enum Trust {
-    /// Nothing can break a tie yet. The median is the earlier of the two middle clocks, and this is the later.
+    /// Nothing can break a tie yet. The median is the earlier of the two middle clocks. This is the later, or the time
+    /// that the peers trust if that is later still.
     Undecided(Timestamp),
     Trusted(Timestamp),
 }
@@ -41,10 +50,10 @@ impl ClusterClock {
         ClusterClock { own, median: own, steady_since: now.elapsed, trust: Trust::Undecided(own) }
     }
 
-    /// Takes the origins of the peers' clocks. Fewer than `quorum` clocks, with its own, decide nothing.
-    pub fn review(&mut self, now: Now, peers: impl Iterator<Item = Timestamp>, quorum: usize) {
+    /// Fewer than `quorum` clocks, with its own, decide nothing.
+    pub fn review(&mut self, now: Now, peers: impl Iterator<Item = PeerClock> + Clone, quorum: usize) {
         self.own = now.wall.minus(now.elapsed);
-        let mut origins = Vec::from_iter(peers.chain([self.own]));
+        let mut origins = Vec::from_iter(peers.clone().map(|peer| peer.wall).chain([self.own]));
         if origins.len() < quorum {
             self.steady_since = now.elapsed;
             return;
@@ -60,10 +69,13 @@ impl ClusterClock {
         }
         self.median = median;
 
+        let inherited = || upper_median(peers.clone().filter_map(|peer| peer.trusted).collect());
         let steady_for = now.elapsed - self.steady_since;
         self.trust = match self.trust {
-            Trust::Undecided(_) if agree(earlier, later) && steady_for >= TRUST_FIRST_AFTER => Trust::Trusted(median),
-            Trust::Undecided(_) => Trust::Undecided(later),
+            Trust::Undecided(_) if agree(earlier, later) && steady_for >= TRUST_FIRST_AFTER => {
+                Trust::Trusted(inherited().unwrap_or(median))
+            }
+            Trust::Undecided(_) => Trust::Undecided(inherited().map_or(later, |trusted| trusted.max(later))),
             Trust::Trusted(trusted) if agree(median, trusted) || steady_for >= TRUST_STEP_AFTER => {
                 Trust::Trusted(median)
             }
@@ -73,6 +85,13 @@ impl ClusterClock {
 
     pub fn time(&self, elapsed: Duration) -> Timestamp {
         self.median.plus(elapsed)
+    }
+
+    pub fn trusted_time(&self, elapsed: Duration) -> Option<Timestamp> {
+        match self.trust {
+            Trust::Trusted(trusted) => Some(trusted.plus(elapsed)),
+            Trust::Undecided(_) => None,
+        }
     }
 
     /// The latest that the time might be. To refuse every fresh id is worse than to admit one that is early.
@@ -86,6 +105,11 @@ impl ClusterClock {
         let reference = if let Trust::Trusted(trusted) = self.trust { trusted } else { self.median };
         self.own.0.wrapping_sub(reference.0) as i64
     }
+}
+
+fn upper_median(mut times: Vec<Timestamp>) -> Option<Timestamp> {
+    times.sort_unstable();
+    times.get(times.len() / 2).copied()
 }
 
 fn distance(one: Timestamp, other: Timestamp) -> u64 {
@@ -106,13 +130,19 @@ mod tests {
     /// Plays spells of so many seconds, in which the clocks have these skews, the node's own first. Gives the errors
     /// of its time, of its latest time, and that which it reports of its own clock.
     fn after(spells: &[(u64, &[i64])]) -> [i64; 3] {
+        among_peers_that_trust(None, spells)
+    }
+
+    fn among_peers_that_trust(skew: Option<i64>, spells: &[(u64, &[i64])]) -> [i64; 3] {
         let origin = |skew: &i64| Timestamp((DAWN + skew) as u64);
+        let trusted = skew.as_ref().map(origin);
         let mut elapsed = Duration::ZERO;
         let mut clock = ClusterClock::new(Now { elapsed, wall: origin(&spells[0].1[0]) });
         for (seconds, skews) in spells {
             for _ in 0..seconds * 5 {
                 elapsed += Duration::from_millis(200);
-                clock.review(Now { elapsed, wall: origin(&skews[0]).plus(elapsed) }, skews[1..].iter().map(origin), 2);
+                let peers = skews[1..].iter().map(|skew| PeerClock { wall: origin(skew), trusted });
+                clock.review(Now { elapsed, wall: origin(&skews[0]).plus(elapsed) }, peers, 2);
             }
         }
         let error = |time: Timestamp| time.minus(elapsed).0 as i64 - DAWN;
@@ -135,6 +165,20 @@ mod tests {
     fn a_step_back_refuses_no_fresh_id_until_it_has_lasted() {
         assert_eq!(after(&[(5, &[0; 3]), (599, &[-YEAR; 3])]), [-YEAR, 0, -YEAR]);
         assert_eq!(after(&[(5, &[YEAR; 3]), (601, &[0; 3])]), [0; 3]);
+    }
+
+    #[test]
+    fn a_node_that_starts_before_or_during_a_step_back_inherits_the_time() {
+        let after = |spells: &[(u64, &[i64])]| among_peers_that_trust(Some(0), spells);
+        assert_eq!(after(&[(2, &[0; 3]), (1, &[-YEAR; 3])])[1], 0);
+        assert_eq!(after(&[(2, &[0; 3]), (500, &[-YEAR; 3])]), [-YEAR, 0, -YEAR]);
+        assert_eq!(after(&[(500, &[-YEAR; 3])]), [-YEAR, 0, -YEAR]);
+        assert_eq!(after(&[(500, &[-YEAR; 3]), (1, &[0; 3])]), [0; 3]);
+    }
+
+    #[test]
+    fn a_node_that_starts_during_a_step_forward_does_not_keep_it() {
+        assert_eq!(among_peers_that_trust(Some(0), &[(500, &[YEAR; 3]), (1, &[0; 3])]), [0; 3]);
     }
 
     #[test]

@@ -9,7 +9,7 @@ use placement::PeerReport;
 use rustc_hash::FxHashMap;
 use wire::{Addr, Packet};
 
-use super::clock::ClusterClock;
+use super::clock::{ClusterClock, PeerClock};
 use crate::Now;
 
 const FORGET_AFTER: Duration = Duration::from_secs(3);
@@ -20,8 +20,7 @@ pub(crate) struct Peers {
 }
 
 struct Peer {
-    /// What its clock said when this run's `elapsed` was zero.
-    origin: Timestamp,
+    clock: PeerClock,
     report: PeerReport,
     queueing_ms: u16,
 }
@@ -34,17 +33,22 @@ impl Peers {
     pub fn hear(&mut self, from: &Addr, packet: &Packet, now: Duration) {
         let &Packet { clock, leader_load, condition, health, queueing_ms, reaches_archive, .. } = packet;
         let report = PeerReport { heard: now, leader_load, condition, health, reaches_archive };
-        self.nodes.insert(from.clone(), Peer { origin: clock.minus(now), report, queueing_ms });
+        let clock = PeerClock { wall: clock.minus(now), trusted: packet.trusted_time.map(|time| time.minus(now)) };
+        self.nodes.insert(from.clone(), Peer { clock, report, queueing_ms });
     }
 
     /// `quorum` is the size of a shard's majority.
     pub fn review(&mut self, now: Now, quorum: usize) {
         self.nodes.retain(|_, node| now.elapsed - node.report.heard < FORGET_AFTER);
-        self.clock.review(now, self.nodes.values().map(|node| node.origin), quorum);
+        self.clock.review(now, self.nodes.values().map(|node| node.clock), quorum);
     }
 
     pub fn time(&self, now: Duration) -> Timestamp {
         self.clock.time(now)
+    }
+
+    pub fn trusted_time(&self, now: Duration) -> Option<Timestamp> {
+        self.clock.trusted_time(now)
     }
 
     pub fn last_heard(&self, node: &Addr) -> Option<Duration> {

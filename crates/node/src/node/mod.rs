@@ -189,6 +189,7 @@ impl Node {
         cx.env.output.flush(|messages| Packet {
             cluster,
             clock: now.wall,
+            trusted_time: cx.peers.trusted_time(now.elapsed),
             leader_load,
             condition,
             queueing_ms,

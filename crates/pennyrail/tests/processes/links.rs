@@ -66,6 +66,7 @@ pub fn packet(cluster: Option<wire::ClusterId>, message: PeerMessage) -> Packet 
         queueing_ms: 0,
         health: Default::default(),
         reaches_archive: true,
+        trusted_time: None,
         cut: 0,
         condition,
         tokens,
