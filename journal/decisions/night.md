@@ -57,8 +57,13 @@ all 1,341,137 transfers committed, through 30 splits and 31 merges, and the long
 | --- | --- | --- | --- | --- | --- |
 | first day | 4 | 7 | 18 | 44% | **50%** |
 | second day | 4 | 4 | 19 | 34% | **47%** |
+| with `PENNYRAIL_CAPACITY=900` and no thresholds: first day | 4 | 9 | 24 | 41% | **56%** |
+| second day | 4 | 4 | 24 | 31% | **46%** |
 
-Its midday lasts 40 s, so most of it still has the machines that the morning's forecast asked for. The drill therefore does not settle the 45%.
+That second run passed too, with every transfer committed. Its report lists one lost majority, of 0.14 ms, at 139 s. No machine had been stopped for half a minute, and some were
+starting just then, so we think that the drill had not yet heard from them. We did not trace it.
+
+A midday lasts 40 s, so most of it still has the machines that the morning's forecast asked for. The drill therefore does not settle the 45%.
 
 ## The shape of a large run
 
