@@ -24,7 +24,7 @@ use crate::{
 
 fn connect(bench: &Bench, is_http: bool) -> TcpStream {
     let node = &bench.cluster.nodes[0];
-    let socket = TcpStream::connect(if is_http { node.http.trim_start_matches("http://") } else { node.addr.as_str() });
+    let socket = TcpStream::connect(if is_http { node.http.rsplit('/').next().unwrap() } else { node.addr.as_str() });
     let socket = socket.unwrap();
     socket.set_read_timeout(Some(TEST_TIMEOUT)).unwrap();
     socket
@@ -296,13 +296,17 @@ fn one_tokens_unfinished_frames_leave_memory_for_anothers() {
     assert!(answered.and_then(|()| honest.read_exact(&mut [0])).is_ok(), "the other token's connection was closed");
 }
 
+fn allow_many_files() {
+    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
+    let limit = rustix::process::Rlimit { current: limit.maximum, ..limit };
+    rustix::process::setrlimit(rustix::process::Resource::Nofile, limit).unwrap();
+}
+
 /// A load generator with one thread opens all its connections before it writes to the first.
 #[test]
 fn thousands_of_connections_that_open_at_once_are_all_answered() {
     const CONNECTIONS: usize = 3000;
-    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
-    let limit = rustix::process::Rlimit { current: limit.maximum, ..limit };
-    rustix::process::setrlimit(rustix::process::Resource::Nofile, limit).unwrap();
+    allow_many_files();
     let bench = Bench::start(1);
     let admin = &bench.cluster.admin;
     let by_http = head("GET /v1/accounts/1001", admin, 0).into_bytes();
@@ -312,6 +316,49 @@ fn thousands_of_connections_that_open_at_once_are_all_answered() {
         sockets.iter().for_each(|mut socket| _ = socket.write_all(&request));
         let answered = sockets.iter().filter(|&(mut socket)| socket.read_exact(&mut [0]).is_ok());
         assert_eq!(answered.count(), CONNECTIONS, "over HTTP: {is_http}");
+    }
+}
+
+/// The node is paused while the handshakes and then the request arrive, and again once it has answered. So this counts
+/// the work that went ahead of the request, which does not depend on what else is running.
+#[test]
+fn a_request_does_not_wait_for_a_crowds_tls_handshakes() {
+    const CONNECTIONS: usize = 3000;
+    allow_many_files();
+    let mut bench = Bench::start_with(1, true);
+    let node = &mut bench.cluster.nodes[0];
+    node.kill();
+    let flag = node.command.iter().position(|word| word == "--http-threads").unwrap();
+    node.command[flag + 1] = "1".into();
+    node.start().unwrap();
+    bench.pay(1);
+    let (node, admin) = (&bench.cluster.nodes[0], &bench.cluster.admin);
+    let mut client_hello = Vec::new();
+    let tls = rustls::ClientConnection::new(admin.tls().unwrap().clone(), "localhost".try_into().unwrap());
+    tls.unwrap().write_tls(&mut client_hello).unwrap();
+
+    let crowd = Vec::from_iter((0..CONNECTIONS).map(|_| connect(&bench, true)));
+    // Connections are accepted in order, so once this one is served the node holds all of the crowd's.
+    let mut honest = admin.wrap(connect(&bench, true)).unwrap();
+    let (request, mut answer) = (head("GET /v1/accounts/1001", admin, 0), [0; 4096]);
+    honest.write_all(request.as_bytes()).and_then(|()| honest.read(&mut answer)).unwrap();
+
+    node.pause().unwrap();
+    crowd.iter().for_each(|mut socket| socket.write_all(&client_hello).unwrap());
+    honest.write_all(request.as_bytes()).unwrap();
+    node.resume().unwrap();
+    let read = honest.read(&mut answer).unwrap();
+    node.pause().unwrap();
+    assert!(answer[..read].starts_with(b"HTTP/1.1 200"));
+    crowd.iter().for_each(|socket| socket.set_nonblocking(true).unwrap());
+    let ahead = crowd.iter().filter(|socket| socket.peek(&mut [0]).is_ok()).count();
+    node.resume().unwrap();
+    println!("{ahead} of {CONNECTIONS} handshakes went ahead of the request");
+    assert!(ahead < CONNECTIONS / 4, "{ahead} handshakes went ahead of the request");
+
+    for mut socket in &crowd {
+        socket.set_nonblocking(false).unwrap();
+        socket.read_exact(&mut [0]).expect("a handshake was never answered");
     }
 }
 

@@ -209,7 +209,8 @@ impl HttpServer {
             (Err(_), _) => {}
             (Ok(socket), None) => self.serve_requests(id, socket, caller, closing).await,
             (Ok(socket), Some(tls)) => {
-                if let Ok(stream) = TlsAcceptor::from(tls.http.clone()).accept(socket).await {
+                let handshake = TlsAcceptor::from(tls.http.clone()).accept(socket);
+                if let Ok(stream) = self.thread_of(id).handshakes.run(handshake).await {
                     self.serve_requests(id, stream, caller, closing).await;
                 }
             }

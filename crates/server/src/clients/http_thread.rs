@@ -18,6 +18,8 @@ use hyper::StatusCode;
 use tokio::runtime::{Builder, Handle};
 use wire::{Addr, Histogram, HttpStatus};
 
+use crate::clients::handshakes::Handshakes;
+
 /// After a pass the thread rests this many times as long as it worked, but never so long that passes are more than
 /// `MAX_PASS_INTERVAL` apart.
 const REST_PER_WORK: u32 = 7;
@@ -34,6 +36,7 @@ pub struct HttpThread {
     pub runtime: Handle,
     pub client: Client,
     pub lag: LagMonitor,
+    pub handshakes: Handshakes,
     meter: Arc<Mutex<Meter>>,
 }
 
@@ -65,7 +68,7 @@ impl HttpThread {
         let client = runtime.block_on(async { Client::new(vec![node.clone()], credentials.clone()) });
         runtime.spawn(lag.clone().beat());
         thread::Builder::new().name("http".into()).spawn(move || runtime.block_on(std::future::pending::<()>()))?;
-        Ok(HttpThread { runtime: handle, client, lag, meter })
+        Ok(HttpThread { runtime: handle, client, lag, handshakes: Handshakes::new(), meter })
     }
 
     pub fn count_response(&self, status: StatusCode, latency: Duration) {

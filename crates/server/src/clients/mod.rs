@@ -2,6 +2,7 @@
 
 pub mod auth;
 mod connection;
+mod handshakes;
 pub mod http;
 pub mod http_thread;
 mod listener;
