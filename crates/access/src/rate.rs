@@ -8,6 +8,10 @@ use std::{
 /// Work may run this far ahead of its rate.
 const BURST: Duration = Duration::from_secs(1);
 
+/// Delays end only at multiples of this, so that the connections that wait are woken together. A thread's wake-up costs
+/// more than the refusal that follows it.
+const WAKE_INTERVAL: Duration = Duration::from_millis(50);
+
 pub(crate) struct RateLimit {
     made: Instant,
     /// In nanoseconds from `made`.
@@ -21,7 +25,12 @@ impl RateLimit {
 
     /// How long until more work is allowed. Zero if it is now.
     pub fn delay(&self) -> Duration {
-        Duration::from_nanos(self.paid_until.load(SeqCst)).saturating_sub(self.made.elapsed() + BURST)
+        let end = self.paid_until.load(SeqCst).saturating_sub(BURST.as_nanos() as u64);
+        let now = self.made.elapsed().as_nanos() as u64;
+        if end <= now {
+            return Duration::ZERO;
+        }
+        Duration::from_nanos(end.next_multiple_of(WAKE_INTERVAL.as_nanos() as u64) - now)
     }
 
     /// Charges for work, unless earlier work has used up the burst. Returns whether it did.
