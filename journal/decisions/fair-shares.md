@@ -61,6 +61,10 @@ that is a little too fast, as each retry would put off its next success. Closing
 handshake. So refusals have a rate of their own, and beyond it the token's connections wait. The token's ordinary rate
 builds up meanwhile, so it still gets that.
 
+When HTTP got several threads, a flood of refusals cost 0.9 to 1.1 s of CPU again, where its tests allow 1 s. Each refused connection
+had a timer of its own, and the eight threads went to sleep 9,400 times for about 5,000 refusals. Delays now end at multiples of 50 ms, so
+those connections wake together. The same floods cost 0.3 to 0.4 s.
+
 ## Connections that have shown no token
 
 "The oldest makes way" was meant for silent attackers, but a client that opens thousands of connections is silent too, for a
@@ -69,6 +73,26 @@ So when the places are full, the listener now stops accepting until the oldest h
 proportion to the places, since a fixed second would let a few hundred silent sockets block a small node for many seconds.
 One address may now use every place while nobody else wants one. `wrk -t1 -c3000` is served with no errors. With `-c10000` no
 connection was closed, but 686 requests took over 2 s, at a load of 45.
+
+## TLS handshakes
+
+All the tests above ran without TLS. [The second check from outside](../verification/independent-check-round-2.md) used it, and its two attacks
+with many connections made honest calls at that node late or unanswered. One of them pipelines requests, so we first suspected the refusals. But once its 990
+connections were open it cost under a tenth of a core. The cost was the handshakes, at about 0.5 ms each, and a thread's runtime served them and the requests in one queue.
+A test that pauses the node counted 3,000 of 3,000 handshakes ahead of a read on an open connection. A caller that times out connects again, which probably prolonged the stalls.
+
+Handshakes now have a queue of their own on each thread, and get eight steps in a pass, as they do at the binary port. The test counts 24.
+Two other options lost on paper. A limit on handshakes in progress would let silent connections hold every place. A thread for handshakes would take half of a one-core node.
+
+The check's `--seed 23 --specialists --faults hostility` then ran on the old and the new code at the same time, twice. The first pair was before the change to refusals above.
+
+| load average, on 32 cores | probe payments over 2 s, old and new | the slowest, old and new | all late calls, old and new |
+| --- | --- | --- | --- |
+| 61 to 72 | 12, 0 | 2.38 s, 0.51 s | 59, 4 |
+| 72 to 90 | 11, 0 | 2.42 s, 1.76 s | 74, 25 |
+
+**So the check still fails on its rule that every read is answered in 2 s.** The late calls that we looked at began as the 3,000 connections opened, and took about 2.5 s.
+They probably needed a new connection, which waits behind the crowd's; the record does not say. A thread that is full of requests now also does fewer handshakes, and we have not measured how few.
 
 ## Memory
 

@@ -692,3 +692,18 @@ Each has a test that failed first.
   That covers an operator's merge and the ledger's own, and an outage that begins during the copy. A check in the scaler alone would have missed two of those three.
 - **What is left:** the parcels in flight and the last changes before the seal can still add to a full budget. So can credits, which a shard never refuses.
   In a long outage the scaler proposes the merge again after each `merge_after`, and it is refused before anything is copied.
+
+## A crowd's TLS handshakes held up every request at one node
+
+- **Symptom:** while a weak token opened 990 or 3,000 HTTPS connections, honest calls at that node took over 2 s or went unanswered.
+- **Found:** by [the second check from outside](independent-check-round-2.md), as defect D. Our own tests of fairness used no TLS.
+  `a_request_does_not_wait_for_a_crowds_tls_handshakes` fails without the fix.
+- **Cause:** an HTTP thread served handshakes and requests in one queue, in order of arrival.
+- **Fix:** handshakes get [eight steps in each pass](../decisions/fair-shares.md#tls-handshakes).
+- **What is left:** a new connection still waits behind the crowd's. The check's probe payments are now in time, but it still finds a few reads that take about 2.5 s.
+
+## Refusals became costly again with several HTTP threads
+
+- **Symptom:** two tests in `fairness.rs` failed at times: a flood of refused requests took up to 1.09 s of CPU, where they allow 1 s.
+- **Cause:** nearly every delayed refusal woke a thread by itself.
+- **Fix:** a token's delays end at multiples of 50 ms. The floods take 0.3 to 0.4 s.
