@@ -57,13 +57,18 @@ So huge pages are now allowed only while the heap's thread touches that reserve 
 
 ## The runs
 
-All are of `short-rush.toml` on 32 cores that ran nothing else, at `--log-level debug`. **Each is one run, on a fresh machine**, and other changes came between them.
+All are of `short-rush.toml` on 32 cores that ran nothing else, at `--log-level debug`. **Each is one run**, all but one on a fresh machine, and other changes came between them.
 
 | build | commit p99 | moving p99 | the worst handoff's p99 | worst 10 s | longest gap |
 | --- | --- | --- | --- | --- | --- |
 | with the trace and [runs](copy-cost.md); the first 90 s | 39.0 | 57.4 | 81 | 55.6 | 62.4 |
 | off the disk's core, with slow deletion and the first budget; the first 90 s, 20 million accounts, no link-time optimisation | **144.6** | 53.4 | **138** | **421.6** | 23.6 |
 | with imports in the budget; the whole scenario | 13.5 | 19.0 | 26 | 22.7 | 34.9 |
+| with huge pages confined; the whole scenario | **1,507** | **976** | **1,860** | **1,908** | **204** |
+| `224d617`, straight afterwards on that machine | 25.3 | 37.2 | 70 | 69.4 | 63.9 |
 
-The second run was much the worst. Its threads were waiting for a core, for up to 170 ms, so we take it that the slower build filled the machine. We did not measure its idle time; the third left 28% idle.
+The second run's threads were waiting for a core, for up to 170 ms, so we take it that the slower build filled the machine. We did not measure its idle time; the third left 28% idle.
 On that second machine the fixed layout had a p99 of 136 ms off the disk's core and 92 on it, so **the gain from leaving that core has not been shown by a control**, only its mechanism.
+
+In the fourth the drill's own clients were a second late too. Over it and the fifth together the host kept the machine's cores waiting for 1,316 s, against about 55 s in each of the others.
+We suspect the host, but cannot say which of the two runs that fell in.
