@@ -707,3 +707,12 @@ Each has a test that failed first.
 - **Symptom:** two tests in `fairness.rs` failed at times: a flood of refused requests took up to 1.09 s of CPU, where they allow 1 s.
 - **Cause:** nearly every delayed refusal woke a thread by itself.
 - **Fix:** a token's delays end at multiples of 50 ms. The floods take 0.3 to 0.4 s.
+## A confirmed drain was lost with the drained node's disk
+
+- **Symptom:** a drain got 202, the drained node was killed and wiped at once, and it came back serving.
+- **Found:** by the check from outside, with `--faults drain_and_wipe`. The tests in `crates/sim/tests/upkeep.rs` fail without the fix, for a drain and for a policy.
+- **Cause:** an order was confirmed once it was on the disk of the node that took it, and gossip did the rest. A client turns first to the node that it heard last,
+  and it has just asked the drained node for its status. So the only copy was usually on the very node that was about to go.
+- **Fix:** the node that takes an order sends it to the voters of a random shard, and answers once it and one of them have synced it. That replaces the extra gossip that a release sent.
+  Sending the drain to some other node would have been less code, but would still have left one copy, and only the node itself can take a release.
+- **What is left:** a node that reaches no other can no longer confirm an order, though it has applied it. Two orders given at once to different nodes may both be confirmed, and one wins.

@@ -69,7 +69,7 @@ pub enum Op {
     Routes,
     /// `Status` of this node.
     Status,
-    /// `Done`, once it is on this node's disk. Gossip spreads it.
+    /// `Done`, once it is on this node's disk and on another's. Gossip spreads it.
     SetPolicy(Policy),
     /// `NodeRecords` of every node that has not been removed.
     NodeRecords,
@@ -117,6 +117,16 @@ pub enum PeerOp {
     Cursors { key: Key, number: u64, streams: Vec<Stream> },
     /// Asks for this node's [`NodeCapacity`].
     Capacity,
+    /// `Done`, once it is on this node's disk.
+    Keep(Box<Order>),
+}
+
+/// The result of an operator's order, as the node that took it has logged it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Order {
+    Node(NodeRecord),
+    /// With its version.
+    Policy(u64, Policy),
 }
 
 impl Op {
@@ -138,7 +148,7 @@ impl Op {
             Op::Peer(PeerOp::Load(key) | PeerOp::Cut { key, .. } | PeerOp::Cursors { key, .. }) => Some(*key),
             Op::Routes | Op::Status | Op::NodeRecords | Op::Audit | Op::Tokens | Op::WhoLeads { .. } => None,
             Op::SetPolicy(_) | Op::Assign(..) | Op::Trust(_) | Op::PutToken(..) => None,
-            Op::Peer(PeerOp::Expect(_) | PeerOp::Import { .. } | PeerOp::Capacity) => None,
+            Op::Peer(PeerOp::Expect(_) | PeerOp::Import { .. } | PeerOp::Capacity | PeerOp::Keep(_)) => None,
         }
     }
 }

@@ -21,7 +21,7 @@ use std::{
     time::Duration,
 };
 
-use ledger::{Handoff, Prefix, Stream, Watermark};
+use ledger::{Handoff, Key, Prefix, Stream, Watermark};
 use rand::{
     Rng,
     seq::{IndexedRandom, IteratorRandom},
@@ -152,6 +152,15 @@ impl Hints {
         })
     }
 
+    /// Other nodes that can keep a copy of an operator's order. Fingers are only the fallback, since they may all be
+    /// switched off at any moment, and a shard's voters may not.
+    pub fn keepers(&self, env: &mut Env) -> Vec<Addr> {
+        let (own, route) = (&env.config.addr, self.routes.get(Key(env.rng.random())));
+        let voters = route.iter().flat_map(|route| &route.roster.voters).map(|voter| &voter.addr);
+        let others = BTreeSet::from_iter(voters.filter(|addr| *addr != own));
+        if others.is_empty() { self.fingers(own).to_vec() } else { others.into_iter().cloned().collect() }
+    }
+
     fn summary(&self) -> &[u32] {
         self.summary.get_or_init(|| self.summarize(self.routes.spans().count().next_power_of_two().max(MIN_SLOTS)))
     }
@@ -217,13 +226,15 @@ impl Hints {
         }
     }
 
-    pub fn set_policy(&mut self, policy: Policy, env: &mut Env) {
+    /// Returns the policy's version.
+    pub fn set_policy(&mut self, policy: Policy, env: &mut Env) -> u64 {
         if policy != self.policy() {
-            self.adopt((self.policy.0 + 1, policy), env);
+            self.adopt_policy((self.policy.0 + 1, policy), env);
         }
+        self.policy.0
     }
 
-    fn adopt(&mut self, policy: (u64, Policy), env: &mut Env) {
+    pub fn adopt_policy(&mut self, policy: (u64, Policy), env: &mut Env) {
         if policy > self.policy {
             self.policy = policy;
             self.news.policy = Some(policy);
@@ -237,7 +248,7 @@ impl Hints {
         gossip.routes.into_iter().for_each(|route| self.learn(route, env));
         gossip.watermarks.into_iter().for_each(|watermark| self.learn_watermark(watermark));
         if let Some(policy) = gossip.policy {
-            self.adopt(policy, env);
+            self.adopt_policy(policy, env);
         }
         if !gossip.summary.is_empty()
             && let Some(differences) = self.differences(&gossip.summary)

@@ -9,9 +9,7 @@
 
 use std::collections::BTreeSet;
 
-use ledger::Key;
-use rand::Rng;
-use wire::{Addr, Answer, Gossip, Intent, NodeRecord, PeerMessage, Unavailable};
+use wire::{Addr, Answer, Intent, NodeRecord, Unavailable};
 
 use super::gossip::Hints;
 use crate::env::Env;
@@ -60,11 +58,6 @@ impl Hints {
         }
         self.is_released = true;
         self.introduce(env);
-        // Its fingers may all be going off with it, so it tells some nodes that hold replicas.
-        let news = Gossip { node_records: vec![self.node_records()[&own].clone()], ..Gossip::default() };
-        for voter in self.routes().get(Key(env.rng.random())).iter().flat_map(|route| &route.roster.voters) {
-            env.output.send(&voter.addr, PeerMessage::Gossip(Box::new(news.clone())));
-        }
         Answer::Done
     }
 

@@ -48,6 +48,8 @@ pub(crate) enum RpcTag {
         _claim: Option<Claim>,
     },
     Audit,
+    /// A copy of the operator's order with this id.
+    Order(u64),
     /// A confirmed read of one account, from its owner.
     Check(Box<Check>),
     /// A lookup of several accounts, which any replica may answer.

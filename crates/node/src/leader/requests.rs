@@ -80,7 +80,7 @@ impl Leader {
             | Op::NodeRecords
             | Op::Assign(..)
             | Op::Trust(_)
-            | Op::Peer(PeerOp::Capacity | PeerOp::CurrenciesOf(_)) => {
+            | Op::Peer(PeerOp::Capacity | PeerOp::Keep(_) | PeerOp::CurrenciesOf(_)) => {
                 unreachable!("a leader was given a request that admission should have answered")
             }
         };

@@ -4,9 +4,9 @@
 
 use std::time::Duration;
 
-use wire::{Answer, Intent, Op, PeerOp, Request, Response, Unavailable};
+use wire::{Answer, Op, PeerOp, Request, Unavailable};
 
-use crate::{Effect, Node, env::output::Caller};
+use crate::{Node, env::output::Caller};
 
 /// A node counts as overloaded for this long after it has had to refuse a request.
 const OVERLOAD_DURATION: Duration = Duration::from_secs(2);
@@ -47,18 +47,9 @@ impl Node {
             (_, Op::Peer(PeerOp::Capacity)) => Answer::Capacity(Box::new(self.capacity())),
             _ if self.cx.env.cluster_config.is_none() => Answer::Retry(Unavailable::NoOwner),
             (_, &Op::WhoLeads { key, known }) => return self.take_inquiry(caller, key, known),
-            (_, Op::SetPolicy(policy)) => {
-                self.cx.hints.set_policy(*policy, &mut self.cx.env);
-                return self.answer_once_synced(caller, Answer::Done);
-            }
-            (_, Op::Assign(node, Intent::Released)) if *node == self.cx.env.config.addr => {
-                let answer = self.cx.hints.release(self.replicas.len(), &mut self.cx.env);
-                return self.answer_once_synced(caller, answer);
-            }
-            (_, Op::Assign(node, intent)) => {
-                let answer = self.cx.hints.assign(node, *intent, &mut self.cx.env);
-                return self.answer_once_synced(caller, answer);
-            }
+            (_, &Op::SetPolicy(policy)) => return self.set_policy(caller, policy),
+            (_, Op::Assign(node, intent)) => return self.assign(caller, node, *intent),
+            (_, Op::Peer(PeerOp::Keep(order))) => return self.keep_order(caller, (**order).clone()),
             (_, Op::Tokens) => Answer::Tokens(self.tokens.all().cloned().collect()),
             (_, Op::PutToken(token, nodes)) => {
                 return self.tokens.put(caller, token.clone(), *nodes, &self.cx.hints, &mut self.cx.env);
@@ -79,15 +70,5 @@ impl Node {
             },
         };
         self.cx.env.output.answer(caller, answer);
-    }
-
-    /// An operator who has heard "done" may cut the power.
-    fn answer_once_synced(&mut self, caller: Caller, answer: Answer) {
-        match caller {
-            Caller::Client(client, _, id) => {
-                self.cx.env.wal.after_sync(Effect::Respond(client, Response::new(id, answer)))
-            }
-            Caller::Node(..) | Caller::Overlay(..) => self.cx.env.output.answer(caller, answer),
-        }
     }
 }

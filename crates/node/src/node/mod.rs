@@ -6,6 +6,7 @@ mod checkpoint;
 mod dispatch;
 mod inquiries;
 mod load;
+mod orders;
 mod payees;
 mod replica_gc;
 mod rpc;
@@ -22,7 +23,9 @@ use placement::NodeLoad;
 use routing::Calls;
 use wire::{Addr, Birth, Create, Note, Op, Packet, Payload, PeerMessage, PeerOp, ReplicaId, Request, Token};
 
-use self::{audit::Auditor, checkpoint::Checkpoint, dispatch::Waiting, inquiries::Inquiry, payees::Payees};
+use self::{
+    audit::Auditor, checkpoint::Checkpoint, dispatch::Waiting, inquiries::Inquiry, orders::Orders, payees::Payees,
+};
 use crate::{
     ArchiveResult, CaughtUp, Config, Damaged, Effect, Event, Identity, Now, Recovery, Replay, Tokens,
     cluster::{gossip::Hints, join::Joining, overlay::Overlay, peers::Peers},
@@ -53,6 +56,7 @@ pub struct Node {
     pub(crate) auditor: Auditor,
     pub(crate) checkpoint: Option<Checkpoint>,
     inquiries: Vec<Inquiry>,
+    orders: Orders,
     tokens: Tokens,
     joining: Joining,
     /// Messages from this node to itself, for the next turn.
@@ -105,6 +109,7 @@ impl Node {
             auditor: Auditor::default(),
             checkpoint: None,
             inquiries: Vec::new(),
+            orders: Orders::default(),
             tokens: recovery.tokens,
             joining: Joining::Asking,
             own_messages: Vec::new(),
@@ -170,6 +175,7 @@ impl Node {
         self.advance_checkpoint();
         self.cx.env.profiler.charge(Work::Snapshot);
         self.dispatch_returned();
+        self.confirm_synced_orders();
 
         let cx = &mut self.cx;
         cx.hints.push_news(&mut cx.env);
@@ -298,7 +304,7 @@ impl Node {
             PeerMessage::Raft(_)
             | PeerMessage::Snapshot(_)
             | PeerMessage::Create(_)
-            | PeerMessage::Request(Request { op: Op::Peer(PeerOp::Capacity), .. })
+            | PeerMessage::Request(Request { op: Op::Peer(PeerOp::Capacity | PeerOp::Keep(_)), .. })
                 if cx.env.disk_stall.must_go_silent() => {}
             PeerMessage::Raft(message) => {
                 let Some(replica) = self.replicas.get_mut(&message.to) else { return };

@@ -26,6 +26,7 @@ impl Node {
     fn conclude(&mut self, tag: RpcTag, answer: Answer) {
         match tag {
             RpcTag::Relay { caller, .. } => self.end_relay(caller, answer),
+            RpcTag::Order(id) => self.heard_from_keeper(id, answer),
             RpcTag::Audit => self.auditor.answered(answer, &mut self.cx),
             RpcTag::Check(check) => self.heard_from_owner(*check, answer),
             RpcTag::Checks(checks) => self.heard_of_payees(checks, answer),

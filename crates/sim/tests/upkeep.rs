@@ -1,0 +1,97 @@
+//! What an operator is told during upkeep, while disks are slow or lost.
+
+use std::time::Duration;
+
+use client::{Ask, Reply};
+use disk::Sizes;
+use node::Limits;
+use sim::{Capacity, Damage, Fault, Parties, Party, Shape, World};
+use wire::{Intent, NodeStatus, Policy};
+
+const MS: Duration = Duration::from_millis(1);
+const SECOND: Duration = Duration::from_secs(1);
+
+/// One shard, on three of five nodes.
+fn cluster(seed: u64) -> World {
+    let shape = Shape {
+        nodes: 5,
+        machines: 5,
+        clients: 1,
+        replicas: 3,
+        max_depth: 4,
+        policy: Policy { autoscale: false, ..Policy::default() },
+        memory_bytes: 1 << 30,
+        limits: Limits::default(),
+        sizes: Sizes::default(),
+        network_latency: MS / 2,
+        disk_latency: MS / 2,
+        event_cost: Duration::from_micros(2),
+        capacity: Capacity::default(),
+    };
+    let mut world = World::new(shape, seed, 0).unwrap();
+    world.run_for(3 * SECOND).unwrap();
+    world
+}
+
+/// Stops at the very step at which the reply arrives.
+fn await_reply(world: &mut World, call: usize, deadline: Duration) -> bool {
+    while world.calls()[call].reply.is_none() && world.step(deadline).unwrap() {}
+    world.calls()[call].reply.is_some()
+}
+
+fn ask(world: &mut World, ask: Ask) -> Reply {
+    let call = world.ask(0, ask).unwrap();
+    await_reply(world, call, world.now() + 5 * SECOND);
+    world.calls()[call].reply.clone().expect("no reply").1
+}
+
+fn status(world: &mut World, node: usize) -> NodeStatus {
+    match ask(world, Ask::Status(Some(Party::Node(node).addr()))) {
+        Reply::Status(Ok(status)) => *status,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Gives the order to `taker`, which is cut off from the other nodes for the first 300 ms. As soon as the order is
+/// confirmed, every node loses power, and the taker loses its disk. The others start again.
+fn order_and_lose(world: &mut World, taker: usize, order: Ask) {
+    // A client turns first to the node that it heard last.
+    status(world, taker);
+    let (from, to) = (Parties::node(taker), Parties::NODES);
+    let cut_off = world.inject(Fault::Cut { from, to, both_ways: false }).unwrap();
+    let (call, start) = (world.ask(0, order).unwrap(), world.now());
+    if !await_reply(world, call, start + 300 * MS) {
+        world.heal(cut_off).unwrap();
+        assert!(await_reply(world, call, start + 5 * SECOND), "no reply");
+    }
+    assert!(matches!(world.calls()[call].reply, Some((_, Reply::Done(Ok(()))))));
+
+    let others = Vec::from_iter(world.nodes().filter(|node| *node != taker));
+    world.inject(Fault::Crash { node: taker, loses_power: true, damage: Some(Damage::Wipe) }).unwrap();
+    let cut = |&node: &usize| world.inject(Fault::Crash { node, loses_power: true, damage: None }).unwrap();
+    Vec::from_iter(others.iter().map(cut)).into_iter().for_each(|fault| world.heal(fault).unwrap());
+    world.run_for(5 * SECOND).unwrap();
+}
+
+#[test]
+fn a_confirmed_drain_or_release_outlasts_the_disk_of_the_node_that_took_it() {
+    for (seed, intent) in (0..8).zip([Intent::Drain, Intent::Released].into_iter().cycle()) {
+        let mut world = cluster(seed);
+        let taker =
+            world.nodes().find(|node| world.replicas(*node).is_empty() == (intent == Intent::Released)).unwrap();
+        let addr = Party::Node(taker).addr();
+        order_and_lose(&mut world, taker, Ask::Assign(addr.clone(), intent));
+        let Reply::NodeRecords(Ok(records)) = ask(&mut world, Ask::NodeRecords) else { panic!("no records") };
+        assert_eq!(records.iter().find(|record| record.addr == addr).unwrap().intent, intent, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_confirmed_policy_outlasts_the_disk_of_the_node_that_took_it() {
+    for taker in 0..5 {
+        let mut world = cluster(taker as u64);
+        let policy = Policy { split_above: Some(12_345), ..world.shape().policy };
+        order_and_lose(&mut world, taker, Ask::SetPolicy(policy));
+        assert_eq!(status(&mut world, (taker + 1) % 5).policy, policy, "n{taker}");
+    }
+}
