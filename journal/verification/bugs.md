@@ -716,3 +716,11 @@ Each has a test that failed first.
 - **Fix:** the node that takes an order sends it to the voters of a random shard, and answers once it and one of them have synced it. That replaces the extra gossip that a release sent.
   Sending the drain to some other node would have been less code, but would still have left one copy, and only the node itself can take a release.
 - **What is left:** a node that reaches no other can no longer confirm an order, though it has applied it. Two orders given at once to different nodes may both be confirmed, and one wins.
+
+## A node was ready while its shard could commit nothing
+
+- **Symptom:** `/readyz` stayed 200 for 3 s on a leader whose two followers' syncs hung.
+- **Found:** by the check from outside, with `--specialists --faults hang_followers`. `a_leader_reports_the_voters_whose_syncs_hang` fails without the fix.
+- **Cause:** a leader reported a voter as missing if it was silent, or far behind the commit index. Heartbeats do not wait for the disk, and with a majority hung the commit index stands still, so neither held.
+- **Fix:** a voter is also missing if it has had entries to sync for the same second, and has synced none. The leader judges its own disk in the same way. Only status reads this, so elections and repairs are as before.
+- **What is left:** a hung disk shows only once the shard has something to write.

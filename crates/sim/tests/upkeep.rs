@@ -95,3 +95,26 @@ fn a_confirmed_policy_outlasts_the_disk_of_the_node_that_took_it() {
         assert_eq!(status(&mut world, (taker + 1) % 5).policy, policy, "n{taker}");
     }
 }
+
+/// Readiness rests on this. A node with a hung disk still answers heartbeats.
+#[test]
+fn a_leader_reports_the_voters_whose_syncs_hang() {
+    for hangs_leader in [false, true] {
+        let mut world = cluster(1);
+        let mut voters = Vec::from_iter(world.nodes().filter(|node| !world.replicas(*node).is_empty()));
+        voters.sort_by_key(|node| world.replicas(*node)[0].role != wire::Role::Leader);
+        let (leader, hung) = (voters[0], if hangs_leader { &voters[..2] } else { &voters[1..] });
+        let expected = Vec::from_iter(hung.iter().map(|node| world.replicas(*node)[0].replica));
+        assert_eq!(status(&mut world, leader).replicas[0].missing, []);
+
+        let faults = Vec::from_iter(hung.iter().map(|&node| world.inject(Fault::HungDisk(node)).unwrap()));
+        world.ask(0, Ask::Issue("USD".parse().unwrap(), 100.try_into().unwrap())).unwrap();
+        world.run_for(1200 * MS).unwrap();
+        let missing = status(&mut world, leader).replicas.remove(0).missing;
+        assert!(missing.len() == 2 && expected.iter().all(|it| missing.contains(it)), "{missing:?} of {expected:?}");
+
+        faults.into_iter().for_each(|fault| world.heal(fault).unwrap());
+        world.run_for(200 * MS).unwrap();
+        assert!(voters.iter().all(|node| status(&mut world, *node).replicas[0].missing.is_empty()));
+    }
+}

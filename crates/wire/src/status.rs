@@ -63,7 +63,7 @@ pub struct ReplicaStatus {
     pub marker: Option<Marker>,
     pub roster: Roster,
     pub role: Role,
-    /// If it leads: the voters that it has not heard from for a second, or that are far behind.
+    /// If it leads: the voters that are far behind, or that for a second have been silent or have synced no waiting entry.
     pub missing: Vec<ReplicaId>,
     pub vouched: bool,
     pub term: u64,

@@ -21,6 +21,13 @@ pub(super) struct Heard {
     pub unapplied: u64,
 }
 
+/// A voter that lacks some of the leader's entries: how far its synced log reaches, and since when it has not grown.
+pub(super) struct Lagging {
+    voter: ReplicaId,
+    matched: u64,
+    since: Duration,
+}
+
 /// What a leader knows of one member's log.
 pub(crate) struct Progress {
     /// Whether it has acknowledged anything to this leader.
@@ -68,12 +75,33 @@ impl Consensus {
         }
     }
 
-    /// Whether commits would have to wait for this voter, were another to stop. Only a leader can tell.
+    /// Notes which voters have entries to sync. A voter whose disk hangs still answers heartbeats, so only this shows it.
+    pub(super) fn watch_voters(&mut self, env: &Env) {
+        let (raft, earlier) = (&self.raw.raft, std::mem::take(&mut self.lagging));
+        let lagging = self.roster.voters.iter().filter_map(|member| {
+            let (voter, matched) = (member.replica, raft.prs().get(member.replica.0)?.matched);
+            let unchanged = earlier.iter().find(|it| (it.voter, it.matched) == (voter, matched));
+            let since = unchanged.map_or(env.now, |it| it.since);
+            (matched < raft.raft_log.last_index()).then_some(Lagging { voter, matched, since })
+        });
+        self.lagging = lagging.collect();
+    }
+
+    /// How long a voter has had entries to sync, and has synced none. The count restarts when this replica wins an election.
+    fn stall(&self, voter: ReplicaId, env: &Env) -> Duration {
+        let lagging = self.lagging.iter().find(|it| it.voter == voter);
+        lagging.map_or(Duration::ZERO, |it| env.now - it.since.max(self.since))
+    }
+
+    /// Whether commits would have to wait for this voter, were another to stop. Only a leader can tell, and it judges
+    /// its own disk too.
     pub fn misses(&self, voter: ReplicaId, env: &Env) -> bool {
-        self.leads() && voter != self.id() && {
+        let is_behind = || {
             let Progress { has_started, entries_behind, needs_snapshot, .. } = self.progress(voter);
-            self.silence(voter, env).as_secs() >= 1 || needs_snapshot || has_started && entries_behind > FAR_BEHIND
-        }
+            needs_snapshot || has_started && entries_behind > FAR_BEHIND
+        };
+        let wait = self.silence(voter, env).max(self.stall(voter, env));
+        self.leads() && (wait.as_secs() >= 1 || voter != self.id() && is_behind())
     }
 
     pub fn can_change_roster(&self) -> bool {

@@ -31,7 +31,7 @@ use wire::{Addr, PeerMessage, RaftEntry, RaftMessage, ReplicaId, Role, Roster};
 pub(crate) use self::tail::Position;
 use self::{
     detector::Detector,
-    members::Heard,
+    members::{Heard, Lagging},
     ready::Unsynced,
     tail::Tail,
     timing::Timing,
@@ -81,6 +81,8 @@ pub(crate) struct Consensus {
     /// The last message from each replica. It includes replicas that this one's roster is too old to name.
     #[expect(clippy::disallowed_types, reason = "the keys are replica ids, which no caller chooses")]
     heard: rustc_hash::FxHashMap<ReplicaId, Heard>,
+    /// As of the last tick at which this replica led.
+    lagging: Vec<Lagging>,
     /// When this replica last started, or won an election.
     since: Duration,
     /// When this replica last refused to follow a leader.
@@ -132,6 +134,7 @@ impl Consensus {
             suspected_at: None,
             disk_probes: 0..0,
             heard: Default::default(),
+            lagging: Vec::new(),
             since: env.now,
             refused_at: None,
             replicated: 0,

@@ -52,6 +52,7 @@ impl Consensus {
     /// Advances Raft's timers by one tick. Returns whether this replica began a campaign.
     pub fn tick(&mut self, is_slow: bool, env: &mut Env) -> bool {
         if self.leads() {
+            self.watch_voters(env);
             self.check_quorum(env);
         }
         self.watch_disk(env);
