@@ -226,15 +226,13 @@ impl Hints {
         }
     }
 
-    /// Returns the policy's version.
-    pub fn set_policy(&mut self, policy: Policy, env: &mut Env) -> u64 {
+    pub fn set_policy(&mut self, policy: Policy, env: &mut Env) {
         if policy != self.policy() {
-            self.adopt_policy((self.policy.0 + 1, policy), env);
+            self.adopt((self.policy.0 + 1, policy), env);
         }
-        self.policy.0
     }
 
-    pub fn adopt_policy(&mut self, policy: (u64, Policy), env: &mut Env) {
+    fn adopt(&mut self, policy: (u64, Policy), env: &mut Env) {
         if policy > self.policy {
             self.policy = policy;
             self.news.policy = Some(policy);
@@ -248,7 +246,7 @@ impl Hints {
         gossip.routes.into_iter().for_each(|route| self.learn(route, env));
         gossip.watermarks.into_iter().for_each(|watermark| self.learn_watermark(watermark));
         if let Some(policy) = gossip.policy {
-            self.adopt_policy(policy, env);
+            self.adopt(policy, env);
         }
         if !gossip.summary.is_empty()
             && let Some(differences) = self.differences(&gossip.summary)
