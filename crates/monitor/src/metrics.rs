@@ -108,7 +108,9 @@ impl Metrics {
         gauge("shard_accounts", "Accounts.", &|leader| leader.accounts as f64)?;
         gauge("shard_receipts", "Credits that it owes to other shards.", &|leader| leader.receipts as f64)?;
         gauge("shard_unarchived_records", "History that is not archived yet.", &|leader| leader.unarchived as f64)?;
-        gauge("shard_missing_voters", "Voters that are silent or far behind.", &|leader| leader.missing.len() as f64)?;
+        gauge("shard_missing_voters", "Voters that are silent, hung or far behind.", &|leader| {
+            leader.missing.len() as f64
+        })?;
         gauge("shard_handoff_age_seconds", "How long it has been giving keys away, or 0.", &|leader| {
             let is_its = |handoff| leader.handoff.is_some_and(|(own, _)| own == handoff);
             let report = self.0.counters.handoffs.iter().find(|report| is_its(report.handoff));
