@@ -86,6 +86,18 @@ fn a_confirmed_drain_or_release_outlasts_the_disk_of_the_node_that_took_it() {
     }
 }
 
+#[test]
+fn a_drain_is_not_confirmed_until_another_node_has_synced_it() {
+    let mut world = cluster(1);
+    status(&mut world, 0);
+    let faults = Vec::from_iter((1..5).map(|node| world.inject(Fault::HungDisk(node)).unwrap()));
+    let (call, start) = (world.ask(0, Ask::Assign(Party::Node(0).addr(), Intent::Drain)).unwrap(), world.now());
+    assert!(!await_reply(&mut world, call, start + 300 * MS));
+    faults.into_iter().for_each(|fault| world.heal(fault).unwrap());
+    await_reply(&mut world, call, start + SECOND);
+    assert!(matches!(world.calls()[call].reply, Some((_, Reply::Done(Ok(()))))));
+}
+
 /// Readiness rests on this. A node with a hung disk still answers heartbeats.
 #[test]
 fn a_leader_reports_the_voters_whose_syncs_hang() {
