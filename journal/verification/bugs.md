@@ -710,15 +710,12 @@ Each has a test that failed first.
 ## A confirmed drain was lost with the drained node's disk
 
 - **Symptom:** a drain got 202, the drained node was killed and wiped at once, and it came back serving.
-- **Found:** by the check from outside, with `--faults drain_and_wipe`. The first test in `crates/sim/tests/upkeep.rs` fails without the fix.
+- **Found:** by the check from outside, with `--faults drain_and_wipe`. The tests in `crates/sim/tests/upkeep.rs` fail without the fix, for a drain and for a policy.
 - **Cause:** an order was confirmed once it was on the disk of the node that took it, and gossip did the rest. A client turns first to the node that it heard last,
   and it has just asked the drained node for its status. So the only copy was usually on the very node that was about to go.
 - **Fix:** the node that takes an order sends it to the voters of a random shard, and answers once it and one of them have synced it. That replaces the extra gossip that a release sent.
   Sending the drain to some other node would have been less code, but would still have left one copy, and only the node itself can take a release.
 - **What is left:** a node that reaches no other can no longer confirm an order, though it has applied it. Two orders given at once to different nodes may both be confirmed, and one wins.
-- **A change of policy has the same flaw, and still has it.** The commit "Confirm an operator's order only once it is on two disks" has a test that shows it, and the same fix for it.
-  Its extra packets shift the simulator's draws, and `nodes/strain` then ends with `[3, 2, 2, 2, 2, 1]` replicas rather than two on each node. That script's even spread is
-  [partly chance](test-changes.md), but accepting the new output would loosen it. So "Confirm a policy from one disk, as before" took that part out, until placement is even under any draws or the script has a replacement that is as strict.
 
 ## A node was ready while its shard could commit nothing
 

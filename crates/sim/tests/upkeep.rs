@@ -120,3 +120,13 @@ fn a_leader_reports_the_voters_whose_syncs_hang() {
         assert!(voters.iter().all(|node| status(&mut world, *node).replicas[0].missing.is_empty()));
     }
 }
+
+#[test]
+fn a_confirmed_policy_outlasts_the_disk_of_the_node_that_took_it() {
+    for taker in 0..5 {
+        let mut world = cluster(taker as u64);
+        let policy = Policy { split_above: Some(12_345), ..world.shape().policy };
+        order_and_lose(&mut world, taker, Ask::SetPolicy(policy));
+        assert_eq!(status(&mut world, (taker + 1) % 5).policy, policy, "n{taker}");
+    }
+}

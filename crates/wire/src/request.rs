@@ -69,11 +69,11 @@ pub enum Op {
     Routes,
     /// `Status` of this node.
     Status,
-    /// `Done`, once it is on this node's disk. Gossip spreads it.
+    /// `Done`, once it is on this node's disk and on another's. Gossip spreads it.
     SetPolicy(Policy),
     /// `NodeRecords` of every node that has not been removed.
     NodeRecords,
-    /// `Done`, once it is on this node's disk and on another's. Or `Conflict`.
+    /// `Done` like `SetPolicy`, or `Conflict`.
     Assign(Addr, Intent),
     /// `Trusted`: this node's leaderless replicas may vote again, though nothing vouches for its disk.
     /// Only those of shards whose lowest key is under the prefix.
@@ -118,7 +118,15 @@ pub enum PeerOp {
     /// Asks for this node's [`NodeCapacity`].
     Capacity,
     /// `Done`, once it is on this node's disk.
-    Keep(Box<NodeRecord>),
+    Keep(Box<Order>),
+}
+
+/// The result of an operator's order, as the node that took it has logged it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Order {
+    Node(NodeRecord),
+    /// With its version.
+    Policy(u64, Policy),
 }
 
 impl Op {

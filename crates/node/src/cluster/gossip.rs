@@ -226,13 +226,15 @@ impl Hints {
         }
     }
 
-    pub fn set_policy(&mut self, policy: Policy, env: &mut Env) {
+    /// Returns the policy's version.
+    pub fn set_policy(&mut self, policy: Policy, env: &mut Env) -> u64 {
         if policy != self.policy() {
-            self.adopt((self.policy.0 + 1, policy), env);
+            self.adopt_policy((self.policy.0 + 1, policy), env);
         }
+        self.policy.0
     }
 
-    fn adopt(&mut self, policy: (u64, Policy), env: &mut Env) {
+    pub fn adopt_policy(&mut self, policy: (u64, Policy), env: &mut Env) {
         if policy > self.policy {
             self.policy = policy;
             self.news.policy = Some(policy);
@@ -246,7 +248,7 @@ impl Hints {
         gossip.routes.into_iter().for_each(|route| self.learn(route, env));
         gossip.watermarks.into_iter().for_each(|watermark| self.learn_watermark(watermark));
         if let Some(policy) = gossip.policy {
-            self.adopt(policy, env);
+            self.adopt_policy(policy, env);
         }
         if !gossip.summary.is_empty()
             && let Some(differences) = self.differences(&gossip.summary)

@@ -1,15 +1,15 @@
 //! An operator's orders: a change of a node's record, or of the scaling policy.
 //!
-//! **Invariant:** a change of a node's record is confirmed only once it is on the disks of two nodes, so it outlasts
-//! the loss of either, unless this node knows of no other. A policy is confirmed once it is on this node's disk.
+//! **Invariant:** an order is confirmed only once it is on the disks of two nodes, so it outlasts the loss of either.
+//! The only exception is a node that knows of no other.
 //!
-//! The node that changes a record sends it to a few others at once, and answers when the first of them has synced it.
+//! The node that takes an order sends it to a few others at once, and answers when the first of them has synced it.
 //! Gossip spreads it to the rest, whether or not it is ever confirmed.
 
 use std::collections::BTreeMap;
 
 use routing::{Target, Work};
-use wire::{Addr, Answer, Intent, NodeRecord, Op, PeerOp, Policy, TokenId};
+use wire::{Addr, Answer, Intent, Op, Order, PeerOp, Policy, TokenId};
 
 use crate::{
     Node,
@@ -28,8 +28,8 @@ pub(crate) struct Orders {
 
 impl Node {
     pub(crate) fn set_policy(&mut self, caller: Caller, policy: Policy) {
-        self.cx.hints.set_policy(policy, &mut self.cx.env);
-        self.confirm_once_synced(caller);
+        let version = self.cx.hints.set_policy(policy, &mut self.cx.env);
+        self.copy_order(caller, Order::Policy(version, policy));
     }
 
     pub(crate) fn assign(&mut self, caller: Caller, node: &Addr, intent: Intent) {
@@ -42,11 +42,11 @@ impl Node {
             return env.output.answer(caller, answer);
         }
         let node_record = hints.node_records()[node].clone();
-        self.copy_order(caller, node_record);
+        self.copy_order(caller, Order::Node(node_record));
     }
 
     /// An order that changed nothing is copied too: it may be the retry of one that is on this disk alone.
-    fn copy_order(&mut self, caller: Caller, node_record: NodeRecord) {
+    fn copy_order(&mut self, caller: Caller, order: Order) {
         let cx = &mut self.cx;
         let keepers = cx.hints.keepers(&mut cx.env);
         if keepers.is_empty() {
@@ -56,15 +56,18 @@ impl Node {
         self.orders.next_id += 1;
         self.orders.copying.insert(id, (caller, keepers.len()));
         for keeper in keepers {
-            let work = Work { op: Op::Peer(PeerOp::Keep(Box::new(node_record.clone()))), token: TokenId::NONE };
+            let work = Work { op: Op::Peer(PeerOp::Keep(Box::new(order.clone()))), token: TokenId::NONE };
             let (target, deadline) = (Target::Node(keeper), cx.env.now + RPC_TIMEOUT);
             cx.calls.start_direct(cx.env.now, cx.hints.routes(), work, target, deadline, RpcTag::Order(id));
         }
     }
 
     /// Logs an order that another node took.
-    pub(crate) fn keep_order(&mut self, caller: Caller, node_record: NodeRecord) {
-        self.cx.hints.adopt_node_record(node_record, &mut self.cx.env);
+    pub(crate) fn keep_order(&mut self, caller: Caller, order: Order) {
+        match order {
+            Order::Node(node_record) => self.cx.hints.adopt_node_record(node_record, &mut self.cx.env),
+            Order::Policy(version, policy) => self.cx.hints.adopt_policy((version, policy), &mut self.cx.env),
+        }
         self.confirm_once_synced(caller);
     }
 
