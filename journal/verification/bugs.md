@@ -707,6 +707,7 @@ Each has a test that failed first.
 - **Symptom:** two tests in `fairness.rs` failed at times: a flood of refused requests took up to 1.09 s of CPU, where they allow 1 s.
 - **Cause:** nearly every delayed refusal woke a thread by itself.
 - **Fix:** a token's delays end at multiples of 50 ms. The floods take 0.3 to 0.4 s.
+
 ## A confirmed drain was lost with the drained node's disk
 
 - **Symptom:** a drain got 202, the drained node was killed and wiped at once, and it came back serving.

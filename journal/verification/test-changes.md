@@ -16,6 +16,9 @@ again, and three had hidden a fault in the ledger, which was then mended (the [f
 | A new check of the archive gives scripts 120 s, after two failed it at the 30 that seeds have | [the change](#the-simulator-asks-which-replica-was-trusted) |
 | A new test of placement no longer asks that every node lead something. A node can still be left leading nothing | [the check of the speed work](#the-check-of-the-speed-work) |
 | Two new tests of a crowd were eased before they were committed. Their drafts still fail | [flow control](#flow-control) |
+| The seeds that once failed no longer replay those runs, and a copy of a disk from two boots ago is unvouched, not set aside | [the thirteenth](#the-thirteenth-check) |
+| `nodes/strain` failed, and now expects an uneven spread of replicas | [the last check](#the-check-of-the-last-changes) |
+| The seeds no longer catch `witness-ignores-run`. Only a test of `disk` does | [the last check](#the-check-of-the-last-changes) |
 
 Runs that failed on overloaded machines are [among the known limits](../../docs/concepts/guarantees.md#on-machines-with-no-time-to-spare).
 
@@ -546,7 +549,6 @@ somebody who wrote none of them. It was by reading the diffs, except where it sa
 
 This check changed one test itself: `a_copy_from_an_earlier_boot_is_unvouched` became `a_copy_from_two_boots_ago_is_unvouched`, beside the stricter
 `a_copy_from_the_previous_boot_is_set_aside`. See [the check of both](#the-check-of-the-witnesss-tests-and-the-overlays).
-`a_copy_from_the_previous_boot_is_set_aside`. See [the check of the speed work](#the-check-of-the-speed-work).
 
 ## Renamed with the documents
 
@@ -607,7 +609,7 @@ See [cheap-look-ups.md](../decisions/cheap-look-ups.md), and [the check](#the-ch
 
 `every_path_is_as_shut_as_its_description_says` failed on `PUT /v1/currencies/CODE/cashiers`. The test was wrong: it required that a token with only
 `read` be refused on exactly the paths described as needing `admin`, and this is the first that needs a third scope. It now requires a refusal on
-exactly the paths described as needing any scope but `read`. For every older path that is the same assertion. **Not yet checked by anyone else.**
+exactly the paths described as needing any scope but `read`. For every older path that is the same assertion. See [the last check](#the-check-of-the-last-changes).
 
 ## The outside check tries this round's promises
 
@@ -674,7 +676,7 @@ wrote none of them. It was by reading the diffs and by planting bugs. **Three sc
 | The outside check's four changes | Yes. Without the new flags and faults, each rule, rate and limit works out to what it was. |
 
 The interleavings of `node/src/consensus/tests` had no broken connections, which now start elections. A third search adds them, and the first two draw what they did.
-**That search and the three mended scripts have not been checked by anyone else.** A script that passes proves little after a change of timing: run
+That search and the three mended scripts were [checked afterwards](#the-check-of-the-last-changes). A script that passes proves little after a change of timing: run
 `cargo run -p sim --bin plant` as well.
 
 ## Runs and the budget for background work
@@ -700,4 +702,30 @@ recorded as [misses](../decisions/flow-control.md#how-we-measured). See [the che
 
 `nodes/strain` was regenerated, and ends as `[3, 2, 2, 2, 2, 1]` again. **That is looser about evenness.** The script injects no fault. It sets a policy, which now takes
 two more packets, and those shift the simulator's random draws. Its even spread came in eight seeds of ten when it was written, since replicas leave a node only
-while it is strained. The other choice was to go on losing a confirmed policy. It should become a test over many seeds.
+while it is strained. The other choice was to go on losing a confirmed policy. It should become a test over many seeds. See [the last check](#the-check-of-the-last-changes).
+
+## The check of the last changes
+
+It covers the changes up to `b54871f` that had no verdict, and takes a second look at some that had one. It was made by somebody who wrote none of them,
+by reading the diffs. No test was run and no bug was planted, so that a test catches its bug is its author's word. The text that each planted bug replaces
+does occur exactly once in its file. **None excuses a wrong answer. `nodes/strain` is looser, and the seeds have lost one bug that they used to catch.**
+
+| change | is it as strict? |
+| --- | --- |
+| `b54871f`: `nodes/strain` expects `[3, 2, 2, 2, 2, 1]` | **No. It stands.** The script failed, and its expected output was changed, not the ledger. It still shows that all six nodes are used, that nothing flaps and that they gather again, but no longer that the spread is even. The old output was partly chance, and no promise needs it, but no test took its place. The [earlier verdict](#the-check-of-the-witnesss-tests-and-the-overlays) that nothing is lost no longer holds. |
+| `fe609cc`: `witness-ignores-run` names the tests of `disk` | **Yes for that bug, and no for the seeds.** The bug is the same, and a fixed test is a surer guard than a draw. But the seeds used to catch it, and a few thousand now do not. So they reach that case less often or never, and could miss another bug there. **That stands.** |
+| `1edfbb7`: `forwarder-drops-the-cut` names a unit test | Stricter. The bug is the same, and no seed had caught it. The test requires that a forwarded message leave with the cut's number that it came with. |
+| `b2a83ed`, `19de3b2`: `election-that-straddles-a-rollback` and `hung-new-leader` name the `successor` | Stricter than just before. Each changes one word, so that the node in the story is the one that campaigns first. Faults, waits and expected output are the same. |
+| `19de3b2`: `restart-during-a-snapshot` has 4,000 riders | Stricter than just before. Twice the accounts make up for steps of twice the size. Like the two above, it does not assert that its fault was staged, so only `plant` would notice if it decayed again. |
+| `c8a415a`: a third search of interleavings | Stricter. The first two have the same mix and draws. |
+| `fcad82e`: a reader is refused wherever another scope is needed | Yes. The test was wrong. It still demands a 403 on exactly the paths that are so described, and now on one more. |
+| `f99c264`: ten processes for `stampede` and `pipeline` | Yes. Together they open the same 3,000 and 990 connections, with one token, against one node, and begin at the same moment. The rule is unchanged, and seeds 21 and 23 still failed it afterwards. |
+| The outside judge: a calm whose only warning is `node_slow` | Yes. Every node that is named must have been stuttered within 35 s, and any other finding still fails. |
+| The outside judge: shards as deep as the record says | Yes. Without `--wide` the bound is 3 bits, which is the old comparison with the eighths. |
+| The outside judge: `id_in_future` for a key that was dated ahead | Yes. Only the new clock faults mark such keys, and it is a breach once the key has an outcome. The judge does not ask whether an unused key was really 10 s ahead of the nodes at that moment. |
+| `55b8b0a`: the drill's HTTP timeouts | Yes. Latency and the judge's limits are as they were. No timer fires, for a retry either, while 1,024 sockets or more are ready, so a generator that is behind presses the nodes less. That the old clients caused the failure [is inferred](../decisions/http-tier.md#a-load-over-http), and was not shown. |
+| `62daade`: `nodes/swamped-in-a-full-cluster` | Yes. It is byte for byte that of `224d617`. |
+| `a3a6473`: the pinned digest | Yes. The same commit raises the disk's version from 7 to 8, as the test asks. |
+| `ad6a7cf`: `trim-before-snapshots` | Yes. Only an argument changed, in both the text and its replacement. |
+| Not listed: `feb25a2` gives the riders of the new `two-days.toml` 100 times the balance | Yes. Its rates and limits are the same, and fewer payments can end as rejections. No reason was recorded. |
+| Not listed: `sim/tests/upkeep.rs` and `release.rs`, and a test of handshakes in `fairness.rs` | Stricter. They are new. The test of a policy was taken out by `bbc6615`, and is back since `b54871f`. Two older tests of `fairness.rs` failed, and the node was mended, not their limits. |
