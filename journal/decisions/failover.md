@@ -71,3 +71,20 @@ We ran only the seeds with one fault at a time, with the limits cut to 620 and 9
 After those fixes, the longest wait in the 25,000 such seeds of 9,300,000..9,450,000 was 747 ms where 1 s is promised, and 896 ms where 2 s are. The one that we traced was a slow disk.
 
 **A wrong guess.** Our first runs of the crowd never recovered, and we tried eight tunings of patience. The cause was in the model, whose shards all had one group id: one doubt relayed every shard's calls. Counting requests by kind showed it at once.
+
+## On a quiet machine
+
+`peak-failover.toml` at full size on `f36995d`, on 32 cores that ran nothing else, three times. The longest wait of the failed leader's payers, in ms:
+
+| | three kills | three pauses |
+| --- | --- | --- |
+| first run | 197, 154, 154 | 164, 143, 204 |
+| second | 187, 151, 289 | 139, 140, 225 |
+| third | 203, 157, 164 | 140, 141, 136 |
+
+Pauses meet their 300 ms. **All nine kills miss their 150**, and take as long as a pause, which fits the guess that a large process's sockets close too late to help. The others' p99 doubled in 3 cases of 18.
+
+## Not mended: two seeds in half a million
+
+Of the 501,600 fresh seeds from 30,000,000 on `b54871f`, two failed. In 30132336 a read took 1.08 s, and in 30363318 1.05 s, where 1 s is promised. Neither gave a wrong answer.
+We have not found their causes, so the class that 6377769 stood for is rarer, and not gone.

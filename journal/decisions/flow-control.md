@@ -91,3 +91,15 @@ in records and not in time, which is the next thing to mend. Both scenarios are 
 | client | 50,000 open calls; bulk loads wait for the archive | Kept |
 | routing | a trial of four calls after a refusal, with a backoff | Kept, but a trial now waits for the pause |
 | | patience by the number of open calls, by three times the lag, and for a spared leader; probes | **Deleted**: a caller now leaves a leader only on evidence |
+
+## On a quiet machine
+
+One run each at full size on `f36995d`, on 32 cores that ran nothing else. All passed.
+
+| scenario | what happened |
+| --- | --- |
+| `thin-crowd` | The longest wait was 2.2 s, and latency was normal 1 s after the load fell. The worst second committed 60% of the best, and the mean 84%. That mean is 95% of what was offered, so on this machine the scenario is no threefold overload, and **it does not show the target**. |
+| `starved-night` | 7 splits, a p99 of 103 ms, and a longest wait of 225 ms. |
+| `stuttering-leader` | Its leads were gone in 0.6 s. A second's p99 was 3.0 to 4.0 ms before, and 2.9 to 3.4 after. Its replicas moved after 26 s. |
+| `lossy-leader` | Its leads were gone in 1.5 s. A second's p99 was 3.2 to 4.0 ms before, and 3.0 to 5.0 after. Its replicas moved after 23 s. |
+| `equally-slow` | No node was called slow. Changes of leader were not counted. |

@@ -56,8 +56,17 @@ The load rises for 60 s, from 1,800 clients. The p99 of a second, as it passed e
 | `224d617` | 37 | 46 | 53 | 100 | 65 | 84 | 100 | 178 | 253 | 392 | 614 |
 | `d08f0ea` | 36 | 35 | 42 | 70 | 113 | 224 | 143 | 286 | 417 | 418 | 1,150 |
 
-Every promise held in both. **The new build takes less within a p99 of 100, about 410,000 against 520,000, where the target is twice as much.** The cause is not known. The suspects are the pacing of callers, which
-begins at 5 ms of queueing, and forwarding, whose work grows with the receipts while direct deliveries grow fuller. A control for each is the next step.
+Every promise held in both. **The new build takes less within a p99 of 100, about 410,000 against 520,000, where the target is twice as much.** The cause is not known. We suspected the pacing of callers, which
+begins at 5 ms of queueing, and forwarding. So we switched each off in turn, on another set of 32 machines, in a climb to 320,000 a second with `53ac193`:
+
+| | commit p99 of the run | payments over 300 ms, per million | the p99 of a second first passed 100 at |
+| --- | --- | --- | --- |
+| `224d617` | 185 | 1,634 | 196,000 |
+| the new build | 134 | 69 | 237,000 |
+| with no pacing | 167 | 1,159 | 172,000 |
+| with no forwarding | 166 | 916 | 173,000 |
+
+At that size both help, so neither suspect is confirmed. The controls are still owed on 120 machines, where one run of each build may also be chance.
 
 ## How to repeat it
 

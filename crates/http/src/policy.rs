@@ -91,7 +91,7 @@ pub(crate) async fn get_policy(State(client): State<Client>) -> Result<Json<Poli
 
 /// Change the scaling policy
 ///
-/// The change is on a disk when this answers, reaches every node within moments, and outlasts restarts.
+/// The change is on two disks when this answers, reaches every node within moments, and outlasts restarts.
 #[utoipa::path(
     patch, path = "/v1/policy",
     request_body = PolicyChange,
