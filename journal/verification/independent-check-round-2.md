@@ -1,9 +1,11 @@
 # The check from outside, second round
 
-**The commits checked are `29c2ac1`, `fcad82e`, `55b8b0a` and, last, `4c593a0`. No run gave a wrong answer about money**, in 5.0 million attempts at a transfer and
-1.5 million reads, through 4,191 splits and merges and 219 faults. **Twelve runs of fourteen broke some other promise**, and so did [all five on the last commit](#the-last-commit). [Three defects](#defects) are the ledger's,
-whatever the machine. [The other failures](#failures-on-a-crowded-machine) are of time, on a machine with up to five runnable threads to a core, and are owed again on a quiet one.
-None of these commits is the round's last.
+**On `b54871f`, which has the round's last fixes, [five runs broke no promise](#after-the-last-fixes)**, in 1.5 million attempts at a transfer, through 1,215 splits and merges and 61 faults.
+Each ran once, on a machine about half as crowded as before. Seed 1, which broke a promise earlier, was not run again.
+
+Before that, the commits checked were `29c2ac1`, `fcad82e`, `55b8b0a` and `4c593a0`. **No run gave a wrong answer about money**, in 5.0 million attempts at a transfer and
+1.5 million reads, through 4,191 splits and merges and 219 faults. **Twelve of those fourteen runs broke some other promise**, among them [all five on `4c593a0`](#before-the-last-fixes). [Three defects](#defects) were the ledger's,
+whatever the machine. [The other failures](#failures-on-a-crowded-machine) were of time, on a machine with up to five runnable threads to a core.
 
 [`outside-check/`](../../outside-check) was extended from the documents alone, without reading the ledger's code. [The first round](independent-check.md) has the method,
 and [test-changes.md](test-changes.md#the-outside-check-tries-this-rounds-promises) what changed in the judge. There are 32 new unit tests, which show each new judge failing on a doctored record.
@@ -46,7 +48,7 @@ Every operation was judged, but a flood's only in sum. The letters lead to [what
 
 ## Defects
 
-None was known to be mended when this was written.
+None was known to be mended when this was written. [None recurred](#after-the-last-fixes) after the last fixes.
 
 **A. A node that has just restarted refuses rightly dated keys if all clocks then step back.** [history.md](../../docs/concepts/history.md#wrong-clocks) says that such keys are
 accepted for ten minutes. With a node restarted 3 s before every clock went a day behind, payments got `id_in_future` for as long as the fault lasted: 5,047 answers on `29c2ac1`, and 12,817 on `55b8b0a`.
@@ -74,7 +76,7 @@ The load is a likely part of each cause, and is not proved to be.
 
 In seed 21 on `29c2ac1`, none of the 3,000 connections was answered. That was the check's own fault, and [it was replaced](test-changes.md#the-outside-check-tries-this-rounds-promises).
 
-## The last commit
+## Before the last fixes
 
 On `4c593a0` five seeds ran at once, in 370 s, with their folders on the shared disk. They made 1,367,006 attempts and 390,167 reads, through 1,121 handoffs and 61 faults.
 The load average rose from 26 to 136, and no sync of the probe took over 73 ms. Every answer about money was right. Late keys and top-ups kept their outcomes, and `/readyz` and the drains held.
@@ -87,7 +89,59 @@ The load average rose from 26 to 136, and no sync of the probe took over 73 ms. 
 | 24 | With no fault in force, four prefixes stalled for up to 1.9 s, 258 calls were late, and one audit got 503, which breaks promises 8 and 5. That was at 04:32:47, when seed 21 was also late and the probes themselves woke 0.3 s late. G, once |
 | 26 | A, with 1,489 refusals, at a load average of 26 to 49 |
 
-## The runs
+## After the last fixes
+
+On `b54871f` the same five seeds ran once, together, by [the commands below](#repeating-them). The check was as it had been on `4c593a0`, and was run by someone who has not read the ledger's code.
+**All five exited 0: there was no breach of any promise.** The build was a release build with TLS, and the folders were on the shared disk. The load average on the 32 cores was 4 at the start and 67 at most. Syncs were not timed.
+
+| seed | faults | attempts | reads | handoffs | seconds | load average | broken |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 21 | 21 | 439,774 | 147,944 | 378 | 285 | 4 to 67 | nothing |
+| 22 | 13, and 68 in a storm | 308,328 | 95,856 | 233 | 205 | 10 to 67 | nothing |
+| 23 | 13 | 352,336 | 110,275 | 271 | 223 | 4 to 67 | nothing |
+| 24 | 12 | 365,092 | 117,539 | 306 | 228 | 4 to 67 | nothing |
+| 26 | 2 | 21,753 | 4,289 | 27 | 28 | 4 to 25 | nothing |
+| all | 61 | 1,487,283 | 475,903 | 1,215 | | | |
+
+The faults were 13 kills, 5 pauses, 5 cuts, 3 losses of a majority (one by hung syncs), 3 power cuts of all, a storm, 7 harmed disks besides the old one in a power cut, 5 SIGTERMs,
+6 wrong clocks, 4 stutters, 6 attacks by a hostile token, 2 losses of the archive and a flood. Each of them landed.
+
+| promise | seeds that tried it | verdict |
+| --- | --- | --- |
+| 1 never lost, 2 not negative, 3 one outcome, 4 linearizable, 5 constant, 6 one owner | all | each held |
+| 7 handoff, 2 s | all | held: 0.20 s at most |
+| 8 leader, 1 s | all | held: 0.20 s at most |
+| 7 and 8, at every node | all | held, in 448,252 calls |
+| 9 majority | 21, 22, 23 | held |
+| 10 power cut, 5 s | 22, 23, 24 | held: 0.46 s at most |
+| 11 mends | all | held |
+| 12 overload | 23 | held: of 4,614,000 transfers, 1,196,483 were paid and the rest told to try again |
+| 13 bad input, 14 history | all | each held |
+| 15 late retries | all | held |
+| 15 late first attempts | 21 to 24 | held |
+| 15 wrong clocks | 21, 26 | held: no rightly dated payment got `id_in_future` |
+| 16 no archive | 21, 23 | held, but the budget was not spent |
+| 17 only nodes | none | **not tried**: no node of another cluster asked to join. Callers without a token or TLS were refused |
+| 18 tokens, 19 revocation | 21 to 24 | each held |
+| receipts | 21 to 24 | held: 0.22 s at most |
+| cashiers | 21 to 24 | held |
+| slow nodes | 21, 22 | held |
+| hostile tokens | 21, 23 | held: the slowest probe took 0.89 s, and all 3,000 connections were answered both times |
+| `/readyz` | 21 to 24 | held |
+| drains and SIGTERM | 24 | held |
+| a durable policy, a failed sync, scaling by itself | none | **not tried** |
+
+What this shows of the earlier failures:
+
+- **A** did not recur in seeds 21 and 26, which had failed by it every time before its fix.
+- **B** did not recur in three tries. That is weak evidence, since seed 24 passed those tries before the fix too. Seed 1, which found it, is still owed.
+- **C** did not recur. When the syncs of two nodes hung, all four nodes that held a shard without a majority said 503 from 1.2 s on, the leaders among them.
+- **D to I** did not recur. The ledger was changed for D, but the load average also peaked at 67 where it had reached 136, so these runs cannot say which of the two helped.
+
+[guarantees.md](../../docs/concepts/guarantees.md#known-limits) has gained three known limits since `4c593a0`: new connections wait behind a crowd's handshakes, a revocation does not reach a released node,
+and the time from before a step of the clocks does not survive a power cut. The judge was not loosened for any of them, and these runs do not try the last two.
+
+## The earlier runs
 
 Each was run once on each commit named, on a release build with TLS, on one machine of 32 cores that builds and other tests were also using.
 Of those in this table, seed 1 kept its folders on the shared disk. The others kept them in memory, so they say nothing of real syncs. The sync times are of a 4 KiB write to the shared disk, five times a second.
