@@ -3,7 +3,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use client::{Client, Credentials, PayError, Transfer, Unknown, Wait, transfer_id_for};
+use pennyrail_client::{Client, Credentials, PayError, Transfer, Unknown, Wait, transfer_id_for};
 
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {

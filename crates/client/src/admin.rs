@@ -2,9 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use ledger::{Handoff, Prefix, Total};
 use routing::Routes;
 use tokio::time::{Instant, sleep};
+use types::{Handoff, Prefix, Total};
 use wire::{Addr, NodeStatus, Policy, Route, Unavailable};
 
 use crate::{

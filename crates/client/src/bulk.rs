@@ -7,8 +7,8 @@
 
 use std::{collections::HashMap, ops::Range, sync::Arc, thread, time::Duration};
 
-use ledger::{AccountId, Amount, Currency, Prefix, ReceiptId, Stream, Transfer};
 use tokio::task::JoinSet;
+use types::{AccountId, Amount, Currency, Prefix, ReceiptId, Stream, Transfer};
 
 use crate::{Ask, Client, Error, PayError, Reply, Wait, brake::Brake, client::ask_all, new_transfer_id};
 

@@ -3,7 +3,7 @@
 //! **Invariant:** a refill moves money only between the reserve and its cashiers. So one that is repeated, interrupted or
 //! run beside another can leave a cashier with too much or too little, which the next puts right, but pays no customer.
 
-use ledger::{AccountId, Amount, Currency, Rejection, Transfer};
+use types::{AccountId, Amount, Currency, Rejection, Transfer};
 
 use crate::{Ask, Client, Error, PayError, Reply, Wait, client::ask_all, new_transfer_id};
 

@@ -3,8 +3,8 @@
 use std::{io, sync::Arc, time::Duration};
 
 use access::Credentials;
-use ledger::{Account, AccountId, Amount, Currency, Transfer};
 use tokio::time::Instant;
+use types::{Account, AccountId, Amount, Currency, Transfer};
 use wire::{Addr, Denial, TokenId};
 
 use crate::{Ask, Commit, Error, Opened, PayError, Reply, Unknown, Wait, driver, link};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledger::{AccountId, Bookmark, Fact, Page, Query, Record, TransferId};
+use types::{AccountId, Bookmark, Fact, Page, Query, Record, TransferId};
 
 use crate::{
     Ask, Client, Error, Reply,

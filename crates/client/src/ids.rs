@@ -3,7 +3,7 @@
 use std::time::SystemTime;
 
 use aws_lc_rs::digest::{SHA256, digest};
-use ledger::{Timestamp, TransferId};
+use types::{Timestamp, TransferId};
 
 /// A fresh idempotency key. Make one for each payment, and keep it for every retry of that payment.
 pub fn new_transfer_id() -> TransferId {

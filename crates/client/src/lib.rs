@@ -5,7 +5,7 @@
 //! whose `session` chooses a node, and out through a `link`. `reply` says what its answer means.
 //!
 //! ```no_run
-//! use client::{Client, Credentials, PayError, Transfer, Unknown, Wait, new_transfer_id};
+//! use pennyrail_client::{Client, Credentials, PayError, Transfer, Unknown, Wait, new_transfer_id};
 //!
 //! # async fn pay() -> Result<(), Box<dyn std::error::Error>> {
 //! let client = Client::connect(vec!["127.0.0.1:7100".into()], Credentials::from_env()?).await?;
@@ -45,15 +45,15 @@ pub use cashiers::Refill;
 pub use client::{Client, ConnectError};
 pub use history::PastTransfer;
 pub use ids::{new_transfer_id, transfer_id_for};
-pub use ledger::{
-    Account, AccountId, Amount, Bookmark, Currency, Fact, Handoff, Page, Prefix, Query, ReceiptId, Record, Rejection,
-    Total, Transfer, TransferId,
-};
 pub use nodes::{Node, NodeState};
 pub use reply::{Commit, Error, Opened, PayError, Reply, Unknown};
 pub use routing::Routes;
 pub use session::{Ask, Session, Wait};
 pub use tokens::Spread;
+pub use types::{
+    Account, AccountId, Amount, Bookmark, Currency, Fact, Handoff, Page, Prefix, Query, ReceiptId, Record, Rejection,
+    Total, Transfer, TransferId,
+};
 pub use wire::{
     Addr, Denial, Grant, Intent, NodeRecord, NodeStatus, Policy, Route, Scope, Secret, Token, TokenId, Unavailable,
 };

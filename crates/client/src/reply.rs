@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ledger::{Account, Handoff, Outcome, Page, Prefix, QueryResult, ReceiptId, Record, Rejection, Total};
+use types::{Account, Handoff, Outcome, Page, Prefix, QueryResult, ReceiptId, Record, Rejection, Total};
 use wire::{Addr, Answer, Denial, NodeRecord, NodeStatus, Route, Token, Unavailable};
 
 /// How a [`Session`](crate::Session)'s call ended. Each [`Ask`](crate::Ask) names the variant that answers it.

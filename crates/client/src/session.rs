@@ -5,8 +5,8 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use ledger::{AccountId, Amount, Currency, Prefix, Query, ReceiptId, Transfer};
 use routing::{Calls, Routes, Target, Work};
+use types::{AccountId, Amount, Currency, Prefix, Query, ReceiptId, Transfer};
 use wire::{Addr, Intent, NodesDigest, Op, Policy, Request, Response, Token, TokenId};
 
 use crate::{Commit, Error, Reply, Unknown, reply::Kind};

@@ -9,12 +9,12 @@ use std::{
     time::Duration,
 };
 
-use client::{Bulk, Client, Commit, ConnectError, Credentials, PayError, Unknown, Wait, new_transfer_id};
-use ledger::{Account, Amount, Key, Outcome, ReceiptId, Rejection, Stream, Transfer};
+use pennyrail_client::{Bulk, Client, Commit, ConnectError, Credentials, PayError, Unknown, Wait, new_transfer_id};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
 };
+use types::{Account, Amount, Key, Outcome, ReceiptId, Rejection, Stream, Transfer};
 use wire::{Addr, Answer, Hello, Op, Request, Response, Unavailable};
 
 /// Starts a node that answers by `script`, last request first. It hangs up when the script has no answer.

@@ -8,9 +8,8 @@
 //! serves nothing has no `Books`.
 
 use crate::{
-    Absence, AccountId, Amount, Applied, Currency, Delivery, Entry, Fact, Key, Outcome, Payee, Prefix, Receipt,
-    ReceiptId, Record, Refusal, Rejection, Stream, Timestamp, Transfer, TransferId, Watermark,
-    cursors::Cursors,
+    Absence, AccountId, Amount, Applied, Currency, Cursors, Delivery, Entry, Fact, Key, Outcome, Payee, Prefix,
+    Receipt, ReceiptId, Record, Refusal, Rejection, Stream, Timestamp, Transfer, TransferId, Watermark,
     store::{Found, PREFETCHED, Store, StoredAccount, StoredRecord},
 };
 

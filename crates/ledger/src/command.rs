@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Absence, Account, AccountId, Amount, Collected, Currency, Delivery, FileId, Handoff, Marker, Outcome, Prefix, Span,
-    Stream, Transfer, Watermark,
+    Absence, Account, AccountId, Amount, Collected, Currency, Delivery, FileId, Handoff, Marker, Outcome, Parcel,
+    Prefix, Span, Stream, Transfer, Watermark,
 };
 
 /// Any command may be applied late, twice, or in the wrong group: it is then refused, and changes nothing.
@@ -76,19 +76,6 @@ impl From<Step> for Command {
     fn from(step: Step) -> Command {
         Command::Handoff(Box::new(step))
     }
-}
-
-/// A slice of the moving records and of the changes to them. The giver's log decides what each holds, so every
-/// replica packs the same, and a new leader carries on where the last one stopped.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Parcel {
-    /// From 0, without gaps, and rising across a `Repack`.
-    pub number: u64,
-    /// Opens a copy: the receiver empties its staging and needs no earlier parcel.
-    pub opens: bool,
-    /// Packed after the seal, with nothing left to follow.
-    pub closes: bool,
-    pub contents: Bytes,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -108,7 +108,7 @@ fn bit(number: u64) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Amount, account::mix};
+    use crate::{Amount, mix};
 
     #[test]
     fn it_is_a_sorted_map_whose_room_follows_what_is_open() {

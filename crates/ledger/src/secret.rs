@@ -11,7 +11,7 @@ use std::{fmt, hash::BuildHasher};
 
 use ahash::{AHasher, RandomState};
 
-use crate::{AccountId, account::mix};
+use crate::{AccountId, mix};
 
 /// The key of the hash. A node draws one from the operating system at each start, and never stores or sends it.
 #[derive(Clone, Copy)]

@@ -6,12 +6,11 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Absence, Account, AccountId, Applied, Command, Currency, Epoch, Giving, GroupId, Handoff, HashSecret, Key, Marker,
-    Outbox, Prefix, ReceiptId, Refusal, Stream, Taking, Timestamp, TransferId, Watermark,
+    Absence, Account, AccountId, Applied, Command, Currency, Cursors, Epoch, Giving, GroupId, Handoff, HashSecret, Key,
+    Marker, Outbox, Prefix, ReceiptId, Refusal, Stream, Taking, Timestamp, TransferId, Watermark,
     books::Books,
-    cursors::Cursors,
     cut::Cuts,
-    digest::digest,
+    digest,
     handoff::HandoffRole,
     snapshot::Copies,
     store::{PREFETCHED, Store},

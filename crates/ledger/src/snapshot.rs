@@ -9,8 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    HashSecret, Invalid, Prefix, Shard,
-    cursors::Cursors,
+    Cursors, HashSecret, Invalid, Prefix, Shard,
     cut::Cuts,
     shard::ShardState,
     store::{Batch, Copier, Store},

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use ledger::{Key, Prefix};
+use types::{Key, Prefix};
 use wire::Route;
 
 type Span = (Prefix, Arc<Route>);

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use ledger::{Epoch, GroupId, Key, Marker, Prefix};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use routing::Routes;
+use types::{Epoch, GroupId, Key, Marker, Prefix};
 use wire::{ReplicaId, Roster, Route};
 
 fn route(prefix: Prefix, epoch: u64, term: u64) -> Arc<Route> {

@@ -83,10 +83,10 @@ impl Records {
                 found.as_deref() == first || found.is_none() && !calls.iter().any(has_ended)
             }
             (&Ask::Search(Query::Statement { account, from, .. }), Some(Reply::Statement(Ok(Some(page))))) => {
-                let first = from.map_or_else(|| newest(page), |bookmark| bookmark.sequence());
+                let first = from.map_or_else(|| newest(page), |bookmark| bookmark.sequence);
                 let sequences = (1..=first).rev().take(page.entries.len());
                 sequences.map(|sequence| self.entries.get(&(account, sequence))).eq(page.entries.iter().map(Some))
-                    && page.next.map_or(0, |next| next.sequence()) + page.entries.len() as u64 == first
+                    && page.next.map_or(0, |next| next.sequence) + page.entries.len() as u64 == first
             }
             _ => true,
         }
@@ -96,5 +96,5 @@ impl Records {
 /// The sequence number at which a page starts.
 fn newest(page: &Page) -> u64 {
     let listed = page.entries.first().and_then(Record::entry).map(|entry| entry.sequence);
-    listed.or(page.next.map(|next| next.sequence())).unwrap_or(0)
+    listed.or(page.next.map(|next| next.sequence)).unwrap_or(0)
 }

@@ -2,8 +2,8 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use ledger::Handoff;
 use serde::{Deserialize, Serialize};
+use types::Handoff;
 
 use crate::{Stage, Unavailable};
 

@@ -2,8 +2,8 @@
 
 use std::{collections::BTreeSet, fmt, sync::Arc};
 
-use ledger::Marker;
 use serde::{Deserialize, Serialize};
+use types::Marker;
 
 /// Where a node listens, as `host:port`.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -147,7 +147,7 @@ impl Route {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RouteVersion {
-    epoch: ledger::Epoch,
+    epoch: types::Epoch,
     term: u64,
     roster: u64,
 }

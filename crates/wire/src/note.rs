@@ -1,7 +1,7 @@
 //! What a node reports as it happens. Logs print notes, drills time handoffs by them, and the simulator counts them.
 
-use ledger::{GroupId, Handoff, Marker, Prefix};
 use serde::{Deserialize, Serialize};
+use types::{GroupId, Handoff, Marker, Prefix};
 
 use crate::{ReplicaId, Roster};
 

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ledger::{Epoch, GroupId, Handoff, Key, Timestamp, Watermark};
 use serde::{Deserialize, Serialize};
+use types::{Epoch, GroupId, Handoff, Key, Timestamp, Watermark};
 
 use crate::{
     Addr, ClusterConfig, ClusterId, Condition, Health, Member, NodeRecord, Op, PacketCounts, PeerOp, Policy, ReplicaId,

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use ledger::{
+use serde::{Deserialize, Serialize};
+use types::{
     Account, AccountId, Amount, Currency, Cursors, Delivery, Handoff, Key, Marker, Outcome, Parcel, Prefix, Query,
     QueryResult, ReceiptId, Stream, Sums, Total, Transfer,
 };
-use serde::{Deserialize, Serialize};
 
 use crate::{
     Addr, Boot, Condition, Denial, DiskId, Intent, NodeRecord, NodeStatus, NodesDigest, Policy, Route, RouteVersion,

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use ledger::{FileId, GroupId, Handoff, Key, Marker};
 use serde::{Deserialize, Serialize};
+use types::{FileId, GroupId, Handoff, Key, Marker};
 
 use crate::{Addr, ClusterConfig, Condition, Counters, DiskId, Histogram, Policy, ReplicaId, Roster, Stage};
 

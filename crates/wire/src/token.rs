@@ -2,8 +2,8 @@
 
 use std::{collections::BTreeSet, fmt, sync::Arc};
 
-use ledger::{AccountId, Query};
 use serde::{Deserialize, Serialize};
+use types::{AccountId, Query};
 
 use crate::{Addr, Op};
 
@@ -176,6 +176,6 @@ pub struct NodesDigest(u64);
 
 impl NodesDigest {
     pub fn of(nodes: &BTreeSet<Addr>) -> NodesDigest {
-        NodesDigest(ledger::digest(nodes))
+        NodesDigest(types::digest(nodes))
     }
 }

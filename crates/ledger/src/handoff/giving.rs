@@ -7,9 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Contents;
 use crate::{
-    Handoff, Parcel, Refusal,
-    cursors::Cursors,
-    digest::digest,
+    Cursors, Handoff, Parcel, Refusal, digest,
     store::{Copier, Store},
 };
 

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{giving::Giving, taking::Taking};
 use crate::{
-    Applied, Handoff, Marker, Parcel, Receiver, Refusal, Shard, Step, cursors::Cursors, shard::ShardState, store::Batch,
+    Applied, Cursors, Handoff, Marker, Parcel, Receiver, Refusal, Shard, Step, shard::ShardState, store::Batch,
 };
 
 /// What a parcel holds.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Contents;
-use crate::{Handoff, Invalid, Parcel, Refusal, cursors::Cursors, digest::digest, store::Store};
+use crate::{Cursors, Handoff, Invalid, Parcel, Refusal, digest, store::Store};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Taking {

@@ -10,8 +10,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::FileId;
-use crate::{Key, Timestamp, digest::digest, store::Store};
+use crate::{FileId, Key, Timestamp, digest, store::Store};
 
 const FAN_OUT: usize = 8;
 

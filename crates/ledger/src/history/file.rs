@@ -1,21 +1,9 @@
 //! What the ledger asks of the archive: to write a file once, and to read back small parts of it, exactly.
 
-use std::{collections::BTreeMap, fmt, num::NonZeroU64};
+use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
-
-use super::{Link, Record};
-use crate::{AccountId, Key, TransferId};
-
-/// Names one file of the archive. Drawn at random; a file is written once and never replaced.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct FileId(pub NonZeroU64);
-
-impl fmt::Display for FileId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:016x}", self.0)
-    }
-}
+use super::Link;
+use crate::{AccountId, FileId, Key, Record, TransferId};
 
 #[derive(Clone, Debug, Default)]
 pub struct Contents {

@@ -11,8 +11,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Excerpt, Link, Record};
-use crate::{Key, TransferId, store::Store};
+use super::{Excerpt, Link};
+use crate::{Key, Record, TransferId, store::Store};
 
 /// The most links that a look-up follows at once.
 const MAX_ROUND_LINKS: usize = 64;

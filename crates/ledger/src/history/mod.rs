@@ -14,7 +14,6 @@
 mod catalogue;
 mod file;
 mod look_up;
-mod record;
 mod search;
 mod walks;
 
@@ -22,14 +21,13 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     catalogue::{Fold, Link},
-    file::{Contents, Excerpt, FileId, Row, Rows, Wanted},
+    file::{Contents, Excerpt, Row, Rows, Wanted},
     look_up::Absence,
-    record::{Entry, Fact, Record},
-    search::{Bookmark, Page, Progress, Query, QueryResult, Search},
+    search::{Progress, Search},
     walks::{Collecting, Forgetting},
 };
 use crate::{
-    Applied, Key, Refusal,
+    Applied, FileId, Key, Refusal,
     books::Books,
     store::{Found, Header, PREFETCHED, StoredAccount},
 };

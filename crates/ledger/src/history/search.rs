@@ -3,56 +3,16 @@
 //!
 //! Once it has left the shard it reads only files, which never change, so no later handoff can disturb it.
 
-use std::{fmt, str::FromStr};
-
-use serde::{Deserialize, Serialize};
-
 use super::{
-    Absence, Excerpt, FileId, Link, Record, Rows, Wanted, catalogue,
+    Absence, Excerpt, Link, Rows, Wanted, catalogue,
     look_up::{BrokenLink, LookUp},
 };
-use crate::{AccountId, Invalid, Key, Refusal, Shard, TransferId, account::mix};
+use crate::{
+    AccountId, Bookmark, FileId, Invalid, Key, Page, Place, Query, QueryResult, Record, Refusal, Shard, TransferId,
+};
 
 /// Files of rows that a page may read. Each but the first gives it an entry at least, so only a long page ends short.
 const MAX_READS: u32 = 64;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Query {
-    /// An account's entries, newest first.
-    Statement { account: AccountId, limit: u16, from: Option<Bookmark> },
-    /// What became of this payer's transfer.
-    Outcome { payer: AccountId, id: TransferId },
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum QueryResult {
-    /// None if there is no such account.
-    Statement(Option<Page>),
-    /// The debit or the rejection, if there has been one.
-    Outcome(Option<Box<Record>>),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Page {
-    /// Their sequence numbers fall by one. A page of over 63 may be short even when more follow, but never empty.
-    pub entries: Vec<Record>,
-    pub next: Option<Bookmark>,
-}
-
-/// Where a statement goes on. It names no shard, and is good for ever.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Bookmark {
-    sequence: u64,
-    place: Place,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-enum Place {
-    /// This position in the bucket's history has the entry, or the one after it.
-    Bucket(u64),
-    /// So has this file.
-    Archive(FileId),
-}
 
 #[derive(Debug)]
 pub enum Progress {
@@ -91,17 +51,6 @@ struct Draft {
 }
 
 const BROKEN: Invalid = Invalid("the cursor is not one that this account's statement gave, or the archive is damaged");
-
-impl Query {
-    /// The most entries on a page.
-    pub const MAX_LIMIT: u16 = 1000;
-
-    pub fn account(&self) -> AccountId {
-        match *self {
-            Query::Statement { account, .. } | Query::Outcome { payer: account, .. } => account,
-        }
-    }
-}
 
 impl Shard {
     /// Answers as of now, as far as the shard alone can. A look-up reads none of the files that `known` covers.
@@ -249,45 +198,5 @@ impl Draft {
     fn finish(self, place: Place) -> Progress {
         let next = (self.sequence > 0).then_some(Bookmark { sequence: self.sequence, place });
         Progress::Found(QueryResult::Statement(Some(Page { entries: self.found, next })))
-    }
-}
-
-impl Bookmark {
-    /// That of the next entry.
-    pub fn sequence(self) -> u64 {
-        self.sequence
-    }
-}
-
-impl fmt::Display for Bookmark {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let text = match self.place {
-            Place::Bucket(position) => format!("{}p{position:x}", self.sequence),
-            Place::Archive(file) => format!("{}r{file}", self.sequence),
-        };
-        write!(f, "{text}.{}", check_digits(&text))
-    }
-}
-
-/// Without them, a mistyped cursor would name a file that never was, and look like damage to the archive.
-fn check_digits(text: &str) -> String {
-    format!("{:08x}", text.bytes().fold(0, |sum, byte| mix(sum ^ u64::from(byte))) as u32)
-}
-
-impl FromStr for Bookmark {
-    type Err = Invalid;
-
-    fn from_str(text: &str) -> Result<Self, Invalid> {
-        let read = || {
-            let (text, _) = text.split_once('.').filter(|(text, digits)| *digits == check_digits(text))?;
-            let (sequence, place) = text.split_once(['p', 'r'])?;
-            let place = u64::from_str_radix(place, 16).ok()?;
-            let place = match text.contains('p') {
-                true => Place::Bucket(place),
-                false => Place::Archive(FileId(place.try_into().ok()?)),
-            };
-            Some(Bookmark { sequence: sequence.parse().ok()?, place })
-        };
-        read().ok_or(Invalid("a cursor is the `next` of an earlier page, unchanged"))
     }
 }

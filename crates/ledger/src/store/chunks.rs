@@ -153,7 +153,7 @@ impl Chunk {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::account::mix;
+    use crate::mix;
 
     #[test]
     fn it_is_a_list_whatever_the_sizes_of_its_numbers() {

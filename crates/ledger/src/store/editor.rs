@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, num::Wrapping};
 use serde::Serialize;
 
 use super::{Bucket, Change, Counts, Found, Header, Part, Place, Store, StoredAccount, StoredRecord, dates::DateSpan};
-use crate::{AccountId, Amount, Currency, Key, Link, Receipt, Stream, Timestamp, TransferId, digest::digest};
+use crate::{AccountId, Amount, Currency, Key, Link, Receipt, Stream, Timestamp, TransferId, digest};
 
 pub(crate) struct Editor<'a> {
     key: Key,

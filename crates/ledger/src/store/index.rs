@@ -132,7 +132,7 @@ fn resize<T: Tag, const N: usize>(table: &mut Table<T, N>, hash_of: &impl Fn(T, 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::account::mix;
+    use crate::mix;
 
     #[test]
     fn tables_stay_small_as_the_index_grows_and_go_as_it_shrinks() {

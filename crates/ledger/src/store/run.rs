@@ -121,8 +121,7 @@ fn unpack_fields(room: &[u8; LONGEST_ACCOUNT], fields: &mut Fields) -> usize {
 mod tests {
     use super::*;
     use crate::{
-        HashSecret,
-        account::mix,
+        HashSecret, mix,
         store::accounts::{MAX_DATE, MAX_NUMBER},
     };
 

@@ -154,7 +154,7 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
-    use crate::account::mix;
+    use crate::mix;
 
     /// With few hashes, tags collide, lines overflow and searches wrap around the end.
     #[test]

@@ -170,7 +170,7 @@ pub(super) fn unpack(room: &[u8; LONGEST_ROW]) -> Row {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::account::mix;
+    use crate::mix;
 
     #[test]
     fn it_is_a_queue_whatever_the_sizes_of_its_numbers() {

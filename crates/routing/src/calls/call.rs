@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use ledger::Key;
+use types::Key;
 use wire::{Addr, Op, PeerOp, Request, Route, TokenId, Unavailable};
 
 use super::{Work, doubt::RouteId};

@@ -11,7 +11,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use ledger::{Key, Prefix};
+use types::{Key, Prefix};
 use wire::{Addr, Answer, Op, Request, Route, RouteVersion, TokenId};
 
 use super::{Call, Calls, retry::SILENCE, throttled::is_paced};

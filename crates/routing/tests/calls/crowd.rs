@@ -3,9 +3,9 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use ledger::{Key, Marker, Prefix};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use routing::{Calls, Routes, Target};
+use types::{Key, Marker, Prefix};
 use wire::{Answer, Op, Request, Response, Route};
 
 use crate::world::{addr, route};

@@ -2,8 +2,8 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use ledger::{Epoch, GroupId, Marker, Prefix};
 use routing::{Calls, Routes, Target};
+use types::{Epoch, GroupId, Marker, Prefix};
 use wire::{
     Addr, Answer, Boot, DiskId, Member, Op, ReplicaId, Request, Response, Roster, Route, RouteVersion, Unavailable,
 };

@@ -48,7 +48,8 @@ impl Record {
         }
     }
 
-    pub(super) fn sequence(&self) -> Option<u64> {
+    /// None for a rejection.
+    pub fn sequence(&self) -> Option<u64> {
         self.entry().map(|entry| entry.sequence)
     }
 

@@ -29,19 +29,19 @@ struct Step {
 }
 
 impl Cursors {
-    pub(crate) fn get(&self, stream: Stream, key: Key) -> u64 {
+    pub fn get(&self, stream: Stream, key: Key) -> u64 {
         self.0.get(&stream).map_or(0, |steps| steps.get(key))
     }
 
     /// The lowest of the cursors under `prefix`.
-    pub(crate) fn lowest(&self, stream: Stream, prefix: Prefix) -> u64 {
+    pub fn lowest(&self, stream: Stream, prefix: Prefix) -> u64 {
         let Some(steps) = self.0.get(&stream) else { return 0 };
         let inside = steps.0.iter().filter(|step| prefix.contains(step.from));
         inside.fold(steps.get(prefix.first()), |lowest, step| lowest.min(step.number))
     }
 
     /// Raises the cursors under `prefix` to at least `number`.
-    pub(crate) fn raise(&mut self, stream: Stream, prefix: Prefix, number: u64) {
+    pub fn raise(&mut self, stream: Stream, prefix: Prefix, number: u64) {
         let steps = self.0.entry(stream).or_default();
         if !steps.raise_in_place(prefix, number) {
             *steps = steps.combine(&Steps::only(prefix, number), u64::max);
@@ -49,7 +49,7 @@ impl Cursors {
     }
 
     /// The streams whose cursor is not the same for every key under `prefix`, each with its highest value there.
-    pub(crate) fn uneven(&self, prefix: Prefix) -> impl Iterator<Item = (Stream, u64)> {
+    pub fn uneven(&self, prefix: Prefix) -> impl Iterator<Item = (Stream, u64)> {
         self.0.iter().filter_map(move |(&stream, steps)| {
             let inside = steps.0.iter().filter(|step| step.from != prefix.first() && prefix.contains(step.from));
             Some((stream, inside.map(|step| step.number).max()?.max(steps.get(prefix.first()))))
@@ -57,19 +57,19 @@ impl Cursors {
     }
 
     /// The cursors under `prefix`, and none elsewhere.
-    pub(crate) fn clipped(&self, prefix: Prefix) -> Cursors {
+    pub fn clipped(&self, prefix: Prefix) -> Cursors {
         let mask = Steps::only(prefix, u64::MAX);
         let clipped = self.0.iter().map(|(&stream, steps)| (stream, steps.combine(&mask, u64::min)));
         Cursors(clipped.filter(|(_, steps)| !steps.0.is_empty()).collect())
     }
 
     /// The cursors of these streams only.
-    pub(crate) fn of(&self, streams: &[Stream]) -> Cursors {
+    pub fn of(&self, streams: &[Stream]) -> Cursors {
         Cursors(streams.iter().filter_map(|&stream| Some((stream, self.0.get(&stream)?.clone()))).collect())
     }
 
     /// Takes over the cursors of keys that had none here.
-    pub(crate) fn adopt(&mut self, other: &Cursors) {
+    pub fn adopt(&mut self, other: &Cursors) {
         for (&stream, theirs) in &other.0 {
             let ours = self.0.entry(stream).or_default();
             *ours = ours.combine(theirs, |ours, theirs| {

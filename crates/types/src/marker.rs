@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::Prefix;
@@ -56,6 +57,19 @@ pub enum Receiver {
     New(GroupId),
     /// A merge: the giver's 0-sibling takes all of it.
     Sibling(Marker),
+}
+
+/// A slice of the moving records and of the changes to them. The giver's log decides what each holds, so every
+/// replica packs the same, and a new leader carries on where the last one stopped.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Parcel {
+    /// From 0, without gaps, and rising across a `Repack`.
+    pub number: u64,
+    /// Opens a copy: the receiver empties its staging and needs no earlier parcel.
+    pub opens: bool,
+    /// Packed after the seal, with nothing left to follow.
+    pub closes: bool,
+    pub contents: Bytes,
 }
 
 impl Handoff {

@@ -1,0 +1,32 @@
+//! The values that clients, nodes and the ledger exchange: ids, amounts, transfers, records and markers of ownership.
+//!
+//! It has none of the ledger's state machine, so that a client can use these values without depending on that.
+
+mod account;
+mod currency;
+mod cursors;
+mod digest;
+mod key;
+mod marker;
+mod query;
+mod receipt;
+mod record;
+mod totals;
+mod transfer;
+
+pub use account::{Account, AccountId, mix};
+pub use currency::Currency;
+pub use cursors::Cursors;
+pub use digest::digest;
+pub use key::{Key, Prefix};
+pub use marker::{Epoch, GroupId, Handoff, Marker, Parcel, Receiver};
+pub use query::{Bookmark, FileId, Page, Place, Query, QueryResult};
+pub use receipt::{Delivery, Receipt, ReceiptId, Stream, Watermark};
+pub use record::{Entry, Fact, Record};
+pub use totals::{Sums, Tally, Total, Unacknowledged};
+pub use transfer::{Amount, Outcome, Rejection, Timestamp, Transfer, TransferId};
+
+/// Input that could never be valid. The text says what is wanted instead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct Invalid(pub &'static str);

@@ -1,0 +1,101 @@
+//! Questions about an account's history, and their answers.
+
+use std::{fmt, num::NonZeroU64, str::FromStr};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountId, Invalid, Record, TransferId, mix};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Query {
+    /// An account's entries, newest first.
+    Statement { account: AccountId, limit: u16, from: Option<Bookmark> },
+    /// What became of this payer's transfer.
+    Outcome { payer: AccountId, id: TransferId },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum QueryResult {
+    /// None if there is no such account.
+    Statement(Option<Page>),
+    /// The debit or the rejection, if there has been one.
+    Outcome(Option<Box<Record>>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    /// Their sequence numbers fall by one. A page of over 63 may be short even when more follow, but never empty.
+    pub entries: Vec<Record>,
+    pub next: Option<Bookmark>,
+}
+
+/// Where a statement goes on. It names no shard, and is good for ever.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Bookmark {
+    /// That of the next entry.
+    pub sequence: u64,
+    pub place: Place,
+}
+
+/// Where the shard or the archive keeps an entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Place {
+    /// This position in the bucket's history has the entry, or the one after it.
+    Bucket(u64),
+    /// So has this file.
+    Archive(FileId),
+}
+
+/// Names one file of the archive. Drawn at random; a file is written once and never replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FileId(pub NonZeroU64);
+
+impl fmt::Display for FileId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl Query {
+    /// The most entries on a page.
+    pub const MAX_LIMIT: u16 = 1000;
+
+    pub fn account(&self) -> AccountId {
+        match *self {
+            Query::Statement { account, .. } | Query::Outcome { payer: account, .. } => account,
+        }
+    }
+}
+
+impl fmt::Display for Bookmark {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let text = match self.place {
+            Place::Bucket(position) => format!("{}p{position:x}", self.sequence),
+            Place::Archive(file) => format!("{}r{file}", self.sequence),
+        };
+        write!(f, "{text}.{}", check_digits(&text))
+    }
+}
+
+/// Without them, a mistyped cursor would name a file that never was, and look like damage to the archive.
+fn check_digits(text: &str) -> String {
+    format!("{:08x}", text.bytes().fold(0, |sum, byte| mix(sum ^ u64::from(byte))) as u32)
+}
+
+impl FromStr for Bookmark {
+    type Err = Invalid;
+
+    fn from_str(text: &str) -> Result<Self, Invalid> {
+        let read = || {
+            let (text, _) = text.split_once('.').filter(|(text, digits)| *digits == check_digits(text))?;
+            let (sequence, place) = text.split_once(['p', 'r'])?;
+            let place = u64::from_str_radix(place, 16).ok()?;
+            let place = match text.contains('p') {
+                true => Place::Bucket(place),
+                false => Place::Archive(FileId(place.try_into().ok()?)),
+            };
+            Some(Bookmark { sequence: sequence.parse().ok()?, place })
+        };
+        read().ok_or(Invalid("a cursor is the `next` of an earlier page, unchanged"))
+    }
+}

@@ -1,0 +1,103 @@
+//! What each shard reports to an audit, and how the reports add up to each currency's total.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Amount, Currency, Cursors, Key, Marker, Stream};
+
+/// The part of a cut that every audit needs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sums {
+    pub marker: Marker,
+    pub supplies: Vec<(Currency, Amount)>,
+    pub balances: BTreeMap<Currency, u128>,
+    pub receipts: Vec<Unacknowledged>,
+}
+
+/// A receipt that its payer's shard still held, and that may or may not have been credited.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unacknowledged {
+    pub stream: Stream,
+    pub number: u64,
+    pub payee: Key,
+    pub currency: Currency,
+    pub amount: Amount,
+}
+
+/// One currency, over the whole ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Total {
+    pub currency: Currency,
+    pub supply: u64,
+    pub balances: u64,
+    /// Debited, and not yet credited.
+    pub in_flight: u64,
+}
+
+impl Total {
+    /// Money made from nothing or, if negative, lost.
+    pub fn excess(&self) -> i128 {
+        i128::from(self.balances) + i128::from(self.in_flight) - i128::from(self.supply)
+    }
+}
+
+/// An audit's totals so far. An unacknowledged receipt is in flight unless its payee's cursor has passed it in the same
+/// cut, so the totals are complete only once the payees' shards have shown their cursors.
+pub struct Tally {
+    totals: BTreeMap<Currency, Total>,
+    /// The receipts that are still in doubt, by their payees' shards.
+    in_doubt: BTreeMap<Marker, Vec<Unacknowledged>>,
+}
+
+impl Tally {
+    /// Adds up the sums of cuts with one number, each from another group, that cover every key.
+    pub fn new<'a>(cuts: impl IntoIterator<Item = &'a Sums>) -> Tally {
+        let mut cuts: Vec<_> = cuts.into_iter().collect();
+        cuts.sort_by_key(|cut| cut.marker.prefix.first());
+        let mut tally = Tally { totals: BTreeMap::new(), in_doubt: BTreeMap::new() };
+        for cut in &cuts {
+            for &(currency, supply) in &cut.supplies {
+                tally.add(currency, |total| &mut total.supply, supply.get());
+            }
+            for (&currency, &sum) in &cut.balances {
+                tally.add(currency, |total| &mut total.balances, sum.try_into().unwrap_or(u64::MAX));
+            }
+            for receipt in &cut.receipts {
+                let owner = cuts[..cuts.partition_point(|cut| cut.marker.prefix.first() <= receipt.payee)].last();
+                let owner = owner.expect("an audit's cuts do not cover every key").marker;
+                tally.in_doubt.entry(owner).or_default().push(receipt.clone());
+            }
+        }
+        tally
+    }
+
+    /// The shards whose cursors are still needed, each with the streams in question.
+    pub fn questions(&self) -> impl Iterator<Item = (Marker, Vec<Stream>)> {
+        self.in_doubt.iter().map(|(&owner, receipts)| {
+            let mut streams: Vec<_> = receipts.iter().map(|receipt| receipt.stream).collect();
+            streams.dedup();
+            (owner, streams)
+        })
+    }
+
+    /// Takes the answer to one of those questions, which must come from the same cut.
+    pub fn judge(&mut self, owner: Marker, cursors: &Cursors) {
+        for receipt in self.in_doubt.remove(&owner).unwrap_or_default() {
+            if cursors.get(receipt.stream, receipt.payee) < receipt.number {
+                self.add(receipt.currency, |total| &mut total.in_flight, receipt.amount.get());
+            }
+        }
+    }
+
+    /// None while any question is open.
+    pub fn totals(&self) -> Option<Vec<Total>> {
+        self.in_doubt.is_empty().then(|| self.totals.values().copied().collect())
+    }
+
+    fn add(&mut self, currency: Currency, column: fn(&mut Total) -> &mut u64, amount: u64) {
+        let sum =
+            column(self.totals.entry(currency).or_insert(Total { currency, supply: 0, balances: 0, in_flight: 0 }));
+        *sum = sum.saturating_add(amount);
+    }
+}
