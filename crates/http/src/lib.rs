@@ -6,6 +6,7 @@
 pub mod audit;
 mod batch;
 pub mod cashiers;
+mod code;
 mod dashboard;
 mod fast_path;
 mod guard;
@@ -32,7 +33,6 @@ use axum::{
         rejection::{BytesRejection, PathRejection},
     },
     http::header::CONTENT_TYPE,
-    response::IntoResponse,
     routing::{delete, get, post, put},
 };
 use client::Client;
@@ -41,6 +41,7 @@ use utoipa::OpenApi;
 
 use crate::guard::Description;
 pub use crate::{
+    code::Code,
     fast_path::FastPath,
     guard::{ConnectionAuth, guarded},
     lag::LagMonitor,
@@ -90,11 +91,11 @@ type Segment = Result<Path<String>, PathRejection>;
 )]
 struct Api;
 
-/// Anybody may ask for it, so it is built only once.
-async fn description() -> impl IntoResponse {
+/// The API's OpenAPI description, in JSON. Anybody may ask for it, so it is built only once.
+pub fn description() -> &'static str {
     static JSON: LazyLock<String> =
         LazyLock::new(|| Api::openapi().to_json().expect("the OpenAPI description could not be encoded"));
-    ([(CONTENT_TYPE, "application/json")], JSON.as_str())
+    &JSON
 }
 
 /// The client's first seed should be the node that serves this: `/healthz` and `/readyz` report on it. It must be [`guarded`].
@@ -126,7 +127,7 @@ pub fn router(client: Client) -> Router {
         .route("/readyz", get(status::ready).layer(Extension(Readiness::default())))
         .route("/", get(dashboard::page))
         .route("/dashboard/{file}", get(dashboard::file))
-        .route("/openapi.json", get(description))
+        .route("/openapi.json", get(async || ([(CONTENT_TYPE, "application/json")], description())))
         .fallback(async || Problem::no_such_path())
         .method_not_allowed_fallback(async || Problem::wrong_method())
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))

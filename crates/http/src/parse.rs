@@ -195,7 +195,7 @@ mod tests {
 
     fn refusal(keys: &[&[u8]], body: &str) -> String {
         let problem = transfer(keys, body.as_bytes()).expect_err(body);
-        assert_eq!((problem.status, problem.code), (400, "invalid_request"));
+        assert_eq!((problem.status, problem.code), (400, crate::Code::InvalidRequest));
         problem.detail
     }
 
@@ -270,7 +270,7 @@ mod tests {
             (&[&format!(r#"["{}", "1", "2", 5]"#, KEY.escape_ascii())], "transfers[0]: send a JSON object"),
         ] {
             let problem = parse(transfers).unwrap_err();
-            assert!(problem.code == "invalid_batch" && problem.detail.contains(hint), "{problem:?}");
+            assert!(problem.code == crate::Code::InvalidBatch && problem.detail.contains(hint), "{problem:?}");
         }
     }
 }

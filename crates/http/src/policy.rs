@@ -31,21 +31,21 @@ impl From<wire::Policy> for Policy {
 
 /// Any of the policy's fields. Those left out stay as they are.
 #[derive(Default, Deserialize, ToSchema)]
-#[serde(default, deny_unknown_fields)]
+#[serde(deny_unknown_fields)]
 pub struct PolicyChange {
-    #[serde(deserialize_with = "given")]
+    #[serde(default, deserialize_with = "given")]
     #[schema(value_type = bool)]
     pub autoscale: Option<bool>,
-    #[serde(deserialize_with = "given")]
+    #[serde(default, deserialize_with = "given")]
     #[schema(value_type = Option<u32>, minimum = 1, maximum = 4294967295u32)]
     pub split_above: Option<Option<u32>>,
-    #[serde(deserialize_with = "given")]
+    #[serde(default, deserialize_with = "given")]
     #[schema(value_type = Option<u32>, minimum = 0, maximum = 4294967295u32)]
     pub merge_below: Option<Option<u32>>,
-    #[serde(deserialize_with = "given")]
+    #[serde(default, deserialize_with = "given")]
     #[schema(value_type = f64, minimum = 0, maximum = 3600)]
     pub merge_after_s: Option<f64>,
-    #[serde(deserialize_with = "given")]
+    #[serde(default, deserialize_with = "given")]
     #[schema(value_type = u32, minimum = 0, maximum = 4294967295u32)]
     pub min_nodes: Option<u32>,
 }

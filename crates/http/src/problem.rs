@@ -15,7 +15,7 @@ use serde::Serialize;
 use utoipa::ToSchema;
 use wire::{Denial, Unavailable};
 
-use crate::{MAX_BODY_BYTES, batch};
+use crate::{Code, MAX_BODY_BYTES, batch};
 
 pub(crate) const MEDIA_TYPE: &str = "application/problem+json";
 
@@ -25,9 +25,7 @@ pub struct Problem {
     r#type: &'static str,
     title: &'static str,
     pub status: u16,
-    /// Stable: programs should go by this.
-    #[schema(example = "insufficient_funds")]
-    pub code: &'static str,
+    pub code: Code,
     /// For people: what is wrong, and what to do.
     pub detail: String,
     /// With `insufficient_funds`: the payer's balance when the transfer was rejected.
@@ -52,14 +50,14 @@ enum Field {
 }
 
 impl Problem {
-    fn new(status: StatusCode, code: &'static str, detail: impl ToString) -> Problem {
-        let title = status.canonical_reason().unwrap_or_default();
-        let (status, detail) = (status.as_u16(), detail.to_string());
+    fn new(code: Code, detail: impl ToString) -> Problem {
+        let title = code.status().canonical_reason().unwrap_or_default();
+        let (status, detail) = (code.status().as_u16(), detail.to_string());
         Problem { r#type: "about:blank", title, status, code, detail, balance: None, sequence: None, field: None }
     }
 
     pub fn invalid(detail: impl ToString) -> Problem {
-        Problem::new(StatusCode::BAD_REQUEST, "invalid_request", detail)
+        Problem::new(Code::InvalidRequest, detail)
     }
 
     /// Adds the advice that goes with every malformed transfer: it may be a garbled retry of one that was paid.
@@ -70,45 +68,45 @@ impl Problem {
     /// Makes it the problem of a whole batch, and says which part of the batch is malformed.
     pub(crate) fn of_batch(self, place: &str) -> Problem {
         let advice = "this request paid nothing, but an earlier one may have; mend it, and send it with the same keys";
-        Problem { code: "invalid_batch", detail: format!("{advice}. In {place}: {}", self.detail), ..self }
+        Problem { code: Code::InvalidBatch, detail: format!("{advice}. In {place}: {}", self.detail), ..self }
     }
 
     pub fn no_such_account(id: AccountId) -> Problem {
         let detail = format!("there is no account {id}; check the id, or open it first");
-        Problem::new(StatusCode::NOT_FOUND, "account_not_found", detail)
+        Problem::new(Code::AccountNotFound, detail)
     }
 
     pub fn no_such_transfer(payer: AccountId, id: TransferId) -> Problem {
         let detail =
             format!("account {payer} has no transfer {id} so far; to be sure, send it again with the same key");
-        Problem::new(StatusCode::NOT_FOUND, "transfer_not_found", detail)
+        Problem::new(Code::TransferNotFound, detail)
     }
 
     pub(crate) fn no_such_node(name: &str) -> Problem {
         let detail = format!("no node is called {name}; `pennyrail nodes` and /v1/nodes list them");
-        Problem::new(StatusCode::NOT_FOUND, "node_not_found", detail)
+        Problem::new(Code::NodeNotFound, detail)
     }
 
     pub fn unavailable(detail: impl ToString) -> Problem {
-        Problem::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", detail)
+        Problem::new(Code::Unavailable, detail)
     }
 
     pub(crate) fn no_such_token() -> Problem {
         let detail = "there is no such token; give its id from the list of tokens, not its secret";
-        Problem::new(StatusCode::NOT_FOUND, "token_not_found", detail)
+        Problem::new(Code::TokenNotFound, detail)
     }
 
     pub(crate) fn incomplete() -> Problem {
-        Problem::new(StatusCode::REQUEST_TIMEOUT, "body_incomplete", "the body did not arrive whole; send it again")
+        Problem::new(Code::BodyIncomplete, "the body did not arrive whole; send it again")
     }
 
     pub(crate) fn no_such_path() -> Problem {
-        Problem::new(StatusCode::NOT_FOUND, "not_found", "there is no such path; /openapi.json lists them")
+        Problem::new(Code::NotFound, "there is no such path; /openapi.json lists them")
     }
 
     pub(crate) fn wrong_method() -> Problem {
         let detail = "this path does not take that method; the Allow header lists those that it does";
-        Problem::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", detail)
+        Problem::new(Code::MethodNotAllowed, detail)
     }
 }
 
@@ -118,17 +116,17 @@ impl From<PayError> for Problem {
             PayError::Invalid(_) => return Problem::invalid(error),
             // No fault of the server's, but not final either: the key's time will come.
             PayError::Unknown(Unknown::Unavailable(Unavailable::FutureId)) => {
-                return Problem::new(StatusCode::CONFLICT, "id_in_future", error);
+                return Problem::new(Code::IdInFuture, error);
             }
             PayError::Unknown(Unknown::Denied(denial)) => {
                 let detail = format!("{denial}; once that is put right, send the transfer again with the same key");
                 return Problem { detail, ..denial.into() };
             }
-            PayError::Unknown(_) => return Problem::new(StatusCode::SERVICE_UNAVAILABLE, "outcome_unknown", error),
+            PayError::Unknown(_) => return Problem::new(Code::OutcomeUnknown, error),
             PayError::Conflict => Rejection::IdempotencyConflict,
             PayError::Rejected { reason, .. } => reason,
         };
-        let problem = Problem::new(StatusCode::UNPROCESSABLE_ENTITY, code_of(reason), error);
+        let problem = Problem::new(code_of(reason), error);
         match reason {
             Rejection::InsufficientFunds { sequence, balance } => {
                 Problem { balance: Some(balance), sequence: Some(sequence), ..problem }
@@ -140,12 +138,12 @@ impl From<PayError> for Problem {
     }
 }
 
-pub(crate) fn code_of(reason: Rejection) -> &'static str {
+pub(crate) fn code_of(reason: Rejection) -> Code {
     match reason {
-        Rejection::InsufficientFunds { .. } => "insufficient_funds",
-        Rejection::UnknownPayer | Rejection::UnknownPayee => "unknown_account",
-        Rejection::CurrencyMismatch => "currency_mismatch",
-        Rejection::IdempotencyConflict => "idempotency_conflict",
+        Rejection::InsufficientFunds { .. } => Code::InsufficientFunds,
+        Rejection::UnknownPayer | Rejection::UnknownPayee => Code::UnknownAccount,
+        Rejection::CurrencyMismatch => Code::CurrencyMismatch,
+        Rejection::IdempotencyConflict => Code::IdempotencyConflict,
     }
 }
 
@@ -154,10 +152,10 @@ impl From<Error> for Problem {
         match error {
             Error::Invalid(_) => Problem::invalid(error),
             Error::Denied(denial) => denial.into(),
-            Error::Conflict(_) => Problem::new(StatusCode::CONFLICT, "conflict", error),
-            Error::UnknownCurrency => Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "unknown_currency", error),
+            Error::Conflict(_) => Problem::new(Code::Conflict, error),
+            Error::UnknownCurrency => Problem::new(Code::UnknownCurrency, error),
             Error::Unknown(Unknown::Unavailable(reason @ Unavailable::OutOfMemory)) => {
-                Problem::new(StatusCode::INSUFFICIENT_STORAGE, "out_of_memory", reason)
+                Problem::new(Code::OutOfMemory, reason)
             }
             Error::Unknown(_) | Error::Unaudited(_) => Problem::unavailable(error),
         }
@@ -166,12 +164,12 @@ impl From<Error> for Problem {
 
 impl From<Denial> for Problem {
     fn from(denial: Denial) -> Problem {
-        let (status, code) = match denial {
-            Denial::NoToken | Denial::UnknownToken | Denial::Revoked => (StatusCode::UNAUTHORIZED, "unauthorized"),
-            Denial::Forbidden | Denial::NotAMember => (StatusCode::FORBIDDEN, "forbidden"),
-            Denial::TooManyConnections | Denial::TooFast => (StatusCode::TOO_MANY_REQUESTS, "over_limit"),
+        let code = match denial {
+            Denial::NoToken | Denial::UnknownToken | Denial::Revoked => Code::Unauthorized,
+            Denial::Forbidden | Denial::NotAMember => Code::Forbidden,
+            Denial::TooManyConnections | Denial::TooFast => Code::OverLimit,
         };
-        Problem::new(status, code, denial)
+        Problem::new(code, denial)
     }
 }
 
@@ -186,7 +184,7 @@ impl From<BytesRejection> for Problem {
         if rejection.status() == StatusCode::PAYLOAD_TOO_LARGE {
             let detail =
                 format!("a body has {MAX_BODY_BYTES} bytes at most, and a batch {}; send less", batch::MAX_BODY_BYTES);
-            Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "body_too_large", detail)
+            Problem::new(Code::BodyTooLarge, detail)
         } else {
             Problem::incomplete()
         }
@@ -195,7 +193,7 @@ impl From<BytesRejection> for Problem {
 
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
-        let status = StatusCode::from_u16(self.status).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
+        let status = self.code.status();
         let mut response = (status, [(header::CONTENT_TYPE, MEDIA_TYPE)], Json(self)).into_response();
         if matches!(status, StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS) {
             response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from(1));

@@ -1,4 +1,4 @@
-//! The kinds of value that requests hold, as `/openapi.json` describes them. [`parse`](crate::parse) reads them.
+//! The kinds of value that requests and answers hold, as `/openapi.json` describes them.
 
 use utoipa::{
     PartialSchema, ToSchema,
@@ -79,4 +79,21 @@ pub enum Scope {
 pub enum Wait {
     Committed,
     Settled,
+}
+
+/// `committed`: the payer is debited and the credit is certain. `settled`: the credit was seen to arrive.
+#[derive(ToSchema)]
+#[schema(rename_all = "lowercase")]
+pub enum TransferStatus {
+    Committed,
+    Settled,
+}
+
+/// What became of a key.
+#[derive(ToSchema)]
+#[schema(rename_all = "lowercase")]
+pub enum PastStatus {
+    Committed,
+    Settled,
+    Rejected,
 }

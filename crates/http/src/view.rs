@@ -7,6 +7,11 @@ use ledger::{Fact, Page, Timestamp};
 use serde::Serialize;
 use utoipa::ToSchema;
 
+use crate::{
+    code::{Code, RejectionCode},
+    schema,
+};
+
 #[derive(Debug, Serialize, ToSchema)]
 pub struct Currency {
     pub code: String,
@@ -55,8 +60,7 @@ impl From<ledger::Account> for Account {
 pub struct Transfer {
     /// The idempotency key.
     pub id: String,
-    /// `committed`: the payer is debited and the credit is certain. `settled`: the credit was seen to arrive.
-    #[schema(pattern = "^(committed|settled)$")]
+    #[schema(value_type = schema::TransferStatus)]
     pub status: &'static str,
     pub from: String,
     pub to: String,
@@ -204,10 +208,11 @@ impl From<Page> for Statement {
 #[derive(Debug, Serialize, ToSchema)]
 pub struct PastTransfer {
     pub id: String,
-    #[schema(pattern = "^(committed|settled|rejected)$")]
+    #[schema(value_type = schema::PastStatus)]
     pub status: &'static str,
     /// Why it was rejected: the code that its 422 had.
-    pub code: Option<&'static str>,
+    #[schema(value_type = Option<RejectionCode>)]
+    pub code: Option<Code>,
     pub from: String,
     pub to: String,
     pub amount: u64,

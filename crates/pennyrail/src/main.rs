@@ -36,6 +36,8 @@ enum Command {
     Remote(remote::Command),
     /// Print an idempotency key for a payment
     Key(key::Args),
+    /// Print the description of the HTTP API, which nodes serve as /openapi.json
+    Openapi,
     #[command(flatten)]
     Drills(drills::Command),
     /// Measure the most transfers that a local cluster will take, and check every answer
@@ -51,6 +53,7 @@ impl Command {
             Command::Node(args) => args.run(),
             Command::Remote(command) => command.run(),
             Command::Key(args) => args.run(),
+            Command::Openapi => Ok(writeln!(std::io::stdout(), "{}", http::description())?),
             Command::Drills(command) => command.run(),
             Command::Bench(args) => args.run(),
         }

@@ -1,9 +1,24 @@
-//! Schemathesis holds the API to its own description, with requests that fit it and requests that do not.
+//! The description is valid OpenAPI, and Schemathesis holds the API to it, with requests that fit it and requests that do not.
 
-use crate::{python::python_with, up::Up};
+use std::process::{Command, Stdio};
+
+use crate::{
+    python::python_with,
+    up::{PROGRAM, Up},
+};
 
 const SCHEMATHESIS: &str = "4.32.5";
+const VALIDATOR: &str = "0.9.0";
 const HERE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/clients/openapi");
+
+#[test]
+#[ignore = "needs Python and pip, with which it installs the validator into the target folder"]
+fn the_description_is_valid_openapi() {
+    let mut validator = python_with("openapi_spec_validator", VALIDATOR);
+    let mut program = Command::new(PROGRAM).arg("openapi").stdout(Stdio::piped()).spawn().unwrap();
+    validator.args(["-B", "-m", "openapi_spec_validator", "-"]).stdin(program.stdout.take().unwrap());
+    assert!(validator.status().unwrap().success() && program.wait().unwrap().success());
+}
 
 #[test]
 #[ignore = "needs Python and pip, with which it installs Schemathesis into the target folder"]
