@@ -9,7 +9,8 @@ use std::{
 
 use bytes::Bytes;
 use ledger::{
-    AccountId, Currency, Entry, Fact, FileId, Key, ReceiptId, Record, Rejection, Row, Rows, Stream, Timestamp, Transfer,
+    AccountId, Currency, Entry, Fact, FileId, Key, ReceiptId, Record, Rejection, Row, Rows, Stream, Terms, Timestamp,
+    Transfer,
 };
 use parquet::{
     basic::{Compression, Encoding, ZstdLevel},
@@ -50,6 +51,7 @@ const MESSAGE: &str = "message history {
     optional int64 receipt_stream (INTEGER(64,false));
     optional int64 receipt_number;
     optional int64 previous_file (INTEGER(64,false));
+    optional binary reference (STRING);
 }";
 
 /// The places in the schema of the columns that are not simply taken in turn.
@@ -57,7 +59,7 @@ const ACCOUNT: usize = 0;
 const SEQUENCE: usize = 2;
 const TRANSFER: usize = 6;
 const COUNTERPARTY: usize = 7;
-const COLUMNS: usize = 12;
+const COLUMNS: usize = 13;
 
 /// What it takes to decode a row group without Parquet's footer.
 #[derive(Serialize, Deserialize)]
@@ -137,7 +139,9 @@ fn write_columns(group: &mut Group, zstd: &mut Compressor, rows: &[&Row]) -> Res
     write_numbers(group, records().map(|it| Some(it.at.0)))?;
     write_numbers(group, records().map(|it| Some(receipt(it)?.stream.0.0)))?;
     write_numbers(group, records().map(|it| Some(receipt(it)?.number)))?;
-    write_numbers(group, rows.iter().map(|row| Some(row.previous?.0.get())))
+    write_numbers(group, rows.iter().map(|row| Some(row.previous?.0.get())))?;
+    let terms = || records().map(|it| it.terms.as_deref());
+    write_column::<ByteArrayType>(group, terms().map(|it| Some(it?.reference.as_ref()?.as_str().into())))
 }
 
 /// As one page, which is just the ids in a row. The library would count a reference for each.
@@ -265,6 +269,7 @@ fn decode(mut reader: Reader) -> Result<Vec<Row>> {
     let currencies = reader.column::<ByteArrayType>()?;
     let (transfers, counterparties, times) = (reader.ids()?, reader.ids()?, reader.numbers()?);
     let (streams, numbers, files) = (reader.numbers()?, reader.numbers()?, reader.numbers()?);
+    let references = reader.column::<ByteArrayType>()?;
 
     let row = |at: usize| {
         let (sequence, balance) = (sequences[at], balances[at]);
@@ -288,9 +293,15 @@ fn decode(mut reader: Reader) -> Result<Vec<Row>> {
         let (from, to) = if amount < 0 { (account, other) } else { (other, account) };
         let transfer = Transfer { id: transfers[at].into(), from, to, amount: amount.unsigned_abs().try_into().ok()? };
         let previous = files[at].and_then(NonZeroU64::new).map(FileId);
-        Some(Row { record: Record { at: Timestamp(times[at]?), transfer, fact }, previous })
+        let terms = Terms { reference: parsed(&references[at], |text| text.parse().ok())? }.boxed();
+        Some(Row { record: Record { at: Timestamp(times[at]?), transfer, fact, terms }, previous })
     };
     (0..accounts.len()).map(row).collect::<Option<_>>().ok_or_else(|| malformed("a row makes no sense"))
+}
+
+/// The value in a cell of text that may be null. None if the text makes no sense.
+fn parsed<T>(cell: &Option<ByteArray>, parse: impl Fn(&str) -> Option<T>) -> Option<Option<T>> {
+    cell.as_ref().map_or(Some(None), |text| parse(text.as_utf8().ok()?).map(Some))
 }
 
 /// Reads the same rows of one column after another.

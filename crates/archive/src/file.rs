@@ -118,7 +118,7 @@ mod tests {
         let row = |high: u64| {
             let from = AccountId::from(u128::from(high) << 64 | u128::from(mix(high)));
             let transfer = Transfer { id, from, to: 1.into(), amount: Amount::MAX };
-            let record = Record { at: Timestamp(1), transfer, fact: Fact::Rejected(Rejection::UnknownPayer) };
+            let record = Record::new(Timestamp(1), transfer, Fact::Rejected(Rejection::UnknownPayer));
             Row { record, previous: None }
         };
         let rows = Vec::from_iter((0..4 * GROUP_ROWS as u64).map(row));
@@ -127,7 +127,7 @@ mod tests {
         let file = encode(name, Contents { pieces: vec![rows.clone()], ..Contents::default() });
         let index = Index::parse(name, &file).unwrap();
 
-        for row in [0, GROUP_ROWS - 1, GROUP_ROWS, rows.len() - 1].map(|at| rows[at]) {
+        for row in [0, GROUP_ROWS - 1, GROUP_ROWS, rows.len() - 1].map(|at| rows[at].clone()) {
             let account = row.record.account();
             let [group] = Vec::from_iter(index.groups_of(account))[..] else { panic!("it is not in just one group") };
             let bytes = file.slice(group.rows.span.start as usize..group.rows.span.end as usize);

@@ -114,7 +114,7 @@ mod tests {
     fn rejection(payer: u128, date: u64, at: u64) -> Record {
         let id = TransferId::new(Timestamp(date), 0);
         let transfer = Transfer { id, from: payer.into(), to: 1.into(), amount: Amount::MAX };
-        Record { at: Timestamp(at), transfer, fact: Fact::Rejected(Rejection::UnknownPayer) }
+        Record::new(Timestamp(at), transfer, Fact::Rejected(Rejection::UnknownPayer))
     }
 
     fn may_hold((ids, bloom): &(Ids, Vec<u8>), Transfer { from, id, .. }: Transfer) -> bool {
@@ -128,7 +128,7 @@ mod tests {
     fn no_group_of_three_rules_out_its_own_ids_whatever_their_dates() {
         let records = Vec::from_iter((0..2 * 4 * 4).map(|n| rejection(u128::from(n / 16), n / 4 % 4, n % 4)));
         for n in 0..records.len().pow(3) {
-            let group = [0, 1, 2].map(|place| records[n / records.len().pow(place) % records.len()]);
+            let group = [0, 1, 2].map(|place| records[n / records.len().pow(place) % records.len()].clone());
             let filters = build(group.iter());
             assert!(group.iter().all(|record| may_hold(&filters, record.transfer)), "{group:?}");
         }

@@ -17,7 +17,7 @@ use crate::{
     filter::Ids,
 };
 
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 
 /// Parquet's footer ends with its length and "PAR1".
 const TRAILER_BYTES: usize = 8;

@@ -4,7 +4,7 @@ use std::{io, sync::Arc, time::Duration};
 
 use access::Credentials;
 use tokio::time::Instant;
-use types::{Account, AccountId, Amount, Currency, Transfer};
+use types::{Account, AccountId, Amount, Currency, Instruction};
 use wire::{Addr, Denial, TokenId};
 
 use crate::{Ask, Commit, Error, Opened, PayError, Reply, Unknown, Wait, driver, link};
@@ -142,14 +142,18 @@ impl Client {
 
     /// Pays, at most once for this payer and id, however often it is called.
     /// A credit that is slow to arrive is no error: [`Commit::settled`] is then false.
-    pub async fn transfer(&self, transfer: Transfer, wait: Wait) -> Result<Commit, PayError> {
-        self.transfer_batch(&[transfer], wait).await.pop().expect("a transfer got no outcome")
+    /// It takes a plain [`Transfer`](crate::Transfer), or an [`Instruction`] that adds terms to one.
+    pub async fn transfer(&self, transfer: impl Into<Instruction>, wait: Wait) -> Result<Commit, PayError> {
+        self.transfer_batch(&[transfer.into()], wait).await.pop().expect("a transfer got no outcome")
     }
 
     /// Sends many transfers at once, and gives their outcomes in the same order.
     /// Each stands alone: they are not atomic, and may be applied in any order.
-    pub async fn transfer_batch(&self, transfers: &[Transfer], wait: Wait) -> Vec<Result<Commit, PayError>> {
-        let asks = transfers.iter().map(|&transfer| Ask::Pay(transfer, Wait::Committed));
+    pub async fn transfer_batch<T>(&self, transfers: &[T], wait: Wait) -> Vec<Result<Commit, PayError>>
+    where
+        T: Clone + Into<Instruction>,
+    {
+        let asks = Vec::from_iter(transfers.iter().map(|transfer| Ask::pay(transfer.clone().into(), Wait::Committed)));
         let mut outcomes: Vec<_> = ask_all!(self, asks, Reply::Paid).collect();
         if wait == Wait::Settled {
             let (mut commits, mut asks) = (Vec::new(), Vec::new());
@@ -157,6 +161,7 @@ impl Client {
                 if let Ok(commit) = outcome
                     && let Some(receipt) = commit.receipt
                 {
+                    let Instruction { transfer, .. } = transfer.clone().into();
                     asks.push(Ask::Settle { payee: transfer.to, receipt });
                     commits.push(commit);
                 }

@@ -13,7 +13,7 @@ use crate::{
 const SETTLE_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// A transfer that has been committed or rejected.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PastTransfer {
     /// The payer's debit or rejection.
     pub record: Record,

@@ -13,8 +13,8 @@ use tokio::{
 use tokio_rustls::TlsConnector;
 use wire::{Addr, FrameError, Hello, MAX_FRAME_BYTES, Request, Response, Secret};
 
-/// A request takes under 100 bytes, so this keeps a frame well below the 1 MiB that nodes accept.
-const REQUESTS_PER_FRAME: usize = 4096;
+/// A request takes under 100 bytes, or 450 with the longest terms, so this keeps a frame below the 1 MiB that nodes accept.
+const REQUESTS_PER_FRAME: usize = 2048;
 
 /// Sends that wait to be written. More are dropped, like packets, and their calls go elsewhere or again.
 const QUEUED_SENDS: usize = 1024;

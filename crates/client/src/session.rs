@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use routing::{Calls, Routes, Target, Work};
-use types::{AccountId, Amount, Currency, Prefix, Query, ReceiptId, Transfer};
+use types::{AccountId, Amount, Currency, Instruction, Prefix, Query, ReceiptId, Terms, Transfer};
 use wire::{Addr, Intent, NodesDigest, Op, Policy, Request, Response, Token, TokenId};
 
 use crate::{Commit, Error, Reply, Unknown, reply::Kind};
@@ -25,6 +25,8 @@ pub enum Wait {
 pub enum Ask {
     /// `Paid`. With `Wait::Settled`, a commit is always followed by `Settled`, under the same tag and deadline.
     Pay(Transfer, Wait),
+    /// `Pay`, for a transfer that has terms.
+    PayWith(Box<Instruction>, Wait),
     /// `Settled`.
     Settle {
         /// The account that is to be credited.
@@ -65,9 +67,26 @@ pub enum Ask {
 }
 
 impl Ask {
+    /// The smaller of the two calls that can carry it.
+    pub fn pay(instruction: Instruction, wait: Wait) -> Ask {
+        match instruction.terms.is_empty() {
+            true => Ask::Pay(instruction.transfer, wait),
+            false => Ask::PayWith(Box::new(instruction), wait),
+        }
+    }
+
+    /// The transfer that it asks for, its terms, and how far it must get.
+    pub fn payment(&self) -> Option<(Transfer, &Terms, Wait)> {
+        match self {
+            Ask::Pay(transfer, wait) => Some((*transfer, Terms::NONE, *wait)),
+            Ask::PayWith(instruction, wait) => Some((instruction.transfer, &instruction.terms, *wait)),
+            _ => None,
+        }
+    }
+
     pub(crate) fn kind(&self) -> Kind {
         match self {
-            Ask::Pay(..) => Kind::Paid,
+            Ask::Pay(..) | Ask::PayWith(..) => Kind::Paid,
             Ask::Settle { .. } => Kind::Settled,
             Ask::Read(_) => Kind::Read,
             Ask::Search(Query::Statement { .. }) => Kind::Statement,
@@ -89,6 +108,7 @@ impl Ask {
     fn into_call(self) -> (Op, Option<Addr>) {
         match self {
             Ask::Pay(transfer, _) => (Op::Pay(transfer), None),
+            Ask::PayWith(instruction, _) => (Op::PayWith(instruction), None),
             Ask::Settle { payee, receipt } => (Op::AwaitCredit { payee, receipt }, None),
             Ask::Read(account) => (Op::Read(account), None),
             Ask::Search(query) => (Op::Search(query), None),
@@ -145,11 +165,11 @@ impl<T: Clone> Session<T> {
 
     pub(crate) fn start_for(&mut self, token: TokenId, now: Duration, ask: Ask, deadline: Duration, tag: T) {
         let mut settle = None;
-        if let Ask::Pay(transfer, wait) = &ask {
-            if let Err(invalid) = transfer.validate() {
+        if let Some((transfer, terms, wait)) = ask.payment() {
+            if let Err(invalid) = terms.validate(transfer) {
                 return self.replies.push((tag, Kind::Paid.failed(Error::Invalid(invalid.to_string()))));
             }
-            settle = (*wait == Wait::Settled).then_some((transfer.to, deadline));
+            settle = (wait == Wait::Settled).then_some((transfer.to, deadline));
         }
         let (kind, (op, node)) = (ask.kind(), ask.into_call());
         let target = node.clone().map_or(Target::Owner, Target::Node);

@@ -5,7 +5,7 @@
 
 use axum::{Extension, Json};
 use client::{Commit, PayError, Unknown, Wait};
-use ledger::Transfer;
+use ledger::Instruction;
 use serde::Serialize;
 use utoipa::ToSchema;
 use wire::{Op, Unavailable};
@@ -55,9 +55,9 @@ struct Outcome {
 }
 
 impl Outcome {
-    fn new(transfer: Transfer, wait: Wait, result: Result<Commit, PayError>) -> Outcome {
-        let (id, replayed) = (transfer.id.to_string(), is_replayed(&result));
-        match result.map(|commit| view::Transfer::new(transfer, wait, commit)).map_err(Problem::from) {
+    fn new(instruction: Instruction, wait: Wait, result: Result<Commit, PayError>) -> Outcome {
+        let (id, replayed) = (instruction.transfer.id.to_string(), is_replayed(&result));
+        match result.map(|commit| view::Transfer::new(instruction, wait, commit)).map_err(Problem::from) {
             Ok(transfer) => Outcome { id, status: 201, replayed, transfer: Some(transfer), problem: None },
             Err(problem) => Outcome { id, status: problem.status, replayed, transfer: None, problem: Some(problem) },
         }
@@ -93,7 +93,7 @@ pub(crate) async fn post_batch(
     let (transfers, wait) = parse::batch(&body?)?;
     caller.spend_more(transfers.len().saturating_sub(prepaid) as u32);
     let _claim = caller.unanswered_transfers.claim(transfers.len());
-    transfers.iter().try_for_each(|&transfer| caller.permit(&Op::Pay(transfer)))?;
+    transfers.iter().try_for_each(|transfer| caller.permit(&Op::pay(transfer.clone())))?;
     let results = client.transfer_batch(&transfers, wait).await;
     let outcomes = transfers.into_iter().zip(results).map(|(transfer, result)| Outcome::new(transfer, wait, result));
     Ok(Json(Outcomes { outcomes: outcomes.collect() }))

@@ -128,8 +128,8 @@ pub(crate) async fn pay(
 ) -> Result<Response, Problem> {
     let keys: Vec<_> = headers.get_all("idempotency-key").iter().map(HeaderValue::as_bytes).collect();
     let (transfer, wait) = parse::transfer(&keys, body)?;
-    caller.permit(&Op::Pay(transfer))?;
-    let outcome = client.transfer(transfer, wait).await;
+    caller.permit(&Op::pay(transfer.clone()))?;
+    let outcome = client.transfer(transfer.clone(), wait).await;
     let mark = is_replayed(&outcome).then_some([("idempotent-replayed", "true")]);
     Ok(match outcome {
         Ok(commit) => (StatusCode::CREATED, mark, Json(view::Transfer::new(transfer, wait, commit))).into_response(),

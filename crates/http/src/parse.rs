@@ -5,7 +5,7 @@
 use std::str::FromStr;
 
 use client::Wait;
-use ledger::{AccountId, Amount, Bookmark, Currency, Invalid, Prefix, Query, Transfer, TransferId};
+use ledger::{AccountId, Amount, Bookmark, Currency, Instruction, Invalid, Prefix, Query, Terms, Transfer, TransferId};
 use serde::Deserialize;
 use serde_json::{Value, value::RawValue};
 use utoipa::ToSchema;
@@ -36,6 +36,8 @@ pub(crate) struct NewTransfer {
     to: Value,
     #[schema(value_type = schema::Amount)]
     amount: Value,
+    #[schema(value_type = Option<schema::Reference>)]
+    reference: Option<Value>,
     #[schema(value_type = Option<schema::Wait>)]
     wait: Option<Value>,
 }
@@ -62,6 +64,8 @@ struct KeyedTransfer {
     to: Value,
     #[schema(value_type = schema::Amount)]
     amount: Value,
+    #[schema(value_type = Option<schema::Reference>)]
+    reference: Option<Value>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -91,11 +95,11 @@ pub fn prefix(body: &[u8]) -> Result<Prefix, Problem> {
 }
 
 /// The `Idempotency-Key` headers and the body of `POST /v1/transfers`.
-pub fn transfer(keys: &[&[u8]], body: &[u8]) -> Result<(Transfer, Wait), Problem> {
+pub fn transfer(keys: &[&[u8]], body: &[u8]) -> Result<(Instruction, Wait), Problem> {
     keyed_transfer(keys, body).map_err(Problem::of_transfer)
 }
 
-fn keyed_transfer(keys: &[&[u8]], body: &[u8]) -> Result<(Transfer, Wait), Problem> {
+fn keyed_transfer(keys: &[&[u8]], body: &[u8]) -> Result<(Instruction, Wait), Problem> {
     let [header] = keys else {
         return Err(Problem::invalid(
             "send one Idempotency-Key header, with the UUIDv7 that is stored for this payment",
@@ -106,16 +110,19 @@ fn keyed_transfer(keys: &[&[u8]], body: &[u8]) -> Result<(Transfer, Wait), Probl
 
     let fields: NewTransfer = object(body, r#"{"from": "1001", "to": "1002", "amount": 250}"#)?;
     let transfer = contents(id, &fields.from, &fields.to, &fields.amount)?;
-    transfer.validate().map_err(Problem::invalid)?;
-    Ok((transfer, wait(fields.wait)?))
+    let terms = terms(fields.reference)?;
+    terms.validate(transfer).map_err(Problem::invalid)?;
+    Ok((Instruction { transfer, terms }, wait(fields.wait)?))
 }
 
 /// The body of `POST /v1/transfers/batch`.
-pub fn batch(body: &[u8]) -> Result<(Vec<Transfer>, Wait), Problem> {
+pub fn batch(body: &[u8]) -> Result<(Vec<Instruction>, Wait), Problem> {
     let keyed = |json: &RawValue| {
         let fields: KeyedTransfer =
             object(json.get().as_bytes(), r#"{"id": KEY, "from": "1001", "to": "1002", "amount": 250}"#)?;
-        contents(text("id", fields.id.as_str().unwrap_or_default())?, &fields.from, &fields.to, &fields.amount)
+        let id = text("id", fields.id.as_str().unwrap_or_default())?;
+        let transfer = contents(id, &fields.from, &fields.to, &fields.amount)?;
+        Ok(Instruction { transfer, terms: terms(fields.reference)? })
     };
     let fields: NewBatch = object(body, r#"{"transfers": [...]}"#).map_err(|problem| problem.of_batch("the body"))?;
     if fields.transfers.len() > MAX_TRANSFERS {
@@ -170,6 +177,10 @@ fn contents(id: TransferId, from: &Value, to: &Value, units: &Value) -> Result<T
     Ok(Transfer { id, from, to, amount: amount("amount", units)? })
 }
 
+fn terms(reference: Option<Value>) -> Result<Terms, Problem> {
+    Ok(Terms { reference: reference.map(|reference| string("reference", &reference)).transpose()? })
+}
+
 fn string<T: FromStr<Err = Invalid>>(name: &str, value: &Value) -> Result<T, Problem> {
     text(name, value.as_str().ok_or_else(|| Problem::invalid(format!("{name}: write it as a string, in quotes")))?)
 }
@@ -201,7 +212,8 @@ mod tests {
 
     #[test]
     fn a_transfer_waits_to_settle_unless_told_otherwise() {
-        let (parsed, wait) = transfer(&[KEY], br#" {"from": "1", "to": "2", "amount": 9007199254740991}"#).unwrap();
+        let (Instruction { transfer: parsed, .. }, wait) =
+            transfer(&[KEY], br#" {"from": "1", "to": "2", "amount": 9007199254740991}"#).unwrap();
         assert_eq!((parsed.from, parsed.to, parsed.amount, wait), (1.into(), 2.into(), Amount::MAX, Wait::Settled));
         let body = br#"{"from": "1", "to": "2", "amount": 1, "wait": "committed"}"#;
         assert_eq!(transfer(&[KEY], body).unwrap().1, Wait::Committed);

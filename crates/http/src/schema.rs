@@ -26,6 +26,19 @@ pub struct Payer(pub String);
 )]
 pub struct IdempotencyKey(pub String);
 
+/// A schema can bound only the characters, and the ledger counts bytes.
+pub struct Reference;
+
+impl ToSchema for Reference {}
+
+impl PartialSchema for Reference {
+    fn schema() -> RefOr<Schema> {
+        let about = "The caller's own text, of at most 64 bytes in UTF-8. Both accounts' entries show it.";
+        let text = ObjectBuilder::new().schema_type(Type::String).description(Some(about));
+        text.max_length(Some(ledger::Reference::MAX_BYTES)).examples(["invoice 2027-0042"]).into()
+    }
+}
+
 /// By hand, since a derived schema cannot bound a newtype.
 pub struct Amount;
 

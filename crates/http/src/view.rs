@@ -3,7 +3,7 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use client::{Commit, Routes, Wait};
-use ledger::{Fact, Page, Timestamp};
+use ledger::{Fact, Instruction, Page, Timestamp};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -65,20 +65,37 @@ pub struct Transfer {
     pub from: String,
     pub to: String,
     pub amount: u64,
+    #[serde(flatten)]
+    pub terms: Terms,
     /// The payer's balance just after the debit.
     pub balance: u64,
     /// The payer's sequence number just after the debit.
     pub sequence: u64,
 }
 
+/// A transfer's optional parts. Those that it does not have are left out.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Terms {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub reference: Option<String>,
+}
+
+impl From<&ledger::Terms> for Terms {
+    fn from(ledger::Terms { reference }: &ledger::Terms) -> Terms {
+        Terms { reference: reference.as_ref().map(ToString::to_string) }
+    }
+}
+
 impl Transfer {
-    pub fn new(transfer: ledger::Transfer, wait: Wait, commit: Commit) -> Transfer {
+    pub fn new(Instruction { transfer, terms }: Instruction, wait: Wait, commit: Commit) -> Transfer {
         Transfer {
             id: transfer.id.to_string(),
             status: if wait == Wait::Settled && commit.settled { "settled" } else { "committed" },
             from: transfer.from.to_string(),
             to: transfer.to.to_string(),
             amount: transfer.amount.get(),
+            terms: (&terms).into(),
             balance: commit.balance,
             sequence: commit.sequence,
         }
@@ -183,6 +200,8 @@ pub struct Entry {
     pub currency: String,
     /// The other account.
     pub counterparty: String,
+    #[serde(flatten)]
+    pub terms: Terms,
     /// By the cluster's clocks, in RFC 3339.
     pub time: String,
 }
@@ -198,6 +217,7 @@ impl From<Page> for Statement {
                 balance,
                 currency: currency.to_string(),
                 counterparty: if amount < 0 { record.transfer.to } else { record.transfer.from }.to_string(),
+                terms: record.terms().into(),
                 time: rfc3339(record.at),
             })
         });
@@ -216,6 +236,8 @@ pub struct PastTransfer {
     pub from: String,
     pub to: String,
     pub amount: u64,
+    #[serde(flatten)]
+    pub terms: Terms,
     /// The payer's balance and sequence number just after the debit, unless it was rejected.
     pub balance: Option<u64>,
     pub sequence: Option<u64>,
@@ -235,6 +257,7 @@ impl From<client::PastTransfer> for PastTransfer {
             from: record.transfer.from.to_string(),
             to: record.transfer.to.to_string(),
             amount: record.transfer.amount.get(),
+            terms: record.terms().into(),
             balance: record.entry().map(|entry| entry.balance),
             sequence: record.entry().map(|entry| entry.sequence),
             time: rfc3339(record.at),

@@ -9,7 +9,7 @@
 
 use crate::{
     Absence, AccountId, Amount, Applied, Currency, Cursors, Delivery, Entry, Fact, Key, Outcome, Payee, Prefix,
-    Receipt, ReceiptId, Record, Refusal, Rejection, Stream, Timestamp, Transfer, TransferId, Watermark,
+    Receipt, ReceiptId, Refusal, Rejection, Stream, Terms, Timestamp, Transfer, TransferId, Watermark,
     store::{Found, PREFETCHED, Store, StoredAccount, StoredRecord},
 };
 
@@ -34,7 +34,7 @@ impl Books<'_> {
         let empty = self.empty_account(id, currency);
         let empty = self.store.edit(id.key()).open(empty);
         let transfer = Transfer { id: TransferId::from(0), from: id, to: id, amount: supply };
-        let reserve = self.post(empty, supply.get(), transfer, Fact::Issued);
+        let reserve = self.post(empty, supply.get(), transfer, Terms::NONE, Fact::Issued);
         Ok(Applied::Opened { account: reserve.into(), created: true })
     }
 
@@ -52,11 +52,17 @@ impl Books<'_> {
         Ok(Applied::Opened { account: account.into(), created: found.is_none() })
     }
 
-    pub fn pay(&mut self, transfer: Transfer, payee: Payee, absence: Absence) -> Result<Applied, Refusal> {
+    pub fn pay(
+        &mut self,
+        transfer: Transfer,
+        terms: &Terms,
+        payee: Payee,
+        absence: Absence,
+    ) -> Result<Applied, Refusal> {
         let key = transfer.from.key();
         self.own(key)?;
         if let Some(first) = self.store.outcome(transfer.from, transfer.id) {
-            let (outcome, replayed) = first.answer(&transfer);
+            let (outcome, replayed) = first.answer(&transfer, terms);
             return Ok(Applied::Paid { outcome, replayed });
         }
         let payer = self.store.find(transfer.from);
@@ -70,11 +76,11 @@ impl Books<'_> {
             None => Err(Rejection::UnknownPayer),
         };
         let outcome = match verdict {
-            Ok(payer) => self.debit(payer, transfer)?,
+            Ok(payer) => self.debit(payer, transfer, terms)?,
             Err(rejection) => {
                 // Remembered, so that a late duplicate cannot succeed after the caller was told no.
-                let record = Record { at: self.at, transfer, fact: Fact::Rejected(rejection) };
-                self.store.edit(key).append(&StoredRecord::new(record, 0));
+                let record = StoredRecord::new(self.at, transfer, Fact::Rejected(rejection), 0);
+                self.store.edit(key).append_with(&record, terms);
                 Outcome::Rejected(rejection)
             }
         };
@@ -92,7 +98,8 @@ impl Books<'_> {
             for &Receipt { number, transfer: id, from, to, amount, currency } in receipts {
                 let is_new = |key| number > self.cursors.get(delivery.stream, key) && number <= delivery.through;
                 if part.contains(to.key()) && is_new(to.key()) {
-                    self.credit(Transfer { id, from, to, amount }, currency)?;
+                    let terms = delivery.terms.get(&number).unwrap_or(Terms::NONE);
+                    self.credit(Transfer { id, from, to, amount }, terms, currency)?;
                 }
             }
         }
@@ -128,34 +135,40 @@ impl Books<'_> {
         }
     }
 
-    fn debit(&mut self, payer: Found, transfer: Transfer) -> Result<Outcome, Refusal> {
+    fn debit(&mut self, payer: Found, transfer: Transfer, terms: &Terms) -> Result<Outcome, Refusal> {
         let is_local = self.served.contains(transfer.to.key());
-        let receipt = (!is_local).then(|| self.write_receipt(transfer, payer.account.currency));
+        let payees_terms = terms.for_payee();
+        let receipt = (!is_local).then(|| self.write_receipt(transfer, &payees_terms, payer.account.currency));
         let balance = payer.account.balance - transfer.amount.get();
-        let payer = self.post(payer, balance, transfer, |entry| Fact::Debited(entry, receipt));
+        let payer = self.post(payer, balance, transfer, terms, |entry| Fact::Debited(entry, receipt));
         if is_local {
-            self.credit(transfer, payer.currency)?;
+            self.credit(transfer, &payees_terms, payer.currency)?;
         }
         Ok(Outcome::Committed { sequence: payer.sequence, balance, receipt })
     }
 
     /// Fails only in a log that the invariant was never true of.
-    fn credit(&mut self, transfer: Transfer, currency: Currency) -> Result<(), Refusal> {
+    fn credit(&mut self, transfer: Transfer, terms: &Terms, currency: Currency) -> Result<(), Refusal> {
         let payee = self.store.find(transfer.to).ok_or(Refusal::Impossible)?;
         let balance = payee.account.balance + transfer.amount.get();
         if payee.account.currency != currency || balance > Amount::MAX.get() {
             return Err(Refusal::Impossible);
         }
-        self.post(payee, balance, transfer, Fact::Credited);
+        self.post(payee, balance, transfer, terms, Fact::Credited);
         Ok(())
     }
 
-    fn write_receipt(&mut self, Transfer { id, from, to, amount }: Transfer, currency: Currency) -> ReceiptId {
+    fn write_receipt(
+        &mut self,
+        Transfer { id, from, to, amount }: Transfer,
+        terms: &Terms,
+        currency: Currency,
+    ) -> ReceiptId {
         let stream = Stream(self.served.first());
         let number = self.store.outbox(stream).map_or(0, |outbox| outbox.last()) + 1;
         let mut editor = self.store.edit(stream.0);
         editor.set_last(number);
-        editor.put_receipt(Receipt { number, transfer: id, from, to, amount, currency });
+        editor.put_receipt(Receipt { number, transfer: id, from, to, amount, currency }, terms.boxed());
         ReceiptId { stream, number }
     }
 
@@ -165,12 +178,13 @@ impl Books<'_> {
         Found { key, slot, account }: Found,
         balance: u64,
         transfer: Transfer,
+        terms: &Terms,
         fact: impl FnOnce(Entry) -> Fact,
     ) -> StoredAccount {
         let sequence = account.sequence + 1;
         let fact = fact(Entry { currency: account.currency, sequence, balance });
-        let (record, mut editor) = (Record { at: self.at, transfer, fact }, self.store.edit(key));
-        let latest = editor.append(&StoredRecord::new(record, account.latest)) as u32;
+        let (record, mut editor) = (StoredRecord::new(self.at, transfer, fact, account.latest), self.store.edit(key));
+        let latest = editor.append_with(&record, terms) as u32;
         let account = StoredAccount { balance, sequence, latest, ..account };
         editor.update(slot, &account);
         account

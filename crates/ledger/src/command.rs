@@ -1,11 +1,13 @@
 //! Everything that can be written in a shard's log, and what applying it can give.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Absence, Account, AccountId, Amount, Collected, Currency, Delivery, FileId, Handoff, Marker, Outcome, Parcel,
-    Prefix, Span, Stream, Transfer, Watermark,
+    Absence, Account, AccountId, Amount, Collected, Currency, Delivery, FileId, Handoff, Instruction, Marker, Outcome,
+    Parcel, Prefix, Span, Stream, Transfer, Watermark,
 };
 
 /// Any command may be applied late, twice, or in the wrong group: it is then refused, and changes nothing.
@@ -22,7 +24,7 @@ pub enum Command {
         absence: Absence,
     },
     /// Credits the receipts that this shard serves and has not seen.
-    Deliver(Delivery),
+    Deliver(Arc<Delivery>),
     /// Drops receipts that their payees' owners have credited.
     Acknowledge { stream: Stream, numbers: Vec<u64> },
     /// Raises these streams' cursors to their watermarks, for all the keys that this shard serves.
@@ -35,6 +37,20 @@ pub enum Command {
     Archived(FileId, Collected),
     /// Drops archived records, and raises their payers' floors.
     Forget(Vec<Span>),
+    /// `Pay`, for a transfer that has terms.
+    PayWith { instruction: Box<Instruction>, payee: Payee, absence: Absence },
+}
+
+impl Command {
+    /// The transfer that it asks for, with or without terms.
+    #[inline]
+    pub fn transfer(&self) -> Option<Transfer> {
+        match self {
+            Command::Pay { transfer, .. } => Some(*transfer),
+            Command::PayWith { instruction, .. } => Some(instruction.transfer),
+            _ => None,
+        }
+    }
 }
 
 /// What the proposer knew of a payee. If the shard serves the payee when the command is applied, it looks itself.

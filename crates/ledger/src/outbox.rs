@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::Receipt;
+use crate::{Receipt, Terms};
 
 /// Numbers on a page.
 const PAGE: u64 = u64::BITS as u64;
@@ -16,6 +16,8 @@ pub struct Outbox {
     /// None is empty.
     pages: BTreeMap<u64, Page>,
     len: usize,
+    /// By number, for the receipts that have any.
+    pub(crate) terms: BTreeMap<u64, Box<Terms>>,
 }
 
 /// Each mask has a bit for each number.
@@ -50,6 +52,12 @@ impl Outbox {
             .range(number / PAGE..)
             .flat_map(|(_, page)| page.receipts.iter().filter(|receipt| page.open & bit(receipt.number) != 0));
         open.skip_while(move |receipt| receipt.number <= number)
+    }
+
+    /// The terms that go with these receipts in a delivery.
+    pub fn terms_of(&self, receipts: &[Receipt]) -> BTreeMap<u64, Terms> {
+        let terms = |receipt: &Receipt| Some((receipt.number, (**self.terms.get(&receipt.number)?).clone()));
+        receipts.iter().filter_map(terms).collect()
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -87,7 +95,7 @@ impl Outbox {
 
     /// Frees a page, if there is one. The outbox is of no more use.
     pub(crate) fn shed(&mut self) -> bool {
-        self.pages.pop_first().is_some()
+        self.pages.pop_first().is_some() || self.terms.pop_first().is_some()
     }
 }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Absence, Account, AccountId, Applied, Command, Currency, Cursors, Epoch, Giving, GroupId, Handoff, HashSecret, Key,
-    Marker, Outbox, Prefix, ReceiptId, Refusal, Stream, Taking, Timestamp, TransferId, Watermark,
+    Marker, Outbox, Prefix, ReceiptId, Refusal, Stream, Taking, Terms, Timestamp, TransferId, Watermark,
     books::Books,
     cut::Cuts,
     digest,
@@ -105,7 +105,10 @@ impl Shard {
         let result = match command {
             Command::Issue { currency, supply } => self.books(at)?.issue(currency, supply),
             Command::Open { account, currency } => self.books(at)?.open(account, currency),
-            Command::Pay { transfer, payee, absence } => self.books(at)?.pay(transfer, payee, absence),
+            Command::Pay { transfer, payee, absence } => self.books(at)?.pay(transfer, Terms::NONE, payee, absence),
+            Command::PayWith { instruction, payee, absence } => {
+                self.books(at)?.pay(instruction.transfer, &instruction.terms, payee, absence)
+            }
             Command::Deliver(delivery) => self.books(at)?.deliver(&delivery),
             Command::Acknowledge { stream, numbers } => self.books(at)?.acknowledge(stream, &numbers),
             Command::Level(watermarks) => self.books(at)?.level(&watermarks),
@@ -133,10 +136,7 @@ impl Shard {
     }
 
     fn prefetch(&self, commands: &[Command]) {
-        let transfers = commands.iter().filter_map(|command| match command {
-            Command::Pay { transfer, .. } => Some(transfer),
-            _ => None,
-        });
+        let transfers = commands.iter().filter_map(Command::transfer);
         let accounts = transfers.clone().flat_map(|transfer| [transfer.from, transfer.to]);
         self.store.prefetch_changes(accounts, transfers.map(|transfer| (transfer.from, transfer.id)));
     }

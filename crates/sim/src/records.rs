@@ -6,7 +6,7 @@ use std::{
 };
 
 use client::{Ask, Reply};
-use ledger::{AccountId, Fact, Page, Query, Record, TransferId};
+use ledger::{AccountId, Fact, Page, Query, Record, Terms, TransferId};
 
 use crate::{Call, Failure, World};
 
@@ -28,7 +28,7 @@ impl World {
             }
             self.run_for(Duration::from_millis(100))?;
         }
-        let records = Records::of(self.archived_rows().map(|row| row.record)).map_err(Failure::Misrecorded)?;
+        let records = Records::of(self.archived_rows().map(|row| row.record.clone())).map_err(Failure::Misrecorded)?;
         let wrong = self.calls().iter().find(|call| !records.agree_with(call, self.calls()));
         wrong.map_or(Ok(()), |call| Err(Failure::Misrecorded(format!("the archive disagrees with {call:?}"))))
     }
@@ -39,8 +39,9 @@ impl Records {
         let mut records = Records::default();
         for record in rows {
             let (account, id) = (record.account(), record.transfer.id);
-            let entry = record.entry().and_then(|entry| records.entries.insert((account, entry.sequence), record));
-            let outcome = record.outcome().and_then(|_| records.outcomes.insert((account, id), record));
+            let entry =
+                record.entry().and_then(|entry| records.entries.insert((account, entry.sequence), record.clone()));
+            let outcome = record.outcome().and_then(|_| records.outcomes.insert((account, id), record.clone()));
             if let Some(other) = [entry, outcome].into_iter().flatten().find(|other| *other != record) {
                 return Err(format!("{record:?} contradicts {other:?}"));
             }
@@ -69,7 +70,9 @@ impl Records {
         match (&call.ask, call.reply.as_ref().map(|(_, reply)| reply)) {
             (Ask::Pay(transfer, _), _) => {
                 let first = self.outcomes.get(&(transfer.from, transfer.id));
-                call.paid().zip(first).is_some_and(|(paid, first)| paid.outcome == first.answer(transfer).0)
+                call.paid()
+                    .zip(first)
+                    .is_some_and(|(paid, first)| paid.outcome == first.answer(transfer, Terms::NONE).0)
             }
             (Ask::Read(_), Some(Reply::Read(Ok(Some(account))))) => {
                 account.sequence == 0 || self.balance(account.id, account.sequence) == Some(account.balance)

@@ -11,6 +11,7 @@ mod marker;
 mod query;
 mod receipt;
 mod record;
+mod terms;
 mod totals;
 mod transfer;
 
@@ -23,6 +24,7 @@ pub use marker::{Epoch, GroupId, Handoff, Marker, Parcel, Receiver};
 pub use query::{Bookmark, FileId, Page, Place, Query, QueryResult};
 pub use receipt::{Delivery, Receipt, ReceiptId, Stream, Watermark};
 pub use record::{Entry, Fact, Record};
+pub use terms::{Instruction, Reference, Terms};
 pub use totals::{Sums, Tally, Total, Unacknowledged};
 pub use transfer::{Amount, Outcome, Rejection, Timestamp, Transfer, TransferId};
 

@@ -1,8 +1,10 @@
 //! Receipts carry credits between shards.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Amount, Currency, Key, Prefix, TransferId};
+use crate::{AccountId, Amount, Currency, Key, Prefix, Terms, TransferId};
 
 /// A numbered series of receipts, named for the key that it is filed under: the lowest key of the shard that
 /// writes it. It moves with that key and keeps counting for ever.
@@ -43,4 +45,6 @@ pub struct Delivery {
     pub after: u64,
     pub through: u64,
     pub receipts: Vec<Receipt>,
+    /// By number, for those of the receipts that have terms.
+    pub terms: BTreeMap<u64, Terms>,
 }

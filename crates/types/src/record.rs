@@ -2,15 +2,17 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Currency, Outcome, ReceiptId, Rejection, Timestamp, Transfer};
+use crate::{AccountId, Currency, Outcome, ReceiptId, Rejection, Terms, Timestamp, Transfer};
 
 /// What a transfer did to one account. A record never changes, and is the same on every replica.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Record {
     /// By the clock of the leader that proposed it.
     pub at: Timestamp,
     pub transfer: Transfer,
     pub fact: Fact,
+    /// None for a plain transfer. A payee's record has only the terms that are [for it](Terms::for_payee).
+    pub terms: Option<Box<Terms>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -32,6 +34,15 @@ pub struct Entry {
 }
 
 impl Record {
+    /// The record of a plain transfer.
+    pub fn new(at: Timestamp, transfer: Transfer, fact: Fact) -> Record {
+        Record { at, transfer, fact, terms: None }
+    }
+
+    pub fn terms(&self) -> &Terms {
+        self.terms.as_deref().unwrap_or(Terms::NONE)
+    }
+
     /// Whose record it is. It is filed under that account's key.
     pub fn account(&self) -> AccountId {
         match self.fact {
@@ -75,9 +86,9 @@ impl Record {
     }
 
     /// What a later transfer with this payer and id is told, and whether that is a replay.
-    pub fn answer(&self, retry: &Transfer) -> (Outcome, bool) {
+    pub fn answer(&self, retry: &Transfer, terms: &Terms) -> (Outcome, bool) {
         match self.outcome() {
-            Some(outcome) if self.transfer == *retry => (outcome, true),
+            Some(outcome) if self.transfer == *retry && self.terms() == terms => (outcome, true),
             _ => (Outcome::Rejected(Rejection::IdempotencyConflict), false),
         }
     }

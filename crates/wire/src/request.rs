@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use types::{
-    Account, AccountId, Amount, Currency, Cursors, Delivery, Handoff, Key, Marker, Outcome, Parcel, Prefix, Query,
-    QueryResult, ReceiptId, Stream, Sums, Total, Transfer,
+    Account, AccountId, Amount, Currency, Cursors, Delivery, Handoff, Instruction, Key, Marker, Outcome, Parcel,
+    Prefix, Query, QueryResult, ReceiptId, Stream, Sums, Terms, Total, Transfer,
 };
 
 use crate::{
@@ -89,6 +89,8 @@ pub enum Op {
     Peer(PeerOp),
     /// `Redirect` to a later route than the `known` one, or `StillLeads`. The node holds it until it can tell which.
     WhoLeads { key: Key, known: RouteVersion },
+    /// `Pay`, for a transfer that has terms. [`Op::payment`] treats the two alike.
+    PayWith(Box<Instruction>),
 }
 
 // A payment is moved a dozen times, and no rarer operation may make it larger.
@@ -130,6 +132,21 @@ pub enum Order {
 }
 
 impl Op {
+    /// The smaller of the two operations that can carry it.
+    pub fn pay(instruction: Instruction) -> Op {
+        if instruction.terms.is_empty() { Op::Pay(instruction.transfer) } else { Op::PayWith(Box::new(instruction)) }
+    }
+
+    /// The transfer that it asks for, and its terms.
+    #[inline]
+    pub fn payment(&self) -> Option<(Transfer, &Terms)> {
+        match self {
+            Op::Pay(transfer) => Some((*transfer, Terms::NONE)),
+            Op::PayWith(instruction) => Some((instruction.transfer, &instruction.terms)),
+            _ => None,
+        }
+    }
+
     /// The key whose owner must answer. With none, the request is for one node or one group, which the caller names.
     pub fn key(&self) -> Option<Key> {
         match self {
@@ -138,6 +155,7 @@ impl Op {
             | Op::Read(account)
             | Op::Open { account, .. }
             | Op::Peer(PeerOp::CurrencyOf(account)) => Some(account.key()),
+            Op::PayWith(instruction) => Some(instruction.transfer.from.key()),
             Op::Peer(PeerOp::CurrenciesOf(accounts)) => accounts.first().map(|account| account.key()),
             Op::Search(query) => Some(query.account().key()),
             Op::Issue { currency, .. } => Some(AccountId::reserve(*currency).key()),

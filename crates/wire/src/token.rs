@@ -137,6 +137,7 @@ impl Grant {
         match op {
             Op::Routes | Op::WhoLeads { .. } => true,
             Op::Pay(transfer) => self.may_pay_from(transfer.from),
+            Op::PayWith(instruction) => self.may_pay_from(instruction.transfer.from),
             Op::Open { account, .. } => self.may_pay_from(*account),
             // It is part of paying, and of looking up an outcome.
             Op::AwaitCredit { .. } => self.has(Scope::Pay) || self.has(Scope::Reserve) || self.has(Scope::Read),

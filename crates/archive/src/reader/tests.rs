@@ -19,13 +19,10 @@ const FILE: FileId = FileId(NonZeroU64::MIN);
 fn row(payer: u128, date: u64) -> Row {
     let transfer =
         Transfer { id: TransferId::new(Timestamp(date), 0), from: payer.into(), to: 1.into(), amount: Amount::MAX };
-    Row {
-        record: Record { at: Timestamp(NOW), transfer, fact: Fact::Rejected(Rejection::UnknownPayer) },
-        previous: None,
-    }
+    Row { record: Record::new(Timestamp(NOW), transfer, Fact::Rejected(Rejection::UnknownPayer)), previous: None }
 }
 
-fn outcome(Row { record: Record { transfer, .. }, .. }: Row) -> Wanted {
+fn outcome(Row { record: Record { transfer, .. }, .. }: &Row) -> Wanted {
     Wanted::Rows(transfer.from, Rows::Outcome(transfer.id))
 }
 
@@ -46,7 +43,7 @@ async fn store_with(rows: Vec<Row>) -> Arc<ThrottledStore<InMemory>> {
 async fn reads_of_one_group_share_their_requests() {
     let (reader, began) = (Reader::new(store_with(rows()).await), Instant::now());
     let rows = Vec::from_iter(rows().into_iter().take(200));
-    let excerpts = join_all(rows.iter().map(|&row| reader.read(FILE, outcome(row)))).await;
+    let excerpts = join_all(rows.iter().map(|row| reader.read(FILE, outcome(row)))).await;
     assert!(excerpts.into_iter().zip(rows).all(|(excerpt, row)| excerpt.unwrap() == Excerpt::Rows(vec![row])));
     // The size, the index, and then the filter beside the rows.
     assert_eq!(began.elapsed().as_secs(), 3);
@@ -57,7 +54,7 @@ async fn unused_ids_need_no_rows() {
     let (reader, began) = (Reader::new(store_with(rows()).await), Instant::now());
     for (date, requests) in [(NOW - HOUR, 2), (NOW, 3)] {
         for payer in 2000..2010 {
-            assert_eq!(reader.read(FILE, outcome(row(payer, date))).await.unwrap(), Excerpt::Rows(Vec::new()));
+            assert_eq!(reader.read(FILE, outcome(&row(payer, date))).await.unwrap(), Excerpt::Rows(Vec::new()));
         }
         assert_eq!(began.elapsed().as_secs(), requests);
     }
@@ -66,14 +63,14 @@ async fn unused_ids_need_no_rows() {
 #[tokio::test(start_paused = true)]
 async fn when_the_store_hangs_only_reads_that_need_it_wait() {
     let store = store_with(rows()).await;
-    let (reader, used) = (Reader::new(store.clone()), rows()[0]);
-    reader.read(FILE, outcome(used)).await.unwrap();
+    let (reader, used) = (Reader::new(store.clone()), rows().remove(0));
+    reader.read(FILE, outcome(&used)).await.unwrap();
 
     store.config_mut(|config| config.wait_get_per_call = Duration::from_secs(3600));
-    let others = (2..100).map(|number| reader.read(FileId(number.try_into().unwrap()), outcome(used)));
+    let others = (2..100).map(|number| reader.read(FileId(number.try_into().unwrap()), outcome(&used)));
     let cached = async {
         let began = Instant::now();
-        (reader.read(FILE, outcome(used)).await.unwrap(), began.elapsed())
+        (reader.read(FILE, outcome(&used)).await.unwrap(), began.elapsed())
     };
     let (others, cached) = tokio::join!(biased; join_all(others), cached);
     assert_eq!(cached, (Excerpt::Rows(vec![used]), Duration::ZERO));
@@ -83,17 +80,17 @@ async fn when_the_store_hangs_only_reads_that_need_it_wait() {
 #[tokio::test(start_paused = true)]
 async fn a_failure_is_not_cached() {
     let store = store_with(rows()).await;
-    let (reader, used) = (Reader::new(store.clone()), rows()[0]);
+    let (reader, used) = (Reader::new(store.clone()), rows().remove(0));
     reader.read(FILE, Wanted::Fork(Key(0))).await.unwrap();
     store.config_mut(|config| config.wait_get_per_call = 2 * REQUEST_TIMEOUT);
-    assert!(reader.read(FILE, outcome(used)).await.is_err());
+    assert!(reader.read(FILE, outcome(&used)).await.is_err());
     store.config_mut(|config| config.wait_get_per_call = Duration::ZERO);
-    assert_eq!(reader.read(FILE, outcome(used)).await.unwrap(), Excerpt::Rows(vec![used]));
+    assert_eq!(reader.read(FILE, outcome(&used)).await.unwrap(), Excerpt::Rows(vec![used]));
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_index_that_is_longer_than_the_first_guess_is_fetched_whole() {
     let rows = Vec::from_iter((0..TAIL_BYTES).map(|payer| row(payer.into(), NOW - HOUR)));
     let reader = Reader::new(store_with(rows.clone()).await);
-    assert_eq!(reader.read(FILE, outcome(rows[7])).await.unwrap(), Excerpt::Rows(vec![rows[7]]));
+    assert_eq!(reader.read(FILE, outcome(&rows[7])).await.unwrap(), Excerpt::Rows(vec![rows[7].clone()]));
 }

@@ -7,7 +7,7 @@ use std::{collections::HashMap, num::NonZeroU64, path::Path, time::Instant};
 use archive::{Archive, Error, Location};
 use ledger::{
     AccountId, Contents, Entry, Excerpt, Fact, FileId, Key, Link, ReceiptId, Record, Rejection, Row, Rows, Stream,
-    Timestamp, Transfer, TransferId, Wanted,
+    Terms, Timestamp, Transfer, TransferId, Wanted,
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
@@ -45,8 +45,8 @@ fn fares(count: u64, seed: u64) -> Contents {
         *till = Entry { currency, sequence: till.sequence + 1, balance: till.balance + amount };
         let entry = Entry { currency, sequence: rng.random_range(1..1_000), balance: rng.random_range(0..20_000) };
         let receipt = Some(ReceiptId { stream: Stream(Key(1 << 63)), number });
-        rows.push(Row { record: Record { at, transfer, fact: Fact::Debited(entry, receipt) }, previous: payers });
-        rows.push(Row { record: Record { at, transfer, fact: Fact::Credited(*till) }, previous: *link });
+        rows.push(Row { record: Record::new(at, transfer, Fact::Debited(entry, receipt)), previous: payers });
+        rows.push(Row { record: Record::new(at, transfer, Fact::Credited(*till)), previous: *link });
     }
     // One of a shard's eight files has a fork for each of its buckets. This has an eighth of them.
     let mut link = |age: u64| {
@@ -75,7 +75,8 @@ fn oddities() -> Contents {
     let row = |(fact, n): (Fact, u128)| {
         let transfer = Transfer { id: (!n).into(), from: n.into(), to: (!n).into(), amount: ledger::Amount::MAX };
         let previous = (n % 2 == 0).then_some(file(u64::MAX));
-        Row { record: Record { at: Timestamp(0), transfer, fact }, previous }
+        let reference = [None, Some(""), Some("\0 \"é\"\n")][n as usize % 3].map(|text| text.parse().unwrap());
+        Row { record: Record { at: Timestamp(0), transfer, fact, terms: Terms { reference }.boxed() }, previous }
     };
     let link = Link { file: file(u64::MAX), level: u8::MAX, start: u64::MAX, dates: None };
     Contents {
@@ -128,7 +129,7 @@ async fn no_row_is_lost_at_the_edge_of_a_group_or_anywhere_else() {
     for row in contents.rows() {
         let [by_id, by_sequence, ..] = around(row);
         for wanted in row.record.outcome().map(|_| by_id).into_iter().chain([by_sequence]) {
-            assert_eq!(archive.read(file(1), wanted).await.unwrap(), Excerpt::Rows(vec![*row]), "{wanted:?}");
+            assert_eq!(archive.read(file(1), wanted).await.unwrap(), Excerpt::Rows(vec![row.clone()]), "{wanted:?}");
         }
     }
 }
@@ -225,7 +226,7 @@ async fn a_transfer_takes_at_most_100_bytes() {
     let archive = in_folder(folder.path(), CLUSTER);
     archive.claim().await.unwrap();
     let contents = fares(FARES, 2);
-    let first = contents.pieces[0][0];
+    let first = contents.pieces[0][0].clone();
 
     let started = Instant::now();
     let size = archive.write(file(1), contents).await.unwrap();

@@ -15,7 +15,7 @@ pub struct Contents {
 
 /// A leader that fails between writing a file and committing its name leaves records that the next will write
 /// again. So a record can be in several files, the same in each.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Row {
     pub record: Record,
     /// For an entry: the file with the account's newest entry before those of this file.
@@ -66,7 +66,7 @@ impl Contents {
             Wanted::Fork(bucket) => Excerpt::Fork(self.forks.get(&bucket).cloned().unwrap_or_default()),
             Wanted::Rows(account, which) => {
                 let is_wanted = |row: &&Row| row.record.account() == account && which.include(&row.record);
-                let mut rows = Vec::from_iter(self.rows().filter(is_wanted).copied());
+                let mut rows = Vec::from_iter(self.rows().filter(is_wanted).cloned());
                 rows.sort_by_key(|row| row.record.sequence());
                 Excerpt::Rows(rows)
             }

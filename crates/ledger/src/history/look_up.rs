@@ -86,7 +86,7 @@ impl LookUp {
         for (link, excerpt) in round.into_iter().zip(excerpts.into_iter().rev()) {
             match (link.level, excerpt) {
                 (0, Excerpt::Rows(rows)) if rows.is_empty() => self.width = MAX_ROUND_LINKS,
-                (0, Excerpt::Rows(rows)) => return Ok(Some(rows[0].record)),
+                (0, Excerpt::Rows(rows)) => return Ok(Some(rows[0].record.clone())),
                 (1.., Excerpt::Fork(fork)) if !fork.is_empty() => self.descend(&fork),
                 _ => return Err(BrokenLink),
             }

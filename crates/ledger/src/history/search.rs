@@ -88,7 +88,7 @@ impl Shard {
         while let (Place::Bucket(position), false) = (place, draft.is_done()) {
             let by_later = || held(held(position as u32, draft.sequence + 1)?.1.previous(), draft.sequence);
             let Some((position, stored)) = held(position as u32, draft.sequence).or_else(by_later) else { break };
-            draft.add(stored.record())?;
+            draft.add(bucket.history.record(position, &stored))?;
             place = Place::Bucket(position);
         }
         let goal = match place {
@@ -152,7 +152,7 @@ impl Search {
             (Goal::Position(draft, position, _), [Excerpt::Fork(fork)]) => draft.towards(position, fork)?,
             (Goal::Entries(mut draft, file), [Excerpt::Rows(rows)]) => {
                 let (previous, next) = (rows.first().ok_or(BROKEN)?.previous, draft.sequence);
-                let records = rows.iter().rev().map(|row| row.record);
+                let records = rows.iter().rev().map(|row| row.record.clone());
                 records
                     .filter(|record| record.sequence() != Some(next + 1))
                     .try_for_each(|record| draft.add(record))?;

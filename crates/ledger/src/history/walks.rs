@@ -36,7 +36,7 @@ impl Collecting {
             let held = if taken.start == archived { bucket.history.positions().end } else { taken.end };
             let (start, end) = (taken.end, held.min(taken.end + left));
             let records = bucket.history.from(start).take((end - start) as usize);
-            rows.extend(records.map(|(_, stored)| Row { record: stored.record(), previous: None }));
+            rows.extend(records.map(|(at, stored)| Row { record: bucket.history.record(at, &stored), previous: None }));
             if taken.is_empty()
                 && start < end
                 && let Some((fold, fork)) = Fold::due(key, &bucket.catalogue)

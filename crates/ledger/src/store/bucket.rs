@@ -42,6 +42,8 @@ pub(super) enum Part {
     Account(u32),
     /// By position.
     Record(u64),
+    /// By their record's position.
+    Terms(u64),
     /// By receipt number. Number 0 is the stream's count.
     Outbox(Stream, u64),
 }
@@ -77,15 +79,23 @@ impl Bucket {
 
     /// Likewise for all that comes after its records.
     pub(super) fn tail(&self, key: Key, from: Part) -> impl Iterator<Item = (Part, Change)> {
+        let terms = self.history.terms.range(match from {
+            Part::Terms(position) => position..,
+            Part::Outbox(..) => u64::MAX..,
+            _ => 0..,
+        });
+        let terms = terms.map(move |(&at, terms)| (Part::Terms(at), Change::Terms(key, at, terms.clone())));
         let (reached, number) =
             if let Part::Outbox(stream, number) = from { (stream, number) } else { (Stream(key), 0) };
         let outboxes = self.outboxes.range(reached..).flat_map(move |(&stream, outbox)| {
             let receipts = outbox.after(if stream == reached { number.saturating_sub(1) } else { 0 });
-            std::iter::once((Part::Outbox(stream, 0), Change::Stream(stream, outbox.last()))).chain(
-                receipts.map(move |&receipt| (Part::Outbox(stream, receipt.number), Change::Receipt(stream, receipt))),
-            )
+            let receipts = receipts.map(move |&receipt| {
+                let terms = outbox.terms.get(&receipt.number).cloned();
+                (Part::Outbox(stream, receipt.number), Change::Receipt(stream, receipt, terms))
+            });
+            std::iter::once((Part::Outbox(stream, 0), Change::Stream(stream, outbox.last()))).chain(receipts)
         });
-        outboxes.filter(move |(part, _)| *part >= from)
+        terms.chain(outboxes).filter(move |(part, _)| *part >= from)
     }
 
     /// Sets or drops the link with this start, and gives the one that was there.

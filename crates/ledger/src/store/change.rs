@@ -6,9 +6,9 @@ use super::{
     Header, Store, StoredAccount, StoredRecord,
     accounts::{MAX_DATE, MAX_NUMBER},
 };
-use crate::{AccountId, Amount, Currency, Invalid, Key, Link, Prefix, Receipt, Stream, Timestamp};
+use crate::{AccountId, Amount, Currency, Invalid, Key, Link, Prefix, Receipt, Stream, Terms, Timestamp};
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Change {
     /// Replaces the header of this key's bucket, and drops the records that it calls forgotten.
     Header(Key, Header),
@@ -21,9 +21,11 @@ pub(super) enum Change {
     Account(StoredAccount),
     /// Appends the record at this position.
     Record(u64, StoredRecord),
+    /// Sets the terms of the record at this position in this key's bucket.
+    Terms(Key, u64, Box<Terms>),
     /// Sets a stream's last number.
     Stream(Stream, u64),
-    Receipt(Stream, Receipt),
+    Receipt(Stream, Receipt, Option<Box<Terms>>),
     Acknowledged(Stream, u64),
     /// Drops everything under a prefix.
     Clear(Prefix),
@@ -36,7 +38,8 @@ impl Change {
             Change::Supply(currency, _) => AccountId::reserve(currency).key(),
             Change::Account(StoredAccount { id, .. }) => id.key(),
             Change::Record(_, ref record) => record.account().key(),
-            Change::Stream(stream, _) | Change::Receipt(stream, _) | Change::Acknowledged(stream, _) => stream.0,
+            Change::Terms(key, ..) => key,
+            Change::Stream(stream, _) | Change::Receipt(stream, ..) | Change::Acknowledged(stream, _) => stream.0,
             Change::Clear(prefix) => prefix.first(),
         }
     }
@@ -59,8 +62,9 @@ impl Store {
                 None => _ = self.edit(key).open(account),
             },
             Change::Record(_, ref record) => _ = self.edit(key).append(record),
+            Change::Terms(_, position, ref terms) => self.edit(key).set_terms(position, terms.clone()),
             Change::Stream(_, last) => self.edit(key).set_last(last),
-            Change::Receipt(_, receipt) => self.edit(key).put_receipt(receipt),
+            Change::Receipt(_, receipt, ref terms) => self.edit(key).put_receipt(receipt, terms.clone()),
             Change::Acknowledged(_, number) => self.edit(key).acknowledge(number),
             Change::Clear(prefix) => self.clear(prefix),
         }
@@ -68,7 +72,7 @@ impl Store {
     }
 
     fn problem(&self, key: Key, change: &Change) -> Option<&'static str> {
-        let end = || self.bucket(key).map_or(0, |bucket| bucket.history.positions().end);
+        let held = || self.bucket(key).map_or(0..0, |bucket| bucket.history.positions());
         Some(match *change {
             Change::Header(_, header) if header.forgotten < self.header(key).forgotten => {
                 "what is forgotten stays forgotten"
@@ -79,9 +83,10 @@ impl Store {
             {
                 "a number is larger than any ledger makes"
             }
-            Change::Record(position, _) if position != end() => "a history has no gaps",
-            Change::Receipt(_, Receipt { number: 0, .. }) => "receipts are numbered from 1",
-            Change::Receipt(stream, _) | Change::Acknowledged(stream, _) if self.outbox(stream).is_none() => {
+            Change::Record(position, _) if position != held().end => "a history has no gaps",
+            Change::Terms(_, position, _) if !held().contains(&position) => "terms belong to no record",
+            Change::Receipt(_, Receipt { number: 0, .. }, _) => "receipts are numbered from 1",
+            Change::Receipt(stream, ..) | Change::Acknowledged(stream, _) if self.outbox(stream).is_none() => {
                 "a receipt was added to a stream that has no outbox"
             }
             Change::Clear(prefix) if prefix.depth() > self.depth => "a prefix is deeper than the store's buckets",

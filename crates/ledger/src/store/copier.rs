@@ -99,7 +99,7 @@ impl Copier {
             Part::Header | Part::Dates(_) | Part::Link(_) | Part::Supply(_) => (0, positions.start),
             Part::Account(slot) => (slot, positions.start),
             Part::Record(position) => (total, position.clamp(positions.start, positions.end)),
-            Part::Outbox(..) => (total, positions.end),
+            Part::Terms(_) | Part::Outbox(..) => (total, positions.end),
         };
 
         let count = (total - slot).min(*room);
@@ -150,7 +150,7 @@ impl Copier {
             (_, Some(next)) => place < *next,
         };
         if is_walked {
-            self.write(&Piece::Change(*change));
+            self.write(&Piece::Change(change.clone()));
             self.changes += 1;
             if self.backlog.len() >= BACKLOG_BYTES {
                 self.overflow.push_back((std::mem::take(&mut self.backlog).into(), std::mem::take(&mut self.changes)));
@@ -159,11 +159,11 @@ impl Copier {
     }
 
     fn write(&mut self, piece: &Piece) {
-        // Every piece fits, and a slice is much quicker to write to than a vector.
-        let mut buffer = [0; 256];
-        self.backlog.extend_from_slice(
-            postcard::to_slice(piece, &mut buffer).expect("a piece does not fit its encoding buffer"),
-        );
+        // A slice is much quicker to write to than a vector, and only the longest terms do not fit.
+        match postcard::to_slice(piece, &mut [0; 256]) {
+            Ok(bytes) => self.backlog.extend_from_slice(bytes),
+            Err(_) => self.backlog.extend(postcard::to_stdvec(piece).expect("a piece could not be encoded")),
+        }
     }
 }
 
@@ -195,7 +195,7 @@ impl Store {
                 postcard::take_from_bytes(rest).map_err(|_| Invalid("a change in a copy could not be decoded"))?;
             let is_inside = match piece {
                 Piece::Change(Change::Clear(cleared)) => prefix.covers(cleared),
-                Piece::Change(change) => prefix.contains(change.key()),
+                Piece::Change(ref change) => prefix.contains(change.key()),
                 Piece::Accounts { key, .. } | Piece::Records { key, .. } => prefix.contains(key),
             };
             if !is_inside {

@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, num::Wrapping};
 use serde::Serialize;
 
 use super::{Bucket, Change, Counts, Found, Header, Part, Place, Store, StoredAccount, StoredRecord, dates::DateSpan};
-use crate::{AccountId, Amount, Currency, Key, Link, Receipt, Stream, Timestamp, TransferId, digest};
+use crate::{AccountId, Amount, Currency, Key, Link, Receipt, Stream, Terms, Timestamp, TransferId, digest};
 
 pub(crate) struct Editor<'a> {
     key: Key,
@@ -37,6 +37,9 @@ impl Editor<'_> {
         replace(self.digest, Some(std::mem::replace(&mut self.bucket.header, header)), Some(header));
         let dropped = |position, record: &StoredRecord| replace(self.digest, Some((position, record.row())), None);
         let outcomes = self.bucket.history.start_at(header.forgotten, dropped);
+        for terms in self.bucket.history.take_terms_before(header.forgotten) {
+            replace(self.digest, Some(terms), None);
+        }
         self.counts.records += self.bucket.records();
         self.counts.unarchived += self.bucket.unarchived();
         self.note(Part::Header, |key| Change::Header(key, header));
@@ -116,6 +119,24 @@ impl Editor<'_> {
         position
     }
 
+    /// Likewise, for a record that may have terms.
+    #[inline]
+    pub fn append_with(&mut self, record: &StoredRecord, terms: &Terms) -> u64 {
+        let position = self.append(record);
+        if let Some(terms) = terms.boxed() {
+            self.set_terms(position, terms);
+        }
+        position
+    }
+
+    /// The history must hold the record at this position.
+    pub(super) fn set_terms(&mut self, position: u64, terms: Box<Terms>) {
+        self.note(Part::Terms(position), |key| Change::Terms(key, position, terms.clone()));
+        replace(self.digest, None, Some((position, &terms)));
+        let old = self.bucket.history.terms.insert(position, terms);
+        replace(self.digest, old.map(|old| (position, old)), None);
+    }
+
     /// Sets the last number of this key's stream, which it starts if need be.
     pub fn set_last(&mut self, last: u64) {
         let stream = Stream(self.key);
@@ -129,23 +150,26 @@ impl Editor<'_> {
     }
 
     /// The stream must have been started.
-    pub fn put_receipt(&mut self, receipt: Receipt) {
-        let stream = Stream(self.key);
-        let old = self
-            .bucket
-            .outboxes
-            .get_mut(&stream)
-            .expect("a receipt was added to a stream that has no outbox")
-            .insert(receipt);
+    pub fn put_receipt(&mut self, receipt: Receipt, terms: Option<Box<Terms>>) {
+        let (stream, number) = (Stream(self.key), receipt.number);
+        self.note(Part::Outbox(stream, number), |_| Change::Receipt(stream, receipt, terms.clone()));
+        let outbox = self.bucket.outboxes.get_mut(&stream).expect("a receipt was added to a stream that has no outbox");
+        let old = outbox.insert(receipt);
+        if let Some(terms) = terms {
+            replace(self.digest, None, Some((receipt, &terms)));
+            replace(self.digest, old.zip(outbox.terms.insert(number, terms)), None);
+        }
         self.counts.receipts += u64::from(old.is_none());
         replace(self.digest, old, Some(receipt));
-        self.note(Part::Outbox(stream, receipt.number), |_| Change::Receipt(stream, receipt));
     }
 
     /// Drops the stream's receipt, if it has that one.
     pub fn acknowledge(&mut self, number: u64) {
         let stream = Stream(self.key);
-        if let Some(old) = self.bucket.outboxes.get_mut(&stream).and_then(|outbox| outbox.remove(number)) {
+        if let Some(outbox) = self.bucket.outboxes.get_mut(&stream)
+            && let Some(old) = outbox.remove(number)
+        {
+            replace(self.digest, outbox.terms.remove(&number).map(|terms| (old, terms)), None);
             self.counts.receipts -= 1;
             replace(self.digest, Some(old), None);
             self.note(Part::Outbox(stream, number), |_| Change::Acknowledged(stream, number));

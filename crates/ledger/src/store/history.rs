@@ -1,21 +1,23 @@
 //! One bucket's recent records, oldest first. Each has a position, which counts from the ledger's first day and
 //! moves with the bucket. Debits and rejections are indexed by payer and id: they are the remembered outcomes.
 
-use std::{hash::BuildHasher, ops::Range};
+use std::{collections::BTreeMap, hash::BuildHasher, ops::Range};
 
 use super::{StoredRecord, index::Index, tape::Tape};
-use crate::{AccountId, HashSecret, Record, TransferId};
+use crate::{AccountId, HashSecret, Record, Terms, TransferId};
 
 pub(crate) struct History {
     records: Tape,
     /// The low bits of each outcome's position. It keeps whole hashes, because reading a record takes a walk over its page.
     outcomes: Index<u32, 7>,
     secret: HashSecret,
+    /// By position, for the records that have any. They are apart, so that the other records stay small.
+    pub(super) terms: BTreeMap<u64, Box<Terms>>,
 }
 
 impl History {
     pub(super) fn new(secret: HashSecret) -> History {
-        History { records: Tape::default(), outcomes: Index::default(), secret }
+        History { records: Tape::default(), outcomes: Index::default(), secret, terms: BTreeMap::new() }
     }
 
     pub fn positions(&self) -> Range<u64> {
@@ -24,6 +26,12 @@ impl History {
 
     pub fn from(&self, position: u64) -> impl Iterator<Item = (u64, StoredRecord)> {
         self.records.from(position).map(|(position, row)| (position, StoredRecord(row)))
+    }
+
+    /// The whole of the record that is stored at this position.
+    #[inline]
+    pub fn record(&self, position: u64, stored: &StoredRecord) -> Record {
+        Record { terms: self.terms.get(&position).cloned(), ..stored.record() }
     }
 
     /// Appends these records to `out` as a [run](super::run). It must hold them all, and at least one.
@@ -41,7 +49,7 @@ impl History {
     pub fn outcome(&self, payer: AccountId, id: TransferId) -> Option<Record> {
         let is_it = |(_, stored): (u64, StoredRecord)| stored.id() == id && stored.account() == payer;
         let found = self.outcomes.find(self.hash(payer, id), |low_bits| self.near(low_bits).is_some_and(is_it))?;
-        self.near(found).map(|(_, stored)| stored.record())
+        self.near(found).map(|(position, stored)| self.record(position, &stored))
     }
 
     /// Prefetches what says where the next record will go.
@@ -101,8 +109,14 @@ impl History {
         outcomes
     }
 
+    /// Drops the terms of the records before `position`, and gives them.
+    pub(super) fn take_terms_before(&mut self, position: u64) -> BTreeMap<u64, Box<Terms>> {
+        let kept = self.terms.split_off(&position);
+        std::mem::replace(&mut self.terms, kept)
+    }
+
     pub(super) fn shed(&mut self) -> bool {
-        self.records.shed() || self.outcomes.shed()
+        self.records.shed() || self.outcomes.shed() || self.terms.pop_last().is_some()
     }
 
     fn hash(&self, payer: AccountId, id: TransferId) -> u32 {

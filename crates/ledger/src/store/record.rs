@@ -15,44 +15,37 @@ pub(crate) struct StoredRecord(pub(super) Row);
 const ISSUED: u64 = 0;
 const CREDITED: u64 = 1;
 const DEBITED: u64 = 2;
-const INSUFFICIENT_FUNDS: u64 = 3;
-const UNKNOWN_PAYER: u64 = 4;
-const UNKNOWN_PAYEE: u64 = 5;
-const CURRENCY_MISMATCH: u64 = 6;
-/// The kind shares a number with the currency.
+const REJECTED: u64 = 3;
+/// The kind shares a number with an entry's currency, or with a rejection's reason.
 const KINDS: u64 = 8;
+
+/// The reasons for a rejection.
+const INSUFFICIENT_FUNDS: u64 = 0;
+const UNKNOWN_PAYER: u64 = 1;
+const UNKNOWN_PAYEE: u64 = 2;
+const CURRENCY_MISMATCH: u64 = 3;
 
 impl StoredRecord {
     /// `previous` is the low bits of the position of the account's entry before this one.
-    pub fn new(record: Record, previous: u32) -> StoredRecord {
+    pub fn new(at: Timestamp, transfer: Transfer, fact: Fact, previous: u32) -> StoredRecord {
         let of = |entry: Entry| (u32::from(entry.currency).into(), entry.sequence, entry.balance);
-        let (kind, (currency, sequence, balance), receipt) = match record.fact {
+        let (kind, (detail, sequence, balance), receipt) = match fact {
             Fact::Issued(entry) => (ISSUED, of(entry), None),
             Fact::Credited(entry) => (CREDITED, of(entry), None),
             Fact::Debited(entry, receipt) => (DEBITED, of(entry), receipt),
-            Fact::Rejected(rejection) => match rejection {
-                Rejection::InsufficientFunds { sequence, balance } => {
-                    (INSUFFICIENT_FUNDS, (0, sequence, balance), None)
-                }
-                Rejection::UnknownPayer => (UNKNOWN_PAYER, (0, 0, 0), None),
-                Rejection::UnknownPayee => (UNKNOWN_PAYEE, (0, 0, 0), None),
-                Rejection::CurrencyMismatch => (CURRENCY_MISMATCH, (0, 0, 0), None),
-                Rejection::IdempotencyConflict => {
-                    unreachable!("a rejection that is derived from the history was stored")
-                }
-            },
+            Fact::Rejected(rejection) => (REJECTED, pack_rejection(rejection), None),
         };
-        let Transfer { id, from, to, amount } = record.transfer;
+        let Transfer { id, from, to, amount } = transfer;
         let (own, other) = if kind >= DEBITED { (from, to) } else { (to, from) };
         let ([own, other], id_bits) = ([own, other].map(u128::from), u128::from(id));
         StoredRecord([
-            currency * KINDS + kind,
+            detail * KINDS + kind,
             (own >> 64) as u64,
             own as u64,
             (id_bits >> 64) as u64,
             id_bits as u64,
             // The two are close, and a stream's key has only its top bits.
-            record.at.0 ^ id.date().0,
+            at.0 ^ id.date().0,
             receipt.map_or(0, |receipt| receipt.stream.0.0.swap_bytes()),
             receipt.map_or(0, |receipt| receipt.number),
             (other >> 64) as u64,
@@ -70,6 +63,7 @@ impl StoredRecord {
         Some(StoredRecord(row)).filter(|stored| stored.read().is_some())
     }
 
+    /// Without its terms, which the [history](super::history::History::record) keeps apart.
     pub fn record(&self) -> Record {
         self.read().expect("a stored record is unreadable, though it was checked on arrival")
     }
@@ -84,16 +78,13 @@ impl StoredRecord {
             ISSUED => Fact::Issued(entry()?),
             CREDITED => Fact::Credited(entry()?),
             DEBITED => Fact::Debited(entry()?, receipt),
-            INSUFFICIENT_FUNDS => Fact::Rejected(Rejection::InsufficientFunds { sequence, balance }),
-            UNKNOWN_PAYER => Fact::Rejected(Rejection::UnknownPayer),
-            UNKNOWN_PAYEE => Fact::Rejected(Rejection::UnknownPayee),
-            CURRENCY_MISMATCH => Fact::Rejected(Rejection::CurrencyMismatch),
+            REJECTED => Fact::Rejected(unpack_rejection(kind / KINDS, sequence, balance)?),
             _ => return None,
         };
         let (own, other) = (self.account(), join(other_high, other_low).into());
         let (from, to) = if self.is_outcome() { (own, other) } else { (other, own) };
         let transfer = Transfer { id: self.id(), from, to, amount: amount.try_into().ok()? };
-        Some(Record { at: self.at(), transfer, fact })
+        Some(Record::new(self.at(), transfer, fact))
     }
 
     /// What its digest is taken of. Packing it first, as a copy does, would be slower.
@@ -124,6 +115,27 @@ impl StoredRecord {
     pub fn previous(&self) -> u32 {
         self.0[13] as u32
     }
+}
+
+/// Its reason, and the sequence number and the balance if it names them.
+fn pack_rejection(rejection: Rejection) -> (u64, u64, u64) {
+    match rejection {
+        Rejection::InsufficientFunds { sequence, balance } => (INSUFFICIENT_FUNDS, sequence, balance),
+        Rejection::UnknownPayer => (UNKNOWN_PAYER, 0, 0),
+        Rejection::UnknownPayee => (UNKNOWN_PAYEE, 0, 0),
+        Rejection::CurrencyMismatch => (CURRENCY_MISMATCH, 0, 0),
+        Rejection::IdempotencyConflict => unreachable!("a rejection that is derived from the history was stored"),
+    }
+}
+
+fn unpack_rejection(reason: u64, sequence: u64, balance: u64) -> Option<Rejection> {
+    Some(match reason {
+        INSUFFICIENT_FUNDS => Rejection::InsufficientFunds { sequence, balance },
+        UNKNOWN_PAYER => Rejection::UnknownPayer,
+        UNKNOWN_PAYEE => Rejection::UnknownPayee,
+        CURRENCY_MISMATCH => Rejection::CurrencyMismatch,
+        _ => return None,
+    })
 }
 
 fn join(high: u64, low: u64) -> u128 {

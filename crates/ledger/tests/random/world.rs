@@ -183,9 +183,10 @@ impl<'a> World<'a> {
         let through = outbox.last().saturating_sub(self.rng.random_range(0..2));
         let after = if self.rng.random_ratio(1, 4) { self.rng.random_range(0..=through) } else { 0 };
         let due = outbox.after(after).filter(|receipt| receipt.number <= through && prefix.contains(receipt.to.key()));
-        let delivery = Delivery { stream, prefix, after, through, receipts: due.copied().collect() };
+        let receipts = Vec::from_iter(due.copied());
+        let delivery = Delivery { stream, prefix, after, through, terms: outbox.terms_of(&receipts), receipts };
         let Some(owner) = self.owner(key) else { return };
-        if let Some(Ok(Applied::Delivered(part))) = self.send(owner, Command::Deliver(delivery.clone())) {
+        if let Some(Ok(Applied::Delivered(part))) = self.send(owner, Command::Deliver(delivery.clone().into())) {
             self.count("partial delivery", part != prefix);
             let credited = delivery.receipts.iter().filter(|receipt| part.contains(receipt.to.key()));
             self.send(group, Command::Acknowledge { stream, numbers: credited.map(|it| it.number).collect() });
@@ -275,7 +276,7 @@ impl<'a> World<'a> {
             }
             (&Command::Pay { transfer, payee, absence: known }, Err(Refusal::Forgotten)) => {
                 let first = self.archive.look_up(self.shard(group), transfer, known);
-                self.model.looked_up(transfer, first.ok());
+                self.model.looked_up(transfer, first.clone().ok());
                 let is_outdated = known != Absence::default();
                 self.count("forgotten outcome", first.is_ok());
                 self.count("outdated proof of an id used since", is_outdated && first.is_ok());

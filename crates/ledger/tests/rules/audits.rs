@@ -36,7 +36,7 @@ fn acknowledge(shard: &mut Shard) {
 fn a_receipt_is_in_flight_until_it_is_credited_not_until_it_is_acknowledged() {
     let (mut lower, mut upper) = one_in_flight();
     assert_eq!(audit_of(1, [&mut lower, &mut upper]), (30, 0));
-    upper.run(Command::Deliver(lower.delivery("1"))).unwrap();
+    upper.run(Command::Deliver(lower.delivery("1").into())).unwrap();
     assert_eq!(audit_of(2, [&mut lower, &mut upper]), (0, 0));
     acknowledge(&mut lower);
     assert_eq!(audit_of(3, [&mut lower, &mut upper]), (0, 0));
@@ -47,8 +47,8 @@ fn a_receipt_is_in_flight_until_it_is_credited_not_until_it_is_acknowledged() {
 fn a_doubled_credit_is_reported() {
     let (mut lower, mut upper) = one_in_flight();
     let delivery = lower.delivery("1");
-    upper.run(Command::Deliver(delivery.clone())).unwrap();
-    upper.run(Command::Deliver(Delivery { stream: Stream(Key(1)), ..delivery })).unwrap();
+    upper.run(Command::Deliver(delivery.clone().into())).unwrap();
+    upper.run(Command::Deliver(Delivery { stream: Stream(Key(1)), ..delivery }.into())).unwrap();
     assert_eq!(audit_of(1, [&mut lower, &mut upper]), (0, 30));
 }
 
@@ -62,7 +62,7 @@ fn a_receipt_dropped_before_its_credit_is_reported() {
 #[test]
 fn a_receipt_that_the_cursor_skipped_is_reported() {
     let (mut lower, mut upper) = one_in_flight();
-    upper.run(Command::Deliver(Delivery { receipts: Vec::new(), ..lower.delivery("1") })).unwrap();
+    upper.run(Command::Deliver(Delivery { receipts: Vec::new(), ..lower.delivery("1") }.into())).unwrap();
     assert_eq!(audit_of(1, [&mut lower, &mut upper]), (0, -30));
 }
 

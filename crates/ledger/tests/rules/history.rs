@@ -48,7 +48,7 @@ fn read(files: &[Contents], search: &Search) -> Vec<Excerpt> {
 }
 
 /// Runs a search to its end, and counts its reads.
-fn search(shard: &Shard, files: &[Contents], query: Query, known: Absence) -> (Progress, u32) {
+pub fn search(shard: &Shard, files: &[Contents], query: Query, known: Absence) -> (Progress, u32) {
     let (mut progress, mut reads) = (shard.search(query, known).unwrap().unwrap(), 0);
     while let Progress::Unfinished(search) = progress {
         let excerpts = read(files, &search);
@@ -82,12 +82,12 @@ fn pay_late(shard: &mut Shard, transfer: Transfer, absence: Absence) -> Result<b
 }
 
 /// Archives all that the shard holds in one more file, and forgets it.
-fn retire(shard: &mut Shard, files: &mut Vec<Contents>) {
+pub fn retire(shard: &mut Shard, files: &mut Vec<Contents>) {
     files.push(archive(shard, files.len() as u64 + 1));
     forget_all(shard);
 }
 
-fn page(shard: &Shard, files: &[Contents], account: AccountId, from: Option<Bookmark>) -> (Page, u32) {
+pub fn page(shard: &Shard, files: &[Contents], account: AccountId, from: Option<Bookmark>) -> (Page, u32) {
     match find(shard, files, Query::Statement { account, limit: 20, from }) {
         (QueryResult::Statement(Some(page)), reads) => (page, reads),
         other => panic!("{other:?}"),
@@ -245,7 +245,7 @@ fn a_payer_that_did_not_exist_keeps_its_rejection_whenever_it_is_opened() {
         assert_eq!(shard.pay(retry), Err(Refusal::Forgotten));
         let (found, _) = find(&shard, &files, Query::Outcome { payer, id: retry.id });
         let QueryResult::Outcome(Some(first)) = found else { panic!("it is in the file") };
-        assert_eq!(first.answer(&retry), (Outcome::Rejected(Rejection::UnknownPayer), true));
+        assert_eq!(first.answer(&retry, Terms::NONE), (Outcome::Rejected(Rejection::UnknownPayer), true));
     }
 }
 

@@ -128,8 +128,9 @@ impl World {
         self.owner.run(Command::Open { account: self.payer, currency: pny() }).unwrap();
         let Transfer { id, from, to, amount } = transfer(0, under("0", 0), self.payer, 100);
         let receipts = vec![Receipt { number: 1, transfer: id, from, to, amount, currency: pny() }];
-        let delivery = Delivery { stream: Stream(Key(0)), prefix: prefix("1"), after: 0, through: 1, receipts };
-        self.owner.run(Command::Deliver(delivery)).unwrap();
+        let delivery =
+            Delivery { stream: Stream(Key(0)), prefix: prefix("1"), after: 0, through: 1, receipts, terms: [].into() };
+        self.owner.run(Command::Deliver(delivery.into())).unwrap();
     }
 
     fn pay(&mut self, key: usize) -> Option<()> {

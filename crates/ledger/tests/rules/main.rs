@@ -9,3 +9,4 @@ mod payments;
 mod receipts;
 mod snapshots;
 mod support;
+mod terms;

@@ -14,9 +14,9 @@ fn a_receipt_is_credited_once_and_kept_until_acknowledged() {
     let mut high = split(&mut low, 2);
     let receipt = receipt_of(low.pay(transfer(1, a, b, 10)));
     assert!(!high.is_credited(b, receipt));
-    assert_eq!(low.run(Command::Deliver(low.delivery("1"))), Err(Refusal::NotOwner));
+    assert_eq!(low.run(Command::Deliver(low.delivery("1").into())), Err(Refusal::NotOwner));
     for _ in 0..2 {
-        assert_eq!(high.run(Command::Deliver(low.delivery("1"))), Ok(Applied::Delivered(prefix("1"))));
+        assert_eq!(high.run(Command::Deliver(low.delivery("1").into())), Ok(Applied::Delivered(prefix("1"))));
     }
     assert!(high.is_credited(b, receipt));
     assert_eq!((high.balance(b), low.receipts()), (110, 1));
@@ -35,9 +35,9 @@ fn a_merge_keeps_the_cursors_of_its_halves_apart() {
     let top = split(&mut high, 3);
     low.pay(transfer(1, a, c, 1)).unwrap();
     low.pay(transfer(2, a, b, 2)).unwrap();
-    assert_eq!(high.run(Command::Deliver(low.delivery("1"))), Ok(Applied::Delivered(prefix("10"))));
+    assert_eq!(high.run(Command::Deliver(low.delivery("1").into())), Ok(Applied::Delivered(prefix("10"))));
     merge(top, &mut high);
-    high.run(Command::Deliver(low.delivery("1"))).unwrap();
+    high.run(Command::Deliver(low.delivery("1").into())).unwrap();
     assert_eq!((high.balance(b), high.balance(c)), (102, 101));
 }
 
@@ -47,9 +47,9 @@ fn a_split_gives_cursors_to_both_halves() {
     let mut low = funded(&[a, c]);
     let mut high = split(&mut low, 2);
     low.pay(transfer(1, a, c, 1)).unwrap();
-    high.run(Command::Deliver(low.delivery("1"))).unwrap();
+    high.run(Command::Deliver(low.delivery("1").into())).unwrap();
     let mut top = split(&mut high, 3);
-    top.run(Command::Deliver(low.delivery("1"))).unwrap();
+    top.run(Command::Deliver(low.delivery("1").into())).unwrap();
     assert_eq!(top.balance(c), 101);
 }
 
@@ -61,7 +61,7 @@ fn a_stream_is_still_delivered_after_a_merge_and_counts_on_after_a_split() {
     let first = receipt_of(high.pay(transfer(1, b, a, 10)));
     merge(high, &mut low);
     assert_eq!(low.balance(a), 100);
-    low.run(Command::Deliver(low.delivery(""))).unwrap();
+    low.run(Command::Deliver(low.delivery("").into())).unwrap();
     assert_eq!(low.balance(a), 110);
 
     let mut high = split(&mut low, 3);
@@ -81,7 +81,7 @@ fn a_receipt_that_cannot_be_credited_breaks_the_shard_and_is_not_passed_over() {
     };
     low.run(lie).unwrap();
     assert!(!high.is_broken());
-    assert_eq!(high.run(Command::Deliver(low.delivery("1"))), Err(Refusal::Impossible));
+    assert_eq!(high.run(Command::Deliver(low.delivery("1").into())), Err(Refusal::Impossible));
     assert!(high.is_broken());
 }
 
@@ -92,7 +92,7 @@ fn a_watermark_stops_at_the_oldest_open_receipt_and_levels_without_skipping_it()
     let mut high = split(&mut low, 2);
     let middle = split(&mut low, 3);
     let stream = receipt_of(high.pay(transfer(1, a, b, 1))).stream;
-    low.run(Command::Deliver(high.delivery("00"))).unwrap();
+    low.run(Command::Deliver(high.delivery("00").into())).unwrap();
     high.run(Command::Acknowledge { stream, numbers: vec![1] }).unwrap();
     high.pay(transfer(2, a, c, 2)).unwrap();
     merge(middle, &mut low);
@@ -100,7 +100,7 @@ fn a_watermark_stops_at_the_oldest_open_receipt_and_levels_without_skipping_it()
     assert_eq!((low.drained_streams().count(), low.watermark(stream)), (0, Some(Watermark { stream, through: 1 })));
 
     low.run(Command::Level(Vec::from_iter(low.watermark(stream)))).unwrap();
-    low.run(Command::Deliver(low.delivery("01"))).unwrap();
+    low.run(Command::Deliver(low.delivery("01").into())).unwrap();
     low.run(Command::Acknowledge { stream, numbers: vec![2] }).unwrap();
     assert!(low.balance(c) == 102 && low.uneven_cursors().eq([(stream, 2)]));
     low.run(Command::Level(low.drained_streams().collect())).unwrap();
@@ -118,13 +118,13 @@ fn a_pipelined_delivery_is_refused_until_every_key_under_it_has_the_one_before()
     low.pay(transfer(2, a, b, 2)).unwrap();
     let mut second = Delivery { after: first.through, ..low.delivery("1") };
     second.receipts.retain(|receipt| receipt.number > first.through);
-    assert_eq!(high.run(Command::Deliver(second.clone())), Err(Refusal::OutOfOrder));
+    assert_eq!(high.run(Command::Deliver(second.clone().into())), Err(Refusal::OutOfOrder));
 
     // Only the lower half takes the first, so after the merge the upper half still lacks it.
-    high.run(Command::Deliver(first.clone())).unwrap();
+    high.run(Command::Deliver(first.clone().into())).unwrap();
     merge(top, &mut high);
-    assert_eq!(high.run(Command::Deliver(second.clone())), Err(Refusal::OutOfOrder));
-    high.run(Command::Deliver(first)).unwrap();
-    high.run(Command::Deliver(second)).unwrap();
+    assert_eq!(high.run(Command::Deliver(second.clone().into())), Err(Refusal::OutOfOrder));
+    high.run(Command::Deliver(first.into())).unwrap();
+    high.run(Command::Deliver(second.into())).unwrap();
     assert_eq!((high.balance(b), high.balance(c)), (102, 101));
 }

@@ -81,8 +81,16 @@ pub trait Drive {
     /// Of its first stream: all that is unacknowledged under the prefix.
     fn delivery(&self, bits: &str) -> Delivery {
         let (stream, outbox) = self.shard().outboxes().next().unwrap();
-        let receipts = outbox.after(0).filter(|receipt| prefix(bits).contains(receipt.to.key())).copied().collect();
-        Delivery { stream, prefix: prefix(bits), after: 0, through: outbox.last(), receipts }
+        let receipts: Vec<_> =
+            outbox.after(0).filter(|receipt| prefix(bits).contains(receipt.to.key())).copied().collect();
+        Delivery {
+            stream,
+            prefix: prefix(bits),
+            after: 0,
+            through: outbox.last(),
+            terms: outbox.terms_of(&receipts),
+            receipts,
+        }
     }
 }
 

@@ -197,8 +197,8 @@ impl Archive {
                 let (absence, deadline) = (absence.max(request.absence), env.now + HOLD_TIMEOUT);
                 return self.not_found.push(PendingRequest { absence, deadline, ..request });
             }
-            (Ending::Found(QueryResult::Outcome(Some(first))), Op::Pay(transfer)) => {
-                let (outcome, replayed) = first.answer(transfer);
+            (Ending::Found(QueryResult::Outcome(Some(first))), op) if let Some((transfer, terms)) = op.payment() => {
+                let (outcome, replayed) = first.answer(&transfer, terms);
                 Answer::Paid { outcome, replayed }
             }
             (Ending::Found(result), _) => Answer::Found(result),

@@ -182,7 +182,7 @@ impl DeliveryQueue {
         let receipts = Vec::from_iter(unsent.filter_map(|&number| outbox.get(number).copied()).take(limit));
         let through = receipts.last()?.number;
         self.in_flight.push(Sent { after, through });
-        Some(Delivery { stream, prefix, after, through, receipts })
+        Some(Delivery { stream, prefix, after, through, terms: outbox.terms_of(&receipts), receipts })
     }
 
     /// `credited` is in ascending order.

@@ -36,6 +36,14 @@ impl Leader {
                     absence: request.absence,
                 }),
             },
+            Op::PayWith(instruction) => match self.reason_to_defer(instruction.transfer, request.absence, shard, cx) {
+                Some(reason) => Err(Answer::Retry(reason)),
+                None => Ok(Command::PayWith {
+                    instruction: instruction.clone(),
+                    payee: request.checked.unwrap_or(Payee::Unchecked),
+                    absence: request.absence,
+                }),
+            },
             &Op::Open { account, currency } => match request.checked {
                 Some(Payee::Holds(_)) if !has_memory_for(account, group, cx) => {
                     Err(Answer::Retry(Unavailable::OutOfMemory))
@@ -56,7 +64,7 @@ impl Leader {
             &Op::AwaitCredit { payee, receipt } if shard.is_credited(payee, receipt) => Err(Answer::Done),
             Op::AwaitCredit { .. } => return self.awaiting_credit.push(request),
             Op::Split(_) | Op::Merge(_) => return self.planner.request(request, group, cx),
-            Op::Peer(PeerOp::Deliver(delivery)) => Ok(Command::Deliver((**delivery).clone())),
+            Op::Peer(PeerOp::Deliver(delivery)) => Ok(Command::Deliver(delivery.clone())),
             Op::Peer(PeerOp::Expect(handoff)) => Ok(Step::Expect(**handoff).into()),
             Op::Peer(PeerOp::Import { handoff, parcel, .. }) => {
                 let handoff = **handoff;
@@ -119,7 +127,9 @@ impl Leader {
         for (waiter, result) in proposal.waiters.into_iter().zip(results) {
             self.archiving.applied(&waiter);
             if let Waiter::Caller(request) = waiter {
-                if let (Op::Pay(transfer), Ok(Applied::Paid { replayed: false, .. })) = (&request.op, &result) {
+                if let (Some((transfer, _)), Ok(Applied::Paid { replayed: false, .. })) =
+                    (request.op.payment(), &result)
+                {
                     self.placement.load.count_transfer(transfer.from.key(), request.arrival());
                 }
                 answer(request, result, group, cx);
@@ -182,7 +192,7 @@ fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Gro
             _ => return cx.returned.push(request),
         },
         (Ok(Applied::Done), _) => Answer::Done,
-        (Err(Refusal::Forgotten), &Op::Pay(Transfer { from, id, .. })) => {
+        (Err(Refusal::Forgotten), op) if let Some((Transfer { from, id, .. }, _)) = op.payment() => {
             return cx.search(Query::Outcome { payer: from, id }, request, &group.shard);
         }
         (Err(Refusal::Spoiled { parcel }), _) => Answer::Spoiled { parcel },

@@ -32,7 +32,7 @@ impl Node {
                 _ => 1,
             };
         let invalid = match &op {
-            Op::Pay(transfer) => transfer.validate().err().map(|invalid| invalid.0),
+            _ if let Some((transfer, terms)) = op.payment() => terms.validate(transfer).err().map(|invalid| invalid.0),
             Op::Open { account, .. } if account.is_reserve() => Some("that id is kept for a reserve; choose another"),
             Op::SetPolicy(policy) => policy.problem(),
             Op::Peer(_) if matches!(caller, Caller::Client(..)) => Some("only a node may ask that"),

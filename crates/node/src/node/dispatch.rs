@@ -78,7 +78,7 @@ impl Node {
         let can_answer = |shard: &Shard| shard.serves(key) || is_for_operator && shard.marker().is_some();
         if let Some(replica) = local.filter(|replica| replica.leader.is_some() && can_answer(&replica.group.shard)) {
             // A retry that the archive answers needs neither its payee nor the log, so a flood of them costs little.
-            if let Op::Pay(Transfer { from: payer, id, .. }) = request.op
+            if let Some((Transfer { from: payer, id, .. }, _)) = request.op.payment()
                 && id.date() < self.cx.peers.time(self.cx.env.now).minus(self.cx.env.config.limits.retry_window)
                 && replica.group.shard.needs_look_up(payer, id, request.absence)
             {
@@ -177,7 +177,7 @@ impl Node {
 fn must_check(request: &PendingRequest, shard: &Shard) -> Option<AccountId> {
     match request.op {
         _ if request.checked.is_some() => None,
-        Op::Pay(transfer) if !shard.serves(transfer.to.key()) => Some(transfer.to),
+        _ if let Some((transfer, _)) = request.op.payment() => Some(transfer.to).filter(|to| !shard.serves(to.key())),
         Op::Open { currency, .. } => Some(AccountId::reserve(currency)),
         _ => None,
     }

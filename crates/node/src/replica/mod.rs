@@ -152,7 +152,7 @@ impl Replica {
             Change::Batch(batch) => batch,
         };
         group.commands += batch.commands.len() as u64;
-        cx.load.record_applied(batch.commands.iter().filter(|command| matches!(command, Command::Pay { .. })).count());
+        cx.load.record_applied(batch.commands.iter().filter_map(Command::transfer).count());
         let step = batch.commands.iter().find_map(|it| if let Command::Handoff(step) = it { Some(step) } else { None });
         if step.is_some_and(|step| matches!(**step, Step::Import { .. })) {
             cx.budget.imported(cx.env.now);

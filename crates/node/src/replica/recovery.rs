@@ -212,8 +212,9 @@ mod tests {
     fn a_log_that_is_well_formed_and_false_stops_the_node_before_it_says_anything() {
         let (currency, amount) = ("PNY".parse().unwrap(), 1.try_into().unwrap());
         let receipts = vec![Receipt { number: 1, transfer: 1.into(), from: 1.into(), to: 2.into(), amount, currency }];
-        let delivery = Delivery { stream: Stream(Key(0)), prefix: Prefix::ROOT, after: 0, through: 1, receipts };
-        let credit_to_nobody = Batch { at: Timestamp(0), commands: vec![Command::Deliver(delivery)] };
+        let delivery =
+            Delivery { stream: Stream(Key(0)), prefix: Prefix::ROOT, after: 0, through: 1, receipts, terms: [].into() };
+        let credit_to_nobody = Batch { at: Timestamp(0), commands: vec![Command::Deliver(delivery.into())] };
         assert!(matches!(first_effect(encode(&credit_to_nobody), false), Some(Effect::Stop(_))));
         assert!(matches!(first_effect(encode(&Roster::default()), true), Some(Effect::Stop(_))));
         assert!(!matches!(first_effect(Vec::new(), false), Some(Effect::Stop(_))));

@@ -26,8 +26,11 @@ impl Action for Statement {
         let view = view::Statement::from(page.ok_or_else(|| Problem::no_such_account(self.account))?);
         let mut lines =
             vec![format!("{:>8}  {:<24}  {:>12}  {:>12}  {:<36}  with", "", "time", "amount", "balance", "key")];
-        for view::Entry { sequence, time, amount, balance, transfer, counterparty, .. } in &view.entries {
-            lines.push(format!("{sequence:>8}  {time}  {amount:>+12}  {balance:>12}  {transfer}  {counterparty}"));
+        for view::Entry { sequence, time, amount, balance, transfer, counterparty, terms, .. } in &view.entries {
+            let terms = describe(terms);
+            lines.push(format!(
+                "{sequence:>8}  {time}  {amount:>+12}  {balance:>12}  {transfer}  {counterparty}{terms}"
+            ));
         }
         lines.extend(view.next.iter().map(|cursor| format!("older entries: --cursor {cursor}")));
         Ok(Report::new(lines.join("\n"), view))
@@ -47,8 +50,14 @@ impl Action for LookUp {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
         let past = client.look_up(self.from, self.key).await?;
         let view = view::PastTransfer::from(past.ok_or_else(|| Problem::no_such_transfer(self.from, self.key))?);
-        let view::PastTransfer { amount, from, to, status, time, code, .. } = &view;
+        let view::PastTransfer { amount, from, to, status, time, code, terms, .. } = &view;
         let reason = code.map_or(String::new(), |code| format!(" ({code})"));
-        Ok(Report::new(format!("{amount} from {from} to {to}, at {time}: {status}{reason}"), view))
+        let terms = describe(terms);
+        Ok(Report::new(format!("{amount} from {from} to {to}{terms}, at {time}: {status}{reason}"), view))
     }
+}
+
+/// Each term after a comma. A reference is quoted and escaped, since whoever paid chose its characters.
+fn describe(view::Terms { reference }: &view::Terms) -> String {
+    reference.iter().map(|text| format!(", reference {text:?}")).collect()
 }

@@ -3,7 +3,7 @@
 use clap::Args;
 use client::{Client, PayError, Wait, new_transfer_id};
 use http::{Problem, cashiers, view};
-use ledger::{AccountId, Amount, Currency, Invalid, Transfer, TransferId};
+use ledger::{AccountId, Amount, Currency, Instruction, Invalid, Reference, Terms, Transfer, TransferId};
 
 use super::{Action, Report};
 
@@ -54,6 +54,9 @@ pub struct Pay {
     /// The idempotency key, a UUIDv7. Repeat it to retry without paying twice [default: a new one]
     #[arg(long)]
     key: Option<TransferId>,
+    /// Your own text of up to 64 bytes, which both statements will show
+    #[arg(long)]
+    reference: Option<Reference>,
     /// Return once the payer is debited, without waiting to see the credit
     #[arg(long)]
     no_settle: bool,
@@ -67,14 +70,15 @@ enum Payer {
 
 impl Action for Pay {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
-        let Pay { from, to, amount, key, no_settle } = self;
+        let Pay { from, to, amount, key, reference, no_settle } = self;
         let from = match from {
             Payer::Account(account) => account,
             Payer::Cashier(currency) => AccountId::cashier(currency, to),
         };
         let transfer = Transfer { id: key.unwrap_or_else(new_transfer_id), from, to, amount };
         let wait = if no_settle { Wait::Committed } else { Wait::Settled };
-        let commit = client.transfer(transfer, wait).await.map_err(|error| {
+        let instruction = Instruction { transfer, terms: Terms { reference } };
+        let commit = client.transfer(instruction.clone(), wait).await.map_err(|error| {
             let next_step = match error {
                 PayError::Rejected { .. } => String::new(),
                 PayError::Conflict => format!(": pennyrail transfer {from} {}", transfer.id),
@@ -84,7 +88,7 @@ impl Action for Pay {
             problem.detail += &next_step;
             problem
         })?;
-        let view = view::Transfer::new(transfer, wait, commit);
+        let view = view::Transfer::new(instruction, wait, commit);
         let paid = if commit.replayed { "already paid" } else { "paid" };
         let text = format!(
             "{paid} {} from {from} to {to}, leaving {} ({}, key {})",

@@ -21,6 +21,7 @@ def breaks_a_rule(case):
         # To JSON Schema 250.0 is an integer. To us it is a caller who may mean pounds, not pence.
         any(isinstance(value, float) for value in values)
         or any(re.fullmatch("[0-9]{39}", str(value)) and int(value) >> 128 for value in values)
+        or any(len(str(fields.get("reference")).encode()) > 64 for fields in objects)  # a schema counts characters
         or "cursor" in (case.query or {})  # only one that the ledger gave is good
         or ("admin" in body.get("scopes", []) and body.get("payers") is not None)
         or ("from" in body and number(body["from"]) == number(body["to"]))
