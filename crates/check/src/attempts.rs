@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use ledger::{Outcome, Rejection, Transfer};
+use ledger::{Outcome, Rejection};
 
 use crate::{Paid, Payment, Promise, Settlement, Time, Verdict, Violation};
 
@@ -23,8 +23,8 @@ pub struct Fate<'a> {
 }
 
 impl<'a> Fate<'a> {
-    fn of(transfer: Transfer, attempts: impl Iterator<Item = &'a Payment> + Clone) -> Option<Fate<'a>> {
-        let alike = attempts.filter(move |attempt| attempt.transfer == transfer);
+    fn of(contents: &Payment, attempts: impl Iterator<Item = &'a Payment> + Clone) -> Option<Fate<'a>> {
+        let alike = attempts.filter(move |attempt| attempt.has_contents_of(contents));
         Some(Fate {
             payment: alike.clone().min_by_key(|attempt| attempt.answered())?,
             start: alike.clone().map(|attempt| attempt.start).min()?,
@@ -83,7 +83,7 @@ pub fn judge<'a>(
         } else {
             verdict.transfers.rejected += 1;
         }
-        let agrees = |other: &Payment| outcome(other) == outcome(winner) && other.transfer == winner.transfer;
+        let agrees = |other: &Payment| outcome(other) == outcome(winner) && other.has_contents_of(winner);
         let firsts = decided.clone().filter(|attempt| attempt.answer.is_some_and(|paid| !paid.replayed));
         if decided.clone().filter(is_commit).any(|other| !agrees(other)) {
             broken(verdict, Promise::AtMostOnce, "one id was committed in two ways");
@@ -93,22 +93,22 @@ pub fn judge<'a>(
             broken(verdict, Promise::SameOutcome, "two answers to one id each claim to be the first");
         }
         fates.extend(
-            Fate::of(winner.transfer, attempts.clone())
+            Fate::of(winner, attempts.clone())
                 .map(|fate| if fate.outcome() == outcome(winner) { fate } else { Fate { payment: winner, ..fate } }),
         );
     } else {
         verdict.transfers.unanswered += 1;
         for attempt in attempts.clone() {
-            let refused = conflicts.clone().any(|conflict| conflict.transfer == attempt.transfer);
-            if !refused && fates[first_fate..].iter().all(|fate| fate.payment.transfer != attempt.transfer) {
-                fates.extend(Fate::of(attempt.transfer, attempts.clone()));
+            let refused = conflicts.clone().any(|conflict| conflict.has_contents_of(attempt));
+            if !refused && fates[first_fate..].iter().all(|fate| !fate.payment.has_contents_of(attempt)) {
+                fates.extend(Fate::of(attempt, attempts.clone()));
             }
         }
     }
 
     let has_cause = |conflict: &Payment| {
         let by = conflict.answered().plus(clock_error);
-        fates[first_fate..].iter().any(|fate| fate.payment.transfer != conflict.transfer && fate.start <= by)
+        fates[first_fate..].iter().any(|fate| !fate.payment.has_contents_of(conflict) && fate.start <= by)
     };
     if !conflicts.clone().all(has_cause) {
         broken(verdict, Promise::SameOutcome, "a conflict was reported, but no other contents had taken the id");

@@ -2,7 +2,7 @@
 
 use std::{fmt, time::Duration};
 
-use ledger::{Account, AccountId, Currency, Outcome, Transfer};
+use ledger::{Account, AccountId, Currency, Outcome, Terms, Transfer};
 use serde::{Deserialize, Serialize};
 
 /// Microseconds since a moment that every client of the run agrees on.
@@ -67,9 +67,11 @@ impl History {
 }
 
 /// One client's attempt at a transfer, from its first try to its final answer. Several may share an id.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Payment {
     pub transfer: Transfer,
+    /// None for a plain transfer.
+    pub terms: Option<Box<Terms>>,
     /// When it was due to start. Nothing was sent before.
     pub start: Time,
     /// The commit or the rejection, without the wait for settlement.
@@ -78,6 +80,15 @@ pub struct Payment {
 }
 
 impl Payment {
+    pub fn terms(&self) -> &Terms {
+        self.terms.as_deref().unwrap_or(Terms::NONE)
+    }
+
+    /// Whether the two are attempts at the very same transfer.
+    pub(crate) fn has_contents_of(&self, other: &Payment) -> bool {
+        self.transfer == other.transfer && self.terms() == other.terms()
+    }
+
     pub fn answered(&self) -> Time {
         self.answer.map_or(Time::NEVER, |paid| paid.at)
     }

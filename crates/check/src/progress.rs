@@ -41,7 +41,7 @@ struct Followed {
 }
 
 /// Going back in time, the writes seen so far are those that wait, if they have started, for the next answer.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Waiting {
     first_start: Time,
     first_due: (Time, Payment),
@@ -67,11 +67,13 @@ impl<'a> Ranges<'a> {
             let (mut range, prefix) = (range.clone(), range.prefix);
             for write in writes.iter().rev().filter(|write| prefix.contains(write.key)) {
                 range.judge_silence(write.end, self.run, &self.outages);
-                let (first_due, first_end) = ((write.due, *write.payment), (write.end, *write.payment));
-                let waiting = range.waiting.get_or_insert(Waiting { first_start: write.start, first_due, first_end });
-                (waiting.first_start, waiting.first_end) = (waiting.first_start.min(write.start), first_end);
+                let (first_due, first_end) =
+                    (|| (write.due, write.payment.clone()), || (write.end, write.payment.clone()));
+                let alone = || Waiting { first_start: write.start, first_due: first_due(), first_end: first_end() };
+                let waiting = range.waiting.get_or_insert_with(alone);
+                (waiting.first_start, waiting.first_end) = (waiting.first_start.min(write.start), first_end());
                 if write.due < waiting.first_due.0 {
-                    waiting.first_due = first_due;
+                    waiting.first_due = first_due();
                 }
             }
             range

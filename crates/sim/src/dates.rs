@@ -41,9 +41,8 @@ impl World {
 
     /// Skips to the date of each key that was sent too early, and sends it again.
     pub(crate) fn retry_early_keys(&mut self) -> Result<(), Failure> {
-        let early = self.calls().iter().enumerate().filter_map(|(number, call)| match call.ask {
-            Ask::Pay(transfer, _) if call.is_early => Some((transfer.id.date(), number)),
-            _ => None,
+        let early = self.calls().iter().enumerate().filter_map(|(number, call)| {
+            call.ask.payment().filter(|_| call.is_early).map(|(transfer, ..)| (transfer.id.date(), number))
         });
         for (date, mut call) in BTreeSet::from_iter(early) {
             self.skip_to(date)?;

@@ -6,7 +6,7 @@ use std::{
 };
 
 use client::{Ask, Reply};
-use ledger::{AccountId, Fact, Page, Query, Record, Terms, TransferId};
+use ledger::{AccountId, Fact, Page, Query, Record, TransferId};
 
 use crate::{Call, Failure, World};
 
@@ -68,11 +68,9 @@ impl Records {
 
     fn agree_with(&self, call: &Call, calls: &[Call]) -> bool {
         match (&call.ask, call.reply.as_ref().map(|(_, reply)| reply)) {
-            (Ask::Pay(transfer, _), _) => {
+            (ask, _) if let Some((transfer, terms, _)) = ask.payment() => {
                 let first = self.outcomes.get(&(transfer.from, transfer.id));
-                call.paid()
-                    .zip(first)
-                    .is_some_and(|(paid, first)| paid.outcome == first.answer(transfer, Terms::NONE).0)
+                call.paid().zip(first).is_some_and(|(paid, first)| paid.outcome == first.answer(&transfer, terms).0)
             }
             (Ask::Read(_), Some(Reply::Read(Ok(Some(account))))) => {
                 account.sequence == 0 || self.balance(account.id, account.sequence) == Some(account.balance)
@@ -80,7 +78,7 @@ impl Records {
             (&Ask::Search(Query::Outcome { payer, id }), Some(Reply::LookedUp(Ok(found)))) => {
                 let first = self.outcomes.get(&(payer, id));
                 let has_ended = |other: &Call| {
-                    matches!(other.ask, Ask::Pay(transfer, _) if (transfer.from, transfer.id) == (payer, id))
+                    other.ask.payment().is_some_and(|(transfer, ..)| (transfer.from, transfer.id) == (payer, id))
                         && other.reply.as_ref().is_some_and(|(at, _)| *at < call.start)
                 };
                 found.as_deref() == first || found.is_none() && !calls.iter().any(has_ended)

@@ -35,8 +35,8 @@ fn answer_late(history: &mut History, from: u128, to: u128, amount: u64, outcome
     let id = TransferId::new(Timestamp(1_000), history.payments.len() as u128);
     let transfer = Transfer { id, from: from.into(), to: to.into(), amount: amount.try_into().unwrap() };
     let answer = Some(Paid { at: Time(LATE.0 + 10), outcome, replayed: false });
-    history.payments.push(Payment { transfer, start: LATE, answer, settlement: Settlement::NotAsked });
-    history.payments[history.payments.len() - 1]
+    history.payments.push(Payment { transfer, terms: None, start: LATE, answer, settlement: Settlement::NotAsked });
+    history.payments[history.payments.len() - 1].clone()
 }
 
 /// A last, valid transfer of 7 from the rich account 0 to account 1.

@@ -168,7 +168,7 @@ impl Model {
         }
         let (start, at) = self.span();
         let answer = Some(Paid { at, outcome, replayed: true });
-        self.history.payments.push(Payment { transfer, start, answer, settlement: Settlement::NotAsked });
+        self.history.payments.push(Payment { transfer, terms: None, start, answer, settlement: Settlement::NotAsked });
     }
 
     fn pay(&mut self) {
@@ -179,7 +179,7 @@ impl Model {
         let id = TransferId::new(Timestamp(1 + self.now / 1_000), self.rng.random());
         let transfer = Transfer { id, from, to, amount: amount.try_into().unwrap() };
         let (start, at) = self.span();
-        let mut payment = Payment { transfer, start, answer: None, settlement: Settlement::NotAsked };
+        let mut payment = Payment { transfer, terms: None, start, answer: None, settlement: Settlement::NotAsked };
         let answered = !self.rng.random_bool(self.shape.unanswered);
         if answered || self.rng.random_bool(0.5) {
             let (outcome, credited) = self.apply(transfer);

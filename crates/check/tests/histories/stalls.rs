@@ -35,7 +35,13 @@ fn judge(stall: Range<u64>, outages: &[Outage]) -> Verdict {
                 Transfer { id, from: account_in(from, 0), to: account_in(to, 1), amount: 1.try_into().unwrap() };
             let at = ms(if from == "1" && stall.contains(&start) { stall.end } else { start + 5 });
             let answer = Some(Paid { at, outcome, replayed: false });
-            history.payments.push(Payment { transfer, start: ms(start), answer, settlement: Settlement::NotAsked });
+            history.payments.push(Payment {
+                transfer,
+                terms: None,
+                start: ms(start),
+                answer,
+                settlement: Settlement::NotAsked,
+            });
         }
     }
     history.finals = history.touched().into_iter().filter_map(opening).collect();

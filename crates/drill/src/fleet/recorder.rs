@@ -46,7 +46,7 @@ impl Recorder {
                 } else {
                     (Wait::Committed, Settlement::NotAsked)
                 };
-                let payment = Payment { transfer, start, answer: None, settlement };
+                let payment = Payment { transfer, terms: None, start, answer: None, settlement };
                 (Ask::Pay(transfer, wait), Open::Payment { payment, attempt })
             }
         };

@@ -79,7 +79,7 @@ mod tests {
             let from = (0..).map(AccountId::from).find(|id| led.contains(id.key()) == is_led).unwrap();
             let transfer = Transfer { id: 1.into(), from, to: 99.into(), amount: 1.try_into().unwrap() };
             let (start, settlement) = (ms(start).into(), Settlement::NotAsked);
-            failover.time(&Payment { transfer, start, answer: None, settlement }, ms(wait));
+            failover.time(&Payment { transfer, terms: None, start, answer: None, settlement }, ms(wait));
         };
         for (is_led, start, wait) in [(true, 9_990, 400), (false, 11_000, 2), (false, 9_000, 1), (false, 13_000, 900)] {
             pay(is_led, start, wait);

@@ -278,7 +278,10 @@ mod tests {
             let transfer = Transfer { id: 1.into(), from, to: 99.into(), amount: 1.try_into().unwrap() };
             let outcome = Outcome::Rejected(Rejection::UnknownPayee);
             let answer = wait.map(|wait| Paid { at: ms(start + wait), outcome, replayed: false });
-            (Payment { transfer, start: ms(start), answer, settlement: Settlement::NotAsked }, Attempt::Fresh)
+            (
+                Payment { transfer, terms: None, start: ms(start), answer, settlement: Settlement::NotAsked },
+                Attempt::Fresh,
+            )
         };
         let batch = Batch { payments: writes.into_iter().map(payment).collect(), ..Batch::default() };
         Tally::of([batch], &[Progress { handoff, stages, accounts: 0 }], &[], Duration::from_secs(40), ms(70_000))
@@ -300,7 +303,7 @@ mod tests {
             let transfer = Transfer { id: 1.into(), from: 1.into(), to: 2.into(), amount: 1.try_into().unwrap() };
             let outcome = Outcome::Rejected(Rejection::UnknownPayee);
             let answer = Some(Paid { at: ms(start + wait), outcome, replayed: false });
-            (Payment { transfer, start: ms(start), answer, settlement: Settlement::NotAsked }, attempt)
+            (Payment { transfer, terms: None, start: ms(start), answer, settlement: Settlement::NotAsked }, attempt)
         };
         let attempts = [
             (Attempt::Fresh, 0, 1),

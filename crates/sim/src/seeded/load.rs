@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use client::{Ask, Reply, Wait};
-use ledger::{AccountId, Amount, Currency, Key, Prefix, Query, Transfer, TransferId};
+use ledger::{AccountId, Amount, Currency, Instruction, Key, Prefix, Query, Transfer, TransferId};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 
 use super::{late::LateCallers, pick, span};
@@ -180,8 +180,10 @@ fn amount(units: u64) -> Amount {
 
 /// The caller of a key that is dated in the future may give up, so it could not be sure to hear of the settlement.
 fn answerable(ask: Ask, world: &World) -> Ask {
-    match ask {
-        Ask::Pay(early, _) if early.id.date() > world.date() => Ask::Pay(early, Wait::Committed),
-        ask => ask,
+    match ask.payment() {
+        Some((transfer, terms, _)) if transfer.id.date() > world.date() => {
+            Ask::pay(Instruction { transfer, terms: terms.clone() }, Wait::Committed)
+        }
+        _ => ask,
     }
 }

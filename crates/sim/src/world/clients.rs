@@ -27,8 +27,8 @@ pub struct Call {
 
 impl Call {
     pub fn is_open(&self) -> bool {
-        match (&self.ask, &self.reply) {
-            (Ask::Pay(_, Wait::Settled), Some((_, Reply::Paid(Ok(_))))) => self.settled.is_none(),
+        match (self.ask.payment(), &self.reply) {
+            (Some((.., Wait::Settled)), Some((_, Reply::Paid(Ok(_))))) => self.settled.is_none(),
             (_, reply) => reply.is_none(),
         }
     }
@@ -55,7 +55,7 @@ impl World {
         let call = self.calls.len();
         self.trace(|| format!("c{client} asks #{call}: {ask:?}"));
         let is_operator = matches!(ask, Ask::Split(_) | Ask::Merge(_) | Ask::Audit | Ask::Assign(..));
-        let is_early = matches!(ask, Ask::Pay(transfer, _) if transfer.id.date() > self.date());
+        let is_early = ask.payment().is_some_and(|(transfer, ..)| transfer.id.date() > self.date());
         let deadline = self.now + if is_operator || is_early { OPERATOR_TIMEOUT } else { Duration::from_hours(1) };
         self.calls.push(Call { client, ask: ask.clone(), start: self.now, is_early, reply: None, settled: None });
         self.open_calls += 1;
@@ -96,7 +96,7 @@ impl World {
             self.count_reply(call, &reply)?;
             let call = &mut self.calls[call];
             match (&call.ask, reply) {
-                (Ask::Pay(..), Reply::Settled(_)) => call.settled = Some(self.now),
+                (Ask::Pay(..) | Ask::PayWith(..), Reply::Settled(_)) => call.settled = Some(self.now),
                 (_, reply) => call.reply = Some((self.now, reply)),
             }
             self.open_calls -= usize::from(!call.is_open());
@@ -105,7 +105,7 @@ impl World {
     }
 
     fn count_reply(&mut self, call: usize, reply: &Reply) -> Result<(), Failure> {
-        if let (&Ask::Pay(transfer, _), Reply::Paid(Ok(commit))) = (&self.calls[call].ask, reply) {
+        if let (Some((transfer, ..)), Reply::Paid(Ok(commit))) = (self.calls[call].ask.payment(), reply) {
             self.count_late_key(transfer, commit.replayed);
         }
         let path = match reply {
@@ -154,13 +154,19 @@ impl World {
         for call in &self.calls {
             let (start, reply) = (call.start.into(), call.reply.as_ref().map(|(at, reply)| ((*at).into(), reply)));
             match call.ask {
-                Ask::Pay(transfer, wait) => {
+                _ if let Some((transfer, terms, wait)) = call.ask.payment() => {
                     let settlement = match (wait, call.settled) {
                         (Wait::Committed, _) => Settlement::NotAsked,
                         (Wait::Settled, None) => Settlement::Awaited,
                         (Wait::Settled, Some(at)) => Settlement::Known(at.into()),
                     };
-                    history.payments.push(Payment { transfer, start, answer: call.paid(), settlement });
+                    history.payments.push(Payment {
+                        transfer,
+                        terms: terms.boxed(),
+                        start,
+                        answer: call.paid(),
+                        settlement,
+                    });
                 }
                 Ask::Read(account) => {
                     let answer = if let Some((at, &Reply::Read(Ok(found)))) = reply { Some((at, found)) } else { None };
