@@ -729,3 +729,14 @@ does occur exactly once in its file. **None excuses a wrong answer. `nodes/strai
 | `ad6a7cf`: `trim-before-snapshots` | Yes. Only an argument changed, in both the text and its replacement. |
 | Not listed: `feb25a2` gives the riders of the new `two-days.toml` 100 times the balance | Yes. Its rates and limits are the same, and fewer payments can end as rejections. No reason was recorded. |
 | Not listed: `sim/tests/upkeep.rs` and `release.rs`, and a test of handshakes in `fairness.rs` | Stricter. They are new. The test of a policy was taken out by `bbc6615`, and is back since `b54871f`. Two older tests of `fairness.rs` failed, and the node was mended, not their limits. |
+
+## Freezing and holds
+
+These have not yet been checked by somebody else.
+
+| change | why |
+| --- | --- |
+| Every seed's load has callers that freeze and thaw accounts, in `seeded/freezers.rs`. They draw from a generator of their own, but their calls shift the timing of every seed, those in `failed-seeds.txt` included. | The seeds must race freezing against handoffs and retries. No limit, fault or range of seeds has changed. |
+| The end of a run thaws every account before it checks that all can pay. | A frozen account rightly cannot. |
+| `Applied::Opened` no longer holds the account, so two tests of `ledger` read it from the shard. | Only tests used it, and the larger `Account` would have made every payment's result larger. They assert the same values. |
+| The pinned digest of a shard has changed, and the version of the disk with it. | A copy has a new kind of change, which renumbers the others. |

@@ -99,6 +99,7 @@ fn kind(fact: Fact) -> &'static str {
         Fact::Rejected(Rejection::UnknownPayee) => "unknown_payee",
         Fact::Rejected(Rejection::CurrencyMismatch) => "currency_mismatch",
         Fact::Rejected(Rejection::IdempotencyConflict) => "idempotency_conflict",
+        Fact::Rejected(Rejection::AccountFrozen) => "account_frozen",
     }
 }
 
@@ -287,6 +288,7 @@ fn decode(mut reader: Reader) -> Result<Vec<Row>> {
             b"unknown_payee" => Fact::Rejected(Rejection::UnknownPayee),
             b"currency_mismatch" => Fact::Rejected(Rejection::CurrencyMismatch),
             b"idempotency_conflict" => Fact::Rejected(Rejection::IdempotencyConflict),
+            b"account_frozen" => Fact::Rejected(Rejection::AccountFrozen),
             _ => return None,
         };
         let (account, other, amount) = (accounts[at].into(), counterparties[at].into(), amounts[at]?);

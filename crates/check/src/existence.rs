@@ -14,12 +14,15 @@ fn says_exists(mention: Mention) -> Option<bool> {
     match mention {
         Mention::Payer(fate) | Mention::Payee(fate) => match (mention, fate.outcome()?) {
             (_, Outcome::Committed { .. } | Outcome::Rejected(Rejection::CurrencyMismatch))
-            | (Mention::Payer(_), Outcome::Rejected(Rejection::InsufficientFunds { .. })) => Some(true),
+            | (Mention::Payer(_), Outcome::Rejected(Rejection::InsufficientFunds { .. } | Rejection::AccountFrozen)) => {
+                Some(true)
+            }
             (Mention::Payer(_), Outcome::Rejected(Rejection::UnknownPayer))
             | (Mention::Payee(_), Outcome::Rejected(Rejection::UnknownPayee)) => Some(false),
             _ => None,
         },
-        Mention::Read(read) => read.answer.map(|(_, found)| found.is_some()),
+        Mention::Read(read) | Mention::Statement(read) => read.answer.map(|(_, found)| found.is_some()),
+        Mention::Freeze(freeze) => freeze.answer.map(|(_, found)| found.is_some()),
         Mention::Open(open) => open.answer.and_then(|(_, opened)| opened.then_some(true)),
         Mention::Final(_) => Some(true),
     }
@@ -48,7 +51,7 @@ pub fn judge<'a>(
     }
     let last = mentions.clone().find(|mention| matches!(mention, Mention::Final(_))).and_then(Mention::found);
     let last = last.ok_or_else(|| broken(Promise::Durable, "was not found in the end", None))?;
-    let began = opening.unwrap_or(Account { id, currency: last.currency, balance: 0, sequence: 0 });
+    let began = opening.unwrap_or(Account::new(id, last.currency, 0, 0));
 
     let opens_it =
         |mention| matches!(mention, Mention::Open(open) if open.currency == began.currency && open.start <= seen_by);

@@ -2,7 +2,7 @@
 
 use std::{fmt, time::Duration};
 
-use ledger::{Account, AccountId, Currency, Outcome, Terms, Transfer};
+use ledger::{Account, AccountId, Currency, Outcome, SetFrozen, Terms, Transfer};
 use serde::{Deserialize, Serialize};
 
 /// Microseconds since a moment that every client of the run agrees on.
@@ -44,6 +44,9 @@ pub struct History {
     pub reads: Vec<Read>,
     /// Accounts opened during the run. Those opened before it are in [`Run::opening`](crate::Run).
     pub opens: Vec<Open>,
+    /// First pages of statements, which are reads of only the balance and the sequence number.
+    pub statements: Vec<Read>,
+    pub freezes: Vec<Freeze>,
     /// One for each currency of each audit that was answered.
     pub audits: Vec<Audit>,
     /// A read of every account that exists and was touched, made once every receipt should have arrived.
@@ -56,6 +59,8 @@ impl History {
         self.payments.append(&mut other.payments);
         self.reads.append(&mut other.reads);
         self.opens.append(&mut other.opens);
+        self.statements.append(&mut other.statements);
+        self.freezes.append(&mut other.freezes);
         self.audits.append(&mut other.audits);
         self.finals.append(&mut other.finals);
     }
@@ -125,6 +130,15 @@ pub struct Open {
     pub start: Time,
     /// When, and whether the account then existed with this currency.
     pub answer: Option<(Time, bool)>,
+}
+
+/// One attempt to freeze or thaw an account. Several may share a nonce.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Freeze {
+    pub change: SetFrozen,
+    pub start: Time,
+    /// When, and the account as the change left it, or else the other version that it had. `None` is "no such account".
+    pub answer: Option<(Time, Option<Result<Account, u64>>)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -3,9 +3,11 @@
 
 mod attempts;
 mod existence;
+mod freezes;
 mod history;
 mod matching;
 mod mention;
+mod moment;
 mod progress;
 mod run;
 mod slice;
@@ -20,7 +22,7 @@ use ledger::AccountId;
 
 use crate::{attempts::Fate, mention::Mention, progress::Ranges, timeline::Timeline, totals::Gains};
 pub use crate::{
-    history::{Audit, History, Open, Paid, Payment, Read, Settlement, Time},
+    history::{Audit, Freeze, History, Open, Paid, Payment, Read, Settlement, Time},
     run::{Outage, Run, TimedHandoff},
     slice::Slice,
     verdict::{Promise, Transfers, Verdict, Violation},
@@ -52,7 +54,8 @@ pub fn check_in_slices<H: Borrow<History>, E>(
 
         let reads = history.reads.iter().filter(|it| it.answer.is_none() && slice.has_account(it.account));
         let opens = history.opens.iter().filter(|it| it.answer.is_none() && slice.has_account(it.account));
-        for mention in reads.map(Mention::Read).chain(opens.map(Mention::Open)) {
+        let freezes = history.freezes.iter().filter(|it| it.answer.is_none() && slice.has_account(it.change.account));
+        for mention in reads.map(Mention::Read).chain(opens.map(Mention::Open)).chain(freezes.map(Mention::Freeze)) {
             verdict.report(Violation::new(Promise::Answered, "a request was left unanswered".into(), [mention]));
         }
     }
@@ -85,8 +88,10 @@ fn judge_accounts(history: &History, fates: &[Fate], slice: Slice, run: &Run, ve
     let payees = fates.iter().map(|fate| (fate.payment.transfer.to, Mention::Payee(fate)));
     let reads = history.reads.iter().map(|read| (read.account, Mention::Read(read)));
     let opens = history.opens.iter().map(|open| (open.account, Mention::Open(open)));
+    let statements = history.statements.iter().map(|read| (read.account, Mention::Statement(read)));
+    let freezes = history.freezes.iter().map(|freeze| (freeze.change.account, Mention::Freeze(freeze)));
     let finals = history.finals.iter().map(|account| (account.id, Mention::Final(account)));
-    let mentions = payers.chain(payees).chain(reads).chain(opens).chain(finals);
+    let mentions = payers.chain(payees).chain(reads).chain(statements).chain(freezes).chain(opens).chain(finals);
     let mut mentions: Vec<_> = mentions.filter(|(id, _)| slice.has_account(*id)).collect();
     spread::sort_by_key(&mut mentions, |(id, _)| *id);
 
@@ -103,6 +108,9 @@ fn judge_accounts(history: &History, fates: &[Fate], slice: Slice, run: &Run, ve
         match existence::judge(id, (run.opening)(id), mentions.clone(), run.clock_error) {
             Ok(Some((opening, last))) => {
                 gains.add(opening, last);
+                if let Err(violation) = freezes::judge(opening, mentions.clone(), run.clock_error) {
+                    verdict.report(violation);
+                }
                 Timeline::new(opening, mentions, run.clock_error).judge(verdict);
             }
             Ok(None) => {}

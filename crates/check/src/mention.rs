@@ -4,13 +4,15 @@ use std::fmt;
 
 use ledger::Account;
 
-use crate::{Open, Read, Time, attempts::Fate};
+use crate::{Freeze, Open, Read, Time, attempts::Fate};
 
 #[derive(Clone, Copy)]
 pub enum Mention<'a> {
     Payer(&'a Fate<'a>),
     Payee(&'a Fate<'a>),
     Read(&'a Read),
+    Statement(&'a Read),
+    Freeze(&'a Freeze),
     Open(&'a Open),
     Final(&'a Account),
 }
@@ -20,16 +22,20 @@ impl Mention<'_> {
     pub fn span(self) -> (Time, Time) {
         match self {
             Mention::Payer(fate) | Mention::Payee(fate) => (fate.start, fate.payment.answered()),
-            Mention::Read(read) => (read.start, read.answer.map_or(Time::NEVER, |(at, _)| at)),
+            Mention::Read(read) | Mention::Statement(read) => {
+                (read.start, read.answer.map_or(Time::NEVER, |(at, _)| at))
+            }
+            Mention::Freeze(freeze) => (freeze.start, freeze.answer.map_or(Time::NEVER, |(at, _)| at)),
             Mention::Open(open) => (open.start, open.answer.map_or(Time::NEVER, |(at, _)| at)),
             Mention::Final(_) => (Time::NEVER, Time::NEVER),
         }
     }
 
-    /// The account, if this was a read that found it.
+    /// The account, if the answer showed it.
     pub fn found(self) -> Option<Account> {
         match self {
-            Mention::Read(read) => read.answer?.1,
+            Mention::Read(read) | Mention::Statement(read) => read.answer?.1,
+            Mention::Freeze(freeze) => freeze.answer?.1?.ok(),
             Mention::Final(account) => Some(*account),
             _ => None,
         }
@@ -40,7 +46,8 @@ impl fmt::Debug for Mention<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Mention::Payer(fate) | Mention::Payee(fate) => fate.payment.fmt(f),
-            Mention::Read(read) => read.fmt(f),
+            Mention::Read(read) | Mention::Statement(read) => read.fmt(f),
+            Mention::Freeze(freeze) => freeze.fmt(f),
             Mention::Open(open) => open.fmt(f),
             Mention::Final(account) => write!(f, "in the end, {account:?}"),
         }

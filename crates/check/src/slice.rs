@@ -29,7 +29,9 @@ impl Slice {
     /// The accounts that need a final read, each once. Any that was opened may be a payee, whose currency counts.
     pub fn touched(self, history: &History) -> Vec<AccountId> {
         let paid = history.payments.iter().flat_map(|payment| [payment.transfer.from, payment.transfer.to]);
-        let own = paid.chain(history.reads.iter().map(|read| read.account)).filter(|id| self.has_account(*id));
+        let read = history.reads.iter().chain(&history.statements).map(|read| read.account);
+        let frozen = history.freezes.iter().map(|freeze| freeze.change.account);
+        let own = paid.chain(read).chain(frozen).filter(|id| self.has_account(*id));
         let mut accounts: Vec<_> = own.chain(history.opens.iter().map(|open| open.account)).collect();
         crate::spread::sort_by_key(&mut accounts, |account| *account);
         accounts.dedup();

@@ -19,10 +19,11 @@ pub enum Promise {
     Conserved,
     Answered,
     Progress,
+    Frozen,
 }
 
 impl Promise {
-    pub const ALL: [Promise; 9] = [
+    pub const ALL: [Promise; 10] = [
         Promise::Durable,
         Promise::AtMostOnce,
         Promise::SameOutcome,
@@ -32,6 +33,7 @@ impl Promise {
         Promise::Conserved,
         Promise::Answered,
         Promise::Progress,
+        Promise::Frozen,
     ];
 }
 
@@ -47,6 +49,7 @@ impl fmt::Display for Promise {
             Promise::Conserved => "the total of money is constant",
             Promise::Answered => "every operation is answered",
             Promise::Progress => "no range with a majority stalls for 2 seconds",
+            Promise::Frozen => "a frozen account pays nothing new, until it is thawed",
         })
     }
 }

@@ -4,10 +4,10 @@ use std::{io, sync::Arc, time::Duration};
 
 use access::Credentials;
 use tokio::time::Instant;
-use types::{Account, AccountId, Amount, Currency, Instruction};
+use types::{Account, AccountId, Amount, Currency, Instruction, SetFrozen};
 use wire::{Addr, Denial, TokenId};
 
-use crate::{Ask, Commit, Error, Opened, PayError, Reply, Unknown, Wait, driver, link};
+use crate::{Ask, Commit, Error, Opened, PayError, Reply, Unknown, Wait, driver, link, new_transfer_id};
 
 /// Outlasts any failover or handoff in which the shards keep their majorities.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -180,6 +180,14 @@ impl Client {
     /// Many reads at once, each linearizable by itself.
     pub async fn account_batch(&self, ids: &[AccountId]) -> Vec<Result<Option<Account>, Error>> {
         ask_all!(self, ids.iter().copied().map(Ask::Read), Reply::Read).collect()
+    }
+
+    /// Freezes or thaws an account, if it is at `version`, and gives it as the change left it. None if there is no such
+    /// account. Once a freeze has been answered, the account pays nothing new.
+    pub async fn set_frozen(&self, account: AccountId, frozen: bool, version: u64) -> Result<Option<Account>, Error> {
+        // The low half of an id is random.
+        let nonce = u128::from(new_transfer_id()) as u64;
+        ask!(self, Ask::SetFrozen(SetFrozen { account, frozen, version, nonce }), Reply::Read)
     }
 
     /// Opens an empty account, unless it exists with this currency.

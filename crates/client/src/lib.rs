@@ -52,7 +52,7 @@ pub use session::{Ask, Session, Wait};
 pub use tokens::Spread;
 pub use types::{
     Account, AccountId, Amount, Bookmark, Currency, Fact, Handoff, Instruction, Page, Prefix, Query, ReceiptId, Record,
-    Reference, Rejection, Terms, Total, Transfer, TransferId,
+    Reference, Rejection, SetFrozen, Terms, Total, Transfer, TransferId,
 };
 pub use wire::{
     Addr, Denial, Grant, Intent, NodeRecord, NodeStatus, Policy, Route, Scope, Secret, Token, TokenId, Unavailable,

@@ -106,6 +106,9 @@ pub enum Error {
     /// The request does not fit the ledger's state.
     #[error("{0}")]
     Conflict(String),
+    /// The account is not at the version that was named, but at this one. Another change has been made since.
+    #[error("the account is at version {0}; read it again, and decide whether the change is still wanted")]
+    OtherVersion(u64),
     /// The token is not valid, or does not allow the request.
     #[error("{0}")]
     Denied(Denial),
@@ -175,6 +178,7 @@ impl Kind {
             }),
             (Kind::Settled, Answer::Done) => Reply::Settled(Ok(())),
             (Kind::Read, Answer::Account(account)) => Reply::Read(Ok(account)),
+            (Kind::Read, Answer::OtherVersion(version)) => self.failed(Error::OtherVersion(version)),
             (Kind::Statement, Answer::Found(QueryResult::Statement(page))) => Reply::Statement(Ok(page)),
             (Kind::LookedUp, Answer::Found(QueryResult::Outcome(record))) => Reply::LookedUp(Ok(record)),
             (Kind::Opened, Answer::Opened { created }) => Reply::Opened(Ok(Opened { created })),
@@ -203,7 +207,7 @@ impl Kind {
                 Error::Unknown(why) => PayError::Unknown(why),
                 Error::Denied(denial) => PayError::Unknown(Unknown::Denied(denial)),
                 // Only an outcome may be taken as a rejection.
-                Error::Conflict(_) | Error::UnknownCurrency | Error::Unaudited(_) => {
+                Error::Conflict(_) | Error::OtherVersion(_) | Error::UnknownCurrency | Error::Unaudited(_) => {
                     PayError::Unknown(Unknown::Misunderstood)
                 }
             })),

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use routing::{Calls, Routes, Target, Work};
-use types::{AccountId, Amount, Currency, Instruction, Prefix, Query, ReceiptId, Terms, Transfer};
+use types::{AccountId, Amount, Currency, Instruction, Prefix, Query, ReceiptId, SetFrozen, Terms, Transfer};
 use wire::{Addr, Intent, NodesDigest, Op, Policy, Request, Response, Token, TokenId};
 
 use crate::{Commit, Error, Reply, Unknown, reply::Kind};
@@ -36,6 +36,8 @@ pub enum Ask {
     },
     /// `Read`.
     Read(AccountId),
+    /// `Read`, of the account as the change left it.
+    SetFrozen(SetFrozen),
     /// `Statement` or `LookedUp`.
     Search(Query),
     /// `Opened`.
@@ -88,7 +90,7 @@ impl Ask {
         match self {
             Ask::Pay(..) | Ask::PayWith(..) => Kind::Paid,
             Ask::Settle { .. } => Kind::Settled,
-            Ask::Read(_) => Kind::Read,
+            Ask::Read(_) | Ask::SetFrozen(_) => Kind::Read,
             Ask::Search(Query::Statement { .. }) => Kind::Statement,
             Ask::Search(Query::Outcome { .. }) => Kind::LookedUp,
             Ask::Open(..) | Ask::Issue(..) => Kind::Opened,
@@ -111,6 +113,7 @@ impl Ask {
             Ask::PayWith(instruction, _) => (Op::PayWith(instruction), None),
             Ask::Settle { payee, receipt } => (Op::AwaitCredit { payee, receipt }, None),
             Ask::Read(account) => (Op::Read(account), None),
+            Ask::SetFrozen(change) => (Op::SetFrozen(change), None),
             Ask::Search(query) => (Op::Search(query), None),
             Ask::Open(account, currency) => (Op::Open { account, currency }, None),
             Ask::Issue(currency, supply) => (Op::Issue { currency, supply }, None),

@@ -172,10 +172,10 @@ async fn a_load_funds_each_new_account_once() {
             Op::Open { account, .. } => Some(Answer::Opened { created: u128::from(account) >= 200 }),
             Op::Read(id) if u128::from(id) < 200 => {
                 let (currency, sequence) = ("PNY".parse().unwrap(), u64::from(u128::from(id) < 100));
-                Some(Answer::Account(Some(Account { id, currency, balance: 0, sequence })))
+                Some(Answer::Account(Some(Account::new(id, currency, 0, sequence))))
             }
             Op::Read(id) => {
-                let reserve = Account { id, currency: "PNY".parse().unwrap(), balance: 2900 * 7, sequence: 1 };
+                let reserve = Account::new(id, "PNY".parse().unwrap(), 2900 * 7, 1);
                 Some(Answer::Account(id.is_reserve().then_some(reserve)))
             }
             Op::Pay(Transfer { to, .. }) if u128::from(to) >= 3000 => committed(0, None),

@@ -38,6 +38,8 @@ pub enum Code {
     Conflict,
     /// The key is dated ahead of the cluster's clocks.
     IdInFuture,
+    /// The account has been frozen or thawed since that version.
+    VersionMismatch,
     /// The body is over the limit.
     BodyTooLarge,
     /// The payer has too little money.
@@ -46,6 +48,8 @@ pub enum Code {
     UnknownAccount,
     /// The accounts hold different currencies.
     CurrencyMismatch,
+    /// The payer is frozen.
+    AccountFrozen,
     /// The key was used with other contents, and may have paid with those.
     IdempotencyConflict,
     /// There is no such currency.
@@ -70,10 +74,11 @@ impl Code {
             AccountNotFound | TransferNotFound | TokenNotFound | NodeNotFound | NotFound => StatusCode::NOT_FOUND,
             MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             BodyIncomplete => StatusCode::REQUEST_TIMEOUT,
-            Conflict | IdInFuture => StatusCode::CONFLICT,
+            Conflict | IdInFuture | VersionMismatch => StatusCode::CONFLICT,
             BodyTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             InsufficientFunds | UnknownAccount | CurrencyMismatch => StatusCode::UNPROCESSABLE_ENTITY,
             IdempotencyConflict | UnknownCurrency => StatusCode::UNPROCESSABLE_ENTITY,
+            AccountFrozen => StatusCode::UNPROCESSABLE_ENTITY,
             OverLimit => StatusCode::TOO_MANY_REQUESTS,
             OutcomeUnknown | Unavailable => StatusCode::SERVICE_UNAVAILABLE,
             OutOfMemory => StatusCode::INSUFFICIENT_STORAGE,

@@ -60,7 +60,7 @@ fn need(method: &Method, path: &str) -> Need {
         ("GET", "/v1/accounts/{id}" | "/v1/accounts/{id}/entries") => Need::Scope(Scope::Read),
         ("GET", "/v1/shards" | "/v1/audit" | "/v1/status" | "/metrics") => Need::Scope(Scope::Read),
         ("GET", "/v1/nodes" | "/v1/fleet" | "/v1/policy") => Need::Scope(Scope::Read),
-        ("GET", "/v1/accounts/{id}/transfers/{key}") | ("PUT", "/v1/accounts/{id}") => Need::Token,
+        ("GET", "/v1/accounts/{id}/transfers/{key}") | ("PUT" | "PATCH", "/v1/accounts/{id}") => Need::Token,
         ("POST", "/v1/transfers" | "/v1/transfers/batch") => Need::Token,
         ("PUT", "/v1/currencies/{code}/cashiers") => Need::Scope(Scope::Reserve),
         _ => Need::Scope(Scope::Admin),

@@ -9,6 +9,7 @@ pub mod cashiers;
 mod code;
 mod dashboard;
 mod fast_path;
+mod freezing;
 mod guard;
 mod history;
 mod lag;
@@ -62,6 +63,7 @@ type Segment = Result<Path<String>, PathRejection>;
         cashiers::put_cashiers,
         money::put_account,
         money::get_account,
+        freezing::patch_account,
         money::post_transfer,
         batch::post_batch,
         history::get_entries,
@@ -104,7 +106,7 @@ pub fn router(client: Client) -> Router {
     Router::new()
         .route("/v1/currencies/{code}", put(money::put_currency))
         .route("/v1/currencies/{code}/cashiers", put(cashiers::put_cashiers))
-        .route(fast_path::ACCOUNT, put(money::put_account).get(money::get_account))
+        .route(fast_path::ACCOUNT, put(money::put_account).get(money::get_account).patch(freezing::patch_account))
         .route("/v1/accounts/{id}/entries", get(history::get_entries))
         .route("/v1/accounts/{id}/transfers/{key}", get(history::get_transfer))
         .route(fast_path::TRANSFERS, post(money::post_transfer))

@@ -66,7 +66,7 @@ pub async fn put_account(
     let view = if !caller.grant.allows(&Op::Read(account)) {
         view::Account::without_balance(account, currency)
     } else if opened.created {
-        ledger::Account { id: account, currency, balance: 0, sequence: 0 }.into()
+        ledger::Account::new(account, currency, 0, 0).into()
     } else {
         client.account(account).await?.ok_or_else(|| Problem::no_such_account(account))?.into()
     };

@@ -133,7 +133,7 @@ impl From<PayError> for Problem {
             }
             Rejection::UnknownPayer => Problem { field: Some(Field::From), ..problem },
             Rejection::UnknownPayee => Problem { field: Some(Field::To), ..problem },
-            Rejection::CurrencyMismatch | Rejection::IdempotencyConflict => problem,
+            Rejection::CurrencyMismatch | Rejection::IdempotencyConflict | Rejection::AccountFrozen => problem,
         }
     }
 }
@@ -144,6 +144,7 @@ pub(crate) fn code_of(reason: Rejection) -> Code {
         Rejection::UnknownPayer | Rejection::UnknownPayee => Code::UnknownAccount,
         Rejection::CurrencyMismatch => Code::CurrencyMismatch,
         Rejection::IdempotencyConflict => Code::IdempotencyConflict,
+        Rejection::AccountFrozen => Code::AccountFrozen,
     }
 }
 
@@ -153,6 +154,7 @@ impl From<Error> for Problem {
             Error::Invalid(_) => Problem::invalid(error),
             Error::Denied(denial) => denial.into(),
             Error::Conflict(_) => Problem::new(Code::Conflict, error),
+            Error::OtherVersion(_) => Problem::new(Code::VersionMismatch, error),
             Error::UnknownCurrency => Problem::new(Code::UnknownCurrency, error),
             Error::Unknown(Unknown::Unavailable(reason @ Unavailable::OutOfMemory)) => {
                 Problem::new(Code::OutOfMemory, reason)

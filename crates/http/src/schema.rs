@@ -76,13 +76,14 @@ pub struct CurrencyCode(pub String);
 pub struct Prefix(pub String);
 
 /// `read` is any balance, statement, audit or status. `pay` is opening wallets and paying from them, and `reserve` is
-/// paying from a reserve or a cashier. `admin` is everything.
+/// paying from a reserve or a cashier. `freeze` is freezing and thawing accounts. `admin` is everything.
 #[derive(ToSchema)]
 #[schema(rename_all = "lowercase")]
 pub enum Scope {
     Read,
     Pay,
     Reserve,
+    Freeze,
     Admin,
 }
 

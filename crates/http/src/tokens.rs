@@ -84,7 +84,7 @@ pub async fn make(client: &Client, new: NewToken) -> Result<TokenChange, Problem
         return Err(Problem::invalid(format!("payers: give {} at most", Grant::MAX_PAYERS)));
     }
     let scopes = new.scopes.iter().map(|scope| scope.parse()).collect::<Result<_, _>>();
-    let scopes = scopes.map_err(|_| Problem::invalid("the scopes are read, pay, reserve and admin"))?;
+    let scopes = scopes.map_err(|_| Problem::invalid("the scopes are read, pay, reserve, freeze and admin"))?;
     let payers = new.payers.map(|payers| payers.iter().map(|id| parse::text("payers", id)).collect()).transpose()?;
     let (connections, rate) = (new.connections.unwrap_or(DEFAULT_CONNECTIONS), new.rate.or(Some(DEFAULT_RATE)));
     let grant = Grant { name: new.name, scopes, payers, connections, rate };

@@ -30,7 +30,7 @@ impl Currency {
 pub struct Account {
     pub id: String,
     pub currency: String,
-    /// Left out, with `sequence`, when a token without the `read` scope opens the account.
+    /// Left out, with all that follows but `key`, when a token without the `read` scope opens the account.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub balance: Option<u64>,
@@ -38,6 +38,18 @@ pub struct Account {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub sequence: Option<u64>,
+    /// The part of the balance that no open hold reserves.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub available: Option<u64>,
+    /// A frozen account pays nothing but the holds that it has open. It is still credited.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub frozen: Option<bool>,
+    /// How many times it has been frozen or thawed. The next such change must name this number.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub version: Option<u64>,
     /// The hash of the id, in 16 hex digits. The shard whose prefix it starts with owns the account.
     pub key: String,
 }
@@ -46,13 +58,29 @@ impl Account {
     /// Only what its opener already knows.
     pub fn without_balance(id: ledger::AccountId, currency: ledger::Currency) -> Account {
         let (id, key) = (id.to_string(), id.key().to_string());
-        Account { id, currency: currency.to_string(), balance: None, sequence: None, key }
+        Account {
+            id,
+            currency: currency.to_string(),
+            balance: None,
+            sequence: None,
+            available: None,
+            frozen: None,
+            version: None,
+            key,
+        }
     }
 }
 
 impl From<ledger::Account> for Account {
-    fn from(ledger::Account { id, currency, balance, sequence }: ledger::Account) -> Account {
-        Account { balance: Some(balance), sequence: Some(sequence), ..Account::without_balance(id, currency) }
+    fn from(account: ledger::Account) -> Account {
+        Account {
+            balance: Some(account.balance),
+            sequence: Some(account.sequence),
+            available: Some(account.available()),
+            frozen: Some(account.frozen),
+            version: Some(account.version),
+            ..Account::without_balance(account.id, account.currency)
+        }
     }
 }
 

@@ -10,7 +10,7 @@
 use crate::{
     Absence, AccountId, Amount, Applied, Currency, Cursors, Delivery, Entry, Fact, Key, Outcome, Payee, Prefix,
     Receipt, ReceiptId, Refusal, Rejection, Stream, Terms, Timestamp, Transfer, TransferId, Watermark,
-    store::{Found, PREFETCHED, Store, StoredAccount, StoredRecord},
+    store::{Found, PREFETCHED, Restrictions, Store, StoredAccount, StoredRecord},
 };
 
 /// A serving shard's records, open for one command.
@@ -25,17 +25,17 @@ impl Books<'_> {
     pub fn issue(&mut self, currency: Currency, supply: Amount) -> Result<Applied, Refusal> {
         let id = AccountId::reserve(currency);
         self.own(id.key())?;
-        if let Some(reserve) = self.store.account(id) {
+        if self.store.account(id).is_some() {
             let issued = self.store.bucket(id.key()).and_then(|bucket| bucket.supplies.get(&currency));
             let is_same = issued == Some(&supply);
-            return is_same.then(|| Applied::Opened { account: reserve.into(), created: false }).ok_or(Refusal::Taken);
+            return is_same.then_some(Applied::Opened { created: false }).ok_or(Refusal::Taken);
         }
         self.store.edit(id.key()).set_supply(currency, supply);
         let empty = self.empty_account(id, currency);
         let empty = self.store.edit(id.key()).open(empty);
         let transfer = Transfer { id: TransferId::from(0), from: id, to: id, amount: supply };
-        let reserve = self.post(empty, supply.get(), transfer, Terms::NONE, Fact::Issued);
-        Ok(Applied::Opened { account: reserve.into(), created: true })
+        self.post(empty, supply.get(), transfer, Terms::NONE, Fact::Issued);
+        Ok(Applied::Opened { created: true })
     }
 
     pub fn open(&mut self, id: AccountId, currency: Currency) -> Result<Applied, Refusal> {
@@ -49,7 +49,7 @@ impl Books<'_> {
         if found.is_none() {
             self.store.edit(id.key()).open(account);
         }
-        Ok(Applied::Opened { account: account.into(), created: found.is_none() })
+        Ok(Applied::Opened { created: found.is_none() })
     }
 
     pub fn pay(
@@ -70,9 +70,13 @@ impl Books<'_> {
             return Err(Refusal::Forgotten);
         }
         let verdict = match payer {
-            Some(payer) => {
-                judge(&payer.account, self.currency_of(transfer.to, payee)?, transfer.amount).map(|()| payer)
-            }
+            Some(payer) => judge(
+                &payer.account,
+                self.store.restrictions(transfer.from),
+                self.currency_of(transfer.to, payee)?,
+                transfer.amount,
+            )
+            .map(|()| payer),
             None => Err(Rejection::UnknownPayer),
         };
         let outcome = match verdict {
@@ -121,7 +125,7 @@ impl Books<'_> {
         Ok(Applied::Done)
     }
 
-    fn own(&self, key: Key) -> Result<(), Refusal> {
+    pub fn own(&self, key: Key) -> Result<(), Refusal> {
         if self.served.contains(key) { Ok(()) } else { Err(Refusal::NotOwner) }
     }
 
@@ -197,11 +201,17 @@ impl Books<'_> {
     }
 }
 
-fn judge(payer: &StoredAccount, payee: Option<Currency>, amount: Amount) -> Result<(), Rejection> {
+fn judge(
+    payer: &StoredAccount,
+    restrictions: &Restrictions,
+    payee: Option<Currency>,
+    amount: Amount,
+) -> Result<(), Rejection> {
     let (sequence, balance) = (payer.sequence, payer.balance);
     match payee {
         None => Err(Rejection::UnknownPayee),
         Some(currency) if currency != payer.currency => Err(Rejection::CurrencyMismatch),
+        Some(_) if restrictions.frozen => Err(Rejection::AccountFrozen),
         Some(_) if balance < amount.get() => Err(Rejection::InsufficientFunds { sequence, balance }),
         Some(_) => Ok(()),
     }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Absence, Account, AccountId, Amount, Collected, Currency, Delivery, FileId, Handoff, Instruction, Marker, Outcome,
-    Parcel, Prefix, Span, Stream, Transfer, Watermark,
+    Parcel, Prefix, SetFrozen, Span, Stream, Transfer, Watermark,
 };
 
 /// Any command may be applied late, twice, or in the wrong group: it is then refused, and changes nothing.
@@ -23,6 +23,8 @@ pub enum Command {
         /// What look-ups have proved of its id. An id that cannot have been forgotten needs none.
         absence: Absence,
     },
+    /// Freezes or thaws an account, if it has that version.
+    SetFrozen(SetFrozen),
     /// Credits the receipts that this shard serves and has not seen.
     Deliver(Arc<Delivery>),
     /// Drops receipts that their payees' owners have credited.
@@ -96,15 +98,16 @@ impl From<Step> for Command {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Applied {
-    /// The account or reserve, and whether this command made it.
+    /// The account or reserve exists.
     Opened {
-        account: Account,
         created: bool,
     },
     Paid {
         outcome: Outcome,
         replayed: bool,
     },
+    /// The account has been frozen or thawed, and is now like this. None if it does not exist.
+    Frozen(Option<Box<Account>>),
     /// Every receipt of the delivery under this prefix is credited.
     Delivered(Prefix),
     /// The receiver is busy with the handoff, and needs this parcel next. Also the answer to a repeat or a gap.
@@ -127,6 +130,8 @@ pub enum Refusal {
     OutOfOrder,
     #[error("that id is reserved, or already exists with another currency or supply")]
     Taken,
+    #[error("the account is at version {0}")]
+    OtherVersion(u64),
     #[error("the shard is busy with another split or merge")]
     Busy,
     #[error("the shard's prefix or epoch has changed, or the step does not fit its state")]

@@ -7,6 +7,7 @@
 mod books;
 mod command;
 mod cut;
+mod freezing;
 mod handoff;
 mod history;
 mod outbox;

@@ -109,6 +109,7 @@ impl Shard {
             Command::PayWith { instruction, payee, absence } => {
                 self.books(at)?.pay(instruction.transfer, &instruction.terms, payee, absence)
             }
+            Command::SetFrozen(change) => self.books(at)?.set_frozen(change),
             Command::Deliver(delivery) => self.books(at)?.deliver(&delivery),
             Command::Acknowledge { stream, numbers } => self.books(at)?.acknowledge(stream, &numbers),
             Command::Level(watermarks) => self.books(at)?.level(&watermarks),
@@ -197,7 +198,7 @@ impl Shard {
     }
 
     pub fn account(&self, id: AccountId) -> Result<Option<Account>, Refusal> {
-        self.serves(id.key()).then(|| self.store.account(id).map(Account::from)).ok_or(Refusal::NotOwner)
+        self.serves(id.key()).then(|| self.store.account(id).map(|it| self.store.show(it))).ok_or(Refusal::NotOwner)
     }
 
     /// Of a served or frozen account. However stale this replica, the answer stays true.

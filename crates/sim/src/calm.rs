@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use check::{Outage, Run, Time};
 use client::{Ask, Reply};
-use ledger::{Account, AccountId, GroupId, Handoff, Marker, Prefix};
+use ledger::{Account, AccountId, GroupId, Handoff, Marker, Prefix, SetFrozen};
 use rustc_hash::FxHashMap;
 use wire::{Member, ReplicaId, ReplicaStatus, Role};
 
@@ -68,13 +68,13 @@ impl World {
             _ => None,
         });
         let supplies: Vec<_> = issues.collect();
-        let reserve =
-            |&(currency, balance)| Account { id: AccountId::reserve(currency), currency, balance, sequence: 1 };
+        let reserve = |&(currency, balance)| Account::new(AccountId::reserve(currency), currency, balance, 1);
         let reserves: Vec<Account> = supplies.iter().map(reserve).collect();
 
         let touched = self.history().touched();
         let ids: BTreeSet<_> = touched.into_iter().chain(reserves.iter().map(|it| it.id)).collect();
         let accounts = self.read_all(&ids)?;
+        self.lift_restrictions(&accounts)?;
         self.check_all_can_pay(&accounts, healed)?;
         self.retry_early_keys()?;
         self.settle()?;
@@ -99,6 +99,14 @@ impl World {
             return Err(Failure::Stuck(format!("{} accounts exist, but shards hold {held}", history.finals.len())));
         }
         Ok(())
+    }
+
+    /// Thaws every account, so that all can pay.
+    fn lift_restrictions(&mut self, accounts: &[Account]) -> Result<(), Failure> {
+        for &Account { id: account, version, .. } in accounts.iter().filter(|account| account.frozen) {
+            self.ask(0, Ask::SetFrozen(SetFrozen { account, frozen: false, version, nonce: 0 }))?;
+        }
+        self.settle()
     }
 
     /// Those of these accounts that exist.

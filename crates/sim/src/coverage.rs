@@ -52,6 +52,8 @@ pub enum Path {
     UnknownPayee,
     CurrencyMismatch,
     IdempotencyConflict,
+    AccountFrozen,
+    OtherVersion,
     Redirected,
     Relayed,
     LeaderConfirmed,

@@ -127,6 +127,35 @@ pub struct Account {
     pub balance: u64,
     /// How many times the balance has changed. A reserve starts at 1: its supply is its first entry.
     pub sequence: u64,
+    /// The part of the balance that open holds reserve.
+    pub held: u64,
+    /// A frozen account pays nothing but the holds that it has open. It is still credited.
+    pub frozen: bool,
+    /// How many times it has been frozen or thawed. The next such change must name this number.
+    pub version: u64,
+}
+
+impl Account {
+    /// An account that has no hold, and was never frozen.
+    pub fn new(id: AccountId, currency: Currency, balance: u64, sequence: u64) -> Account {
+        Account { id, currency, balance, sequence, held: 0, frozen: false, version: 0 }
+    }
+
+    /// The part of the balance that no hold reserves.
+    pub fn available(&self) -> u64 {
+        self.balance.saturating_sub(self.held)
+    }
+}
+
+/// Freezes or thaws an account, by compare-and-set on its version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SetFrozen {
+    pub account: AccountId,
+    pub frozen: bool,
+    /// The version that the account must have. The change raises it by one, so a delayed duplicate changes nothing.
+    pub version: u64,
+    /// Random, and the same in each retry of one call. It tells a retry whose answer was lost from a rival's change.
+    pub nonce: u64,
 }
 
 #[cfg(test)]

@@ -15,7 +15,7 @@ mod terms;
 mod totals;
 mod transfer;
 
-pub use account::{Account, AccountId, mix};
+pub use account::{Account, AccountId, SetFrozen, mix};
 pub use currency::Currency;
 pub use cursors::Cursors;
 pub use digest::digest;

@@ -159,6 +159,8 @@ pub enum Rejection {
          look it up by this key before you pay again"
     )]
     IdempotencyConflict,
+    #[error("the paying account is frozen; once it has been thawed, pay with a new key")]
+    AccountFrozen,
 }
 
 #[cfg(test)]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use types::{
     Account, AccountId, Amount, Currency, Cursors, Delivery, Handoff, Instruction, Key, Marker, Outcome, Parcel,
-    Prefix, Query, QueryResult, ReceiptId, Stream, Sums, Terms, Total, Transfer,
+    Prefix, Query, QueryResult, ReceiptId, SetFrozen, Stream, Sums, Terms, Total, Transfer,
 };
 
 use crate::{
@@ -91,6 +91,8 @@ pub enum Op {
     WhoLeads { key: Key, known: RouteVersion },
     /// `Pay`, for a transfer that has terms. [`Op::payment`] treats the two alike.
     PayWith(Box<Instruction>),
+    /// `Account`, as the change left it, or `OtherVersion`.
+    SetFrozen(SetFrozen),
 }
 
 // A payment is moved a dozen times, and no rarer operation may make it larger.
@@ -153,6 +155,7 @@ impl Op {
             Op::Pay(Transfer { from: account, .. })
             | Op::AwaitCredit { payee: account, .. }
             | Op::Read(account)
+            | Op::SetFrozen(SetFrozen { account, .. })
             | Op::Open { account, .. }
             | Op::Peer(PeerOp::CurrencyOf(account)) => Some(account.key()),
             Op::PayWith(instruction) => Some(instruction.transfer.from.key()),
@@ -255,7 +258,12 @@ pub enum Answer {
         /// By how much it has lately been late with a heartbeat.
         jitter_ms: u16,
     },
+    /// The account has this version, which is not the one that the request named.
+    OtherVersion(u64),
 }
+
+// Likewise, no rarer answer may make a payment's larger.
+const _: () = assert!(size_of::<Answer>() == 64);
 
 /// Why a request cannot be answered now.
 #[derive(

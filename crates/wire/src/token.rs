@@ -73,8 +73,11 @@ pub enum Scope {
     Pay,
     /// Paying from a reserve or from its cashiers, and opening those.
     Reserve,
-    /// All of those, and running the cluster. Whoever can make tokens could have the rest anyway.
+    /// Every other scope, and running the cluster. Whoever can make tokens could have the rest anyway.
     Admin,
+    /// Freezing and thawing accounts, which also shows their balances. It is apart from `Pay`, so that a gate cannot thaw
+    /// a lost card. A reserve or a cashier needs `Reserve` too.
+    Freeze,
 }
 
 /// Why a request was not looked at.
@@ -111,7 +114,7 @@ impl Grant {
         if !(1..=Grant::MAX_NAME_BYTES).contains(&self.name.len()) || !self.name.chars().all(is_plain) {
             Err("a token's name is 1 to 64 letters, digits, dots, dashes and underscores")
         } else if self.scopes.is_empty() {
-            Err("a token needs at least one scope: read, pay, reserve or admin")
+            Err("a token needs at least one scope: read, pay, reserve, freeze or admin")
         } else if payers.is_some() && self.scopes.contains(&Scope::Admin) {
             Err("an admin token cannot be limited to paying accounts, since it could make itself another")
         } else if payers.is_some_and(|count| !(1..=Grant::MAX_PAYERS).contains(&count)) {
@@ -132,6 +135,12 @@ impl Grant {
             && self.payers.as_ref().is_none_or(|payers| payers.contains(&account))
     }
 
+    fn may_freeze(&self, account: AccountId) -> bool {
+        self.has(Scope::Freeze)
+            && (self.has(Scope::Reserve) || !account.is_reserve() && !account.is_cashier())
+            && self.payers.as_ref().is_none_or(|payers| payers.contains(&account))
+    }
+
     /// It has no catch-all, so nobody can add an operation without saying who may ask it.
     pub fn allows(&self, op: &Op) -> bool {
         match op {
@@ -139,6 +148,7 @@ impl Grant {
             Op::Pay(transfer) => self.may_pay_from(transfer.from),
             Op::PayWith(instruction) => self.may_pay_from(instruction.transfer.from),
             Op::Open { account, .. } => self.may_pay_from(*account),
+            Op::SetFrozen(change) => self.may_freeze(change.account),
             // It is part of paying, and of looking up an outcome.
             Op::AwaitCredit { .. } => self.has(Scope::Pay) || self.has(Scope::Reserve) || self.has(Scope::Read),
             Op::Search(Query::Outcome { payer, .. }) => self.has(Scope::Read) || self.may_pay_from(*payer),

@@ -70,6 +70,7 @@ fn oddities() -> Contents {
         Fact::Rejected(Rejection::UnknownPayer),
         Fact::Rejected(Rejection::UnknownPayee),
         Fact::Rejected(Rejection::CurrencyMismatch),
+        Fact::Rejected(Rejection::AccountFrozen),
         Fact::Rejected(Rejection::IdempotencyConflict),
     ];
     let row = |(fact, n): (Fact, u128)| {

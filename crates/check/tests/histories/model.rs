@@ -32,7 +32,7 @@ impl Shape {
     pub fn opening(self, id: AccountId) -> Option<Account> {
         let number = u128::from(id) as u64;
         let balance = if number == 0 { 50_000 } else { 1_000 };
-        (number < self.accounts - 2).then(|| Account { id, currency: currency(id), balance, sequence: 1 })
+        (number < self.accounts - 2).then(|| Account::new(id, currency(id), balance, 1))
     }
 
     pub fn check(self, history: &History, clock_error: Duration) -> Verdict {
@@ -150,7 +150,7 @@ impl Model {
 
     fn open(&mut self) {
         let (id, (start, end)) = (self.pick(), self.span());
-        let account = self.account(id).unwrap_or(Account { id, currency: currency(id), balance: 0, sequence: 0 });
+        let account = self.account(id).unwrap_or(Account::new(id, currency(id), 0, 0));
         self.accounts.insert(id, account);
         self.history.opens.push(Open { account: id, currency: account.currency, start, answer: Some((end, true)) });
     }

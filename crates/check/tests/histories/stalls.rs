@@ -25,7 +25,7 @@ fn outage(prefix: &str, millis: Range<u64>, total: bool) -> Outage {
 
 /// Each half pays the other ten times a second, but half 1 answers nothing during `stall`.
 fn judge(stall: Range<u64>, outages: &[Outage]) -> Verdict {
-    let opening = |id| Some(Account { id, currency: model::currency(0.into()), balance: 0, sequence: 0 });
+    let opening = |id| Some(Account::new(id, model::currency(0.into()), 0, 0));
     let outcome = Outcome::Rejected(Rejection::InsufficientFunds { sequence: 0, balance: 0 });
     let mut history = History::default();
     for start in (0..30_000).step_by(100) {

@@ -54,12 +54,7 @@ mod tests {
 
     /// Two accounts open with 100 each. The first pays 10, is paid 5, and pays 20.
     fn passes(spoil: fn(&mut Vec<Payment>, &mut [Account; 2])) -> bool {
-        let account = |id: u128, sequence, balance| Account {
-            id: id.into(),
-            currency: "PNY".parse().unwrap(),
-            balance,
-            sequence,
-        };
+        let account = |id: u128, sequence, balance| Account::new(id.into(), "PNY".parse().unwrap(), balance, sequence);
         let pay = |payer, amount, sequence, balance| Payment { payer, payee: 1 - payer, amount, sequence, balance };
         let mut payments = vec![pay(0, 10, 2, 90), pay(1, 5, 3, 105), pay(0, 20, 4, 75)];
         let mut closing = [account(0, 4, 75), account(1, 4, 125)];

@@ -74,7 +74,7 @@ impl Book {
                 let balance = self.opening_balance(number.filter(|it| *it < self.numbers(Pool::Reserve).start)?);
                 (balance, u64::from(balance > 0))
             };
-            Some(Account { id, currency: self.currency, balance, sequence })
+            Some(Account::new(id, self.currency, balance, sequence))
         }
     }
 

@@ -12,7 +12,7 @@ use super::{
     chunks::{Chunks, Row},
     index::Index,
 };
-use crate::{Account, AccountId, Currency, FileId, HashSecret, Key, Timestamp};
+use crate::{AccountId, Currency, FileId, HashSecret, Key, Timestamp};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StoredAccount {
@@ -28,11 +28,8 @@ pub(crate) struct StoredAccount {
     pub floor: Timestamp,
 }
 
-impl From<StoredAccount> for Account {
-    fn from(StoredAccount { id, currency, balance, sequence, .. }: StoredAccount) -> Account {
-        Account { id, currency, balance, sequence }
-    }
-}
+// Every replica holds millions, and a payment copies two. What only some accounts have belongs in `Restrictions`.
+const _: () = assert!(size_of::<StoredAccount>() == 56);
 
 /// The largest balance or count that a copy may hold. A sum is below 2^53, and a million a second take 2,000 years to
 /// reach this, so adding to one cannot overflow.

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Change, accounts::Accounts, dates::ForgottenDates, history::History};
-use crate::{Amount, Currency, HashSecret, Key, Link, Outbox, Stream, Timestamp};
+use super::{Change, Restrictions, accounts::Accounts, dates::ForgottenDates, history::History};
+use crate::{AccountId, Amount, Currency, HashSecret, Key, Link, Outbox, Stream, Timestamp};
 
 pub(crate) struct Bucket {
     pub header: Header,
@@ -15,6 +15,8 @@ pub(crate) struct Bucket {
     pub supplies: BTreeMap<Currency, Amount>,
     pub(super) accounts: Accounts,
     pub history: History,
+    /// Boxed, so that a search which finds nothing reads little besides keys.
+    pub(super) restrictions: BTreeMap<AccountId, Box<Restrictions>>,
     pub outboxes: BTreeMap<Stream, Outbox>,
 }
 
@@ -44,6 +46,7 @@ pub(super) enum Part {
     Record(u64),
     /// By their record's position.
     Terms(u64),
+    Restrictions(AccountId),
     /// By receipt number. Number 0 is the stream's count.
     Outbox(Stream, u64),
 }
@@ -58,6 +61,7 @@ impl Bucket {
             supplies: BTreeMap::new(),
             accounts: Accounts::new(secret),
             history: History::new(secret),
+            restrictions: BTreeMap::new(),
             outboxes: BTreeMap::new(),
         })
     }
@@ -81,10 +85,13 @@ impl Bucket {
     pub(super) fn tail(&self, key: Key, from: Part) -> impl Iterator<Item = (Part, Change)> {
         let terms = self.history.terms.range(match from {
             Part::Terms(position) => position..,
-            Part::Outbox(..) => u64::MAX..,
+            Part::Restrictions(_) | Part::Outbox(..) => u64::MAX..,
             _ => 0..,
         });
         let terms = terms.map(move |(&at, terms)| (Part::Terms(at), Change::Terms(key, at, terms.clone())));
+        let first = if let Part::Restrictions(id) = from { id } else { AccountId::from(0) };
+        let restrictions = self.restrictions.range(first..).take_while(move |_| !matches!(from, Part::Outbox(..)));
+        let restrictions = restrictions.map(|(&id, it)| (Part::Restrictions(id), Change::Restrictions(id, it.clone())));
         let (reached, number) =
             if let Part::Outbox(stream, number) = from { (stream, number) } else { (Stream(key), 0) };
         let outboxes = self.outboxes.range(reached..).flat_map(move |(&stream, outbox)| {
@@ -95,7 +102,7 @@ impl Bucket {
             });
             std::iter::once((Part::Outbox(stream, 0), Change::Stream(stream, outbox.last()))).chain(receipts)
         });
-        terms.chain(outboxes).filter(move |(part, _)| *part >= from)
+        terms.chain(restrictions).chain(outboxes).filter(move |(part, _)| *part >= from)
     }
 
     /// Sets or drops the link with this start, and gives the one that was there.
@@ -116,6 +123,9 @@ impl Bucket {
 
     /// Frees one allocation or so. False once what is left is quick to drop.
     pub(super) fn shed(&mut self) -> bool {
-        self.accounts.shed() || self.history.shed() || self.outboxes.values_mut().any(Outbox::shed)
+        self.accounts.shed()
+            || self.history.shed()
+            || self.restrictions.pop_last().is_some()
+            || self.outboxes.values_mut().any(Outbox::shed)
     }
 }

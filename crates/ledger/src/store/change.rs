@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Header, Store, StoredAccount, StoredRecord,
+    Header, Restrictions, Store, StoredAccount, StoredRecord,
     accounts::{MAX_DATE, MAX_NUMBER},
 };
 use crate::{AccountId, Amount, Currency, Invalid, Key, Link, Prefix, Receipt, Stream, Terms, Timestamp};
@@ -23,6 +23,8 @@ pub(super) enum Change {
     Record(u64, StoredRecord),
     /// Sets the terms of the record at this position in this key's bucket.
     Terms(Key, u64, Box<Terms>),
+    /// Replaces all of the account's restrictions.
+    Restrictions(AccountId, Box<Restrictions>),
     /// Sets a stream's last number.
     Stream(Stream, u64),
     Receipt(Stream, Receipt, Option<Box<Terms>>),
@@ -36,7 +38,7 @@ impl Change {
         match *self {
             Change::Header(key, _) | Change::Dates(key, ..) | Change::Link(key, _) | Change::Unlink(key, _) => key,
             Change::Supply(currency, _) => AccountId::reserve(currency).key(),
-            Change::Account(StoredAccount { id, .. }) => id.key(),
+            Change::Account(StoredAccount { id, .. }) | Change::Restrictions(id, _) => id.key(),
             Change::Record(_, ref record) => record.account().key(),
             Change::Terms(key, ..) => key,
             Change::Stream(stream, _) | Change::Receipt(stream, ..) | Change::Acknowledged(stream, _) => stream.0,
@@ -63,6 +65,7 @@ impl Store {
             },
             Change::Record(_, ref record) => _ = self.edit(key).append(record),
             Change::Terms(_, position, ref terms) => self.edit(key).set_terms(position, terms.clone()),
+            Change::Restrictions(id, ref restrictions) => self.edit(key).restrict(id, (**restrictions).clone()),
             Change::Stream(_, last) => self.edit(key).set_last(last),
             Change::Receipt(_, receipt, ref terms) => self.edit(key).put_receipt(receipt, terms.clone()),
             Change::Acknowledged(_, number) => self.edit(key).acknowledge(number),
@@ -81,6 +84,9 @@ impl Store {
             | Change::Account(StoredAccount { balance: one, sequence: other, floor, .. })
                 if one.max(other) > MAX_NUMBER || floor.0 > MAX_DATE =>
             {
+                "a number is larger than any ledger makes"
+            }
+            Change::Restrictions(_, ref restrictions) if restrictions.version > MAX_NUMBER => {
                 "a number is larger than any ledger makes"
             }
             Change::Record(position, _) if position != held().end => "a history has no gaps",

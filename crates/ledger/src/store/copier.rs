@@ -99,7 +99,7 @@ impl Copier {
             Part::Header | Part::Dates(_) | Part::Link(_) | Part::Supply(_) => (0, positions.start),
             Part::Account(slot) => (slot, positions.start),
             Part::Record(position) => (total, position.clamp(positions.start, positions.end)),
-            Part::Terms(_) | Part::Outbox(..) => (total, positions.end),
+            Part::Terms(_) | Part::Restrictions(_) | Part::Outbox(..) => (total, positions.end),
         };
 
         let count = (total - slot).min(*room);

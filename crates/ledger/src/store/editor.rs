@@ -5,7 +5,10 @@ use std::{collections::BTreeSet, num::Wrapping};
 
 use serde::Serialize;
 
-use super::{Bucket, Change, Counts, Found, Header, Part, Place, Store, StoredAccount, StoredRecord, dates::DateSpan};
+use super::{
+    Bucket, Change, Counts, Found, Header, Part, Place, Restrictions, Store, StoredAccount, StoredRecord,
+    dates::DateSpan,
+};
 use crate::{AccountId, Amount, Currency, Key, Link, Receipt, Stream, Terms, Timestamp, TransferId, digest};
 
 pub(crate) struct Editor<'a> {
@@ -135,6 +138,15 @@ impl Editor<'_> {
         replace(self.digest, None, Some((position, &terms)));
         let old = self.bucket.history.terms.insert(position, terms);
         replace(self.digest, old.map(|old| (position, old)), None);
+    }
+
+    /// Replaces all of the account's restrictions.
+    pub fn restrict(&mut self, id: AccountId, restrictions: Restrictions) {
+        self.note(Part::Restrictions(id), |_| Change::Restrictions(id, Box::new(restrictions.clone())));
+        let old = self.bucket.restrictions.remove(&id);
+        let new = (restrictions != Restrictions::default()).then(|| Box::new(restrictions));
+        replace(self.digest, old.as_ref().map(|old| (id, old)), new.as_ref().map(|new| (id, new)));
+        self.bucket.restrictions.extend(new.map(|new| (id, new)));
     }
 
     /// Sets the last number of this key's stream, which it starts if need be.

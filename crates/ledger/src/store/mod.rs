@@ -17,6 +17,7 @@ mod history;
 mod index;
 mod prefetch;
 mod record;
+mod restrictions;
 mod run;
 mod table;
 mod tape;
@@ -31,6 +32,7 @@ pub(crate) use self::{
     copier::{Batch, Copier},
     prefetch::PREFETCHED,
     record::StoredRecord,
+    restrictions::Restrictions,
 };
 use self::{bucket::Part, change::Change};
 use crate::{Absence, AccountId, HashSecret, Key, Link, Outbox, Prefix, Record, Stream, TransferId};

@@ -46,6 +46,7 @@ impl Store {
         for Wanted { id, bucket, .. } in &batch {
             fetch_all(&bucket.history);
             fetch(&bucket.header.archived);
+            fetch_all(&bucket.restrictions);
             fetch(&self.digests[self.number(id.key())]);
         }
         fetch_index_lines(&mut batch);

@@ -24,6 +24,7 @@ const INSUFFICIENT_FUNDS: u64 = 0;
 const UNKNOWN_PAYER: u64 = 1;
 const UNKNOWN_PAYEE: u64 = 2;
 const CURRENCY_MISMATCH: u64 = 3;
+const ACCOUNT_FROZEN: u64 = 8;
 
 impl StoredRecord {
     /// `previous` is the low bits of the position of the account's entry before this one.
@@ -124,6 +125,7 @@ fn pack_rejection(rejection: Rejection) -> (u64, u64, u64) {
         Rejection::UnknownPayer => (UNKNOWN_PAYER, 0, 0),
         Rejection::UnknownPayee => (UNKNOWN_PAYEE, 0, 0),
         Rejection::CurrencyMismatch => (CURRENCY_MISMATCH, 0, 0),
+        Rejection::AccountFrozen => (ACCOUNT_FROZEN, 0, 0),
         Rejection::IdempotencyConflict => unreachable!("a rejection that is derived from the history was stored"),
     }
 }
@@ -134,6 +136,7 @@ fn unpack_rejection(reason: u64, sequence: u64, balance: u64) -> Option<Rejectio
         UNKNOWN_PAYER => Rejection::UnknownPayer,
         UNKNOWN_PAYEE => Rejection::UnknownPayee,
         CURRENCY_MISMATCH => Rejection::CurrencyMismatch,
+        ACCOUNT_FROZEN => Rejection::AccountFrozen,
         _ => return None,
     })
 }

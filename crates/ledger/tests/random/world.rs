@@ -266,7 +266,13 @@ impl<'a> World<'a> {
         let before = self.shard(group).marker();
         let result = self.groups.get_mut(&group).unwrap().apply(self.now, command);
         match (command, &result) {
-            (_, &Ok(Applied::Opened { account, created })) => {
+            (_, &Ok(Applied::Opened { created })) => {
+                let id = match *command {
+                    Command::Open { account, .. } => account,
+                    Command::Issue { currency, .. } => AccountId::reserve(currency),
+                    _ => panic!("{command:?} opened an account"),
+                };
+                let account = self.shard(group).account(id).unwrap().unwrap();
                 assert_eq!(created, !self.model.accounts.contains_key(&account.id));
                 self.model.accounts.entry(account.id).or_insert(account);
             }

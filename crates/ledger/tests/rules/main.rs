@@ -2,6 +2,7 @@
 
 mod audits;
 mod floods;
+mod freezing;
 mod handoffs;
 mod history;
 mod late_keys;

@@ -11,13 +11,13 @@ fn issuing_and_opening_can_be_repeated_but_not_changed() {
     let (account, reserve) = (under("", 0), AccountId::reserve(pny()));
     let mut shard = funded(&[account]);
     let issue = |supply: u64| Command::Issue { currency: pny(), supply: supply.try_into().unwrap() };
-    let spent = Account { id: reserve, currency: pny(), balance: SUPPLY - 100, sequence: 2 };
-    assert_eq!(shard.run(issue(SUPPLY)), Ok(Applied::Opened { account: spent, created: false }));
+    assert_eq!(shard.run(issue(SUPPLY)), Ok(Applied::Opened { created: false }));
+    assert_eq!(shard.account(reserve), Ok(Some(Account::new(reserve, pny(), SUPPLY - 100, 2))));
     assert_eq!(shard.run(issue(SUPPLY - 100)), Err(Refusal::Taken));
 
     let euro = "EUR".parse().unwrap();
     let again = shard.run(Command::Open { account, currency: pny() });
-    assert!(matches!(again, Ok(Applied::Opened { account: Account { balance: 100, .. }, created: false })));
+    assert_eq!((again, shard.balance(account)), (Ok(Applied::Opened { created: false }), 100));
     assert_eq!(shard.run(Command::Open { account, currency: euro }), Err(Refusal::Taken));
     assert_eq!(shard.run(Command::Open { account: AccountId::reserve(euro), currency: euro }), Err(Refusal::Taken));
 }

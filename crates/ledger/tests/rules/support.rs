@@ -53,6 +53,14 @@ pub trait Drive {
         }
     }
 
+    /// Freezes or thaws, and gives the account's new version.
+    fn set_frozen(&mut self, account: AccountId, frozen: bool, version: u64) -> Result<u64, Refusal> {
+        match self.run(Command::SetFrozen(SetFrozen { account, frozen, version, nonce: 0 }))? {
+            Applied::Frozen(Some(account)) => Ok(account.version),
+            other => panic!("{other:?}"),
+        }
+    }
+
     fn balance(&self, id: AccountId) -> u64 {
         self.shard().account(id).unwrap().unwrap().balance
     }

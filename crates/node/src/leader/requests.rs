@@ -53,6 +53,7 @@ impl Leader {
                 Some(Payee::Unchecked) | None => Err(Answer::Retry(Unavailable::Unreachable)),
             },
             &Op::Issue { currency, supply } => Ok(Command::Issue { currency, supply }),
+            &Op::SetFrozen(change) => Ok(Command::SetFrozen(change)),
             Op::Read(account) | Op::Peer(PeerOp::CurrencyOf(account)) => {
                 self.placement.count_read(account.key(), &request);
                 return self.proposals.read(*account, request);
@@ -173,7 +174,8 @@ fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Gro
             cx.env.metrics.paid(outcome, replayed, cx.env.now - request.arrival());
             Answer::Paid { outcome, replayed }
         }
-        (Ok(Applied::Opened { created, .. }), _) => Answer::Opened { created },
+        (Ok(Applied::Opened { created }), _) => Answer::Opened { created },
+        (Ok(Applied::Frozen(account)), _) => Answer::Account(account.map(|account| *account)),
         (Ok(Applied::Delivered(prefix)), _) => Answer::Delivered(prefix),
         (Ok(Applied::Staged { next }), _) => Answer::Staged {
             next,
@@ -195,6 +197,7 @@ fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Gro
         (Err(Refusal::Forgotten), op) if let Some((Transfer { from, id, .. }, _)) = op.payment() => {
             return cx.search(Query::Outcome { payer: from, id }, request, &group.shard);
         }
+        (Err(Refusal::OtherVersion(version)), _) => Answer::OtherVersion(version),
         (Err(Refusal::Spoiled { parcel }), _) => Answer::Spoiled { parcel },
         (Err(Refusal::PayeeUnchecked), _) if request.checked.is_some() => Answer::Retry(Unavailable::Unreachable),
         // A seal was applied first, and the payer or the payee has moved to another shard.

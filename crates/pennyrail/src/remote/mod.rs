@@ -1,6 +1,7 @@
 //! The commands that talk to a running cluster. With `--json` they print what the HTTP API would answer.
 
 mod audit;
+mod freezing;
 mod history;
 mod load;
 mod money;
@@ -30,6 +31,10 @@ pub enum Command {
     Cashiers(Remote<money::Refill>),
     /// Show an account's balance
     Balance(Remote<money::Balance>),
+    /// Stop an account from paying. It is still credited, and its open holds can be captured
+    Freeze(Remote<freezing::SetFrozen<true>>),
+    /// Let a frozen account pay again
+    Thaw(Remote<freezing::SetFrozen<false>>),
     /// Show an account's entries, newest first
     Statement(Remote<history::Statement>),
     /// Show what became of a transfer
@@ -76,6 +81,8 @@ impl Command {
             Command::Pay(remote) => remote.run(),
             Command::Cashiers(remote) => remote.run(),
             Command::Balance(remote) => remote.run(),
+            Command::Freeze(remote) => remote.run(),
+            Command::Thaw(remote) => remote.run(),
             Command::Statement(remote) => remote.run(),
             Command::Transfer(remote) => remote.run(),
             Command::Load(remote) => remote.run(),

@@ -126,7 +126,8 @@ pub struct Balance {
 impl Action for Balance {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
         let account = client.account(self.account).await?.ok_or_else(|| Problem::no_such_account(self.account))?;
-        Ok(Report::new(format!("{} {}", account.balance, account.currency), view::Account::from(account)))
+        let frozen = if account.frozen { ", frozen" } else { "" };
+        Ok(Report::new(format!("{} {}{frozen}", account.balance, account.currency), view::Account::from(account)))
     }
 }
 

@@ -34,7 +34,7 @@ impl Command {
 pub struct Create {
     /// Who it is for
     name: String,
-    /// Any of read, pay, reserve and admin
+    /// Any of read, pay, reserve, freeze and admin
     #[arg(long, value_name = "SCOPE,...", value_delimiter = ',', required = true)]
     scopes: Vec<String>,
     /// The only accounts that it may pay from [default: any]

@@ -6,6 +6,7 @@ mod cashiers;
 mod commands;
 mod examples;
 mod frames;
+mod freezing;
 mod history;
 mod library;
 mod openapi;

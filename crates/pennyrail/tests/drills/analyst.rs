@@ -77,7 +77,7 @@ fn query(archive: &Path) -> Vec<Account> {
     let account = |line: &str| {
         let [id, currency, balance, entries] = Vec::from_iter(line.split(' '))[..] else { panic!("{line}") };
         let (id, currency) = (id.parse::<AccountId>().unwrap(), currency.parse().unwrap());
-        Account { id, currency, balance: balance.parse().unwrap(), sequence: entries.parse().unwrap() }
+        Account::new(id, currency, balance.parse().unwrap(), entries.parse().unwrap())
     };
     String::from_utf8(output.stdout).unwrap().lines().map(account).collect()
 }

@@ -32,6 +32,11 @@ fn requests() -> Vec<(&'static str, Op, String, String)> {
     both.iter_mut().for_each(|body| body["id"] = json!(id.to_string()));
     let statement = Op::Search(Query::Statement { account: 1001.into(), limit: 1, from: None });
     let (open, issue) = (Op::Open { account: 9.into(), currency: currency() }, 5.try_into().unwrap());
+    // No account has this version, so it is allowed and changes nothing.
+    let freeze = |name, account| {
+        let op = Op::SetFrozen(ledger::SetFrozen { account, frozen: true, version: 9, nonce: 0 });
+        (name, op, format!("PATCH /v1/accounts/{account}"), r#"{"frozen": true, "version": 9}"#.into())
+    };
     vec![
         get("read", Op::Read(1001.into()), "accounts/1001"),
         get("statement", statement, "accounts/1001/entries"),
@@ -48,6 +53,8 @@ fn requests() -> Vec<(&'static str, Op, String, String)> {
             json!({ "transfers": both }).to_string(),
         ),
         ("open", open, "PUT /v1/accounts/9".into(), r#"{"currency": "PNY"}"#.into()),
+        freeze("freeze", 1001.into()),
+        freeze("freeze-reserve", reserve),
         pay("reserve", reserve),
         pay("cashier", AccountId::cashier(currency(), 7.into())),
         (
@@ -71,6 +78,8 @@ fn each_scope_allows_just_its_own_and_the_same_at_both_ports() {
         (grant(&["pay"], Some(1001.into())), "own-outcome own-pay"),
         (grant(&["pay"], Some(AccountId::reserve(currency()))), ""),
         (grant(&["reserve"], None), "reserve cashier"),
+        (grant(&["freeze"], None), "freeze"),
+        (grant(&["freeze"], Some(2002.into())), ""),
         (grant(&["admin"], None), &everything),
     ] {
         let ((credentials, _), mut allowed) = (bench.token(grant.clone()), Vec::new());

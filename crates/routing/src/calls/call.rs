@@ -107,7 +107,14 @@ impl<T> Call<T> {
 
     /// Whether an idle node answers it at once. A split or a search takes its own time.
     pub fn is_prompt(&self) -> bool {
-        matches!(self.op, Op::Pay(_) | Op::PayWith(_) | Op::Read(_) | Op::Open { .. } | Op::Peer(PeerOp::Deliver(_)))
-            || self.suits_any_replica()
+        matches!(
+            self.op,
+            Op::Pay(_)
+                | Op::PayWith(_)
+                | Op::Read(_)
+                | Op::Open { .. }
+                | Op::SetFrozen(_)
+                | Op::Peer(PeerOp::Deliver(_))
+        ) || self.suits_any_replica()
     }
 }

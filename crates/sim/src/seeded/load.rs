@@ -7,7 +7,7 @@ use client::{Ask, Reply, Wait};
 use ledger::{AccountId, Amount, Currency, Instruction, Key, Prefix, Query, Transfer, TransferId};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 
-use super::{late::LateCallers, pick, span};
+use super::{freezers::Freezers, late::LateCallers, pick, span};
 use crate::{Failure, World};
 
 const SUPPLY: u64 = 1_000_000;
@@ -22,6 +22,7 @@ pub struct Load {
     opened: usize,
     sent: Vec<Transfer>,
     late: LateCallers,
+    freezers: Freezers,
     /// The longest time between two bursts of calls, and between two handoffs, in milliseconds.
     pace: (u64, u64),
     calls_due: Duration,
@@ -42,7 +43,9 @@ impl Load {
         let pace = (pick(&mut rng, &[200, 400]), pick(&mut rng, &[500, 1000]));
         let (calls_due, handoff_due, audit_due) = Default::default();
         // From a copy, so that the other callers draw the same numbers with or without these.
-        let late = LateCallers::new(SmallRng::from_rng(&mut rng.clone()));
+        let mut copy = rng.clone();
+        let late = LateCallers::new(SmallRng::from_rng(&mut copy));
+        let freezers = Freezers::new(SmallRng::from_rng(&mut copy));
         Ok(Load {
             rng,
             currencies,
@@ -50,6 +53,7 @@ impl Load {
             opened: 0,
             sent: Vec::new(),
             late,
+            freezers,
             pace,
             calls_due,
             handoff_due,
@@ -58,7 +62,7 @@ impl Load {
     }
 
     pub fn due(&self) -> Duration {
-        self.calls_due.min(self.handoff_due).min(self.audit_due).min(self.late.due())
+        self.calls_due.min(self.handoff_due).min(self.audit_due).min(self.late.due()).min(self.freezers.due())
     }
 
     pub fn act(&mut self, world: &mut World) -> Result<(), Failure> {
@@ -78,6 +82,11 @@ impl Load {
         while let Some((client, ask)) = self.late.call(now, &self.sent, world.shape().clients) {
             if world.open_calls() < MAX_OPEN_CALLS {
                 world.ask(client, answerable(ask, world))?;
+            }
+        }
+        while let Some((client, ask)) = self.freezers.call(world, &self.sent) {
+            if world.open_calls() < MAX_OPEN_CALLS {
+                world.ask(client, ask)?;
             }
         }
         if now >= self.handoff_due {

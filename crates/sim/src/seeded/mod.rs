@@ -1,5 +1,6 @@
 //! Runs in which one seed picks everything: the cluster, its limits, the load and the faults.
 
+mod freezers;
 mod lasting;
 mod late;
 mod load;

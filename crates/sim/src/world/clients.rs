@@ -2,7 +2,7 @@
 
 use std::{hash::Hash, time::Duration};
 
-use check::{Audit, History, Open, Paid, Payment, Read, Settlement};
+use check::{Audit, Freeze, History, Open, Paid, Payment, Read, Settlement};
 use client::{Ask, Commit, Error, PayError, Reply, Session, Wait};
 use ledger::{Account, Currency, Entry, Outcome, Query, Record, Rejection, Total};
 
@@ -118,6 +118,7 @@ impl World {
                 Rejection::UnknownPayee => Path::UnknownPayee,
                 Rejection::CurrencyMismatch => Path::CurrencyMismatch,
                 Rejection::IdempotencyConflict => Path::IdempotencyConflict,
+                Rejection::AccountFrozen => Path::AccountFrozen,
             },
             Reply::Paid(Err(PayError::Unknown(_))) if self.calls[call].is_early => Path::EarlyKeyGivenUp,
             Reply::Audited(Ok(totals)) if totals.iter().any(|total| total.in_flight > 0) => Path::AuditedInFlight,
@@ -129,6 +130,7 @@ impl World {
                 Path::LaterPage
             }
             Reply::Statement(Ok(_)) | Reply::LookedUp(Ok(_)) => return Ok(()),
+            Reply::Read(Err(Error::OtherVersion(_))) => Path::OtherVersion,
             Reply::Settled(Ok(())) => Path::Settled,
             Reply::Begun(Err(Error::Conflict(_))) => Path::HandoffRefused,
             Reply::Trusted(Ok(1..)) => Path::OperatorTrusted,
@@ -179,8 +181,16 @@ impl World {
                     else {
                         continue;
                     };
-                    let answer = Some((at, Some(Account { id, currency, balance, sequence })));
-                    history.reads.push(Read { account: id, start, answer });
+                    let answer = Some((at, Some(Account::new(id, currency, balance, sequence))));
+                    history.statements.push(Read { account: id, start, answer });
+                }
+                Ask::SetFrozen(change) => {
+                    let answer = match reply {
+                        Some((at, &Reply::Read(Ok(changed)))) => Some((at, changed.map(Ok))),
+                        Some((at, &Reply::Read(Err(Error::OtherVersion(version))))) => Some((at, Some(Err(version)))),
+                        _ => None,
+                    };
+                    history.freezes.push(Freeze { change, start, answer });
                 }
                 Ask::Open(account, currency) => {
                     let answer = reply.map(|(at, reply)| (at, matches!(reply, Reply::Opened(Ok(_)))));

@@ -119,7 +119,7 @@ impl<'a> Response<'a> {
             (Operation::Read(account), 200) => {
                 let AccountBody { id, currency, balance, sequence } = serde_json::from_slice(self.body)?;
                 ensure!(id.parse() == Ok(account), "it is another account");
-                Reply::Read(Ok(Some(Account { id: account, currency: currency.parse()?, balance, sequence })))
+                Reply::Read(Ok(Some(Account::new(account, currency.parse()?, balance, sequence))))
             }
             (Operation::Read(_), 404) => {
                 let ProblemBody { code, .. } = serde_json::from_slice(self.body)?;
