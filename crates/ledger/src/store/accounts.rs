@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::{
-    chunks::{Chunks, Row},
+    chunks::{Chunks, Copied, Row},
     index::Index,
 };
 use crate::{AccountId, Currency, FileId, HashSecret, Key, Timestamp};
@@ -61,43 +61,50 @@ impl StoredAccount {
     }
 }
 
-/// Accounts at rest. Each id and currency is XORed with the first account's, so the bytes that they share take no room.
+/// The id and currency of a bucket's first account. Every account's are XORed with them, so the bytes that they share
+/// take no room.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Base([u64; 3]);
+
+impl Base {
+    #[inline(always)]
+    pub fn xor(self, mut row: Row) -> Row {
+        row.iter_mut().zip(self.0).for_each(|(number, base)| *number ^= base);
+        row
+    }
+}
+
+/// Accounts at rest.
 #[derive(Default)]
 struct Slots {
     rows: Chunks,
-    base: [u64; 3],
+    base: Base,
 }
 
 impl Slots {
     #[inline(always)]
     fn id(&self, slot: u32) -> AccountId {
-        let [high, low, ..] = self.xor(self.rows.get(slot as usize));
+        let [high, low, ..] = self.base.xor(self.rows.get(slot as usize));
         AccountId::from(u128::from(high) << 64 | u128::from(low))
     }
 
     #[inline(always)]
     fn get(&self, slot: u32) -> StoredAccount {
-        StoredAccount::from_fields(self.xor(self.rows.get(slot as usize))).expect("a stored account is unreadable")
+        StoredAccount::from_fields(self.base.xor(self.rows.get(slot as usize))).expect("a stored account is unreadable")
     }
 
     #[inline(always)]
     fn set(&mut self, slot: u32, account: &StoredAccount) {
-        self.rows.set(slot as usize, &self.xor(account.fields()));
+        self.rows.set(slot as usize, &self.base.xor(account.fields()));
     }
 
     #[inline(always)]
     fn push(&mut self, account: &StoredAccount) {
         let fields @ [high, low, currency, ..] = account.fields();
         if self.rows.len() == 0 {
-            self.base = [high, low, currency];
+            self.base = Base([high, low, currency]);
         }
-        self.rows.push(&self.xor(fields));
-    }
-
-    #[inline(always)]
-    fn xor(&self, mut row: Row) -> Row {
-        row.iter_mut().zip(self.base).for_each(|(number, base)| *number ^= base);
-        row
+        self.rows.push(&self.base.xor(fields));
     }
 }
 
@@ -162,9 +169,22 @@ impl Accounts {
     pub fn push(&mut self, account: &StoredAccount) -> u32 {
         let slot = u32::try_from(self.slots.rows.len()).expect("a bucket has more than 2^32 accounts");
         self.slots.push(account);
+        self.register(slot, account);
+        slot
+    }
+
+    /// Appends copied rows as they are. `accounts` must be what they hold, and `base` this bucket's, if it has one yet.
+    pub fn append(&mut self, base: Base, rows: Copied, accounts: &[StoredAccount]) {
+        let first = u32::try_from(self.slots.rows.len()).expect("a bucket has more than 2^32 accounts");
+        self.slots.base = base;
+        self.slots.rows.append(rows);
+        (first..).zip(accounts).for_each(|(slot, account)| self.register(slot, account));
+    }
+
+    #[inline(always)]
+    fn register(&mut self, slot: u32, account: &StoredAccount) {
         self.index.insert(self.hash(account.id), slot, |_, slot| hash(self.secret, self.slots.id(slot)));
         *self.sum(account.currency) += u128::from(account.balance);
-        slot
     }
 
     /// Gives what was there.
@@ -180,9 +200,13 @@ impl Accounts {
         old
     }
 
-    pub fn slots(&self, slots: Range<u32>) -> impl ExactSizeIterator<Item = StoredAccount> {
-        slots.clone().for_each(|slot| self.prefetch_row(slot));
-        slots.map(|slot| self.slots.get(slot))
+    pub fn base(&self) -> Base {
+        self.slots.base
+    }
+
+    /// Appends these accounts to `out` as a [run](super::run).
+    pub fn copy(&self, slots: Range<u32>, out: &mut Vec<u8>) {
+        self.slots.rows.copy(slots.start as usize..slots.end as usize, out);
     }
 
     /// Sizes the index for this many accounts, if it has none yet.

@@ -4,6 +4,8 @@
 //! Accounts are most of a node's memory. Their numbers could all be large, and few are. Unlike a [tape](super::tape),
 //! this finds any row at once and changes it in place. A number that does not fit rewrites its own chunk and no other.
 
+use std::ops::Range;
+
 use super::{
     prefetch::{fetch, fetch_all},
     tape::MASKS,
@@ -70,6 +72,37 @@ impl Chunks {
         self.set(self.len - 1, row);
     }
 
+    /// Appends these rows to `out`, chunk by chunk: the widths, and then the rows as they are stored.
+    ///
+    /// A column stays wide after its large number has gone, so two lists of the same rows may be stored differently.
+    /// The copy has the narrowest columns that will do, and so depends on the rows alone.
+    pub fn copy(&self, places: Range<usize>, out: &mut Vec<u8>) {
+        for part in parts(places) {
+            let (number, first) = (part.start / CHUNK_ROWS, part.start % CHUNK_ROWS);
+            let (chunk, rows) = (&self.chunks[number], first..first + part.len());
+            let ahead = self.chunks.get(number + 1).map_or(&[][..], |next| &next.bytes);
+            ahead.iter().step_by(64).for_each(|line| fetch(line));
+            let widths = chunk.narrowest(rows.clone());
+            out.extend_from_slice(&widths.0);
+            let bytes = rows.start * widths.total()..rows.end * widths.total();
+            if widths == chunk.widths {
+                out.extend_from_slice(&chunk.bytes[bytes]);
+            } else {
+                out.extend_from_slice(&chunk.rewritten(widths, rows).bytes[bytes]);
+            }
+        }
+    }
+
+    /// Appends copied rows. If they start a chunk, it is kept as it came.
+    pub fn append(&mut self, part: Copied) {
+        if self.len.is_multiple_of(CHUNK_ROWS) {
+            self.chunks.push(part.chunk);
+            self.len += part.len;
+        } else {
+            part.rows().for_each(|row| self.push(&row));
+        }
+    }
+
     /// Frees the last chunk, if there is one.
     pub fn shed(&mut self) -> bool {
         let shed = self.chunks.pop().is_some();
@@ -78,8 +111,40 @@ impl Chunks {
     }
 }
 
+/// Cuts a range of places at the ends of chunks.
+pub(super) fn parts(Range { mut start, end }: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+    std::iter::from_fn(move || {
+        let part = start..(start + 1).next_multiple_of(CHUNK_ROWS).min(end);
+        start = part.end;
+        (!part.is_empty()).then_some(part)
+    })
+}
+
+/// The rows that a [copy](Chunks::copy) has of one chunk.
+pub(super) struct Copied {
+    chunk: Chunk,
+    len: usize,
+}
+
+impl Copied {
+    /// Takes `len` rows, which must be one of the [`parts`], off the front of `bytes`.
+    pub fn take(bytes: &mut &[u8], len: usize) -> Option<Copied> {
+        let (&widths, rest) = bytes.split_first_chunk().filter(|(widths, _)| widths.iter().all(|&width| width <= 8))?;
+        let (rows, rest) = rest.split_at_checked(len * Widths(widths).total())?;
+        let mut chunk = Chunk::new(Widths(widths));
+        chunk.bytes[..rows.len()].copy_from_slice(rows);
+        *bytes = rest;
+        Some(Copied { chunk, len })
+    }
+
+    #[inline(always)]
+    pub fn rows(&self) -> impl Iterator<Item = Row> {
+        (0..self.len).map(|place| self.chunk.get(place))
+    }
+}
+
 /// The bytes that each column takes, from 0 to 8.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 struct Widths([u8; COLUMNS]);
 
 impl Widths {
@@ -139,9 +204,25 @@ impl Chunk {
     /// Rewrites its first `rows` rows, with columns in which `row` fits too.
     #[cold]
     fn widen(&mut self, row: &Row, rows: usize) {
-        let mut wider = Chunk::new(self.widths.widened_for(row));
-        (0..rows).for_each(|place| wider.set(place, &self.get(place)));
-        *self = wider;
+        *self = self.rewritten(self.widths.widened_for(row), 0..rows);
+    }
+
+    /// A chunk with only these rows, which must fit these widths.
+    fn rewritten(&self, widths: Widths, rows: Range<usize>) -> Chunk {
+        let mut chunk = Chunk::new(widths);
+        rows.for_each(|place| chunk.set(place, &self.get(place)));
+        chunk
+    }
+
+    /// The least widths that these rows fit.
+    fn narrowest(&self, rows: Range<usize>) -> Widths {
+        let (mut offset, mut bits) = (0, Row::default());
+        for (column, bits) in bits.iter_mut().enumerate().filter(|&(column, _)| self.widths.0[column] > 0) {
+            let words = rows.clone().map(|place| self.word(place * self.widths.total() + offset));
+            *bits = words.fold(0, |bits, word| bits | word) & self.widths.mask(column);
+            offset += usize::from(self.widths.0[column]);
+        }
+        Widths::default().widened_for(&bits)
     }
 
     #[inline(always)]

@@ -9,7 +9,7 @@ use std::{collections::VecDeque, ops::ControlFlow};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Bucket, Change, Part, Place, Store, combine, run};
+use super::{Bucket, Change, Part, Place, Store, accounts::Base, combine};
 use crate::{Invalid, Key, Prefix};
 
 /// The backlog is cut at this size, so that a copier that was left waiting makes many batches, not a huge one.
@@ -28,11 +28,11 @@ pub(crate) struct Copier {
     changes: usize,
 }
 
-/// One item of a batch. A [`run`]'s own bytes follow its piece.
+/// One item of a batch. A [run](super::run)'s own bytes follow its piece.
 #[derive(Serialize, Deserialize)]
 enum Piece {
     Change(Change),
-    Accounts { key: Key, first: u32, count: u32, total: u32 },
+    Accounts { key: Key, base: Base, first: u32, count: u32, total: u32 },
     Records { key: Key, first: u64, count: u32 },
 }
 
@@ -104,8 +104,8 @@ impl Copier {
 
         let count = (total - slot).min(*room);
         if count > 0 {
-            self.write(&Piece::Accounts { key, first: slot, count, total });
-            run::pack_accounts(bucket.accounts.slots(slot..slot + count), &mut self.backlog);
+            self.write(&Piece::Accounts { key, base: bucket.accounts.base(), first: slot, count, total });
+            bucket.accounts.copy(slot..slot + count, &mut self.backlog);
             *room -= count;
         }
         if slot + count < total {
@@ -203,8 +203,8 @@ impl Store {
             }
             match piece {
                 Piece::Change(change) => self.apply(&change)?,
-                Piece::Accounts { key, first, count, total } => {
-                    rest = self.absorb_accounts(key, [first, count, total], rest)?
+                Piece::Accounts { key, base, first, count, total } => {
+                    rest = self.absorb_accounts(key, base, [first, count, total], rest)?
                 }
                 Piece::Records { key, first, count } => rest = self.absorb_records(key, first, count, rest)?,
             }

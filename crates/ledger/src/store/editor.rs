@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use super::{
     Bucket, Change, Counts, Found, Header, Part, Place, Restrictions, Store, StoredAccount, StoredRecord,
-    dates::DateSpan,
+    accounts::Base, chunks::Copied, dates::DateSpan,
 };
 use crate::{AccountId, Amount, Currency, Key, Link, Receipt, Stream, Terms, Timestamp, TransferId, digest};
 
@@ -97,6 +97,17 @@ impl Editor<'_> {
         replace(self.digest, None, Some(account));
         self.note(Part::Account(slot), |_| Change::Account(account));
         Found { key: self.key, slot, account }
+    }
+
+    /// Opens the `accounts` that these copied rows hold, and keeps the rows as they are.
+    pub(super) fn open_copied(&mut self, base: Base, rows: Copied, accounts: &[StoredAccount]) {
+        let first = self.bucket.accounts.len() as u32;
+        self.bucket.accounts.append(base, rows, accounts);
+        self.counts.accounts += accounts.len() as u64;
+        for (slot, &account) in (first..).zip(accounts) {
+            replace(self.digest, None, Some(account));
+            self.note(Part::Account(slot), |_| Change::Account(account));
+        }
     }
 
     pub fn update(&mut self, slot: u32, account: &StoredAccount) {

@@ -1,46 +1,22 @@
 //! Runs: consecutive accounts or records of one bucket, as a copy carries them.
 //!
 //! Nearly all of a copy is accounts and history, and a [`Change`](super::Change) for each would cost several times as
-//! much. A run names its bucket once. Its records are the bytes that the history holds, and its accounts are packed in
-//! much the same way.
+//! much. A run names its bucket once. Its records and its accounts are the bytes that they are stored in, so packing one
+//! is little more than a `memcpy`.
 //!
 //! **Invariant:** a run is not trusted. Each item is checked and then stored through the editor, so the bucket's digest
 //! is worked out afresh from what the receiver holds.
 
 use super::{
     Store, StoredAccount, StoredRecord,
+    accounts::Base,
+    chunks::{self, Copied},
     tape::{self, LONGEST_ROW},
 };
 use crate::{Invalid, Key};
 
-/// An account as numbers. Each is XORed with the previous account's where that is likely to be the same.
-type Fields = [u64; 8];
-const SHARED_FIELDS: Fields = [u64::MAX, 0, u64::MAX, 0, u64::MAX, 0, 0, u64::MAX];
-
-/// A packed account is half a byte for the length of each number, and then the numbers.
-const LONGEST_ACCOUNT: usize = 4 + 8 * 8;
-
 const DAMAGED: Invalid = Invalid("a run in a copy could not be decoded");
 const MISPLACED: Invalid = Invalid("a run in a copy does not continue its bucket");
-
-pub(super) fn pack_accounts(accounts: impl ExactSizeIterator<Item = StoredAccount>, out: &mut Vec<u8>) {
-    let (mut end, mut previous) = (out.len(), Fields::default());
-    out.resize(end + accounts.len() * LONGEST_ACCOUNT, 0);
-    for account in accounts {
-        let room: &mut [u8; LONGEST_ACCOUNT] = out[end..].first_chunk_mut().expect("a run outgrew its buffer");
-        let (fields, mut lengths, mut used) = (account.fields(), 0u32, 4);
-        for place in 0..fields.len() {
-            let number = fields[place] ^ previous[place] & SHARED_FIELDS[place];
-            let length = 8 - number.leading_zeros() / 8;
-            room[used..used + 8].copy_from_slice(&number.to_le_bytes());
-            lengths |= length << (4 * place);
-            used += length as usize;
-        }
-        room[..4].copy_from_slice(&lengths.to_le_bytes());
-        (end, previous) = (end + used, fields);
-    }
-    out.truncate(end);
-}
 
 impl Store {
     /// Appends a run of `count` accounts to this key's bucket, and returns the bytes after it. The run starts at slot
@@ -48,21 +24,24 @@ impl Store {
     pub(super) fn absorb_accounts<'a>(
         &mut self,
         key: Key,
+        base: Base,
         [first, count, total]: [u32; 3],
         mut bytes: &'a [u8],
     ) -> Result<&'a [u8], Invalid> {
-        if self.bucket(key).map_or(0, |bucket| bucket.accounts.len()) != first as usize {
+        let held = self.bucket(key).map(|bucket| &bucket.accounts).filter(|accounts| accounts.len() > 0);
+        if held.map_or((0, base), |accounts| (accounts.len(), accounts.base())) != (first as usize, base) {
             return Err(MISPLACED);
         }
-        let (bucket, mut editor, mut fields) = (self.prefix_of(key), self.edit(key), Fields::default());
+        let (bucket, mut editor, mut accounts) = (self.prefix_of(key), self.edit(key), Vec::new());
         editor.expect_accounts(total);
-        for _ in 0..count {
-            let used = with_room(bytes, |room| unpack_fields(room, &mut fields));
-            let account = StoredAccount::from_fields(fields)
-                .filter(|account| bucket.contains(account.id.key()))
-                .ok_or(DAMAGED)?;
-            bytes = bytes.get(used..).ok_or(DAMAGED)?;
-            editor.open(account);
+        for part in chunks::parts(first as usize..first as usize + count as usize) {
+            let rows = Copied::take(&mut bytes, part.len()).ok_or(DAMAGED)?;
+            accounts.clear();
+            for row in rows.rows() {
+                let account = StoredAccount::from_fields(base.xor(row));
+                accounts.push(account.filter(|account| bucket.contains(account.id.key())).ok_or(DAMAGED)?);
+            }
+            editor.open_copied(base, rows, &accounts);
         }
         Ok(bytes)
     }
@@ -104,58 +83,73 @@ fn with_room<const N: usize, T>(bytes: &[u8], read: impl FnOnce(&[u8; N]) -> T) 
     })
 }
 
-/// Replaces the previous account's fields with the next's, and returns the length of that.
-#[inline(always)]
-fn unpack_fields(room: &[u8; LONGEST_ACCOUNT], fields: &mut Fields) -> usize {
-    let (lengths, mut used) = (u32::from_le_bytes([room[0], room[1], room[2], room[3]]), 4);
-    for (place, field) in fields.iter_mut().enumerate() {
-        let length = (lengths >> (4 * place) & 0xf).min(8) as usize;
-        let word = u64::from_le_bytes(*room[used..].first_chunk().expect("a number runs past its buffer"));
-        *field = word & tape::MASKS[length] ^ *field & SHARED_FIELDS[place];
-        used += length;
-    }
-    used
-}
-
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+
     use super::*;
     use crate::{
         HashSecret, mix,
         store::accounts::{MAX_DATE, MAX_NUMBER},
     };
 
-    /// Its numbers have every length, and those that a run shares between neighbours sometimes repeat.
+    /// Its numbers have every length, and some are the same as a neighbour's.
     fn account(number: u64) -> StoredAccount {
         let draw =
             |field: u64, max: u64| (mix(number / (1 + field % 2) * 8 + field) & max) >> (mix(number ^ field) % 64);
         let fields = [u64::MAX, u64::MAX, 0, u32::MAX.into(), u64::MAX, MAX_NUMBER, MAX_NUMBER, MAX_DATE];
-        let mut fields: Fields = std::array::from_fn(|field| draw(field as u64, fields[field]));
+        let mut fields: chunks::Row = std::array::from_fn(|field| draw(field as u64, fields[field]));
         (fields[1], fields[2]) = (mix(number), 2_000 + number % 3);
         StoredAccount::from_fields(fields).unwrap()
     }
 
-    fn packed(numbers: std::ops::Range<u32>) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        pack_accounts(numbers.map(|number| account(number.into())), &mut bytes);
-        bytes
+    fn empty(depth: u8) -> Store {
+        Store::new(depth, HashSecret::new(1))
+    }
+
+    fn holding(accounts: impl Iterator<Item = StoredAccount>) -> Store {
+        let mut store = empty(0);
+        accounts.for_each(|account| _ = store.edit(Key(0)).open(account));
+        store
+    }
+
+    fn run_of(store: &Store, slots: Range<u32>) -> (Base, Vec<u8>) {
+        let (accounts, mut bytes) = (&store.bucket(Key(0)).unwrap().accounts, Vec::new());
+        accounts.copy(slots, &mut bytes);
+        (accounts.base(), bytes)
     }
 
     #[test]
     fn accounts_of_every_size_arrive_whole_and_can_be_found() {
-        let mut store = Store::new(0, HashSecret::new(1));
+        let (source, mut store) = (holding((0..20_000).map(account)), empty(0));
         for first in (0..20_000).step_by(500) {
-            let bytes = packed(first..first + 500);
-            assert_eq!(store.absorb_accounts(Key(0), [first, 500, 20_000], &bytes), Ok(&[][..]));
+            let (base, bytes) = run_of(&source, first..first + 500);
+            assert_eq!(store.absorb_accounts(Key(0), base, [first, 500, 20_000], &bytes), Ok(&[][..]));
         }
         assert!((0..20_000).map(account).all(|account| store.account(account.id) == Some(account)));
+        assert_eq!(store.digest(), source.digest());
+    }
+
+    /// Every replica must pack the same parcels, though one that was restored from a snapshot has seen fewer values.
+    #[test]
+    fn a_run_does_not_depend_on_what_the_accounts_once_held() {
+        let poor = |number| StoredAccount { balance: number, ..account(number) };
+        let mut once_rich = holding((0..200).map(|number| StoredAccount { balance: MAX_NUMBER, ..poor(number) }));
+        (0..200).for_each(|slot| once_rich.edit(Key(0)).update(slot, &poor(slot.into())));
+        assert_eq!(run_of(&once_rich, 10..190).1, run_of(&holding((0..200).map(poor)), 10..190).1);
     }
 
     #[test]
     fn a_run_that_is_short_or_out_of_place_is_refused() {
-        let (bytes, empty) = (packed(0..50), |depth| Store::new(depth, HashSecret::new(1)));
-        assert_eq!(empty(0).absorb_accounts(Key(0), [0, 50, 50], &bytes[..bytes.len() - 1]), Err(DAMAGED));
-        assert_eq!(empty(0).absorb_accounts(Key(0), [1, 50, 51], &bytes), Err(MISPLACED));
-        assert_eq!(empty(1).absorb_accounts(Key(0), [0, 50, 50], &bytes), Err(DAMAGED), "some are of the other bucket");
+        let source = holding((0..100).map(account));
+        let (base, bytes) = run_of(&source, 0..50);
+        assert_eq!(empty(0).absorb_accounts(Key(0), base, [0, 50, 50], &bytes[..bytes.len() - 1]), Err(DAMAGED));
+        assert_eq!(empty(0).absorb_accounts(Key(0), base, [1, 50, 51], &bytes), Err(MISPLACED));
+        let of_other_bucket = empty(1).absorb_accounts(Key(0), base, [0, 50, 50], &bytes);
+        assert_eq!(of_other_bucket, Err(DAMAGED));
+
+        let (base, bytes) = run_of(&source, 50..100);
+        let of_other_base = holding((1..51).map(account)).absorb_accounts(Key(0), base, [50, 50, 100], &bytes);
+        assert_eq!(of_other_base, Err(MISPLACED));
     }
 }
