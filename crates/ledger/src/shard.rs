@@ -13,7 +13,7 @@ use crate::{
     digest,
     handoff::HandoffRole,
     snapshot::Copies,
-    store::{PREFETCHED, Store},
+    store::{Garbage, PREFETCHED, Store},
 };
 
 pub struct Shard {
@@ -306,5 +306,10 @@ impl Shard {
     /// Frees a little of what was dropped, and says whether there is more.
     pub fn sweep(&mut self) -> bool {
         self.store.sweep()
+    }
+
+    /// Ends the shard. Dropping a large one would take as long as it has records.
+    pub fn into_garbage(self) -> Garbage {
+        self.store.into_garbage()
     }
 }

@@ -12,7 +12,7 @@ use crate::{
     Cursors, HashSecret, Invalid, Prefix, Shard,
     cut::Cuts,
     shard::ShardState,
-    store::{Batch, Copier, Store},
+    store::{Batch, Copier, Garbage, Store},
 };
 
 /// One snapshot under way, of one [`Shard`] value.
@@ -106,6 +106,10 @@ pub struct Restore {
 impl Restore {
     pub fn new(max_depth: u8, secret: HashSecret) -> Restore {
         Restore { store: Store::new(max_depth, secret) }
+    }
+
+    pub fn into_garbage(self) -> Garbage {
+        self.store.into_garbage()
     }
 
     /// Takes the next slice, and gives the shard after the last. After an error, start again with a new `Restore`.

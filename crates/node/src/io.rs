@@ -1,6 +1,6 @@
 //! The node's sans-I/O interface: events in and effects out. The server and the simulator are its two drivers.
 
-use std::{any::Any, time::Duration};
+use std::time::Duration;
 
 use bytes::Bytes;
 use ledger::{Contents, Excerpt, FileId, Query, Timestamp, Wanted};
@@ -63,8 +63,6 @@ pub enum Effect {
     /// A task for this cluster's archive. Tasks may be done in any order, and each must end in an [`ArchiveResult`].
     Archive(ClusterId, ArchiveTask),
     Note(Note),
-    /// A shard to drop on another thread. Freeing a large one would stall the event loop.
-    Free(Box<dyn Any + Send>),
     /// The node cannot go on, and no later effect may be carried out. The text tells the operator what to do.
     Stop(String),
 }

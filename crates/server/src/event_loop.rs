@@ -156,7 +156,6 @@ impl EventLoop {
                 Some(Effect::Log(write)) => self.writers.log(LogTask::Write(write)),
                 Some(Effect::TrimLog) => self.writers.log(LogTask::Trim),
                 Some(Effect::Snapshot(id, write)) => self.writers.snapshot(id, write),
-                Some(Effect::Free(shard)) => self.writers.free(shard),
                 Some(Effect::Archive(cluster, task)) => self.archiver.start(cluster, task),
                 Some(Effect::Note(note)) => {
                     crate::logging::log(&note);

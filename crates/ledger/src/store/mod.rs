@@ -13,6 +13,7 @@ mod chunks;
 mod copier;
 mod dates;
 mod editor;
+mod garbage;
 mod history;
 mod index;
 mod prefetch;
@@ -26,6 +27,7 @@ use std::{collections::BTreeSet, num::Wrapping, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
+pub use self::garbage::Garbage;
 pub(crate) use self::{
     accounts::{Found, StoredAccount},
     bucket::{Bucket, Header},
@@ -36,9 +38,6 @@ pub(crate) use self::{
 };
 use self::{bucket::Part, change::Change};
 use crate::{Absence, AccountId, HashSecret, Key, Link, Outbox, Prefix, Record, Stream, TransferId};
-
-/// Allocations that one sweep frees.
-const SWEEP: usize = 512;
 
 /// A place in the store, in the order that a copy walks it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -58,8 +57,7 @@ pub(crate) struct Store {
     counts: Counts,
     /// What has changed since the copiers were last told. None while there are no copiers.
     changed: Option<Vec<(Place, Change)>>,
-    #[expect(clippy::vec_box, reason = "unboxing thousands of buckets at once would take milliseconds")]
-    garbage: Vec<Box<Bucket>>,
+    garbage: Garbage,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -83,7 +81,7 @@ impl Store {
             streams: BTreeSet::new(),
             counts: Counts::default(),
             changed: None,
-            garbage: Vec::new(),
+            garbage: Garbage::default(),
         }
     }
 
@@ -186,16 +184,12 @@ impl Store {
 
     /// Whether there is more to free.
     pub fn sweep(&mut self) -> bool {
-        for _ in 0..SWEEP {
-            let Some(bucket) = self.garbage.last_mut() else {
-                self.garbage.shrink_to_fit();
-                return false;
-            };
-            if !bucket.shed() {
-                self.garbage.pop();
-            }
-        }
-        !self.garbage.is_empty()
+        self.garbage.sweep()
+    }
+
+    pub fn into_garbage(mut self) -> Garbage {
+        self.buckets.into_iter().flatten().for_each(|bucket| self.garbage.push(bucket));
+        self.garbage
     }
 
     fn number(&self, key: Key) -> usize {

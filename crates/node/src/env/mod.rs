@@ -11,7 +11,7 @@ pub(crate) mod wal;
 
 use std::time::Duration;
 
-use ledger::Handoff;
+use ledger::{Garbage, Handoff};
 use rand::{SeedableRng, rngs::SmallRng};
 use wire::{ClusterConfig, Failpoint, Stage};
 
@@ -30,6 +30,8 @@ pub(crate) struct Env {
     pub wal: Wal,
     pub disk_stall: DiskStall,
     pub output: Output,
+    /// Shards that have ended. Each turn frees a little of them.
+    pub garbage: Garbage,
     pub metrics: Metrics,
     pub profiler: Profiler,
     /// Where a drill or a test has told handoffs to stop.
@@ -55,6 +57,7 @@ impl Env {
             wal,
             disk_stall: DiskStall::default(),
             output: Output::default(),
+            garbage: Garbage::default(),
             metrics: Metrics::default(),
             profiler: Profiler::default(),
             failpoints: Vec::new(),

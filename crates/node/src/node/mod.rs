@@ -174,6 +174,10 @@ impl Node {
         self.replicas.values_mut().for_each(|replica| replica.advance(&mut self.cx));
         self.advance_checkpoint();
         self.cx.env.profiler.charge(Work::Snapshot);
+        if self.cx.env.garbage.sweep() {
+            self.cx.env.wake_by(now.elapsed);
+        }
+        self.cx.env.profiler.charge(Work::Free);
         self.dispatch_returned();
         self.confirm_synced_orders();
 

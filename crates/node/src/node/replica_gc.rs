@@ -98,6 +98,6 @@ impl Replica {
             cx.env.wal.after_sync(Effect::Snapshot(saved.file, SnapshotWrite::Delete));
         }
         cx.env.output.note(Note::Dropped { group: self.group.id, replica: self.group.consensus.id() });
-        cx.env.output.effects.push(Effect::Free(Box::new(self.group.shard)));
+        cx.env.garbage.add(self.group.shard.into_garbage());
     }
 }

@@ -1,11 +1,10 @@
-//! The threads that wait for the disk or free a shard's memory, so that the event loop never does.
+//! The threads that wait for the disk, so that the event loop never does.
 //!
 //! **Invariant:** the node hears `Logged` only after the sync, and nothing more once one has failed. That stops it.
 //!
 //! Their queues are bounded by the node, which waits to hear of its writes before it makes many more.
 
 use std::{
-    any::Any,
     io,
     sync::{
         Arc,
@@ -35,7 +34,6 @@ pub enum LogTask {
 pub struct Writers {
     log: Sender<LogTask>,
     snapshots: Sender<(SnapshotId, SnapshotWrite)>,
-    garbage: Sender<Box<dyn Any + Send>>,
     /// In microseconds.
     slowest_sync: Arc<AtomicU64>,
 }
@@ -50,10 +48,6 @@ impl Writers {
                 commit_groups(log, &tasks, &chores, &slowest_sync, to_loop)
             })?,
             snapshots: spawn("snapshots", to_loop, |writes, to_loop| write_snapshots(snapshots, writes, to_loop))?,
-            garbage: spawn("free", to_loop, |shards, _| {
-                shards.into_iter().for_each(drop);
-                Ok(())
-            })?,
         })
     }
 
@@ -69,10 +63,6 @@ impl Writers {
     /// The longest sync that has ended since the last call.
     pub fn take_slowest_sync(&self) -> Duration {
         Duration::from_micros(self.slowest_sync.swap(0, Ordering::Relaxed))
-    }
-
-    pub fn free(&self, shard: Box<dyn Any + Send>) {
-        let _ = self.garbage.send(shard);
     }
 }
 

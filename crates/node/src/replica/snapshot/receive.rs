@@ -7,7 +7,7 @@ use wire::{Addr, Note, PeerMessage, ReplicaId, SnapshotEnd, SnapshotSlice};
 
 use super::File;
 use crate::{
-    Effect, SnapshotId,
+    SnapshotId,
     consensus::{Position, Start},
     context::Context,
     env::{
@@ -50,7 +50,10 @@ impl Receiving {
 
     pub(super) fn abandon(self, env: &mut Env) {
         self.file.delete(env);
-        env.output.effects.push(Effect::Free(Box::new(self.state)));
+        env.garbage.add(match self.state {
+            State::Copying(restore) => restore.into_garbage(),
+            State::Syncing(shard, _) => shard.into_garbage(),
+        });
     }
 }
 
@@ -150,7 +153,7 @@ impl Replica {
             vouched: group.consensus.is_vouched(),
         };
         group.consensus.restart(start, &mut cx.env);
-        cx.env.output.effects.push(Effect::Free(Box::new(std::mem::replace(&mut group.shard, shard))));
+        cx.env.garbage.add(std::mem::replace(&mut group.shard, shard).into_garbage());
         cx.env.output.note(Note::Restored { group: group.id, replica });
         cx.hints.owners_changed = true;
     }
