@@ -95,8 +95,11 @@ struct Api;
 
 /// The API's OpenAPI description, in JSON. Anybody may ask for it, so it is built only once.
 pub fn description() -> &'static str {
-    static JSON: LazyLock<String> =
-        LazyLock::new(|| Api::openapi().to_json().expect("the OpenAPI description could not be encoded"));
+    static JSON: LazyLock<String> = LazyLock::new(|| {
+        let json = Api::openapi().to_json().expect("the OpenAPI description could not be encoded");
+        // utoipa misspells the registered formats `uint16` to `uint64`.
+        json.replace(r#""format":"u-int"#, r#""format":"uint"#)
+    });
     &JSON
 }
 

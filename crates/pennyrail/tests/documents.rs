@@ -7,7 +7,7 @@ use std::{
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 /// The top-level folders that hold Markdown files. A code span that starts with one of them is taken for a path.
-const FOLDERS: [&str; 7] = ["bench", "crates", "docs", "examples", "journal", "outside-check", "scenarios"];
+const FOLDERS: [&str; 8] = ["bench", "clients", "crates", "docs", "examples", "journal", "outside-check", "scenarios"];
 
 #[test]
 fn every_relative_link_resolves() {
@@ -54,7 +54,7 @@ fn documents() -> Vec<PathBuf> {
     let mut paths = entries(Path::new(ROOT));
     let mut folders = Vec::from(FOLDERS.map(|folder| Path::new(ROOT).join(folder)));
     while let Some(folder) = folders.pop() {
-        for path in entries(&folder) {
+        for path in entries(&folder).into_iter().filter(|path| !path.ends_with("node_modules")) {
             if path.is_dir() { folders.push(path) } else { paths.push(path) }
         }
     }

@@ -38,7 +38,7 @@ fn run_commands(up: &Up, script: &str) {
 
 #[test]
 fn the_tutorial_shows_the_rust_example_as_it_is() {
-    assert_eq!(blocks(TUTORIAL, "rust\n"), [include_str!("../../../../examples/pay.rs")]);
+    assert_eq!(blocks(TUTORIAL, "rust\n"), [include_str!("../../../client/examples/pay.rs")]);
 }
 
 #[test]

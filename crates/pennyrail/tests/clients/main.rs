@@ -10,6 +10,8 @@ mod freezing;
 mod history;
 mod library;
 mod openapi;
+mod packages;
+mod proxy;
 mod python;
 #[path = "../../../archive/tests/stores/s3.rs"]
 mod s3;

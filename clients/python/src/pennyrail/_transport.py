@@ -1,0 +1,115 @@
+"""Sends a request to one node after another, until one of them answers it.
+
+Invariant: every attempt has the same key and the same bytes, and only what has the ledger's own form counts as an
+answer. So a proxy's error page is never taken for a rejection.
+"""
+
+import json
+import random
+import ssl
+import time
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any, TypeGuard
+
+import httpx
+
+from .errors import NoAnswer, Refused
+from .models import Problem
+
+# The statuses after which another node, or the same one later, may answer differently.
+_TRANSIENT = {408, 429, 503}
+
+# The bounds, in seconds, of the exponential backoff between rounds over the nodes.
+_MIN_BACKOFF = 0.05
+_MAX_BACKOFF = 2.0
+
+
+@dataclass(frozen=True)
+class Answer:
+    body: Any
+    replayed: bool
+
+
+@dataclass(frozen=True)
+class _Failure:
+    reason: str
+    retry_after: float = 0
+
+
+class Transport:
+    def __init__(
+        self, nodes: Sequence[str], token: str, timeout: float, attempt_timeout: float, ca: str | None
+    ) -> None:
+        if not nodes or not all(node.startswith(("http://", "https://")) for node in nodes):
+            raise ValueError("give a list of one or more nodes, each like http://127.0.0.1:7101")
+        self._nodes = [node.rstrip("/") for node in nodes]
+        self._timeout = timeout
+        self._attempt_timeout = attempt_timeout
+        self._preferred = 0
+        self._http = httpx.Client(
+            headers={"Authorization": f"Bearer {token.strip()}", "Content-Type": "application/json"},
+            verify=ssl.create_default_context(cafile=ca),
+            trust_env=False,
+        )
+
+    def close(self) -> None:
+        self._http.close()
+
+    def send(self, method: str, path: str, body: Mapping[str, object] | None = None, key: str | None = None) -> Answer:
+        """Returns a success, or raises `Refused` or `NoAnswer`."""
+        content = None if body is None else json.dumps(body).encode()
+        deadline = time.monotonic() + self._timeout
+        attempt_timeout, backoff = self._attempt_timeout, _MIN_BACKOFF
+        reason = "no node was asked"
+        while True:
+            first, retry_after = self._preferred, 0.0
+            for step in range(len(self._nodes)):
+                left = deadline - time.monotonic()
+                if left <= 0:
+                    raise NoAnswer(f"no answer in {self._timeout} s; {reason}")
+                index = (first + step) % len(self._nodes)
+                result = self._attempt(method, self._nodes[index] + path, content, key, min(attempt_timeout, left))
+                if isinstance(result, _Failure):
+                    reason = f"{self._nodes[index]}: {result.reason}"
+                    retry_after = max(retry_after, result.retry_after)
+                    continue
+                self._preferred = index
+                if isinstance(result, Refused):
+                    raise result
+                return result
+            pause = retry_after + random.uniform(0, backoff)
+            time.sleep(max(0, min(pause, deadline - time.monotonic())))
+            backoff = min(2 * backoff, _MAX_BACKOFF)
+            # If every node was too slow, the request itself may need longer.
+            attempt_timeout = min(2 * attempt_timeout, self._timeout)
+
+    def _attempt(
+        self, method: str, url: str, content: bytes | None, key: str | None, timeout: float
+    ) -> Answer | Refused | _Failure:
+        headers = {} if key is None else {"Idempotency-Key": key}
+        try:
+            response = self._http.request(method, url, content=content, headers=headers, timeout=timeout)
+            body = {} if response.status_code == 204 else response.json()
+        except (httpx.RequestError, ValueError) as error:
+            return _Failure(repr(error))
+
+        status = response.status_code
+        replayed = response.headers.get("Idempotent-Replayed") == "true"
+        if isinstance(body, dict) and response.is_success and (key is None or body.get("id") == key.lower()):
+            return Answer(body, replayed)
+        if response.is_success or not _is_problem(body, status):
+            return _Failure(f"a {status} that is not the ledger's")
+        if status in _TRANSIENT:
+            retry_after = response.headers.get("Retry-After", "")
+            return _Failure(body["detail"], int(retry_after) if retry_after.isdecimal() else 0)
+        return Refused(body, replayed)
+
+
+def _is_problem(body: Any, status: int) -> TypeGuard[Problem]:
+    return (
+        isinstance(body, dict)
+        and body.get("status") == status
+        and isinstance(body.get("code"), str)
+        and isinstance(body.get("detail"), str)
+    )

@@ -1,0 +1,116 @@
+"""The calls that a wallet makes."""
+
+from collections.abc import Iterator, Mapping, Sequence
+from datetime import UTC, datetime
+from typing import Any, Self, cast
+from urllib.parse import quote, urlencode
+
+from . import models
+from ._transport import Transport
+from .errors import NoAnswer, Refused
+from .outcomes import Committed, Conflict, Outcome, Rejected, Unknown
+
+
+class Client:
+    """A handle to a cluster. Threads may share one.
+
+    Each call goes first to the node that last answered, and then to the others in turn, for up to `timeout` seconds.
+    A node is at first given `attempt_timeout` seconds. `ca` is the path of the cluster's `ca.pem`, for HTTPS.
+    """
+
+    def __init__(
+        self,
+        nodes: Sequence[str],
+        token: str,
+        *,
+        timeout: float = 10,
+        attempt_timeout: float = 2,
+        ca: str | None = None,
+    ) -> None:
+        self._transport = Transport(nodes, token, timeout, attempt_timeout, ca)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._transport.close()
+
+    def transfer(self, key: str, transfer: models.NewTransfer) -> Outcome[models.Transfer]:
+        """Pays, at most once for this payer and key, however often it is called."""
+        return self._once("/v1/transfers", key, transfer)
+
+    def look_up(self, payer: str, key: str) -> models.PastTransfer | None:
+        """What became of a key. None is not final: an attempt may still be on its way."""
+        path = _path("accounts", payer, "transfers", key)
+        return cast(models.PastTransfer | None, self._find(path, "transfer_not_found"))
+
+    def account(self, id: str) -> models.Account | None:
+        """A linearizable read. None if there is no such account."""
+        return cast(models.Account | None, self._find(_path("accounts", id), "account_not_found"))
+
+    def open_account(self, id: str, currency: str) -> models.Account:
+        """Opens an empty account, unless it exists with this currency."""
+        return cast(models.Account, self._call("PUT", _path("accounts", id), {"currency": currency}))
+
+    def entries(
+        self, account: str, *, since: datetime | None = None, until: datetime | None = None, page_size: int = 100
+    ) -> Iterator[models.Entry]:
+        """An account's entries, newest first, from `since` up to but not including `until`. It reads pages as needed."""
+        query = {"limit": str(page_size)}
+        query |= {name: _rfc3339(time) for name, time in [("since", since), ("until", until)] if time is not None}
+        while True:
+            page: models.Statement = self._call("GET", f"{_path('accounts', account, 'entries')}?{urlencode(query)}")
+            yield from page["entries"]
+            if (cursor := page.get("next")) is None:
+                return
+            query["cursor"] = cursor
+
+    def create_currency(self, code: str, supply: int) -> models.Currency:
+        """Creates a currency, unless it exists with this supply."""
+        return cast(models.Currency, self._call("PUT", _path("currencies", code), {"supply": supply}))
+
+    def create_token(self, token: models.NewToken) -> models.TokenChange:
+        """Makes a token. If an answer is lost, the retry makes a second, and nobody has the secret of the first."""
+        return cast(models.TokenChange, self._call("POST", "/v1/tokens", token))
+
+    def revoke_token(self, id: str) -> models.TokenChange:
+        """Revokes the token with this id, for good."""
+        return cast(models.TokenChange, self._call("DELETE", _path("tokens", id)))
+
+    def _call(self, method: str, path: str, body: Mapping[str, object] | None = None) -> Any:
+        return self._transport.send(method, path, body).body
+
+    def _find(self, path: str, missing: models.Code) -> Any:
+        try:
+            return self._call("GET", path)
+        except Refused as refusal:
+            if refusal.code == missing:
+                return None
+            raise
+
+    def _once(self, path: str, key: str, body: Mapping[str, object]) -> Outcome[Any]:
+        """Only a success or a 422 is final. Any other error may have followed an attempt that was paid."""
+        try:
+            answer = self._transport.send("POST", path, body, key)
+        except NoAnswer as silence:
+            return Unknown(silence)
+        except Refused as refusal:
+            if refusal.problem["status"] != 422:
+                return Unknown(refusal)
+            if refusal.code == "idempotency_conflict":
+                return Conflict(refusal.problem)
+            return Rejected(cast(models.RejectionCode, refusal.code), refusal.problem, refusal.replayed)
+        return Committed(answer.body, answer.replayed)
+
+
+def _path(*segments: str) -> str:
+    return "/v1/" + "/".join(quote(segment, safe="") for segment in segments)
+
+
+def _rfc3339(time: datetime) -> str:
+    if time.utcoffset() is None:
+        raise ValueError(f"{time} has no time zone")
+    return time.astimezone(UTC).isoformat().replace("+00:00", "Z")

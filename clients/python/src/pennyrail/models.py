@@ -1,0 +1,358 @@
+# Generated from the OpenAPI description by clients/generate. Do not edit it.
+
+from __future__ import annotations
+
+from typing import Literal, NotRequired, TypeAlias, TypedDict
+
+
+class Account(TypedDict):
+    available: NotRequired[int]
+    """
+    The part of the balance that no open hold reserves.
+    """
+    balance: NotRequired[int]
+    """
+    Left out, with all that follows but `key`, when a token without the `read` scope opens the account.
+    """
+    currency: str
+    frozen: NotRequired[bool]
+    """
+    A frozen account pays nothing but the holds that it has open. It is still credited.
+    """
+    id: str
+    key: str
+    """
+    The hash of the id, in 16 hex digits. The shard whose prefix it starts with owns the account.
+    """
+    sequence: NotRequired[int]
+    """
+    How many times the balance has changed.
+    """
+    version: NotRequired[int]
+    """
+    How many times it has been frozen or thawed. The next such change must name this number.
+    """
+
+
+class AccountChange(TypedDict):
+    frozen: bool
+    version: int
+    """
+    The account's `version`, from a read.
+    """
+
+
+AccountId: TypeAlias = str
+"""
+128 bits of the caller's choosing: a UUID with its hyphens, or a decimal number below 2^128.
+"""
+
+
+Amount: TypeAlias = int
+"""
+In the currency's smallest unit.
+"""
+
+
+Code: TypeAlias = Literal[
+    "invalid_request",
+    "invalid_batch",
+    "unauthorized",
+    "forbidden",
+    "account_not_found",
+    "transfer_not_found",
+    "token_not_found",
+    "node_not_found",
+    "not_found",
+    "method_not_allowed",
+    "body_incomplete",
+    "conflict",
+    "id_in_future",
+    "version_mismatch",
+    "body_too_large",
+    "insufficient_funds",
+    "unknown_account",
+    "currency_mismatch",
+    "account_frozen",
+    "idempotency_conflict",
+    "unknown_currency",
+    "over_limit",
+    "outcome_unknown",
+    "unavailable",
+    "out_of_memory",
+]
+"""
+Stable: programs should go by this.
+
+| code | status | meaning |
+| --- | --- | --- |
+| `invalid_request` | 400 | The request is malformed. An earlier attempt with the same key may have paid. |
+| `invalid_batch` | 400 | The batch is malformed, and paid nothing. An earlier one with the same keys may have paid. |
+| `unauthorized` | 401 | The token is missing, unknown or revoked. |
+| `forbidden` | 403 | The token does not allow this. |
+| `account_not_found` | 404 | There is no such account. |
+| `transfer_not_found` | 404 | The key has no outcome so far. An attempt may still be on its way. |
+| `token_not_found` | 404 | There is no such token. |
+| `node_not_found` | 404 | There is no such node. |
+| `not_found` | 404 | There is no such path. |
+| `method_not_allowed` | 405 | The path does not take this method. |
+| `body_incomplete` | 408 | The body did not arrive whole. |
+| `conflict` | 409 | The request does not fit the ledger's state. |
+| `id_in_future` | 409 | The key is dated ahead of the cluster's clocks. |
+| `version_mismatch` | 409 | The account has been frozen or thawed since that version. |
+| `body_too_large` | 413 | The body is over the limit. |
+| `insufficient_funds` | 422 | The payer has too little money. |
+| `unknown_account` | 422 | The payer or a payee does not exist. |
+| `currency_mismatch` | 422 | The accounts hold different currencies. |
+| `account_frozen` | 422 | The payer is frozen. |
+| `idempotency_conflict` | 422 | The key was used with other contents, and may have paid with those. |
+| `unknown_currency` | 422 | There is no such currency. |
+| `over_limit` | 429 | The token is over its rate, or has too many connections. |
+| `outcome_unknown` | 503 | The transfer may or may not have been made. Send it again with the same key. |
+| `unavailable` | 503 | There is no answer now. Ask again. |
+| `out_of_memory` | 507 | A node has no memory for another account. |
+"""
+
+
+class Currency(TypedDict):
+    code: str
+    reserve: str
+    """
+    The account in which the supply starts. A top-up is a transfer from it.
+    """
+    supply: int
+
+
+CurrencyCode: TypeAlias = str
+"""
+3 to 6 capital letters or digits.
+"""
+
+
+IdempotencyKey: TypeAlias = str
+"""
+A UUIDv7: new for each payment, and the same for its retries. It belongs to the paying account.
+"""
+
+
+Limit: TypeAlias = int | str
+
+
+class NewAccount(TypedDict):
+    currency: CurrencyCode
+
+
+class NewCurrency(TypedDict):
+    supply: Amount
+    """
+    All that there will ever be, in the smallest unit. It starts in the reserve account.
+    """
+
+
+PastStatus: TypeAlias = Literal["committed", "settled", "rejected"]
+"""
+What became of a key.
+"""
+
+
+Payer: TypeAlias = str
+"""
+An account's id, or `cashier:` and a currency's code for the cashier that tops up the payee.
+"""
+
+
+class Problem(TypedDict):
+    """
+    An RFC 9457 problem.
+    """
+
+    balance: NotRequired[int]
+    """
+    With `insufficient_funds`: the payer's balance when the transfer was rejected.
+    """
+    code: Code
+    detail: str
+    """
+    For people: what is wrong, and what to do.
+    """
+    field: NotRequired[Literal["from", "to"]]
+    """
+    With `unknown_account`: which of the transfer's two accounts does not exist.
+    """
+    sequence: NotRequired[int]
+    """
+    With `insufficient_funds`: the payer's sequence number at that balance.
+    """
+    status: int
+    title: str
+    type: str
+
+
+Reference: TypeAlias = str
+"""
+The caller's own text, of at most 64 bytes in UTF-8. Both accounts' entries show it.
+"""
+
+
+RejectionCode: TypeAlias = Literal[
+    "insufficient_funds", "unknown_account", "currency_mismatch", "account_frozen"
+]
+"""
+The codes after which a key has not moved money, and never will.
+"""
+
+
+Scope: TypeAlias = Literal["read", "pay", "reserve", "freeze", "admin"]
+"""
+`read` is any balance, statement, audit or status. `pay` is opening wallets and paying from them, and `reserve` is
+paying from a reserve or a cashier. `freeze` is freezing and thawing accounts. `admin` is everything.
+"""
+
+
+class Terms(TypedDict):
+    """
+    A transfer's optional parts. Those that it does not have are left out.
+    """
+
+    reference: NotRequired[str]
+
+
+class Token(TypedDict):
+    connections: int
+    id: str
+    """
+    Names it, and is no secret.
+    """
+    name: str
+    payers: NotRequired[list[str] | None]
+    rate: NotRequired[int | None]
+    revoked: bool
+    scopes: list[str]
+
+
+class TokenChange(Token):
+    token: NotRequired[str | None]
+    """
+    The secret of a token that has just been made. It cannot be shown again.
+    """
+    unconfirmed: list[str]
+    """
+    The change is in force on every node but these, which learn it when they next hear from another.
+    """
+
+
+class Tokens(TypedDict):
+    tokens: list[Token]
+
+
+TransferStatus: TypeAlias = Literal["committed", "settled"]
+"""
+`committed`: the payer is debited and the credit is certain. `settled`: the credit was seen to arrive.
+"""
+
+
+Wait: TypeAlias = Literal["committed", "settled"]
+"""
+`committed` answers once the payer is debited. `settled`, the default, waits up to 1 s more for the credit.
+"""
+
+
+class Entry(Terms):
+    """
+    One change of an account's balance.
+    """
+
+    amount: int
+    """
+    Negative for a debit.
+    """
+    balance: int
+    """
+    Just after the change.
+    """
+    counterparty: str
+    """
+    The other account.
+    """
+    currency: str
+    sequence: int
+    time: str
+    """
+    By the cluster's clocks, in RFC 3339.
+    """
+    transfer: str
+    """
+    The transfer's idempotency key. A reserve's first entry, its supply, has the nil UUID.
+    """
+
+
+class NewToken(TypedDict):
+    connections: NotRequired[int | None]
+    """
+    Open at once, at each node.
+    """
+    name: str
+    payers: NotRequired[list[AccountId] | None]
+    """
+    The only accounts that it may pay from. Without this, any. Not for an admin.
+    """
+    rate: NotRequired[int | None]
+    """
+    Requests a second, at each node.
+    """
+    scopes: list[Scope]
+
+
+NewTransfer = TypedDict(
+    "NewTransfer",
+    {
+        "amount": Amount,
+        "from": Payer,
+        "reference": NotRequired[Reference | None],
+        "to": AccountId,
+        "wait": NotRequired[Wait | None],
+    },
+)
+
+
+PastTransfer = TypedDict(
+    "PastTransfer",
+    {
+        "reference": NotRequired[str],
+        "amount": int,
+        "balance": NotRequired[int | None],
+        "code": NotRequired[RejectionCode | None],
+        "from": str,
+        "id": str,
+        "sequence": NotRequired[int | None],
+        "status": PastStatus,
+        "time": str,
+        "to": str,
+    },
+)
+
+
+class Statement(TypedDict):
+    entries: list[Entry]
+    """
+    Newest first, with no gaps.
+    """
+    next: NotRequired[str | None]
+    """
+    The `cursor` for the older entries, or null if there are none.
+    """
+
+
+Transfer = TypedDict(
+    "Transfer",
+    {
+        "reference": NotRequired[str],
+        "amount": int,
+        "balance": int,
+        "from": str,
+        "id": str,
+        "sequence": int,
+        "status": TransferStatus,
+        "to": str,
+    },
+)

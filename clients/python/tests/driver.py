@@ -1,0 +1,74 @@
+"""Makes the calls that `crates/pennyrail/tests/clients/packages` asks for, with the installed package.
+
+The argument is the client's settings. Each line of input is a list of calls, which are made at once, and each line
+of output is the list of their results. The TypeScript package has a driver that speaks the same JSON.
+"""
+
+import json
+import sys
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
+from typing import Any, assert_never
+
+import pennyrail
+from pennyrail import Client, Committed, Conflict, NoAnswer, Outcome, Refused, Rejected, Unknown
+
+
+def describe_error(error: NoAnswer | Refused) -> str:
+    return error.code if isinstance(error, Refused) else "no_answer"
+
+
+def describe(outcome: Outcome[object]) -> dict[str, object]:
+    match outcome:
+        case Committed(value, replayed):
+            return {"kind": "committed", "value": value, "replayed": replayed}
+        case Rejected(code, _, replayed):
+            return {"kind": "rejected", "code": code, "replayed": replayed}
+        case Conflict():
+            return {"kind": "conflict"}
+        case Unknown(cause):
+            return {"kind": "unknown", "cause": describe_error(cause)}
+    assert_never(outcome)
+
+
+def unchecked_outcomes_are_type_errors(outcome: Outcome[object]) -> None:
+    """Mypy fails if a comment below has no error to ignore."""
+    print(outcome.value)  # type: ignore[union-attr]
+    if not isinstance(outcome, Committed):
+        print(outcome.code)  # type: ignore[union-attr]
+
+
+def perform(client: Client, name: str, *args: Any) -> object:
+    match name, args:
+        case "new_key", ():
+            return pennyrail.new_key()
+        case "key_for", (order, created):
+            return pennyrail.key_for(order, datetime.fromisoformat(created))
+        case "entries", (account, page_size, *times):
+            period = dict(zip(["since", "until"], map(datetime.fromisoformat, times)))
+            result = client.entries(account, page_size=page_size, **period)
+        case _:
+            result = getattr(client, name)(*args)
+    if isinstance(result, Committed | Rejected | Conflict | Unknown):
+        return describe(result)
+    return list(result) if isinstance(result, Iterator) else result
+
+
+def main() -> None:
+    settings = json.loads(sys.argv[1])
+    client = Client(settings["nodes"], settings["token"], timeout=settings["timeout_ms"] / 1000)
+
+    def attempt(call: list[Any]) -> object:
+        try:
+            return perform(client, *call)
+        except (NoAnswer, Refused) as error:
+            return {"error": describe_error(error)}
+
+    with client, ThreadPoolExecutor(32) as threads:
+        for line in sys.stdin:
+            print(json.dumps(list(threads.map(attempt, json.loads(line)))), flush=True)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,104 @@
+/** The calls that a wallet makes. */
+
+import { NoAnswer, Refused } from "./errors.js";
+import type * as models from "./models.js";
+import type { Outcome } from "./outcomes.js";
+import { type Options, Transport } from "./transport.js";
+
+export interface EntriesOptions {
+  /** The earliest time, inclusive. */
+  since?: Date;
+  /** The latest time, exclusive. */
+  until?: Date;
+  /** How many entries one request asks for. The default is 100. */
+  pageSize?: number;
+}
+
+/** A handle to a cluster. Each call goes first to the node that last answered, and then to the others in turn. */
+export class Client {
+  readonly #transport: Transport;
+
+  constructor(nodes: readonly string[], token: string, options: Options = {}) {
+    this.#transport = new Transport(nodes, token, options);
+  }
+
+  /** Pays, at most once for this payer and key, however often it is called. */
+  transfer(key: string, transfer: models.NewTransfer): Promise<Outcome<models.Transfer>> {
+    return this.#once("/v1/transfers", key, transfer);
+  }
+
+  /** What became of a key. Null is not final: an attempt may still be on its way. */
+  lookUp(payer: string, key: string): Promise<models.PastTransfer | null> {
+    return this.#find(path("accounts", payer, "transfers", key), "transfer_not_found");
+  }
+
+  /** A linearizable read. Null if there is no such account. */
+  account(id: string): Promise<models.Account | null> {
+    return this.#find(path("accounts", id), "account_not_found");
+  }
+
+  /** Opens an empty account, unless it exists with this currency. */
+  openAccount(id: string, currency: string): Promise<models.Account> {
+    return this.#call("PUT", path("accounts", id), { currency });
+  }
+
+  /** An account's entries, newest first. It reads pages as needed. */
+  async *entries(account: string, { since, until, pageSize = 100 }: EntriesOptions = {}): AsyncGenerator<models.Entry> {
+    const query = new URLSearchParams({ limit: String(pageSize) });
+    if (since) query.set("since", since.toISOString());
+    if (until) query.set("until", until.toISOString());
+    for (;;) {
+      const page = await this.#call<models.Statement>("GET", `${path("accounts", account, "entries")}?${query}`);
+      yield* page.entries;
+      if (!page.next) return;
+      query.set("cursor", page.next);
+    }
+  }
+
+  /** Creates a currency, unless it exists with this supply. */
+  createCurrency(code: string, supply: number): Promise<models.Currency> {
+    return this.#call("PUT", path("currencies", code), { supply });
+  }
+
+  /** Makes a token. If an answer is lost, the retry makes a second, and nobody has the secret of the first. */
+  createToken(token: models.NewToken): Promise<models.TokenChange> {
+    return this.#call("POST", "/v1/tokens", token);
+  }
+
+  /** Revokes the token with this id, for good. */
+  revokeToken(id: string): Promise<models.TokenChange> {
+    return this.#call("DELETE", path("tokens", id));
+  }
+
+  async #call<T>(method: string, path: string, body?: object): Promise<T> {
+    return (await this.#transport.send<T>(method, path, body)).body;
+  }
+
+  async #find<T>(path: string, missing: models.Code): Promise<T | null> {
+    try {
+      return await this.#call<T>("GET", path);
+    } catch (error) {
+      if (error instanceof Refused && error.code === missing) return null;
+      throw error;
+    }
+  }
+
+  /** Only a success or a 422 is final. Any other error may have followed an attempt that was paid. */
+  async #once<T>(path: string, key: string, body: object): Promise<Outcome<T>> {
+    try {
+      const answer = await this.#transport.send<T>("POST", path, body, key);
+      return { kind: "committed", value: answer.body, replayed: answer.replayed };
+    } catch (error) {
+      if (error instanceof NoAnswer) return { kind: "unknown", cause: error };
+      if (!(error instanceof Refused)) throw error;
+      const { code, problem, replayed } = error;
+      if (problem.status !== 422) return { kind: "unknown", cause: error };
+      if (code === "idempotency_conflict") return { kind: "conflict", problem };
+      return { kind: "rejected", code: code as models.RejectionCode, problem, replayed };
+    }
+  }
+}
+
+function path(...segments: string[]): string {
+  return `/v1/${segments.map(encodeURIComponent).join("/")}`;
+}

@@ -1,0 +1,22 @@
+/** How a call can fail. A call that takes a key returns these inside `Unknown`, and every other call throws them. */
+
+import type { Code, Problem } from "./models.js";
+
+/** A node answered with a problem that waiting will not mend. It says nothing about earlier attempts. */
+export class Refused extends Error {
+  override readonly name = "Refused";
+  readonly code: Code;
+
+  constructor(
+    readonly problem: Problem,
+    readonly replayed = false,
+  ) {
+    super(`${problem.code}: ${problem.detail}`);
+    this.code = problem.code;
+  }
+}
+
+/** No node could answer before the deadline. The call may have taken effect, and it is safe to repeat. */
+export class NoAnswer extends Error {
+  override readonly name = "NoAnswer";
+}

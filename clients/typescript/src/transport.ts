@@ -1,0 +1,124 @@
+/**
+ * Sends a request to one node after another, until one of them answers it.
+ *
+ * Invariant: every attempt has the same key and the same bytes, and only what has the ledger's own form counts as an
+ * answer. So a proxy's error page is never taken for a rejection.
+ */
+
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { NoAnswer, Refused } from "./errors.js";
+import type { Problem } from "./models.js";
+
+/** The statuses after which another node, or the same one later, may answer differently. */
+const TRANSIENT = [408, 429, 503];
+
+/** The bounds of the exponential backoff between rounds over the nodes. */
+const MIN_BACKOFF_MS = 50;
+const MAX_BACKOFF_MS = 2_000;
+
+/** The longest that a timer can wait. A longer one would fire at once. */
+const MAX_TIMER_MS = 2 ** 31 - 1;
+
+export interface Options {
+  /** For how long a call is retried. The default is 10,000. */
+  timeoutMs?: number;
+  /** How long a node is given at first, before the next is asked. The default is 2,000. */
+  attemptTimeoutMs?: number;
+}
+
+export interface Answer<T> {
+  body: T;
+  replayed: boolean;
+}
+
+interface Failure {
+  reason: string;
+  retryAfterMs: number;
+}
+
+export class Transport {
+  readonly #nodes: string[];
+  readonly #token: string;
+  readonly #timeoutMs: number;
+  readonly #attemptTimeoutMs: number;
+  #preferred = 0;
+
+  constructor(nodes: readonly string[], token: string, { timeoutMs = 10_000, attemptTimeoutMs = 2_000 }: Options) {
+    if (nodes.length === 0 || !nodes.every((node) => /^https?:\/\//.test(node))) {
+      throw new TypeError("give a list of one or more nodes, each like http://127.0.0.1:7101");
+    }
+    this.#nodes = nodes.map((node) => node.replace(/\/+$/, ""));
+    this.#token = token.trim();
+    this.#timeoutMs = timeoutMs;
+    this.#attemptTimeoutMs = attemptTimeoutMs;
+  }
+
+  /** Returns a success, or throws `Refused` or `NoAnswer`. */
+  async send<T>(method: string, path: string, body?: object, key?: string): Promise<Answer<T>> {
+    const headers = new Headers({ Authorization: `Bearer ${this.#token}`, "Content-Type": "application/json" });
+    if (key !== undefined) headers.set("Idempotency-Key", key);
+    const request: RequestInit = { method, headers, body: JSON.stringify(body), redirect: "error" };
+
+    const deadline = performance.now() + this.#timeoutMs;
+    let attemptTimeoutMs = this.#attemptTimeoutMs;
+    let backoffMs = MIN_BACKOFF_MS;
+    let reason = "no node was asked";
+    for (;;) {
+      const first = this.#preferred;
+      let retryAfterMs = 0;
+      for (let step = 0; step < this.#nodes.length; step++) {
+        const leftMs = deadline - performance.now();
+        if (leftMs <= 0) throw new NoAnswer(`no answer in ${this.#timeoutMs} ms; ${reason}`);
+        const index = (first + step) % this.#nodes.length;
+        const signal = AbortSignal.timeout(Math.ceil(Math.min(attemptTimeoutMs, leftMs, MAX_TIMER_MS)));
+        const result = await attempt<T>(this.#nodes[index] + path, { ...request, signal }, key);
+        if ("reason" in result) {
+          reason = `${this.#nodes[index]}: ${result.reason}`;
+          retryAfterMs = Math.max(retryAfterMs, result.retryAfterMs);
+          continue;
+        }
+        this.#preferred = index;
+        if (result instanceof Refused) throw result;
+        return result;
+      }
+      const pauseMs = retryAfterMs + Math.random() * backoffMs;
+      await sleep(Math.max(0, Math.min(pauseMs, Math.ceil(deadline - performance.now()) + 1)));
+      backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);
+      // If every node was too slow, the request itself may need longer.
+      attemptTimeoutMs *= 2;
+    }
+  }
+}
+
+async function attempt<T>(url: string, request: RequestInit, key?: string): Promise<Answer<T> | Refused | Failure> {
+  let response: Response;
+  let body: unknown;
+  try {
+    response = await fetch(url, request);
+    body = response.status === 204 ? {} : await response.json();
+  } catch (error) {
+    // The message of a network error is only "fetch failed", and its cause says why.
+    return { reason: String((error as Error).cause ?? error), retryAfterMs: 0 };
+  }
+
+  const replayed = response.headers.get("Idempotent-Replayed") === "true";
+  if (isObject(body) && response.ok && (key === undefined || body.id === key.toLowerCase())) {
+    return { body: body as T, replayed };
+  }
+  if (response.ok || !isProblem(body, response.status)) {
+    return { reason: `a ${response.status} that is not the ledger's`, retryAfterMs: 0 };
+  }
+  if (TRANSIENT.includes(response.status)) {
+    return { reason: body.detail, retryAfterMs: 1_000 * (Number(response.headers.get("Retry-After")) || 0) };
+  }
+  return new Refused(body, replayed);
+}
+
+function isObject(body: unknown): body is Record<string, unknown> {
+  return typeof body === "object" && body !== null && !Array.isArray(body);
+}
+
+function isProblem(body: unknown, status: number): body is Problem {
+  return isObject(body) && body.status === status && typeof body.code === "string" && typeof body.detail === "string";
+}

@@ -1,0 +1,65 @@
+/**
+ * Makes the calls that `crates/pennyrail/tests/clients/packages` asks for, with the installed package.
+ *
+ * The argument is the client's settings. Each line of input is a list of calls, which are made at once, and each line
+ * of output is the list of their results. The Python package has a driver that speaks the same JSON.
+ */
+
+import { createInterface } from "node:readline";
+
+import { Client, NoAnswer, type Outcome, Refused, keyFor, newKey } from "pennyrail";
+
+const settings = JSON.parse(process.argv[2]);
+const client = new Client(settings.nodes, settings.token, { timeoutMs: settings.timeout_ms });
+
+function describeError(error: NoAnswer | Refused): string {
+  return error instanceof Refused ? error.code : "no_answer";
+}
+
+function describe(outcome: Outcome<unknown>): object {
+  switch (outcome.kind) {
+    case "committed":
+      return outcome;
+    case "rejected":
+      return { kind: outcome.kind, code: outcome.code, replayed: outcome.replayed };
+    case "conflict":
+      return { kind: outcome.kind };
+    case "unknown":
+      return { kind: outcome.kind, cause: describeError(outcome.cause) };
+  }
+}
+
+export function uncheckedOutcomesAreTypeErrors(outcome: Outcome<unknown>) {
+  // @ts-expect-error: it may not be committed.
+  console.log(outcome.value);
+  // @ts-expect-error: what is not committed need not be rejected.
+  if (outcome.kind !== "committed") console.log(outcome.code);
+}
+
+async function perform(name: string, args: any[]): Promise<unknown> {
+  if (name === "new_key") return newKey();
+  if (name === "key_for") return keyFor(args[0], new Date(args[1]));
+  if (name === "entries") {
+    const [account, pageSize, ...times] = args;
+    const [since, until] = times.map((time) => new Date(time));
+    const entries = [];
+    for await (const entry of client.entries(account, { pageSize, since, until })) entries.push(entry);
+    return entries;
+  }
+  const method = name.replace(/_(.)/g, (_, letter) => letter.toUpperCase());
+  const result = await (client as any)[method](...args);
+  return result?.kind ? describe(result) : result;
+}
+
+async function attempt([name, ...args]: [string, ...unknown[]]): Promise<unknown> {
+  try {
+    return await perform(name, args);
+  } catch (error) {
+    if (error instanceof NoAnswer || error instanceof Refused) return { error: describeError(error) };
+    throw error;
+  }
+}
+
+for await (const line of createInterface({ input: process.stdin })) {
+  console.log(JSON.stringify(await Promise.all(JSON.parse(line).map(attempt))));
+}

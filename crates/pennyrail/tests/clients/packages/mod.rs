@@ -1,0 +1,204 @@
+//! The Python and TypeScript packages, built and installed as a user would. Both must pass the same tests.
+
+pub mod driver;
+
+use std::{process::Command, time::Duration};
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use self::driver::{Driver, Language};
+use crate::{
+    proxy::{MALFORMED, Reply, UNAVAILABLE, proxy},
+    up::{NODES, PROGRAM, Up, eventually, new_key},
+};
+
+/// Generous, for calls that must get an answer.
+const LONG: Duration = Duration::from_secs(60);
+/// For calls that cannot get one.
+const SHORT: Duration = Duration::from_millis(500);
+
+macro_rules! in_each_language {
+    ($($test:ident),* $(,)?) => {$(
+        mod $test {
+            #[test]
+            #[ignore = "needs Python and Node.js"]
+            fn python() {
+                super::$test(super::Language::Python);
+            }
+
+            #[test]
+            #[ignore = "needs Python and Node.js"]
+            fn typescript() {
+                super::$test(super::Language::TypeScript);
+            }
+        }
+    )*};
+}
+
+in_each_language![
+    keys_are_those_of_the_rust_library,
+    every_call_reaches_the_ledger,
+    spoiled_answers_are_never_taken_for_rejections,
+    the_books_balance_when_the_node_in_use_dies,
+];
+
+#[test]
+#[ignore = "needs Python, Node.js and jq"]
+fn the_generated_models_are_current() {
+    // It shares its tools with the build, so it must not run at the same time.
+    driver::wait_for_build();
+    let mut generate = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients/generate"));
+    assert!(generate.arg("--check").env("PENNYRAIL", PROGRAM).status().unwrap().success());
+}
+
+fn pay(key: &str, from: u64, to: u64, amount: u64) -> Value {
+    json!(["transfer", key, { "from": from.to_string(), "to": to.to_string(), "amount": amount }])
+}
+
+fn all_nodes(up: &Up) -> [&str; NODES] {
+    std::array::from_fn(|node| up.url(node))
+}
+
+fn rejected(code: &str, replayed: bool) -> Value {
+    json!({ "kind": "rejected", "code": code, "replayed": replayed })
+}
+
+fn unknown(cause: &str) -> Value {
+    json!({ "kind": "unknown", "cause": cause })
+}
+
+#[track_caller]
+fn committed(outcome: Value) -> Value {
+    assert_eq!(outcome["kind"], "committed", "{outcome}");
+    outcome["value"].clone()
+}
+
+fn keys_are_those_of_the_rust_library(language: Language) {
+    let mut package = Driver::start(language, &["http://127.0.0.1:1"], "", SHORT);
+    for order in ["", "order-17", "Fahrschein-ü-🚋"] {
+        let created = humantime::parse_rfc3339("2026-01-01T00:00:01.001999Z").unwrap();
+        let key = package.call(json!(["key_for", order, "2026-01-01T02:00:01.001999+02:00"]));
+        assert_eq!(key, client::transfer_id_for(order, created).to_string());
+    }
+
+    let before = client::new_transfer_id().date();
+    let [first, second] =
+        [(); 2].map(|()| package.call(json!(["new_key"])).as_str().unwrap().parse::<client::TransferId>().unwrap());
+    assert!(before <= first.date() && second.date() <= client::new_transfer_id().date());
+    assert_ne!(u128::from(first) as u64, u128::from(second) as u64);
+}
+
+fn every_call_reaches_the_ledger(language: Language) {
+    let up = Up::start(2);
+    let mut package = Driver::start(language, &all_nodes(&up), &up.token, LONG);
+    let reserve = package.call(json!(["create_currency", "PNY", 1000]))["reserve"].clone();
+    for id in ["1", "2"] {
+        assert_eq!(package.call(json!(["account", id])), Value::Null);
+        assert_eq!(package.call(json!(["open_account", id, "PNY"]))["balance"], 0);
+    }
+    assert_eq!(package.call(json!(["open_account", "3", "EUR"])), json!({ "error": "unknown_currency" }));
+    assert_eq!(package.call(json!(["account", "1/entries"])), json!({ "error": "invalid_request" }));
+
+    let too_early = new_key();
+    assert_eq!(package.call(pay(&too_early, 1, 2, 10)), rejected("insufficient_funds", false));
+    committed(package.call(json!(["transfer", new_key(), { "from": reserve, "to": "1", "amount": 100 }])));
+    eventually("the top-up has arrived", || (up.balance(1) == 100).then_some(()));
+    assert_eq!(package.call(pay(&too_early, 1, 2, 10)), rejected("insufficient_funds", true));
+
+    let key = new_key();
+    assert_eq!(package.call(json!(["look_up", "1", key])), Value::Null);
+    assert_eq!(committed(package.call(pay(&key.to_uppercase(), 1, 2, 10)))["balance"], 90);
+    assert_eq!(package.call(pay(&key, 1, 2, 11)), json!({ "kind": "conflict" }));
+    assert_eq!(package.call(json!(["look_up", "1", key]))["amount"], 10);
+
+    committed(package.call(pay(&new_key(), 1, 2, 20)));
+    let entries = package.call(json!(["entries", "1", 2]));
+    assert_eq!(Vec::from_iter(entries.as_array().unwrap().iter().map(|entry| &entry["amount"])), [-20, -10, 100]);
+
+    // The key has paid, so a refusal of its retry must not look like a rejection.
+    let token = package.call(json!(["create_token", { "name": "till", "scopes": ["pay"] }]));
+    let mut till = Driver::start(language, &all_nodes(&up), token["token"].as_str().unwrap(), LONG);
+    assert_eq!(till.call(pay(&key, 1, 2, 10))["replayed"], true);
+    assert_eq!(package.call(json!(["revoke_token", token["id"]]))["revoked"], true);
+    assert_eq!(till.call(pay(&key, 1, 2, 10)), unknown("unauthorized"));
+}
+
+/// In every case the ledger pays, and the answer is spoiled on its way back.
+fn spoiled_answers_are_never_taken_for_rejections(language: Language) {
+    let up = Up::with_accounts(2, 2);
+    let mut balance = 100;
+    for reply in [
+        Reply::Lost,
+        Reply::Withheld,
+        Reply::Truncated,
+        UNAVAILABLE,
+        Reply::Forged(429, r#"{"status": 429, "code": "over_limit", "detail": "too fast"}"#),
+        Reply::Forged(502, "<h1>Bad Gateway</h1>"),
+        Reply::Forged(422, r#"{"message": "a proxy's own error"}"#),
+        Reply::Forged(201, r#"{"id": "019b76da-a800-7dd0-9bde-2f27314e02e2", "status": "settled"}"#),
+    ] {
+        let (key, spoiler) = (new_key(), proxy(up.url(0), move |_| reply));
+        assert_eq!(
+            Driver::start(language, &[&spoiler], &up.token, SHORT).call(pay(&key, 1, 2, 1)),
+            unknown("no_answer")
+        );
+
+        let outcome = Driver::start(language, &[&spoiler, up.url(1)], &up.token, LONG).call(pay(&key, 1, 2, 1));
+        balance -= 1;
+        assert_eq!(outcome["replayed"], true, "{outcome}");
+        assert_eq!(committed(outcome)["balance"], balance);
+    }
+
+    // With no other node to ask, it goes back to the same one.
+    let mut replies = [Reply::Lost, UNAVAILABLE].into_iter();
+    let recovering = proxy(up.url(0), move |_| replies.next().unwrap_or(Reply::Faithful));
+    let outcome = Driver::start(language, &[&recovering], &up.token, LONG).call(pay(&new_key(), 1, 2, 1));
+    balance -= 1;
+    assert_eq!(committed(outcome)["balance"], balance);
+
+    let mut misled = Driver::start(language, &[&proxy(up.url(0), |_| MALFORMED)], &up.token, LONG);
+    assert_eq!(misled.call(pay(&new_key(), 1, 2, 1)), unknown("invalid_request"));
+    assert_eq!(up.balance(1), balance - 1);
+}
+
+fn the_books_balance_when_the_node_in_use_dies(language: Language) {
+    const ACCOUNTS: u64 = 20;
+    let up = Up::with_accounts(4, ACCOUNTS);
+    let mut package = Driver::start(language, &all_nodes(&up), &up.token, LONG);
+    let mut books = [100; ACCOUNTS as usize + 1];
+    for round in 0..3 {
+        let plan = Vec::from_iter((0..200).map(|_| {
+            let from = rand::random_range(0..ACCOUNTS);
+            (from + 1, (from + rand::random_range(1..ACCOUNTS)) % ACCOUNTS + 1, rand::random_range(1..60))
+        }));
+        let calls = Vec::from_iter(plan.iter().map(|&(from, to, amount)| pay(&new_key(), from, to, amount)));
+        package.begin(&calls);
+        if round == 1 {
+            // The first node is the one in use. It dies once the round's payments have begun to arrive.
+            let first = format!("/v1/accounts/{}/transfers/{}", plan[0].0, calls[0][1].as_str().unwrap());
+            eventually("the round has begun", || (up.get(&first).status == 200).then_some(()));
+            up.signal(0, Signal::KILL);
+        }
+        for (&(from, to, amount), outcome) in plan.iter().zip(package.finish()) {
+            if outcome["code"] != "insufficient_funds" {
+                committed(outcome);
+                books[from as usize] -= amount as i64;
+                books[to as usize] += amount as i64;
+            }
+        }
+    }
+    let mut balance = |account: u64| package.call(json!(["account", account.to_string()]))["balance"].clone();
+    for account in 1..=ACCOUNTS {
+        eventually("the ledger agrees with the books", || (balance(account) == books[account as usize]).then_some(()));
+    }
+
+    // With no majority there is no outcome. Once there is one again, the same key pays once.
+    let richest = (1..=ACCOUNTS).max_by_key(|&account| books[account as usize]).unwrap();
+    let payment = pay(&new_key(), richest, richest % ACCOUNTS + 1, 1);
+    up.signal(1, Signal::STOP);
+    let outcome = Driver::start(language, &[up.url(0), up.url(2)], &up.token, SHORT).call(payment.clone());
+    up.signal(1, Signal::CONT);
+    assert_eq!(outcome, unknown("no_answer"));
+    assert_eq!(committed(package.call(payment))["balance"], books[richest as usize] - 1);
+}
