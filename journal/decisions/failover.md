@@ -84,7 +84,23 @@ After those fixes, the longest wait in the 25,000 such seeds of 9,300,000..9,450
 
 Pauses meet their 300 ms. **All nine kills miss their 150**, and take as long as a pause, which fits the guess that a large process's sockets close too late to help. The others' p99 doubled in 3 cases of 18.
 
-## Not mended: two seeds in half a million
+## Two seeds in half a million
 
 Of the 501,600 fresh seeds from 30,000,000 on `b54871f`, two failed. In 30132336 a read took 1.08 s, and in 30363318 1.05 s, where 1 s is promised. Neither gave a wrong answer.
-We have not found their causes, so the class that 6377769 stood for is rarer, and not gone.
+
+We took them for more of 6377769's class, and were wrong: the shard had no leader for a whole second. In both, the four followers of five replicas split the vote two against two,
+waited out an election timeout, split it again, and then waited a timeout that had doubled. After seed 7103672 we had made a tie rarer, but only between two replicas. With five, the
+better candidate's silence does not stop the other, which gets its pre-votes elsewhere.
+
+The seeds' own tail did not show this. In 12,000 seeds with one fault at a time the longest wait was 623 ms, before the fix and after it, and those that we traced were slow disks and
+callers cut off from a leader. So `crates/sim/tests/elections.rs` strikes a leader 100,000 times, and times only the election. It found a second way to meet the timeout. A follower that campaigned
+just before the leader's last entry came was refused, asked again, and lost, because Raft counts only each voter's first answer.
+
+| of 25,000 each, those that waited for a timeout (and the longest, in ms) | 3 replicas, killed | 3, paused | 5, killed | 5, paused |
+| --- | --- | --- | --- | --- |
+| before | 445 (647) | 0 (259) | 135 (352) | 8 (554) |
+| the better of two candidates campaigns again after 30 ms | 445 (399) | 0 (259) | 0 (93) | 0 (264) |
+| **that, and each follower has a second turn** | 0 (100) | 0 (259) | 0 (93) | 0 (264) |
+
+We chose to make a split vote cheap, and not rarer still. The rival was that a replica gives up its own campaign when it grants a pre-vote. It was not built: it leaves a window as long as a sync, and
+on a link that is slower than the followers' turns each could make the other give up for ever.

@@ -545,6 +545,13 @@ Each has a test that failed first.
 - **Cause:** they began to campaign in the same tick, and each granted the other's pre-vote. Then they drew the same timeout.
 - **Fix:** for the first 30 ms of its campaign, the lower id ignores a pre-vote for a log like its own (`bd59298`).
 
+## Four followers split the vote twice
+
+- **Symptom:** reads waited 1.05 and 1.08 s, which broke promise 8.
+- **Found:** by the simulator, seeds 30132336 and 30363318. The scripts `failover/split-vote` and `failover/first-campaigns-fail` fail without the fixes.
+- **Cause:** with five replicas two candidates can both win their pre-votes. Each split vote cost an election timeout, and the second had doubled.
+- **Fix:** the better candidate [campaigns again at once](../decisions/failover.md#two-seeds-in-half-a-million), and each follower has a second turn.
+
 ## A lightly loaded shard never split, once one account had been hot
 
 - **Symptom:** 64 shards stayed at 50 a second each, under a threshold of 35.

@@ -5,6 +5,7 @@ three faults, each within a millisecond or two of a seal, a vote or a sync.
 
 ```sh
 cargo run --release -p sim -- seeds 0..100000   # totals, rare paths, longest waits
+cargo run --release -p sim -- seeds 0..3000 --faults single    # only those with one fault at a time, for their tail
 cargo run --release -p sim -- seeds 0..3000 --faults lasting   # one fault that is not healed
 cargo run --release -p sim -- seeds 0..3000 --faults volumes   # late mounts, and disks that move between machines
 cargo run --release -p sim -- trace 57          # one seed; --messages for every packet

@@ -740,3 +740,7 @@ These have not yet been checked by somebody else.
 | The end of a run thaws every account before it checks that all can pay. | A frozen account rightly cannot. |
 | `Applied::Opened` no longer holds the account, so two tests of `ledger` read it from the shard. | Only tests used it, and the larger `Account` would have made every payment's result larger. They assert the same values. |
 | The pinned digest of a shard has changed, and the version of the disk with it. | A copy has a new kind of change, which renumbers the others. |
+## Seeds draw `direct_nodes`
+
+A third of the seeds now run with the default, in which their few nodes never forward, as [a check asked](#the-check-of-the-witnesss-tests-and-the-overlays). The rest have 0, as all had.
+The new draw gives every seed another course. No limit changed.

@@ -2,11 +2,12 @@
 
 use std::{
     cell::Cell,
+    cmp::Reverse,
     ops::Range,
     panic,
     process::ExitCode,
     sync::atomic::{AtomicU64, Ordering},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use clap::Parser;
@@ -15,7 +16,7 @@ use sim::{
     Path,
     seeded::{self, Delay, Faults, Report},
 };
-use strum::IntoEnumIterator;
+use strum::{EnumCount, IntoEnumIterator};
 
 #[derive(Parser)]
 enum Command {
@@ -74,13 +75,13 @@ fn run(faults: Faults, seed: u64, verbosity: u8) -> Option<Report> {
 
 fn run_range(faults: Faults, seeds: Range<u64>, most_failures: u64) -> bool {
     let (start, failures) = (Instant::now(), AtomicU64::new(0));
-    let reports: Vec<Report> = seeds
+    let (seeds, reports): (Vec<u64>, Vec<Report>) = seeds
         .take_while(|_| failures.load(Ordering::Relaxed) < most_failures)
         .par_bridge()
         .filter_map(|seed| {
             let report = run(faults, seed, 0);
             failures.fetch_add(report.is_none().into(), Ordering::Relaxed);
-            report
+            Some((seed, report?))
         })
         .collect();
 
@@ -90,12 +91,7 @@ fn run_range(faults: Faults, seeds: Range<u64>, most_failures: u64) -> bool {
         let (times, seeds) = (sum(&|it| it.coverage[path]), sum(&|it| it.coverage[path].min(1)));
         println!("{:<24}{times:>12}{seeds:>12}", format!("{path:?}"));
     }
-    let timely: Vec<_> = reports.iter().filter_map(|report| report.longest_waits).collect();
-    println!("\nthe longest waits, in the {} seeds with one fault at a time", timely.len());
-    for delay in Delay::iter() {
-        let longest = timely.iter().map(|waits| waits[delay as usize]).max().unwrap_or_default();
-        println!("{:<24}{:>9} ms, of {:?}", format!("{delay:?}"), longest.as_millis(), delay.limit());
-    }
+    print_waits(seeds.iter().zip(&reports).filter_map(|(&seed, report)| Some((seed, report.longest_waits?))).collect());
     let failures = failures.into_inner();
     println!(
         "\n{} seeds passed and {failures} failed, in {:.0?}: {} finished handoffs, {} calls, {} faults, {} s simulated",
@@ -108,6 +104,23 @@ fn run_range(faults: Faults, seeds: Range<u64>, most_failures: u64) -> bool {
     );
 
     failures == 0
+}
+
+/// The tail shows how near the promises are to breaking, and its seeds are the ones to trace.
+fn print_waits(mut timely: Vec<(u64, [Duration; Delay::COUNT])>) {
+    if timely.is_empty() {
+        return;
+    }
+    println!("\neach seed's longest wait in ms, in the {} seeds with one fault at a time", timely.len());
+    println!("{:<12}{:>8}{:>8}{:>8}{:>8}   the longest, with their seeds", "", "limit", "p50", "p99", "p99.9");
+    for delay in Delay::iter() {
+        timely.sort_by_key(|(_, waits)| Reverse(waits[delay as usize]));
+        let ms = |rank: usize| timely[rank].1[delay as usize].as_millis();
+        let [p50, p99, p999] = [2, 100, 1000].map(|one_in| ms(timely.len() / one_in));
+        let longest = Vec::from_iter((0..timely.len().min(5)).map(|rank| format!("{} ({})", ms(rank), timely[rank].0)));
+        let (name, limit) = (format!("{delay:?}"), delay.limit().as_millis());
+        println!("{name:<12}{limit:>8}{p50:>8}{p99:>8}{p999:>8}   {}", longest.join(", "));
+    }
 }
 
 fn parse_range(text: &str) -> Result<Range<u64>, &'static str> {

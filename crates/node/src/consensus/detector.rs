@@ -6,7 +6,7 @@
 //! A follower gives up when its connection to the leader breaks, or when the leader has been silent for much longer than
 //! it lately ever was. So a busy link between quiet machines is judged quickly, and an idle or jittery one slowly.
 
-use std::time::Duration;
+use std::{cmp::Reverse, time::Duration};
 
 use raft::{
     INVALID_ID, StateRole,
@@ -32,8 +32,10 @@ pub(super) struct Detector {
     longest_gap: Duration,
     /// A pre-vote request that came while this replica still trusted its leader, and when. It is answered if that changes.
     early_request: Option<(Message, Duration)>,
-    /// Ticks until this replica campaigns, once it has given up on the leader of this term.
+    /// Ticks until this replica campaigns, once it has given up on this term's leader, or on this term's election.
     countdown: Option<(usize, u64)>,
+    /// The last term in which this replica was a candidate beside a better one.
+    outranked_in: u64,
     /// Whether this node is known to be slow, and so would make a poor leader.
     is_slow: bool,
 }
@@ -45,6 +47,7 @@ impl Detector {
             longest_gap: max_silence(env) / GAP_MULTIPLE as u32,
             early_request: None,
             countdown: None,
+            outranked_in: 0,
             is_slow: false,
         }
     }
@@ -86,6 +89,7 @@ impl Consensus {
                 self.detector.early_request = Some((message.clone(), env.now));
             }
             MessageType::MsgRequestPreVote => self.make_way_for(message),
+            MessageType::MsgRequestVote => self.prepare_runoff(message),
             _ => {}
         }
     }
@@ -130,12 +134,34 @@ impl Consensus {
         }
     }
 
+    /// Two candidates in one term may split the vote. Each sees the other's request, so both know it at once, and agree
+    /// which is better: the one with the longer log, or else the lower id. That one campaigns again if the votes, when they
+    /// are due, have made no leader. The others keep their election timeouts, so it then has no rival.
+    fn prepare_runoff(&mut self, rival: &Message) {
+        let (raft, detector) = (&self.raw.raft, &mut self.detector);
+        if raft.state != StateRole::Candidate || rival.term != raft.term || !self.vouching.is_vouched() {
+            return;
+        }
+        let own_rank = (raft.raft_log.last_term(), raft.raft_log.last_index(), Reverse(raft.id));
+        if (rival.log_term, rival.index, Reverse(rival.from)) > own_rank {
+            detector.outranked_in = raft.term;
+        }
+        // The votes need about as long again as the rival's request took.
+        let ticks = raft.election_elapsed + STAGGER_TICKS;
+        detector.countdown = (detector.outranked_in != raft.term).then_some((ticks, raft.term));
+    }
+
+    /// A follower gets a second turn once the others have had theirs. Raft counts only each voter's first answer, and that
+    /// may be a refusal of an earlier request, made before the leader's last entries came.
     pub(super) fn campaign_if_due(&mut self, env: &Env) -> bool {
         let Some((_, term)) = self.detector.countdown.take_if(|(ticks, _)| *ticks == 0) else { return false };
         let raft = &mut self.raw.raft;
-        let is_leaderless = raft.term == term && raft.leader_id == INVALID_ID && raft.state == StateRole::Follower;
+        let is_leaderless = raft.term == term && raft.leader_id == INVALID_ID;
         let is_due = is_leaderless && raft.promotable() && !env.disk_stall.must_go_silent();
         if is_due {
+            if raft.state == StateRole::Follower {
+                self.detector.countdown = Some((self.roster.voters.len() * STAGGER_TICKS, term));
+            }
             raft.election_elapsed = 0;
             self.campaign();
         }

@@ -49,6 +49,8 @@ trait Adversary {
 pub enum Faults {
     /// Many, each healed within seconds
     Passing,
+    /// One at a time, on a good network, as in a sixth of the `passing` seeds. Every call is owed the time promises
+    Single,
     /// One, which lasts until the end of the load
     Lasting,
     /// Volumes that are mounted late or move between machines, with crashes and rollbacks
@@ -61,7 +63,7 @@ pub enum Faults {
 pub fn run(faults: Faults, seed: u64, verbosity: u8) -> Result<Report, Failure> {
     let rng = &mut SmallRng::seed_from_u64(seed);
     let simulate = || match faults {
-        Faults::Passing | Faults::Volumes | Faults::Slow => simulate(faults, rng, verbosity),
+        Faults::Passing | Faults::Single | Faults::Volumes | Faults::Slow => simulate(faults, rng, verbosity),
         Faults::Lasting => lasting::simulate(rng, verbosity),
     };
     panic::catch_unwind(AssertUnwindSafe(simulate)).unwrap_or_else(|panic| {
@@ -71,7 +73,7 @@ pub fn run(faults: Faults, seed: u64, verbosity: u8) -> Result<Report, Failure> 
 }
 
 fn simulate(faults: Faults, rng: &mut SmallRng, verbosity: u8) -> Result<Report, Failure> {
-    let is_timely = matches!(faults, Faults::Passing) && rng.random_ratio(1, 6);
+    let is_timely = matches!(faults, Faults::Single) || matches!(faults, Faults::Passing) && rng.random_ratio(1, 6);
     let shape = if is_timely { shape::healthy(rng) } else { shape::any(rng) };
     let mut world = World::new(shape, rng.random(), verbosity)?;
     world.trace(|| format!("{:?}", world.shape()));

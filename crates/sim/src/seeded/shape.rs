@@ -21,7 +21,6 @@ pub fn any(rng: &mut SmallRng) -> Shape {
             open_requests: pick(rng, &[8, 32, 100_000, 100_000]),
             batch_commands: pick(rng, &[1, 3, 4096]),
             delivery_receipts: pick(rng, &[1, 3, 4096]),
-            direct_nodes: 0,
             outbox_receipts: pick(rng, &[4, 1_000_000, 1_000_000]),
             slice_records: pick(rng, &[2, 8, 32, 4096]),
             remembered_records: pick(rng, &[4, 64, 1 << 20]),
@@ -64,7 +63,8 @@ pub fn healthy(rng: &mut SmallRng) -> Shape {
             log_bytes: pick(rng, &[8 << 10, 32 << 10, 1 << 20]),
             replace_after: Duration::from_secs(pick(rng, &[2, 10])),
             retry_window: Duration::from_millis(pick(rng, &[30, 300, 3000, 12_000])),
-            direct_nodes: 0,
+            // With the default, so few nodes never forward for each other.
+            direct_nodes: pick(rng, &[0, 0, Limits::default().direct_nodes]),
             ..Limits::default()
         },
         sizes: Sizes { first_segment_bytes: 2 << 10, largest_segment_bytes: pick(rng, &[4 << 10, 32 << 10]) },
