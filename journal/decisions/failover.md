@@ -104,3 +104,5 @@ just before the leader's last entry came was refused, asked again, and lost, bec
 
 We chose to make a split vote cheap, and not rarer still. The rival was that a replica gives up its own campaign when it grants a pre-vote. It was not built: it leaves a window as long as a sync, and
 on a link that is slower than the followers' turns each could make the other give up for ever.
+
+The scripts for these found a third delay, in the caller. If its inquiry brought a later roster with the same dead leader, it forgot that the connection had broken, and waited out 120 ms of silence.

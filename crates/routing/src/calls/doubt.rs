@@ -156,6 +156,10 @@ impl<T> Calls<T> {
                 let mut call = self.take(id);
                 match call.follow(routes) {
                     true => self.send(now, routes, call),
+                    // The connection is still broken, and no answer can come on it.
+                    false if doubt.path == Path::Broken && call.is_asking(doubt.leader()) => {
+                        self.hung_up(now, routes, doubt.leader(), call)
+                    }
                     // The silence still stands, so the new route is asked about at once.
                     false => self.park(if call.attempt.is_some() { now } else { call.timer }, call),
                 }
