@@ -744,3 +744,11 @@ These have not yet been checked by somebody else.
 
 A third of the seeds now run with the default, in which their few nodes never forward, as [a check asked](#the-check-of-the-witnesss-tests-and-the-overlays). The rest have 0, as all had.
 The new draw gives every seed another course. No limit changed.
+
+## Statements between two times
+
+| change | why |
+| --- | --- |
+| Half of the simulator's statements have a period, and each run ends with six more. | They are new calls. Only a statement of all time still counts as a read of the balance, so the checker has half as many of those. Every page is still compared with the archive. Seeds no longer replay their earlier runs. |
+| The test of damage reads its fork with `ForkWith`. | The file has a new part, the filter of active accounts, and every byte must still be covered by some read. |
+| `fork-forgets-dates` quotes a longer piece of the same line. | The old piece now occurs twice. |

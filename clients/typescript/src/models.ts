@@ -193,7 +193,7 @@ export interface components {
          */
         Scope: "read" | "pay" | "reserve" | "freeze" | "admin";
         Statement: {
-            /** @description Newest first, with no gaps. */
+            /** @description Newest first. None is left out, except by `since` and `until`. */
             entries: components["schemas"]["Entry"][];
             /** @description The `cursor` for the older entries, or null if there are none. */
             next?: string | null;

@@ -64,8 +64,13 @@ async fn main() {
         println!(
             "{age} entries; a transfer takes {bytes} archived bytes, and {each:?} ns to pay, collect, mark, forget"
         );
-        ledger.read_statements("riders", 1..101, 5).await;
-        ledger.read_statements("the till", TILL..TILL + 1, 100).await;
+        let sampled = |share: usize| ledger.samples[ledger.samples.len() * share / 100].id.date();
+        for (when, period) in
+            [("", Period::ALL), (", 30% to 40% of its age", Period { since: sampled(30), until: sampled(40) })]
+        {
+            ledger.read_statements(&format!("riders{when}"), 1..101, period, 5).await;
+            ledger.read_statements(&format!("the till{when}"), TILL..TILL + 1, period, 100).await;
+        }
         ledger.look_up("ids of any age", 0).await;
         ledger.look_up("ids that were never used", 1).await;
     }
@@ -100,7 +105,7 @@ impl Ledger {
     async fn retire_history(&mut self) {
         let mut collecting = Collecting::default();
         self.timed(1, |ledger| while collecting.step(&ledger.shard, STEP) {});
-        let file = FileId(self.rng.random());
+        let file = FileId::new(Day::of(self.now), self.rng.random());
         self.bytes += self.archive.write(file, collecting.contents).await.unwrap();
         for step in collecting.steps {
             self.timed(2, |ledger| ledger.apply(Command::Archived(file, step)));
@@ -115,13 +120,13 @@ impl Ledger {
         self.now.0 += 1;
     }
 
-    async fn read_statements(&self, who: &str, accounts: std::ops::Range<u64>, pages: usize) {
+    async fn read_statements(&self, who: &str, accounts: std::ops::Range<u64>, period: Period, pages: usize) {
         let (mut latencies, mut most_reads) = (Vec::new(), 0);
         for account in accounts.map(account) {
             let mut from = None;
             for _ in 0..pages {
                 let start = Instant::now();
-                let (found, reads) = self.find(Query::Statement { account, limit: 20, from }).await;
+                let (found, reads) = self.find(Query::Statement { account, period, limit: 20, from }).await;
                 let QueryResult::Statement(Some(page)) = found else { panic!("{found:?}") };
                 latencies.push(start.elapsed());
                 (most_reads, from) = (reads.max(most_reads), page.next);

@@ -78,7 +78,7 @@ pub fn properties() -> WriterProperties {
         .set_encoding(Encoding::PLAIN)
         .set_statistics_enabled(EnabledStatistics::None)
         .set_offset_index_disabled(true)
-        // Lets a query for one day skip the files of the others.
+        // Lets a query for part of a day skip the files of the rest.
         .set_column_statistics_enabled("time".into(), EnabledStatistics::Chunk);
     for few_values in ["kind", "currency", "receipt_stream", "previous_file"] {
         properties = properties.set_column_dictionary_enabled(few_values.into(), true);
@@ -255,6 +255,9 @@ pub fn read(group: &RowGroup, account: AccountId, which: Rows) -> Result<Vec<Row
         Rows::Outcome(wanted) => reader(TRANSFER, own).narrow(Reader::ids, |id| id == u128::from(wanted))?,
         Rows::Entries(first, last) => reader(SEQUENCE, own)
             .narrow(Reader::numbers, |sequence| sequence.is_some_and(|it| (first..=last).contains(&it)))?,
+        Rows::Newest(_, last) => {
+            reader(SEQUENCE, own).narrow(Reader::numbers, |sequence| sequence.is_some_and(|it| it <= last))?
+        }
     };
     let mut rows = near.map_or(Ok(Vec::new()), |near| decode(reader(ACCOUNT, near)))?;
     rows.retain(|row| which.include(&row.record));

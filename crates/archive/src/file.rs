@@ -2,7 +2,7 @@
 //! lie together.
 //!
 //! It is plain Parquet, with additions that other readers ignore: a [filter] after each row group, then
-//! the forks in blocks, and an [index](crate::index) of all these before the footer.
+//! the forks in blocks, their [activity](crate::activity) filters, and an [index](crate::index) of all these before the footer.
 
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
@@ -12,6 +12,7 @@ use parquet::{errors::Result, file::writer::SerializedFileWriter};
 use zstd::bulk::Compressor;
 
 use crate::{
+    activity::{Activity, FILTER_KEYS},
     columns::{self, malformed},
     filter,
     index::{Block, Extent, Group, Index, rank},
@@ -28,8 +29,10 @@ pub type Forks = BTreeMap<Key, Vec<Link>>;
 
 type Writer = SerializedFileWriter<Vec<u8>>;
 
-pub fn encode(id: FileId, Contents { pieces, forks }: Contents) -> Bytes {
-    write(id, &in_order(&pieces), &Vec::from_iter(forks)).expect("rows could not be encoded as Parquet").into()
+pub fn encode(id: FileId, Contents { pieces, forks, active }: Contents) -> Bytes {
+    let mut active = active.concat();
+    active.sort_unstable();
+    write(id, &in_order(&pieces), &Vec::from_iter(forks), &active).expect("rows could not be encoded as Parquet").into()
 }
 
 /// Rows are large and seldom share a key, so this sorts pointers by key alone, and then looks closer at the ties.
@@ -45,15 +48,17 @@ fn in_order(pieces: &[Vec<Row>]) -> Vec<&Row> {
     keyed.into_iter().map(|(_, row)| row).collect()
 }
 
-fn write(file: FileId, rows: &[&Row], forks: &[(Key, Vec<Link>)]) -> Result<Vec<u8>> {
+fn write(file: FileId, rows: &[&Row], forks: &[(Key, Vec<Link>)], active: &[Key]) -> Result<Vec<u8>> {
     let mut writer = Writer::new(Vec::new(), columns::SCHEMA.root_schema_ptr(), columns::properties().into())?;
     let mut zstd = Compressor::new(ZSTD_LEVEL)?;
     let groups =
         rows.chunks(GROUP_ROWS).map(|rows| write_group(&mut writer, &mut zstd, rows)).collect::<Result<_>>()?;
     let blocks =
         forks.chunks(BLOCK_FORKS).map(|forks| write_block(&mut writer, &mut zstd, forks)).collect::<Result<_>>()?;
+    let filter = |keys: &[Key]| Ok((keys[0]..=keys[keys.len() - 1], append(&mut writer, &Activity::encode(keys))?));
+    let activity = active.chunks(FILTER_KEYS).map(filter).collect::<Result<_>>()?;
     let mut bytes = writer.into_inner()?;
-    Index { file, groups, blocks }.insert_into(&mut bytes);
+    Index { file, groups, blocks, activity }.insert_into(&mut bytes);
     Ok(bytes)
 }
 
@@ -63,9 +68,11 @@ fn write_group(writer: &mut Writer, zstd: &mut Compressor, rows: &[&Row]) -> Res
     let extent = extent_from(writer, start)?;
     let records = rows.iter().map(|row| &row.record);
     let (ids, bloom_filter) = filter::build(records.clone());
+    let times = extremes(records.clone().map(|record| record.at)).expect("a row group is empty").into_inner();
     Ok(Group {
         ranks: rank(rows[0].record.account())..=rank(rows[rows.len() - 1].record.account()),
         sequences: extremes(records.filter_map(|record| Some(record.entry()?.sequence))),
+        times,
         ids,
         bloom_filter: append(writer, &bloom_filter)?,
         rows: extent,
@@ -93,7 +100,7 @@ fn extent_from(writer: &mut Writer, start: usize) -> Result<Extent> {
     Ok(Extent::new(writer.inner(), start))
 }
 
-fn extremes(numbers: impl Iterator<Item = u64> + Clone) -> Option<RangeInclusive<u64>> {
+fn extremes<T: Ord>(numbers: impl Iterator<Item = T> + Clone) -> Option<RangeInclusive<T>> {
     Some(numbers.clone().min()?..=numbers.max()?)
 }
 
@@ -129,7 +136,7 @@ mod tests {
 
         for row in [0, GROUP_ROWS - 1, GROUP_ROWS, rows.len() - 1].map(|at| rows[at].clone()) {
             let account = row.record.account();
-            let [group] = Vec::from_iter(index.groups_of(account))[..] else { panic!("it is not in just one group") };
+            let [group] = index.groups_of(account) else { panic!("it is not in just one group") };
             let bytes = file.slice(group.rows.span.start as usize..group.rows.span.end as usize);
             let opened = columns::RowGroup::open(&bytes, &group.layout).unwrap();
             assert_eq!(columns::read(&opened, account, Rows::Outcome(id)).unwrap(), [row]);

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 /// Gives 1.3% false positives.
 const BLOOM_BITS_PER_ID: usize = 10;
 /// Parquet's split-block Bloom filter is made of blocks of this size.
-const BLOOM_BLOCK_BYTES: usize = 32;
+pub const BLOOM_BLOCK_BYTES: usize = 32;
 
 type Fingerprint = [u8; 4];
 
@@ -54,12 +54,16 @@ pub fn build<'a>(records: impl Iterator<Item = &'a Record> + Clone) -> (Ids, Vec
         if transfer.id.date() < first_timely_date { late.push(fingerprint(&key)) } else { timely.push(key) }
     }
     late.sort_unstable();
+    (Ids { dates, first_timely_date, late }, bloom(timely.into_iter()))
+}
 
-    let blocks = (timely.len() * BLOOM_BITS_PER_ID).div_ceil(8 * BLOOM_BLOCK_BYTES).max(1);
+/// The bytes of a Bloom filter of these keys.
+pub fn bloom<const N: usize>(keys: impl ExactSizeIterator<Item = [u8; N]>) -> Vec<u8> {
+    let blocks = (keys.len() * BLOOM_BITS_PER_ID).div_ceil(8 * BLOOM_BLOCK_BYTES).max(1);
     let (mut bloom, mut bytes) = (Sbbf::new(&vec![0; blocks * BLOOM_BLOCK_BYTES]), Vec::new());
-    timely.iter().for_each(|key| bloom.insert(&key[..]));
+    keys.for_each(|key| bloom.insert(&key[..]));
     bloom.write_bitset(&mut bytes).expect("a filter could not be written to memory");
-    (Ids { dates, first_timely_date, late }, bytes)
+    bytes
 }
 
 impl Ids {

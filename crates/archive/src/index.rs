@@ -8,7 +8,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use ledger::{AccountId, FileId, Key};
+use ledger::{AccountId, FileId, Key, Timestamp};
 use parquet::errors::{ParquetError, Result};
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +17,7 @@ use crate::{
     filter::Ids,
 };
 
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
 
 /// Parquet's footer ends with its length and "PAR1".
 const TRAILER_BYTES: usize = 8;
@@ -38,6 +38,8 @@ pub struct Index {
     /// In the order of their ranks.
     pub groups: Vec<Group>,
     pub blocks: Vec<Block>,
+    /// The [activity](crate::activity) filters, each with the keys that it answers for. No other key is active.
+    pub activity: Vec<(RangeInclusive<Key>, Extent)>,
 }
 
 /// A Parquet row group.
@@ -46,6 +48,8 @@ pub struct Group {
     pub ranks: RangeInclusive<Rank>,
     /// Those of its entries, so that a busy account's many groups need not all be read.
     pub sequences: Option<RangeInclusive<u64>>,
+    /// The earliest and the latest time of its rows, for the same reason.
+    pub times: (Timestamp, Timestamp),
     pub ids: Ids,
     pub bloom_filter: Extent,
     pub rows: Extent,
@@ -110,19 +114,23 @@ impl Index {
     }
 
     /// The groups among which the account's rows lie, if it has any.
-    pub fn groups_of(&self, account: AccountId) -> impl Iterator<Item = &Group> {
+    pub fn groups_of(&self, account: AccountId) -> &[Group] {
         let rank = rank(account);
         let first = self.groups.partition_point(|group| *group.ranks.end() < rank);
-        self.groups[first..].iter().take_while(move |group| *group.ranks.start() <= rank)
+        &self.groups[first..self.groups.partition_point(|group| *group.ranks.start() <= rank)]
     }
 
     pub fn block_of(&self, bucket: Key) -> Option<&Block> {
         self.blocks.iter().find(|block| block.buckets.contains(&bucket))
     }
 
+    pub fn activity_of(&self, key: Key) -> Option<&Extent> {
+        self.activity.iter().find(|(keys, _)| keys.contains(&key)).map(|(_, filter)| filter)
+    }
+
     pub fn memory(&self) -> usize {
         let late_ids: usize = self.groups.iter().map(|group| group.ids.memory()).sum();
-        size_of_val(&self.groups[..]) + size_of_val(&self.blocks[..]) + late_ids
+        size_of_val(&self.groups[..]) + size_of_val(&self.blocks[..]) + size_of_val(&self.activity[..]) + late_ids
     }
 }
 

@@ -4,6 +4,7 @@
 //! **Invariant:** a write that returns `Ok` is durable where every node of the cluster reads, and a read gives
 //! exactly the rows that were written or fails. It never gives fewer, for "no such row" is an answer about money.
 
+mod activity;
 mod columns;
 mod error;
 mod file;
@@ -16,6 +17,7 @@ mod reader;
 use std::{ffi::OsString, sync::Arc};
 
 use bytes::Bytes;
+use chrono::DateTime;
 use ledger::{Contents, Excerpt, FileId, Wanted};
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, path::Path};
 
@@ -108,10 +110,10 @@ impl Archive {
     }
 }
 
-/// In 256 folders, so that none grows too long to list.
+/// In a folder for each day, named as Hive names a partition, so that a query for one day opens no other.
 fn path(id: FileId) -> Path {
-    let name = id.to_string();
-    format!("history/{}/{name}.parquet", &name[..2]).into()
+    let midnight = DateTime::from_timestamp_millis(id.day().start().0 as i64).expect("a file's day has no date");
+    format!("history/date={}/{id}.parquet", midnight.date_naive()).into()
 }
 
 /// Keeps compression off the threads that move bytes.

@@ -18,6 +18,7 @@ use tokio::{sync::Semaphore, time::timeout};
 
 use crate::{
     Error,
+    activity::Activity,
     columns::{self, RowGroup},
     file::{self, Forks},
     filter::{BloomFilter, Verdict},
@@ -77,9 +78,18 @@ impl Reader {
     pub async fn read(&self, file: FileId, wanted: Wanted) -> Result<Excerpt, Error> {
         let index = self.cached((file, 0), Index::memory, || self.fetch_index(file)).await?;
         Ok(match wanted {
-            Wanted::Fork(bucket) => Excerpt::Fork(self.fork(&index, bucket).await?),
+            Wanted::ForkWith(_, account) if !self.may_be_active(&index, account.key()).await? => Excerpt::Inactive,
+            Wanted::Fork(bucket) | Wanted::ForkWith(bucket, _) => Excerpt::Fork(self.fork(&index, bucket).await?),
+            Wanted::Rows(account, which @ Rows::Newest(..)) => {
+                Excerpt::Rows(Vec::from_iter(self.newest(&index, account, which).await?))
+            }
             Wanted::Rows(account, which) => Excerpt::Rows(self.rows(&index, account, which).await?),
         })
+    }
+
+    async fn may_be_active(&self, index: &Index, key: Key) -> Result<bool, Error> {
+        let Some(filter) = index.activity_of(key) else { return Ok(false) };
+        Ok(self.part(index.file, filter, Activity::memory, |bytes| Ok(Activity::decode(bytes))).await?.may_include(key))
     }
 
     async fn fork(&self, index: &Index, bucket: Key) -> Result<Vec<Link>, Error> {
@@ -93,19 +103,37 @@ impl Reader {
     async fn rows(&self, index: &Index, account: AccountId, which: Rows) -> Result<Vec<Row>, Error> {
         let mut rows = Vec::new();
         for group in index.groups_of(account) {
-            if self.may_hold(index.file, group, account, which).await? {
-                let open = |bytes: &[u8]| RowGroup::open(bytes, &group.layout);
-                let opened = self.part(index.file, &group.rows, RowGroup::memory, open).await?;
-                rows.extend(columns::read(&opened, account, which).map_err(damaged(index.file))?);
-            }
+            rows.extend(self.rows_in(index.file, group, account, which).await?);
         }
         Ok(rows)
+    }
+
+    /// The last of the rows. It fetches none of the groups before that one.
+    async fn newest(&self, index: &Index, account: AccountId, which: Rows) -> Result<Option<Row>, Error> {
+        for group in index.groups_of(account).iter().rev() {
+            if let Some(row) = self.rows_in(index.file, group, account, which).await?.pop() {
+                return Ok(Some(row));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn rows_in(&self, file: FileId, group: &Group, account: AccountId, which: Rows) -> Result<Vec<Row>, Error> {
+        if !self.may_hold(file, group, account, which).await? {
+            return Ok(Vec::new());
+        }
+        let open = |bytes: &[u8]| RowGroup::open(bytes, &group.layout);
+        let opened = self.part(file, &group.rows, RowGroup::memory, open).await?;
+        columns::read(&opened, account, which).map_err(damaged(file))
     }
 
     async fn may_hold(&self, file: FileId, group: &Group, account: AccountId, which: Rows) -> Result<bool, Error> {
         Ok(match which {
             Rows::Entries(first, last) => {
                 group.sequences.as_ref().is_some_and(|held| first <= *held.end() && *held.start() <= last)
+            }
+            Rows::Newest(period, last) => {
+                period.overlaps(group.times) && group.sequences.as_ref().is_some_and(|held| *held.start() <= last)
             }
             Rows::Outcome(id) => match group.ids.test(account, id) {
                 Verdict::Absent => false,

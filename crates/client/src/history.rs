@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use types::{AccountId, Bookmark, Fact, Page, Query, Record, TransferId};
+use types::{AccountId, Bookmark, Fact, Page, Period, Query, Record, TransferId};
 
 use crate::{
     Ask, Client, Error, Reply,
@@ -30,7 +30,25 @@ impl Client {
         limit: u16,
         from: Option<Bookmark>,
     ) -> Result<Option<Page>, Error> {
-        ask!(self, Ask::Search(Query::Statement { account, limit, from }), Reply::Statement)
+        self.statement_in(account, Period::ALL, limit, from).await
+    }
+
+    /// The same, but only the entries whose time is in the period. Give the same period with each page's `next`.
+    /// Any page may be short, and the last may be empty.
+    pub async fn statement_in(
+        &self,
+        account: AccountId,
+        period: Period,
+        limit: u16,
+        mut from: Option<Bookmark>,
+    ) -> Result<Option<Page>, Error> {
+        loop {
+            match ask!(self, Ask::Search(Query::Statement { account, period, limit, from }), Reply::Statement)? {
+                // A shard passes over only so many of a busy account's latest entries at a time.
+                Some(Page { entries, next: next @ Some(_) }) if entries.is_empty() => from = next,
+                page => return Ok(page),
+            }
+        }
     }
 
     /// What became of a transfer. None is not final, as an attempt may still be on its way.

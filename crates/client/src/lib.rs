@@ -51,8 +51,8 @@ pub use routing::Routes;
 pub use session::{Ask, Session, Wait};
 pub use tokens::Spread;
 pub use types::{
-    Account, AccountId, Amount, Bookmark, Currency, Entry, Fact, Handoff, Instruction, Invalid, Key, Page, Prefix,
-    Query, ReceiptId, Record, Reference, Rejection, SetFrozen, Terms, Timestamp, Total, Transfer, TransferId,
+    Account, AccountId, Amount, Bookmark, Currency, Entry, Fact, Handoff, Instruction, Invalid, Key, Page, Period,
+    Prefix, Query, ReceiptId, Record, Reference, Rejection, SetFrozen, Terms, Timestamp, Total, Transfer, TransferId,
 };
 pub use wire::{
     Addr, Denial, Grant, Intent, NodeRecord, NodeStatus, Policy, Route, Scope, Secret, Token, TokenId, Unavailable,

@@ -18,12 +18,15 @@ use crate::{
 /// List an account's entries
 ///
 /// Newest first, starting with the very latest. A page of over 63 may be short and still have a `next`.
+/// With `since` or `until`, send the same times with each `cursor`; any page may then be short, and the last empty.
 #[utoipa::path(
     get, path = "/v1/accounts/{id}/entries",
     params(
         ("id" = schema::AccountId, Path),
         ("limit" = Option<schema::Limit>, Query, description = "At most this many; 20 if it is empty or left out"),
         ("cursor" = Option<String>, Query, description = "The `next` of the page before. It never expires"),
+        ("since" = Option<String>, Query, format = DateTime, description = "Only entries of this time or later"),
+        ("until" = Option<String>, Query, format = DateTime, description = "Only entries before this time"),
     ),
     responses(
         (status = 200, description = "One page", body = view::Statement),
@@ -36,8 +39,8 @@ pub async fn get_entries(
     id: Segment,
     RawQuery(query): RawQuery,
 ) -> Result<Json<view::Statement>, Problem> {
-    let (id, (limit, from)) = (parse::text("id", &id?)?, parse::page(query.as_deref().unwrap_or_default())?);
-    let page = client.statement(id, limit, from).await?.ok_or_else(|| Problem::no_such_account(id))?;
+    let (id, (period, limit, from)) = (parse::text("id", &id?)?, parse::page(query.as_deref().unwrap_or_default())?);
+    let page = client.statement_in(id, period, limit, from).await?.ok_or_else(|| Problem::no_such_account(id))?;
     Ok(Json(page.into()))
 }
 

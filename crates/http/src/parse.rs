@@ -4,8 +4,13 @@
 
 use std::str::FromStr;
 
+use chrono::DateTime;
 use client::Wait;
-use ledger::{AccountId, Amount, Bookmark, Currency, Instruction, Invalid, Prefix, Query, Terms, Transfer, TransferId};
+use ledger::{
+    AccountId, Amount, Bookmark, Currency, Instruction, Invalid, Period, Prefix, Query, Terms, Timestamp, Transfer,
+    TransferId,
+};
+use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 use serde_json::{Value, value::RawValue};
 use utoipa::ToSchema;
@@ -136,22 +141,45 @@ pub fn batch(body: &[u8]) -> Result<(Vec<Instruction>, Wait), Problem> {
 }
 
 /// The query of `GET /v1/accounts/{id}/entries`. An empty value is the same as none.
-pub fn page(query: &str) -> Result<(u16, Option<Bookmark>), Problem> {
-    let refusal = || Problem::invalid("the query takes one limit, from 1 to 1000, and one cursor");
-    let (mut limit, mut cursor) = (None, None);
+pub fn page(query: &str) -> Result<(Period, u16, Option<Bookmark>), Problem> {
+    let refusal = || Problem::invalid("the query takes one each of limit (from 1 to 1000), cursor, since and until");
+    let [mut limit, mut cursor, mut since, mut until] = [None; 4];
     for pair in query.split_terminator('&') {
         let earlier = match pair.split_once('=').unwrap_or((pair, "")) {
             ("limit", value) => limit.replace(value),
             ("cursor", value) => cursor.replace(value),
+            ("since", value) => since.replace(value),
+            ("until", value) => until.replace(value),
             _ => return Err(refusal()),
         };
         if earlier.is_some() {
             return Err(refusal());
         }
     }
-    let [limit, cursor] = [limit, cursor].map(|value| value.filter(|value| !value.is_empty()));
+    let [limit, cursor, since, until] =
+        [limit, cursor, since, until].map(|value| value.filter(|value| !value.is_empty()));
     let Ok(limit @ 1..=Query::MAX_LIMIT) = limit.map_or(Ok(20), str::parse) else { return Err(refusal()) };
-    Ok((limit, cursor.map(|cursor| text("cursor", cursor)).transpose()?))
+    // A bare `+` stays one, since a time has no spaces and callers often forget to escape that of an offset.
+    let [since, until] = [since, until].map(|time| time.map(|time| percent_decode_str(time).decode_utf8_lossy()));
+    Ok((period(since.as_deref(), until.as_deref())?, limit, cursor.map(|cursor| text("cursor", cursor)).transpose()?))
+}
+
+/// A statement's period, from times in RFC 3339. An end that is not given is open.
+pub fn period(since: Option<&str>, until: Option<&str>) -> Result<Period, Problem> {
+    let since = since.map_or(Ok(Period::ALL.since), |text| time("since", text))?;
+    let until = until.map_or(Ok(Period::ALL.until), |text| time("until", text))?;
+    if until < since {
+        return Err(Problem::invalid("until: it must not be earlier than since"));
+    }
+    Ok(Period { since, until })
+}
+
+/// Entries are timed in whole milliseconds. Rounding up leaves each of them on the same side of the given time.
+fn time(name: &str, text: &str) -> Result<Timestamp, Problem> {
+    let refusal = |_| Problem::invalid(format!("{name}: a time is in RFC 3339, like 2027-01-05T06:00:00Z"));
+    let time = DateTime::parse_from_rfc3339(text).map_err(refusal)?;
+    let milliseconds = time.timestamp_millis() + i64::from(!time.timestamp_subsec_nanos().is_multiple_of(1_000_000));
+    Ok(Timestamp(milliseconds.max(0) as u64))
 }
 
 /// A segment of the path, or any other text that has a `name`.
@@ -244,8 +272,8 @@ mod tests {
 
     #[test]
     fn a_page_has_a_bounded_limit_and_a_real_cursor() {
-        assert_eq!(page("limit=&cursor="), Ok((20, None)));
-        assert_eq!(page("cursor=7p1f.aaacdd90&limit=1000"), Ok((1000, "7p1f.aaacdd90".parse().ok())));
+        assert_eq!(page("limit=&cursor="), Ok((Period::ALL, 20, None)));
+        assert_eq!(page("cursor=7p1f.aaacdd90&limit=1000"), Ok((Period::ALL, 1000, "7p1f.aaacdd90".parse().ok())));
         for query in [
             "limit=0",
             "limit=1001",
@@ -255,8 +283,27 @@ mod tests {
             "cursor=7r0.cb8c79f0",
             "cursor=8p1f.aaacdd90",
             "after=7p1f",
+            "since=2027-01-05",
+            "since=2027-01-05T06:00:00",
+            "until=2027-02-30T06:00:00Z",
+            "since=2027-01-05T06:00:01Z&until=2027-01-05T06:00:00Z",
         ] {
             assert!(page(query).is_err(), "{query}");
+        }
+    }
+
+    #[test]
+    fn a_time_may_have_any_offset_and_any_precision() {
+        for (time, milliseconds) in [
+            ("1970-01-01T00:00:01Z", 1000),
+            ("1970-01-01T01:00:01+01:00", 1000),
+            ("1970-01-01T01%3A00%3A01%2B01%3A00", 1000),
+            ("1969-12-31T23:00:00.002-01:00", 2),
+            ("1970-01-01T00:00:00.002001Z", 3),
+            ("0001-01-01T00:00:00Z", 0),
+        ] {
+            let period = Period { since: Timestamp(milliseconds), until: Timestamp(milliseconds) };
+            assert_eq!(page(&format!("since={time}&until={time}")), Ok((period, 20, None)), "{time}");
         }
     }
 

@@ -209,7 +209,7 @@ impl From<&wire::NodeStatus> for Health {
 
 #[derive(Debug, Serialize, ToSchema)]
 pub struct Statement {
-    /// Newest first, with no gaps.
+    /// Newest first. None is left out, except by `since` and `until`.
     pub entries: Vec<Entry>,
     /// The `cursor` for the older entries, or null if there are none.
     pub next: Option<String>,

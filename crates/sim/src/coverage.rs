@@ -78,6 +78,9 @@ pub enum Path {
     ArchiveUnreadable,
     SlowSearch,
     LaterPage,
+    PeriodSought,
+    IdleTimeSkipped,
+    PageSkipsWrongTimes,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

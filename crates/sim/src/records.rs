@@ -6,7 +6,7 @@ use std::{
 };
 
 use client::{Ask, Reply};
-use ledger::{AccountId, Fact, Page, Query, Record, TransferId};
+use ledger::{AccountId, Bookmark, Fact, Outcome, Page, Period, Query, Record, TransferId};
 
 use crate::{Call, Failure, World};
 
@@ -21,6 +21,14 @@ impl World {
     /// For a world that has finished. Its history has been checked, so the payers' answers are the truth.
     /// It must have archived everything `within` this time.
     pub fn check_records(&mut self, within: Duration) -> Result<(), Failure> {
+        self.await_archive(within)?;
+        let records = Records::of(self.archived_rows().map(|row| row.record.clone())).map_err(Failure::Misrecorded)?;
+        let wrong = self.calls().iter().find(|call| !records.agree_with(call, self.calls()));
+        wrong.map_or(Ok(()), |call| Err(Failure::Misrecorded(format!("the archive disagrees with {call:?}"))))
+    }
+
+    /// Runs until every record is in the archive.
+    pub(crate) fn await_archive(&mut self, within: Duration) -> Result<(), Failure> {
         let deadline = self.now() + within;
         while self.nodes().any(|node| self.replicas(node).iter().any(|replica| replica.unarchived > 0)) {
             if self.now() > deadline {
@@ -28,9 +36,7 @@ impl World {
             }
             self.run_for(Duration::from_millis(100))?;
         }
-        let records = Records::of(self.archived_rows().map(|row| row.record.clone())).map_err(Failure::Misrecorded)?;
-        let wrong = self.calls().iter().find(|call| !records.agree_with(call, self.calls()));
-        wrong.map_or(Ok(()), |call| Err(Failure::Misrecorded(format!("the archive disagrees with {call:?}"))))
+        Ok(())
     }
 }
 
@@ -83,6 +89,13 @@ impl Records {
                 };
                 found.as_deref() == first || found.is_none() && !calls.iter().any(has_ended)
             }
+            (&Ask::Search(Query::Statement { account, period, from, .. }), Some(Reply::Statement(Ok(Some(page)))))
+                if period != Period::ALL =>
+            {
+                let latest = || newest(page).max(sequence_known(account, call.start, calls));
+                self.are_listed(account, period, from.map_or_else(latest, |bookmark| bookmark.sequence), page)
+                    && from.zip(page.next).is_none_or(|(from, next)| next.sequence < from.sequence)
+            }
             (&Ask::Search(Query::Statement { account, from, .. }), Some(Reply::Statement(Ok(Some(page))))) => {
                 let first = from.map_or_else(|| newest(page), |bookmark| bookmark.sequence);
                 let sequences = (1..=first).rev().take(page.entries.len());
@@ -92,6 +105,27 @@ impl Records {
             _ => true,
         }
     }
+
+    /// Whether the page has exactly the period's entries, from the `first` sequence number down to its bookmark.
+    fn are_listed(&self, account: AccountId, period: Period, first: u64, page: &Page) -> bool {
+        let next = page.next.map_or(0, |Bookmark { sequence, .. }| sequence);
+        let entries = (next + 1..=first).rev().map(|sequence| self.entries.get(&(account, sequence)));
+        let wanted = entries.filter(|entry| entry.is_none_or(|it| period.since <= it.at && it.at < period.until));
+        wanted.eq(page.entries.iter().map(Some))
+    }
+}
+
+/// The highest sequence number that any caller had been told for the account by this time.
+fn sequence_known(account: AccountId, time: Duration, calls: &[Call]) -> u64 {
+    let told = |call: &Call| match (&call.ask, call.paid().map(|paid| paid.outcome), call.reply.as_ref()?) {
+        (.., (at, _)) if *at >= time => None,
+        (Ask::Pay(transfer, _), Some(Outcome::Committed { sequence, .. }), _) if transfer.from == account => {
+            Some(sequence)
+        }
+        (.., (_, Reply::Read(Ok(Some(read))))) if read.id == account => Some(read.sequence),
+        _ => None,
+    };
+    calls.iter().filter_map(told).max().unwrap_or(0)
 }
 
 /// The sequence number at which a page starts.

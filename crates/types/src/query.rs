@@ -4,12 +4,12 @@ use std::{fmt, num::NonZeroU64, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Invalid, Record, TransferId, mix};
+use crate::{AccountId, Day, Invalid, Period, Record, TransferId, mix};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Query {
-    /// An account's entries, newest first.
-    Statement { account: AccountId, limit: u16, from: Option<Bookmark> },
+    /// An account's entries whose time is in the period, newest first.
+    Statement { account: AccountId, period: Period, limit: u16, from: Option<Bookmark> },
     /// What became of this payer's transfer.
     Outcome { payer: AccountId, id: TransferId },
 }
@@ -24,7 +24,8 @@ pub enum QueryResult {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Page {
-    /// Their sequence numbers fall by one. A page of over 63 may be short even when more follow, but never empty.
+    /// By falling sequence number. A page of over 63 may be short even when more follow, but never empty.
+    /// If the period leaves entries out, any page may be short or empty.
     pub entries: Vec<Record>,
     pub next: Option<Bookmark>,
 }
@@ -46,9 +47,25 @@ pub enum Place {
     Archive(FileId),
 }
 
-/// Names one file of the archive. Drawn at random; a file is written once and never replaced.
+/// Names one file of the archive. A file is written once and never replaced.
+///
+/// The top 16 bits are the day of all the file's rows, so that the id alone leads to that day's folder. The rest are
+/// random. The store refuses a name that is taken, and the leader then draws another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FileId(pub NonZeroU64);
+
+impl FileId {
+    const RANDOM_BITS: u32 = 48;
+
+    pub fn new(day: Day, random: u64) -> FileId {
+        let id = u64::from(day.0) << FileId::RANDOM_BITS | random >> (u64::BITS - FileId::RANDOM_BITS);
+        FileId(NonZeroU64::new(id).unwrap_or(NonZeroU64::MIN))
+    }
+
+    pub fn day(self) -> Day {
+        Day((self.0.get() >> FileId::RANDOM_BITS) as u16)
+    }
+}
 
 impl fmt::Display for FileId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

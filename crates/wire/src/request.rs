@@ -112,7 +112,7 @@ pub enum PeerOp {
     Expect(Box<Handoff>),
     /// `Staged`, `Spoiled`, `Routes` with the receiver's own once the handoff has ended, or `Conflict`.
     /// Once the giver has sealed, payments wait for it.
-    Import { handoff: Box<Handoff>, parcel: Parcel, is_sealed: bool },
+    Import { handoff: Box<Handoff>, parcel: Box<Parcel>, is_sealed: bool },
     /// `Load` of the shard that owns this key.
     Load(Key),
     /// `Cut` of the shard that owns this key.

@@ -335,7 +335,7 @@ PastTransfer = TypedDict(
 class Statement(TypedDict):
     entries: list[Entry]
     """
-    Newest first, with no gaps.
+    Newest first. None is left out, except by `since` and `until`.
     """
     next: NotRequired[str | None]
     """

@@ -6,8 +6,8 @@ use std::{collections::HashMap, num::NonZeroU64, path::Path, time::Instant};
 
 use archive::{Archive, Error, Location};
 use ledger::{
-    AccountId, Contents, Entry, Excerpt, Fact, FileId, Key, Link, ReceiptId, Record, Rejection, Row, Rows, Stream,
-    Terms, Timestamp, Transfer, TransferId, Wanted,
+    AccountId, Contents, Entry, Excerpt, Fact, FileId, Key, Link, Period, ReceiptId, Record, Rejection, Row, Rows,
+    Stream, Terms, Timestamp, Transfer, TransferId, Wanted,
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
@@ -52,10 +52,16 @@ fn fares(count: u64, seed: u64) -> Contents {
     let mut link = |age: u64| {
         let oldest = Timestamp(1_800_000_000_000 + 5_000 * age + rng.random_range(0..200));
         let dates = Some((oldest, Timestamp(oldest.0 + rng.random_range(4_800..5_000))));
-        Link { file: file(!age), level: 0, start: 1_000_000 + 100 * age + rng.random_range(0..100), dates }
+        Link {
+            file: file(!age),
+            level: 0,
+            start: 1_000_000 + 100 * age + rng.random_range(0..100),
+            dates,
+            times: dates,
+        }
     };
     let forks = (0..256).map(|bucket| (Key(bucket << 53), (0..8).map(&mut link).collect())).collect();
-    Contents { pieces: vec![rows], forks }
+    Contents { pieces: vec![rows], forks, active: Vec::new() }
 }
 
 /// One row of every kind, with the largest numbers that each field can hold.
@@ -79,22 +85,25 @@ fn oddities() -> Contents {
         let reference = [None, Some(""), Some("\0 \"é\"\n")][n as usize % 3].map(|text| text.parse().unwrap());
         Row { record: Record { at: Timestamp(0), transfer, fact, terms: Terms { reference }.boxed() }, previous }
     };
-    let link = Link { file: file(u64::MAX), level: u8::MAX, start: u64::MAX, dates: None };
+    let link = Link { file: file(u64::MAX), level: u8::MAX, start: u64::MAX, dates: None, times: None };
     Contents {
         pieces: vec![facts.into_iter().zip(0..).map(row).collect()],
         forks: [(Key(u64::MAX), vec![link])].into(),
+        active: vec![vec![AccountId::from(1).key()]],
     }
 }
 
 /// The ways to ask for a row, and for what is near it.
-fn around(row: &Row) -> [Wanted; 4] {
-    let Record { transfer, .. } = row.record;
+fn around(row: &Row) -> [Wanted; 6] {
+    let Record { transfer, at, .. } = row.record;
     let sequence = row.record.entry().map_or(0, |entry| entry.sequence);
     let ways = [
         Rows::Outcome(transfer.id),
         Rows::Entries(sequence, sequence),
         Rows::Entries(sequence.saturating_sub(5000), sequence),
         Rows::Entries(0, 0),
+        Rows::Newest(Period { since: at, ..Period::ALL }, sequence),
+        Rows::Newest(Period { until: at, ..Period::ALL }, u64::MAX),
     ];
     ways.map(|which| Wanted::Rows(row.record.account(), which))
 }
@@ -128,11 +137,29 @@ async fn no_row_is_lost_at_the_edge_of_a_group_or_anywhere_else() {
     archive.claim().await.unwrap();
     archive.write(file(1), contents.clone()).await.unwrap();
     for row in contents.rows() {
-        let [by_id, by_sequence, ..] = around(row);
-        for wanted in row.record.outcome().map(|_| by_id).into_iter().chain([by_sequence]) {
+        let [by_id, by_sequence, .., by_time, _] = around(row);
+        for wanted in row.record.outcome().map(|_| by_id).into_iter().chain([by_sequence, by_time]) {
             assert_eq!(archive.read(file(1), wanted).await.unwrap(), Excerpt::Rows(vec![row.clone()]), "{wanted:?}");
         }
     }
+}
+
+#[tokio::test]
+async fn a_fork_is_given_for_every_active_account_and_for_few_others() {
+    let folder = tempfile::tempdir().unwrap();
+    let (archive, mut contents) = (in_folder(folder.path(), CLUSTER), fares(40_000, 4));
+    contents.active = vec![contents.rows().map(|row| row.record.transfer.from.key()).collect()];
+    archive.claim().await.unwrap();
+    archive.write(file(1), contents.clone()).await.unwrap();
+    let read = async |account| archive.read(file(1), Wanted::ForkWith(Key(0), account)).await.unwrap();
+    for payer in contents.rows().map(|row| row.record.transfer.from) {
+        assert_eq!(read(payer).await, Excerpt::Fork(contents.forks[&Key(0)].clone()));
+    }
+    let mut ruled_out = 0;
+    for idle in 0..10_000 {
+        ruled_out += u32::from(read(idle.into()).await == Excerpt::Inactive);
+    }
+    assert!(ruled_out > 9_800, "{ruled_out}");
 }
 
 #[tokio::test]
@@ -182,7 +209,7 @@ async fn damage_anywhere_is_an_error_and_never_other_rows() {
     let archive = in_folder(folder.path(), CLUSTER);
     archive.claim().await.unwrap();
     archive.write(file(1), oddities()).await.unwrap();
-    let path = folder.path().join(format!("history/00/{}.parquet", file(1)));
+    let path = folder.path().join(format!("history/date=1970-01-01/{}.parquet", file(1)));
     let whole = std::fs::read(&path).unwrap();
 
     // The first four bytes say "PAR1", and are never read.
@@ -193,7 +220,7 @@ async fn damage_anywhere_is_an_error_and_never_other_rows() {
             std::fs::write(&path, damaged).unwrap();
             let archive = in_folder(folder.path(), CLUSTER);
             let mut has_failed = false;
-            for wanted in [around(&oddities().pieces[0][1])[0], ODD_FORK] {
+            for wanted in [around(&oddities().pieces[0][1])[0], Wanted::ForkWith(Key(u64::MAX), 1.into())] {
                 match archive.read(file(1), wanted).await {
                     Ok(excerpt) => assert_eq!(excerpt, oddities().excerpt(wanted), "byte {at}"),
                     Err(_) => has_failed = true,
@@ -213,7 +240,7 @@ async fn a_file_under_another_files_name_is_an_error() {
     archive.claim().await.unwrap();
     archive.write(file(1), contents).await.unwrap();
     archive.write(file(2), fares(10, 2)).await.unwrap();
-    let path = |number| folder.path().join(format!("history/00/{}.parquet", file(number)));
+    let path = |number| folder.path().join(format!("history/date=1970-01-01/{}.parquet", file(number)));
     std::fs::copy(path(2), path(1)).unwrap();
 
     let error = archive.read(file(1), paid).await.unwrap_err();

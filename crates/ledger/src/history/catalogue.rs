@@ -1,18 +1,22 @@
-//! Which file holds a bucket's record, given its position or its id's date, in a few reads however many files there are.
+//! Which file holds a bucket's record, given its position, its time or its id's date, in a few reads however many
+//! files there are.
 //!
 //! Each file that has records of the bucket adds a link to its catalogue. Once eight links have the same level, the
 //! next file stores them as a *fork*, and one link to that fork, a level higher, takes their place. So the catalogue
 //! is the top of a tree whose lower parts are in the archive. Ten years of a file every ten seconds make it 8 deep.
 //!
-//! **Invariant:** the links, in order, cover every archived position of the bucket once, and a link's dates cover
-//! the id of every debit and rejection under it. A fold keeps this because it applies only to the very links that
-//! its file stores.
+//! **Invariant:** the links, in order, cover every archived position of the bucket once. A link's dates cover the id of
+//! every debit and rejection under it, and its times cover every entry. A fold keeps this because it applies only to
+//! the very links that its file stores.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{FileId, Key, Timestamp, digest, store::Store};
 
 const FAN_OUT: usize = 8;
+/// From this level up, a file lists the accounts that are active under its forks. Listing takes a pass over all of a
+/// bucket's accounts, which is too much for every eighth file. Stored data depends on this: it can never be lowered.
+pub(super) const MIN_LISTED_LEVEL: u8 = 2;
 
 /// Leads to a bucket's records from `start` up to where the next link starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -23,6 +27,9 @@ pub struct Link {
     pub start: u64,
     /// The earliest and the latest date among the ids of the debits and rejections, if there are any.
     pub dates: Option<(Timestamp, Timestamp)>,
+    /// The earliest and the latest time among the entries, if there are any. After a wrong clock, these need not be the
+    /// times of the first entry and the last.
+    pub times: Option<(Timestamp, Timestamp)>,
 }
 
 /// Says that a file stores the fork that was due in this key's bucket when it was collected.
@@ -50,17 +57,27 @@ impl Fold {
         let due = Fold::due(self.key, store.catalogue(self.key)).filter(|(due, _)| *due == self);
         let Some(fork) = due.map(|(_, fork)| fork.to_vec()) else { return };
         let dates = hull(fork.iter().filter_map(|link| link.dates));
+        let times = hull(fork.iter().filter_map(|link| link.times));
         let mut editor = store.edit(self.key);
-        editor.link(Link { file, level: fork[0].level + 1, start: fork[0].start, dates });
+        editor.link(Link { file, level: fork[0].level + 1, start: fork[0].start, dates, times });
         fork[1..].iter().for_each(|link| editor.unlink(link.start));
     }
 }
 
-/// Enters the bucket's next archived records, the first of which is at `start`. `dates` are those of their outcomes' ids.
-pub(super) fn extend(store: &mut Store, key: Key, file: FileId, start: u64, dates: &[Timestamp]) {
+/// Enters the bucket's next archived records, the first of which is at `start`. `dates` are those of their outcomes' ids,
+/// and `times` cover their entries.
+pub(super) fn extend(
+    store: &mut Store,
+    key: Key,
+    file: FileId,
+    start: u64,
+    dates: &[Timestamp],
+    times: Option<(Timestamp, Timestamp)>,
+) {
     let last = store.catalogue(key).last().filter(|last| (last.file, last.level) == (file, 0));
-    let link = last.copied().unwrap_or(Link { file, level: 0, start, dates: None });
-    store.edit(key).link(Link { dates: hull(dates.iter().map(|&date| (date, date)).chain(link.dates)), ..link });
+    let link = last.copied().unwrap_or(Link { file, level: 0, start, dates: None, times: None });
+    let times = hull(times.into_iter().chain(link.times));
+    store.edit(key).link(Link { dates: hull(dates.iter().map(|&date| (date, date)).chain(link.dates)), times, ..link });
 }
 
 /// The link that leads to this position.
@@ -68,6 +85,7 @@ pub(super) fn towards(links: &[Link], position: u64) -> Option<Link> {
     links.iter().rfind(|link| link.start <= position).copied()
 }
 
-fn hull(dates: impl Iterator<Item = (Timestamp, Timestamp)>) -> Option<(Timestamp, Timestamp)> {
+/// The shortest span that covers all of these.
+pub(super) fn hull(dates: impl Iterator<Item = (Timestamp, Timestamp)>) -> Option<(Timestamp, Timestamp)> {
     dates.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))
 }

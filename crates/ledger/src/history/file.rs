@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::Link;
-use crate::{AccountId, FileId, Key, Record, TransferId};
+use crate::{AccountId, FileId, Key, Period, Record, TransferId};
 
 #[derive(Clone, Debug, Default)]
 pub struct Contents {
@@ -11,6 +11,8 @@ pub struct Contents {
     pub pieces: Vec<Vec<Row>>,
     /// Parts of buckets' catalogues, by each bucket's lowest key.
     pub forks: BTreeMap<Key, Vec<Link>>,
+    /// The key of every account that has an entry under a fork of level 2 or more, and of some others. In pieces too.
+    pub active: Vec<Vec<Key>>,
 }
 
 /// A leader that fails between writing a file and committing its name leaves records that the next will write
@@ -25,7 +27,10 @@ pub struct Row {
 /// A part of a file. It is small however busy the account.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Wanted {
+    /// That of the bucket with this lowest key.
     Fork(Key),
+    /// The same, if its level is 2 or more; unless the file can tell that the account has no entry under it.
+    ForkWith(Key, AccountId),
     Rows(AccountId, Rows),
 }
 
@@ -33,6 +38,8 @@ pub enum Wanted {
 pub enum Rows {
     /// The entries with these sequence numbers, and those between.
     Entries(u64, u64),
+    /// The newest entry of the period, among those up to this sequence number.
+    Newest(Period, u64),
     /// The debit or rejection with this id.
     Outcome(TransferId),
 }
@@ -41,15 +48,20 @@ pub enum Rows {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Excerpt {
     Fork(Vec<Link>),
+    /// The account has no entry under the fork.
+    Inactive,
     /// By rising sequence number.
     Rows(Vec<Row>),
 }
 
 impl Rows {
-    /// Whether this record of the account is among them.
+    /// Whether this record of the account is among them, or would be if no newer one were.
     pub fn include(self, record: &Record) -> bool {
         match self {
             Rows::Entries(first, last) => record.sequence().is_some_and(|number| (first..=last).contains(&number)),
+            Rows::Newest(period, last) => {
+                record.sequence().is_some_and(|number| number <= last) && period.contains(record.at)
+            }
             Rows::Outcome(id) => record.transfer.id == id && record.outcome().is_some(),
         }
     }
@@ -60,14 +72,22 @@ impl Contents {
         self.pieces.iter().flatten()
     }
 
-    /// What a read of the written file must give.
+    /// What a read of the written file must give. It may also give a fork in place of `Inactive`.
     pub fn excerpt(&self, wanted: Wanted) -> Excerpt {
         match wanted {
-            Wanted::Fork(bucket) => Excerpt::Fork(self.forks.get(&bucket).cloned().unwrap_or_default()),
+            Wanted::ForkWith(_, account) if !self.active.iter().any(|keys| keys.contains(&account.key())) => {
+                Excerpt::Inactive
+            }
+            Wanted::Fork(bucket) | Wanted::ForkWith(bucket, _) => {
+                Excerpt::Fork(self.forks.get(&bucket).cloned().unwrap_or_default())
+            }
             Wanted::Rows(account, which) => {
                 let is_wanted = |row: &&Row| row.record.account() == account && which.include(&row.record);
                 let mut rows = Vec::from_iter(self.rows().filter(is_wanted).cloned());
                 rows.sort_by_key(|row| row.record.sequence());
+                if let Rows::Newest(..) = which {
+                    rows = Vec::from_iter(rows.pop());
+                }
                 Excerpt::Rows(rows)
             }
         }

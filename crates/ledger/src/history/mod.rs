@@ -15,6 +15,7 @@ mod catalogue;
 mod file;
 mod look_up;
 mod search;
+mod seek;
 mod walks;
 
 use serde::{Deserialize, Serialize};
@@ -69,10 +70,12 @@ impl Books<'_> {
                 continue;
             }
             let (mut accounts, mut dates) = (Vec::with_capacity(span.len()), Vec::with_capacity(span.len()));
+            let mut times = None;
             let bucket = self.store.bucket(span.key).expect("a span names a bucket that the shard does not have");
             for (_, record) in bucket.history.from(span.start).take(span.len()) {
                 accounts.extend(record.is_entry().then(|| record.account()));
                 dates.extend(record.is_outcome().then(|| record.id().date()));
+                times = catalogue::hull(times.into_iter().chain(record.is_entry().then(|| (record.at(), record.at()))));
             }
             for accounts in accounts.chunks(PREFETCHED) {
                 self.store.prefetch_accounts(accounts.iter().copied());
@@ -84,7 +87,7 @@ impl Books<'_> {
                     }
                 }
             }
-            catalogue::extend(self.store, span.key, file, span.start, &dates);
+            catalogue::extend(self.store, span.key, file, span.start, &dates, times);
             self.store.edit(span.key).set_header(Header { archived: span.end, ..header });
         }
         Ok(Applied::Done)

@@ -1,18 +1,23 @@
 //! Statements and look-ups. A search starts in the shard, and goes on in the archive: down its bucket's catalogue
-//! to a file, and for a statement along the account's chain from there.
+//! to a file, and for a statement along the account's chain from there. When the chain leaves the statement's period, a
+//! [`Seek`] finds where it enters it next.
 //!
 //! Once it has left the shard it reads only files, which never change, so no later handoff can disturb it.
 
 use super::{
     Absence, Excerpt, Link, Rows, Wanted, catalogue,
     look_up::{BrokenLink, LookUp},
+    seek::{Seek, Start},
 };
 use crate::{
-    AccountId, Bookmark, FileId, Invalid, Key, Page, Place, Query, QueryResult, Record, Refusal, Shard, TransferId,
+    AccountId, Bookmark, FileId, Invalid, Key, Page, Period, Place, Query, QueryResult, Record, Refusal, Shard,
+    Timestamp, TransferId,
 };
 
 /// Files of rows that a page may read. Each but the first gives it an entry at least, so only a long page ends short.
 const MAX_READS: u32 = 64;
+/// Entries outside its period that a page may pass over in memory, which takes the shard's thread about a millisecond.
+const MAX_SKIPPED: u32 = 4096;
 
 #[derive(Debug)]
 pub enum Progress {
@@ -37,6 +42,8 @@ enum Goal {
     Position(Draft, u64, Link),
     /// A page, on the account's chain.
     Entries(Draft, FileId),
+    /// A page, while it looks for the next entry of its period.
+    Period(Draft, Box<Seek>),
     Outcome(LookUp),
 }
 
@@ -48,6 +55,11 @@ struct Draft {
     sequence: u64,
     limit: usize,
     reads: u32,
+    period: Period,
+    /// The time of the last entry that it was shown, if that was outside the period.
+    outside: Option<Timestamp>,
+    /// The bucket's, as the search left the shard.
+    catalogue: Box<[Link]>,
 }
 
 const BROKEN: Invalid = Invalid("the cursor is not one that this account's statement gave, or the archive is damaged");
@@ -59,12 +71,18 @@ impl Shard {
             return Err(Refusal::NotOwner);
         }
         Ok(match query {
-            Query::Statement { account, limit, from } => self.statement(account, limit, from),
+            Query::Statement { account, period, limit, from } => self.statement(account, period, limit, from),
             Query::Outcome { payer, id } => Ok(self.outcome(payer, id, known)),
         })
     }
 
-    fn statement(&self, id: AccountId, limit: u16, from: Option<Bookmark>) -> Result<Progress, Invalid> {
+    fn statement(
+        &self,
+        id: AccountId,
+        period: Period,
+        limit: u16,
+        from: Option<Bookmark>,
+    ) -> Result<Progress, Invalid> {
         let (Some(account), Some(bucket)) = (self.store.account(id), self.store.bucket(id.key())) else {
             return Ok(Progress::Found(QueryResult::Statement(None)));
         };
@@ -83,24 +101,38 @@ impl Shard {
         }
 
         let limit = limit.clamp(1, Query::MAX_LIMIT);
-        let mut draft = Draft { found: Vec::new(), sequence: first.sequence, limit: limit.into(), reads: 0 };
-        let mut place = first.place;
-        while let (Place::Bucket(position), false) = (place, draft.is_done()) {
+        let mut draft = Draft {
+            found: Vec::new(),
+            sequence: first.sequence,
+            limit: limit.into(),
+            reads: 0,
+            period,
+            outside: None,
+            catalogue: bucket.catalogue[..].into(),
+        };
+        let (mut place, mut skipped) = (first.place, 0);
+        while let (Place::Bucket(position), false) = (place, draft.is_done() || skipped == MAX_SKIPPED) {
             let by_later = || held(held(position as u32, draft.sequence + 1)?.1.previous(), draft.sequence);
             let Some((position, stored)) = held(position as u32, draft.sequence).or_else(by_later) else { break };
             draft.add(bucket.history.record(position, &stored))?;
+            skipped += u32::from(draft.outside.is_some());
             place = Place::Bucket(position);
         }
         let goal = match place {
             _ if draft.is_done() => return Ok(draft.finish(place)),
+            // The catalogue does not lead to the entries that come next, so the next page goes on in memory.
+            Place::Bucket(position) if skipped == MAX_SKIPPED && position > bucket.header.archived => {
+                return Ok(draft.finish(place));
+            }
+            Place::Bucket(position) if draft.outside.is_some() => draft.seek(Start::Position(position)),
             Place::Archive(file) => Goal::Entries(draft, file),
             Place::Bucket(position) if position < bucket.header.archived => {
                 draft.towards(position, &bucket.catalogue)?
             }
             Place::Bucket(_) => Goal::Entries(draft, account.file.ok_or(BROKEN)?),
         };
-        let query = Query::Statement { account: id, limit, from: Some(first) };
-        Ok(Progress::Unfinished(Search { query, bucket: self.store.prefix_of(id.key()).first(), goal }))
+        let query = Query::Statement { account: id, period, limit, from: Some(first) };
+        Ok(pursue(query, self.store.prefix_of(id.key()).first(), goal))
     }
 
     fn outcome(&self, payer: AccountId, id: TransferId, known: Absence) -> Progress {
@@ -112,7 +144,7 @@ impl Shard {
             return Progress::Absent(Absence::as_of(&self.store, key));
         }
         let (query, bucket) = (Query::Outcome { payer, id }, self.store.prefix_of(key).first());
-        follow(query, bucket, LookUp::new(&self.store, key, id, known))
+        pursue(query, bucket, Goal::Outcome(LookUp::new(&self.store, key, id, known)))
     }
 }
 
@@ -130,6 +162,14 @@ impl Search {
                 let outcome = rows(Rows::Outcome(look_up.id));
                 look_up.round().map(|link| (link.file, if link.level == 0 { outcome } else { fork })).collect()
             }
+            Goal::Period(draft, seek) => {
+                let part = |level| match level {
+                    0 => rows(Rows::Newest(draft.period, draft.sequence)),
+                    catalogue::MIN_LISTED_LEVEL.. => Wanted::ForkWith(self.bucket, self.query.account()),
+                    _ => fork,
+                };
+                seek.round().iter().map(|link| (link.file, part(link.level))).collect()
+            }
             Goal::Position(_, _, link) => vec![(link.file, fork)],
             // The entry after the next is asked for too: it may be all that the file has, and it names the file before.
             Goal::Entries(Draft { found, sequence, limit, .. }, file) => {
@@ -146,44 +186,66 @@ impl Search {
             (Goal::Outcome(mut look_up), _) => {
                 return Ok(match look_up.absorb(excerpts).map_err(|BrokenLink| BROKEN)? {
                     Some(record) => Progress::Found(QueryResult::Outcome(Some(Box::new(record)))),
-                    None => follow(query, bucket, look_up),
+                    None => pursue(query, bucket, Goal::Outcome(look_up)),
                 });
+            }
+            (Goal::Period(draft, mut seek), _) => {
+                seek.absorb(&draft.catalogue, excerpts).map_err(|BrokenLink| BROKEN)?;
+                Goal::Period(draft, seek)
             }
             (Goal::Position(draft, position, _), [Excerpt::Fork(fork)]) => draft.towards(position, fork)?,
             (Goal::Entries(mut draft, file), [Excerpt::Rows(rows)]) => {
                 let (previous, next) = (rows.first().ok_or(BROKEN)?.previous, draft.sequence);
-                let records = rows.iter().rev().map(|row| row.record.clone());
-                records
-                    .filter(|record| record.sequence() != Some(next + 1))
-                    .try_for_each(|record| draft.add(record))?;
+                for row in rows.iter().rev().filter(|row| row.record.sequence() != Some(next + 1)) {
+                    draft.add(row.record.clone())?;
+                    if draft.outside.is_some() {
+                        break;
+                    }
+                }
                 draft.reads += 1;
                 if draft.is_done() {
                     return Ok(draft.finish(Place::Archive(file)));
                 }
-                Goal::Entries(draft, previous.ok_or(BROKEN)?)
+                match draft.outside {
+                    Some(time) => draft.seek(Start::Row(file, time)),
+                    None => Goal::Entries(draft, previous.ok_or(BROKEN)?),
+                }
             }
             _ => return Err(BROKEN),
         };
-        Ok(Progress::Unfinished(Search { query, bucket, goal }))
+        Ok(pursue(query, bucket, goal))
     }
 }
 
-fn follow(query: Query, bucket: Key, look_up: LookUp) -> Progress {
-    if look_up.round().len() == 0 {
-        Progress::Absent(look_up.absence)
-    } else {
-        Progress::Unfinished(Search { query, bucket, goal: Goal::Outcome(look_up) })
-    }
+/// Moves on from a goal that has no link left to follow.
+fn pursue(query: Query, bucket: Key, goal: Goal) -> Progress {
+    let goal = match goal {
+        Goal::Outcome(look_up) if look_up.round().len() == 0 => return Progress::Absent(look_up.absence),
+        Goal::Period(draft, seek) if seek.round().is_empty() => match seek.found {
+            Some((file, sequence)) => Goal::Entries(Draft { sequence, outside: None, ..draft }, file),
+            None => return Progress::Found(QueryResult::Statement(Some(Page { entries: draft.found, next: None }))),
+        },
+        goal => goal,
+    };
+    Progress::Unfinished(Search { query, bucket, goal })
 }
 
 impl Draft {
+    /// Takes the next entry, or passes over it.
     fn add(&mut self, record: Record) -> Result<(), Invalid> {
         if record.sequence() != Some(self.sequence) || self.sequence == 0 {
             return Err(BROKEN);
         }
-        self.found.push(record);
+        self.outside = (!self.period.contains(record.at)).then_some(record.at);
+        self.found.extend(self.outside.is_none().then_some(record));
         self.sequence -= 1;
         Ok(())
+    }
+
+    /// All the account's entries before `start` must be archived.
+    fn seek(self, start: Start) -> Goal {
+        let seek = Box::new(Seek::new(&self.catalogue, self.period, start));
+        Goal::Period(self, seek)
     }
 
     fn towards(self, position: u64, links: &[Link]) -> Result<Goal, Invalid> {

@@ -3,22 +3,29 @@
 
 use std::{ops::Range, time::Duration};
 
-use super::{Collected, Contents, Fold, Row, Span};
+use super::{Collected, Contents, Fold, Row, Span, catalogue::MIN_LISTED_LEVEL};
 use crate::{
-    Key, Shard, Timestamp,
+    Day, Key, Shard, Timestamp,
     store::{Bucket, PREFETCHED},
 };
 
-/// One archive file, as it is collected.
+/// Listing this many accounts takes about as long as collecting one record.
+const ACCOUNTS_A_RECORD: u64 = 32;
+
+/// One archive file, as it is collected. All its records are of one day, so that a reader of that day needs no other file.
 #[derive(Default)]
 pub struct Collecting {
     pub contents: Contents,
     pub rows: u64,
+    /// That of its first record, once it has one.
+    pub day: Option<Day>,
     /// Each makes one `Archived` command.
     pub steps: Vec<Collected>,
     walk: Walk,
     /// The positions collected so far in the bucket where the last step stopped.
     partial: Option<Range<u64>>,
+    /// The first bucket in which it stopped at a record of another day.
+    other_day: Option<Key>,
 }
 
 impl Collecting {
@@ -33,19 +40,31 @@ impl Collecting {
             // An account's rows in a file must run on from its link without a gap. If another file has moved the
             // links in this bucket meanwhile, the rest of it waits.
             let taken = self.partial.take().unwrap_or(archived..archived);
-            let held = if taken.start == archived { bucket.history.positions().end } else { taken.end };
-            let (start, end) = (taken.end, held.min(taken.end + left));
+            let mut held = if taken.start == archived { bucket.history.positions().end } else { taken.end };
+            let (start, mut end) = (taken.end, held.min(taken.end + left));
             let records = bucket.history.from(start).take((end - start) as usize);
-            rows.extend(records.map(|(at, stored)| Row { record: bucket.history.record(at, &stored), previous: None }));
+            for (position, stored) in records {
+                let day = Day::of(stored.at());
+                if *self.day.get_or_insert(day) != day {
+                    (held, end) = (position, position);
+                    self.other_day.get_or_insert(key);
+                    break;
+                }
+                rows.push(Row { record: bucket.history.record(position, &stored), previous: None });
+            }
+            left -= (end - start).max(1);
             if taken.is_empty()
                 && start < end
                 && let Some((fold, fork)) = Fold::due(key, &bucket.catalogue)
             {
                 self.contents.forks.insert(key, fork.to_vec());
+                if fork[0].level + 1 >= MIN_LISTED_LEVEL {
+                    self.contents.active.push(bucket.active_since(fork[0].start));
+                    left = left.saturating_sub(bucket.account_count() / ACCOUNTS_A_RECORD);
+                }
                 step.folds.push(fold);
             }
             step.spans.extend((start < end).then_some(Span { key, start, end }));
-            left -= (end - start).max(1);
             if end < held {
                 self.partial = Some(archived..end);
             } else {
@@ -64,11 +83,18 @@ impl Collecting {
         self.walk.current(shard).is_some()
     }
 
+    /// Whether it passed over records because they were of another day.
+    pub fn has_met_another_day(&self) -> bool {
+        self.other_day.is_some()
+    }
+
     /// The next file's collecting. It starts after the last bucket that this one touched, so that a hot bucket
-    /// cannot starve the rest.
+    /// cannot starve the rest. If it met another day it starts there instead, so that one day cannot starve another.
     pub fn successor(&self, shard: &Shard) -> Collecting {
         let mut walk = self.walk;
-        if self.partial.is_some() {
+        if self.other_day.is_some() {
+            walk = Walk(self.other_day);
+        } else if self.partial.is_some() {
             walk.advance(shard);
         }
         Collecting { walk: if walk.current(shard).is_some() { walk } else { Walk::default() }, ..Collecting::default() }

@@ -139,6 +139,10 @@ impl Accounts {
         self.slots.rows.len()
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = StoredAccount> {
+        (0..self.len() as u32).map(|slot| self.slots.get(slot))
+    }
+
     #[inline]
     pub fn get(&self, key: Key, id: AccountId) -> Option<Found> {
         let slot = self.index.find(self.hash(id), |slot| self.slots.id(slot) == id)?;

@@ -71,6 +71,19 @@ impl Bucket {
         self.accounts.balances.iter().copied().filter(|&(_, sum)| sum > 0)
     }
 
+    pub fn account_count(&self) -> u64 {
+        self.accounts.len() as u64
+    }
+
+    /// The keys of the accounts that have an entry at this position or after it. An account keeps only the low bits of
+    /// its newest entry's position, so one that has been idle for 2^32 records may be listed too.
+    pub fn active_since(&self, position: u64) -> Vec<Key> {
+        let end = self.history.positions().end;
+        let is_recent = |latest: u32| u64::from((end as u32).wrapping_sub(latest)) <= end - position;
+        let accounts = self.accounts.iter();
+        accounts.filter(|it| it.sequence > 0 && is_recent(it.latest)).map(|it| it.id.key()).collect()
+    }
+
     /// The changes that would rebuild all that comes before the accounts in the bucket at `key`, from one place on.
     pub(super) fn head(&self, key: Key, from: Part) -> impl Iterator<Item = (Part, Change)> {
         let header = [(Part::Header, Change::Header(key, self.header))];

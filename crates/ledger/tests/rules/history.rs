@@ -1,3 +1,4 @@
+mod periods;
 mod rounds;
 
 use std::time::Duration;
@@ -88,7 +89,7 @@ pub fn retire(shard: &mut Shard, files: &mut Vec<Contents>) {
 }
 
 pub fn page(shard: &Shard, files: &[Contents], account: AccountId, from: Option<Bookmark>) -> (Page, u32) {
-    match find(shard, files, Query::Statement { account, limit: 20, from }) {
+    match find(shard, files, Query::Statement { account, period: Period::ALL, limit: 20, from }) {
         (QueryResult::Statement(Some(page)), reads) => (page, reads),
         other => panic!("{other:?}"),
     }
@@ -265,7 +266,7 @@ fn a_file_without_what_its_link_promised_is_an_error_and_not_an_answer() {
         search.absorb(excerpts).is_err()
     };
     let outcome = Query::Outcome { payer: a, id: transfer(5, a, b, 1).id };
-    let statement = Query::Statement { account: a, limit: 20, from: None };
+    let statement = Query::Statement { account: a, period: Period::ALL, limit: 20, from: None };
     assert!(!fails(outcome, &last) && !fails(statement, &last));
     assert!(fails(outcome, &Contents::default()) && fails(statement, &Contents::default()));
     last.pieces.iter_mut().for_each(|rows| rows.retain(|row| row.record.transfer.id != transfer(19, a, b, 1).id));

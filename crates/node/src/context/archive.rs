@@ -50,7 +50,7 @@ struct Health {
 enum Job {
     /// One round of reads is with the driver.
     Reading {
-        search: Search,
+        search: Box<Search>,
         requests: Vec<PendingRequest>,
         asked: Duration,
     },
@@ -187,7 +187,7 @@ impl Archive {
     ) {
         let query = search.query();
         env.use_archive(ArchiveTask::Read { query, parts: search.wants() });
-        self.searches.insert(query, (Job::Reading { search, requests, asked }, claim));
+        self.searches.insert(query, (Job::Reading { search: search.into(), requests, asked }, claim));
     }
 
     fn conclude_search(&mut self, request: PendingRequest, ending: Ending, env: &mut Env) {

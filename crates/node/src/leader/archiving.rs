@@ -145,10 +145,13 @@ impl Archiving {
 
     fn write(&mut self, group: &Group, env: &mut Env) {
         let next = self.collecting.successor(&group.shard);
-        let Collecting { contents, steps, .. } = std::mem::replace(&mut self.collecting, next);
+        if self.collecting.has_met_another_day() {
+            self.next_file = env.now;
+        }
+        let Collecting { contents, steps, day, .. } = std::mem::replace(&mut self.collecting, next);
         self.state = State::Resting;
-        if !steps.is_empty() {
-            let file = FileId(env.rng.random());
+        if let Some(day) = day {
+            let file = FileId::new(day, env.rng.random());
             env.use_archive(ArchiveTask::Write { file, contents });
             self.state = State::Writing(file, steps);
         }

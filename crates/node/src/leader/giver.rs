@@ -174,7 +174,7 @@ impl Giver {
             if parcel.number >= self.sent && !(parcel.closes && cx.env.is_held(self.handoff, Stage::Sealed)) {
                 self.sent = parcel.number + 1;
                 let (handoff, is_sealed) = (self.handoff.into(), giving.is_sealed());
-                self.call(PeerOp::Import { handoff, parcel: parcel.clone(), is_sealed }, giving, group, cx);
+                self.call(PeerOp::Import { handoff, parcel: parcel.clone().into(), is_sealed }, giving, group, cx);
             }
         }
     }

@@ -71,7 +71,7 @@ impl Leader {
                 let handoff = **handoff;
                 let taking = shard.taking().filter(|taking| taking.handoff() == handoff);
                 let parcel =
-                    taking.map_or_else(|| parcel.clone(), |it| self.parcel_dedup.admit(handoff, it.next(), parcel));
+                    taking.map_or_else(|| (**parcel).clone(), |it| self.parcel_dedup.admit(handoff, it.next(), parcel));
                 Ok(Step::Import { handoff, parcel }.into())
             }
             Op::Peer(PeerOp::Load(_)) => Err(self.placement.report_load(group, cx)),

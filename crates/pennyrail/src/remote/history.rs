@@ -2,7 +2,7 @@
 
 use clap::Args;
 use client::Client;
-use http::{Problem, view};
+use http::{Problem, parse, view};
 use ledger::{AccountId, Bookmark, Query, TransferId};
 
 use super::{Action, Report, money::account};
@@ -18,11 +18,18 @@ pub struct Statement {
     /// Go on where an earlier page ended
     #[arg(long)]
     cursor: Option<Bookmark>,
+    /// Only entries of this time or later, as in 2027-01-05T00:00:00Z or 2027-01-05T00:00:00+01:00
+    #[arg(long, value_name = "TIME")]
+    since: Option<String>,
+    /// Only entries before this time
+    #[arg(long, value_name = "TIME")]
+    until: Option<String>,
 }
 
 impl Action for Statement {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
-        let page = client.statement(self.account, self.limit, self.cursor).await?;
+        let period = parse::period(self.since.as_deref(), self.until.as_deref())?;
+        let page = client.statement_in(self.account, period, self.limit, self.cursor).await?;
         let view = view::Statement::from(page.ok_or_else(|| Problem::no_such_account(self.account))?);
         let mut lines =
             vec![format!("{:>8}  {:<24}  {:>12}  {:>12}  {:<36}  with", "", "time", "amount", "balance", "key")];

@@ -76,6 +76,13 @@ fn history_outlives_the_shards_that_made_it() {
     assert_eq!(entries, statement(&up, 1, 1000));
     assert_eq!(up.says("statement 1 --limit 3").lines().count(), 5);
 
+    // The second of the three rounds of payments, which is entries 10 to 17.
+    let [since, until] = [10, 18].map(|sequence| entries[26 - sequence]["time"].as_str().unwrap());
+    let page = up.get(&format!("/v1/accounts/1/entries?since={since}&until={until}")).body;
+    assert_eq!(page, json!({"entries": entries[9..17], "next": null}));
+    assert_eq!(up.says(&format!("statement 1 --since {since} --until {until}")).lines().count(), 1 + 8);
+    up.get(&format!("/v1/accounts/1/entries?since={until}&until={since}")).assert_problem(400, "invalid_request");
+
     for (first, key, payee) in &paid {
         let retry = up.pay(key, 1, payee, 2);
         assert!(retry.is_replayed() && retry.body == *first, "{retry:?}");

@@ -1,9 +1,12 @@
 //! Python, for the tests that need it. They are ignored by default, and `.ci/run` runs them.
 
-use std::{path::Path, process::Command};
+use std::{path::Path, process::Command, sync::Mutex};
 
 /// `python3` with this package, which pip installs into the target folder if it is not there yet.
 pub fn python_with(package: &str, version: &str) -> Command {
+    // One test must not use a package that another is still installing.
+    static INSTALLING: Mutex<()> = Mutex::new(());
+    let _turn = INSTALLING.lock();
     let folder = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("{package}-{version}"));
     if !folder.join(package).exists() {
         let mut pip = Command::new("python3");

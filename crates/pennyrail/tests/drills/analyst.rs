@@ -1,4 +1,4 @@
-//! The query in `docs/guides/analytics.md`, on the archive that a drill with faults has left.
+//! The queries in `docs/guides/analytics.md`: one on the archive that a drill with faults has left, and one on a single day.
 
 use std::{
     fs,
@@ -7,8 +7,12 @@ use std::{
     time::{Duration, Instant},
 };
 
+use archive::{Archive, Location};
 use client::Client;
-use ledger::{Account, AccountId};
+use ledger::{
+    Absence, Account, AccountId, Amount, Collecting, Command, FileId, GroupId, HashSecret, Payee, Shard, Timestamp,
+    Transfer, TransferId,
+};
 use server::local::{Cluster, Plan};
 
 use crate::{PROGRAM, SHORT, python::python_with, report};
@@ -67,17 +71,64 @@ fn an_analyst_sees_each_entry_once_and_gets_every_balance() {
     cluster.destroy().unwrap();
 }
 
-/// Each account as the documented query has it, with the number of its entries as its sequence number.
-fn query(archive: &Path) -> Vec<Account> {
-    let sql = DOCUMENT.split_once("```sql").and_then(|(_, rest)| rest.split_once("```")).unwrap().0;
+#[tokio::test]
+#[ignore = "needs Python and pip, with which it installs DuckDB into the target folder"]
+async fn an_analyst_reads_one_day_and_opens_no_other() {
+    const DAY: u64 = 86_400_000;
+    /// The start of 16 January 2027.
+    const MIDNIGHT: u64 = 20_834 * DAY;
+    let folder = tempfile::tempdir().unwrap();
+    let archive = Archive::new(Location::Folder(folder.path().into()), 1).unwrap();
+    archive.claim().await.unwrap();
+
+    // Each payment's amount is a bit of its own. A clock is a year ahead for one of them, and a day behind for another.
+    let (mut shard, rider) = (Shard::root(GroupId(1), 4, HashSecret::new(1)), AccountId::from(1001));
+    let currency = "PNY".parse().unwrap();
+    for command in [Command::Issue { currency, supply: Amount::MAX }, Command::Open { account: rider, currency }] {
+        shard.apply(Timestamp(MIDNIGHT - DAY), command).unwrap();
+    }
+    let times = [-1, 0, 365 * DAY as i64, 5, -(DAY as i64), DAY as i64 - 1, DAY as i64];
+    for (bit, at) in times.map(|offset| Timestamp(MIDNIGHT.strict_add_signed(offset))).into_iter().enumerate() {
+        let (id, amount) = (TransferId::new(at, 0), (1 << bit).try_into().unwrap());
+        let transfer = Transfer { id, from: AccountId::reserve(currency), to: rider, amount };
+        shard.apply(at, Command::Pay { transfer, payee: Payee::Unchecked, absence: Absence::default() }).unwrap();
+    }
+    // All of it is archived at once, as after an outage of the store.
+    while shard.unarchived() > 0 {
+        let mut collecting = Collecting::default();
+        while collecting.step(&shard, 100) {}
+        let file = FileId::new(collecting.day.unwrap(), rand::random());
+        archive.write(file, collecting.contents).await.unwrap();
+        for step in collecting.steps {
+            shard.apply(Timestamp(MIDNIGHT + DAY), Command::Archived(file, step)).unwrap();
+        }
+    }
+
+    let days = folder.path().join("history").read_dir().unwrap().map(|day| day.unwrap().path());
+    let others = Vec::from_iter(days.filter(|day| !day.ends_with("date=2027-01-16")));
+    assert_eq!(others.len(), 3, "{others:?}");
+    others.iter().flat_map(|day| day.read_dir().unwrap()).for_each(|file| fs::write(file.unwrap().path(), "").unwrap());
+    let net = 0b010_1010;
+    let expected = format!("00000000-0000-0000-0000-0000000003e9 {net} 3\n{} -{net} 3\n", AccountId::reserve(currency));
+    assert_eq!(run_query(1, folder.path()), expected);
+}
+
+/// What the document's query with this number prints, a row to a line.
+fn run_query(number: usize, archive: &Path) -> String {
+    let sql = DOCUMENT.split("```sql").nth(1 + number).and_then(|rest| rest.split_once("```")).unwrap().0;
     let script = "import duckdb, sys\nfor row in duckdb.execute(sys.argv[1]).fetchall(): print(*row)";
     let mut python = python_with("duckdb", DUCKDB);
     let output = python.args(["-c", script, sql]).current_dir(archive).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// Each account as the documented query has it, with the number of its entries as its sequence number.
+fn query(archive: &Path) -> Vec<Account> {
     let account = |line: &str| {
         let [id, currency, balance, entries] = Vec::from_iter(line.split(' '))[..] else { panic!("{line}") };
         let (id, currency) = (id.parse::<AccountId>().unwrap(), currency.parse().unwrap());
         Account::new(id, currency, balance.parse().unwrap(), entries.parse().unwrap())
     };
-    String::from_utf8(output.stdout).unwrap().lines().map(account).collect()
+    run_query(0, archive).lines().map(account).collect()
 }

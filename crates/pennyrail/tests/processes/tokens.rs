@@ -30,7 +30,8 @@ fn requests() -> Vec<(&'static str, Op, String, String)> {
     };
     let mut both = [body(1001.into()), body(2002.into())];
     both.iter_mut().for_each(|body| body["id"] = json!(id.to_string()));
-    let statement = Op::Search(Query::Statement { account: 1001.into(), limit: 1, from: None });
+    let statement =
+        Op::Search(Query::Statement { account: 1001.into(), period: ledger::Period::ALL, limit: 1, from: None });
     let (open, issue) = (Op::Open { account: 9.into(), currency: currency() }, 5.try_into().unwrap());
     // No account has this version, so it is allowed and changes nothing.
     let freeze = |name, account| {

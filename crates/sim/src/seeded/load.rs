@@ -4,10 +4,10 @@
 use std::time::Duration;
 
 use client::{Ask, Reply, Wait};
-use ledger::{AccountId, Amount, Currency, Instruction, Key, Prefix, Query, Transfer, TransferId};
+use ledger::{AccountId, Amount, Currency, Instruction, Key, Period, Prefix, Query, Transfer, TransferId};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 
-use super::{freezers::Freezers, late::LateCallers, pick, span};
+use super::{freezers::Freezers, late::LateCallers, periods, pick, span};
 use crate::{Failure, World};
 
 const SUPPLY: u64 = 1_000_000;
@@ -140,14 +140,22 @@ impl Load {
     /// A first page, or the one after any page that has been read.
     fn statement(&mut self, world: &World) -> Query {
         let bookmarks = world.calls().iter().filter_map(|call| match (&call.ask, &call.reply) {
-            (Ask::Search(query), Some((_, Reply::Statement(Ok(Some(page)))))) => {
-                Some((query.account(), Some(page.next?)))
+            (&Ask::Search(Query::Statement { account, period, .. }), Some((_, Reply::Statement(Ok(Some(page)))))) => {
+                Some((account, period, Some(page.next?)))
             }
             _ => None,
         });
         let later = bookmarks.choose(&mut self.rng).filter(|_| self.rng.random());
-        let (account, from) = later.unwrap_or_else(|| (self.account().0, None));
-        Query::Statement { account, limit: pick(&mut self.rng, &[1, 3, 20]), from }
+        let (account, period, from) = later.unwrap_or_else(|| (self.account().0, self.period(world), None));
+        Query::Statement { account, period, limit: pick(&mut self.rng, &[1, 3, 20]), from }
+    }
+
+    /// Half the time, all of time.
+    fn period(&self, world: &World) -> Period {
+        // From a copy, so that the calls are the same with or without periods.
+        let rng = &mut SmallRng::from_rng(&mut self.rng.clone());
+        let dates = Vec::from_iter(self.sent.iter().map(|transfer| transfer.id.date()).chain([world.date()]));
+        if rng.random() { Period::ALL } else { periods::around(rng, &dates) }
     }
 
     /// Usually one that has been opened.

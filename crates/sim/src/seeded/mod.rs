@@ -5,6 +5,7 @@ mod lasting;
 mod late;
 mod load;
 mod nemesis;
+mod periods;
 mod shape;
 mod timely;
 
@@ -105,6 +106,8 @@ fn simulate(faults: Faults, rng: &mut SmallRng, verbosity: u8) -> Result<Report,
         world.trace(|| "the calm begins".into());
         world.finish(vec![Outage { prefix: Prefix::ROOT, from: Time(0), until: Time::NEVER, total: true }])?;
     }
+    world.await_archive(ARCHIVED_WITHIN)?;
+    periods::read_some(&mut world, rng)?;
     Ok(Report { longest_waits, ..conclude(world)? })
 }
 

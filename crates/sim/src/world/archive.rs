@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use ledger::{Contents, FileId, Query, Row, Transfer, Wanted};
+use ledger::{Contents, Day, Excerpt, FileId, Query, Row, Rows, Transfer, Wanted};
 use node::{ArchiveResult, ArchiveTask, Event};
 use rand::Rng;
 
@@ -72,6 +72,8 @@ impl World {
             ArchiveTask::Check => ArchiveResult::Checked(result),
             ArchiveTask::Write { file, contents } => {
                 self.coverage.count(if result.is_ok() { Path::FileWritten } else { Path::FileNotWritten });
+                let stray = contents.rows().find(|row| Day::of(row.record.at) != file.day());
+                assert!(stray.is_none(), "file {file} is of another day than its {stray:?}");
                 // It may be only the answer that is lost.
                 if result.is_ok() || self.rng.random() {
                     assert!(self.archive.insert(file, contents).is_none(), "file {file} was written twice");
@@ -82,11 +84,14 @@ impl World {
                 self.coverage.count_if(result.is_ok(), Path::FileRead);
                 self.look_ups.asked.insert(query);
                 self.coverage.count_if(result.is_ok() && parts.len() > 1, Path::FilesReadTogether);
+                let is_sought = |(_, wanted): &(FileId, Wanted)| matches!(wanted, Wanted::Rows(_, Rows::Newest(..)));
+                self.coverage.count_if(parts.iter().any(is_sought), Path::PeriodSought);
                 let read = |(file, wanted): (FileId, Wanted)| match self.archive.get(&file) {
                     Some(contents) => contents.excerpt(wanted),
                     None => panic!("a link names the missing file {file}"),
                 };
-                let excerpts = parts.into_iter().map(read).collect();
+                let excerpts = Vec::from_iter(parts.into_iter().map(read));
+                self.coverage.count_if(excerpts.contains(&Excerpt::Inactive), Path::IdleTimeSkipped);
                 ArchiveResult::Read(query, result.is_ok().then_some(excerpts))
             }
         };

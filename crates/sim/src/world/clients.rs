@@ -4,7 +4,7 @@ use std::{hash::Hash, time::Duration};
 
 use check::{Audit, Freeze, History, Open, Paid, Payment, Read, Settlement};
 use client::{Ask, Commit, Error, PayError, Reply, Session, Wait};
-use ledger::{Account, Currency, Entry, Outcome, Query, Record, Rejection, Total};
+use ledger::{Account, Currency, Entry, Outcome, Period, Query, Record, Rejection, Total};
 
 use super::{Party, World, network::Message};
 use crate::{Failure, Path};
@@ -124,6 +124,7 @@ impl World {
             Reply::Audited(Ok(totals)) if totals.iter().any(|total| total.in_flight > 0) => Path::AuditedInFlight,
             Reply::Audited(Ok(_)) => Path::AuditedAtRest,
             Reply::Audited(Err(Error::Unaudited(_) | Error::Unknown(_))) => Path::Unaudited,
+            Reply::Statement(Ok(Some(page))) if has_gap(&page.entries) => Path::PageSkipsWrongTimes,
             Reply::Statement(Ok(_))
                 if matches!(self.calls[call].ask, Ask::Search(Query::Statement { from: Some(_), .. })) =>
             {
@@ -175,7 +176,7 @@ impl World {
                     history.reads.push(Read { account, start, answer });
                 }
                 // A statement starts with the latest entry, so it is a read too.
-                Ask::Search(Query::Statement { account: id, from: None, .. }) => {
+                Ask::Search(Query::Statement { account: id, period: Period::ALL, from: None, .. }) => {
                     let Some((at, Reply::Statement(Ok(Some(page))))) = reply else { continue };
                     let Some(Entry { currency, sequence, balance }) = page.entries.first().and_then(Record::entry)
                     else {
@@ -219,4 +220,9 @@ impl World {
             _ => None,
         })
     }
+}
+
+fn has_gap(entries: &[Record]) -> bool {
+    let sequences = entries.iter().filter_map(|record| Some(record.entry()?.sequence));
+    sequences.clone().zip(sequences.skip(1)).any(|(newer, older)| newer != older + 1)
 }

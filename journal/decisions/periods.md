@@ -1,0 +1,55 @@
+# Statements between two times, and an archive filed by day
+
+**The problem.** "What did this rider pay on 3 March?" meant paging back from today, one read for each later entry. An analyst's query for one day opened every file's footer.
+
+Two things make it harder than a binary search. An entry's time can go backwards, because [clocks can be wrong](wrong-clocks.md). And the catalogue finds the *bucket's*
+files of a time, of which there are 8,640 a day, while a rider is in four of them.
+
+## Time that goes backwards
+
+| option | verdict |
+| --- | --- |
+| Never let an account's or a bucket's time fall. | One jump of a year ahead would then date a whole year's entries at the same instant. |
+| Stop at the first entry before `since`. | After a clock has been behind, earlier entries of the period are silently left out. It is now the planted bug `statement-ends-at-an-earlier-time`. |
+| Give each link of the catalogue the earliest and latest time under it. | Chosen. It assumes no order, and a jump costs one more path down the tree. |
+
+So a statement has exactly the entries that show a time in its period. The ledger cannot know the true time of the others.
+
+## Finding the account's files
+
+| option | verdict |
+| --- | --- |
+| A skip list along the account's chain. | A logarithmic search needs a logarithmic number of links on each of 40 million accounts. With only one more link, it takes about the square root of the account's files. |
+| A table of every account's link, written now and then. | It is either many times the size of the history, or so rare that a shop walks hundreds of files from it. |
+| Each fork lists the accounts with entries under it. | Chosen. An account already keeps the position of its newest entry, so the list needs no new state, only a pass over the bucket. |
+
+The lists are Bloom filters, stored apart from the forks, so that a look-up of an old key never fetches one. Once the search has the period's newest entry, the account's chain gives the rest at
+one read each. When the chain leaves the period, the search runs again for anything earlier, and usually finds nothing.
+
+Two first tries lost to `a_transfer_takes_at_most_100_bytes`, which had almost no room left. Neither passed that test, so neither was committed.
+
+| design | bytes a transfer | most reads for a page of 20, among 20,000 files |
+| --- | --- | --- |
+| Each row stores its position, so that a search can go on from any row; every fork has a list | 106.8 | 57 |
+| No position: the search first finds the link to the row's file | 101.2 | 66 |
+| **And no list for the lowest forks** | **99.9** | **121** |
+
+We had guessed that a position would take a byte or two. Sorted by account, neighbouring rows are in different buckets, so it took nearly three on each row. Level 3 of zstd, or shorter matches, won back only 0.2.
+Leaving out the lowest lists also makes the pass over a bucket's accounts come once in 64 files, not once in 8.
+
+**That test does not count the lists that remain**, because it writes one ordinary file. Each costs 1.25 bytes for each account in it. For riders who pay a few times a day, we estimate 3 bytes a transfer over
+all levels, so ids that are all random UUIDs can now take about 103. The reads are from `a_page_of_any_period_takes_few_reads_however_the_rider_rode`, which tries five habits. Paging back from today took up to 20,000.
+
+## Files by day
+
+Putting the time of writing in a file's name would be wrong for the rows around midnight, for hours of rows after an outage of the store, and for any wrong clock. An analyst would get most of a day, and no error.
+So a file takes records of one day only, and stops in each bucket at the first record of another. The next file starts at once, at the first bucket that was left behind. Starting from the
+lowest bucket again would let today's records starve yesterday's for ever.
+
+The day is the top 16 bits of the file's id, so links and accounts hold nothing more. That leaves 48 random bits. With a thousand shards, two files would draw the same name about once a week; the store
+refuses the second, and its leader draws again.
+
+## Evidence
+
+Half of the simulator's statements have a period, and after each run six periods are read to their end. Each page must equal the archive's entries of that period. The planted bugs are
+`link-takes-times-to-rise`, `statement-ends-at-an-earlier-time`, `fork-misses-an-active-account`, `seek-takes-an-older-entry`, `seek-skips-its-own-file` and `file-of-two-days`.
