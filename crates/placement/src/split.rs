@@ -5,7 +5,8 @@
 //!
 //! **Invariant:** splits for heat end, however slow the cluster is. Each needs a load or a queue of the shard's own,
 //! and a cool node that would lead less with the half than this one leads now. If this one is saturated, any node
-//! will do that leads clearly less than this one has lately led.
+//! will do that leads clearly less than this shard alone. So splits stop once shards are about as small as what the
+//! least loaded node leads, when another would add overhead and no capacity.
 //!
 //! Keys are hashed, so shards of one depth all grow hot together. Each waits for its nodes to finish the copies that
 //! they are in, but accepts one more for every few seconds that it has waited. Only an urgent split does not wait.
@@ -116,8 +117,7 @@ impl SplitReason {
             // In a full cluster every node is warm, and any that leads clearly less is better than one that cannot keep
             // up. A saturated node gets less done than it is asked, so this goes by the most that the shard has done.
             SplitReason::Urgent if saturates_node(load, view) => {
-                let lost_ops = load.peak_ops(MIN_SAMPLE_HISTORY, view.now).saturating_sub(load.ops());
-                let demand = view.load.leader_load.saturating_add(lost_ops);
+                let demand = leader_load(load.peak_ops(MIN_SAMPLE_HISTORY, view.now).max(load.ops()));
                 Some(Constraints { max_leader_load: (demand as f32 / UNEVEN_LOAD) as u32, ..Constraints::NONE })
             }
             SplitReason::Urgent => Some(on_a_cool_node(u32::MAX)),

@@ -45,7 +45,7 @@ impl Crowd {
             machines: nodes,
             clients,
             replicas: 3,
-            max_depth: 4,
+            max_depth: 8,
             policy: Policy { autoscale, ..Policy::default() },
             memory_bytes: 1 << 30,
             limits: Limits::default(),
@@ -158,6 +158,21 @@ fn a_rush_that_meets_starved_machines_keeps_nobody_waiting_five_seconds() {
     (2..=20).for_each(|step| crowd.offer(BEST_RATE * step / 10, 1));
     crowd.offer(BEST_RATE / 10, 5);
     assert!(crowd.seconds().iter().all(|second| second.longest < 5_000 * MS));
+}
+
+/// Once every node leads, a split adds no capacity, and each shard costs its nodes something.
+#[test]
+fn a_cluster_that_is_overloaded_everywhere_stops_splitting() {
+    let mut crowd = Crowd::new(9, CLIENTS / 5, true, &[]);
+    for node in 0..9 {
+        crowd.world.inject(Fault::SlowCpu { node, factor: 4 + node as u32 % 3 * 3 }).unwrap();
+    }
+    for _ in 0..10 {
+        crowd.offer(2 * BEST_RATE, 3);
+        println!("{} shards", crowd.world.groups().len());
+    }
+    crowd.seconds();
+    assert!(crowd.world.groups().len() <= 2 * 9);
 }
 
 /// The checker fails the run if a range with writes waiting answers none for two seconds.
