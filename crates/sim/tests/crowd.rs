@@ -167,12 +167,10 @@ fn a_cluster_that_is_overloaded_everywhere_stops_splitting() {
     for node in 0..9 {
         crowd.world.inject(Fault::SlowCpu { node, factor: 4 + node as u32 % 3 * 3 }).unwrap();
     }
-    for _ in 0..10 {
-        crowd.offer(2 * BEST_RATE, 3);
-        println!("{} shards", crowd.world.groups().len());
-    }
+    crowd.offer(2 * BEST_RATE, 30);
     crowd.seconds();
-    assert!(crowd.world.groups().len() <= 2 * 9);
+    let shards = crowd.world.groups().len();
+    assert!((8..=2 * 9).contains(&shards), "{shards} shards on 9 nodes");
 }
 
 /// The checker fails the run if a range with writes waiting answers none for two seconds.
