@@ -5,6 +5,10 @@ use std::time::{Duration, Instant};
 use ledger::*;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
+/// As in a node. The system's allocator adds 40 ns an account to a copy of a shard that has been used.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const DEPTH: u8 = 14;
 const SECRET: HashSecret = HashSecret::new(1);
 const NOW: Timestamp = Timestamp(1_800_000_000_000);
@@ -41,7 +45,7 @@ fn main() {
     shard.apply(NOW, Command::Issue { currency, supply: Amount::MAX }).unwrap();
 
     run(&mut shard, "open", accounts, |number| Command::Open { account: id(number), currency });
-    snapshot(&mut shard);
+    snapshot(&mut shard, "new");
     let mut pay = |from, to, amount: u64| {
         let transfer =
             Transfer { id: TransferId::new(NOW, rng.random()), from, to, amount: amount.try_into().unwrap() };
@@ -56,6 +60,25 @@ fn main() {
     cutting.time(|| shard.apply(NOW, Command::Cut(1)).unwrap());
     cutting.report("take a cut", 1);
     split(&mut shard);
+    archive_and_forget(&mut shard);
+    snapshot(&mut shard, "used");
+}
+
+/// Leaves the accounts as a busy day does: each names a file of the archive, and each payer has a floor.
+fn archive_and_forget(shard: &mut Shard) {
+    let (mut collecting, mut rng) = (Collecting::default(), SmallRng::seed_from_u64(2));
+    while shard.unarchived() > 0 {
+        while collecting.step(shard, 4096) && collecting.rows < 1 << 18 {}
+        let (file, next) = (FileId(rng.random()), collecting.successor(shard));
+        for step in std::mem::replace(&mut collecting, next).steps {
+            shard.apply(NOW, Command::Archived(file, step)).unwrap();
+        }
+    }
+    let mut forgetting = Forgetting::new(shard, Duration::ZERO, 0);
+    while let Some(spans) = forgetting.step(shard, NOW.plus(Duration::from_secs(1)), 4096) {
+        shard.apply(NOW, Command::Forget(spans)).unwrap();
+    }
+    assert_eq!(shard.records(), 0);
 }
 
 fn run(shard: &mut Shard, what: &str, count: u64, mut command: impl FnMut(u64) -> Command) {
@@ -67,7 +90,7 @@ fn run(shard: &mut Shard, what: &str, count: u64, mut command: impl FnMut(u64) -
     watch.report(&format!("{what}, {} B", resident_bytes().saturating_sub(before) / count), count);
 }
 
-fn snapshot(shard: &mut Shard) {
+fn snapshot(shard: &mut Shard, kind: &str) {
     let (mut cutting, mut restoring, mut bytes) = (Watch::default(), Watch::default(), 0);
     let (copy, mut restore) = (shard.start_copy(), Restore::new(DEPTH, SECRET));
     let restored = loop {
@@ -77,8 +100,8 @@ fn snapshot(shard: &mut Shard) {
             break restored;
         }
     };
-    cutting.report(&format!("copy an account out, {} B", bytes / shard.accounts()), shard.accounts());
-    restoring.report("copy an account in", shard.accounts());
+    cutting.report(&format!("copy a {kind} account out, {} B", bytes / shard.accounts()), shard.accounts());
+    restoring.report(&format!("copy a {kind} account in"), shard.accounts());
     // Freed memory would be used again, and hide what the transfers take.
     std::mem::forget(restored);
 }
