@@ -30,7 +30,7 @@ pub(crate) struct Env {
     pub wal: Wal,
     pub disk_stall: DiskStall,
     pub output: Output,
-    /// Shards that have ended. Each turn frees a little of them.
+    /// Shards that have ended, and are not freed yet.
     pub garbage: Garbage,
     pub metrics: Metrics,
     pub profiler: Profiler,

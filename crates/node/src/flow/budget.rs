@@ -1,4 +1,4 @@
-//! The node's one budget for background work: handoffs, snapshots, checkpoints and archiving.
+//! The node's one budget for background work: handoffs, snapshots, checkpoints, archiving and freeing memory.
 //!
 //! Each of these is a *job* that works in steps on the event loop, where payments wait behind it. The node has one slot
 //! for a step every 2 ms, and its jobs take the slots in turn. So ten jobs delay a payment no more than one does. While
@@ -29,7 +29,7 @@ const MAX_STEP_SLICES: u64 = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Priority {
-    /// Nobody waits for it: a merge, a move, a checkpoint, archiving.
+    /// Nobody waits for it: a merge, a move, a checkpoint, archiving, freeing memory.
     Low,
     /// A split, or a snapshot for a group that is short of a voter.
     High,

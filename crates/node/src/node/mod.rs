@@ -37,7 +37,12 @@ use crate::{
         profile::{Profile, Profiler, Work},
         wal::{Record, Wal},
     },
-    flow::{batching::BatchTimer, budget::Budget, delay::QueueingDelay, pacing::Pacing},
+    flow::{
+        batching::BatchTimer,
+        budget::{Budget, Job},
+        delay::QueueingDelay,
+        pacing::Pacing,
+    },
     replica::{Replica, recovery::Recovered, set::Replicas},
 };
 
@@ -55,6 +60,8 @@ pub struct Node {
     pub(crate) payees: Payees,
     pub(crate) auditor: Auditor,
     pub(crate) checkpoint: Option<Checkpoint>,
+    /// Frees what releases and ended replicas have left.
+    sweeping: Job,
     inquiries: Vec<Inquiry>,
     orders: Orders,
     tokens: Tokens,
@@ -108,6 +115,7 @@ impl Node {
             payees: Payees::new(cx.env.config.limits.cached_payees, cx.env.config.hash_secret),
             auditor: Auditor::default(),
             checkpoint: None,
+            sweeping: Job::default(),
             inquiries: Vec::new(),
             orders: Orders::default(),
             tokens: recovery.tokens,
@@ -174,9 +182,7 @@ impl Node {
         self.replicas.values_mut().for_each(|replica| replica.advance(&mut self.cx));
         self.advance_checkpoint();
         self.cx.env.profiler.charge(Work::Snapshot);
-        if self.cx.env.garbage.sweep() {
-            self.cx.env.wake_by(now.elapsed);
-        }
+        self.sweep();
         self.cx.env.profiler.charge(Work::Free);
         self.dispatch_returned();
         self.confirm_synced_orders();

@@ -11,6 +11,7 @@ use crate::{
     cluster::gossip,
     context::Context,
     env::{Env, wal::Record},
+    flow::budget::Priority,
     group::Group,
     replica::Replica,
 };
@@ -26,6 +27,17 @@ impl Node {
             self.cx.env.wal.append(&Record::Dropped(id));
             self.tombstones.insert(id);
             replica.discard(&mut self.cx);
+        }
+    }
+
+    /// Frees a little of what has been dropped. It is a job like any other, because it begins at the worst moment: while
+    /// the payments that a seal held up are being redirected.
+    pub(crate) fn sweep(&mut self) {
+        let cx = &mut self.cx;
+        if self.sweeping.is_due(&mut cx.env)
+            && (cx.env.garbage.sweep() || self.replicas.values_mut().any(|replica| replica.group.shard.sweep()))
+        {
+            cx.budget.spend(&mut self.sweeping, Priority::Low, &cx.delay, &mut cx.env);
         }
     }
 

@@ -115,10 +115,9 @@ impl Replica {
         let is_move = self.leader.as_ref().is_some_and(Leader::is_moving);
         self.sending.iter_mut().for_each(|sending| sending.advance(is_move, &mut self.group, cx));
         cx.env.profiler.charge(Work::Snapshot);
-        if self.group.shard.sweep() || self.group.consensus.has_work() {
+        if self.group.consensus.has_work() {
             cx.env.wake_by(cx.env.now);
         }
-        cx.env.profiler.charge(Work::Free);
     }
 
     fn follow_log(&mut self, cx: &mut Context) {
