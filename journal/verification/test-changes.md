@@ -752,3 +752,11 @@ The new draw gives every seed another course. No limit changed.
 | Half of the simulator's statements have a period, and each run ends with six more. | They are new calls. Only a statement of all time still counts as a read of the balance, so the checker has half as many of those. Every page is still compared with the archive. Seeds no longer replay their earlier runs. |
 | The test of damage reads its fork with `ForkWith`. | The file has a new part, the filter of active accounts, and every byte must still be covered by some read. |
 | `fork-forgets-dates` quotes a longer piece of the same line. | The old piece now occurs twice. |
+
+## `nodes/strain` is played under twenty seeds
+
+The script is byte for byte that of `fa43526` again, with two replicas on each node, and is now `many-seeds/strain`. Under every one of 20 seeds each line must be as written, except that
+the spread may be `[3, 2, 2, 2, 2, 1]`. Under at least 13 it must be even too. Of 60 seeds, 49 were even and 11 were that one move short, so the ledger is as it was when 8 of 10 were.
+
+One seed failed one change in five by chance, and passed the policy from before [relief was widened](../decisions/placement.md#relief) one time in six. Twenty should fail about one change in fifty by chance,
+and pass that policy almost never. A ledger that was even half of the time would be caught seven times in eight, against one in two. This has not yet had its check by somebody else.

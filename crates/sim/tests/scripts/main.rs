@@ -4,6 +4,7 @@ mod cast;
 mod cluster;
 mod command;
 mod faults;
+mod many_seeds;
 mod story;
 mod theatre;
 
@@ -31,25 +32,34 @@ test_each_path! { in "crates/sim/scripts/slow" as slow => play }
 test_each_path! { in "crates/sim/scripts/overload" as overload => play }
 
 fn play(script: &Path) {
-    goldenscript::run(&mut Runner(None), script).unwrap();
+    goldenscript::run(&mut Runner::new(0), script).unwrap();
 }
 
-struct Runner(Option<Theatre>);
+struct Runner {
+    seed: u64,
+    theatre: Option<Theatre>,
+}
+
+impl Runner {
+    fn new(seed: u64) -> Runner {
+        Runner { seed, theatre: None }
+    }
+}
 
 impl goldenscript::Runner for Runner {
     type Command = Command;
 
     fn run(&mut self, command: &Command, _: &Context) -> Result<String> {
-        match &mut self.0 {
+        match &mut self.theatre {
             Some(theatre) => theatre.perform(command),
-            None => Ok(self.0.insert(Theatre::open(command)?)).map(|_| String::new()),
+            None => Ok(self.theatre.insert(Theatre::open(command, self.seed)?)).map(|_| String::new()),
         }
     }
 
     /// Every script ends as a seeded run does. How long things take is for the script itself to say.
     fn end_script(&mut self) -> Result<()> {
         let always = Outage { prefix: Prefix::ROOT, from: Time(0), until: Time::NEVER, total: true };
-        let world = &mut self.0.as_mut().ok_or("the script is empty")?.world;
+        let world = &mut self.theatre.as_mut().ok_or("the script is empty")?.world;
         Ok(world
             .finish(vec![always])
             .and_then(|()| world.check_records(ARCHIVED_WITHIN))

@@ -32,10 +32,10 @@ pub struct Theatre {
 }
 
 impl Theatre {
-    pub fn open(command: &Command) -> Result<Theatre> {
+    pub fn open(command: &Command, seed: u64) -> Result<Theatre> {
         let mut world = World::new(
             cluster::shape(command)?,
-            0,
+            seed,
             std::env::var("TRACE").map_or(0, |level| level.parse().unwrap_or(1)),
         )?;
         world.back_up(0);
