@@ -55,6 +55,7 @@ Older entries also use these words:
 - [archive-files.md](decisions/archive-files.md): Parquet at under 100 bytes a transfer.
 - [monitoring.md](decisions/monitoring.md): seeing a whole cluster from any node, at a bounded cost.
 - [security.md](decisions/security.md): tokens that need no leader, and TLS for 120,000 connections.
+- [narrow-tokens.md](decisions/narrow-tokens.md): what the thief of a gate's token can take, and what it can learn.
 - [fair-shares.md](decisions/fair-shares.md): how one token stopped the others, and the one rule that divides every queue.
 - [http-tier.md](decisions/http-tier.md): a drill over HTTP, and what a request costs the node.
 - [placement.md](decisions/placement.md): draining, gathering at night, how a node knows what it can carry, and the race at dusk.

@@ -760,3 +760,9 @@ the spread may be `[3, 2, 2, 2, 2, 1]`. Under at least 13 it must be even too. O
 
 One seed failed one change in five by chance, and passed the policy from before [relief was widened](../decisions/placement.md#relief) one time in six. Twenty should fail about one change in fifty by chance,
 and pass that policy almost never. A ledger that was even half of the time would be caught seven times in eight, against one in two. This has not yet had its check by somebody else.
+## Narrow tokens
+
+| change | why |
+| --- | --- |
+| `each_scope_allows_just_its_own` no longer expects `pay` to open an account, and tries `open`. | The rule changed, and is stricter. |
+| Schemathesis may get a 400 for `until` before `since`, for over 100 payers and payees in all, and for an admin with payees or a largest amount. | They are new rules that JSON Schema cannot state. |

@@ -116,8 +116,14 @@ export interface components {
              * @default 1000
              */
             connections?: number | null;
+            max_amount?: null | components["schemas"]["Amount"];
             /** @example gate-17 */
             name: string;
+            /**
+             * @description The only accounts that it may pay, with a transfer or with a fee. Without this, any. Not for an admin.
+             *     Payers and payees are 100 at most in all.
+             */
+            payees?: components["schemas"]["AccountId"][] | null;
             /** @description The only accounts that it may pay from. Without this, any. Not for an admin. */
             payers?: components["schemas"]["AccountId"][] | null;
             /**
@@ -163,14 +169,14 @@ export interface components {
         Payer: string;
         /** @description An RFC 9457 problem. */
         Problem: {
-            /** @description With `insufficient_funds`: the payer's balance when the transfer was rejected. */
+            /** @description With `insufficient_funds`, if the token has `read`: the payer's balance when the transfer was rejected. */
             balance?: number;
             code: components["schemas"]["Code"];
             /** @description For people: what is wrong, and what to do. */
             detail: string;
             /** @description With `unknown_account`: which of the transfer's two accounts does not exist. */
             field?: "from" | "to";
-            /** @description With `insufficient_funds`: the payer's sequence number at that balance. */
+            /** @description With `balance`: the payer's sequence number at that balance. */
             sequence?: number;
             status: number;
             title: string;
@@ -187,11 +193,11 @@ export interface components {
          */
         RejectionCode: "insufficient_funds" | "unknown_account" | "currency_mismatch" | "account_frozen";
         /**
-         * @description `read` is any balance, statement, audit or status. `pay` is opening wallets and paying from them, and `reserve` is
-         *     paying from a reserve or a cashier. `freeze` is freezing and thawing accounts. `admin` is everything.
+         * @description `read` is any balance, statement, audit or status. `open` is opening wallets, `pay` is paying from them, and
+         *     `reserve` is paying from a reserve or a cashier. `freeze` is freezing and thawing accounts. `admin` is everything.
          * @enum {string}
          */
-        Scope: "read" | "pay" | "reserve" | "freeze" | "admin";
+        Scope: "read" | "open" | "pay" | "reserve" | "freeze" | "admin";
         Statement: {
             /** @description Newest first. None is left out, except by `since` and `until`. */
             entries: components["schemas"]["Entry"][];
@@ -202,11 +208,14 @@ export interface components {
         Terms: {
             reference?: string;
         };
+        Time: string;
         Token: {
             connections: number;
             /** @description Names it, and is no secret. */
             id: string;
+            max_amount?: number | null;
             name: string;
+            payees?: string[] | null;
             payers?: string[] | null;
             rate?: number | null;
             revoked: boolean;
@@ -273,6 +282,7 @@ export type RejectionCode = components['schemas']['RejectionCode'];
 export type Scope = components['schemas']['Scope'];
 export type Statement = components['schemas']['Statement'];
 export type Terms = components['schemas']['Terms'];
+export type Time = components['schemas']['Time'];
 export type Token = components['schemas']['Token'];
 export type TokenChange = components['schemas']['TokenChange'];
 export type Tokens = components['schemas']['Tokens'];

@@ -99,6 +99,7 @@ fn kind(fact: Fact) -> &'static str {
         Fact::Rejected(Rejection::UnknownPayee) => "unknown_payee",
         Fact::Rejected(Rejection::CurrencyMismatch) => "currency_mismatch",
         Fact::Rejected(Rejection::IdempotencyConflict) => "idempotency_conflict",
+        Fact::Rejected(Rejection::InsufficientFundsConcealed) => unreachable!("a concealed rejection was stored"),
         Fact::Rejected(Rejection::AccountFrozen) => "account_frozen",
     }
 }

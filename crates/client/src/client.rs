@@ -2,10 +2,10 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use access::Credentials;
+use access::{Credentials, TokenState};
 use tokio::time::Instant;
 use types::{Account, AccountId, Amount, Currency, Instruction, SetFrozen};
-use wire::{Addr, Denial, TokenId};
+use wire::{Addr, Denial, Scope, TokenId};
 
 use crate::{Ask, Commit, Error, Opened, PayError, Reply, Unknown, Wait, driver, link, new_transfer_id};
 
@@ -57,6 +57,8 @@ pub struct Client {
     pub(crate) timeout: Duration,
     settle_timeout: Duration,
     on_behalf_of: TokenId,
+    /// Whether that token may read balances.
+    may_read: bool,
 }
 
 /// Makes calls that all end in one kind of [`Reply`], and unwraps it from each.
@@ -87,6 +89,7 @@ impl Client {
             timeout: DEFAULT_TIMEOUT,
             settle_timeout: DEFAULT_SETTLE_TIMEOUT,
             on_behalf_of: TokenId::NONE,
+            may_read: true,
         }
     }
 
@@ -136,8 +139,9 @@ impl Client {
     }
 
     /// A handle whose calls take that token's share of each node's queues. Nodes heed it only from the nodes' secret.
-    pub fn on_behalf_of(&self, token: TokenId) -> Client {
-        Client { on_behalf_of: token, ..self.clone() }
+    /// Its replies show no balance that a node would conceal from that token.
+    pub fn on_behalf_of(&self, token: &TokenState) -> Client {
+        Client { on_behalf_of: token.id, may_read: token.grant.has(Scope::Read), ..self.clone() }
     }
 
     /// Pays, at most once for this payer and id, however often it is called.
@@ -208,6 +212,10 @@ impl Client {
         // The clamp lets a caller say "for ever" with `Duration::MAX`.
         let deadline = Instant::now() + self.timeout.min(Duration::from_secs(u32::MAX.into()));
         let replies = self.driver.call(self.on_behalf_of, asks, deadline).await;
-        replies.unwrap_or_else(|why| kinds.into_iter().map(|kind| kind.failed(why.into())).collect())
+        let mut replies = replies.unwrap_or_else(|why| kinds.into_iter().map(|kind| kind.failed(why.into())).collect());
+        if !self.may_read {
+            replies.iter_mut().for_each(Reply::conceal_balance);
+        }
+        replies
     }
 }

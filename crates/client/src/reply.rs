@@ -41,6 +41,17 @@ pub enum Reply {
     TokenPut(Result<Vec<Addr>, Error>),
 }
 
+impl Reply {
+    /// As [`Answer::conceal_balance`] does.
+    pub(crate) fn conceal_balance(&mut self) {
+        match self {
+            Reply::Paid(Err(PayError::Rejected { reason, .. })) => reason.conceal_balance(),
+            Reply::LookedUp(Ok(Some(record))) => record.conceal_balance(),
+            _ => {}
+        }
+    }
+}
+
 /// The payer has been debited, for good, and the payee has been or will be credited.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Commit {

@@ -1,7 +1,7 @@
 //! Refilling a currency's cashiers.
 
 use axum::Json;
-use ledger::{AccountId, Currency};
+use ledger::{AccountId, Amount, Currency, Transfer};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::ToSchema;
@@ -65,6 +65,10 @@ pub(crate) async fn put_cashiers(
     for account in AccountId::cashiers(currency) {
         caller.permit(&Op::Open { account, currency })?;
         caller.permit(&Op::Read(account))?;
+        // The amounts are not known yet, so the token must allow any.
+        for (from, to) in [(AccountId::reserve(currency), account), (account, AccountId::reserve(currency))] {
+            caller.permit(&Op::Pay(Transfer { id: 0.into(), from, to, amount: Amount::MAX }))?;
+        }
     }
     // A read and a transfer for each.
     caller.spend_more(2 * AccountId::CASHIERS);

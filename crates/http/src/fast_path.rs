@@ -45,7 +45,7 @@ impl FastPath {
         let response = async {
             let caller = guard::authorize(connection, &head.method, Some(route), &head.headers).await?;
             let caller = caller.ok_or(wire::Denial::NoToken)?;
-            let client = client.on_behalf_of(caller.id);
+            let client = client.on_behalf_of(&caller);
             match self {
                 FastPath::Pay => {
                     let body = guard::in_time(to_bytes(Body::new(body), MAX_BODY_BYTES)).await?;

@@ -43,7 +43,7 @@ impl FromRequestParts<Client> for CallersClient {
 
     async fn from_request_parts(request: &mut Parts, client: &Client) -> Result<CallersClient, Problem> {
         let token: &Arc<TokenState> = request.extensions.get().ok_or(Denial::NoToken)?;
-        Ok(CallersClient(client.on_behalf_of(token.id)))
+        Ok(CallersClient(client.on_behalf_of(token)))
     }
 }
 

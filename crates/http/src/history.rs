@@ -25,8 +25,8 @@ use crate::{
         ("id" = schema::AccountId, Path),
         ("limit" = Option<schema::Limit>, Query, description = "At most this many; 20 if it is empty or left out"),
         ("cursor" = Option<String>, Query, description = "The `next` of the page before. It never expires"),
-        ("since" = Option<String>, Query, format = DateTime, description = "Only entries of this time or later"),
-        ("until" = Option<String>, Query, format = DateTime, description = "Only entries before this time"),
+        ("since" = Option<schema::Time>, Query, description = "Only entries of this time or later"),
+        ("until" = Option<schema::Time>, Query, description = "Only entries before this time"),
     ),
     responses(
         (status = 200, description = "One page", body = view::Statement),

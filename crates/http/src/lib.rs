@@ -89,7 +89,7 @@ type Segment = Result<Path<String>, PathRejection>;
         status::metrics,
     ),
     modifiers(&Description),
-    components(schemas(schema::AccountId, schema::IdempotencyKey, schema::CurrencyCode, schema::Limit))
+    components(schemas(schema::AccountId, schema::IdempotencyKey, schema::CurrencyCode, schema::Limit, schema::Time))
 )]
 struct Api;
 

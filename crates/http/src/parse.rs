@@ -221,7 +221,7 @@ fn wait(value: Option<Value>) -> Result<Wait, Problem> {
     }
 }
 
-fn amount(name: &str, value: &Value) -> Result<Amount, Problem> {
+pub(crate) fn amount(name: &str, value: &Value) -> Result<Amount, Problem> {
     // Whatever is not a whole number is out of range, as 0 is.
     Amount::try_from(value.as_u64().unwrap_or(0)).map_err(|invalid| Problem::invalid(format!("{name}: {invalid}")))
 }

@@ -28,11 +28,11 @@ pub struct Problem {
     pub code: Code,
     /// For people: what is wrong, and what to do.
     pub detail: String,
-    /// With `insufficient_funds`: the payer's balance when the transfer was rejected.
+    /// With `insufficient_funds`, if the token has `read`: the payer's balance when the transfer was rejected.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     balance: Option<u64>,
-    /// With `insufficient_funds`: the payer's sequence number at that balance.
+    /// With `balance`: the payer's sequence number at that balance.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     sequence: Option<u64>,
@@ -133,14 +133,17 @@ impl From<PayError> for Problem {
             }
             Rejection::UnknownPayer => Problem { field: Some(Field::From), ..problem },
             Rejection::UnknownPayee => Problem { field: Some(Field::To), ..problem },
-            Rejection::CurrencyMismatch | Rejection::IdempotencyConflict | Rejection::AccountFrozen => problem,
+            Rejection::InsufficientFundsConcealed
+            | Rejection::CurrencyMismatch
+            | Rejection::IdempotencyConflict
+            | Rejection::AccountFrozen => problem,
         }
     }
 }
 
 pub(crate) fn code_of(reason: Rejection) -> Code {
     match reason {
-        Rejection::InsufficientFunds { .. } => Code::InsufficientFunds,
+        Rejection::InsufficientFunds { .. } | Rejection::InsufficientFundsConcealed => Code::InsufficientFunds,
         Rejection::UnknownPayer | Rejection::UnknownPayee => Code::UnknownAccount,
         Rejection::CurrencyMismatch => Code::CurrencyMismatch,
         Rejection::IdempotencyConflict => Code::IdempotencyConflict,

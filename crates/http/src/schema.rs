@@ -2,7 +2,7 @@
 
 use utoipa::{
     PartialSchema, ToSchema,
-    openapi::{ObjectBuilder, OneOfBuilder, RefOr, Schema, Type},
+    openapi::{KnownFormat, ObjectBuilder, OneOfBuilder, RefOr, Schema, SchemaFormat, Type},
 };
 
 /// 128 bits of the caller's choosing: a UUID with its hyphens, or a decimal number below 2^128.
@@ -65,6 +65,19 @@ impl PartialSchema for Limit {
     }
 }
 
+/// A time in RFC 3339, with any offset. A query may leave it empty.
+pub struct Time;
+
+impl ToSchema for Time {}
+
+impl PartialSchema for Time {
+    fn schema() -> RefOr<Schema> {
+        let text = || ObjectBuilder::new().schema_type(Type::String);
+        let time = text().min_length(Some(1)).format(Some(SchemaFormat::KnownFormat(KnownFormat::DateTime)));
+        OneOfBuilder::new().item(time).item(text().max_length(Some(0))).into()
+    }
+}
+
 /// 3 to 6 capital letters or digits.
 #[derive(ToSchema)]
 #[schema(pattern = "^[A-Z0-9]{3,6}$", example = "PNY")]
@@ -75,12 +88,13 @@ pub struct CurrencyCode(pub String);
 #[schema(pattern = "^[01]{0,64}$", example = "01")]
 pub struct Prefix(pub String);
 
-/// `read` is any balance, statement, audit or status. `pay` is opening wallets and paying from them, and `reserve` is
-/// paying from a reserve or a cashier. `freeze` is freezing and thawing accounts. `admin` is everything.
+/// `read` is any balance, statement, audit or status. `open` is opening wallets, `pay` is paying from them, and
+/// `reserve` is paying from a reserve or a cashier. `freeze` is freezing and thawing accounts. `admin` is everything.
 #[derive(ToSchema)]
 #[schema(rename_all = "lowercase")]
 pub enum Scope {
     Read,
+    Open,
     Pay,
     Reserve,
     Freeze,

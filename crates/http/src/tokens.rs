@@ -1,7 +1,10 @@
 //! Making, listing and revoking tokens.
 
+use std::collections::BTreeSet;
+
 use axum::{Json, extract::State, http::StatusCode};
 use client::{Client, Spread};
+use ledger::{AccountId, Amount};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use wire::{Grant, Op, Scope};
@@ -21,6 +24,13 @@ pub struct NewToken {
     /// The only accounts that it may pay from. Without this, any. Not for an admin.
     #[schema(value_type = Option<Vec<schema::AccountId>>, min_items = 1, max_items = 100)]
     pub payers: Option<Vec<String>>,
+    /// The only accounts that it may pay, with a transfer or with a fee. Without this, any. Not for an admin.
+    /// Payers and payees are 100 at most in all.
+    #[schema(value_type = Option<Vec<schema::AccountId>>, min_items = 1, max_items = 100)]
+    pub payees: Option<Vec<String>>,
+    /// The most that it may debit or hold under one key, fees included. Without this, any amount. Not for an admin.
+    #[schema(value_type = Option<schema::Amount>)]
+    pub max_amount: Option<u64>,
     /// Open at once, at each node.
     #[schema(minimum = 1, maximum = 4294967295u32, default = 1000)]
     pub connections: Option<u32>,
@@ -36,6 +46,8 @@ pub struct Token {
     pub name: String,
     pub scopes: Vec<String>,
     pub payers: Option<Vec<String>>,
+    pub payees: Option<Vec<String>>,
+    pub max_amount: Option<u64>,
     pub connections: u32,
     pub rate: Option<u32>,
     pub revoked: bool,
@@ -59,11 +71,14 @@ pub struct TokenChange {
 
 impl From<&wire::Token> for Token {
     fn from(&wire::Token { fingerprint, ref grant, revoked }: &wire::Token) -> Token {
+        let listed = |accounts: &BTreeSet<AccountId>| accounts.iter().map(ToString::to_string).collect();
         Token {
             id: format!("{:016x}", fingerprint.id()),
             name: grant.name.clone(),
             scopes: grant.scopes.iter().map(Scope::to_string).collect(),
-            payers: grant.payers.as_ref().map(|payers| payers.iter().map(ToString::to_string).collect()),
+            payers: grant.payers.as_ref().map(listed),
+            payees: grant.payees.as_ref().map(listed),
+            max_amount: grant.max_amount.map(Amount::get),
             connections: grant.connections,
             rate: grant.rate,
             revoked,
@@ -79,17 +94,23 @@ impl From<Spread> for TokenChange {
 }
 
 pub async fn make(client: &Client, new: NewToken) -> Result<TokenChange, Problem> {
-    // Counted before those that are named twice become one.
-    if new.payers.as_ref().is_some_and(|payers| payers.len() > Grant::MAX_PAYERS) {
-        return Err(Problem::invalid(format!("payers: give {} at most", Grant::MAX_PAYERS)));
-    }
     let scopes = new.scopes.iter().map(|scope| scope.parse()).collect::<Result<_, _>>();
-    let scopes = scopes.map_err(|_| Problem::invalid("the scopes are read, pay, reserve, freeze and admin"))?;
-    let payers = new.payers.map(|payers| payers.iter().map(|id| parse::text("payers", id)).collect()).transpose()?;
+    let scopes = scopes.map_err(|_| Problem::invalid("the scopes are read, open, pay, reserve, freeze and admin"))?;
+    let payers = new.payers.map(|ids| accounts("payers", &ids)).transpose()?;
+    let payees = new.payees.map(|ids| accounts("payees", &ids)).transpose()?;
+    let max_amount = new.max_amount.map(|units| parse::amount("max_amount", &units.into())).transpose()?;
     let (connections, rate) = (new.connections.unwrap_or(DEFAULT_CONNECTIONS), new.rate.or(Some(DEFAULT_RATE)));
-    let grant = Grant { name: new.name, scopes, payers, connections, rate };
+    let grant = Grant { name: new.name, scopes, payers, payees, max_amount, connections, rate };
     let (secret, spread) = client.make_token(grant).await?;
     Ok(TokenChange { token: Some(secret.reveal().into()), ..spread.into() })
+}
+
+fn accounts(name: &str, ids: &[String]) -> Result<BTreeSet<AccountId>, Problem> {
+    // Counted before those that are named twice become one.
+    if ids.len() > Grant::MAX_ACCOUNTS {
+        return Err(Problem::invalid(format!("{name}: give {} at most", Grant::MAX_ACCOUNTS)));
+    }
+    ids.iter().map(|id| parse::text(name, id)).collect()
 }
 
 pub async fn list(client: &Client) -> Result<Tokens, Problem> {

@@ -85,6 +85,13 @@ impl Record {
         }
     }
 
+    /// Leaves out the balance, unless the record is an entry.
+    pub fn conceal_balance(&mut self) {
+        if let Fact::Rejected(reason) = &mut self.fact {
+            reason.conceal_balance();
+        }
+    }
+
     /// What a later transfer with this payer and id is told, and whether that is a replay.
     pub fn answer(&self, retry: &Transfer, terms: &Terms) -> (Outcome, bool) {
         match self.outcome() {

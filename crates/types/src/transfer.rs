@@ -145,7 +145,7 @@ pub enum Outcome {
 /// Why a transfer, with these contents, has not moved money and never will.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
 pub enum Rejection {
-    /// The payer had this balance, at this sequence number.
+    /// The payer had this balance, at this sequence number. A token without `read` gets `InsufficientFundsConcealed`.
     #[error("the payer's balance was {balance}, which is less than the amount; top it up and pay with a new key")]
     InsufficientFunds { sequence: u64, balance: u64 },
     #[error("the paying account does not exist; open it and pay with a new key")]
@@ -161,6 +161,17 @@ pub enum Rejection {
     IdempotencyConflict,
     #[error("the paying account is frozen; once it has been thawed, pay with a new key")]
     AccountFrozen,
+    /// What a token that may not read balances is told, in place of a rejection that names one. The ledger never stores it.
+    #[error("the payer has too little to spend; top it up and pay with a new key")]
+    InsufficientFundsConcealed,
+}
+
+impl Rejection {
+    pub fn conceal_balance(&mut self) {
+        if let Rejection::InsufficientFunds { .. } = self {
+            *self = Rejection::InsufficientFundsConcealed;
+        }
+    }
 }
 
 #[cfg(test)]

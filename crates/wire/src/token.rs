@@ -3,9 +3,9 @@
 use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use types::{AccountId, Query};
+use types::{AccountId, Amount, Outcome, Query, QueryResult, Terms, Transfer};
 
-use crate::{Addr, Op};
+use crate::{Addr, Answer, Op};
 
 /// What a caller shows to get in. It cannot be printed by accident.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +56,10 @@ pub struct Grant {
     pub scopes: BTreeSet<Scope>,
     /// The only accounts that it may pay from. With none, any.
     pub payers: Option<BTreeSet<AccountId>>,
+    /// The only accounts that it may pay, with a transfer or with a fee. With none, any.
+    pub payees: Option<BTreeSet<AccountId>>,
+    /// The most that it may debit or hold under one key, fees included. With none, any amount.
+    pub max_amount: Option<Amount>,
     /// Open at once, at each node.
     pub connections: u32,
     /// Requests a second, at each node. With none, any number.
@@ -69,7 +73,7 @@ pub struct Grant {
 pub enum Scope {
     /// Any balance or statement, the audit, and how the cluster stands.
     Read,
-    /// Opening wallets, and paying from them.
+    /// Paying from wallets.
     Pay,
     /// Paying from a reserve or from its cashiers, and opening those.
     Reserve,
@@ -78,6 +82,8 @@ pub enum Scope {
     /// Freezing and thawing accounts, which also shows their balances. It is apart from `Pay`, so that a gate cannot thaw
     /// a lost card. A reserve or a cashier needs `Reserve` too.
     Freeze,
+    /// Opening wallets. It is apart from `Pay`, because an account is never deleted and takes memory for ever.
+    Open,
 }
 
 /// Why a request was not looked at.
@@ -89,7 +95,7 @@ pub enum Denial {
     UnknownToken,
     #[error("the token has been revoked")]
     Revoked,
-    #[error("the token's scopes or paying accounts do not allow that")]
+    #[error("the token's scopes, payers, payees or largest amount do not allow that")]
     Forbidden,
     #[error("the token has as many connections to this node as it may")]
     TooManyConnections,
@@ -101,24 +107,33 @@ pub enum Denial {
 
 impl Grant {
     const MAX_NAME_BYTES: usize = 64;
-    pub const MAX_PAYERS: usize = 100;
+    /// Its payers and payees together. Every node holds every token.
+    pub const MAX_ACCOUNTS: usize = 100;
 
     /// Everything, without limit.
     pub fn unlimited(name: &str) -> Grant {
-        Grant { name: name.into(), scopes: [Scope::Admin].into(), payers: None, connections: u32::MAX, rate: None }
+        Grant {
+            name: name.into(),
+            scopes: [Scope::Admin].into(),
+            payers: None,
+            payees: None,
+            max_amount: None,
+            connections: u32::MAX,
+            rate: None,
+        }
     }
 
     pub fn validate(&self) -> Result<(), &'static str> {
-        let payers = self.payers.as_ref().map(BTreeSet::len);
+        let lists = || [&self.payers, &self.payees].into_iter().flatten().map(BTreeSet::len);
         let is_plain = |character: char| character.is_ascii_alphanumeric() || "._-".contains(character);
         if !(1..=Grant::MAX_NAME_BYTES).contains(&self.name.len()) || !self.name.chars().all(is_plain) {
             Err("a token's name is 1 to 64 letters, digits, dots, dashes and underscores")
         } else if self.scopes.is_empty() {
-            Err("a token needs at least one scope: read, pay, reserve, freeze or admin")
-        } else if payers.is_some() && self.scopes.contains(&Scope::Admin) {
-            Err("an admin token cannot be limited to paying accounts, since it could make itself another")
-        } else if payers.is_some_and(|count| !(1..=Grant::MAX_PAYERS).contains(&count)) {
-            Err("a token can be limited to between 1 and 100 paying accounts")
+            Err("a token needs at least one scope: read, open, pay, reserve, freeze or admin")
+        } else if (lists().next().is_some() || self.max_amount.is_some()) && self.scopes.contains(&Scope::Admin) {
+            Err("an admin token cannot be limited to accounts or to an amount, since it could make itself another")
+        } else if lists().any(|count| count == 0) || lists().sum::<usize>() > Grant::MAX_ACCOUNTS {
+            Err("a token's payers and payees are 100 at most in all, and a list of them must not be empty")
         } else if self.connections == 0 || self.rate == Some(0) {
             Err("a token's connections and rate must be at least 1")
         } else {
@@ -130,9 +145,22 @@ impl Grant {
         self.scopes.contains(&Scope::Admin) || self.scopes.contains(&scope)
     }
 
-    fn may_pay_from(&self, account: AccountId) -> bool {
-        self.has(if account.is_reserve() || account.is_cashier() { Scope::Reserve } else { Scope::Pay })
+    /// A wallet takes this scope, and a reserve or a cashier takes `Reserve`.
+    fn may_use(&self, account: AccountId, scope: Scope) -> bool {
+        self.has(if account.is_reserve() || account.is_cashier() { Scope::Reserve } else { scope })
             && self.payers.as_ref().is_none_or(|payers| payers.contains(&account))
+    }
+
+    fn may_pay_from(&self, account: AccountId) -> bool {
+        self.may_use(account, Scope::Pay)
+    }
+
+    fn may_make(&self, transfer: Transfer, terms: &Terms) -> bool {
+        // Every term is named here, so nobody can add one without saying how a token's limits bear on it.
+        let Terms { reference: _ } = terms;
+        self.may_pay_from(transfer.from)
+            && self.payees.as_ref().is_none_or(|payees| payees.contains(&transfer.to))
+            && self.max_amount.is_none_or(|most| transfer.amount <= most)
     }
 
     fn may_freeze(&self, account: AccountId) -> bool {
@@ -145,9 +173,9 @@ impl Grant {
     pub fn allows(&self, op: &Op) -> bool {
         match op {
             Op::Routes | Op::WhoLeads { .. } => true,
-            Op::Pay(transfer) => self.may_pay_from(transfer.from),
-            Op::PayWith(instruction) => self.may_pay_from(instruction.transfer.from),
-            Op::Open { account, .. } => self.may_pay_from(*account),
+            Op::Pay(transfer) => self.may_make(*transfer, Terms::NONE),
+            Op::PayWith(instruction) => self.may_make(instruction.transfer, &instruction.terms),
+            Op::Open { account, .. } => self.may_use(*account, Scope::Open),
             Op::SetFrozen(change) => self.may_freeze(change.account),
             // It is part of paying, and of looking up an outcome.
             Op::AwaitCredit { .. } => self.has(Scope::Pay) || self.has(Scope::Reserve) || self.has(Scope::Read),
@@ -157,6 +185,18 @@ impl Grant {
             Op::Issue { .. } | Op::Split(_) | Op::Merge(_) | Op::SetPolicy(_) | Op::Trust(_) => self.has(Scope::Admin),
             Op::Assign(..) | Op::Tokens | Op::PutToken(..) => self.has(Scope::Admin),
             Op::Peer(_) => false,
+        }
+    }
+}
+
+impl Answer {
+    /// Makes it fit for a token without [`Scope::Read`]. Such a token sees a balance only where it has moved money,
+    /// which shows on the account's statement.
+    pub fn conceal_balance(&mut self) {
+        match self {
+            Answer::Paid { outcome: Outcome::Rejected(reason), .. } => reason.conceal_balance(),
+            Answer::Found(QueryResult::Outcome(Some(record))) => record.conceal_balance(),
+            _ => {}
         }
     }
 }

@@ -168,7 +168,7 @@ class Problem(TypedDict):
 
     balance: NotRequired[int]
     """
-    With `insufficient_funds`: the payer's balance when the transfer was rejected.
+    With `insufficient_funds`, if the token has `read`: the payer's balance when the transfer was rejected.
     """
     code: Code
     detail: str
@@ -181,7 +181,7 @@ class Problem(TypedDict):
     """
     sequence: NotRequired[int]
     """
-    With `insufficient_funds`: the payer's sequence number at that balance.
+    With `balance`: the payer's sequence number at that balance.
     """
     status: int
     title: str
@@ -202,10 +202,10 @@ The codes after which a key has not moved money, and never will.
 """
 
 
-Scope: TypeAlias = Literal["read", "pay", "reserve", "freeze", "admin"]
+Scope: TypeAlias = Literal["read", "open", "pay", "reserve", "freeze", "admin"]
 """
-`read` is any balance, statement, audit or status. `pay` is opening wallets and paying from them, and `reserve` is
-paying from a reserve or a cashier. `freeze` is freezing and thawing accounts. `admin` is everything.
+`read` is any balance, statement, audit or status. `open` is opening wallets, `pay` is paying from them, and
+`reserve` is paying from a reserve or a cashier. `freeze` is freezing and thawing accounts. `admin` is everything.
 """
 
 
@@ -217,13 +217,18 @@ class Terms(TypedDict):
     reference: NotRequired[str]
 
 
+Time: TypeAlias = str
+
+
 class Token(TypedDict):
     connections: int
     id: str
     """
     Names it, and is no secret.
     """
+    max_amount: NotRequired[int | None]
     name: str
+    payees: NotRequired[list[str] | None]
     payers: NotRequired[list[str] | None]
     rate: NotRequired[int | None]
     revoked: bool
@@ -291,7 +296,13 @@ class NewToken(TypedDict):
     """
     Open at once, at each node.
     """
+    max_amount: NotRequired[Amount | None]
     name: str
+    payees: NotRequired[list[AccountId] | None]
+    """
+    The only accounts that it may pay, with a transfer or with a fee. Without this, any. Not for an admin.
+    Payers and payees are 100 at most in all.
+    """
     payers: NotRequired[list[AccountId] | None]
     """
     The only accounts that it may pay from. Without this, any. Not for an admin.

@@ -126,7 +126,9 @@ fn pack_rejection(rejection: Rejection) -> (u64, u64, u64) {
         Rejection::UnknownPayee => (UNKNOWN_PAYEE, 0, 0),
         Rejection::CurrencyMismatch => (CURRENCY_MISMATCH, 0, 0),
         Rejection::AccountFrozen => (ACCOUNT_FROZEN, 0, 0),
-        Rejection::IdempotencyConflict => unreachable!("a rejection that is derived from the history was stored"),
+        Rejection::IdempotencyConflict | Rejection::InsufficientFundsConcealed => {
+            unreachable!("a rejection that is derived from the history was stored")
+        }
     }
 }
 

@@ -34,12 +34,18 @@ impl Command {
 pub struct Create {
     /// Who it is for
     name: String,
-    /// Any of read, pay, reserve, freeze and admin
+    /// Any of read, open, pay, reserve, freeze and admin
     #[arg(long, value_name = "SCOPE,...", value_delimiter = ',', required = true)]
     scopes: Vec<String>,
     /// The only accounts that it may pay from [default: any]
     #[arg(long, value_name = "ACCOUNT,...", value_delimiter = ',', value_parser = account)]
     payers: Option<Vec<AccountId>>,
+    /// The only accounts that it may pay, with a transfer or with a fee [default: any]
+    #[arg(long, value_name = "ACCOUNT,...", value_delimiter = ',', value_parser = account)]
+    payees: Option<Vec<AccountId>>,
+    /// The most that it may debit or hold under one key, fees included [default: any]
+    #[arg(long, value_name = "AMOUNT")]
+    max_amount: Option<u64>,
     /// Open at once, at each node
     #[arg(long, value_name = "N", default_value_t = DEFAULT_CONNECTIONS)]
     connections: u32,
@@ -50,9 +56,10 @@ pub struct Create {
 
 impl Action for Create {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
-        let Create { name, scopes, payers, connections, rate } = self;
-        let payers = payers.map(|payers| payers.iter().map(AccountId::to_string).collect());
-        let new = NewToken { name, scopes, payers, connections: Some(connections), rate: Some(rate) };
+        let Create { name, scopes, payers, payees, max_amount, connections, rate } = self;
+        let [payers, payees] = [payers, payees].map(|ids| Some(ids?.iter().map(AccountId::to_string).collect()));
+        let new =
+            NewToken { name, scopes, payers, payees, max_amount, connections: Some(connections), rate: Some(rate) };
         let made = tokens::make(client, new).await?;
         // The secret is alone on standard output, for a script to take.
         eprintln!("{}", describe_change(&made));
@@ -83,9 +90,11 @@ impl Action for Revoke {
     }
 }
 
-fn describe(Token { id, name, scopes, payers, revoked, .. }: &Token) -> String {
+fn describe(Token { id, name, scopes, payers, payees, max_amount, revoked, .. }: &Token) -> String {
     let payers = payers.as_ref().map_or(String::new(), |payers| format!(" from {}", payers.join(",")));
-    format!("{id}  {name}  {}{payers}{}", scopes.join(","), if *revoked { "  revoked" } else { "" })
+    let payees = payees.as_ref().map_or(String::new(), |payees| format!(" to {}", payees.join(",")));
+    let most = max_amount.map_or(String::new(), |most| format!(" up to {most}"));
+    format!("{id}  {name}  {}{payers}{payees}{most}{}", scopes.join(","), if *revoked { "  revoked" } else { "" })
 }
 
 fn describe_change(TokenChange { about, unconfirmed, .. }: &TokenChange) -> String {

@@ -12,6 +12,7 @@ mod harness;
 mod limits;
 mod links;
 mod logs;
+mod narrow_tokens;
 mod nodes;
 mod overload;
 mod signals;

@@ -75,7 +75,9 @@ fn each_scope_allows_just_its_own_and_the_same_at_both_ports() {
     let everything = Vec::from_iter(requests().iter().map(|request| request.0)).join(" ");
     for (grant, expected) in [
         (grant(&["read"], None), "read statement audit status own-outcome outcome"),
-        (grant(&["pay"], None), "own-outcome outcome own-pay pay batch open"),
+        (grant(&["pay"], None), "own-outcome outcome own-pay pay batch"),
+        (grant(&["open"], None), "open"),
+        (grant(&["open"], Some(1001.into())), ""),
         (grant(&["pay"], Some(1001.into())), "own-outcome own-pay"),
         (grant(&["pay"], Some(AccountId::reserve(currency()))), ""),
         (grant(&["reserve"], None), "reserve cashier"),

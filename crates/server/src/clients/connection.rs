@@ -11,7 +11,7 @@ use std::{
 use access::{ConnectionPermit, Refusal, Tls, TokenState};
 use mio::{Interest, Registry, net::TcpStream};
 use node::{ClientId, Event};
-use wire::{Addr, Answer, Claim, Denial, FrameError, Hello, Request, Response, Unavailable};
+use wire::{Addr, Answer, Claim, Denial, FrameError, Hello, Request, Response, Scope, Unavailable};
 
 use crate::{
     clients::auth::Auth,
@@ -177,6 +177,9 @@ impl Connection {
     /// Writes all of a pass's responses at once.
     pub fn send(&mut self, buffer: &mut Vec<u8>) -> io::Result<()> {
         buffer.clear();
+        if self.token().is_some_and(|token| !token.grant.has(Scope::Read)) {
+            self.responses.iter_mut().for_each(|response| response.answer.conceal_balance());
+        }
         std::mem::take(&mut self.responses).chunks(RESPONSES_PER_FRAME).for_each(|frame| wire::encode(frame, buffer));
         if let Some(tls) = &mut self.tls {
             tls.seal(buffer, 0)?;

@@ -117,6 +117,7 @@ impl World {
                 Rejection::UnknownPayer => Path::UnknownPayer,
                 Rejection::UnknownPayee => Path::UnknownPayee,
                 Rejection::CurrencyMismatch => Path::CurrencyMismatch,
+                Rejection::InsufficientFundsConcealed => unreachable!("simulated clients may read"),
                 Rejection::IdempotencyConflict => Path::IdempotencyConflict,
                 Rejection::AccountFrozen => Path::AccountFrozen,
             },

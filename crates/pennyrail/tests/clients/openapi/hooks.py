@@ -2,6 +2,7 @@
 
 import re
 import uuid
+from datetime import datetime
 
 import schemathesis
 from schemathesis.openapi.checks import RejectedPositiveData
@@ -16,14 +17,19 @@ def number(account):
 def breaks_a_rule(case):
     body = case.body if isinstance(case.body, dict) else {}
     objects = [body, case.path_parameters or {}, *body.get("transfers", [])]
-    values = [value for fields in objects for value in fields.values()] + (body.get("payers") or [])
+    accounts = (body.get("payers") or []) + (body.get("payees") or [])
+    query = case.query or {}
+    times = [datetime.fromisoformat(query[end].upper()) for end in ("since", "until") if query.get(end)]
+    values = [value for fields in objects for value in fields.values()] + accounts
     return (
         # To JSON Schema 250.0 is an integer. To us it is a caller who may mean pounds, not pence.
         any(isinstance(value, float) for value in values)
         or any(re.fullmatch("[0-9]{39}", str(value)) and int(value) >> 128 for value in values)
         or any(len(str(fields.get("reference")).encode()) > 64 for fields in objects)  # a schema counts characters
-        or "cursor" in (case.query or {})  # only one that the ledger gave is good
-        or ("admin" in body.get("scopes", []) and body.get("payers") is not None)
+        or "cursor" in query  # only one that the ledger gave is good
+        or times != sorted(times)
+        or len(accounts) > 100
+        or ("admin" in body.get("scopes", []) and bool(accounts or body.get("max_amount")))
         or ("from" in body and number(body["from"]) == number(body["to"]))
         or (case.operation.label == "PUT /v1/accounts/{id}" and number(case.path_parameters["id"]) >> 64 == RESERVES)
     )

@@ -1,0 +1,136 @@
+//! A gate's token: what it may pay, and what it may learn.
+
+use client::{Credentials, Denial, Instruction, PayError, Rejection, Unknown, Wait, new_transfer_id};
+use ledger::{AccountId, Fact, Transfer};
+use serde_json::{Value, json};
+use wire::Grant;
+
+use crate::{
+    harness::{Bench, assert_fails, currency, wallet},
+    tokens::grant,
+};
+
+const OPERATOR: u128 = 7;
+const THIEF: u128 = 8;
+const BALANCE: u64 = 4321;
+const MAX_FARE: u64 = 500;
+
+fn start() -> Bench {
+    let bench = Bench::start(1);
+    for command in
+        [format!("open {OPERATOR} PNY"), format!("open {THIEF} PNY"), format!("pay reserve:PNY 1001 {BALANCE}")]
+    {
+        assert!(bench.run(command.split(' ')).status.success());
+    }
+    bench
+}
+
+fn fare(to: u128, amount: u64) -> Instruction {
+    Transfer { id: new_transfer_id(), from: wallet(), to: to.into(), amount: amount.try_into().unwrap() }.into()
+}
+
+fn as_json(Instruction { transfer, terms }: &Instruction) -> Value {
+    let Transfer { from, to, amount, .. } = transfer;
+    json!({ "from": from.to_string(), "to": to.to_string(), "amount": amount.get(), "reference": terms.reference })
+}
+
+/// Whether it was let in. The library, a request of its own and a place in a batch must all agree.
+fn is_allowed(bench: &Bench, token: &Credentials, instruction: &Instruction) -> bool {
+    let outcome = bench.runtime.block_on(bench.client_with(token).transfer(instruction.clone(), Wait::Settled));
+    let is_allowed = outcome != Err(PayError::Unknown(Unknown::Denied(Denial::Forbidden)));
+    let mut body = as_json(instruction);
+    let alone = bench.http(0, token, "POST /v1/transfers", &body.to_string());
+    body["id"] = json!(instruction.transfer.id.to_string());
+    // The batch starts with a transfer that is allowed. It is rejected, since nobody has opened its payer.
+    let harmless =
+        json!({ "id": new_transfer_id().to_string(), "from": "99", "to": OPERATOR.to_string(), "amount": 1 });
+    let batch = bench.http(0, token, "POST /v1/transfers/batch", &json!({ "transfers": [harmless, body] }).to_string());
+    for (status, answer) in [alone, batch] {
+        assert!(status != 400 && is_allowed == (status != 403), "{instruction:?} got {outcome:?} and {answer}");
+    }
+    is_allowed
+}
+
+#[test]
+fn a_gate_pays_only_its_payees_and_no_more_than_its_largest_amount() {
+    let bench = start();
+    let made =
+        bench.run(format!("token create gate --scopes pay --payees {OPERATOR} --max-amount {MAX_FARE}").split(' '));
+    let gate = bench.cluster.admin.with_token(str::from_utf8(&made.stdout).unwrap());
+    assert!(str::from_utf8(&bench.run(["token", "list"]).stdout).unwrap().contains("gate  pay to 7 up to 500"));
+
+    let with_reference = |mut instruction: Instruction| {
+        instruction.terms.reference = "trip".parse().ok();
+        instruction
+    };
+    for (instruction, expected) in [
+        (fare(OPERATOR, MAX_FARE), true),
+        (fare(OPERATOR, MAX_FARE + 1), false),
+        (fare(THIEF, 1), false),
+        (with_reference(fare(OPERATOR, 1)), true),
+        (with_reference(fare(OPERATOR, MAX_FARE + 1)), false),
+        (with_reference(fare(THIEF, 1)), false),
+    ] {
+        assert_eq!(is_allowed(&bench, &gate, &instruction), expected, "{instruction:?}");
+    }
+    let stolen = bench.runtime.block_on(bench.client.account(THIEF.into())).unwrap().unwrap();
+    assert_eq!(stolen.sequence, 0);
+}
+
+/// Over HTTP the node makes a refill's transfers itself, with its own rights.
+#[test]
+fn a_refill_of_the_cashiers_is_no_way_around_a_limit() {
+    let bench = start();
+    let wide = grant(&["read", "reserve"], None);
+    let payees = Some([AccountId::cashier(currency(), wallet())].into());
+    for (grant, status) in [
+        (Grant { max_amount: 5.try_into().ok(), ..wide.clone() }, 403),
+        (Grant { payees, ..wide.clone() }, 403),
+        (wide, 200),
+    ] {
+        let answer = bench.http(0, &bench.token(grant).0, "PUT /v1/currencies/PNY/cashiers", r#"{"balance": 6}"#);
+        assert_eq!(answer.0, status, "{answer:?}");
+    }
+}
+
+#[test]
+fn a_rejection_shows_the_balance_only_to_a_token_that_may_read() {
+    let bench = start();
+    for (scopes, may_read) in [(&["pay"][..], false), (&["pay", "read"], true)] {
+        let (token, dear) = (bench.token(grant(scopes, None)).0, fare(OPERATOR, BALANCE + 1));
+        let reason = match may_read {
+            true => Rejection::InsufficientFunds { sequence: 1, balance: BALANCE },
+            false => Rejection::InsufficientFundsConcealed,
+        };
+        let client = bench.client_with(&token);
+        for replayed in [false, true] {
+            let outcome = bench.runtime.block_on(client.transfer(dear.clone(), Wait::Committed));
+            assert_eq!(outcome, Err(PayError::Rejected { reason, replayed }));
+        }
+        let past = bench.runtime.block_on(client.look_up(wallet(), dear.transfer.id)).unwrap().unwrap();
+        assert_eq!(past.record.fact, Fact::Rejected(reason));
+
+        let mut body = as_json(&dear);
+        let (_, alone) = bench.http(0, &token, "POST /v1/transfers", &body.to_string());
+        body["id"] = json!(dear.transfer.id.to_string());
+        let (_, batch) = bench.http(0, &token, "POST /v1/transfers/batch", &json!({ "transfers": [body] }).to_string());
+        for problem in [&alone, &batch["outcomes"][0]["problem"]] {
+            assert_eq!(problem["code"], "insufficient_funds");
+            assert_eq!(problem.to_string().contains(&BALANCE.to_string()), may_read, "{problem}");
+        }
+    }
+}
+
+#[test]
+fn a_limit_that_could_not_hold_is_refused() {
+    let bench = Bench::start(1);
+    let many = Vec::from_iter((1..=60).map(|id| id.to_string())).join(",");
+    for (options, reason) in [
+        ("admin --payees 7".into(), "an admin token cannot be limited"),
+        ("admin --max-amount 5".into(), "an admin token cannot be limited"),
+        ("pay --max-amount 0".into(), "max_amount: an amount is"),
+        (format!("pay --payers {many} --payees {many}"), "100 at most in all"),
+    ] {
+        assert_fails(&bench.run(format!("token create gate --scopes {options}").split(' ')), reason);
+    }
+}
