@@ -62,6 +62,9 @@ export interface components {
          *     | `unknown_account` | 422 | The payer or a payee does not exist. |
          *     | `currency_mismatch` | 422 | The accounts hold different currencies. |
          *     | `account_frozen` | 422 | The payer is frozen. |
+         *     | `unknown_payment` | 422 | The refund names no payment from its payee to its payer. |
+         *     | `refund_exceeds_payment` | 422 | The refund is for more than its payment's amount. |
+         *     | `already_refunded` | 422 | The payment has been refunded under another key. |
          *     | `idempotency_conflict` | 422 | The key was used with other contents, and may have paid with those. |
          *     | `unknown_currency` | 422 | There is no such currency. |
          *     | `over_limit` | 429 | The token is over its rate, or has too many connections. |
@@ -70,7 +73,7 @@ export interface components {
          *     | `out_of_memory` | 507 | A node has no memory for another account. |
          * @enum {string}
          */
-        Code: "invalid_request" | "invalid_batch" | "unauthorized" | "forbidden" | "account_not_found" | "transfer_not_found" | "token_not_found" | "node_not_found" | "not_found" | "method_not_allowed" | "body_incomplete" | "conflict" | "id_in_future" | "version_mismatch" | "body_too_large" | "insufficient_funds" | "unknown_account" | "currency_mismatch" | "account_frozen" | "idempotency_conflict" | "unknown_currency" | "over_limit" | "outcome_unknown" | "unavailable" | "out_of_memory";
+        Code: "invalid_request" | "invalid_batch" | "unauthorized" | "forbidden" | "account_not_found" | "transfer_not_found" | "token_not_found" | "node_not_found" | "not_found" | "method_not_allowed" | "body_incomplete" | "conflict" | "id_in_future" | "version_mismatch" | "body_too_large" | "insufficient_funds" | "unknown_account" | "currency_mismatch" | "account_frozen" | "unknown_payment" | "refund_exceeds_payment" | "already_refunded" | "idempotency_conflict" | "unknown_currency" | "over_limit" | "outcome_unknown" | "unavailable" | "out_of_memory";
         Currency: {
             code: string;
             /** @description The account in which the supply starts. A top-up is a transfer from it. */
@@ -84,7 +87,7 @@ export interface components {
         CurrencyCode: string;
         /** @description One change of an account's balance. */
         Entry: components["schemas"]["Terms"] & {
-            /** @description Negative for a debit. */
+            /** @description Negative for a debit, which includes its fees. */
             amount: number;
             /** @description Just after the change. */
             balance: number;
@@ -96,6 +99,10 @@ export interface components {
             time: string;
             /** @description The transfer's idempotency key. A reserve's first entry, its supply, has the nil UUID. */
             transfer: string;
+        };
+        Fee: {
+            amount: number;
+            to: string;
         };
         /**
          * @description A UUIDv7: new for each payment, and the same for its retries. It belongs to the paying account.
@@ -109,6 +116,10 @@ export interface components {
         NewCurrency: {
             /** @description All that there will ever be, in the smallest unit. It starts in the reserve account. */
             supply: components["schemas"]["Amount"];
+        };
+        NewFee: {
+            amount: components["schemas"]["Amount"];
+            to: components["schemas"]["AccountId"];
         };
         NewToken: {
             /**
@@ -140,8 +151,11 @@ export interface components {
         };
         NewTransfer: {
             amount: components["schemas"]["Amount"];
+            /** @description Further payees. The payer is debited for `amount` and every fee, or for nothing. */
+            fees?: components["schemas"]["NewFee"][] | null;
             from: components["schemas"]["Payer"];
             reference?: null | components["schemas"]["Reference"];
+            refund_of?: null | components["schemas"]["IdempotencyKey"];
             to: components["schemas"]["AccountId"];
             wait?: null | components["schemas"]["Wait"];
         };
@@ -174,8 +188,8 @@ export interface components {
             code: components["schemas"]["Code"];
             /** @description For people: what is wrong, and what to do. */
             detail: string;
-            /** @description With `unknown_account`: which of the transfer's two accounts does not exist. */
-            field?: "from" | "to";
+            /** @description With `unknown_account`: which of the transfer's accounts does not exist. */
+            field?: "from" | "to" | "fees";
             /** @description With `balance`: the payer's sequence number at that balance. */
             sequence?: number;
             status: number;
@@ -191,7 +205,7 @@ export interface components {
          * @description The codes after which a key has not moved money, and never will.
          * @enum {string}
          */
-        RejectionCode: "insufficient_funds" | "unknown_account" | "currency_mismatch" | "account_frozen";
+        RejectionCode: "insufficient_funds" | "unknown_account" | "currency_mismatch" | "account_frozen" | "unknown_payment" | "refund_exceeds_payment" | "already_refunded";
         /**
          * @description `read` is any balance, statement, audit or status. `open` is opening wallets, `pay` is paying from them, and
          *     `reserve` is paying from a reserve or a cashier. `freeze` is freezing and thawing accounts. `admin` is everything.
@@ -206,7 +220,11 @@ export interface components {
         };
         /** @description A transfer's optional parts. Those that it does not have are left out. */
         Terms: {
+            /** @description The payer was also debited for these. A payee's entry does not show them. */
+            fees?: components["schemas"]["Fee"][];
             reference?: string;
+            /** @description The key of the payment that this refunds. */
+            refund_of?: string;
         };
         Time: string;
         Token: {
@@ -267,10 +285,12 @@ export type Code = components['schemas']['Code'];
 export type Currency = components['schemas']['Currency'];
 export type CurrencyCode = components['schemas']['CurrencyCode'];
 export type Entry = components['schemas']['Entry'];
+export type Fee = components['schemas']['Fee'];
 export type IdempotencyKey = components['schemas']['IdempotencyKey'];
 export type Limit = components['schemas']['Limit'];
 export type NewAccount = components['schemas']['NewAccount'];
 export type NewCurrency = components['schemas']['NewCurrency'];
+export type NewFee = components['schemas']['NewFee'];
 export type NewToken = components['schemas']['NewToken'];
 export type NewTransfer = components['schemas']['NewTransfer'];
 export type PastStatus = components['schemas']['PastStatus'];

@@ -10,7 +10,7 @@ use std::{
 use bytes::Bytes;
 use ledger::{
     AccountId, Currency, Entry, Fact, FileId, Key, ReceiptId, Record, Rejection, Row, Rows, Stream, Terms, Timestamp,
-    Transfer,
+    Transfer, TransferId,
 };
 use parquet::{
     basic::{Compression, Encoding, ZstdLevel},
@@ -19,7 +19,7 @@ use parquet::{
         reader::ColumnReaderImpl,
         writer::ColumnCloseResult,
     },
-    data_type::{ByteArray, ByteArrayType, DataType, Int64Type},
+    data_type::{ByteArray, ByteArrayType, DataType, FixedLenByteArray, FixedLenByteArrayType, Int64Type},
     errors::{ParquetError, Result},
     file::{
         metadata::ColumnChunkMetaData,
@@ -34,6 +34,8 @@ use parquet::{
 };
 use serde::{Deserialize, Serialize};
 use zstd::bulk::Compressor;
+
+use crate::fees;
 
 pub static SCHEMA: LazyLock<SchemaDescriptor> =
     LazyLock::new(|| SchemaDescriptor::new(parse_message_type(MESSAGE).expect("the schema is not valid").into()));
@@ -52,6 +54,8 @@ const MESSAGE: &str = "message history {
     optional int64 receipt_number;
     optional int64 previous_file (INTEGER(64,false));
     optional binary reference (STRING);
+    optional binary fees (STRING);
+    optional fixed_len_byte_array(16) refund_of (UUID);
 }";
 
 /// The places in the schema of the columns that are not simply taken in turn.
@@ -59,7 +63,7 @@ const ACCOUNT: usize = 0;
 const SEQUENCE: usize = 2;
 const TRANSFER: usize = 6;
 const COUNTERPARTY: usize = 7;
-const COLUMNS: usize = 13;
+const COLUMNS: usize = 15;
 
 /// What it takes to decode a row group without Parquet's footer.
 #[derive(Serialize, Deserialize)]
@@ -94,10 +98,15 @@ fn kind(fact: Fact) -> &'static str {
         Fact::Issued(_) => "issue",
         Fact::Debited(..) => "debit",
         Fact::Credited(_) => "credit",
+        Fact::Refunded => "refund_mark",
         Fact::Rejected(Rejection::InsufficientFunds { .. }) => "insufficient_funds",
         Fact::Rejected(Rejection::UnknownPayer) => "unknown_payer",
         Fact::Rejected(Rejection::UnknownPayee) => "unknown_payee",
         Fact::Rejected(Rejection::CurrencyMismatch) => "currency_mismatch",
+        Fact::Rejected(Rejection::UnknownFeePayee) => "unknown_fee_payee",
+        Fact::Rejected(Rejection::UnknownPayment) => "unknown_payment",
+        Fact::Rejected(Rejection::RefundExceedsPayment) => "refund_exceeds_payment",
+        Fact::Rejected(Rejection::AlreadyRefunded) => "already_refunded",
         Fact::Rejected(Rejection::IdempotencyConflict) => "idempotency_conflict",
         Fact::Rejected(Rejection::InsufficientFundsConcealed) => unreachable!("a concealed rejection was stored"),
         Fact::Rejected(Rejection::AccountFrozen) => "account_frozen",
@@ -121,14 +130,15 @@ pub fn write(mut group: Group, zstd: &mut Compressor, rows: &[&Row]) -> Result<L
 /// Writes every column, in the schema's order.
 fn write_columns(group: &mut Group, zstd: &mut Compressor, rows: &[&Row]) -> Result<()> {
     let records = || rows.iter().map(|row| &row.record);
-    let is_payers = |record: &Record| record.outcome().is_some();
+    let is_payers = Record::is_keyed;
     let receipt = |record: &Record| if let Fact::Debited(_, receipt) = record.fact { receipt } else { None };
     let text = |text: &'static str| ByteArray::from(Bytes::from(text));
 
     write_ids(group, SCHEMA.column(ACCOUNT), zstd, records().map(|it| it.account().into()))?;
     write_column::<ByteArrayType>(group, records().map(|it| Some(text(kind(it.fact)))))?;
     write_numbers(group, records().map(|it| Some(state(it)?.0)))?;
-    let amounts = records().map(|it| Some(it.transfer.amount.get() as i64 * if is_payers(it) { -1 } else { 1 }));
+    let amounts =
+        records().map(|it| Some(it.terms().total(it.transfer.amount) as i64 * if is_payers(it) { -1 } else { 1 }));
     write_column::<Int64Type>(group, amounts)?;
     write_numbers(group, records().map(|it| Some(state(it)?.1)))?;
     let mut codes = BTreeMap::new();
@@ -143,7 +153,17 @@ fn write_columns(group: &mut Group, zstd: &mut Compressor, rows: &[&Row]) -> Res
     write_numbers(group, records().map(|it| Some(receipt(it)?.number)))?;
     write_numbers(group, rows.iter().map(|row| Some(row.previous?.0.get())))?;
     let terms = || records().map(|it| it.terms.as_deref());
-    write_column::<ByteArrayType>(group, terms().map(|it| Some(it?.reference.as_ref()?.as_str().into())))
+    write_column::<ByteArrayType>(group, terms().map(|it| Some(it?.reference.as_ref()?.as_str().into())))?;
+    write_column::<ByteArrayType>(group, terms().map(|it| Some(fees::encode(&it?.fees)?.into())))?;
+    write_column::<FixedLenByteArrayType>(group, terms().map(|it| Some(id_cell(it?.refund_of?))))
+}
+
+fn id_cell(id: TransferId) -> FixedLenByteArray {
+    u128::from(id).to_be_bytes().to_vec().into()
+}
+
+fn id_in(cell: &FixedLenByteArray) -> TransferId {
+    u128::from_be_bytes(cell.data().try_into().expect("a cell does not have its column's length")).into()
 }
 
 /// As one page, which is just the ids in a row. The library would count a reference for each.
@@ -253,7 +273,9 @@ pub fn read(group: &RowGroup, account: AccountId, which: Rows) -> Result<Vec<Row
     let own = reader(ACCOUNT, 0..group.rows).narrow(Reader::ids, |id| AccountId::from(id) == account)?;
     let Some(own) = own else { return Ok(Vec::new()) };
     let near = match which {
-        Rows::Outcome(wanted) => reader(TRANSFER, own).narrow(Reader::ids, |id| id == u128::from(wanted))?,
+        Rows::Outcome(wanted) | Rows::RefundMark(_, wanted) => {
+            reader(TRANSFER, own).narrow(Reader::ids, |id| id == u128::from(wanted))?
+        }
         Rows::Entries(first, last) => reader(SEQUENCE, own)
             .narrow(Reader::numbers, |sequence| sequence.is_some_and(|it| (first..=last).contains(&it)))?,
         Rows::Newest(_, last) => {
@@ -274,7 +296,8 @@ fn decode(mut reader: Reader) -> Result<Vec<Row>> {
     let currencies = reader.column::<ByteArrayType>()?;
     let (transfers, counterparties, times) = (reader.ids()?, reader.ids()?, reader.numbers()?);
     let (streams, numbers, files) = (reader.numbers()?, reader.numbers()?, reader.numbers()?);
-    let references = reader.column::<ByteArrayType>()?;
+    let (references, fee_lists) = (reader.column::<ByteArrayType>()?, reader.column::<ByteArrayType>()?);
+    let refunds = reader.column::<FixedLenByteArrayType>()?;
 
     let row = |at: usize| {
         let (sequence, balance) = (sequences[at], balances[at]);
@@ -285,22 +308,34 @@ fn decode(mut reader: Reader) -> Result<Vec<Row>> {
             b"issue" => Fact::Issued(entry()?),
             b"debit" => Fact::Debited(entry()?, receipt),
             b"credit" => Fact::Credited(entry()?),
+            b"refund_mark" => Fact::Refunded,
             b"insufficient_funds" => {
                 Fact::Rejected(Rejection::InsufficientFunds { sequence: sequence?, balance: balance? })
             }
             b"unknown_payer" => Fact::Rejected(Rejection::UnknownPayer),
             b"unknown_payee" => Fact::Rejected(Rejection::UnknownPayee),
             b"currency_mismatch" => Fact::Rejected(Rejection::CurrencyMismatch),
+            b"unknown_fee_payee" => Fact::Rejected(Rejection::UnknownFeePayee),
+            b"unknown_payment" => Fact::Rejected(Rejection::UnknownPayment),
+            b"refund_exceeds_payment" => Fact::Rejected(Rejection::RefundExceedsPayment),
+            b"already_refunded" => Fact::Rejected(Rejection::AlreadyRefunded),
             b"idempotency_conflict" => Fact::Rejected(Rejection::IdempotencyConflict),
             b"account_frozen" => Fact::Rejected(Rejection::AccountFrozen),
             _ => return None,
         };
         let (account, other, amount) = (accounts[at].into(), counterparties[at].into(), amounts[at]?);
         let (from, to) = if amount < 0 { (account, other) } else { (other, account) };
-        let transfer = Transfer { id: transfers[at].into(), from, to, amount: amount.unsigned_abs().try_into().ok()? };
+        let terms = Terms {
+            reference: parsed(&references[at], |text| text.parse().ok())?,
+            fees: parsed(&fee_lists[at], fees::decode)?.unwrap_or_default(),
+            refund_of: refunds[at].as_ref().map(id_in),
+        };
+        // The column has all that the payer paid, so that an account's entries add up to its balance.
+        let amount =
+            terms.fees.iter().try_fold(amount.unsigned_abs(), |rest, fee| rest.checked_sub(fee.amount.get()))?;
+        let transfer = Transfer { id: transfers[at].into(), from, to, amount: amount.try_into().ok()? };
         let previous = files[at].and_then(NonZeroU64::new).map(FileId);
-        let terms = Terms { reference: parsed(&references[at], |text| text.parse().ok())? }.boxed();
-        Some(Row { record: Record { at: Timestamp(times[at]?), transfer, fact, terms }, previous })
+        Some(Row { record: Record { at: Timestamp(times[at]?), transfer, fact, terms: terms.boxed() }, previous })
     };
     (0..accounts.len()).map(row).collect::<Option<_>>().ok_or_else(|| malformed("a row makes no sense"))
 }

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 use bytes::Bytes;
 use ledger::{Contents, FileId, Key, Link, Row};
 use parquet::{errors::Result, file::writer::SerializedFileWriter};
-use zstd::bulk::Compressor;
+use zstd::{bulk::Compressor, zstd_safe::CParameter};
 
 use crate::{
     activity::{Activity, FILTER_KEYS},
@@ -51,6 +51,8 @@ fn in_order(pieces: &[Vec<Row>]) -> Vec<&Row> {
 fn write(file: FileId, rows: &[&Row], forks: &[(Key, Vec<Link>)], active: &[Key]) -> Result<Vec<u8>> {
     let mut writer = Writer::new(Vec::new(), columns::SCHEMA.root_schema_ptr(), columns::properties().into())?;
     let mut zstd = Compressor::new(ZSTD_LEVEL)?;
+    // Many ids share only the first bytes of their dates.
+    zstd.set_parameter(CParameter::MinMatch(4))?;
     let groups =
         rows.chunks(GROUP_ROWS).map(|rows| write_group(&mut writer, &mut zstd, rows)).collect::<Result<_>>()?;
     let blocks =

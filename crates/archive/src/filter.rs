@@ -1,6 +1,7 @@
 //! Filters that rule out a row group for a payer's id, so that most ids which were never used need no row to be read.
 //!
 //! **Invariant:** a filter never rules out an id that has an outcome in its group. That would pay a transfer twice.
+//! A refund's mark counts as an outcome of the refunder, under the id of the refunded payment.
 //!
 //! A group's ids are of two kinds. A *timely* id is dated no earlier than the group's first record. Only one or two files
 //! have timely ids of any given date, so a Bloom filter that errs once in a hundred is good enough. A *late* id is older.
@@ -44,7 +45,7 @@ pub struct BloomFilter(Sbbf);
 /// Describes a group's ids for the index, and gives the bytes of its Bloom filter.
 pub fn build<'a>(records: impl Iterator<Item = &'a Record> + Clone) -> (Ids, Vec<u8>) {
     let first_timely_date = records.clone().map(|record| record.at).min().unwrap_or_default();
-    let outcomes = records.filter(|record| record.outcome().is_some()).map(|record| record.transfer);
+    let outcomes = records.filter(|record| record.is_keyed()).map(|record| record.transfer);
     let dates = outcomes.clone().map(|transfer| transfer.id.date());
     let dates = dates.clone().min().zip(dates.max()).map(|(oldest, newest)| oldest..=newest);
 

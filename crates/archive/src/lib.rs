@@ -7,6 +7,7 @@
 mod activity;
 mod columns;
 mod error;
+mod fees;
 mod file;
 mod filter;
 mod folder;

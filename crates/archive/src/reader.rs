@@ -135,7 +135,7 @@ impl Reader {
             Rows::Newest(period, last) => {
                 period.overlaps(group.times) && group.sequences.as_ref().is_some_and(|held| *held.start() <= last)
             }
-            Rows::Outcome(id) => match group.ids.test(account, id) {
+            Rows::Outcome(id) | Rows::RefundMark(_, id) => match group.ids.test(account, id) {
                 Verdict::Absent => false,
                 Verdict::Likely => true,
                 Verdict::AskBloomFilter => {

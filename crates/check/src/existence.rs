@@ -3,11 +3,11 @@
 //! Accounts are never deleted and never change currency. So an account comes into being at one moment, after an
 //! `Open` of it has started, and nothing that starts after it was first seen may miss it.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use ledger::{Account, AccountId, Currency, Outcome, Rejection};
 
-use crate::{Promise, Time, Violation, mention::Mention};
+use crate::{Open, Promise, Time, Violation, mention::Mention};
 
 /// Whether the answer says that the account exists, if it says either.
 fn says_exists(mention: Mention) -> Option<bool> {
@@ -21,6 +21,7 @@ fn says_exists(mention: Mention) -> Option<bool> {
             | (Mention::Payee(_), Outcome::Rejected(Rejection::UnknownPayee)) => Some(false),
             _ => None,
         },
+        Mention::FeePayee(fate, _) => matches!(fate.outcome()?, Outcome::Committed { .. }).then_some(true),
         Mention::Read(read) | Mention::Statement(read) => read.answer.map(|(_, found)| found.is_some()),
         Mention::Freeze(freeze) => freeze.answer.map(|(_, found)| found.is_some()),
         Mention::Open(open) => open.answer.and_then(|(_, opened)| opened.then_some(true)),
@@ -76,7 +77,28 @@ pub fn judge_currencies(mention: Mention, currency_of: impl Fn(AccountId) -> Opt
         Outcome::Rejected(Rejection::CurrencyMismatch) => (Promise::JustRejection, "the currencies match", false),
         Outcome::Rejected(_) => return None,
     };
-    let transfer = fate.payment.transfer;
-    ((currency_of(transfer.from)? == currency_of(transfer.to)?) != alike)
-        .then(|| Violation::new(promise, what.into(), [mention]))
+    // A payee that never existed has no currency, and so cannot be the one that differs.
+    let payers = currency_of(fate.payment.transfer.from)?;
+    let are_alike = fate.payment.payees().filter_map(currency_of).all(|currency| currency == payers);
+    (are_alike != alike).then(|| Violation::new(promise, what.into(), [mention]))
+}
+
+/// By when each of these accounts was known to exist.
+pub fn first_opened(opens: &[Open], clock_error: Duration) -> BTreeMap<AccountId, Time> {
+    let mut first = BTreeMap::new();
+    for Open { account, answer, .. } in opens {
+        if let Some((at, true)) = answer {
+            let known = first.entry(*account).or_insert(Time::NEVER);
+            *known = at.plus(clock_error).min(*known);
+        }
+    }
+    first
+}
+
+/// The rejection does not say which fee's payee was missing, but one must have been.
+pub fn judge_fee_payees(mention: Mention, existed: impl Fn(AccountId, Time) -> bool) -> Option<Violation> {
+    let Mention::Payer(fate) = mention else { return None };
+    let is_unjust = fate.outcome()? == Outcome::Rejected(Rejection::UnknownFeePayee)
+        && fate.payment.terms().fees.iter().all(|fee| existed(fee.to, fate.start));
+    is_unjust.then(|| Violation::new(Promise::JustRejection, "every fee's payee existed".into(), [mention]))
 }

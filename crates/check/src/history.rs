@@ -89,6 +89,20 @@ impl Payment {
         self.terms.as_deref().unwrap_or(Terms::NONE)
     }
 
+    /// Its payee, and that of each fee.
+    pub(crate) fn payees(&self) -> impl Iterator<Item = AccountId> + Clone {
+        self.terms().legs(self.transfer).map(|leg| leg.to)
+    }
+
+    pub(crate) fn accounts(&self) -> impl Iterator<Item = AccountId> {
+        std::iter::once(self.transfer.from).chain(self.payees())
+    }
+
+    /// What its payer is debited.
+    pub(crate) fn total(&self) -> u64 {
+        self.terms().total(self.transfer.amount)
+    }
+
     /// Whether the two are attempts at the very same transfer.
     pub(crate) fn has_contents_of(&self, other: &Payment) -> bool {
         self.transfer == other.transfer && self.terms() == other.terms()
@@ -111,7 +125,7 @@ pub enum Settlement {
     NotAsked,
     /// Asked for and never confirmed. That is right for a rejection, and for a commit without a receipt.
     Awaited,
-    /// The payee had been credited by this time.
+    /// Every payee had been credited by this time.
     Known(Time),
 }
 

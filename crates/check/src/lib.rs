@@ -9,6 +9,7 @@ mod matching;
 mod mention;
 mod moment;
 mod progress;
+mod refunds;
 mod run;
 mod slice;
 mod spread;
@@ -68,7 +69,7 @@ pub fn check_in_slices<H: Borrow<History>, E>(
 
 /// Gives the fates that bear on the slice's accounts.
 fn judge_ids<'a>(payments: &'a [Payment], slice: Slice, run: &Run, verdict: &mut Verdict) -> Vec<Fate<'a>> {
-    let attempts = payments.iter().filter(|payment| slice.has_either_account(payment));
+    let attempts = payments.iter().filter(|payment| slice.has_any_account(payment));
     let mut attempts: Vec<_> = attempts.map(|it| ((it.transfer.from, it.transfer.id), it)).collect();
     spread::sort_by_key(&mut attempts, |(id, _)| *id);
     let pieces = spread::fold_groups(&attempts, |(fates, verdict): &mut (Vec<_>, Verdict), (payer, _), attempts| {
@@ -86,12 +87,16 @@ fn judge_ids<'a>(payments: &'a [Payment], slice: Slice, run: &Run, verdict: &mut
 fn judge_accounts(history: &History, fates: &[Fate], slice: Slice, run: &Run, verdict: &mut Verdict) -> Gains {
     let payers = fates.iter().map(|fate| (fate.payment.transfer.from, Mention::Payer(fate)));
     let payees = fates.iter().map(|fate| (fate.payment.transfer.to, Mention::Payee(fate)));
+    let fee_payees = fates.iter().flat_map(|fate| {
+        fate.payment.terms().fees.iter().zip(0..).map(move |(fee, place)| (fee.to, Mention::FeePayee(fate, place)))
+    });
     let reads = history.reads.iter().map(|read| (read.account, Mention::Read(read)));
     let opens = history.opens.iter().map(|open| (open.account, Mention::Open(open)));
     let statements = history.statements.iter().map(|read| (read.account, Mention::Statement(read)));
     let freezes = history.freezes.iter().map(|freeze| (freeze.change.account, Mention::Freeze(freeze)));
     let finals = history.finals.iter().map(|account| (account.id, Mention::Final(account)));
-    let mentions = payers.chain(payees).chain(reads).chain(statements).chain(freezes).chain(opens).chain(finals);
+    let mentions =
+        payers.chain(payees).chain(fee_payees).chain(reads).chain(statements).chain(freezes).chain(opens).chain(finals);
     let mut mentions: Vec<_> = mentions.filter(|(id, _)| slice.has_account(*id)).collect();
     spread::sort_by_key(&mut mentions, |(id, _)| *id);
 
@@ -100,9 +105,15 @@ fn judge_accounts(history: &History, fates: &[Fate], slice: Slice, run: &Run, ve
         newcomers.entry(account.id).and_modify(|currency| *currency = Some(account.currency));
     }
     let currency_of = |id| (run.opening)(id).map(|account| account.currency).or_else(|| *newcomers.get(&id)?);
+    let opened = existence::first_opened(&history.opens, run.clock_error);
 
     let pieces = spread::fold_groups(&mentions, |(gains, verdict): &mut (Gains, Verdict), id, mentions| {
         for violation in mentions.clone().filter_map(|mention| existence::judge_currencies(mention, currency_of)) {
+            verdict.report(violation);
+        }
+        let existed = |id, by| (run.opening)(id).is_some() || opened.get(&id).is_some_and(|&at| at < by);
+        let fees = mentions.clone().filter_map(|mention| existence::judge_fee_payees(mention, existed));
+        for violation in fees.chain(refunds::judge(mentions.clone(), run.clock_error).err()) {
             verdict.report(violation);
         }
         match existence::judge(id, (run.opening)(id), mentions.clone(), run.clock_error) {

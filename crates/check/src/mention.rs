@@ -10,6 +10,8 @@ use crate::{Freeze, Open, Read, Time, attempts::Fate};
 pub enum Mention<'a> {
     Payer(&'a Fate<'a>),
     Payee(&'a Fate<'a>),
+    /// The payee of the fee in this place.
+    FeePayee(&'a Fate<'a>, u8),
     Read(&'a Read),
     Statement(&'a Read),
     Freeze(&'a Freeze),
@@ -21,7 +23,9 @@ impl Mention<'_> {
     /// The operation took effect, if at all, between these times. Final reads follow everything.
     pub fn span(self) -> (Time, Time) {
         match self {
-            Mention::Payer(fate) | Mention::Payee(fate) => (fate.start, fate.payment.answered()),
+            Mention::Payer(fate) | Mention::Payee(fate) | Mention::FeePayee(fate, _) => {
+                (fate.start, fate.payment.answered())
+            }
             Mention::Read(read) | Mention::Statement(read) => {
                 (read.start, read.answer.map_or(Time::NEVER, |(at, _)| at))
             }
@@ -45,7 +49,7 @@ impl Mention<'_> {
 impl fmt::Debug for Mention<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Mention::Payer(fate) | Mention::Payee(fate) => fate.payment.fmt(f),
+            Mention::Payer(fate) | Mention::Payee(fate) | Mention::FeePayee(fate, _) => fate.payment.fmt(f),
             Mention::Read(read) | Mention::Statement(read) => read.fmt(f),
             Mention::Freeze(freeze) => freeze.fmt(f),
             Mention::Open(open) => open.fmt(f),

@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
-use ledger::{Key, Prefix};
+use ledger::{AccountId, Key, Prefix};
 
 use crate::{Outage, Payment, Promise, Run, Time, TimedHandoff, Verdict, Violation, spread};
 
@@ -92,10 +92,13 @@ impl<'a> Ranges<'a> {
 
 impl<'a> Write<'a> {
     fn of(payment: &'a Payment, run: &Run, outages: &[Outage]) -> Self {
-        let (payee, start, end) = (payment.transfer.to, payment.start, payment.answered().min(run.end));
-        // Any replica can say that the payee exists, but only a majority that it does not.
-        let hides_payee =
-            |outage: &&Outage| outage.prefix.contains(payee.key()) && (outage.total || (run.opening)(payee).is_none());
+        let (start, end) = (payment.start, payment.answered().min(run.end));
+        // Any replica can say that the payee exists, but only a majority that it does not, or what it has paid.
+        let hides = |outage: &Outage, payee: AccountId| {
+            let needs_majority = (run.opening)(payee).is_none() || payment.terms().refund_of.is_some();
+            outage.prefix.contains(payee.key()) && (outage.total || needs_majority)
+        };
+        let hides_payee = |outage: &&Outage| payment.payees().any(|payee| hides(outage, payee));
         let due = if end.since(start) > LIMIT {
             Time::from(deadline(start, outages.iter().filter(hides_payee)).since(LIMIT.into()))
         } else {

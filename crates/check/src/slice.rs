@@ -23,12 +23,12 @@ impl Slice {
 
     /// Whether the slice cannot be checked without this payment.
     pub fn needs(self, payment: &Payment, run: &Run) -> bool {
-        self.has_either_account(payment) || self.has_end(payment, run)
+        self.has_any_account(payment) || self.has_end(payment, run)
     }
 
     /// The accounts that need a final read, each once. Any that was opened may be a payee, whose currency counts.
     pub fn touched(self, history: &History) -> Vec<AccountId> {
-        let paid = history.payments.iter().flat_map(|payment| [payment.transfer.from, payment.transfer.to]);
+        let paid = history.payments.iter().flat_map(Payment::accounts);
         let read = history.reads.iter().chain(&history.statements).map(|read| read.account);
         let frozen = history.freezes.iter().map(|freeze| freeze.change.account);
         let own = paid.chain(read).chain(frozen).filter(|id| self.has_account(*id));
@@ -38,8 +38,8 @@ impl Slice {
         accounts
     }
 
-    pub(crate) fn has_either_account(self, payment: &Payment) -> bool {
-        self.has_account(payment.transfer.from) || self.has_account(payment.transfer.to)
+    pub(crate) fn has_any_account(self, payment: &Payment) -> bool {
+        payment.accounts().any(|account| self.has_account(account))
     }
 
     /// The first slice has the last stretch.

@@ -59,11 +59,15 @@ impl<'a> Timeline<'a> {
             let mut see = |sequence, balance, debit| {
                 sightings.push(Sighting { sequence, balance, start, end, debit, by: Some(by) });
             };
-            let (Mention::Payer(fate) | Mention::Payee(fate)) = by else {
+            let (Mention::Payer(fate) | Mention::Payee(fate) | Mention::FeePayee(fate, _)) = by else {
                 by.found().into_iter().for_each(|found| see(found.sequence, found.balance, false));
                 continue;
             };
-            let amount = fate.payment.transfer.amount.get();
+            let amount = match by {
+                Mention::Payer(_) => fate.payment.total(),
+                Mention::FeePayee(_, place) => fate.payment.terms().fees[usize::from(place)].amount.get(),
+                _ => fate.payment.transfer.amount.get(),
+            };
             match (by, fate.outcome()) {
                 (Mention::Payer(_), Some(Outcome::Committed { sequence, balance, .. })) => {
                     see(sequence.saturating_sub(1), balance.saturating_add(amount), false);
@@ -224,11 +228,11 @@ struct Edges<'t, 'a> {
 impl Sighting<'_> {
     fn debited(&self) -> Option<i128> {
         let Mention::Payer(fate) = self.by? else { return None };
-        self.debit.then(|| fate.payment.transfer.amount.get().into())
+        self.debit.then(|| fate.payment.total().into())
     }
 
     fn had_enough(&self) -> bool {
         matches!(self.by, Some(Mention::Payer(fate))
-            if matches!(fate.outcome(), Some(Outcome::Rejected(_))) && self.balance >= fate.payment.transfer.amount.get())
+            if matches!(fate.outcome(), Some(Outcome::Rejected(_))) && self.balance >= fate.payment.total())
     }
 }

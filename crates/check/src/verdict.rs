@@ -14,6 +14,7 @@ pub enum Promise {
     AtMostOnce,
     SameOutcome,
     NoOverdraft,
+    RefundedOnce,
     JustRejection,
     Linearizable,
     Conserved,
@@ -23,11 +24,12 @@ pub enum Promise {
 }
 
 impl Promise {
-    pub const ALL: [Promise; 10] = [
+    pub const ALL: [Promise; 11] = [
         Promise::Durable,
         Promise::AtMostOnce,
         Promise::SameOutcome,
         Promise::NoOverdraft,
+        Promise::RefundedOnce,
         Promise::JustRejection,
         Promise::Linearizable,
         Promise::Conserved,
@@ -44,6 +46,7 @@ impl fmt::Display for Promise {
             Promise::AtMostOnce => "no transfer is applied twice, or after a rejection",
             Promise::SameOutcome => "every retry gets the same outcome",
             Promise::NoOverdraft => "no balance goes negative",
+            Promise::RefundedOnce => "no payment is refunded twice, or for more than it paid",
             Promise::JustRejection => "no transfer is rejected without cause",
             Promise::Linearizable => "each account is linearizable",
             Promise::Conserved => "the total of money is constant",

@@ -165,13 +165,17 @@ impl Client {
                 if let Ok(commit) = outcome
                     && let Some(receipt) = commit.receipt
                 {
-                    let Instruction { transfer, .. } = transfer.clone().into();
-                    asks.push(Ask::Settle { payee: transfer.to, receipt });
-                    commits.push(commit);
+                    let Instruction { transfer, terms } = transfer.clone().into();
+                    asks.extend(
+                        terms.receipts(transfer, receipt).map(|(payee, receipt)| Ask::Settle { payee, receipt }),
+                    );
+                    commits.push((commit, 1 + terms.fees.len()));
                 }
             }
-            let credits = ask_all!(self.with_timeout(self.settle_timeout), asks, Reply::Settled);
-            commits.into_iter().zip(credits).for_each(|(commit, credit)| commit.settled = credit.is_ok());
+            let mut credits = ask_all!(self.with_timeout(self.settle_timeout), asks, Reply::Settled);
+            for (commit, payees) in commits {
+                commit.settled = credits.by_ref().take(payees).filter(Result::is_ok).count() == payees;
+            }
         }
         outcomes
     }

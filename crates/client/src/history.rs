@@ -17,7 +17,7 @@ const SETTLE_TIMEOUT: Duration = Duration::from_millis(250);
 pub struct PastTransfer {
     /// The payer's debit or rejection.
     pub record: Record,
-    /// Whether the payee is known to have the money.
+    /// Whether every payee is known to have the money.
     pub settled: bool,
 }
 
@@ -58,8 +58,9 @@ impl Client {
         };
         let settled = match record.fact {
             Fact::Debited(_, Some(receipt)) => {
-                let settle = Ask::Settle { payee: record.transfer.to, receipt };
-                ask!(self.with_timeout(SETTLE_TIMEOUT), settle, Reply::Settled).is_ok()
+                let receipts = record.terms().receipts(record.transfer, receipt);
+                let asks = Vec::from_iter(receipts.map(|(payee, receipt)| Ask::Settle { payee, receipt }));
+                ask_all!(self.with_timeout(SETTLE_TIMEOUT), asks, Reply::Settled).all(|credit| credit.is_ok())
             }
             fact => matches!(fact, Fact::Debited(_, None)),
         };

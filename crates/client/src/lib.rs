@@ -51,7 +51,7 @@ pub use routing::Routes;
 pub use session::{Ask, Session, Wait};
 pub use tokens::Spread;
 pub use types::{
-    Account, AccountId, Amount, Bookmark, Currency, Entry, Fact, Handoff, Instruction, Invalid, Key, Page, Period,
+    Account, AccountId, Amount, Bookmark, Currency, Entry, Fact, Fee, Handoff, Instruction, Invalid, Key, Page, Period,
     Prefix, Query, ReceiptId, Record, Reference, Rejection, SetFrozen, Terms, Timestamp, Total, Transfer, TransferId,
 };
 pub use wire::{

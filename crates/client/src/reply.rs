@@ -59,9 +59,9 @@ pub struct Commit {
     pub sequence: u64,
     /// The payer's balance just after the debit.
     pub balance: u64,
-    /// What carries the credit. With none, the payee was credited in the same step.
+    /// What carries the credit, or the first of [them](crate::Terms::receipts). With none, every payee was credited in the same step.
     pub receipt: Option<ReceiptId>,
-    /// Whether the payee is known to have the money already.
+    /// Whether every payee is known to have the money already.
     pub settled: bool,
     /// An earlier attempt had committed it.
     pub replayed: bool,

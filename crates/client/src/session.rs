@@ -16,7 +16,7 @@ use crate::{Commit, Error, Reply, Unknown, reply::Kind};
 pub enum Wait {
     /// The payer is debited, and the credit is certain.
     Committed,
-    /// The payee has been credited too.
+    /// Every payee has been credited too.
     Settled,
 }
 
@@ -92,7 +92,7 @@ impl Ask {
             Ask::Settle { .. } => Kind::Settled,
             Ask::Read(_) | Ask::SetFrozen(_) => Kind::Read,
             Ask::Search(Query::Statement { .. }) => Kind::Statement,
-            Ask::Search(Query::Outcome { .. }) => Kind::LookedUp,
+            Ask::Search(Query::Outcome { .. } | Query::RefundMark { .. }) => Kind::LookedUp,
             Ask::Open(..) | Ask::Issue(..) => Kind::Opened,
             Ask::Split(_) | Ask::Merge(_) => Kind::Begun,
             Ask::Routes(_) => Kind::Routes,
@@ -149,8 +149,15 @@ struct Pending<T> {
     started: Duration,
     /// The node that must answer, unless any may.
     node: Option<Addr>,
-    /// The payee whose credit is to be awaited after a commit, and until when.
-    settle: Option<(AccountId, Duration)>,
+    settling: Option<Box<Settling>>,
+}
+
+/// The credits that are awaited after a commit, one after another.
+struct Settling {
+    instruction: Instruction,
+    deadline: Duration,
+    /// Once it is committed, the payees that have yet to be asked, each with its receipt.
+    left: Vec<(AccountId, ReceiptId)>,
 }
 
 impl<T: Clone> Session<T> {
@@ -167,12 +174,14 @@ impl<T: Clone> Session<T> {
     }
 
     pub(crate) fn start_for(&mut self, token: TokenId, now: Duration, ask: Ask, deadline: Duration, tag: T) {
-        let mut settle = None;
+        let mut settling = None;
         if let Some((transfer, terms, wait)) = ask.payment() {
             if let Err(invalid) = terms.validate(transfer) {
                 return self.replies.push((tag, Kind::Paid.failed(Error::Invalid(invalid.to_string()))));
             }
-            settle = (wait == Wait::Settled).then_some((transfer.to, deadline));
+            let instruction = || Instruction { transfer, terms: terms.clone() };
+            settling = (wait == Wait::Settled)
+                .then(|| Box::new(Settling { instruction: instruction(), deadline, left: Vec::new() }));
         }
         let (kind, (op, node)) = (ask.kind(), ask.into_call());
         let target = node.clone().map_or(Target::Owner, Target::Node);
@@ -182,28 +191,37 @@ impl<T: Clone> Session<T> {
             Work { op, token },
             target,
             deadline,
-            Pending { tag, kind, started: now, node, settle },
+            Pending { tag, kind, started: now, node, settling },
         );
     }
 
     /// Takes in a response that arrived from the node `from`.
     pub fn handle(&mut self, now: Duration, from: &Addr, response: Response) {
         let Some((pending, answer)) = self.calls.handle(now, &mut self.routes, from, response) else { return };
-        let Pending { tag, kind, settle, .. } = pending;
+        let Pending { tag, kind, settling, .. } = pending;
         let reply = kind.answered(answer);
         if let Reply::Routes(Ok(routes)) = &reply {
             routes.iter().for_each(|route| _ = self.routes.learn(route.clone()));
         }
-        match (&reply, settle) {
-            (&Reply::Paid(Ok(Commit { receipt, .. })), Some((payee, deadline))) => {
+        match (&reply, settling) {
+            (&Reply::Paid(Ok(Commit { receipt, .. })), Some(mut settling)) => {
                 self.replies.push((tag.clone(), reply));
-                match receipt {
-                    Some(receipt) => self.start(now, Ask::Settle { payee, receipt }, deadline, tag),
-                    None => self.replies.push((tag, Reply::Settled(Ok(())))),
-                }
+                let Instruction { transfer, terms } = &settling.instruction;
+                settling.left = receipt.into_iter().flat_map(|first| terms.receipts(*transfer, first)).collect();
+                self.await_next_credit(now, settling, tag);
             }
+            (Reply::Settled(Ok(())), Some(settling)) => self.await_next_credit(now, settling, tag),
             _ => self.replies.push((tag, reply)),
         }
+    }
+
+    fn await_next_credit(&mut self, now: Duration, mut settling: Box<Settling>, tag: T) {
+        let Some((payee, receipt)) = settling.left.pop() else {
+            return self.replies.push((tag, Reply::Settled(Ok(()))));
+        };
+        let (op, deadline) = (Op::AwaitCredit { payee, receipt }, settling.deadline);
+        let pending = Pending { tag, kind: Kind::Settled, started: now, node: None, settling: Some(settling) };
+        self.calls.start(now, &self.routes, op, Target::Owner, deadline, pending);
     }
 
     /// The connection to `node` broke, or could not be made.

@@ -50,6 +50,12 @@ pub enum Code {
     CurrencyMismatch,
     /// The payer is frozen.
     AccountFrozen,
+    /// The refund names no payment from its payee to its payer.
+    UnknownPayment,
+    /// The refund is for more than its payment's amount.
+    RefundExceedsPayment,
+    /// The payment has been refunded under another key.
+    AlreadyRefunded,
     /// The key was used with other contents, and may have paid with those.
     IdempotencyConflict,
     /// There is no such currency.
@@ -77,6 +83,7 @@ impl Code {
             Conflict | IdInFuture | VersionMismatch => StatusCode::CONFLICT,
             BodyTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             InsufficientFunds | UnknownAccount | CurrencyMismatch => StatusCode::UNPROCESSABLE_ENTITY,
+            UnknownPayment | RefundExceedsPayment | AlreadyRefunded => StatusCode::UNPROCESSABLE_ENTITY,
             IdempotencyConflict | UnknownCurrency => StatusCode::UNPROCESSABLE_ENTITY,
             AccountFrozen => StatusCode::UNPROCESSABLE_ENTITY,
             OverLimit => StatusCode::TOO_MANY_REQUESTS,

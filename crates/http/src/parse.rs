@@ -7,8 +7,8 @@ use std::str::FromStr;
 use chrono::DateTime;
 use client::Wait;
 use ledger::{
-    AccountId, Amount, Bookmark, Currency, Instruction, Invalid, Period, Prefix, Query, Terms, Timestamp, Transfer,
-    TransferId,
+    AccountId, Amount, Bookmark, Currency, Fee, Instruction, Invalid, Period, Prefix, Query, Terms, Timestamp,
+    Transfer, TransferId,
 };
 use percent_encoding::percent_decode_str;
 use serde::Deserialize;
@@ -43,8 +43,23 @@ pub(crate) struct NewTransfer {
     amount: Value,
     #[schema(value_type = Option<schema::Reference>)]
     reference: Option<Value>,
+    /// Further payees. The payer is debited for `amount` and every fee, or for nothing.
+    #[schema(value_type = Option<Vec<NewFee>>, max_items = 7)]
+    fees: Option<Box<RawValue>>,
+    /// The key of the payment from `to` to `from` that this refunds. Each payment can be refunded once.
+    #[schema(value_type = Option<schema::IdempotencyKey>)]
+    refund_of: Option<Value>,
     #[schema(value_type = Option<schema::Wait>)]
     wait: Option<Value>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct NewFee {
+    #[schema(value_type = schema::AccountId, example = "1003")]
+    to: Value,
+    #[schema(value_type = schema::Amount)]
+    amount: Value,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -71,6 +86,12 @@ struct KeyedTransfer {
     amount: Value,
     #[schema(value_type = Option<schema::Reference>)]
     reference: Option<Value>,
+    /// Further payees. The payer is debited for `amount` and every fee, or for nothing.
+    #[schema(value_type = Option<Vec<NewFee>>, max_items = 7)]
+    fees: Option<Box<RawValue>>,
+    /// The key of the payment from `to` to `from` that this refunds. Each payment can be refunded once.
+    #[schema(value_type = Option<schema::IdempotencyKey>)]
+    refund_of: Option<Value>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -115,7 +136,7 @@ fn keyed_transfer(keys: &[&[u8]], body: &[u8]) -> Result<(Instruction, Wait), Pr
 
     let fields: NewTransfer = object(body, r#"{"from": "1001", "to": "1002", "amount": 250}"#)?;
     let transfer = contents(id, &fields.from, &fields.to, &fields.amount)?;
-    let terms = terms(fields.reference)?;
+    let terms = terms(fields.reference, fields.fees, fields.refund_of)?;
     terms.validate(transfer).map_err(Problem::invalid)?;
     Ok((Instruction { transfer, terms }, wait(fields.wait)?))
 }
@@ -127,7 +148,7 @@ pub fn batch(body: &[u8]) -> Result<(Vec<Instruction>, Wait), Problem> {
             object(json.get().as_bytes(), r#"{"id": KEY, "from": "1001", "to": "1002", "amount": 250}"#)?;
         let id = text("id", fields.id.as_str().unwrap_or_default())?;
         let transfer = contents(id, &fields.from, &fields.to, &fields.amount)?;
-        Ok(Instruction { transfer, terms: terms(fields.reference)? })
+        Ok(Instruction { transfer, terms: terms(fields.reference, fields.fees, fields.refund_of)? })
     };
     let fields: NewBatch = object(body, r#"{"transfers": [...]}"#).map_err(|problem| problem.of_batch("the body"))?;
     if fields.transfers.len() > MAX_TRANSFERS {
@@ -205,8 +226,28 @@ fn contents(id: TransferId, from: &Value, to: &Value, units: &Value) -> Result<T
     Ok(Transfer { id, from, to, amount: amount("amount", units)? })
 }
 
-fn terms(reference: Option<Value>) -> Result<Terms, Problem> {
-    Ok(Terms { reference: reference.map(|reference| string("reference", &reference)).transpose()? })
+fn terms(
+    reference: Option<Value>,
+    fee_list: Option<Box<RawValue>>,
+    refund_of: Option<Value>,
+) -> Result<Terms, Problem> {
+    Ok(Terms {
+        reference: reference.map(|reference| string("reference", &reference)).transpose()?,
+        fees: fee_list.map_or(Ok(Vec::new()), |list| fees(&list))?,
+        refund_of: refund_of.map(|key| string("refund_of", &key)).transpose()?,
+    })
+}
+
+fn fees(list: &RawValue) -> Result<Vec<Fee>, Problem> {
+    const EXAMPLE: &str = r#"{"to": "1003", "amount": 5}"#;
+    let list: Vec<&RawValue> = serde_json::from_str(list.get())
+        .map_err(|_| Problem::invalid(format!("fees: send an array like [{EXAMPLE}]")))?;
+    let fee = |json: &RawValue| {
+        let fields: NewFee = object(json.get().as_bytes(), EXAMPLE)?;
+        Ok(Fee { to: string("to", &fields.to)?, amount: amount("amount", &fields.amount)? })
+    };
+    let placed = |place, problem: Problem| Problem::invalid(format!("fees[{place}]: {}", problem.detail));
+    list.into_iter().enumerate().map(|(place, json)| fee(json).map_err(|problem| placed(place, problem))).collect()
 }
 
 fn string<T: FromStr<Err = Invalid>>(name: &str, value: &Value) -> Result<T, Problem> {
@@ -267,6 +308,26 @@ mod tests {
             (r#"{"from": "1", "to": "2", "amount": 5, "wait": "soon"}"#, "wait: "),
         ] {
             assert!(refusal(&[KEY], body).contains(hint), "{body}");
+        }
+    }
+
+    #[test]
+    fn a_bad_term_is_named() {
+        let eight = format!(r#""fees": [{}]"#, [r#"{"to": "3", "amount": 1}"#; 8].join(","));
+        for (term, hint) in [
+            (&*format!(r#""reference": "{}""#, "é".repeat(33)), "reference: a reference is text of at most 64 bytes"),
+            (r#""reference": 7"#, "reference: write it as a string"),
+            (r#""refund_of": "6f1d2c3e-7b10-4c3e-9d41-5be0a6f2c917""#, "refund_of: a key must be a UUIDv7"),
+            (r#""fees": {"to": "3", "amount": 1}"#, "fees: send an array"),
+            (r#""fees": [["3", 1]]"#, "fees[0]: send a JSON object"),
+            (r#""fees": [{"to": "3", "amount": 1}, {"to": "3", "amount": 0}]"#, "fees[1]: amount: "),
+            (r#""fees": [{"to": "3", "amount": 1, "amount": 9}]"#, "fees[0]: duplicate field"),
+            (r#""fees": [{"to": "1", "amount": 1}]"#, "a fee to itself"),
+            (r#""fees": [{"to": "3", "amount": 9007199254740991}]"#, "add up to less than 2^53"),
+            (&eight, "at most 7 fees"),
+        ] {
+            let detail = refusal(&[KEY], &format!(r#"{{"from": "1", "to": "2", "amount": 5, {term}}}"#));
+            assert!(detail.contains(hint), "{detail}");
         }
     }
 

@@ -36,7 +36,7 @@ pub struct Problem {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     sequence: Option<u64>,
-    /// With `unknown_account`: which of the transfer's two accounts does not exist.
+    /// With `unknown_account`: which of the transfer's accounts does not exist.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false, inline)]
     field: Option<Field>,
@@ -47,6 +47,7 @@ pub struct Problem {
 enum Field {
     From,
     To,
+    Fees,
 }
 
 impl Problem {
@@ -133,6 +134,8 @@ impl From<PayError> for Problem {
             }
             Rejection::UnknownPayer => Problem { field: Some(Field::From), ..problem },
             Rejection::UnknownPayee => Problem { field: Some(Field::To), ..problem },
+            Rejection::UnknownFeePayee => Problem { field: Some(Field::Fees), ..problem },
+            Rejection::UnknownPayment | Rejection::RefundExceedsPayment | Rejection::AlreadyRefunded => problem,
             Rejection::InsufficientFundsConcealed
             | Rejection::CurrencyMismatch
             | Rejection::IdempotencyConflict
@@ -144,8 +147,11 @@ impl From<PayError> for Problem {
 pub(crate) fn code_of(reason: Rejection) -> Code {
     match reason {
         Rejection::InsufficientFunds { .. } | Rejection::InsufficientFundsConcealed => Code::InsufficientFunds,
-        Rejection::UnknownPayer | Rejection::UnknownPayee => Code::UnknownAccount,
+        Rejection::UnknownPayer | Rejection::UnknownPayee | Rejection::UnknownFeePayee => Code::UnknownAccount,
         Rejection::CurrencyMismatch => Code::CurrencyMismatch,
+        Rejection::UnknownPayment => Code::UnknownPayment,
+        Rejection::RefundExceedsPayment => Code::RefundExceedsPayment,
+        Rejection::AlreadyRefunded => Code::AlreadyRefunded,
         Rejection::IdempotencyConflict => Code::IdempotencyConflict,
         Rejection::AccountFrozen => Code::AccountFrozen,
     }

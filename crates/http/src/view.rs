@@ -107,11 +107,29 @@ pub struct Terms {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub reference: Option<String>,
+    /// The payer was also debited for these. A payee's entry does not show them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[schema(required = false)]
+    pub fees: Vec<Fee>,
+    /// The key of the payment that this refunds.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub refund_of: Option<String>,
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Fee {
+    pub to: String,
+    pub amount: u64,
 }
 
 impl From<&ledger::Terms> for Terms {
-    fn from(ledger::Terms { reference }: &ledger::Terms) -> Terms {
-        Terms { reference: reference.as_ref().map(ToString::to_string) }
+    fn from(ledger::Terms { reference, fees, refund_of }: &ledger::Terms) -> Terms {
+        Terms {
+            reference: reference.as_ref().map(ToString::to_string),
+            fees: fees.iter().map(|fee| Fee { to: fee.to.to_string(), amount: fee.amount.get() }).collect(),
+            refund_of: refund_of.map(|id| id.to_string()),
+        }
     }
 }
 
@@ -221,7 +239,7 @@ pub struct Entry {
     pub sequence: u64,
     /// The transfer's idempotency key. A reserve's first entry, its supply, has the nil UUID.
     pub transfer: String,
-    /// Negative for a debit.
+    /// Negative for a debit, which includes its fees.
     pub amount: i64,
     /// Just after the change.
     pub balance: u64,

@@ -1,15 +1,15 @@
 //! The rules that move money.
 //!
-//! **Invariant:** balances plus uncredited receipts add up to the supply. A debit and its credit, or a debit
-//! and its receipt, are one step; a receipt passes its payee's cursor once; and a credit cannot fail, because
+//! **Invariant:** balances plus uncredited receipts add up to the supply. A debit and all its credits, or a debit
+//! and all its receipts, are one step; a receipt passes its payee's cursor once; and a credit cannot fail, because
 //! the payee was known to exist, accounts are never deleted, and no balance can exceed the supply.
 //!
 //! **The fence** is here: every command checks its key against `served` as it is applied, and a shard that
 //! serves nothing has no `Books`.
 
 use crate::{
-    Absence, AccountId, Amount, Applied, Currency, Cursors, Delivery, Entry, Fact, Key, Outcome, Payee, Prefix,
-    Receipt, ReceiptId, Refusal, Rejection, Stream, Terms, Timestamp, Transfer, TransferId, Watermark,
+    Absence, AccountId, Amount, Applied, Currency, Cursors, Delivery, Entry, Fact, Findings, Key, Outcome, Payee,
+    Prefix, Receipt, ReceiptId, Refusal, Rejection, Stream, Terms, Timestamp, Transfer, TransferId, Watermark,
     store::{Found, PREFETCHED, Restrictions, Store, StoredAccount, StoredRecord},
 };
 
@@ -58,6 +58,7 @@ impl Books<'_> {
         terms: &Terms,
         payee: Payee,
         absence: Absence,
+        findings: &Findings,
     ) -> Result<Applied, Refusal> {
         let key = transfer.from.key();
         self.own(key)?;
@@ -70,13 +71,11 @@ impl Books<'_> {
             return Err(Refusal::Forgotten);
         }
         let verdict = match payer {
-            Some(payer) => judge(
-                &payer.account,
-                self.store.restrictions(transfer.from),
-                self.currency_of(transfer.to, payee)?,
-                transfer.amount,
-            )
-            .map(|()| payer),
+            Some(payer) => match self.objection(payer.account, transfer, terms, payee, findings)? {
+                Some(rejection) => Err(rejection),
+                None => judge(&payer.account, self.store.restrictions(transfer.from), terms.total(transfer.amount))
+                    .map(|()| payer),
+            },
             None => Err(Rejection::UnknownPayer),
         };
         let outcome = match verdict {
@@ -129,6 +128,32 @@ impl Books<'_> {
         if self.served.contains(key) { Ok(()) } else { Err(Refusal::NotOwner) }
     }
 
+    /// Why the transfer cannot be made whatever its payer can spend: a payee does not fit, or it is no valid refund.
+    #[inline]
+    fn objection(
+        &self,
+        payer: StoredAccount,
+        transfer: Transfer,
+        terms: &Terms,
+        payee: Payee,
+        findings: &Findings,
+    ) -> Result<Option<Rejection>, Refusal> {
+        let misfit = |currency: Option<Currency>, if_missing| match currency {
+            Some(currency) => (currency != payer.currency).then_some(Rejection::CurrencyMismatch),
+            None => Some(if_missing),
+        };
+        if let Some(rejection) = misfit(self.currency_of(transfer.to, payee)?, Rejection::UnknownPayee) {
+            return Ok(Some(rejection));
+        }
+        for (place, fee) in terms.fees.iter().enumerate() {
+            let checked = findings.fee_payees.get(place).copied().unwrap_or(Payee::Unchecked);
+            if let Some(rejection) = misfit(self.currency_of(fee.to, checked)?, Rejection::UnknownFeePayee) {
+                return Ok(Some(rejection));
+            }
+        }
+        terms.refund_of.map_or(Ok(None), |payment| self.objection_to_refund(payer, transfer, payment, findings))
+    }
+
     /// None if the payee does not exist.
     fn currency_of(&self, id: AccountId, checked: Payee) -> Result<Option<Currency>, Refusal> {
         match checked {
@@ -140,13 +165,21 @@ impl Books<'_> {
     }
 
     fn debit(&mut self, payer: Found, transfer: Transfer, terms: &Terms) -> Result<Outcome, Refusal> {
-        let is_local = self.served.contains(transfer.to.key());
-        let payees_terms = terms.for_payee();
-        let receipt = (!is_local).then(|| self.write_receipt(transfer, &payees_terms, payer.account.currency));
-        let balance = payer.account.balance - transfer.amount.get();
+        // If one leg needs a receipt then each gets one, so the first receipt's number tells the caller all the others.
+        let is_local = terms.legs(transfer).all(|leg| self.served.contains(leg.to.key()));
+        let mut receipt = None;
+        if !is_local {
+            for (leg, terms) in terms.credits(transfer) {
+                receipt.get_or_insert(self.write_receipt(leg, &terms, payer.account.currency));
+            }
+        }
+        let balance = payer.account.balance - terms.total(transfer.amount);
         let payer = self.post(payer, balance, transfer, terms, |entry| Fact::Debited(entry, receipt));
+        if let Some(payment) = terms.refund_of {
+            self.mark_refunded(transfer, payment);
+        }
         if is_local {
-            self.credit(transfer, &payees_terms, payer.currency)?;
+            terms.credits(transfer).try_for_each(|(leg, terms)| self.credit(leg, &terms, payer.currency))?;
         }
         Ok(Outcome::Committed { sequence: payer.sequence, balance, receipt })
     }
@@ -201,18 +234,13 @@ impl Books<'_> {
     }
 }
 
-fn judge(
-    payer: &StoredAccount,
-    restrictions: &Restrictions,
-    payee: Option<Currency>,
-    amount: Amount,
-) -> Result<(), Rejection> {
+fn judge(payer: &StoredAccount, restrictions: &Restrictions, total: u64) -> Result<(), Rejection> {
     let (sequence, balance) = (payer.sequence, payer.balance);
-    match payee {
-        None => Err(Rejection::UnknownPayee),
-        Some(currency) if currency != payer.currency => Err(Rejection::CurrencyMismatch),
-        Some(_) if restrictions.frozen => Err(Rejection::AccountFrozen),
-        Some(_) if balance < amount.get() => Err(Rejection::InsufficientFunds { sequence, balance }),
-        Some(_) => Ok(()),
+    if restrictions.frozen {
+        Err(Rejection::AccountFrozen)
+    } else if balance < total {
+        Err(Rejection::InsufficientFunds { sequence, balance })
+    } else {
+        Ok(())
     }
 }

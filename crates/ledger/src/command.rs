@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Absence, Account, AccountId, Amount, Collected, Currency, Delivery, FileId, Handoff, Instruction, Marker, Outcome,
-    Parcel, Prefix, SetFrozen, Span, Stream, Transfer, Watermark,
+    Absence, Account, AccountId, Amount, Collected, Currency, Delivery, FileId, Handoff, Instruction, Mark, Marker,
+    Original, Outcome, Parcel, Prefix, SetFrozen, Span, Stream, Transfer, Watermark,
 };
 
 /// Any command may be applied late, twice, or in the wrong group: it is then refused, and changes nothing.
@@ -40,7 +40,7 @@ pub enum Command {
     /// Drops archived records, and raises their payers' floors.
     Forget(Vec<Span>),
     /// `Pay`, for a transfer that has terms.
-    PayWith { instruction: Box<Instruction>, payee: Payee, absence: Absence },
+    PayWith { instruction: Box<Instruction>, payee: Payee, absence: Absence, findings: Box<Findings> },
 }
 
 impl Command {
@@ -64,6 +64,26 @@ pub enum Payee {
     Missing,
     /// Enough for a replay, or for a payee that is served here.
     Unchecked,
+}
+
+/// What the proposer found out for a transfer's terms.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Findings {
+    /// For the first so many fees. The rest are unchecked.
+    pub fee_payees: Vec<Payee>,
+    /// For a refund, once its payment has been looked up.
+    pub original: Option<Original>,
+    pub mark: Mark,
+}
+
+impl Findings {
+    pub const NONE: &Findings = &Findings { fee_payees: Vec::new(), original: None, mark: Mark::Absent(Absence::NONE) };
+}
+
+impl Default for Findings {
+    fn default() -> Findings {
+        Findings::NONE.clone()
+    }
 }
 
 /// The steps of a handoff, in order.
@@ -122,10 +142,12 @@ pub enum Applied {
 pub enum Refusal {
     #[error("this shard does not serve that key")]
     NotOwner,
-    #[error("the payee is served elsewhere, and has not been checked")]
+    #[error("a payee, or the payment that is to be refunded, is served elsewhere and has not been checked")]
     PayeeUnchecked,
     #[error("the id may be among the records that have been forgotten, so it must be looked up in the archive")]
     Forgotten,
+    #[error("the payment's refund may be among the forgotten records, so its mark must be looked up in the archive")]
+    MarkForgotten,
     #[error("an earlier delivery of the stream has not been credited")]
     OutOfOrder,
     #[error("that id is reserved, or already exists with another currency or supply")]

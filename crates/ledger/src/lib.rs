@@ -11,12 +11,13 @@ mod freezing;
 mod handoff;
 mod history;
 mod outbox;
+mod refund;
 mod secret;
 mod shard;
 mod snapshot;
 mod store;
 
-pub use command::{Applied, Command, Payee, Refusal, Step};
+pub use command::{Applied, Command, Findings, Payee, Refusal, Step};
 pub use cut::Cut;
 pub use handoff::{Giving, Taking};
 pub use history::{
@@ -24,6 +25,7 @@ pub use history::{
     Wanted,
 };
 pub use outbox::Outbox;
+pub use refund::{Mark, Original};
 pub use secret::HashSecret;
 pub use shard::Shard;
 pub use snapshot::{CopyId, Restore, Slice};

@@ -6,8 +6,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Absence, Account, AccountId, Applied, Command, Currency, Cursors, Epoch, Giving, GroupId, Handoff, HashSecret, Key,
-    Marker, Outbox, Prefix, ReceiptId, Refusal, Stream, Taking, Terms, Timestamp, TransferId, Watermark,
+    Absence, Account, AccountId, Applied, Command, Currency, Cursors, Epoch, Findings, Giving, GroupId, Handoff,
+    HashSecret, Key, Marker, Outbox, Prefix, ReceiptId, Refusal, Stream, Taking, Terms, Timestamp, TransferId,
+    Watermark,
     books::Books,
     cut::Cuts,
     digest,
@@ -105,9 +106,11 @@ impl Shard {
         let result = match command {
             Command::Issue { currency, supply } => self.books(at)?.issue(currency, supply),
             Command::Open { account, currency } => self.books(at)?.open(account, currency),
-            Command::Pay { transfer, payee, absence } => self.books(at)?.pay(transfer, Terms::NONE, payee, absence),
-            Command::PayWith { instruction, payee, absence } => {
-                self.books(at)?.pay(instruction.transfer, &instruction.terms, payee, absence)
+            Command::Pay { transfer, payee, absence } => {
+                self.books(at)?.pay(transfer, Terms::NONE, payee, absence, Findings::NONE)
+            }
+            Command::PayWith { instruction, payee, absence, findings } => {
+                self.books(at)?.pay(instruction.transfer, &instruction.terms, payee, absence, &findings)
             }
             Command::SetFrozen(change) => self.books(at)?.set_frozen(change),
             Command::Deliver(delivery) => self.books(at)?.deliver(&delivery),

@@ -1,12 +1,12 @@
 //! Checks the archive, and every statement and look-up, against what payers were told.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, HashSet},
     time::Duration,
 };
 
 use client::{Ask, Reply};
-use ledger::{AccountId, Bookmark, Fact, Outcome, Page, Period, Query, Record, TransferId};
+use ledger::{AccountId, Bookmark, Fact, Outcome, Page, Period, Query, Record, Transfer, TransferId};
 
 use crate::{Call, Failure, World};
 
@@ -15,6 +15,7 @@ use crate::{Call, Failure, World};
 struct Records {
     entries: BTreeMap<(AccountId, u64), Record>,
     outcomes: BTreeMap<(AccountId, TransferId), Record>,
+    marks: HashSet<Transfer>,
 }
 
 impl World {
@@ -48,24 +49,35 @@ impl Records {
             let entry =
                 record.entry().and_then(|entry| records.entries.insert((account, entry.sequence), record.clone()));
             let outcome = record.outcome().and_then(|_| records.outcomes.insert((account, id), record.clone()));
+            records.marks.extend((record.fact == Fact::Refunded).then_some(record.transfer));
             if let Some(other) = [entry, outcome].into_iter().flatten().find(|other| *other != record) {
                 return Err(format!("{record:?} contradicts {other:?}"));
             }
         }
-        let mut uncredited = BTreeSet::new();
+        let (mut owed, mut credited, mut marks) = (Vec::new(), Vec::new(), HashSet::new());
         for (&(account, sequence), record) in &records.entries {
             let before = if sequence == 1 { Some(0) } else { records.balance(account, sequence - 1) };
             if before.and_then(|it| it.checked_add_signed(record.signed_amount())) != records.balance(account, sequence)
             {
                 return Err(format!("{record:?} does not follow from the entry before it"));
             }
-            let transfer = record.transfer;
-            let name = (transfer.id, transfer.from, transfer.to, transfer.amount);
-            if !matches!(record.fact, Fact::Issued(_)) && !uncredited.remove(&name) {
-                uncredited.insert(name);
+            match record.fact {
+                Fact::Debited(..) => {
+                    owed.extend(record.terms().credits(record.transfer));
+                    marks.extend(record.terms().refund_of.map(|id| Transfer { id, ..record.transfer }));
+                }
+                Fact::Credited(_) => credited.push((record.transfer, record.terms().clone())),
+                _ => {}
             }
         }
-        uncredited.first().map_or(Ok(records), |transfer| Err(format!("{transfer:?} has only one of its two entries")))
+        for credits in [&mut owed, &mut credited] {
+            credits.sort_by_key(|(leg, terms)| (leg.id, leg.from, leg.to, leg.amount, terms.refund_of));
+        }
+        let mismatch = |&at: &usize| owed.get(at) != credited.get(at);
+        if let Some(at) = (0..owed.len().max(credited.len())).find(mismatch) {
+            return Err(format!("the debits owe {:?} where the credits have {:?}", owed.get(at), credited.get(at)));
+        }
+        (marks == records.marks).then_some(records).ok_or_else(|| "refunds and their marks do not pair up".into())
     }
 
     fn balance(&self, account: AccountId, sequence: u64) -> Option<u64> {

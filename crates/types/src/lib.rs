@@ -26,7 +26,7 @@ pub use period::{Day, Period};
 pub use query::{Bookmark, FileId, Page, Place, Query, QueryResult};
 pub use receipt::{Delivery, Receipt, ReceiptId, Stream, Watermark};
 pub use record::{Entry, Fact, Record};
-pub use terms::{Instruction, Reference, Terms};
+pub use terms::{Fee, Instruction, Reference, Terms};
 pub use totals::{Sums, Tally, Total, Unacknowledged};
 pub use transfer::{Amount, Outcome, Rejection, Timestamp, Transfer, TransferId};
 

@@ -12,13 +12,15 @@ pub enum Query {
     Statement { account: AccountId, period: Period, limit: u16, from: Option<Bookmark> },
     /// What became of this payer's transfer.
     Outcome { payer: AccountId, id: TransferId },
+    /// The mark that `refunder` has if it has refunded this payer's payment. Only a shard's own leader asks this.
+    RefundMark { refunder: AccountId, payer: AccountId, id: TransferId },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum QueryResult {
     /// None if there is no such account.
     Statement(Option<Page>),
-    /// The debit or the rejection, if there has been one.
+    /// The debit, the rejection or the mark, if there has been one.
     Outcome(Option<Box<Record>>),
 }
 
@@ -80,6 +82,7 @@ impl Query {
     pub fn account(&self) -> AccountId {
         match *self {
             Query::Statement { account, .. } | Query::Outcome { payer: account, .. } => account,
+            Query::RefundMark { refunder, .. } => refunder,
         }
     }
 }

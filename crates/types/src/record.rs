@@ -1,4 +1,4 @@
-//! One record for each change of a balance and for each rejection.
+//! One record for each change of a balance, for each rejection, and for each payment that has been refunded.
 
 use serde::{Deserialize, Serialize};
 
@@ -11,7 +11,7 @@ pub struct Record {
     pub at: Timestamp,
     pub transfer: Transfer,
     pub fact: Fact,
-    /// None for a plain transfer. A payee's record has only the terms that are [for it](Terms::for_payee).
+    /// None for a plain transfer. A payee's record has only the terms that are [for it](Terms::credits).
     pub terms: Option<Box<Terms>>,
 }
 
@@ -23,6 +23,8 @@ pub enum Fact {
     Debited(Entry, Option<ReceiptId>),
     Credited(Entry),
     Rejected(Rejection),
+    /// A refund's *mark*, which follows its debit. Its transfer is the refund, but with the id of the refunded payment.
+    Refunded,
 }
 
 /// An account as one change of its balance left it. The account and the sequence number name an entry for ever.
@@ -47,30 +49,29 @@ impl Record {
     pub fn account(&self) -> AccountId {
         match self.fact {
             Fact::Issued(_) | Fact::Credited(_) => self.transfer.to,
-            Fact::Debited(..) | Fact::Rejected(_) => self.transfer.from,
+            Fact::Debited(..) | Fact::Rejected(_) | Fact::Refunded => self.transfer.from,
         }
     }
 
-    /// None for a rejection.
+    /// None unless the balance changed.
     pub fn entry(&self) -> Option<Entry> {
         match self.fact {
             Fact::Issued(entry) | Fact::Debited(entry, _) | Fact::Credited(entry) => Some(entry),
-            Fact::Rejected(_) => None,
+            Fact::Rejected(_) | Fact::Refunded => None,
         }
     }
 
-    /// None for a rejection.
+    /// None unless the balance changed.
     pub fn sequence(&self) -> Option<u64> {
         self.entry().map(|entry| entry.sequence)
     }
 
     /// What it added to the account's balance.
     pub fn signed_amount(&self) -> i64 {
-        let amount = self.transfer.amount.get() as i64;
         match self.fact {
-            Fact::Issued(_) | Fact::Credited(_) => amount,
-            Fact::Debited(..) => -amount,
-            Fact::Rejected(_) => 0,
+            Fact::Issued(_) | Fact::Credited(_) => self.transfer.amount.get() as i64,
+            Fact::Debited(..) => -(self.terms().total(self.transfer.amount) as i64),
+            Fact::Rejected(_) | Fact::Refunded => 0,
         }
     }
 
@@ -81,7 +82,7 @@ impl Record {
                 Some(Outcome::Committed { sequence, balance, receipt })
             }
             Fact::Rejected(rejection) => Some(Outcome::Rejected(rejection)),
-            Fact::Issued(_) | Fact::Credited(_) => None,
+            Fact::Issued(_) | Fact::Credited(_) | Fact::Refunded => None,
         }
     }
 
@@ -90,6 +91,11 @@ impl Record {
         if let Fact::Rejected(reason) = &mut self.fact {
             reason.conceal_balance();
         }
+    }
+
+    /// Whether a look-up must be able to find it by its transfer's payer and id: it is an outcome or a refund's mark.
+    pub fn is_keyed(&self) -> bool {
+        !matches!(self.fact, Fact::Issued(_) | Fact::Credited(_))
     }
 
     /// What a later transfer with this payer and id is told, and whether that is a replay.

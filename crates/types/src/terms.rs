@@ -6,12 +6,22 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Invalid, Transfer};
+use crate::{AccountId, Amount, Invalid, ReceiptId, Transfer, TransferId};
 
 /// What a payer may add to a transfer. Terms are part of its contents: a retry with other terms is a conflict.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Terms {
     pub reference: Option<Reference>,
+    /// Further payees. The payer is debited once, for the transfer's amount and all of these, or not at all.
+    pub fees: Vec<Fee>,
+    /// The id of the payment that this transfer refunds. That payment's payer is this transfer's payee.
+    pub refund_of: Option<TransferId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Fee {
+    pub to: AccountId,
+    pub amount: Amount,
 }
 
 /// A transfer with its terms.
@@ -28,7 +38,10 @@ pub struct Reference(Box<str>);
 
 impl Terms {
     /// Those of a plain transfer.
-    pub const NONE: &Terms = &Terms { reference: None };
+    pub const NONE: &Terms = &Terms { reference: None, fees: Vec::new(), refund_of: None };
+
+    /// With the transfer's own payee, that makes eight.
+    pub const MAX_FEES: usize = 7;
 
     #[inline]
     pub fn is_empty(&self) -> bool {
@@ -41,14 +54,44 @@ impl Terms {
         (!self.is_empty()).then(|| Box::new(self.clone()))
     }
 
-    /// The part of them that the payee's entry shows.
-    pub fn for_payee(&self) -> Terms {
-        Terms { reference: self.reference.clone() }
+    /// What the payer is debited for a transfer of this amount.
+    #[inline]
+    pub fn total(&self, amount: Amount) -> u64 {
+        self.fees.iter().fold(amount.get(), |sum, fee| sum.saturating_add(fee.amount.get()))
+    }
+
+    /// What each payee gets: first the transfer itself, and then each fee as a transfer with the same id and payer.
+    #[inline]
+    pub fn legs(&self, transfer: Transfer) -> impl Iterator<Item = Transfer> + Clone {
+        let fees = self.fees.iter().map(move |&Fee { to, amount }| Transfer { to, amount, ..transfer });
+        std::iter::once(transfer).chain(fees)
+    }
+
+    /// Each leg, with the terms that its payee's entry shows. No payee learns of the others.
+    #[inline]
+    pub fn credits(&self, transfer: Transfer) -> impl Iterator<Item = (Transfer, Terms)> {
+        self.legs(transfer).enumerate().map(|(place, leg)| {
+            let refund_of = self.refund_of.filter(|_| place == 0);
+            (leg, Terms { reference: self.reference.clone(), refund_of, ..Terms::default() })
+        })
+    }
+
+    /// Each payee with the receipt that carries its credit. If the first leg has one then all do, numbered in turn.
+    pub fn receipts(&self, transfer: Transfer, first: ReceiptId) -> impl Iterator<Item = (AccountId, ReceiptId)> {
+        self.legs(transfer).zip(first.number..).map(move |(leg, number)| (leg.to, ReceiptId { number, ..first }))
     }
 
     /// What the types alone cannot rule out, for a transfer with these terms.
     pub fn validate(&self, transfer: Transfer) -> Result<(), Invalid> {
-        transfer.validate()
+        if self.fees.len() > Terms::MAX_FEES {
+            Err(Invalid("a transfer has at most 7 fees, which makes 8 payees"))
+        } else if self.fees.iter().any(|fee| fee.to == transfer.from) {
+            Err(Invalid("the payer cannot pay a fee to itself"))
+        } else if self.total(transfer.amount) > Amount::MAX.get() {
+            Err(Invalid("the amount and the fees must add up to less than 2^53"))
+        } else {
+            transfer.validate()
+        }
     }
 }
 
@@ -99,5 +142,16 @@ mod tests {
         let fits = [("x", 0), ("x", 64), ("x", 65), ("é", 32), ("é", 33)]
             .map(|(letter, times)| letter.repeat(times).parse::<Reference>().is_ok());
         assert_eq!(fits, [true, true, false, true, false]);
+    }
+
+    #[test]
+    fn fees_are_few_go_to_others_and_add_up_to_an_amount() {
+        let transfer = Transfer { id: 1.into(), from: 1.into(), to: 2.into(), amount: 1.try_into().unwrap() };
+        let is_valid = |(count, to, units): (usize, u128, u64)| {
+            let fees = vec![Fee { to: to.into(), amount: units.try_into().unwrap() }; count];
+            Terms { fees, ..Terms::default() }.validate(transfer).is_ok()
+        };
+        assert_eq!([(7, 3, 1), (1, 2, 1), (1, 3, Amount::MAX.get() - 1)].map(is_valid), [true; 3]);
+        assert_eq!([(8, 3, 1), (1, 1, 1), (1, 3, Amount::MAX.get())].map(is_valid), [false; 3]);
     }
 }

@@ -136,7 +136,8 @@ pub enum Outcome {
     Committed {
         sequence: u64,
         balance: u64,
-        /// What carries the credit. With none, the payee was credited in the same step.
+        /// What carries the credit, or the first of [them](crate::Terms::receipts). With none, every payee was credited in
+        /// the same step.
         receipt: Option<ReceiptId>,
     },
     Rejected(Rejection),
@@ -152,8 +153,18 @@ pub enum Rejection {
     UnknownPayer,
     #[error("the receiving account does not exist; open it and pay with a new key")]
     UnknownPayee,
-    #[error("the two accounts hold different currencies")]
+    #[error("the accounts hold different currencies")]
     CurrencyMismatch,
+    #[error("the account of one of the fees does not exist; open it and pay with a new key")]
+    UnknownFeePayee,
+    #[error(
+        "the receiving account has made no payment with that key to the paying account, so there is none to refund"
+    )]
+    UnknownPayment,
+    #[error("a refund cannot be for more than its payment's amount; send a smaller one with a new key")]
+    RefundExceedsPayment,
+    #[error("that payment has been refunded under another key, and a payment can be refunded only once")]
+    AlreadyRefunded,
     #[error(
         "this payer has used this key for a transfer with other contents, which may have been paid; \
          look it up by this key before you pay again"

@@ -157,10 +157,11 @@ impl Grant {
 
     fn may_make(&self, transfer: Transfer, terms: &Terms) -> bool {
         // Every term is named here, so nobody can add one without saying how a token's limits bear on it.
-        let Terms { reference: _ } = terms;
+        // A refund is limited like any other payment.
+        let Terms { reference: _, fees: _, refund_of: _ } = terms;
         self.may_pay_from(transfer.from)
-            && self.payees.as_ref().is_none_or(|payees| payees.contains(&transfer.to))
-            && self.max_amount.is_none_or(|most| transfer.amount <= most)
+            && self.payees.as_ref().is_none_or(|payees| terms.legs(transfer).all(|leg| payees.contains(&leg.to)))
+            && self.max_amount.is_none_or(|most| terms.total(transfer.amount) <= most.get())
     }
 
     fn may_freeze(&self, account: AccountId) -> bool {
@@ -184,7 +185,7 @@ impl Grant {
             Op::Status | Op::NodeRecords | Op::Audit => self.has(Scope::Read),
             Op::Issue { .. } | Op::Split(_) | Op::Merge(_) | Op::SetPolicy(_) | Op::Trust(_) => self.has(Scope::Admin),
             Op::Assign(..) | Op::Tokens | Op::PutToken(..) => self.has(Scope::Admin),
-            Op::Peer(_) => false,
+            Op::Peer(_) | Op::Search(Query::RefundMark { .. }) => false,
         }
     }
 }

@@ -74,6 +74,9 @@ Code: TypeAlias = Literal[
     "unknown_account",
     "currency_mismatch",
     "account_frozen",
+    "unknown_payment",
+    "refund_exceeds_payment",
+    "already_refunded",
     "idempotency_conflict",
     "unknown_currency",
     "over_limit",
@@ -105,6 +108,9 @@ Stable: programs should go by this.
 | `unknown_account` | 422 | The payer or a payee does not exist. |
 | `currency_mismatch` | 422 | The accounts hold different currencies. |
 | `account_frozen` | 422 | The payer is frozen. |
+| `unknown_payment` | 422 | The refund names no payment from its payee to its payer. |
+| `refund_exceeds_payment` | 422 | The refund is for more than its payment's amount. |
+| `already_refunded` | 422 | The payment has been refunded under another key. |
 | `idempotency_conflict` | 422 | The key was used with other contents, and may have paid with those. |
 | `unknown_currency` | 422 | There is no such currency. |
 | `over_limit` | 429 | The token is over its rate, or has too many connections. |
@@ -129,6 +135,11 @@ CurrencyCode: TypeAlias = str
 """
 
 
+class Fee(TypedDict):
+    amount: int
+    to: str
+
+
 IdempotencyKey: TypeAlias = str
 """
 A UUIDv7: new for each payment, and the same for its retries. It belongs to the paying account.
@@ -147,6 +158,11 @@ class NewCurrency(TypedDict):
     """
     All that there will ever be, in the smallest unit. It starts in the reserve account.
     """
+
+
+class NewFee(TypedDict):
+    amount: Amount
+    to: AccountId
 
 
 PastStatus: TypeAlias = Literal["committed", "settled", "rejected"]
@@ -175,9 +191,9 @@ class Problem(TypedDict):
     """
     For people: what is wrong, and what to do.
     """
-    field: NotRequired[Literal["from", "to"]]
+    field: NotRequired[Literal["from", "to", "fees"]]
     """
-    With `unknown_account`: which of the transfer's two accounts does not exist.
+    With `unknown_account`: which of the transfer's accounts does not exist.
     """
     sequence: NotRequired[int]
     """
@@ -195,7 +211,13 @@ The caller's own text, of at most 64 bytes in UTF-8. Both accounts' entries show
 
 
 RejectionCode: TypeAlias = Literal[
-    "insufficient_funds", "unknown_account", "currency_mismatch", "account_frozen"
+    "insufficient_funds",
+    "unknown_account",
+    "currency_mismatch",
+    "account_frozen",
+    "unknown_payment",
+    "refund_exceeds_payment",
+    "already_refunded",
 ]
 """
 The codes after which a key has not moved money, and never will.
@@ -214,7 +236,15 @@ class Terms(TypedDict):
     A transfer's optional parts. Those that it does not have are left out.
     """
 
+    fees: NotRequired[list[Fee]]
+    """
+    The payer was also debited for these. A payee's entry does not show them.
+    """
     reference: NotRequired[str]
+    refund_of: NotRequired[str]
+    """
+    The key of the payment that this refunds.
+    """
 
 
 Time: TypeAlias = str
@@ -269,7 +299,7 @@ class Entry(Terms):
 
     amount: int
     """
-    Negative for a debit.
+    Negative for a debit, which includes its fees.
     """
     balance: int
     """
@@ -318,8 +348,10 @@ NewTransfer = TypedDict(
     "NewTransfer",
     {
         "amount": Amount,
+        "fees": NotRequired[list[NewFee] | None],
         "from": Payer,
         "reference": NotRequired[Reference | None],
+        "refund_of": NotRequired[IdempotencyKey | None],
         "to": AccountId,
         "wait": NotRequired[Wait | None],
     },
@@ -329,7 +361,9 @@ NewTransfer = TypedDict(
 PastTransfer = TypedDict(
     "PastTransfer",
     {
+        "fees": NotRequired[list[Fee]],
         "reference": NotRequired[str],
+        "refund_of": NotRequired[str],
         "amount": int,
         "balance": NotRequired[int | None],
         "code": NotRequired[RejectionCode | None],
@@ -357,7 +391,9 @@ class Statement(TypedDict):
 Transfer = TypedDict(
     "Transfer",
     {
+        "fees": NotRequired[list[Fee]],
         "reference": NotRequired[str],
+        "refund_of": NotRequired[str],
         "amount": int,
         "balance": int,
         "from": str,

@@ -6,7 +6,7 @@ use std::{collections::HashMap, num::NonZeroU64, path::Path, time::Instant};
 
 use archive::{Archive, Error, Location};
 use ledger::{
-    AccountId, Contents, Entry, Excerpt, Fact, FileId, Key, Link, Period, ReceiptId, Record, Rejection, Row, Rows,
+    AccountId, Contents, Entry, Excerpt, Fact, Fee, FileId, Key, Link, Period, ReceiptId, Record, Rejection, Row, Rows,
     Stream, Terms, Timestamp, Transfer, TransferId, Wanted,
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -78,12 +78,22 @@ fn oddities() -> Contents {
         Fact::Rejected(Rejection::CurrencyMismatch),
         Fact::Rejected(Rejection::AccountFrozen),
         Fact::Rejected(Rejection::IdempotencyConflict),
+        Fact::Rejected(Rejection::UnknownFeePayee),
+        Fact::Rejected(Rejection::UnknownPayment),
+        Fact::Rejected(Rejection::RefundExceedsPayment),
+        Fact::Rejected(Rejection::AlreadyRefunded),
+        Fact::Refunded,
     ];
     let row = |(fact, n): (Fact, u128)| {
         let transfer = Transfer { id: (!n).into(), from: n.into(), to: (!n).into(), amount: ledger::Amount::MAX };
         let previous = (n % 2 == 0).then_some(file(u64::MAX));
+        let fees = vec![Fee { to: (!n).into(), amount: ledger::Amount::MAX }; n as usize % 4];
+        let refund_of = (n % 5 == 1).then_some((!n).into());
         let reference = [None, Some(""), Some("\0 \"é\"\n")][n as usize % 3].map(|text| text.parse().unwrap());
-        Row { record: Record { at: Timestamp(0), transfer, fact, terms: Terms { reference }.boxed() }, previous }
+        Row {
+            record: Record { at: Timestamp(0), transfer, fact, terms: Terms { reference, fees, refund_of }.boxed() },
+            previous,
+        }
     };
     let link = Link { file: file(u64::MAX), level: u8::MAX, start: u64::MAX, dates: None, times: None };
     Contents {
@@ -94,7 +104,7 @@ fn oddities() -> Contents {
 }
 
 /// The ways to ask for a row, and for what is near it.
-fn around(row: &Row) -> [Wanted; 6] {
+fn around(row: &Row) -> [Wanted; 8] {
     let Record { transfer, at, .. } = row.record;
     let sequence = row.record.entry().map_or(0, |entry| entry.sequence);
     let ways = [
@@ -102,6 +112,8 @@ fn around(row: &Row) -> [Wanted; 6] {
         Rows::Entries(sequence, sequence),
         Rows::Entries(sequence.saturating_sub(5000), sequence),
         Rows::Entries(0, 0),
+        Rows::RefundMark(transfer.to, transfer.id),
+        Rows::RefundMark(transfer.from, transfer.id),
         Rows::Newest(Period { since: at, ..Period::ALL }, sequence),
         Rows::Newest(Period { until: at, ..Period::ALL }, u64::MAX),
     ];

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::Link;
-use crate::{AccountId, FileId, Key, Period, Record, TransferId};
+use crate::{AccountId, Fact, FileId, Key, Period, Record, TransferId};
 
 #[derive(Clone, Debug, Default)]
 pub struct Contents {
@@ -42,6 +42,8 @@ pub enum Rows {
     Newest(Period, u64),
     /// The debit or rejection with this id.
     Outcome(TransferId),
+    /// The mark of the refund of this payer's payment.
+    RefundMark(AccountId, TransferId),
 }
 
 /// What a file has of what was wanted, which may be nothing.
@@ -63,6 +65,9 @@ impl Rows {
                 record.sequence().is_some_and(|number| number <= last) && period.contains(record.at)
             }
             Rows::Outcome(id) => record.transfer.id == id && record.outcome().is_some(),
+            Rows::RefundMark(payer, id) => {
+                record.fact == Fact::Refunded && (record.transfer.to, record.transfer.id) == (payer, id)
+            }
         }
     }
 }

@@ -6,6 +6,8 @@
 //! That is how an id of any age is applied exactly once. The bucket remembers every record from its `forgotten`
 //! position on. If an absence reaches that position, and the id is not remembered, the id has never been used. If the
 //! bucket has forgotten more meanwhile, a second look-up covers only those records. No clock takes part.
+//!
+//! A refund's mark is looked up in just the same way, by the id of the payment that it names.
 
 use std::ops::Range;
 
@@ -18,13 +20,15 @@ use crate::{Key, Record, TransferId, store::Store};
 const MAX_ROUND_LINKS: usize = 64;
 
 /// Proof that one payer's id has no outcome before some position in the history of the payer's bucket. It is good for
-/// that payer and id only. The default proves nothing, and only a look-up makes any other.
+/// that payer and id only, or for one mark. The default proves nothing, and only a look-up makes any other.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Absence {
     before: u64,
 }
 
 impl Absence {
+    pub(crate) const NONE: Absence = Absence { before: 0 };
+
     /// Whether it covers every record that the bucket at this key has forgotten.
     pub(crate) fn is_current(self, store: &Store, key: Key) -> bool {
         self.before >= store.header(key).forgotten

@@ -74,7 +74,7 @@ impl Books<'_> {
             let bucket = self.store.bucket(span.key).expect("a span names a bucket that the shard does not have");
             for (_, record) in bucket.history.from(span.start).take(span.len()) {
                 accounts.extend(record.is_entry().then(|| record.account()));
-                dates.extend(record.is_outcome().then(|| record.id().date()));
+                dates.extend(record.is_keyed().then(|| record.id().date()));
                 times = catalogue::hull(times.into_iter().chain(record.is_entry().then(|| (record.at(), record.at()))));
             }
             for accounts in accounts.chunks(PREFETCHED) {

@@ -72,7 +72,10 @@ impl Shard {
         }
         Ok(match query {
             Query::Statement { account, period, limit, from } => self.statement(account, period, limit, from),
-            Query::Outcome { payer, id } => Ok(self.outcome(payer, id, known)),
+            Query::Outcome { payer, id } => Ok(self.look_up(query, self.store.outcome(payer, id), id, known)),
+            Query::RefundMark { refunder, payer, id } => {
+                Ok(self.look_up(query, self.store.refund_mark(refunder, payer, id), id, known))
+            }
         })
     }
 
@@ -135,15 +138,15 @@ impl Shard {
         Ok(pursue(query, self.store.prefix_of(id.key()).first(), goal))
     }
 
-    fn outcome(&self, payer: AccountId, id: TransferId, known: Absence) -> Progress {
-        let key = payer.key();
-        if let Some(remembered) = self.store.outcome(payer, id) {
+    fn look_up(&self, query: Query, remembered: Option<Record>, id: TransferId, known: Absence) -> Progress {
+        let key = query.account().key();
+        if let Some(remembered) = remembered {
             return Progress::Found(QueryResult::Outcome(Some(Box::new(remembered))));
         }
-        if !self.store.is_in_doubt(key, self.store.account(payer), id, known) {
+        if !self.store.is_in_doubt(key, self.store.account(query.account()), id, known) {
             return Progress::Absent(Absence::as_of(&self.store, key));
         }
-        let (query, bucket) = (Query::Outcome { payer, id }, self.store.prefix_of(key).first());
+        let bucket = self.store.prefix_of(key).first();
         pursue(query, bucket, Goal::Outcome(LookUp::new(&self.store, key, id, known)))
     }
 }
@@ -159,7 +162,10 @@ impl Search {
         let (rows, fork) = (|which| Wanted::Rows(self.query.account(), which), Wanted::Fork(self.bucket));
         match &self.goal {
             Goal::Outcome(look_up) => {
-                let outcome = rows(Rows::Outcome(look_up.id));
+                let outcome = rows(match self.query {
+                    Query::RefundMark { payer, .. } => Rows::RefundMark(payer, look_up.id),
+                    _ => Rows::Outcome(look_up.id),
+                });
                 look_up.round().map(|link| (link.file, if link.level == 0 { outcome } else { fork })).collect()
             }
             Goal::Period(draft, seek) => {

@@ -1,5 +1,6 @@
 //! One bucket's recent records, oldest first. Each has a position, which counts from the ledger's first day and
 //! moves with the bucket. Debits and rejections are indexed by payer and id: they are the remembered outcomes.
+//! Refunds' marks are in the same index, and count as outcomes wherever ids are dated and forgotten.
 
 use std::{collections::BTreeMap, hash::BuildHasher, ops::Range};
 
@@ -14,6 +15,10 @@ pub(crate) struct History {
     /// By position, for the records that have any. They are apart, so that the other records stay small.
     pub(super) terms: BTreeMap<u64, Box<Terms>>,
 }
+
+/// What the index finds a record by: its account and id, and for a mark the payer whose id that is. So no id that a
+/// caller can send is ever taken for a mark.
+type Name = (AccountId, TransferId, Option<AccountId>);
 
 impl History {
     pub(super) fn new(secret: HashSecret) -> History {
@@ -47,8 +52,18 @@ impl History {
 
     /// The debit or rejection that this payer got for this id.
     pub fn outcome(&self, payer: AccountId, id: TransferId) -> Option<Record> {
-        let is_it = |(_, stored): (u64, StoredRecord)| stored.id() == id && stored.account() == payer;
-        let found = self.outcomes.find(self.hash(payer, id), |low_bits| self.near(low_bits).is_some_and(is_it))?;
+        self.find((payer, id, None))
+    }
+
+    /// The mark of this account's refund of that payer's payment.
+    pub fn refund_mark(&self, refunder: AccountId, payer: AccountId, id: TransferId) -> Option<Record> {
+        self.find((refunder, id, Some(payer)))
+    }
+
+    #[inline(always)]
+    fn find(&self, name: Name) -> Option<Record> {
+        let is_it = |(_, stored): (u64, StoredRecord)| name_of(&stored) == name;
+        let found = self.outcomes.find(self.hash(name), |low_bits| self.near(low_bits).is_some_and(is_it))?;
         self.near(found).map(|(position, stored)| self.record(position, &stored))
     }
 
@@ -66,7 +81,7 @@ impl History {
 
     #[inline(always)]
     pub(super) fn prefetch_outcome(&self, payer: AccountId, id: TransferId) {
-        self.outcomes.prefetch(self.hash(payer, id));
+        self.outcomes.prefetch(self.hash((payer, id, None)));
     }
 
     /// Sizes the index for this many records, if it has none yet. A payment is one outcome and one credit.
@@ -75,8 +90,8 @@ impl History {
     }
 
     pub(super) fn push(&mut self, stored: &StoredRecord) {
-        if stored.is_outcome() {
-            let hash = self.hash(stored.account(), stored.id());
+        if stored.is_keyed() {
+            let hash = self.hash(name_of(stored));
             self.outcomes.insert(hash, self.positions().end as u32, |hash, _| hash);
         }
         self.records.push(&stored.0);
@@ -96,9 +111,9 @@ impl History {
         let count = (position.min(held.end) - held.start) as usize;
         let (mut outcomes, mut indexed) = (Vec::with_capacity(count), Vec::with_capacity(count));
         for (position, stored) in self.from(held.start).take(count) {
-            if stored.is_outcome() {
+            if stored.is_keyed() {
                 outcomes.push((stored.account(), stored.id()));
-                let hash = self.hash(stored.account(), stored.id());
+                let hash = self.hash(name_of(&stored));
                 self.outcomes.prefetch(hash);
                 indexed.push((hash, position as u32));
             }
@@ -119,7 +134,14 @@ impl History {
         self.records.shed() || self.outcomes.shed() || self.terms.pop_last().is_some()
     }
 
-    fn hash(&self, payer: AccountId, id: TransferId) -> u32 {
-        self.secret.hash_one((u128::from(payer), u128::from(id))) as u32
+    #[inline(always)]
+    fn hash(&self, (account, id, refunded_payer): Name) -> u32 {
+        let words = (u128::from(account), u128::from(id));
+        refunded_payer.map_or_else(|| self.secret.hash_one(words), |payer| self.secret.hash_one((words, payer))) as u32
     }
+}
+
+#[inline(always)]
+fn name_of(stored: &StoredRecord) -> Name {
+    (stored.account(), stored.id(), stored.refunded_payer())
 }

@@ -143,6 +143,11 @@ impl Store {
         self.bucket(payer.key())?.history.outcome(payer, id)
     }
 
+    /// The remembered mark of this account's refund of that payer's payment.
+    pub fn refund_mark(&self, refunder: AccountId, payer: AccountId, id: TransferId) -> Option<Record> {
+        self.bucket(refunder.key())?.history.refund_mark(refunder, payer, id)
+    }
+
     /// Whether the payer at this key may have used this id in a transfer that has since been forgotten. It is true of
     /// every forgotten id, and once it is true of an id it stays true. `payer` is None if the account does not exist.
     pub fn may_have_forgotten(&self, key: Key, payer: Option<StoredAccount>, id: TransferId) -> bool {

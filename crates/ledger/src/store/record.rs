@@ -11,11 +11,12 @@ use crate::{
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct StoredRecord(pub(super) Row);
 
-/// The kinds of record. Those from `DEBITED` on are outcomes, and those up to it are entries.
+/// The kinds of record. Those from `DEBITED` on are [keyed](Record::is_keyed), and those up to it are entries.
 const ISSUED: u64 = 0;
 const CREDITED: u64 = 1;
 const DEBITED: u64 = 2;
 const REJECTED: u64 = 3;
+const REFUNDED: u64 = 4;
 /// The kind shares a number with an entry's currency, or with a rejection's reason.
 const KINDS: u64 = 8;
 
@@ -24,6 +25,10 @@ const INSUFFICIENT_FUNDS: u64 = 0;
 const UNKNOWN_PAYER: u64 = 1;
 const UNKNOWN_PAYEE: u64 = 2;
 const CURRENCY_MISMATCH: u64 = 3;
+const UNKNOWN_FEE_PAYEE: u64 = 4;
+const UNKNOWN_PAYMENT: u64 = 5;
+const REFUND_EXCEEDS_PAYMENT: u64 = 6;
+const ALREADY_REFUNDED: u64 = 7;
 const ACCOUNT_FROZEN: u64 = 8;
 
 impl StoredRecord {
@@ -35,6 +40,7 @@ impl StoredRecord {
             Fact::Credited(entry) => (CREDITED, of(entry), None),
             Fact::Debited(entry, receipt) => (DEBITED, of(entry), receipt),
             Fact::Rejected(rejection) => (REJECTED, pack_rejection(rejection), None),
+            Fact::Refunded => (REFUNDED, (0, 0, 0), None),
         };
         let Transfer { id, from, to, amount } = transfer;
         let (own, other) = if kind >= DEBITED { (from, to) } else { (to, from) };
@@ -80,10 +86,11 @@ impl StoredRecord {
             CREDITED => Fact::Credited(entry()?),
             DEBITED => Fact::Debited(entry()?, receipt),
             REJECTED => Fact::Rejected(unpack_rejection(kind / KINDS, sequence, balance)?),
+            REFUNDED => Fact::Refunded,
             _ => return None,
         };
         let (own, other) = (self.account(), join(other_high, other_low).into());
-        let (from, to) = if self.is_outcome() { (own, other) } else { (other, own) };
+        let (from, to) = if self.is_keyed() { (own, other) } else { (other, own) };
         let transfer = Transfer { id: self.id(), from, to, amount: amount.try_into().ok()? };
         Some(Record::new(self.at(), transfer, fact))
     }
@@ -93,8 +100,13 @@ impl StoredRecord {
         &self.0
     }
 
-    pub fn is_outcome(&self) -> bool {
+    pub fn is_keyed(&self) -> bool {
         self.0[0] % KINDS >= DEBITED
+    }
+
+    /// If it is a refund's mark, the payer of the refunded payment.
+    pub fn refunded_payer(&self) -> Option<AccountId> {
+        (self.0[0] % KINDS == REFUNDED).then(|| join(self.0[8], self.0[9]).into())
     }
 
     pub fn is_entry(&self) -> bool {
@@ -125,6 +137,10 @@ fn pack_rejection(rejection: Rejection) -> (u64, u64, u64) {
         Rejection::UnknownPayer => (UNKNOWN_PAYER, 0, 0),
         Rejection::UnknownPayee => (UNKNOWN_PAYEE, 0, 0),
         Rejection::CurrencyMismatch => (CURRENCY_MISMATCH, 0, 0),
+        Rejection::UnknownFeePayee => (UNKNOWN_FEE_PAYEE, 0, 0),
+        Rejection::UnknownPayment => (UNKNOWN_PAYMENT, 0, 0),
+        Rejection::RefundExceedsPayment => (REFUND_EXCEEDS_PAYMENT, 0, 0),
+        Rejection::AlreadyRefunded => (ALREADY_REFUNDED, 0, 0),
         Rejection::AccountFrozen => (ACCOUNT_FROZEN, 0, 0),
         Rejection::IdempotencyConflict | Rejection::InsufficientFundsConcealed => {
             unreachable!("a rejection that is derived from the history was stored")
@@ -138,6 +154,10 @@ fn unpack_rejection(reason: u64, sequence: u64, balance: u64) -> Option<Rejectio
         UNKNOWN_PAYER => Rejection::UnknownPayer,
         UNKNOWN_PAYEE => Rejection::UnknownPayee,
         CURRENCY_MISMATCH => Rejection::CurrencyMismatch,
+        UNKNOWN_FEE_PAYEE => Rejection::UnknownFeePayee,
+        UNKNOWN_PAYMENT => Rejection::UnknownPayment,
+        REFUND_EXCEEDS_PAYMENT => Rejection::RefundExceedsPayment,
+        ALREADY_REFUNDED => Rejection::AlreadyRefunded,
         ACCOUNT_FROZEN => Rejection::AccountFrozen,
         _ => return None,
     })

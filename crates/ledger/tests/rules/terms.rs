@@ -10,12 +10,17 @@ use crate::{
 const CONFLICT: Outcome = Outcome::Rejected(Rejection::IdempotencyConflict);
 
 fn referring(text: &str) -> Terms {
-    Terms { reference: Some(text.parse().unwrap()) }
+    Terms { reference: Some(text.parse().unwrap()), ..Terms::default() }
 }
 
 fn pay_with(shard: &mut Shard, transfer: Transfer, terms: Terms) -> (Outcome, bool) {
     let instruction = Box::new(Instruction { transfer, terms });
-    match shard.run(Command::PayWith { instruction, payee: Payee::Holds(pny()), absence: Absence::default() }) {
+    match shard.run(Command::PayWith {
+        instruction,
+        payee: Payee::Holds(pny()),
+        absence: Absence::default(),
+        findings: Box::default(),
+    }) {
         Ok(Applied::Paid { outcome, replayed }) => (outcome, replayed),
         other => panic!("{other:?}"),
     }

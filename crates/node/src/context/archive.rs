@@ -10,7 +10,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use ledger::{Absence, Excerpt, FileId, Invalid, Progress, Query, QueryResult, Search};
+use ledger::{Absence, Excerpt, FileId, Invalid, Mark, Progress, Query, QueryResult, Search};
 use wire::{Answer, Claim, Op, Unavailable};
 
 use super::{HOLD_TIMEOUT, PendingRequest};
@@ -31,8 +31,8 @@ pub(crate) struct Archive {
     /// Each counts against the share of the token that began it.
     searches: BTreeMap<Query, (Job, Claim)>,
     shares: Shares,
-    /// Requests whose id was not found. They are dispatched again at the end of the turn.
-    pub not_found: Vec<PendingRequest>,
+    /// Requests whose look-up has ended without answering them. They are dispatched again at the end of the turn.
+    pub resumed: Vec<PendingRequest>,
     /// For the status.
     pub lost_files: Vec<FileId>,
 }
@@ -125,15 +125,21 @@ impl Archive {
     }
 
     /// Finishes a search that a shard has begun in memory, and answers `request` with its result.
-    pub fn search(&mut self, progress: Result<Progress, Invalid>, request: PendingRequest, env: &mut Env) {
+    pub fn search(
+        &mut self,
+        query: Query,
+        progress: Result<Progress, Invalid>,
+        request: PendingRequest,
+        env: &mut Env,
+    ) {
         let search = match progress {
-            Err(invalid) => return self.conclude_search(request, Ending::Broken(invalid), env),
-            Ok(Progress::Found(result)) => return self.conclude_search(request, Ending::Found(result), env),
+            Err(invalid) => return self.conclude_search(query, request, Ending::Broken(invalid), env),
+            Ok(Progress::Found(result)) => return self.conclude_search(query, request, Ending::Found(result), env),
             // The shard alone shows it, and is up to date for a query.
             Ok(Progress::Absent(_)) if matches!(request.op, Op::Search(_)) => {
                 return env.output.answer(request.caller, Answer::Found(QueryResult::Outcome(None)));
             }
-            Ok(Progress::Absent(absence)) => return self.conclude_search(request, Ending::Absent(absence), env),
+            Ok(Progress::Absent(absence)) => return self.conclude_search(query, request, Ending::Absent(absence), env),
             Ok(Progress::Unfinished(search)) => search,
         };
         let taken = self.searches.len();
@@ -148,7 +154,7 @@ impl Archive {
                 if !ending.is_failure() {
                     self.searches.remove(&search.query());
                 }
-                self.conclude_search(request, ending, env);
+                self.conclude_search(query, request, ending, env);
             }
             None => match self.shares.claim(request.token, taken, MAX_SEARCHES) {
                 Some(claim) => self.read_for(search, claim, vec![request], env.now, env),
@@ -174,7 +180,7 @@ impl Archive {
         if requests.is_empty() || ending.is_failure() {
             self.searches.insert(query, (Job::Ended { ending: ending.clone(), at: env.now }, claim));
         }
-        requests.into_iter().for_each(|request| self.conclude_search(request, ending.clone(), env));
+        requests.into_iter().for_each(|request| self.conclude_search(query, request, ending.clone(), env));
     }
 
     fn read_for(
@@ -190,12 +196,18 @@ impl Archive {
         self.searches.insert(query, (Job::Reading { search: search.into(), requests, asked }, claim));
     }
 
-    fn conclude_search(&mut self, request: PendingRequest, ending: Ending, env: &mut Env) {
+    fn conclude_search(&mut self, query: Query, mut request: PendingRequest, ending: Ending, env: &mut Env) {
+        let is_for_mark = matches!((query, &request.op), (Query::RefundMark { .. }, Op::PayWith(_)));
         let answer = match (ending, &request.op) {
+            // Even a mark that is found answers nobody: the refund's rejection must be logged under its own id.
+            (ending @ (Ending::Absent(_) | Ending::Found(_)), _) if is_for_mark => {
+                let mark = if let Ending::Absent(absence) = ending { Mark::Absent(absence) } else { Mark::Found };
+                let findings = request.findings.get_or_insert_default();
+                findings.mark = findings.mark.max(mark);
+                return self.resume(request, env);
+            }
             (Ending::Absent(absence), _) => {
-                // It arrives afresh, so that a slow archive is not taken for a slow node.
-                let (absence, deadline) = (absence.max(request.absence), env.now + HOLD_TIMEOUT);
-                return self.not_found.push(PendingRequest { absence, deadline, ..request });
+                return self.resume(PendingRequest { absence: absence.max(request.absence), ..request }, env);
             }
             (Ending::Found(QueryResult::Outcome(Some(first))), op) if let Some((transfer, terms)) = op.payment() => {
                 let (outcome, replayed) = first.answer(&transfer, terms);
@@ -208,5 +220,10 @@ impl Archive {
             (Ending::Unreadable | Ending::Broken(_), _) => Answer::Retry(Unavailable::ArchiveUnreadable),
         };
         env.output.answer(request.caller, answer);
+    }
+
+    /// The request arrives afresh, so that a slow archive is not taken for a slow node.
+    fn resume(&mut self, request: PendingRequest, env: &Env) {
+        self.resumed.push(PendingRequest { deadline: env.now + HOLD_TIMEOUT, ..request });
     }
 }

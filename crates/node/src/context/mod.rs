@@ -6,7 +6,7 @@ mod placement_view;
 
 use std::time::Duration;
 
-use ledger::{GroupId, Query, Shard};
+use ledger::{Absence, GroupId, Mark, Query, Shard};
 use placement::NodeLoad;
 use routing::{Calls, Target};
 use wire::{Note, Op, PeerOp};
@@ -55,11 +55,16 @@ impl Context {
         self.calls.start(now, self.hints.routes(), Op::Peer(op), target, now + RPC_TIMEOUT, tag);
     }
 
-    /// Answers a query, or looks up a transfer's id, reading the archive if need be.
+    /// Answers a query, or looks up a transfer's id or a refund's mark, reading the archive if need be.
     /// For a query, `shard` must be up to date.
     pub fn search(&mut self, query: Query, request: PendingRequest, shard: &Shard) {
-        match shard.search(query, request.absence) {
-            Ok(progress) => self.archive.search(progress, request, &mut self.env),
+        let known = match (query, request.findings().mark) {
+            (Query::RefundMark { .. }, Mark::Absent(absence)) => absence,
+            (Query::RefundMark { .. }, Mark::Found) => Absence::default(),
+            _ => request.absence,
+        };
+        match shard.search(query, known) {
+            Ok(progress) => self.archive.search(query, progress, request, &mut self.env),
             Err(_not_owner) => self.returned.push(request),
         }
     }

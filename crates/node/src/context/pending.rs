@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use ledger::{Absence, AccountId, Delivery, Handoff, Payee};
+use ledger::{Absence, AccountId, Delivery, Findings, Handoff, Original, Payee, Transfer, TransferId};
 use wire::{Claim, Op, ReplicaId, TokenId};
 
 use crate::env::output::Caller;
@@ -29,11 +29,40 @@ pub(crate) struct PendingRequest {
     pub checked: Option<Payee>,
     /// What look-ups in the archive have proved of its id.
     pub absence: Absence,
+    /// What has been found out for its terms, if anything has.
+    pub findings: Option<Box<Findings>>,
 }
 
 impl PendingRequest {
     pub fn arrival(&self) -> Duration {
         self.deadline - HOLD_TIMEOUT
+    }
+
+    pub fn findings(&self) -> &Findings {
+        self.findings.as_deref().unwrap_or(Findings::NONE)
+    }
+
+    /// The transfer if it is a refund, and the id of the payment that it names.
+    #[inline]
+    pub fn refund(&self) -> Option<(Transfer, TransferId)> {
+        self.op.payment().and_then(|(transfer, terms)| Some((transfer, terms.refund_of?)))
+    }
+
+    /// Whether another shard was asked about it, and did not answer.
+    pub fn is_unanswered(&self) -> bool {
+        self.checked == Some(Payee::Unchecked)
+            || self.findings().fee_payees.contains(&Payee::Unchecked)
+            || self.findings().original == Some(Original::Unchecked)
+    }
+
+    /// Takes the result of looking up an account. The fees' payees are looked up in their order.
+    pub fn learn(&mut self, account: AccountId, payee: Payee) {
+        match self.op.payment() {
+            Some((transfer, _)) if self.checked.is_some() || account != transfer.to => {
+                self.findings.get_or_insert_default().fee_payees.push(payee)
+            }
+            _ => self.checked = Some(payee),
+        }
     }
 }
 
@@ -54,6 +83,8 @@ pub(crate) enum RpcTag {
     Check(Box<Check>),
     /// A lookup of several accounts, which any replica may answer.
     Checks(Vec<Check>),
+    /// A look-up of the payment that this refund names.
+    Original(Box<(Transfer, PendingRequest)>),
     /// The answer is dropped unless the replica still leads in this term.
     Leader {
         replica: ReplicaId,

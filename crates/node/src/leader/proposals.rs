@@ -127,6 +127,7 @@ impl Proposals {
         while let Some((command, waiter)) = self.commands.pop_front_if(|_| commands.len() < ahead || work < limit) {
             work += match &command {
                 Command::Deliver(delivery) => 1 + delivery.receipts.len(),
+                Command::PayWith { instruction, .. } => 1 + instruction.terms.fees.len(),
                 Command::Archived(_, Collected { spans, .. }) | Command::Forget(spans) => {
                     spans.iter().map(|span| (span.end - span.start) as usize).sum()
                 }

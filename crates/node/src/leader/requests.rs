@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use ledger::{Absence, AccountId, Applied, Command, Giving, Payee, Query, Refusal, Shard, Step, Transfer};
+use ledger::{Absence, AccountId, Applied, Command, Giving, Payee, Query, Refusal, Shard, Step, Terms, Transfer};
 use wire::{Answer, Note, Op, PeerOp, Stage, Unavailable};
 
 use super::{Leader, proposals::Waiter};
@@ -28,7 +28,7 @@ impl Leader {
             _ if group.consensus.roster().voters.len() < cx.env.cluster_config().replicas.into() => {
                 Err(Answer::Retry(Unavailable::TooFewNodes))
             }
-            &Op::Pay(transfer) => match self.reason_to_defer(transfer, request.absence, shard, cx) {
+            &Op::Pay(transfer) => match self.reason_to_defer(transfer, Terms::NONE, request.absence, shard, cx) {
                 Some(reason) => Err(Answer::Retry(reason)),
                 None => Ok(Command::Pay {
                     transfer,
@@ -36,14 +36,17 @@ impl Leader {
                     absence: request.absence,
                 }),
             },
-            Op::PayWith(instruction) => match self.reason_to_defer(instruction.transfer, request.absence, shard, cx) {
-                Some(reason) => Err(Answer::Retry(reason)),
-                None => Ok(Command::PayWith {
-                    instruction: instruction.clone(),
-                    payee: request.checked.unwrap_or(Payee::Unchecked),
-                    absence: request.absence,
-                }),
-            },
+            Op::PayWith(instruction) => {
+                match self.reason_to_defer(instruction.transfer, &instruction.terms, request.absence, shard, cx) {
+                    Some(reason) => Err(Answer::Retry(reason)),
+                    None => Ok(Command::PayWith {
+                        instruction: instruction.clone(),
+                        payee: request.checked.unwrap_or(Payee::Unchecked),
+                        absence: request.absence,
+                        findings: request.findings.clone().unwrap_or_default(),
+                    }),
+                }
+            }
             &Op::Open { account, currency } => match request.checked {
                 Some(Payee::Holds(_)) if !has_memory_for(account, group, cx) => {
                     Err(Answer::Retry(Unavailable::OutOfMemory))
@@ -103,14 +106,15 @@ impl Leader {
     fn reason_to_defer(
         &mut self,
         transfer: Transfer,
+        terms: &Terms,
         absence: Absence,
         shard: &Shard,
         cx: &Context,
     ) -> Option<Unavailable> {
-        let (env, payee) = (&cx.env, transfer.to.key());
+        let (env, mut payees) = (&cx.env, terms.legs(transfer).map(|leg| leg.to.key()));
         let reason = if transfer.id.date() > cx.peers.latest_time(env.now).plus(FUTURE_TOLERANCE) {
             Unavailable::FutureId
-        } else if !shard.serves(payee) && !self.receipts.admits(payee, shard.receipts(), env) {
+        } else if payees.any(|payee| !shard.serves(payee) && !self.receipts.admits(payee, shard.receipts(), env)) {
             Unavailable::Crowded
         } else if !self.archiving.admits_transfer(shard, env) {
             Unavailable::ArchiveBehind
@@ -198,8 +202,11 @@ fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Gro
             return cx.search(Query::Outcome { payer: from, id }, request, &group.shard);
         }
         (Err(Refusal::OtherVersion(version)), _) => Answer::OtherVersion(version),
+        (Err(Refusal::MarkForgotten), _) if let Some((refund, id)) = request.refund() => {
+            return cx.search(Query::RefundMark { refunder: refund.from, payer: refund.to, id }, request, &group.shard);
+        }
         (Err(Refusal::Spoiled { parcel }), _) => Answer::Spoiled { parcel },
-        (Err(Refusal::PayeeUnchecked), _) if request.checked.is_some() => Answer::Retry(Unavailable::Unreachable),
+        (Err(Refusal::PayeeUnchecked), _) if request.is_unanswered() => Answer::Retry(Unavailable::Unreachable),
         // A seal was applied first, and the payer or the payee has moved to another shard.
         (Err(Refusal::NotOwner | Refusal::PayeeUnchecked), _) => return cx.returned.push(request),
         (Err(refusal), _) => Answer::Conflict(refusal.to_string()),

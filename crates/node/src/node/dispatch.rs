@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use ledger::{Absence, AccountId, GroupId, Handoff, Key, Query, Shard, Transfer};
+use ledger::{Absence, AccountId, GroupId, Handoff, Key, Query, Shard, Transfer, TransferId};
 use routing::{Target, Work};
 use wire::{Answer, Claim, Op, PeerOp, TokenId, Unavailable};
 
@@ -57,6 +57,7 @@ impl Node {
             deadline,
             checked: None,
             absence: Absence::default(),
+            findings: None,
         });
     }
 
@@ -69,7 +70,8 @@ impl Node {
         }
     }
 
-    fn dispatch_to_owner(&mut self, key: Key, request: PendingRequest) {
+    fn dispatch_to_owner(&mut self, key: Key, mut request: PendingRequest) {
+        self.refunds.share_progress(&mut request);
         let Some(route) = self.cx.hints.routes().get(key) else { return self.waiting.requests.push(request) };
         let group = route.marker.group;
         let local = self.replicas.of(group);
@@ -84,8 +86,9 @@ impl Node {
             {
                 return self.cx.search(Query::Outcome { payer, id }, request, &replica.group.shard);
             }
-            return match must_check(&request, &replica.group.shard) {
-                Some(account) => self.payees.unchecked.push((account, request)),
+            return match next_check(&request, &replica.group.shard) {
+                Some(Check::Account(account)) => self.payees.unchecked.push((account, request)),
+                Some(Check::Original(refund, payment)) => self.look_up_original(refund, payment, request),
                 None => self.hand_to_leader(group, request),
             };
         }
@@ -155,14 +158,14 @@ impl Node {
     /// Dispatches the requests that replicas have handed back. It runs at the end of each turn, so it also recounts the
     /// open requests.
     pub(crate) fn dispatch_returned(&mut self) {
-        self.cx.returned.append(&mut self.cx.archive.not_found);
+        self.cx.returned.append(&mut self.cx.archive.resumed);
         for request in std::mem::take(&mut self.cx.returned) {
             self.dispatch(request);
             self.cx.env.wake_by(self.cx.env.now);
         }
         let leaders = self.replicas.values().filter_map(|replica| replica.leader.as_ref());
         let with_leaders: usize = leaders.map(|leader| leader.open_requests()).sum();
-        let with_payees = self.payees.open_requests();
+        let with_payees = self.payees.open_requests() + self.refunds.open_requests();
         self.waiting.open = with_leaders + with_payees + self.waiting.requests.len() + self.waiting.relayed;
     }
 
@@ -173,12 +176,27 @@ impl Node {
     }
 }
 
-/// The account that must be looked up before the request is proposed, if it may lie outside this shard.
-fn must_check(request: &PendingRequest, shard: &Shard) -> Option<AccountId> {
-    match request.op {
-        _ if request.checked.is_some() => None,
-        _ if let Some((transfer, _)) = request.op.payment() => Some(transfer.to).filter(|to| !shard.serves(to.key())),
-        Op::Open { currency, .. } => Some(AccountId::reserve(currency)),
-        _ => None,
+/// What another shard may have to be asked before a request is proposed.
+enum Check {
+    /// A payee, or a currency's reserve.
+    Account(AccountId),
+    /// The payment that this refund names.
+    Original(Transfer, TransferId),
+}
+
+/// They are made one at a time: the payee, the payee of each fee, and then a refund's payment.
+fn next_check(request: &PendingRequest, shard: &Shard) -> Option<Check> {
+    let Some((transfer, terms)) = request.op.payment() else {
+        let Op::Open { currency, .. } = request.op else { return None };
+        return request.checked.is_none().then(|| Check::Account(AccountId::reserve(currency)));
+    };
+    if request.checked.is_none() && !shard.serves(transfer.to.key()) {
+        return Some(Check::Account(transfer.to));
     }
+    let findings = request.findings();
+    let fee = terms.fees.get(findings.fee_payees.len()).map(|fee| Check::Account(fee.to));
+    let original = terms.refund_of.filter(|_| findings.original.is_none());
+    let check = fee.or(original.map(|payment| Check::Original(transfer, payment)))?;
+    // A repeat needs no more checks, and after one that went unanswered only a repeat can be applied.
+    (!request.is_unanswered() && shard.is_new(transfer.from, transfer.id, request.absence)).then_some(check)
 }

@@ -8,6 +8,7 @@ mod inquiries;
 mod load;
 mod orders;
 mod payees;
+mod refunds;
 mod replica_gc;
 mod rpc;
 mod shutdown;
@@ -25,6 +26,7 @@ use wire::{Addr, Birth, Create, Note, Op, Packet, Payload, PeerMessage, PeerOp, 
 
 use self::{
     audit::Auditor, checkpoint::Checkpoint, dispatch::Waiting, inquiries::Inquiry, orders::Orders, payees::Payees,
+    refunds::Refunds,
 };
 use crate::{
     ArchiveResult, CaughtUp, Config, Damaged, Effect, Event, Identity, Now, Recovery, Replay, Tokens,
@@ -58,6 +60,7 @@ pub struct Node {
     pub(crate) waiting: Waiting,
     pub(crate) overloaded_until: Duration,
     pub(crate) payees: Payees,
+    pub(crate) refunds: Refunds,
     pub(crate) auditor: Auditor,
     pub(crate) checkpoint: Option<Checkpoint>,
     /// Frees what releases and ended replicas have left.
@@ -113,6 +116,7 @@ impl Node {
             http: wire::HttpStatus::default(),
             overloaded_until: Duration::ZERO,
             payees: Payees::new(cx.env.config.limits.cached_payees, cx.env.config.hash_secret),
+            refunds: Refunds::default(),
             auditor: Auditor::default(),
             checkpoint: None,
             sweeping: Job::default(),

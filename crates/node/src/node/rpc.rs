@@ -30,6 +30,7 @@ impl Node {
             RpcTag::Audit => self.auditor.answered(answer, &mut self.cx),
             RpcTag::Check(check) => self.heard_from_owner(*check, answer),
             RpcTag::Checks(checks) => self.heard_of_payees(checks, answer),
+            RpcTag::Original(asked) => self.heard_of_original(*asked, answer),
             RpcTag::Leader { replica, term, rpc } => {
                 let Some(Replica { leader: Some(leader), group, .. }) = self.replicas.get_mut(&replica) else { return };
                 if leader.term() == term {

@@ -65,6 +65,8 @@ impl Action for LookUp {
 }
 
 /// Each term after a comma. A reference is quoted and escaped, since whoever paid chose its characters.
-fn describe(view::Terms { reference }: &view::Terms) -> String {
-    reference.iter().map(|text| format!(", reference {text:?}")).collect()
+pub fn describe(view::Terms { reference, fees, refund_of }: &view::Terms) -> String {
+    let fees = fees.iter().map(|view::Fee { to, amount }| format!(", fee of {amount} to {to}"));
+    let refund = refund_of.iter().map(|key| format!(", refunding {key}"));
+    fees.chain(refund).chain(reference.iter().map(|text| format!(", reference {text:?}"))).collect()
 }

@@ -3,9 +3,9 @@
 use clap::Args;
 use client::{Client, PayError, Wait, new_transfer_id};
 use http::{Problem, cashiers, view};
-use ledger::{AccountId, Amount, Currency, Instruction, Invalid, Reference, Terms, Transfer, TransferId};
+use ledger::{AccountId, Amount, Currency, Fee, Instruction, Invalid, Reference, Terms, Transfer, TransferId};
 
-use super::{Action, Report};
+use super::{Action, Report, history::describe};
 
 #[derive(Args)]
 pub struct Issue {
@@ -57,6 +57,12 @@ pub struct Pay {
     /// Your own text of up to 64 bytes, which both statements will show
     #[arg(long)]
     reference: Option<Reference>,
+    /// Also pay this much to this account, in the same debit. Give it up to 7 times
+    #[arg(long = "fee", value_name = "ACCOUNT=AMOUNT", value_parser = fee)]
+    fees: Vec<Fee>,
+    /// Refund the payment that TO made to FROM with this key
+    #[arg(long, value_name = "KEY")]
+    refund_of: Option<TransferId>,
     /// Return once the payer is debited, without waiting to see the credit
     #[arg(long)]
     no_settle: bool,
@@ -70,14 +76,14 @@ enum Payer {
 
 impl Action for Pay {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
-        let Pay { from, to, amount, key, reference, no_settle } = self;
+        let Pay { from, to, amount, key, reference, fees, refund_of, no_settle } = self;
         let from = match from {
             Payer::Account(account) => account,
             Payer::Cashier(currency) => AccountId::cashier(currency, to),
         };
         let transfer = Transfer { id: key.unwrap_or_else(new_transfer_id), from, to, amount };
         let wait = if no_settle { Wait::Committed } else { Wait::Settled };
-        let instruction = Instruction { transfer, terms: Terms { reference } };
+        let instruction = Instruction { transfer, terms: Terms { reference, fees, refund_of } };
         let commit = client.transfer(instruction.clone(), wait).await.map_err(|error| {
             let next_step = match error {
                 PayError::Rejected { .. } => String::new(),
@@ -91,8 +97,12 @@ impl Action for Pay {
         let view = view::Transfer::new(instruction, wait, commit);
         let paid = if commit.replayed { "already paid" } else { "paid" };
         let text = format!(
-            "{paid} {} from {from} to {to}, leaving {} ({}, key {})",
-            view.amount, view.balance, view.status, view.id
+            "{paid} {} from {from} to {to}{}, leaving {} ({}, key {})",
+            view.amount,
+            describe(&view.terms),
+            view.balance,
+            view.status,
+            view.id
         );
         Ok(Report::new(text, view))
     }
@@ -143,6 +153,11 @@ fn payer(text: &str) -> Result<Payer, Invalid> {
         Some(code) => code.parse().map(Payer::Cashier),
         None => account(text).map(Payer::Account),
     }
+}
+
+fn fee(text: &str) -> Result<Fee, Invalid> {
+    let (to, units) = text.split_once('=').ok_or(Invalid("a fee is an account and an amount, such as 1003=5"))?;
+    Ok(Fee { to: account(to)?, amount: amount(units)? })
 }
 
 pub fn amount(text: &str) -> Result<Amount, Invalid> {

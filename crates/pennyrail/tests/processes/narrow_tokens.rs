@@ -1,6 +1,6 @@
 //! A gate's token: what it may pay, and what it may learn.
 
-use client::{Credentials, Denial, Instruction, PayError, Rejection, Unknown, Wait, new_transfer_id};
+use client::{Credentials, Denial, Fee, Instruction, PayError, Rejection, Unknown, Wait, new_transfer_id};
 use ledger::{AccountId, Fact, Transfer};
 use serde_json::{Value, json};
 use wire::Grant;
@@ -31,7 +31,8 @@ fn fare(to: u128, amount: u64) -> Instruction {
 
 fn as_json(Instruction { transfer, terms }: &Instruction) -> Value {
     let Transfer { from, to, amount, .. } = transfer;
-    json!({ "from": from.to_string(), "to": to.to_string(), "amount": amount.get(), "reference": terms.reference })
+    let fees = Value::from_iter(terms.fees.iter().map(|fee| json!({ "to": fee.to.to_string(), "amount": fee.amount })));
+    json!({ "from": from.to_string(), "to": to.to_string(), "amount": amount, "reference": terms.reference, "fees": fees })
 }
 
 /// Whether it was let in. The library, a request of its own and a place in a batch must all agree.
@@ -63,6 +64,11 @@ fn a_gate_pays_only_its_payees_and_no_more_than_its_largest_amount() {
         instruction.terms.reference = "trip".parse().ok();
         instruction
     };
+    let with_fee = |to: u128, amount: u64| {
+        let mut instruction = fare(OPERATOR, 1);
+        instruction.terms.fees.push(Fee { to: to.into(), amount: amount.try_into().unwrap() });
+        instruction
+    };
     for (instruction, expected) in [
         (fare(OPERATOR, MAX_FARE), true),
         (fare(OPERATOR, MAX_FARE + 1), false),
@@ -70,6 +76,9 @@ fn a_gate_pays_only_its_payees_and_no_more_than_its_largest_amount() {
         (with_reference(fare(OPERATOR, 1)), true),
         (with_reference(fare(OPERATOR, MAX_FARE + 1)), false),
         (with_reference(fare(THIEF, 1)), false),
+        (with_fee(OPERATOR, MAX_FARE - 1), true),
+        (with_fee(OPERATOR, MAX_FARE), false),
+        (with_fee(THIEF, 1), false),
     ] {
         assert_eq!(is_allowed(&bench, &gate, &instruction), expected, "{instruction:?}");
     }

@@ -172,7 +172,7 @@ impl Store {
         let result = self.archive(cluster)?.read_all(parts.clone()).await;
         // A statement starts from a cursor, and a caller can make up one that names a file that never existed.
         if let Err(archive::Error::Missing(file) | archive::Error::Damaged(file, _)) = &result
-            && matches!(query, Query::Outcome { .. })
+            && matches!(query, Query::Outcome { .. } | Query::RefundMark { .. })
         {
             let mut lost = self.lost();
             if lost.len() < MAX_LOST_FILES {

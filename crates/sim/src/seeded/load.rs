@@ -7,7 +7,7 @@ use client::{Ask, Reply, Wait};
 use ledger::{AccountId, Amount, Currency, Instruction, Key, Period, Prefix, Query, Transfer, TransferId};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 
-use super::{freezers::Freezers, late::LateCallers, periods, pick, span};
+use super::{freezers::Freezers, late::LateCallers, merchants::Merchants, periods, pick, span};
 use crate::{Failure, World};
 
 const SUPPLY: u64 = 1_000_000;
@@ -23,6 +23,7 @@ pub struct Load {
     sent: Vec<Transfer>,
     late: LateCallers,
     freezers: Freezers,
+    merchants: Merchants,
     /// The longest time between two bursts of calls, and between two handoffs, in milliseconds.
     pace: (u64, u64),
     calls_due: Duration,
@@ -46,6 +47,7 @@ impl Load {
         let mut copy = rng.clone();
         let late = LateCallers::new(SmallRng::from_rng(&mut copy));
         let freezers = Freezers::new(SmallRng::from_rng(&mut copy));
+        let merchants = Merchants::new(SmallRng::from_rng(&mut copy));
         Ok(Load {
             rng,
             currencies,
@@ -54,6 +56,7 @@ impl Load {
             sent: Vec::new(),
             late,
             freezers,
+            merchants,
             pace,
             calls_due,
             handoff_due,
@@ -62,7 +65,12 @@ impl Load {
     }
 
     pub fn due(&self) -> Duration {
-        self.calls_due.min(self.handoff_due).min(self.audit_due).min(self.late.due()).min(self.freezers.due())
+        self.calls_due
+            .min(self.handoff_due)
+            .min(self.audit_due)
+            .min(self.late.due())
+            .min(self.freezers.due())
+            .min(self.merchants.due())
     }
 
     pub fn act(&mut self, world: &mut World) -> Result<(), Failure> {
@@ -85,6 +93,11 @@ impl Load {
             }
         }
         while let Some((client, ask)) = self.freezers.call(world, &self.sent) {
+            if world.open_calls() < MAX_OPEN_CALLS {
+                world.ask(client, ask)?;
+            }
+        }
+        while let Some((client, ask)) = self.merchants.call(world, &self.sent) {
             if world.open_calls() < MAX_OPEN_CALLS {
                 world.ask(client, ask)?;
             }

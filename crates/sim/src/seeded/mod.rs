@@ -4,6 +4,7 @@ mod freezers;
 mod lasting;
 mod late;
 mod load;
+mod merchants;
 mod nemesis;
 mod periods;
 mod shape;

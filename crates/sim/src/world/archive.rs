@@ -5,7 +5,8 @@ use std::{
     time::Duration,
 };
 
-use ledger::{Contents, Day, Excerpt, FileId, Query, Row, Rows, Transfer, Wanted};
+use client::{Commit, PayError};
+use ledger::{Contents, Day, Excerpt, FileId, Query, Rejection, Row, Rows, Terms, Transfer, Wanted};
 use node::{ArchiveResult, ArchiveTask, Event};
 use rand::Rng;
 
@@ -40,6 +41,23 @@ impl World {
             (&mut self.look_ups, Query::Outcome { payer: transfer.from, id: transfer.id });
         self.coverage.count_if(replayed && late.contains(&query), Path::LateKeyReplayed);
         self.coverage.count_if(!replayed && asked.contains(&query) && late.insert(query), Path::LateFirstAttempt);
+    }
+
+    pub(super) fn count_terms(&mut self, transfer: Transfer, terms: &Terms, paid: &Result<Commit, PayError>) {
+        let mark = |id| Query::RefundMark { refunder: transfer.from, payer: transfer.to, id };
+        let was_looked_up = terms.refund_of.is_some_and(|id| self.look_ups.asked.contains(&mark(id)));
+        match paid {
+            Ok(Commit { receipt, replayed: false, .. }) => {
+                let fees = if receipt.is_some() { Path::FeesOnReceipts } else { Path::FeesInOneStep };
+                self.coverage.count_if(!terms.fees.is_empty(), fees);
+                self.coverage.count_if(terms.refund_of.is_some(), Path::Refunded);
+                self.coverage.count_if(was_looked_up, Path::RefundedAfterALookUp);
+            }
+            Err(PayError::Rejected { reason: Rejection::AlreadyRefunded, .. }) => {
+                self.coverage.count_if(was_looked_up, Path::MarkFoundInArchive)
+            }
+            _ => {}
+        }
     }
 
     /// Every row of every file, whether or not a shard ever named it.

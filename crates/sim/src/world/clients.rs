@@ -108,6 +108,9 @@ impl World {
         if let (Some((transfer, ..)), Reply::Paid(Ok(commit))) = (self.calls[call].ask.payment(), reply) {
             self.count_late_key(transfer, commit.replayed);
         }
+        if let (Ask::PayWith(instruction, _), Reply::Paid(paid)) = (self.calls[call].ask.clone(), reply) {
+            self.count_terms(instruction.transfer, &instruction.terms, paid);
+        }
         let path = match reply {
             Reply::Paid(Ok(Commit { replayed: true, .. })) => Path::Replayed,
             Reply::Paid(Ok(_)) if self.calls[call].is_early => Path::EarlyKeyCommitted,
@@ -118,6 +121,10 @@ impl World {
                 Rejection::UnknownPayee => Path::UnknownPayee,
                 Rejection::CurrencyMismatch => Path::CurrencyMismatch,
                 Rejection::InsufficientFundsConcealed => unreachable!("simulated clients may read"),
+                Rejection::UnknownFeePayee => Path::UnknownFeePayee,
+                Rejection::UnknownPayment => Path::UnknownPayment,
+                Rejection::RefundExceedsPayment => Path::RefundExceedsPayment,
+                Rejection::AlreadyRefunded => Path::AlreadyRefunded,
                 Rejection::IdempotencyConflict => Path::IdempotencyConflict,
                 Rejection::AccountFrozen => Path::AccountFrozen,
             },

@@ -19,7 +19,7 @@ use wire::{Answer, PeerOp};
 use self::{cache::Cache, popular::Popular};
 use crate::{
     Node,
-    context::{Check, PendingRequest, RpcTag},
+    context::{Check, RpcTag},
     env::output::Caller,
 };
 
@@ -60,7 +60,13 @@ impl Node {
     pub(crate) fn check_payees(&mut self) {
         let Payees { heard, cache, .. } = &mut self.payees;
         heard.drain(..heard.len().min(CACHED_PER_TURN)).for_each(|(id, currency)| _ = cache.insert(id, currency));
+        // A transfer with fees comes back for each of its payees.
+        while !self.payees.unchecked.is_empty() {
+            self.make_checks();
+        }
+    }
 
+    fn make_checks(&mut self) {
         let checks = std::mem::take(&mut self.payees.unchecked);
         self.payees.cache.prefetch(checks.iter().map(|&(account, _)| account));
         let cached = Vec::from_iter(checks.iter().map(|&(account, _)| self.payees.cache.get(account)));
@@ -71,7 +77,7 @@ impl Node {
         let mut by_owner: BTreeMap<_, Vec<Check>> = BTreeMap::new();
         for ((account, request), cached) in checks.into_iter().zip(cached) {
             match cached.or_else(|| held.next()?) {
-                Some(currency) => self.resume(request, Payee::Holds(currency)),
+                Some(currency) => self.resume((account, request), Payee::Holds(currency)),
                 None => {
                     let owner = self.cx.hints.routes().get(account.key()).map(|route| route.marker.group);
                     by_owner.entry(owner).or_default().push((account, request));
@@ -112,7 +118,7 @@ impl Node {
     pub(crate) fn heard_of_payees(&mut self, checks: Vec<Check>, answer: Answer) {
         self.payees.asked -= checks.len();
         let Answer::Currencies { held, popular } = answer else {
-            return checks.into_iter().for_each(|(_, request)| self.resume(request, Payee::Unchecked));
+            return checks.into_iter().for_each(|check| self.resume(check, Payee::Unchecked));
         };
         self.payees.cache.prefetch(checks.iter().map(|&(account, _)| account));
         self.payees.learn(popular);
@@ -139,7 +145,7 @@ impl Node {
             Answer::Account(None) => Payee::Missing,
             _ => Payee::Unchecked,
         };
-        self.resume(request, payee);
+        self.resume((account, request), payee);
     }
 
     fn ask_owner(&mut self, check: Check) {
@@ -147,7 +153,8 @@ impl Node {
         self.cx.call(PeerOp::CurrencyOf(check.0), Target::Owner, RpcTag::Check(Box::new(check)));
     }
 
-    fn resume(&mut self, request: PendingRequest, payee: Payee) {
-        self.dispatch(PendingRequest { checked: Some(payee), ..request });
+    fn resume(&mut self, (account, mut request): Check, payee: Payee) {
+        request.learn(account, payee);
+        self.dispatch(request);
     }
 }

@@ -17,6 +17,8 @@ def number(account):
 def breaks_a_rule(case):
     body = case.body if isinstance(case.body, dict) else {}
     objects = [body, case.path_parameters or {}, *body.get("transfers", [])]
+    fees = body.get("fees") or []
+    objects += [fee for fields in objects for fee in fields.get("fees") or []]
     accounts = (body.get("payers") or []) + (body.get("payees") or [])
     query = case.query or {}
     times = [datetime.fromisoformat(query[end].upper()) for end in ("since", "until") if query.get(end)]
@@ -30,7 +32,8 @@ def breaks_a_rule(case):
         or times != sorted(times)
         or len(accounts) > 100
         or ("admin" in body.get("scopes", []) and bool(accounts or body.get("max_amount")))
-        or ("from" in body and number(body["from"]) == number(body["to"]))
+        or ("from" in body and any(number(body["from"]) == number(leg["to"]) for leg in [body, *fees]))
+        or sum(leg.get("amount", 0) for leg in [body, *fees]) >> 53
         or (case.operation.label == "PUT /v1/accounts/{id}" and number(case.path_parameters["id"]) >> 64 == RESERVES)
     )
 

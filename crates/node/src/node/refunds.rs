@@ -1,0 +1,92 @@
+//! Looks up the payment that a refund names, at its payer's shard.
+//!
+//! **Invariant:** `Original::Missing` comes only from a confirmed look-up that began after the refund arrived. All that
+//! is kept from one attempt for the next stays true for ever.
+//!
+//! A refund can need three searches of the archive: for its own id, for its payment, and for that payment's mark. Each may
+//! take longer than a caller waits, and a search's result is kept only briefly. So the node remembers how far each recent
+//! refund has got, and a retry goes on from there.
+
+use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
+
+use ledger::{Absence, AccountId, Mark, Original, Query, QueryResult, Transfer, TransferId};
+use routing::{Target, Work};
+use wire::{Answer, Op};
+
+use crate::{
+    Node,
+    context::{HOLD_TIMEOUT, PendingRequest, RPC_TIMEOUT, RpcTag},
+};
+
+/// The most refunds whose progress is kept, which takes under 1 MB. One that is dropped only has to search again.
+const MAX_REMEMBERED: usize = 4096;
+
+/// A refund's payer and id, and its payment's.
+type Name = [(AccountId, TransferId); 2];
+
+#[derive(Default)]
+pub(crate) struct Refunds {
+    /// Those that wait for another shard's answer.
+    asked: usize,
+    progress: BTreeMap<Name, Progress>,
+    /// The oldest first.
+    names: VecDeque<Name>,
+}
+
+struct Progress {
+    absence: Absence,
+    paid: Option<Original>,
+    mark: Mark,
+}
+
+impl Refunds {
+    pub fn open_requests(&self) -> usize {
+        self.asked
+    }
+
+    /// If the request is a refund, it and the earlier attempts at it each learn what the others have found.
+    #[inline]
+    pub fn share_progress(&mut self, request: &mut PendingRequest) {
+        let Some((refund, payment)) = request.refund() else { return };
+        if self.names.len() > MAX_REMEMBERED
+            && let Some(oldest) = self.names.pop_front()
+        {
+            self.progress.remove(&oldest);
+        }
+        let findings = request.findings.get_or_insert_default();
+        let paid = findings.original.filter(|original| matches!(original, Original::Paid(_)));
+        match self.progress.entry([(refund.from, refund.id), (refund.to, payment)]) {
+            Entry::Vacant(entry) => {
+                self.names.push_back(*entry.key());
+                entry.insert(Progress { absence: request.absence, paid, mark: findings.mark });
+            }
+            Entry::Occupied(entry) => {
+                let known = entry.into_mut();
+                let (absence, mark) = (known.absence.max(request.absence), known.mark.max(findings.mark));
+                *known = Progress { absence, paid: known.paid.or(paid), mark };
+                (request.absence, findings.mark) = (absence, mark);
+                findings.original = known.paid.or(findings.original);
+            }
+        }
+    }
+}
+
+impl Node {
+    pub(crate) fn look_up_original(&mut self, refund: Transfer, payment: TransferId, request: PendingRequest) {
+        self.refunds.asked += 1;
+        let op = Op::Search(Query::Outcome { payer: refund.to, id: payment });
+        let (work, cx) = (Work { op, token: request.token }, &mut self.cx);
+        let tag = RpcTag::Original(Box::new((refund, request)));
+        cx.calls.start(cx.env.now, cx.hints.routes(), work, Target::Owner, cx.env.now + RPC_TIMEOUT, tag);
+    }
+
+    pub(crate) fn heard_of_original(&mut self, (refund, mut request): (Transfer, PendingRequest), answer: Answer) {
+        self.refunds.asked -= 1;
+        request.findings.get_or_insert_default().original = Some(match answer {
+            Answer::Found(QueryResult::Outcome(outcome)) => Original::of(refund, outcome.as_deref()),
+            _ => Original::Unchecked,
+        });
+        // It arrives afresh, so that a slow archive is not taken for a slow node.
+        self.dispatch(PendingRequest { deadline: self.cx.env.now + HOLD_TIMEOUT, ..request });
+    }
+}
