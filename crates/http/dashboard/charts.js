@@ -1,11 +1,12 @@
-// Rate, wait and receipts over time, with a mark where each handoff began.
+// Rate, wait, receipts, rejections and refusals over time, with a mark where each handoff began.
 
 import { card, h } from "./dom.js";
-import { ceiling, compact, time, whole } from "./format.js";
+import { ceiling, compact, time, whole, words } from "./format.js";
 
 const MIN_SPAN_S = 30;
 
-export function charts({ trend, handoffs, receipts }) {
+export function charts({ trend: points, handoffs, receipts }) {
+  const trend = points.map((point) => ({ ...point, refused: sum(Object.values(point.refusals)) }));
   const last = trend.at(-1);
   const span = Math.max(MIN_SPAN_S, last ? last.at_s - trend[0].at_s : 0);
   const x = (secondsAgo) => (100 * (1 - secondsAgo / span)).toFixed(2);
@@ -45,12 +46,26 @@ export function charts({ trend, handoffs, receipts }) {
   }
 
   const waits = [h("span", "p50 ", h("b.second", time(last?.p50_ms))), h("span", "p99 ", h("b", time(last?.p99_ms)))];
+  const latest = (field) => h("b", last ? compact(last[field]) : "–");
+  const reason = commonestRefusal(trend);
+  const refusals = [reason && h("span", `mostly ${words(reason)}`), latest("refused")];
   return h(
     "div.charts",
     chart("rate", "Transfers a second", h("b", last ? whole(last.rate) : "–"), ["rate"], 10, compact),
     chart("wait", "Wait at the leader", waits, ["p99_ms", "p50_ms"], 2, time),
     chart("receipts", "Receipts in flight", h("b", whole(receipts)), ["receipts"], 10, compact),
+    chart("rejections", "Rejections a second", latest("rejections"), ["rejections"], 2, compact),
+    chart("refusals", "Refusals a second", refusals, ["refused"], 2, compact),
   );
+}
+
+const sum = (numbers) => numbers.reduce((total, number) => total + number, 0);
+
+/** Over all of the chart. Undefined if nothing was refused. */
+function commonestRefusal(trend) {
+  const total = (reason) => sum(trend.map((point) => point.refusals[reason] ?? 0));
+  const reasons = new Set(trend.flatMap((point) => Object.keys(point.refusals)));
+  return [...reasons].toSorted((one, other) => total(other) - total(one))[0];
 }
 
 /** A second with no transfers has no wait, which is a break in the line rather than a zero. */

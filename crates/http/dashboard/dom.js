@@ -55,8 +55,14 @@ export function card(name, title, aside, ...body) {
   return h(`section.card.${name}`, h("header", h("h2", title), aside), ...body);
 }
 
-/** A heading that starts with ">" is over a column of numbers. */
+/** One named value in a `dl`. */
+export const fact = (name, ...value) => h("div", h("dt", name), h("dd", ...value));
+
+/** A heading that starts with ">" is over a column of numbers. On a narrow screen each cell shows its own heading. */
 export function table(headings, rows) {
+  for (const row of rows) {
+    [...row.cells].forEach((cell, place) => (cell.dataset.heading = headings[place].replace(">", "")));
+  }
   const heading = (text) => (text.startsWith(">") ? h("th.number", text.slice(1)) : h("th", text));
   return h("div.scroll", h("table", h("thead", h("tr", headings.map(heading))), h("tbody", rows)));
 }

@@ -1,7 +1,7 @@
 // The key space as a bar of shards, each as wide as its share of the keys. When they would be too narrow to see, the
 // bar wraps into rows, as text does. Any prefix can be zoomed into.
 
-import { card, h } from "./dom.js";
+import { card, fact, h } from "./dom.js";
 import { compact, star, whole, words } from "./format.js";
 
 const SHARDS_A_ROW = 90;
@@ -90,7 +90,6 @@ function details(shard, status, moving, isAdmin) {
   const sibling = prefix && prefix.slice(0, -1) + (prefix.endsWith("0") ? "1" : "0");
   const isBusy = moving.some((handoff) => overlap(handoff.prefix, prefix));
   const canMerge = prefix !== "" && status.shards.some((other) => other.prefix === sibling);
-  const fact = (name, ...value) => h("div", h("dt", name), h("dd", ...value));
   const replica = (name) => h(shard.missing.includes(name) ? "s" : name === shard.leader ? "b" : "span", name);
   const action = (what, label, isPossible) =>
     h("button", { "data-do": what, "data-on": prefix, disabled: isBusy || !isPossible }, label);

@@ -9,6 +9,7 @@ const REQUEST_TIMEOUT_MS = 20_000;
 const NOTICE_MS = 6000;
 /** An audit costs every shard a few entries, and is not shared among viewers as a status is. */
 const POLLS_AN_AUDIT = 15;
+const ENTRIES_A_PAGE = 10;
 
 const state = {
   token: sessionStorage.getItem("token"),
@@ -23,6 +24,8 @@ const state = {
   zoom: "",
   chosen: null,
   pinned: null,
+  /** The result of the latest look-up. It is empty until that is answered. */
+  found: null,
 };
 
 function update(changes) {
@@ -83,6 +86,23 @@ async function audit() {
   update({ audit: { ...audit, at: new Date() } });
 }
 
+async function lookUp({ account, key = "", cursor = "" }) {
+  const { elements } = document.forms.lookup;
+  [elements.account.value, elements.key.value] = [account, key];
+  const get = (rest) => call("GET", `v1/accounts/${encodeURIComponent(account)}${rest}`);
+  const page = new URLSearchParams({ limit: ENTRIES_A_PAGE, cursor });
+  const read = async () =>
+    key
+      ? { transfer: await get(`/transfers/${encodeURIComponent(key)}`) }
+      : { account: await get(""), statement: await get(`/entries?${page}`) };
+
+  const pending = {};
+  update({ found: pending });
+  const found = await read().catch((error) => ({ problem: error.message }));
+  // A slow answer must not replace that of a later look-up, or outlast the token that asked for it.
+  if (state.found === pending) update({ found: { ...found, at: new Date() } });
+}
+
 async function act(success, ...request) {
   const notice = await call(...request).then(
     () => success,
@@ -96,7 +116,7 @@ async function act(success, ...request) {
 function useToken(token) {
   if (token == null) sessionStorage.removeItem("token");
   else sessionStorage.setItem("token", token);
-  update({ token, asksForToken: false, status: null, audit: null });
+  update({ token, asksForToken: false, status: null, audit: null, found: null });
 }
 
 /** A browser never sends a link's fragment to a server. It is then taken out of the address bar and the history. */
@@ -111,6 +131,7 @@ const actions = {
   zoom: (zoom) => update({ zoom }),
   choose: (prefix) => update({ chosen: prefix === state.chosen ? null : prefix }),
   pin: (pinned) => update({ pinned }),
+  lookUp: (wanted) => lookUp(JSON.parse(wanted)),
   forget: () => useToken(null),
   split: (prefix) => act(`The split of ${star(prefix)} has begun`, "POST", "v1/shards/split", { body: { prefix } }),
   merge: (prefix) => act(`The merge of ${star(prefix)} has begun`, "POST", "v1/shards/merge", { body: { prefix } }),
@@ -124,7 +145,9 @@ addEventListener("click", (event) => {
 });
 addEventListener("submit", (event) => {
   event.preventDefault();
-  useToken(new FormData(event.target).get("token").trim());
+  const typed = (name) => event.target.elements[name].value.trim();
+  if (event.target.name === "signIn") useToken(typed("token"));
+  else lookUp({ account: typed("account"), key: typed("key") });
 });
 addEventListener("hashchange", takeTokenFromLink);
 takeTokenFromLink();

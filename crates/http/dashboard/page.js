@@ -4,6 +4,7 @@ import { charts } from "./charts.js";
 import { h } from "./dom.js";
 import { compact, whole } from "./format.js";
 import { keySpace } from "./keyspace.js";
+import { lookUp } from "./lookup.js";
 import { audit, handoffs, nodes } from "./tables.js";
 
 const HEALTH = { ok: "All is well", warning: "Needs attention", critical: "Payments are failing" };
@@ -53,6 +54,7 @@ function cluster(state) {
     h("ul.findings", state.status.findings.map(finding)),
     keySpace(state),
     charts(state.status),
+    lookUp(state),
     h("div.columns", handoffs(state), h("div.stack", nodes(state), audit(state))),
   ];
 }
@@ -60,6 +62,7 @@ function cluster(state) {
 function signIn({ token }) {
   return h(
     "form.card",
+    { name: "signIn" },
     h("h2", "A token, please"),
     h(
       "p.quiet",

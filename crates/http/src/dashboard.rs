@@ -21,6 +21,7 @@ const FILES: &[(&str, &str)] = files![
     "dom.js",
     "format.js",
     "keyspace.js",
+    "lookup.js",
     "main.js",
     "page.js",
     "penny.svg",

@@ -14,11 +14,12 @@ use crate::harness::{Running, eventually};
 
 const FLAGS: &str = "--headless --disable-gpu --disable-quic --no-first-run --disable-background-networking \
                      --disable-component-update --disable-sync --hide-scrollbars --no-proxy-server";
-const WIDTH: u64 = 1280;
+const DESKTOP_WIDTH: u64 = 1280;
 
 pub struct Browser {
     agent: ureq::Agent,
     session: String,
+    width: u64,
     _driver: Running,
 }
 
@@ -27,7 +28,12 @@ impl Browser {
         let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
         let driver = Running::spawn(Command::new("chromedriver").arg(format!("--port={port}")).stderr(Stdio::null()));
         let agent = ureq::Agent::config_builder().http_status_as_error(false).proxy(None).build().into();
-        let mut browser = Browser { agent, session: format!("http://127.0.0.1:{port}/session"), _driver: driver };
+        let mut browser = Browser {
+            agent,
+            session: format!("http://127.0.0.1:{port}/session"),
+            width: DESKTOP_WIDTH,
+            _driver: driver,
+        };
 
         let as_root = rustix::process::geteuid().is_root().then_some("--no-sandbox");
         let flags: Vec<_> = FLAGS.split(' ').chain(as_root).collect();
@@ -83,13 +89,18 @@ impl Browser {
         fs::write(Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("dashboard-{name}.png")), png.unwrap()).unwrap();
     }
 
+    pub fn set_width(&mut self, width: u64) {
+        self.width = width;
+        self.resize(900);
+    }
+
     pub fn prefer_dark(&self) {
         let features = json!([{ "name": "prefers-color-scheme", "value": "dark" }]);
         self.devtools("Emulation.setEmulatedMedia", json!({ "features": features }));
     }
 
     fn resize(&self, height: u64) {
-        let screen = json!({ "width": WIDTH, "height": height, "deviceScaleFactor": 1, "mobile": false });
+        let screen = json!({ "width": self.width, "height": height, "deviceScaleFactor": 1, "mobile": false });
         self.devtools("Emulation.setDeviceMetricsOverride", screen);
     }
 

@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
-use client::{Wait, new_transfer_id};
-use ledger::{AccountId, Transfer};
+use client::{Instruction, Wait, new_transfer_id};
+use ledger::{AccountId, Transfer, TransferId};
 use rand::random_range;
 use serde_json::Value;
 use wire::{Failpoint, Policy, Stage};
 
 use crate::{
     browser::Browser,
-    harness::{Bench, TEST_TIMEOUT, currency, eventually},
+    harness::{Bench, TEST_TIMEOUT, currency, eventually, wallet},
 };
 
 const ACCOUNTS: u128 = 20_000;
@@ -153,4 +153,58 @@ fn it_shows_nothing_without_a_token_and_no_actions_to_a_reader() {
     assert!(bench.run(["token", "revoke", reader["id"].as_str().unwrap()]).status.success());
     browser.wait_for("form", &["does not let that token read"]);
     assert!(browser.each("main", "0").is_empty() && browser.errors().is_empty());
+}
+
+#[test]
+#[ignore = "needs Chromium and ChromeDriver"]
+fn on_a_phone_it_looks_up_accounts_and_transfers_and_charts_what_failed() {
+    let mut bench = Bench::start(3);
+    bench.cluster.split_to(4, TEST_TIMEOUT).unwrap();
+    bench.pay(12);
+    let shop = AccountId::from(u128::MAX);
+    bench.runtime.block_on(bench.client.open(shop, currency())).unwrap();
+    let pay = |id, amount: u64| {
+        let mut fare = Instruction::from(Transfer { id, from: wallet(), to: shop, amount: amount.try_into().unwrap() });
+        fare.terms.reference = format!("<b>{}", "x".repeat(61)).parse().ok();
+        bench.runtime.block_on(bench.client.with_timeout(Duration::from_secs(1)).transfer(fare, Wait::Settled))
+    };
+    let paid = new_transfer_id();
+    eventually(|| pay(paid, 5).ok());
+
+    let mut browser = open(&bench);
+    browser.type_into("[name=account]", "1001\n");
+    browser.wait_for(".found", &["7 PNY", "active", "-5", "<b>xxx", &shop.to_string()]);
+    browser.click(".found p .link");
+    eventually(|| (browser.each(".found tbody tr", "it.cells[0].textContent") == ["3", "2", "1"]).then_some(()));
+    browser.type_into("[name=key]", &format!("{paid}\n"));
+    browser.wait_for(".found", &["Outcome\nsettled", "Amount\n5"]);
+    browser.click(&format!(".found [data-on*='{shop}']"));
+    browser.wait_for(".found", &["5 PNY", "+5"]);
+    browser.click(&format!(".found [data-on*='{paid}']"));
+    browser.wait_for(".found", &["From\n1001"]);
+
+    // The charts begin when the page is opened. A key from the future is refused, and a dear fare is rejected.
+    let tomorrow = TransferId::new(paid.date().plus(Duration::from_hours(24)), 0);
+    let is_charted = |chart| browser.each(chart, "it.getBBox().width > 0 && it.getBBox().y < 100") == [true];
+    eventually(|| {
+        assert!(pay(new_transfer_id(), 100).is_err() && pay(tomorrow, 1).is_err());
+        (is_charted(".rejections .line") && is_charted(".refusals .line")).then_some(())
+    });
+    browser.wait_for(".refusals", &["mostly future id"]);
+
+    browser.click(".found [data-on*='1001']");
+    browser.wait_for(".found", &["7 PNY"]);
+    browser.click(".shard");
+    browser.screenshot("looked-up");
+    for width in [320, 390] {
+        browser.set_width(width);
+        let is_cut = "it.getBoundingClientRect().right > innerWidth || it.matches('.card, .scroll') && it.scrollWidth > it.clientWidth";
+        let cut = browser.each("body *", &format!("({is_cut}) && it.outerHTML.slice(0, 80)"));
+        assert_eq!(cut.iter().find(|it| **it != false), None, "at {width} pixels");
+        browser.screenshot(&format!("phone-{width}"));
+    }
+
+    browser.type_into("[name=account]", "0\n");
+    browser.wait_for(".found", &["there is no account 10010"]);
+    assert!(browser.errors().is_empty());
 }
