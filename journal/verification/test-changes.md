@@ -766,3 +766,9 @@ and pass that policy almost never. A ledger that was even half of the time would
 | --- | --- |
 | `each_scope_allows_just_its_own` no longer expects `pay` to open an account, and tries `open`. | The rule changed, and is stricter. |
 | Schemathesis may get a 400 for `until` before `since`, for over 100 payers and payees in all, and for an admin with payees or a largest amount. | They are new rules that JSON Schema cannot state. |
+## Marks, backups and restores
+
+Not yet checked by anybody else. No limit, timing, workload or seed changed. A commit before each archive file, and a listing for each new leader, shift the
+simulator's draws, and one script prints something else:
+
+- `traps/14-power-cut-at-every-stage`: after one power cut the split ends before the payment is answered, and not after. The payment now waits for the archive's marks.

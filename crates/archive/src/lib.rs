@@ -13,6 +13,7 @@ mod filter;
 mod folder;
 mod index;
 mod location;
+mod marks;
 mod reader;
 
 use std::{ffi::OsString, sync::Arc};
@@ -70,10 +71,10 @@ impl Archive {
         }
     }
 
-    /// Checks that a file could be written, as a store that is full or read-only passes [`Archive::verify`].
-    /// It leaves one small object, under `history/probes/`, which nothing reads.
+    /// Checks that a file could be written, as a store that is full, read-only or cannot be listed passes
+    /// [`Archive::verify`]. It leaves one small object, under `history/probes/`, which nothing reads.
     pub async fn probe(&self, name: u64) -> Result<(), Error> {
-        self.verify().await?;
+        self.marks().await?;
         self.create(&format!("history/probes/{name:016x}").into(), self.owner.clone()).await?;
         Ok(())
     }

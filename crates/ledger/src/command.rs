@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Absence, Account, AccountId, Amount, Collected, Currency, Delivery, FileId, Handoff, Instruction, Mark, Marker,
-    Original, Outcome, Parcel, Prefix, SetFrozen, Span, Stream, Transfer, Watermark,
+    Absence, Account, AccountId, Amount, ArchiveMark, Collected, Currency, Delivery, FileId, Handoff, Instruction,
+    Mark, Marker, Original, Outcome, Parcel, Prefix, SetFrozen, Span, Stream, Transfer, Watermark,
 };
 
 /// Any command may be applied late, twice, or in the wrong group: it is then refused, and changes nothing.
@@ -39,6 +39,10 @@ pub enum Command {
     Archived(FileId, Collected),
     /// Drops archived records, and raises their payers' floors.
     Forget(Vec<Span>),
+    /// Raises these keys to this mark, before it is stored in the archive.
+    Mark(ArchiveMark),
+    /// The archive holds this mark. A shard that is behind it becomes outdated.
+    Compare(ArchiveMark),
     /// `Pay`, for a transfer that has terms.
     PayWith { instruction: Box<Instruction>, payee: Payee, absence: Absence, findings: Box<Findings> },
 }
@@ -162,6 +166,8 @@ pub enum Refusal {
     TooDeep,
     #[error("the staged records did not match the giver's digest at parcel {parcel}")]
     Spoiled { parcel: u64 },
+    #[error("the shard is older than its archive")]
+    Outdated,
     /// The exception: it may have been applied in part. See [`Shard::is_broken`](crate::Shard::is_broken).
     #[error("the command contradicts what the shard holds")]
     Impossible,

@@ -21,8 +21,8 @@ pub use command::{Applied, Command, Findings, Payee, Refusal, Step};
 pub use cut::Cut;
 pub use handoff::{Giving, Taking};
 pub use history::{
-    Absence, Collected, Collecting, Contents, Excerpt, Fold, Forgetting, Link, Progress, Row, Rows, Search, Span,
-    Wanted,
+    Absence, ArchiveMark, Collected, Collecting, Contents, Excerpt, Fold, Forgetting, Link, Progress, Row, Rows,
+    Search, Span, Wanted,
 };
 pub use outbox::Outbox;
 pub use refund::{Mark, Original};

@@ -13,6 +13,7 @@ use crate::{
     cut::Cuts,
     digest,
     handoff::HandoffRole,
+    history::MARKS,
     snapshot::Copies,
     store::{Garbage, PREFETCHED, Store},
 };
@@ -25,6 +26,7 @@ pub struct Shard {
     /// Snapshots under way. They are this replica's own business.
     pub(crate) copies: Copies,
     pub(crate) is_broken: bool,
+    pub(crate) is_outdated: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -95,6 +97,7 @@ impl Shard {
             cuts: Cuts::default(),
             copies: Copies::default(),
             is_broken: false,
+            is_outdated: false,
         }
     }
 
@@ -104,6 +107,7 @@ impl Shard {
             self.store.watch();
         }
         let result = match command {
+            _ if self.is_outdated => Err(Refusal::Outdated),
             Command::Issue { currency, supply } => self.books(at)?.issue(currency, supply),
             Command::Open { account, currency } => self.books(at)?.open(account, currency),
             Command::Pay { transfer, payee, absence } => {
@@ -118,6 +122,8 @@ impl Shard {
             Command::Level(watermarks) => self.books(at)?.level(&watermarks),
             Command::Archived(file, collected) => self.books(at)?.archived(file, &collected),
             Command::Forget(spans) => self.books(at)?.forget(&spans),
+            Command::Mark(mark) => self.mark(mark),
+            Command::Compare(mark) => self.compare(mark),
             Command::Handoff(step) => self.step(*step),
             Command::Cut(number) => {
                 self.take_cut(number);
@@ -284,7 +290,7 @@ impl Shard {
 
     /// The streams whose cursor differs among the keys that this shard serves, each with its highest value.
     pub fn uneven_cursors(&self) -> impl Iterator<Item = (Stream, u64)> {
-        self.served().into_iter().flat_map(|prefix| self.cursors.uneven(prefix))
+        self.served().into_iter().flat_map(|prefix| self.cursors.uneven(prefix)).filter(|&(stream, _)| stream != MARKS)
     }
 
     pub fn giving(&self) -> Option<&Giving> {
@@ -303,7 +309,8 @@ impl Shard {
 
     /// Of all replicated state: equal on replicas that have applied the same commands.
     pub fn digest(&self) -> u64 {
-        digest(&(&self.state, &self.cursors, self.cuts.number, self.store.depth(), self.store.digest()))
+        let state = (&self.state, &self.cursors, self.cuts.number, self.store.depth(), self.store.digest());
+        digest(&state) ^ u64::from(self.is_outdated)
     }
 
     /// Frees a little of what was dropped, and says whether there is more.

@@ -36,6 +36,7 @@ struct Ending {
     state: ShardState,
     cursors: Cursors,
     cut: u64,
+    is_outdated: bool,
     digest: u64,
 }
 
@@ -82,6 +83,7 @@ impl Shard {
                 state: self.state.clone(),
                 cursors: self.cursors.clone(),
                 cut: self.cuts.number,
+                is_outdated: self.is_outdated,
                 digest: self.digest(),
             }
         });
@@ -118,11 +120,18 @@ impl Restore {
             postcard::from_bytes(contents).map_err(|_| Invalid("a snapshot slice could not be decoded"))?;
         self.store.absorb(Prefix::ROOT, &contents.batch)?;
         self.store.sweep();
-        let Some(Ending { state, cursors, cut, digest }) = contents.ending else { return Ok(None) };
+        let Some(Ending { state, cursors, cut, is_outdated, digest }) = contents.ending else { return Ok(None) };
         let empty = Store::new(0, self.store.secret());
         let store = std::mem::replace(&mut self.store, empty);
-        let shard =
-            Shard { state, cursors, store, cuts: Cuts::after(cut), copies: Copies::default(), is_broken: false };
+        let shard = Shard {
+            state,
+            cursors,
+            store,
+            cuts: Cuts::after(cut),
+            copies: Copies::default(),
+            is_broken: false,
+            is_outdated,
+        };
         if shard.digest() != digest {
             return Err(Invalid("snapshot digest mismatch"));
         }

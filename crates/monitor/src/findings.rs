@@ -53,6 +53,7 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
     };
     let findings = [
         forming(status, cluster_config),
+        outdated(status),
         disks_lost(status),
         no_majority(status),
         stranded(status),
@@ -85,6 +86,15 @@ fn forming(status: &Status, cluster_config: ClusterConfig) -> Option<Finding> {
     let advice =
         format!("Start nodes with --join until {} machines, by their --machine, have one.", cluster_config.replicas);
     finding(Severity::Critical, "too_few_nodes", summary, advice)
+}
+
+fn outdated(status: &Status) -> Option<Finding> {
+    let outdated = shards(status, |shard| shard.state == ShardState::Outdated)?;
+    let summary =
+        format!("The archive has later entries than {outdated}, which will not serve: the folders are old copies.");
+    let advice = "Stop every node. If the latest folders still exist, put them back and start again. If not, read \
+                  \"Old copies of the folders\" in docs/guides/recover.md.";
+    finding(Severity::Critical, "shard_outdated", summary, advice)
 }
 
 /// Whether too few voters could come back for it ever to have a majority.

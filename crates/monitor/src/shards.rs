@@ -46,6 +46,8 @@ pub enum ShardState {
     /// A majority is there, but after a reboot it waits for the rest, or to be trusted.
     Stranded,
     NoMajority,
+    /// It was started on old copies of its folders, and lacks entries that the archive has.
+    Outdated,
     /// The cluster has never had enough nodes to serve.
     Forming,
     /// No node that answered knows who owns these keys.
@@ -109,6 +111,7 @@ impl Shard {
         let can_be_unanimous = missing.is_empty() && voters.len() >= wanted;
 
         let state = match leader {
+            _ if replicas.iter().any(|replica| replica.outdated) => ShardState::Outdated,
             Some(_) if voters.len() < wanted => ShardState::Forming,
             Some(_) if is_sealed => ShardState::Sealed,
             Some(_) if found < wanted => ShardState::Short,

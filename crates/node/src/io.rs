@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledger::{Contents, Excerpt, FileId, Query, Timestamp, Wanted};
+use ledger::{ArchiveMark, Contents, Excerpt, FileId, GroupId, Query, Timestamp, Wanted};
 use placement::HealthSample;
 use serde::{Deserialize, Serialize};
 use wire::{Addr, ClusterId, Failpoint, Note, Packet, Request, Response};
@@ -90,15 +90,12 @@ pub enum SnapshotWrite {
 pub enum ArchiveTask {
     /// Checks that the archive can be reached, and that it is the one that the cluster was founded with.
     Check,
-    Write {
-        file: FileId,
-        contents: Contents,
-    },
+    /// Stores the mark, and only then the file. Once the mark is durable, the `redundant` ones may be deleted.
+    Write { file: FileId, contents: Contents, mark: ArchiveMark, redundant: Vec<ArchiveMark> },
+    /// Every mark in the archive, for this group's leader.
+    ReadMarks(GroupId),
     /// Parts of files, for the search with this question.
-    Read {
-        query: Query,
-        parts: Vec<(FileId, Wanted)>,
-    },
+    Read { query: Query, parts: Vec<(FileId, Wanted)> },
 }
 
 /// The result of an [`ArchiveTask`]. An error is a sentence for the operator.
@@ -107,6 +104,7 @@ pub enum ArchiveResult {
     Checked(Result<(), String>),
     /// `Ok` only once the file is durable. After an error it may or may not exist.
     Written(FileId, Result<(), String>),
+    Marks(GroupId, Result<Vec<ArchiveMark>, String>),
     /// An excerpt for each part, in order. None if any of them could not be read.
     Read(Query, Option<Vec<Excerpt>>),
     /// It answers no task: these are the files that the driver now knows to be missing or damaged.

@@ -28,6 +28,8 @@ pub enum Failure {
     StaleWitness(usize),
     #[error("a harmed replica was taken on trust: {0:?}")]
     TrustedHarm(ReplicaId),
+    #[error("{0:?} was found older than its archive, though most of its disks were sound")]
+    FalselyOutdated(GroupId),
     #[error("a senseless answer: {0}")]
     Senseless(String),
     #[error("stuck: {0}")]

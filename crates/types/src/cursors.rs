@@ -40,6 +40,13 @@ impl Cursors {
         inside.fold(steps.get(prefix.first()), |lowest, step| lowest.min(step.number))
     }
 
+    /// The highest of the cursors under `prefix`.
+    pub fn highest(&self, stream: Stream, prefix: Prefix) -> u64 {
+        let Some(steps) = self.0.get(&stream) else { return 0 };
+        let inside = steps.0.iter().filter(|step| prefix.contains(step.from));
+        inside.fold(steps.get(prefix.first()), |highest, step| highest.max(step.number))
+    }
+
     /// Raises the cursors under `prefix` to at least `number`.
     pub fn raise(&mut self, stream: Stream, prefix: Prefix, number: u64) {
         let steps = self.0.entry(stream).or_default();

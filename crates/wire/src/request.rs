@@ -309,6 +309,8 @@ pub enum Unavailable {
     SearchesFull,
     #[error("a node of the account's shard has no memory for more accounts; add machines, or raise its --memory")]
     OutOfMemory,
+    #[error("the shard was started on old copies of its folders, and lacks payments; see `pennyrail status`")]
+    Outdated,
 }
 
 /// A node's answer to "could you hold another replica?"

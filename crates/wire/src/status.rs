@@ -66,6 +66,8 @@ pub struct ReplicaStatus {
     /// If it leads: the voters that are far behind, or that for a second have been silent or have synced no waiting entry.
     pub missing: Vec<ReplicaId>,
     pub vouched: bool,
+    /// Whether its shard has been found to be older than the archive, and so serves no more.
+    pub outdated: bool,
     pub term: u64,
     /// The index of the last entry applied.
     pub applied: u64,

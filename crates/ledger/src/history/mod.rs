@@ -14,16 +14,19 @@
 mod catalogue;
 mod file;
 mod look_up;
+mod marks;
 mod search;
 mod seek;
 mod walks;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::marks::MARKS;
 pub use self::{
     catalogue::{Fold, Link},
     file::{Contents, Excerpt, Row, Rows, Wanted},
     look_up::Absence,
+    marks::ArchiveMark,
     search::{Progress, Search},
     walks::{Collecting, Forgetting},
 };

@@ -6,6 +6,7 @@ mod freezing;
 mod handoffs;
 mod history;
 mod late_keys;
+mod marks;
 mod payments;
 mod receipts;
 mod snapshots;

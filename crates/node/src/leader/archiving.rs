@@ -5,10 +5,13 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use ledger::{Collected, Collecting, Command, FileId, Forgetting, GroupId, Shard};
+use ledger::{ArchiveMark, Collected, Collecting, Command, Contents, FileId, Forgetting, GroupId, Shard};
 use rand::Rng;
 
-use super::proposals::{Proposals, Waiter};
+use super::{
+    proposals::{Proposals, Waiter},
+    rollback::RollbackCheck,
+};
 use crate::{
     ArchiveTask,
     context::Context,
@@ -51,6 +54,8 @@ pub(super) struct Archiving {
 enum State {
     Resting,
     Collecting,
+    /// The file is ready, and waits for its mark to be committed.
+    Announcing(ArchiveMark, FileId, Contents, Vec<Collected>),
     Writing(FileId, Vec<Collected>),
     /// The file is durable, and its records are being marked as archived through the log.
     Marking(FileId, VecDeque<Collected>),
@@ -80,14 +85,15 @@ impl Archiving {
         }
     }
 
-    pub fn advance(&mut self, proposals: &mut Proposals, group: &Group, cx: &mut Context) {
+    pub fn advance(&mut self, proposals: &mut Proposals, rollback: &RollbackCheck, group: &Group, cx: &mut Context) {
         self.backpressure.observe(group.shard.unarchived(), cx.env.now);
         if group.shard.served().is_none() || !self.job.is_due(&mut cx.env) {
             return;
         }
         let appended = group.shard.appended() - std::mem::replace(&mut self.appended, group.shard.appended());
         self.inflow = appended.max(self.inflow - self.inflow.div_ceil(INFLOW_FADES));
-        let has_worked = [self.archive(proposals, group, cx), self.forget(proposals, group, cx)].contains(&true);
+        let has_worked =
+            [self.archive(proposals, rollback, group, cx), self.forget(proposals, group, cx)].contains(&true);
         if has_worked {
             cx.budget.spend(&mut self.job, Priority::Low, &cx.delay, &mut cx.env);
         }
@@ -96,6 +102,16 @@ impl Archiving {
     /// Whether a new transfer may add its records, the payer's and the payee's. If so, they are counted.
     pub fn admits_transfer(&mut self, shard: &Shard, env: &Env) -> bool {
         self.backpressure.admits(2, shard.unarchived(), Bounds::unarchived(&env.config.limits), env.now)
+    }
+
+    /// Writes the file whose mark has just been applied. If a seal came first, its records are collected again.
+    pub fn announce(&mut self, rollback: &mut RollbackCheck, shard: &Shard, env: &mut Env) {
+        if let State::Announcing(mark, file, contents, steps) = std::mem::replace(&mut self.state, State::Resting)
+            && shard.has_committed(mark)
+        {
+            env.use_archive(ArchiveTask::Write { file, contents, mark, redundant: rollback.supersede(mark) });
+            self.state = State::Writing(file, steps);
+        }
     }
 
     pub fn written(&mut self, written: FileId, is_durable: bool) {
@@ -112,9 +128,16 @@ impl Archiving {
         self.forgets -= usize::from(matches!(waiter, Waiter::Forget));
     }
 
-    fn archive(&mut self, proposals: &mut Proposals, group: &Group, cx: &mut Context) -> bool {
+    fn archive(
+        &mut self,
+        proposals: &mut Proposals,
+        rollback: &RollbackCheck,
+        group: &Group,
+        cx: &mut Context,
+    ) -> bool {
         let (shard, limits) = (&group.shard, &cx.env.config.limits);
         match &mut self.state {
+            State::Resting | State::Collecting if !rollback.has_passed(shard) => return false,
             State::Resting => {
                 let is_due = cx.env.now >= self.next_file
                     || shard.unarchived() >= limits.file_rows.min(limits.unarchived_records / 4);
@@ -127,10 +150,10 @@ impl Archiving {
             State::Collecting => {
                 let has_more = self.collecting.step(shard, step_size(shard.unarchived(), self.inflow, &cx.env));
                 if !has_more || self.collecting.rows >= limits.file_rows {
-                    self.write(group, &mut cx.env);
+                    self.close_file(proposals, group, &mut cx.env);
                 }
             }
-            State::Writing(..) => return false,
+            State::Announcing(..) | State::Writing(..) => return false,
             State::Marking(..) if self.marks >= WINDOW => return false,
             State::Marking(file, steps) => match steps.pop_front() {
                 Some(step) => {
@@ -143,17 +166,17 @@ impl Archiving {
         true
     }
 
-    fn write(&mut self, group: &Group, env: &mut Env) {
+    fn close_file(&mut self, proposals: &mut Proposals, group: &Group, env: &mut Env) {
         let next = self.collecting.successor(&group.shard);
         if self.collecting.has_met_another_day() {
             self.next_file = env.now;
         }
         let Collecting { contents, steps, day, .. } = std::mem::replace(&mut self.collecting, next);
         self.state = State::Resting;
-        if let Some(day) = day {
+        if let Some((day, mark)) = day.zip(group.shard.next_mark()) {
             let file = FileId::new(day, env.rng.random());
-            env.use_archive(ArchiveTask::Write { file, contents });
-            self.state = State::Writing(file, steps);
+            proposals.push(Command::Mark(mark), Waiter::Mark);
+            self.state = State::Announcing(mark, file, contents, steps);
         }
     }
 

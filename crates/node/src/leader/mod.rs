@@ -13,9 +13,10 @@ mod proposals;
 mod receipts;
 mod repair;
 mod requests;
+mod rollback;
 mod survey;
 
-use ledger::{FileId, Step};
+use ledger::{ArchiveMark, FileId, Step};
 use wire::{Answer, Note, ReplicaId, Unavailable};
 
 use self::{
@@ -28,6 +29,7 @@ use self::{
     proposals::{Proposals, Waiter},
     receipts::ReceiptSender,
     repair::Repair,
+    rollback::RollbackCheck,
 };
 pub(crate) use self::{giver::stage, placement_driver::abdicate, repair::invite};
 use crate::{
@@ -44,6 +46,7 @@ pub(crate) struct Leader {
     receipts: ReceiptSender,
     levelling: Levelling,
     archiving: Archiving,
+    rollback: RollbackCheck,
     placement: Placement,
     planner: Planner,
     giver: Option<Giver>,
@@ -62,6 +65,7 @@ impl Leader {
             receipts: ReceiptSender::default(),
             levelling: Levelling::default(),
             archiving: Archiving::new(cx.env.now),
+            rollback: RollbackCheck::default(),
             placement: Placement::new(group, &mut cx.env),
             planner: Planner::default(),
             giver: None,
@@ -118,6 +122,10 @@ impl Leader {
         self.archiving.written(file, is_durable);
     }
 
+    pub fn marks_read(&mut self, marks: Option<&[ArchiveMark]>, group: &Group, env: &Env) {
+        self.rollback.read(marks, &mut self.proposals, &group.shard, env);
+    }
+
     pub fn refused_by(&mut self, member: ReplicaId, env: &Env) {
         self.repair.refused_by(member, env);
     }
@@ -126,19 +134,26 @@ impl Leader {
         for request in self.awaiting_credit.extract_if(.., |request| request.deadline <= cx.env.now) {
             cx.env.output.answer(request.caller, Answer::Retry(Unavailable::NotCredited));
         }
+        if group.shard.is_outdated() {
+            return;
+        }
+        self.rollback.tick(group, &mut cx.env);
         self.levelling.tick(&mut self.proposals, &group.shard, cx);
         self.repair.tick(group, cx);
         self.tick_placement(group, cx);
     }
 
     pub fn advance(&mut self, group: &mut Group, cx: &mut Context) {
+        if group.shard.is_outdated() {
+            return self.proposals.propose(group, cx);
+        }
         if let Some(step) = self.advance_handoff(group, cx) {
             self.proposals.push(step.into(), Waiter::Step);
         }
         self.receipts.advance(&mut self.proposals, group, cx);
         cx.env.profiler.charge(Work::Lead);
         if !self.giver.as_ref().is_some_and(|giver| giver.is_about_to_seal(&cx.env)) {
-            self.archiving.advance(&mut self.proposals, group, cx);
+            self.archiving.advance(&mut self.proposals, &self.rollback, group, cx);
         }
         cx.env.profiler.charge(Work::Archive);
         self.proposals.propose(group, cx);

@@ -29,6 +29,10 @@ pub(super) enum Waiter {
     /// `Archiving` counts these two kinds, to limit how many are outstanding.
     Archived,
     Forget,
+    /// The file that waits for this mark may be written.
+    Mark,
+    /// The verdict on a shard that seemed older than its archive.
+    Compare,
     Nobody,
 }
 

@@ -24,6 +24,7 @@ impl Leader {
         let shard = &group.shard;
         // An `Err` is an answer that needs no entry.
         let command = match &request.op {
+            _ if let Some(reason) = self.rollback.objection(group, &cx.env) => Err(Answer::Retry(reason)),
             // Only the cluster's first group is ever short of voters: a replacement is promoted before any leaves.
             _ if group.consensus.roster().voters.len() < cx.env.cluster_config().replicas.into() => {
                 Err(Answer::Retry(Unavailable::TooFewNodes))
@@ -130,7 +131,11 @@ impl Leader {
         let proposal = self.proposals.applied(group.applied.index, cx);
         assert_eq!(proposal.waiters.len(), results.len());
         for (waiter, result) in proposal.waiters.into_iter().zip(results) {
-            self.archiving.applied(&waiter);
+            match waiter {
+                Waiter::Mark => self.archiving.announce(&mut self.rollback, &group.shard, &mut cx.env),
+                Waiter::Compare => self.rollback.compared(),
+                _ => self.archiving.applied(&waiter),
+            }
             if let Waiter::Caller(request) = waiter {
                 if let (Some((transfer, _)), Ok(Applied::Paid { replayed: false, .. })) =
                     (request.op.payment(), &result)
@@ -205,6 +210,7 @@ fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Gro
         (Err(Refusal::MarkForgotten), _) if let Some((refund, id)) = request.refund() => {
             return cx.search(Query::RefundMark { refunder: refund.from, payer: refund.to, id }, request, &group.shard);
         }
+        (Err(Refusal::Outdated), _) => Answer::Retry(Unavailable::Outdated),
         (Err(Refusal::Spoiled { parcel }), _) => Answer::Spoiled { parcel },
         (Err(Refusal::PayeeUnchecked), _) if request.is_unanswered() => Answer::Retry(Unavailable::Unreachable),
         // A seal was applied first, and the payer or the payee has moved to another shard.

@@ -292,6 +292,15 @@ impl Node {
                 leaders.for_each(|leader| leader.file_written(file, result.is_ok()));
                 result.unwrap_or_else(|reason| self.cx.archive.write_failed(reason, &self.cx.env));
             }
+            ArchiveResult::Marks(group, marks) => {
+                if let Some(Replica { leader: Some(leader), group, .. }) = self.replicas.leader_mut(group) {
+                    leader.marks_read(marks.as_deref().ok(), group, &self.cx.env);
+                }
+                // No file can be written until the marks have been read.
+                if let Err(reason) = marks {
+                    self.cx.archive.write_failed(reason, &self.cx.env);
+                }
+            }
             ArchiveResult::Lost(files) => self.cx.archive.lost_files = files,
             ArchiveResult::Read(query, excerpts) => self.cx.archive.read(query, excerpts, &mut self.cx.env),
         }

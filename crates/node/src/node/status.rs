@@ -50,7 +50,7 @@ impl Node {
 
 impl Replica {
     fn status(&self, env: &Env) -> ReplicaStatus {
-        let Group { id, consensus, shard, applied, commands } = &self.group;
+        let Group { id, consensus, shard, applied, commands, .. } = &self.group;
         let giving = shard.giving().map(|giving| (giving.handoff(), leader::stage(giving)));
         let voters = consensus.roster().voters.iter().map(|voter| voter.replica);
         ReplicaStatus {
@@ -62,6 +62,7 @@ impl Replica {
             role: consensus.role(),
             missing: voters.filter(|&voter| consensus.misses(voter, env)).collect(),
             vouched: consensus.is_vouched(),
+            outdated: shard.is_outdated(),
             term: consensus.term(),
             applied: applied.index,
             commands: *commands,

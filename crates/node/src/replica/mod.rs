@@ -8,6 +8,8 @@ pub(crate) mod replay;
 pub(crate) mod set;
 mod snapshot;
 
+use std::time::Duration;
+
 use ledger::{Command, Step};
 use wire::{Birth, Boot, Create, Note, RaftEntry, ReplicaId};
 
@@ -57,7 +59,8 @@ impl Replica {
             vouched: vouched_in == cx.env.identity.boot,
         };
         let consensus = Consensus::new(origin.member.replica, start, &mut cx.env);
-        let mut group = Group { id: origin.group, consensus, shard, applied, commands };
+        let doubted_until = consensus.is_vouched().then_some(Duration::ZERO);
+        let mut group = Group { id: origin.group, consensus, shard, applied, commands, doubted_until };
         caught_up.later_rosters.into_iter().for_each(|roster| group.change_roster(roster, cx));
         let mut replica = Replica {
             origin,
@@ -137,6 +140,7 @@ impl Replica {
         if self.group.shard.is_broken() {
             self.group.stop("an entry contradicts the accounts", &mut cx.env);
         }
+        self.group.review_doubt(&cx.env);
         cx.cut = cx.cut.max(self.group.shard.cut_number());
         self.publish(cx);
     }

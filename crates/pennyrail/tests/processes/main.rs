@@ -15,6 +15,7 @@ mod logs;
 mod narrow_tokens;
 mod nodes;
 mod overload;
+mod rollback;
 mod signals;
 mod sockets;
 mod status;

@@ -66,6 +66,7 @@ impl<T> Calls<T> {
                     | Unavailable::Crowded
                     | Unavailable::TooFast
                     | Unavailable::OutOfMemory
+                    | Unavailable::Outdated
             );
             self.pause(now, if is_lasting { OVERLOAD_BACKOFF } else { BACKOFF }, call);
         }

@@ -58,6 +58,7 @@ impl Gate {
                     ArchiveResult::Checked(_) => ArchiveResult::Checked(cut),
                     ArchiveResult::Written(file, _) => ArchiveResult::Written(file, cut),
                     ArchiveResult::Read(query, _) => ArchiveResult::Read(query, None),
+                    ArchiveResult::Marks(group, _) => ArchiveResult::Marks(group, cut.map(|()| Vec::new())),
                     lost @ ArchiveResult::Lost(_) => lost,
                 }))
             }

@@ -66,6 +66,9 @@ pub fn shards_at_rest(statuses: &[NodeStatus], replicas: u8) -> Result<Vec<Shard
         if voters < replicas.into() {
             return Err(format!("shard {:?} has {voters} of {replicas} voters", marker.prefix));
         }
+        if replica.outdated {
+            return Err(format!("shard {:?} is older than its archive; see `pennyrail status`", marker.prefix));
+        }
         if replica.handoff.is_some() {
             return Err(format!("shard {:?} is in a handoff", marker.prefix));
         }

@@ -82,7 +82,8 @@ struct Store {
     to_loop: InboxSender,
     /// When it last logged a failure, unless it has written a file since.
     last_warning: Mutex<Option<Instant>>,
-    /// From this time a check must also write, since the last write has failed or is overdue. None once one succeeds.
+    /// From this time a check must also write, since the last write or listing has failed or is overdue. None once a write
+    /// succeeds.
     probe_from: Mutex<Option<Instant>>,
     /// The files that a look-up found missing or damaged, each with the read that showed it.
     lost: Mutex<BTreeMap<FileId, Wanted>>,
@@ -196,10 +197,22 @@ impl Store {
                 let check = async { self.archive(cluster)?.verify().await };
                 ArchiveResult::Checked(self.within(CHECK_TIMEOUT, check).await)
             }
-            ArchiveTask::Write { file, contents } => {
+            ArchiveTask::Write { file, contents, mark, redundant } => {
                 self.probe_from().get_or_insert(Instant::now() + CHECK_TIMEOUT);
-                let write = async { self.archive(cluster)?.write(file, contents).await.map(drop) };
+                let write = async {
+                    let archive = self.archive(cluster)?;
+                    archive.put_mark(mark, &redundant).await?;
+                    archive.write(file, contents).await.map(drop)
+                };
                 ArchiveResult::Written(file, self.note_write(self.within(WRITE_TIMEOUT, write).await))
+            }
+            ArchiveTask::ReadMarks(group) => {
+                let marks = async { self.archive(cluster)?.marks().await };
+                let marks = self.within(CHECK_TIMEOUT, marks).await;
+                if marks.is_err() {
+                    *self.probe_from() = Some(Instant::now());
+                }
+                ArchiveResult::Marks(group, marks)
             }
             ArchiveTask::Read { query, parts } => {
                 // The reader limits and times its own requests, so that what it has cached waits for none of them.

@@ -88,7 +88,7 @@ impl World {
         }
         let result = match task {
             ArchiveTask::Check => ArchiveResult::Checked(result),
-            ArchiveTask::Write { file, contents } => {
+            ArchiveTask::Write { file, contents, mark, redundant } => {
                 self.coverage.count(if result.is_ok() { Path::FileWritten } else { Path::FileNotWritten });
                 let stray = contents.rows().find(|row| Day::of(row.record.at) != file.day());
                 assert!(stray.is_none(), "file {file} is of another day than its {stray:?}");
@@ -96,7 +96,15 @@ impl World {
                 if result.is_ok() || self.rng.random() {
                     assert!(self.archive.insert(file, contents).is_none(), "file {file} was written twice");
                 }
+                // The mark is stored first, so it may be there without its file.
+                if self.archive.contains_key(&file) || self.rng.random() {
+                    self.marks.insert(mark);
+                    self.marks.retain(|stored| !redundant.contains(stored));
+                }
                 ArchiveResult::Written(file, result)
+            }
+            ArchiveTask::ReadMarks(group) => {
+                ArchiveResult::Marks(group, result.map(|()| self.marks.iter().copied().collect()))
             }
             ArchiveTask::Read { query, parts } => {
                 self.coverage.count_if(result.is_ok(), Path::FileRead);
@@ -118,7 +126,7 @@ impl World {
 
     fn rows_moved(&self, ArchiveRequest { task, part }: &ArchiveRequest) -> usize {
         match task {
-            ArchiveTask::Check => 0,
+            ArchiveTask::Check | ArchiveTask::ReadMarks(_) => 0,
             ArchiveTask::Write { contents, .. } => contents.rows().count(),
             ArchiveTask::Read { parts, .. } => {
                 self.archive.get(&parts[*part].0).map_or(0, |contents| contents.rows().take(GROUP_ROWS).count())

@@ -52,6 +52,9 @@ impl Invariants {
             if self.seen.insert((node, replica), (group, index)) == Some((group, index)) {
                 continue;
             }
+            if shard.is_outdated() {
+                return Err(Failure::FalselyOutdated(group));
+            }
             let digest = shard.digest();
             if *self.digests.entry((group, index)).or_insert(digest) != digest {
                 return Err(Failure::Diverged { group, index });

@@ -24,7 +24,7 @@ use std::{
 use check::TimedHandoff;
 use client::Session;
 use disk::{Folder, Sizes};
-use ledger::{GroupId, Timestamp};
+use ledger::{ArchiveMark, GroupId, Timestamp};
 use node::{ClientId, Event, Limits};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHasher;
@@ -86,6 +86,7 @@ pub struct World {
     client_ticks: (Vec<Duration>, BTreeSet<(Duration, usize)>),
     network: Network,
     archive: archive::Files,
+    marks: BTreeSet<ArchiveMark>,
     archive_pipe: Pipe,
     /// Of each node, once it is being counted.
     traffic: Option<Vec<Traffic>>,
@@ -121,6 +122,7 @@ impl World {
             seeds: addrs.clone(),
             addrs,
             archive: archive::Files::new(),
+            marks: BTreeSet::new(),
             archive_pipe: Pipe::default(),
             traffic: None,
             look_ups: archive::LookUps::default(),

@@ -1,0 +1,58 @@
+//! Marks, by which a shard can tell that it has been put back to an older state than its archive has seen.
+//!
+//! Every key has a number, which moves with the key in handoffs. Before a file is written, the numbers of its shard's
+//! keys are raised through the log, and a [`ArchiveMark`] that says so is stored in the archive.
+//!
+//! **Invariant:** a mark is stored only after it is committed, and it is committed after every record of its file. So
+//! a state that lacks any record of the archive is behind one of its marks, and a shard's latest state is behind none,
+//! whether or not the file was ever written or named.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Applied, Key, Prefix, Refusal, Shard, Stream};
+
+/// The numbers are kept as this stream's cursor. No shard has this as its lowest key, so it carries no receipts.
+pub(crate) const MARKS: Stream = Stream(Key(u64::MAX));
+
+/// "Every key under this prefix has reached this number."
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ArchiveMark {
+    pub prefix: Prefix,
+    pub number: u64,
+}
+
+impl Shard {
+    /// The mark to commit before its next file. None unless it serves.
+    pub fn next_mark(&self) -> Option<ArchiveMark> {
+        let prefix = self.served()?;
+        Some(ArchiveMark { prefix, number: self.cursors.highest(MARKS, prefix) + 1 })
+    }
+
+    /// Whether it serves all of the mark's keys, and all have reached it.
+    pub fn has_committed(&self, mark: ArchiveMark) -> bool {
+        self.served().is_some_and(|served| served.covers(mark.prefix)) && !self.is_behind(mark)
+    }
+
+    /// Whether any key that it serves has yet to reach the mark. That is true of a replica that merely lags, too.
+    pub fn is_behind(&self, mark: ArchiveMark) -> bool {
+        let shared = self.served().and_then(|served| served.intersection(mark.prefix));
+        shared.is_some_and(|shared| self.cursors.lowest(MARKS, shared) < mark.number)
+    }
+
+    /// Whether its log has been shown to lack what the archive holds. It then refuses every command, for ever.
+    pub fn is_outdated(&self) -> bool {
+        self.is_outdated
+    }
+
+    pub(crate) fn mark(&mut self, mark: ArchiveMark) -> Result<Applied, Refusal> {
+        self.served().filter(|served| served.covers(mark.prefix)).ok_or(Refusal::NotOwner)?;
+        self.cursors.raise(MARKS, mark.prefix, mark.number);
+        Ok(Applied::Done)
+    }
+
+    /// The mark was read from the archive before this command was proposed, so a sound log has it earlier.
+    pub(crate) fn compare(&mut self, mark: ArchiveMark) -> Result<Applied, Refusal> {
+        self.is_outdated = self.is_behind(mark);
+        Ok(Applied::Done)
+    }
+}

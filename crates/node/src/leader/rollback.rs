@@ -1,0 +1,103 @@
+//! Notices that a shard has been rolled back: that all of its replicas have started on old copies of their folders,
+//! which vouch for each other. Only the archive still knows better, by its [`ArchiveMark`]s.
+//!
+//! **Invariant:** a leader writes no file until it has compared its shard with the archive's marks, so an outdated
+//! shard never catches up with them. The verdict is given by a log entry, so a deposed leader, which may rightly be
+//! behind, condemns nothing.
+//!
+//! A shard must serve without its archive. So requests wait for the comparison only after an unvouched start, and
+//! only until the archive has failed, or for as long as the group is [doubted](Group::is_doubted).
+
+use std::time::Duration;
+
+use ledger::{ArchiveMark, Command, Marker, Shard};
+use wire::Unavailable;
+
+use super::proposals::{Proposals, Waiter};
+use crate::{ArchiveTask, env::Env, group::Group};
+
+/// The pause before the marks are read again, when they could not be.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct RollbackCheck {
+    state: State,
+    /// Whether this leader's first read of the marks has ended, in any way.
+    has_heard: bool,
+}
+
+enum State {
+    /// The marks are to be read at this time.
+    Due(Duration),
+    /// They are being read, for the keys of this marker.
+    Reading(Marker),
+    /// The shard is behind one, and a `Compare` is on its way through the log.
+    Suspect,
+    /// The shard was behind none while it had this marker. The archive may still hold these marks of its keys.
+    Passed(Marker, Vec<ArchiveMark>),
+}
+
+impl Default for State {
+    fn default() -> State {
+        State::Due(Duration::ZERO)
+    }
+}
+
+impl RollbackCheck {
+    /// Reads the marks when a leader begins, and again whenever keys may have come to it from another shard.
+    pub fn tick(&mut self, group: &Group, env: &mut Env) {
+        let Some(marker) = group.shard.served().and(group.shard.marker()) else { return };
+        let is_due = match self.state {
+            State::Due(at) => env.now >= at,
+            State::Passed(passed, _) => passed != marker,
+            State::Reading(_) | State::Suspect => false,
+        };
+        if is_due {
+            env.use_archive(ArchiveTask::ReadMarks(group.id));
+            self.state = State::Reading(marker);
+        }
+    }
+
+    /// `marks` is None if they could not be read.
+    pub fn read(&mut self, marks: Option<&[ArchiveMark]>, proposals: &mut Proposals, shard: &Shard, env: &Env) {
+        let State::Reading(marker) = self.state else { return };
+        self.has_heard = true;
+        self.state = match marks {
+            None => State::Due(env.now + RETRY_INTERVAL),
+            Some(marks) if let Some(&ahead) = marks.iter().find(|&&mark| shard.is_behind(mark)) => {
+                proposals.push(Command::Compare(ahead), Waiter::Compare);
+                State::Suspect
+            }
+            Some(marks) => {
+                State::Passed(marker, marks.iter().copied().filter(|mark| marker.prefix.covers(mark.prefix)).collect())
+            }
+        };
+    }
+
+    /// The `Compare` has been applied. Unless the shard is now outdated, the keys in question have left it.
+    pub fn compared(&mut self) {
+        self.state = State::default();
+    }
+
+    /// Why the shard must take no request now.
+    pub fn objection(&self, group: &Group, env: &Env) -> Option<Unavailable> {
+        if group.shard.is_outdated() {
+            return Some(Unavailable::Outdated);
+        }
+        let is_waiting = !self.has_heard && group.shard.served().is_some() && group.is_doubted(env);
+        (is_waiting || matches!(self.state, State::Suspect)).then_some(Unavailable::NoOwner)
+    }
+
+    pub fn has_passed(&self, shard: &Shard) -> bool {
+        matches!(self.state, State::Passed(marker, _) if shard.marker() == Some(marker))
+    }
+
+    /// Notes a mark that is about to be stored, and returns the earlier ones that it makes redundant.
+    pub fn supersede(&mut self, mark: ArchiveMark) -> Vec<ArchiveMark> {
+        let State::Passed(_, stored) = &mut self.state else { return Vec::new() };
+        let redundant =
+            stored.extract_if(.., |old| mark.prefix.covers(old.prefix) && old.number < mark.number).collect();
+        stored.push(mark);
+        redundant
+    }
+}

@@ -1,0 +1,90 @@
+//! Every node's folder put back from an old copy, beside today's archive.
+
+use std::{fs, path::PathBuf, process::Command, time::Duration};
+
+use wire::NodeStatus;
+
+use crate::harness::{Bench, eventually};
+
+/// Leaves the nodes stopped, on folders that have 5 of the 10 payments that the archive has.
+fn rolled_back() -> Bench {
+    let mut bench = Bench::start(3);
+    bench.pay(5);
+    for node in &mut bench.cluster.nodes {
+        node.kill();
+        node.command.extend(["--retry-window".into(), "60ms".into()]);
+        assert!(
+            Command::new("cp")
+                .arg("-a")
+                .arg(&node.data)
+                .arg(node.data.with_extension("old"))
+                .status()
+                .unwrap()
+                .success()
+        );
+    }
+    start(&mut bench);
+    bench.pay(5);
+    wait_until_archived(&bench);
+    for node in &mut bench.cluster.nodes {
+        node.lose_power().unwrap();
+        fs::rename(&node.data, node.data.with_extension("latest")).unwrap();
+        fs::rename(node.data.with_extension("old"), &node.data).unwrap();
+    }
+    bench
+}
+
+fn start(bench: &mut Bench) {
+    bench.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+    // A client that has seen later terms would not follow the old folders' redirects.
+    bench.client = bench.client_with(&bench.cluster.admin);
+}
+
+pub fn wait_until_archived(bench: &Bench) {
+    let is_archived = |status: &NodeStatus| status.replicas.iter().all(|replica| replica.unarchived == 0);
+    eventually(|| Some(bench.cluster.statuses()).filter(|all| all.len() == 3 && all.iter().all(is_archived)));
+}
+
+fn history(bench: &Bench) -> Vec<PathBuf> {
+    let list = |folder: PathBuf| fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let files = list(bench.dir.path().join("archive/history")).flat_map(list);
+    let mut files = Vec::from_iter(files.filter(|file| file.extension().is_some_and(|it| it == "parquet")));
+    files.sort();
+    files
+}
+
+fn assert_refuses(bench: &Bench) {
+    eventually(|| String::from_utf8(bench.run(["status"]).stdout).ok().filter(|said| said.contains("old copies")));
+    assert!(bench.pay_within(1, Duration::from_secs(1))[0].is_err());
+}
+
+#[test]
+fn old_folders_answer_nothing_and_the_latest_ones_serve_again() {
+    let mut bench = rolled_back();
+    start(&mut bench);
+    let outcome = bench.pay_within(1, Duration::from_secs(3)).remove(0);
+    assert!(outcome.is_err(), "a second entry under a used sequence number: {outcome:?}");
+    assert_refuses(&bench);
+
+    for node in &mut bench.cluster.nodes {
+        node.lose_power().unwrap();
+        node.wipe().unwrap();
+        fs::rename(node.data.with_extension("latest"), &node.data).unwrap();
+    }
+    start(&mut bench);
+    assert_eq!(bench.balance(), 10);
+}
+
+#[test]
+fn old_folders_that_start_without_the_archive_stop_once_it_is_back_and_add_nothing_to_it() {
+    let mut bench = rolled_back();
+    let (before, owner) = (history(&bench), bench.dir.path().join("archive/cluster"));
+    fs::rename(&owner, owner.with_extension("away")).unwrap();
+    start(&mut bench);
+    // More entries than were lost, so that neither the log's length nor a sequence number gives the shard away.
+    (0..20).for_each(|_| bench.pay(1));
+
+    fs::rename(owner.with_extension("away"), &owner).unwrap();
+    assert_refuses(&bench);
+    assert_eq!(history(&bench), before);
+}
