@@ -737,7 +737,12 @@ These have not yet been checked by somebody else.
 | change | why |
 | --- | --- |
 | Every seed's load has callers that freeze and thaw accounts, in `seeded/freezers.rs`. They draw from a generator of their own, but their calls shift the timing of every seed, those in `failed-seeds.txt` included. | The seeds must race freezing against handoffs and retries. No limit, fault or range of seeds has changed. |
-| The end of a run thaws every account before it checks that all can pay. | A frozen account rightly cannot. |
+| Likewise it has callers that open, capture and release holds, in `seeded/riders.rs`. | The same. |
+| The end of a run thaws every account, releases long holds and waits for short ones to expire, before it checks that all can pay. | A frozen account rightly cannot, nor one whose money is all held. The wait is a new check: a hold that never expires fails the run. |
+| The timed seeds hold freezes, holds and releases to the same limits as payments. | Stricter. |
+| The checker's rule "it had enough for a transfer that was rejected" names `InsufficientFunds`, where it took any rejection that showed a balance. | That was the only such rejection. The new `FundsHeld` has a rule of its own. |
+| The planted overdraft edits `holds.rs`. | The check of funds has moved there. The bug is the same. |
+| The table of what each scope allows has four more requests and two more tokens. The tests' HTTP clients take a 204, which has no body. | Stricter. |
 | `Applied::Opened` no longer holds the account, so two tests of `ledger` read it from the shard. | Only tests used it, and the larger `Account` would have made every payment's result larger. They assert the same values. |
 | The pinned digest of a shard has changed, and the version of the disk with it. | A copy has a new kind of change, which renumbers the others. |
 ## Seeds draw `direct_nodes`

@@ -49,6 +49,7 @@ export interface components {
          *     | `forbidden` | 403 | The token does not allow this. |
          *     | `account_not_found` | 404 | There is no such account. |
          *     | `transfer_not_found` | 404 | The key has no outcome so far. An attempt may still be on its way. |
+         *     | `hold_not_found` | 404 | The key has opened no hold so far. An attempt may still be on its way. |
          *     | `token_not_found` | 404 | There is no such token. |
          *     | `node_not_found` | 404 | There is no such node. |
          *     | `not_found` | 404 | There is no such path. |
@@ -58,13 +59,15 @@ export interface components {
          *     | `id_in_future` | 409 | The key is dated ahead of the cluster's clocks. |
          *     | `version_mismatch` | 409 | The account has been frozen or thawed since that version. |
          *     | `body_too_large` | 413 | The body is over the limit. |
-         *     | `insufficient_funds` | 422 | The payer has too little money. |
+         *     | `insufficient_funds` | 422 | The payer has too little money that is not held. |
          *     | `unknown_account` | 422 | The payer or a payee does not exist. |
          *     | `currency_mismatch` | 422 | The accounts hold different currencies. |
          *     | `account_frozen` | 422 | The payer is frozen. |
          *     | `unknown_payment` | 422 | The refund names no payment from its payee to its payer. |
          *     | `refund_exceeds_payment` | 422 | The refund is for more than its payment's amount. |
          *     | `already_refunded` | 422 | The payment has been refunded under another key. |
+         *     | `hold_not_open` | 422 | The hold was never opened, or has been captured or released, or has expired. |
+         *     | `too_many_holds` | 422 | The account has as many open holds as it may. |
          *     | `idempotency_conflict` | 422 | The key was used with other contents, and may have paid with those. |
          *     | `unknown_currency` | 422 | There is no such currency. |
          *     | `over_limit` | 429 | The token is over its rate, or has too many connections. |
@@ -73,7 +76,7 @@ export interface components {
          *     | `out_of_memory` | 507 | A node has no memory for another account. |
          * @enum {string}
          */
-        Code: "invalid_request" | "invalid_batch" | "unauthorized" | "forbidden" | "account_not_found" | "transfer_not_found" | "token_not_found" | "node_not_found" | "not_found" | "method_not_allowed" | "body_incomplete" | "conflict" | "id_in_future" | "version_mismatch" | "body_too_large" | "insufficient_funds" | "unknown_account" | "currency_mismatch" | "account_frozen" | "unknown_payment" | "refund_exceeds_payment" | "already_refunded" | "idempotency_conflict" | "unknown_currency" | "over_limit" | "outcome_unknown" | "unavailable" | "out_of_memory";
+        Code: "invalid_request" | "invalid_batch" | "unauthorized" | "forbidden" | "account_not_found" | "transfer_not_found" | "hold_not_found" | "token_not_found" | "node_not_found" | "not_found" | "method_not_allowed" | "body_incomplete" | "conflict" | "id_in_future" | "version_mismatch" | "body_too_large" | "insufficient_funds" | "unknown_account" | "currency_mismatch" | "account_frozen" | "unknown_payment" | "refund_exceeds_payment" | "already_refunded" | "hold_not_open" | "too_many_holds" | "idempotency_conflict" | "unknown_currency" | "over_limit" | "outcome_unknown" | "unavailable" | "out_of_memory";
         Currency: {
             code: string;
             /** @description The account in which the supply starts. A top-up is a transfer from it. */
@@ -104,11 +107,25 @@ export interface components {
             amount: number;
             to: string;
         };
+        /** @description A hold that has been opened. A retry is told the same, even once the hold has been closed. */
+        Hold: {
+            account: string;
+            amount: number;
+            /** @description By the cluster's clocks, in RFC 3339. It is closed soon after. */
+            expires_at: string;
+            /** @description The idempotency key, by which it is captured or released. */
+            id: string;
+        };
         /**
          * @description A UUIDv7: new for each payment, and the same for its retries. It belongs to the paying account.
          * @example 019b76da-a800-7c3e-9d41-5be0a6f2c917
          */
         IdempotencyKey: string;
+        /**
+         * @description In seconds.
+         * @example 7200
+         */
+        Lifetime: number;
         Limit: number | string;
         NewAccount: {
             currency: components["schemas"]["CurrencyCode"];
@@ -120,6 +137,11 @@ export interface components {
         NewFee: {
             amount: components["schemas"]["Amount"];
             to: components["schemas"]["AccountId"];
+        };
+        NewHold: {
+            account: components["schemas"]["AccountId"];
+            amount: components["schemas"]["Amount"];
+            expires_in_s: components["schemas"]["Lifetime"];
         };
         NewToken: {
             /**
@@ -154,19 +176,20 @@ export interface components {
             /** @description Further payees. The payer is debited for `amount` and every fee, or for nothing. */
             fees?: components["schemas"]["NewFee"][] | null;
             from: components["schemas"]["Payer"];
+            hold?: null | components["schemas"]["IdempotencyKey"];
             reference?: null | components["schemas"]["Reference"];
             refund_of?: null | components["schemas"]["IdempotencyKey"];
             to: components["schemas"]["AccountId"];
             wait?: null | components["schemas"]["Wait"];
         };
         /**
-         * @description What became of a key.
+         * @description What became of a key. `held`: it opened a hold, which may have been closed since.
          * @enum {string}
          */
-        PastStatus: "committed" | "settled" | "rejected";
+        PastStatus: "committed" | "settled" | "rejected" | "held";
         PastTransfer: components["schemas"]["Terms"] & {
             amount: number;
-            /** @description The payer's balance and sequence number just after the debit, unless it was rejected. */
+            /** @description The payer's balance and sequence number just after the debit, if there was one. */
             balance?: number | null;
             code?: null | components["schemas"]["RejectionCode"];
             from: string;
@@ -183,7 +206,7 @@ export interface components {
         Payer: string;
         /** @description An RFC 9457 problem. */
         Problem: {
-            /** @description With `insufficient_funds`, if the token has `read`: the payer's balance when the transfer was rejected. */
+            /** @description With `insufficient_funds`, if the token has `read`: the payer's balance at the rejection, with what was held. */
             balance?: number;
             code: components["schemas"]["Code"];
             /** @description For people: what is wrong, and what to do. */
@@ -205,7 +228,7 @@ export interface components {
          * @description The codes after which a key has not moved money, and never will.
          * @enum {string}
          */
-        RejectionCode: "insufficient_funds" | "unknown_account" | "currency_mismatch" | "account_frozen" | "unknown_payment" | "refund_exceeds_payment" | "already_refunded";
+        RejectionCode: "insufficient_funds" | "unknown_account" | "currency_mismatch" | "account_frozen" | "unknown_payment" | "refund_exceeds_payment" | "already_refunded" | "hold_not_open" | "too_many_holds";
         /**
          * @description `read` is any balance, statement, audit or status. `open` is opening wallets, `pay` is paying from them, and
          *     `reserve` is paying from a reserve or a cashier. `freeze` is freezing and thawing accounts. `admin` is everything.
@@ -220,8 +243,12 @@ export interface components {
         };
         /** @description A transfer's optional parts. Those that it does not have are left out. */
         Terms: {
+            /** @description If the key is a hold's own: the lifetime that was asked for. */
+            expires_in_s?: number;
             /** @description The payer was also debited for these. A payee's entry does not show them. */
             fees?: components["schemas"]["Fee"][];
+            /** @description The key of the hold that it captures. A payee's entry does not show it. */
+            hold?: string;
             reference?: string;
             /** @description The key of the payment that this refunds. */
             refund_of?: string;
@@ -286,11 +313,14 @@ export type Currency = components['schemas']['Currency'];
 export type CurrencyCode = components['schemas']['CurrencyCode'];
 export type Entry = components['schemas']['Entry'];
 export type Fee = components['schemas']['Fee'];
+export type Hold = components['schemas']['Hold'];
 export type IdempotencyKey = components['schemas']['IdempotencyKey'];
+export type Lifetime = components['schemas']['Lifetime'];
 export type Limit = components['schemas']['Limit'];
 export type NewAccount = components['schemas']['NewAccount'];
 export type NewCurrency = components['schemas']['NewCurrency'];
 export type NewFee = components['schemas']['NewFee'];
+export type NewHold = components['schemas']['NewHold'];
 export type NewToken = components['schemas']['NewToken'];
 export type NewTransfer = components['schemas']['NewTransfer'];
 export type PastStatus = components['schemas']['PastStatus'];

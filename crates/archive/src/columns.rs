@@ -9,8 +9,8 @@ use std::{
 
 use bytes::Bytes;
 use ledger::{
-    AccountId, Currency, Entry, Fact, FileId, Key, ReceiptId, Record, Rejection, Row, Rows, Stream, Terms, Timestamp,
-    Transfer, TransferId,
+    AccountId, Currency, Entry, Fact, FileId, HoldTerm, Key, ReceiptId, Record, Rejection, Row, Rows, Stream, Terms,
+    Timestamp, Transfer, TransferId,
 };
 use parquet::{
     basic::{Compression, Encoding, ZstdLevel},
@@ -56,6 +56,8 @@ const MESSAGE: &str = "message history {
     optional binary reference (STRING);
     optional binary fees (STRING);
     optional fixed_len_byte_array(16) refund_of (UUID);
+    optional fixed_len_byte_array(16) hold (UUID);
+    optional int64 hold_seconds;
 }";
 
 /// The places in the schema of the columns that are not simply taken in turn.
@@ -63,7 +65,7 @@ const ACCOUNT: usize = 0;
 const SEQUENCE: usize = 2;
 const TRANSFER: usize = 6;
 const COUNTERPARTY: usize = 7;
-const COLUMNS: usize = 15;
+const COLUMNS: usize = 17;
 
 /// What it takes to decode a row group without Parquet's footer.
 #[derive(Serialize, Deserialize)]
@@ -110,13 +112,19 @@ fn kind(fact: Fact) -> &'static str {
         Fact::Rejected(Rejection::IdempotencyConflict) => "idempotency_conflict",
         Fact::Rejected(Rejection::InsufficientFundsConcealed) => unreachable!("a concealed rejection was stored"),
         Fact::Rejected(Rejection::AccountFrozen) => "account_frozen",
+        Fact::Rejected(Rejection::FundsHeld { .. }) => "funds_held",
+        Fact::Rejected(Rejection::HoldNotOpen) => "hold_not_open",
+        Fact::Rejected(Rejection::TooManyHolds) => "too_many_holds",
+        Fact::Held => "hold",
     }
 }
 
 /// The sequence number and the balance that the record shows.
 pub fn state(record: &Record) -> Option<(u64, u64)> {
     match record.fact {
-        Fact::Rejected(Rejection::InsufficientFunds { sequence, balance }) => Some((sequence, balance)),
+        Fact::Rejected(
+            Rejection::InsufficientFunds { sequence, balance } | Rejection::FundsHeld { sequence, balance },
+        ) => Some((sequence, balance)),
         _ => record.entry().map(|entry| (entry.sequence, entry.balance)),
     }
 }
@@ -155,7 +163,9 @@ fn write_columns(group: &mut Group, zstd: &mut Compressor, rows: &[&Row]) -> Res
     let terms = || records().map(|it| it.terms.as_deref());
     write_column::<ByteArrayType>(group, terms().map(|it| Some(it?.reference.as_ref()?.as_str().into())))?;
     write_column::<ByteArrayType>(group, terms().map(|it| Some(fees::encode(&it?.fees)?.into())))?;
-    write_column::<FixedLenByteArrayType>(group, terms().map(|it| Some(id_cell(it?.refund_of?))))
+    write_column::<FixedLenByteArrayType>(group, terms().map(|it| Some(id_cell(it?.refund_of?))))?;
+    write_column::<FixedLenByteArrayType>(group, terms().map(|it| Some(id_cell(it?.captures_hold()?))))?;
+    write_numbers(group, terms().map(|it| Some(it?.opens_hold()?.seconds())))
 }
 
 fn id_cell(id: TransferId) -> FixedLenByteArray {
@@ -298,6 +308,7 @@ fn decode(mut reader: Reader) -> Result<Vec<Row>> {
     let (streams, numbers, files) = (reader.numbers()?, reader.numbers()?, reader.numbers()?);
     let (references, fee_lists) = (reader.column::<ByteArrayType>()?, reader.column::<ByteArrayType>()?);
     let refunds = reader.column::<FixedLenByteArrayType>()?;
+    let (holds, lifetimes) = (reader.column::<FixedLenByteArrayType>()?, reader.numbers()?);
 
     let row = |at: usize| {
         let (sequence, balance) = (sequences[at], balances[at]);
@@ -321,6 +332,10 @@ fn decode(mut reader: Reader) -> Result<Vec<Row>> {
             b"already_refunded" => Fact::Rejected(Rejection::AlreadyRefunded),
             b"idempotency_conflict" => Fact::Rejected(Rejection::IdempotencyConflict),
             b"account_frozen" => Fact::Rejected(Rejection::AccountFrozen),
+            b"funds_held" => Fact::Rejected(Rejection::FundsHeld { sequence: sequence?, balance: balance? }),
+            b"hold_not_open" => Fact::Rejected(Rejection::HoldNotOpen),
+            b"too_many_holds" => Fact::Rejected(Rejection::TooManyHolds),
+            b"hold" => Fact::Held,
             _ => return None,
         };
         let (account, other, amount) = (accounts[at].into(), counterparties[at].into(), amounts[at]?);
@@ -329,6 +344,10 @@ fn decode(mut reader: Reader) -> Result<Vec<Row>> {
             reference: parsed(&references[at], |text| text.parse().ok())?,
             fees: parsed(&fee_lists[at], fees::decode)?.unwrap_or_default(),
             refund_of: refunds[at].as_ref().map(id_in),
+            hold: match lifetimes[at] {
+                Some(seconds) => Some(HoldTerm::Open(seconds.try_into().ok()?)),
+                None => holds[at].as_ref().map(id_in).map(HoldTerm::Capture),
+            },
         };
         // The column has all that the payer paid, so that an account's entries add up to its balance.
         let amount =

@@ -17,7 +17,7 @@ use crate::{
     filter::Ids,
 };
 
-const VERSION: u8 = 6;
+const VERSION: u8 = 7;
 
 /// Parquet's footer ends with its length and "PAR1".
 const TRAILER_BYTES: usize = 8;

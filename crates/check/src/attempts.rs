@@ -72,7 +72,8 @@ pub fn judge<'a>(
 
     let conflicts = attempts.clone().filter(|attempt| outcome(attempt) == Some(CONFLICT));
     let decided = attempts.clone().filter(|attempt| outcome(attempt).is_some_and(|outcome| outcome != CONFLICT));
-    let is_commit = |attempt: &&Payment| matches!(outcome(attempt), Some(Outcome::Committed { .. }));
+    let is_commit =
+        |attempt: &&Payment| matches!(outcome(attempt), Some(Outcome::Committed { .. } | Outcome::Held { .. }));
     let winner = decided.clone().find(is_commit).or_else(|| decided.clone().next());
 
     let first_fate = fates.len();

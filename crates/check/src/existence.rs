@@ -17,6 +17,11 @@ fn says_exists(mention: Mention) -> Option<bool> {
             | (Mention::Payer(_), Outcome::Rejected(Rejection::InsufficientFunds { .. } | Rejection::AccountFrozen)) => {
                 Some(true)
             }
+            (
+                Mention::Payer(_),
+                Outcome::Held { .. }
+                | Outcome::Rejected(Rejection::FundsHeld { .. } | Rejection::HoldNotOpen | Rejection::TooManyHolds),
+            ) => Some(true),
             (Mention::Payer(_), Outcome::Rejected(Rejection::UnknownPayer))
             | (Mention::Payee(_), Outcome::Rejected(Rejection::UnknownPayee)) => Some(false),
             _ => None,
@@ -24,6 +29,7 @@ fn says_exists(mention: Mention) -> Option<bool> {
         Mention::FeePayee(fate, _) => matches!(fate.outcome()?, Outcome::Committed { .. }).then_some(true),
         Mention::Read(read) | Mention::Statement(read) => read.answer.map(|(_, found)| found.is_some()),
         Mention::Freeze(freeze) => freeze.answer.map(|(_, found)| found.is_some()),
+        Mention::Release(release) => release.answer.and_then(|(_, was_open)| was_open.then_some(true)),
         Mention::Open(open) => open.answer.and_then(|(_, opened)| opened.then_some(true)),
         Mention::Final(_) => Some(true),
     }
@@ -75,7 +81,7 @@ pub fn judge_currencies(mention: Mention, currency_of: impl Fn(AccountId) -> Opt
     let (promise, what, alike) = match fate.outcome()? {
         Outcome::Committed { .. } => (Promise::Conserved, "money moved between currencies", true),
         Outcome::Rejected(Rejection::CurrencyMismatch) => (Promise::JustRejection, "the currencies match", false),
-        Outcome::Rejected(_) => return None,
+        Outcome::Rejected(_) | Outcome::Held { .. } => return None,
     };
     // A payee that never existed has no currency, and so cannot be the one that differs.
     let payers = currency_of(fate.payment.transfer.from)?;

@@ -2,13 +2,13 @@
 //!
 //! An account's versions are numbered, so their order is given. Each must have been made by one request that named the
 //! version before it. Each payment must fit a version that is no older than any seen before it, and no newer than any
-//! seen after it.
+//! seen after it. A capture for no more than its hold is exempt.
 
 use std::time::Duration;
 
 use ledger::{Account, Outcome, Rejection, SetFrozen};
 
-use crate::{Promise, Violation, mention::Mention, moment::Moment};
+use crate::{Promise, Violation, holds, mention::Mention, moment::Moment};
 
 /// The account had this version at this moment.
 struct Sighting<'a> {
@@ -38,21 +38,22 @@ pub fn judge<'a>(
     if !mentions.clone().any(plays_a_part) {
         return Ok(());
     }
-    let moments = mentions.map(|mention| Moment::of(mention, clock_error));
+    let moments = mentions.clone().map(|mention| Moment::of(mention, clock_error));
     let requests =
         moments.clone().filter_map(|at| if let Mention::Freeze(it) = at.by { Some((at, it.change)) } else { None });
     let sightings = moments.clone().filter_map(Sighting::of).collect();
     let versions = Versions { opening, sightings, requests: requests.collect() };
     versions.check_changes()?;
     versions.check_sightings()?;
-    moments.clone().try_for_each(|moment| versions.check_payment(moment))
+    let mut payments = moments.filter(|moment| !holds::is_within_its_hold(moment.by, mentions.clone()));
+    payments.try_for_each(|moment| versions.check_payment(moment))
 }
 
 /// Whether this outcome of a payment needs its payer to have been frozen, or not to have been, if it needs either.
 fn needs_frozen(mention: Mention) -> Option<bool> {
     let Mention::Payer(fate) = mention else { return None };
     match fate.outcome()? {
-        Outcome::Committed { .. } => Some(false),
+        Outcome::Committed { .. } | Outcome::Held { .. } => Some(false),
         Outcome::Rejected(Rejection::AccountFrozen) => Some(true),
         Outcome::Rejected(_) => None,
     }

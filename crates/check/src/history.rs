@@ -2,7 +2,7 @@
 
 use std::{fmt, time::Duration};
 
-use ledger::{Account, AccountId, Currency, Outcome, SetFrozen, Terms, Transfer};
+use ledger::{Account, AccountId, Currency, Outcome, SetFrozen, Terms, Transfer, TransferId};
 use serde::{Deserialize, Serialize};
 
 /// Microseconds since a moment that every client of the run agrees on.
@@ -47,6 +47,8 @@ pub struct History {
     /// First pages of statements, which are reads of only the balance and the sequence number.
     pub statements: Vec<Read>,
     pub freezes: Vec<Freeze>,
+    /// Of holds. A hold is opened, and captured, by one of the `payments`.
+    pub releases: Vec<Release>,
     /// One for each currency of each audit that was answered.
     pub audits: Vec<Audit>,
     /// A read of every account that exists and was touched, made once every receipt should have arrived.
@@ -61,6 +63,7 @@ impl History {
         self.opens.append(&mut other.opens);
         self.statements.append(&mut other.statements);
         self.freezes.append(&mut other.freezes);
+        self.releases.append(&mut other.releases);
         self.audits.append(&mut other.audits);
         self.finals.append(&mut other.finals);
     }
@@ -143,6 +146,15 @@ pub struct Open {
     pub currency: Currency,
     pub start: Time,
     /// When, and whether the account then existed with this currency.
+    pub answer: Option<(Time, bool)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Release {
+    pub account: AccountId,
+    pub id: TransferId,
+    pub start: Time,
+    /// When, and whether the attempt that was answered found the hold open. An earlier one may have closed it.
     pub answer: Option<(Time, bool)>,
 }
 

@@ -5,6 +5,7 @@ mod attempts;
 mod existence;
 mod freezes;
 mod history;
+mod holds;
 mod matching;
 mod mention;
 mod moment;
@@ -23,7 +24,7 @@ use ledger::AccountId;
 
 use crate::{attempts::Fate, mention::Mention, progress::Ranges, timeline::Timeline, totals::Gains};
 pub use crate::{
-    history::{Audit, Freeze, History, Open, Paid, Payment, Read, Settlement, Time},
+    history::{Audit, Freeze, History, Open, Paid, Payment, Read, Release, Settlement, Time},
     run::{Outage, Run, TimedHandoff},
     slice::Slice,
     verdict::{Promise, Transfers, Verdict, Violation},
@@ -56,7 +57,9 @@ pub fn check_in_slices<H: Borrow<History>, E>(
         let reads = history.reads.iter().filter(|it| it.answer.is_none() && slice.has_account(it.account));
         let opens = history.opens.iter().filter(|it| it.answer.is_none() && slice.has_account(it.account));
         let freezes = history.freezes.iter().filter(|it| it.answer.is_none() && slice.has_account(it.change.account));
-        for mention in reads.map(Mention::Read).chain(opens.map(Mention::Open)).chain(freezes.map(Mention::Freeze)) {
+        let releases = history.releases.iter().filter(|it| it.answer.is_none() && slice.has_account(it.account));
+        let changes = freezes.map(Mention::Freeze).chain(releases.map(Mention::Release));
+        for mention in reads.map(Mention::Read).chain(opens.map(Mention::Open)).chain(changes) {
             verdict.report(Violation::new(Promise::Answered, "a request was left unanswered".into(), [mention]));
         }
     }
@@ -94,9 +97,17 @@ fn judge_accounts(history: &History, fates: &[Fate], slice: Slice, run: &Run, ve
     let opens = history.opens.iter().map(|open| (open.account, Mention::Open(open)));
     let statements = history.statements.iter().map(|read| (read.account, Mention::Statement(read)));
     let freezes = history.freezes.iter().map(|freeze| (freeze.change.account, Mention::Freeze(freeze)));
+    let releases = history.releases.iter().map(|release| (release.account, Mention::Release(release)));
     let finals = history.finals.iter().map(|account| (account.id, Mention::Final(account)));
-    let mentions =
-        payers.chain(payees).chain(fee_payees).chain(reads).chain(statements).chain(freezes).chain(opens).chain(finals);
+    let mentions = payers
+        .chain(payees)
+        .chain(fee_payees)
+        .chain(reads)
+        .chain(statements)
+        .chain(freezes)
+        .chain(releases)
+        .chain(opens)
+        .chain(finals);
     let mut mentions: Vec<_> = mentions.filter(|(id, _)| slice.has_account(*id)).collect();
     spread::sort_by_key(&mut mentions, |(id, _)| *id);
 
@@ -119,9 +130,11 @@ fn judge_accounts(history: &History, fates: &[Fate], slice: Slice, run: &Run, ve
         match existence::judge(id, (run.opening)(id), mentions.clone(), run.clock_error) {
             Ok(Some((opening, last))) => {
                 gains.add(opening, last);
-                if let Err(violation) = freezes::judge(opening, mentions.clone(), run.clock_error) {
-                    verdict.report(violation);
-                }
+                let restrictions = [
+                    freezes::judge(opening, mentions.clone(), run.clock_error),
+                    holds::judge(id, mentions.clone(), run),
+                ];
+                restrictions.into_iter().filter_map(Result::err).for_each(|violation| verdict.report(violation));
                 Timeline::new(opening, mentions, run.clock_error).judge(verdict);
             }
             Ok(None) => {}

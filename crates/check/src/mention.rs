@@ -4,7 +4,7 @@ use std::fmt;
 
 use ledger::Account;
 
-use crate::{Freeze, Open, Read, Time, attempts::Fate};
+use crate::{Freeze, Open, Read, Release, Time, attempts::Fate};
 
 #[derive(Clone, Copy)]
 pub enum Mention<'a> {
@@ -15,6 +15,7 @@ pub enum Mention<'a> {
     Read(&'a Read),
     Statement(&'a Read),
     Freeze(&'a Freeze),
+    Release(&'a Release),
     Open(&'a Open),
     Final(&'a Account),
 }
@@ -30,6 +31,7 @@ impl Mention<'_> {
                 (read.start, read.answer.map_or(Time::NEVER, |(at, _)| at))
             }
             Mention::Freeze(freeze) => (freeze.start, freeze.answer.map_or(Time::NEVER, |(at, _)| at)),
+            Mention::Release(release) => (release.start, release.answer.map_or(Time::NEVER, |(at, _)| at)),
             Mention::Open(open) => (open.start, open.answer.map_or(Time::NEVER, |(at, _)| at)),
             Mention::Final(_) => (Time::NEVER, Time::NEVER),
         }
@@ -52,6 +54,7 @@ impl fmt::Debug for Mention<'_> {
             Mention::Payer(fate) | Mention::Payee(fate) | Mention::FeePayee(fate, _) => fate.payment.fmt(f),
             Mention::Read(read) | Mention::Statement(read) => read.fmt(f),
             Mention::Freeze(freeze) => freeze.fmt(f),
+            Mention::Release(release) => release.fmt(f),
             Mention::Open(open) => open.fmt(f),
             Mention::Final(account) => write!(f, "in the end, {account:?}"),
         }

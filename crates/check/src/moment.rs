@@ -24,9 +24,9 @@ impl<'a> Moment<'a> {
         let rank = match by {
             Mention::Payer(fate) => match fate.outcome() {
                 Some(Outcome::Committed { sequence, .. }) => Some(sequence.saturating_mul(2).saturating_sub(1)),
-                Some(Outcome::Rejected(Rejection::InsufficientFunds { sequence, .. })) => {
-                    Some(sequence.saturating_mul(2))
-                }
+                Some(Outcome::Rejected(
+                    Rejection::InsufficientFunds { sequence, .. } | Rejection::FundsHeld { sequence, .. },
+                )) => Some(sequence.saturating_mul(2)),
                 _ => None,
             },
             _ => by.found().map(|account| account.sequence.saturating_mul(2)),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledger::{Account, AccountId, Currency, Handoff, Prefix};
+use ledger::{Account, AccountId, Currency, Handoff, Prefix, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::Time;
@@ -13,6 +13,8 @@ pub struct Run<'a> {
     pub supplies: Vec<(Currency, u64)>,
     /// How far apart two clients' clocks may be. Zero on one machine.
     pub clock_error: Duration,
+    /// The date at time zero, if no node's clock was ever ahead of that. Without it, a hold may expire at any time.
+    pub dawn: Option<Timestamp>,
     /// When the clients stopped waiting.
     pub end: Time,
     /// The shards at the start.

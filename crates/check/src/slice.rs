@@ -31,7 +31,8 @@ impl Slice {
         let paid = history.payments.iter().flat_map(Payment::accounts);
         let read = history.reads.iter().chain(&history.statements).map(|read| read.account);
         let frozen = history.freezes.iter().map(|freeze| freeze.change.account);
-        let own = paid.chain(read).chain(frozen).filter(|id| self.has_account(*id));
+        let released = history.releases.iter().map(|release| release.account);
+        let own = paid.chain(read).chain(frozen).chain(released).filter(|id| self.has_account(*id));
         let mut accounts: Vec<_> = own.chain(history.opens.iter().map(|open| open.account)).collect();
         crate::spread::sort_by_key(&mut accounts, |account| *account);
         accounts.dedup();

@@ -73,10 +73,16 @@ impl<'a> Timeline<'a> {
                     see(sequence.saturating_sub(1), balance.saturating_add(amount), false);
                     see(sequence, balance, true);
                 }
-                (Mention::Payer(_), Some(Outcome::Rejected(Rejection::InsufficientFunds { sequence, balance }))) => {
+                (
+                    Mention::Payer(_),
+                    Some(Outcome::Rejected(
+                        Rejection::InsufficientFunds { sequence, balance } | Rejection::FundsHeld { sequence, balance },
+                    )),
+                ) => {
                     see(sequence, balance, false);
                 }
                 (_, Some(Outcome::Rejected(_))) => {}
+                _ if fate.payment.terms().opens_hold().is_some() => {}
                 (_, outcome) => unnumbered.push(Unnumbered {
                     amount: if matches!(by, Mention::Payer(_)) { -(amount as i64) } else { amount as i64 },
                     start,
@@ -233,6 +239,6 @@ impl Sighting<'_> {
 
     fn had_enough(&self) -> bool {
         matches!(self.by, Some(Mention::Payer(fate))
-            if matches!(fate.outcome(), Some(Outcome::Rejected(_))) && self.balance >= fate.payment.total())
+            if matches!(fate.outcome(), Some(Outcome::Rejected(Rejection::InsufficientFunds { .. }))) && self.balance >= fate.payment.total())
     }
 }

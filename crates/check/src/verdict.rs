@@ -21,10 +21,11 @@ pub enum Promise {
     Answered,
     Progress,
     Frozen,
+    Held,
 }
 
 impl Promise {
-    pub const ALL: [Promise; 11] = [
+    pub const ALL: [Promise; 12] = [
         Promise::Durable,
         Promise::AtMostOnce,
         Promise::SameOutcome,
@@ -36,6 +37,7 @@ impl Promise {
         Promise::Answered,
         Promise::Progress,
         Promise::Frozen,
+        Promise::Held,
     ];
 }
 
@@ -53,6 +55,7 @@ impl fmt::Display for Promise {
             Promise::Answered => "every operation is answered",
             Promise::Progress => "no range with a majority stalls for 2 seconds",
             Promise::Frozen => "a frozen account pays nothing new, until it is thawed",
+            Promise::Held => "held money is kept for its hold, which is closed once",
         })
     }
 }

@@ -32,6 +32,7 @@ mod cashiers;
 mod client;
 mod driver;
 mod history;
+mod holds;
 mod ids;
 mod link;
 mod nodes;
@@ -46,13 +47,14 @@ pub use client::{Client, ConnectError};
 pub use history::PastTransfer;
 pub use ids::{new_transfer_id, transfer_id_for};
 pub use nodes::{Node, NodeState};
-pub use reply::{Commit, Error, Opened, PayError, Reply, Unknown};
+pub use reply::{Commit, Error, Held, Opened, PayError, Reply, Unknown};
 pub use routing::Routes;
 pub use session::{Ask, Session, Wait};
 pub use tokens::Spread;
 pub use types::{
-    Account, AccountId, Amount, Bookmark, Currency, Entry, Fact, Fee, Handoff, Instruction, Invalid, Key, Page, Period,
-    Prefix, Query, ReceiptId, Record, Reference, Rejection, SetFrozen, Terms, Timestamp, Total, Transfer, TransferId,
+    Account, AccountId, Amount, Bookmark, Currency, Entry, Fact, Fee, Handoff, Hold, HoldTerm, Instruction, Invalid,
+    Key, Lifetime, Page, Period, Prefix, Query, ReceiptId, Record, Reference, Rejection, SetFrozen, Terms, Timestamp,
+    Total, Transfer, TransferId,
 };
 pub use wire::{
     Addr, Denial, Grant, Intent, NodeRecord, NodeStatus, Policy, Route, Scope, Secret, Token, TokenId, Unavailable,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use types::{Account, Handoff, Outcome, Page, Prefix, QueryResult, ReceiptId, Record, Rejection, Total};
+use types::{Account, Handoff, Outcome, Page, Prefix, QueryResult, ReceiptId, Record, Rejection, Timestamp, Total};
 use wire::{Addr, Answer, Denial, NodeRecord, NodeStatus, Route, Token, Unavailable};
 
 /// How a [`Session`](crate::Session)'s call ended. Each [`Ask`](crate::Ask) names the variant that answers it.
@@ -10,6 +10,10 @@ use wire::{Addr, Answer, Denial, NodeRecord, NodeStatus, Route, Token, Unavailab
 pub enum Reply {
     /// A transfer's outcome.
     Paid(Result<Commit, PayError>),
+    /// The outcome of opening a hold.
+    Held(Result<Held, PayError>),
+    /// A hold is not open now. It is true if this very attempt closed it.
+    Released(Result<bool, Error>),
     /// The payee has been credited. An error only means that the credit was not seen in time: it will arrive.
     Settled(Result<(), Error>),
     /// The account, or `None` if it does not exist.
@@ -45,7 +49,8 @@ impl Reply {
     /// As [`Answer::conceal_balance`] does.
     pub(crate) fn conceal_balance(&mut self) {
         match self {
-            Reply::Paid(Err(PayError::Rejected { reason, .. })) => reason.conceal_balance(),
+            Reply::Paid(Err(PayError::Rejected { reason, .. }))
+            | Reply::Held(Err(PayError::Rejected { reason, .. })) => reason.conceal_balance(),
             Reply::LookedUp(Ok(Some(record))) => record.conceal_balance(),
             _ => {}
         }
@@ -67,6 +72,15 @@ pub struct Commit {
     pub replayed: bool,
 }
 
+/// A hold has been opened. A retry is told the same, even once the hold has been closed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Held {
+    /// By the cluster's clocks. The hold is closed soon after.
+    pub expires: Timestamp,
+    /// An earlier attempt had opened it.
+    pub replayed: bool,
+}
+
 /// The account or currency now exists as requested.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Opened {
@@ -74,7 +88,7 @@ pub struct Opened {
     pub created: bool,
 }
 
-/// Why a transfer is not known to be committed. Only after [`PayError::Rejected`] is it safe to pay with a new id.
+/// Why a transfer is not known to be committed, or a hold to be opened. Only after [`PayError::Rejected`] is it safe to pay with a new id.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PayError {
     /// Final: this id has not moved money and never will. The reason is never `IdempotencyConflict`.
@@ -98,6 +112,26 @@ pub enum PayError {
 }
 
 impl PayError {
+    fn rejected(reason: Rejection, replayed: bool) -> PayError {
+        if reason == Rejection::IdempotencyConflict {
+            PayError::Conflict
+        } else {
+            PayError::Rejected { reason, replayed }
+        }
+    }
+
+    fn failed(error: Error) -> PayError {
+        match error {
+            Error::Invalid(why) => PayError::Invalid(why),
+            Error::Unknown(why) => PayError::Unknown(why),
+            Error::Denied(denial) => PayError::Unknown(Unknown::Denied(denial)),
+            // Only an outcome may be taken as a rejection.
+            Error::Conflict(_) | Error::OtherVersion(_) | Error::UnknownCurrency | Error::Unaudited(_) => {
+                PayError::Unknown(Unknown::Misunderstood)
+            }
+        }
+    }
+
     /// If the error is final: the ledger's reason, and whether an earlier attempt had been given it.
     pub fn rejection(&self) -> Option<(Rejection, bool)> {
         match *self {
@@ -161,6 +195,8 @@ pub enum Unknown {
 #[derive(Clone, Copy)]
 pub(crate) enum Kind {
     Paid,
+    Held,
+    Released,
     Settled,
     Read,
     Statement,
@@ -184,9 +220,15 @@ impl Kind {
                 Outcome::Committed { sequence, balance, receipt } => {
                     Ok(Commit { sequence, balance, receipt, settled: receipt.is_none(), replayed })
                 }
-                Outcome::Rejected(Rejection::IdempotencyConflict) => Err(PayError::Conflict),
-                Outcome::Rejected(reason) => Err(PayError::Rejected { reason, replayed }),
+                Outcome::Rejected(reason) => Err(PayError::rejected(reason, replayed)),
+                Outcome::Held { .. } => Err(PayError::Unknown(Unknown::Misunderstood)),
             }),
+            (Kind::Held, Answer::Paid { outcome, replayed }) => Reply::Held(match outcome {
+                Outcome::Held { expires } => Ok(Held { expires, replayed }),
+                Outcome::Rejected(reason) => Err(PayError::rejected(reason, replayed)),
+                Outcome::Committed { .. } => Err(PayError::Unknown(Unknown::Misunderstood)),
+            }),
+            (Kind::Released, Answer::Released { was_open }) => Reply::Released(Ok(was_open)),
             (Kind::Settled, Answer::Done) => Reply::Settled(Ok(())),
             (Kind::Read, Answer::Account(account)) => Reply::Read(Ok(account)),
             (Kind::Read, Answer::OtherVersion(version)) => self.failed(Error::OtherVersion(version)),
@@ -213,15 +255,9 @@ impl Kind {
 
     pub fn failed(self, error: Error) -> Reply {
         match self {
-            Kind::Paid => Reply::Paid(Err(match error {
-                Error::Invalid(why) => PayError::Invalid(why),
-                Error::Unknown(why) => PayError::Unknown(why),
-                Error::Denied(denial) => PayError::Unknown(Unknown::Denied(denial)),
-                // Only an outcome may be taken as a rejection.
-                Error::Conflict(_) | Error::OtherVersion(_) | Error::UnknownCurrency | Error::Unaudited(_) => {
-                    PayError::Unknown(Unknown::Misunderstood)
-                }
-            })),
+            Kind::Paid => Reply::Paid(Err(PayError::failed(error))),
+            Kind::Held => Reply::Held(Err(PayError::failed(error))),
+            Kind::Released => Reply::Released(Err(error)),
             Kind::Settled => Reply::Settled(Err(error)),
             Kind::Read => Reply::Read(Err(error)),
             Kind::Statement => Reply::Statement(Err(error)),

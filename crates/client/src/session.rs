@@ -6,7 +6,9 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use routing::{Calls, Routes, Target, Work};
-use types::{AccountId, Amount, Currency, Instruction, Prefix, Query, ReceiptId, SetFrozen, Terms, Transfer};
+use types::{
+    AccountId, Amount, Currency, Hold, Instruction, Prefix, Query, ReceiptId, SetFrozen, Terms, Transfer, TransferId,
+};
 use wire::{Addr, Intent, NodesDigest, Op, Policy, Request, Response, Token, TokenId};
 
 use crate::{Commit, Error, Reply, Unknown, reply::Kind};
@@ -38,6 +40,10 @@ pub enum Ask {
     Read(AccountId),
     /// `Read`, of the account as the change left it.
     SetFrozen(SetFrozen),
+    /// `Held`.
+    Hold(Hold),
+    /// `Released`.
+    ReleaseHold(AccountId, TransferId),
     /// `Statement` or `LookedUp`.
     Search(Query),
     /// `Opened`.
@@ -89,6 +95,8 @@ impl Ask {
     pub(crate) fn kind(&self) -> Kind {
         match self {
             Ask::Pay(..) | Ask::PayWith(..) => Kind::Paid,
+            Ask::Hold(_) => Kind::Held,
+            Ask::ReleaseHold(..) => Kind::Released,
             Ask::Settle { .. } => Kind::Settled,
             Ask::Read(_) | Ask::SetFrozen(_) => Kind::Read,
             Ask::Search(Query::Statement { .. }) => Kind::Statement,
@@ -114,6 +122,8 @@ impl Ask {
             Ask::Settle { payee, receipt } => (Op::AwaitCredit { payee, receipt }, None),
             Ask::Read(account) => (Op::Read(account), None),
             Ask::SetFrozen(change) => (Op::SetFrozen(change), None),
+            Ask::Hold(hold) => (Op::pay(hold.into()), None),
+            Ask::ReleaseHold(account, id) => (Op::ReleaseHold { account, id }, None),
             Ask::Search(query) => (Op::Search(query), None),
             Ask::Open(account, currency) => (Op::Open { account, currency }, None),
             Ask::Issue(currency, supply) => (Op::Issue { currency, supply }, None),
@@ -176,7 +186,8 @@ impl<T: Clone> Session<T> {
     pub(crate) fn start_for(&mut self, token: TokenId, now: Duration, ask: Ask, deadline: Duration, tag: T) {
         let mut settling = None;
         if let Some((transfer, terms, wait)) = ask.payment() {
-            if let Err(invalid) = terms.validate(transfer) {
+            // The first check keeps out the opening of a hold, which has another kind of reply.
+            if let Err(invalid) = transfer.validate().and_then(|()| terms.validate(transfer)) {
                 return self.replies.push((tag, Kind::Paid.failed(Error::Invalid(invalid.to_string()))));
             }
             let instruction = || Instruction { transfer, terms: terms.clone() };

@@ -7,7 +7,7 @@ use node::SnapshotId;
 use crate::{Error, Fault, File, Folder};
 
 /// Covers this layout and all that the node writes inside it.
-pub const VERSION: u32 = 12;
+pub const VERSION: u32 = 13;
 
 const MAGIC: &[u8; 8] = b"pennyrl\0";
 

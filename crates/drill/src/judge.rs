@@ -45,6 +45,7 @@ pub fn judge(
         opening: &book.opening(),
         supplies: vec![(book.currency, SUPPLY.get())],
         clock_error,
+        dawn: None,
         end,
         shards: watched.markers.iter().map(|marker| marker.prefix).collect(),
         handoffs: picture.handoffs.iter().map(timed).collect(),

@@ -24,6 +24,8 @@ pub enum Code {
     AccountNotFound,
     /// The key has no outcome so far. An attempt may still be on its way.
     TransferNotFound,
+    /// The key has opened no hold so far. An attempt may still be on its way.
+    HoldNotFound,
     /// There is no such token.
     TokenNotFound,
     /// There is no such node.
@@ -42,7 +44,7 @@ pub enum Code {
     VersionMismatch,
     /// The body is over the limit.
     BodyTooLarge,
-    /// The payer has too little money.
+    /// The payer has too little money that is not held.
     InsufficientFunds,
     /// The payer or a payee does not exist.
     UnknownAccount,
@@ -56,6 +58,10 @@ pub enum Code {
     RefundExceedsPayment,
     /// The payment has been refunded under another key.
     AlreadyRefunded,
+    /// The hold was never opened, or has been captured or released, or has expired.
+    HoldNotOpen,
+    /// The account has as many open holds as it may.
+    TooManyHolds,
     /// The key was used with other contents, and may have paid with those.
     IdempotencyConflict,
     /// There is no such currency.
@@ -78,6 +84,7 @@ impl Code {
             Unauthorized => StatusCode::UNAUTHORIZED,
             Forbidden => StatusCode::FORBIDDEN,
             AccountNotFound | TransferNotFound | TokenNotFound | NodeNotFound | NotFound => StatusCode::NOT_FOUND,
+            HoldNotFound => StatusCode::NOT_FOUND,
             MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             BodyIncomplete => StatusCode::REQUEST_TIMEOUT,
             Conflict | IdInFuture | VersionMismatch => StatusCode::CONFLICT,
@@ -85,7 +92,7 @@ impl Code {
             InsufficientFunds | UnknownAccount | CurrencyMismatch => StatusCode::UNPROCESSABLE_ENTITY,
             UnknownPayment | RefundExceedsPayment | AlreadyRefunded => StatusCode::UNPROCESSABLE_ENTITY,
             IdempotencyConflict | UnknownCurrency => StatusCode::UNPROCESSABLE_ENTITY,
-            AccountFrozen => StatusCode::UNPROCESSABLE_ENTITY,
+            AccountFrozen | HoldNotOpen | TooManyHolds => StatusCode::UNPROCESSABLE_ENTITY,
             OverLimit => StatusCode::TOO_MANY_REQUESTS,
             OutcomeUnknown | Unavailable => StatusCode::SERVICE_UNAVAILABLE,
             OutOfMemory => StatusCode::INSUFFICIENT_STORAGE,

@@ -62,6 +62,7 @@ fn need(method: &Method, path: &str) -> Need {
         ("GET", "/v1/nodes" | "/v1/fleet" | "/v1/policy") => Need::Scope(Scope::Read),
         ("GET", "/v1/accounts/{id}/transfers/{key}") | ("PUT" | "PATCH", "/v1/accounts/{id}") => Need::Token,
         ("POST", "/v1/transfers" | "/v1/transfers/batch") => Need::Token,
+        ("POST", "/v1/holds") | ("DELETE", "/v1/accounts/{id}/holds/{key}") => Need::Token,
         ("PUT", "/v1/currencies/{code}/cashiers") => Need::Scope(Scope::Reserve),
         _ => Need::Scope(Scope::Admin),
     }

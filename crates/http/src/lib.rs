@@ -12,6 +12,7 @@ mod fast_path;
 mod freezing;
 mod guard;
 mod history;
+mod holds;
 mod lag;
 mod money;
 pub mod nodes;
@@ -66,6 +67,8 @@ type Segment = Result<Path<String>, PathRejection>;
         freezing::patch_account,
         money::post_transfer,
         batch::post_batch,
+        holds::post_hold,
+        holds::delete_hold,
         history::get_entries,
         history::get_transfer,
         shards::list,
@@ -114,6 +117,8 @@ pub fn router(client: Client) -> Router {
         .route("/v1/accounts/{id}/transfers/{key}", get(history::get_transfer))
         .route(fast_path::TRANSFERS, post(money::post_transfer))
         .route("/v1/transfers/batch", post(batch::post_batch).layer(DefaultBodyLimit::max(batch::MAX_BODY_BYTES)))
+        .route("/v1/holds", post(holds::post_hold))
+        .route("/v1/accounts/{id}/holds/{key}", delete(holds::delete_hold))
         .route("/v1/shards", get(shards::list))
         .route("/v1/shards/split", post(shards::split))
         .route("/v1/shards/merge", post(shards::merge))

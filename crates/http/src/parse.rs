@@ -7,8 +7,8 @@ use std::str::FromStr;
 use chrono::DateTime;
 use client::Wait;
 use ledger::{
-    AccountId, Amount, Bookmark, Currency, Fee, Instruction, Invalid, Period, Prefix, Query, Terms, Timestamp,
-    Transfer, TransferId,
+    AccountId, Amount, Bookmark, Currency, Fee, Hold, HoldTerm, Instruction, Invalid, Lifetime, Period, Prefix, Query,
+    Terms, Timestamp, Transfer, TransferId,
 };
 use percent_encoding::percent_decode_str;
 use serde::Deserialize;
@@ -49,6 +49,9 @@ pub(crate) struct NewTransfer {
     /// The key of the payment from `to` to `from` that this refunds. Each payment can be refunded once.
     #[schema(value_type = Option<schema::IdempotencyKey>)]
     refund_of: Option<Value>,
+    /// The key of the payer's open hold that this transfer captures.
+    #[schema(value_type = Option<schema::IdempotencyKey>)]
+    hold: Option<Value>,
     #[schema(value_type = Option<schema::Wait>)]
     wait: Option<Value>,
 }
@@ -92,6 +95,20 @@ struct KeyedTransfer {
     /// The key of the payment from `to` to `from` that this refunds. Each payment can be refunded once.
     #[schema(value_type = Option<schema::IdempotencyKey>)]
     refund_of: Option<Value>,
+    /// The key of the payer's open hold that this transfer captures.
+    #[schema(value_type = Option<schema::IdempotencyKey>)]
+    hold: Option<Value>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct NewHold {
+    #[schema(value_type = schema::AccountId)]
+    account: Value,
+    #[schema(value_type = schema::Amount)]
+    amount: Value,
+    #[schema(value_type = schema::Lifetime)]
+    expires_in_s: Value,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -125,18 +142,38 @@ pub fn transfer(keys: &[&[u8]], body: &[u8]) -> Result<(Instruction, Wait), Prob
     keyed_transfer(keys, body).map_err(Problem::of_transfer)
 }
 
-fn keyed_transfer(keys: &[&[u8]], body: &[u8]) -> Result<(Instruction, Wait), Problem> {
+/// The `Idempotency-Key` headers and the body of `POST /v1/holds`.
+pub fn hold(keys: &[&[u8]], body: &[u8]) -> Result<Hold, Problem> {
+    let read = || {
+        let fields: NewHold = object(body, r#"{"account": "1001", "amount": 900, "expires_in_s": 7200}"#)?;
+        // Whatever is not a whole number is out of range, as 0 is.
+        let expires_in = Lifetime::try_from(fields.expires_in_s.as_u64().unwrap_or(0))
+            .map_err(|invalid| Problem::invalid(format!("expires_in_s: {invalid}")))?;
+        Ok(Hold {
+            id: key(keys)?,
+            account: string("account", &fields.account)?,
+            amount: amount("amount", &fields.amount)?,
+            expires_in,
+        })
+    };
+    read().map_err(Problem::of_transfer)
+}
+
+fn key(keys: &[&[u8]]) -> Result<TransferId, Problem> {
     let [header] = keys else {
         return Err(Problem::invalid(
             "send one Idempotency-Key header, with the UUIDv7 that is stored for this payment",
         ));
     };
     // The IETF draft writes the key in quotes, and most callers do not.
-    let id = text("Idempotency-Key", String::from_utf8_lossy(header).trim_matches('"'))?;
+    text("Idempotency-Key", String::from_utf8_lossy(header).trim_matches('"'))
+}
 
+fn keyed_transfer(keys: &[&[u8]], body: &[u8]) -> Result<(Instruction, Wait), Problem> {
+    let id = key(keys)?;
     let fields: NewTransfer = object(body, r#"{"from": "1001", "to": "1002", "amount": 250}"#)?;
     let transfer = contents(id, &fields.from, &fields.to, &fields.amount)?;
-    let terms = terms(fields.reference, fields.fees, fields.refund_of)?;
+    let terms = terms(fields.reference, fields.fees, fields.refund_of, fields.hold)?;
     terms.validate(transfer).map_err(Problem::invalid)?;
     Ok((Instruction { transfer, terms }, wait(fields.wait)?))
 }
@@ -148,7 +185,7 @@ pub fn batch(body: &[u8]) -> Result<(Vec<Instruction>, Wait), Problem> {
             object(json.get().as_bytes(), r#"{"id": KEY, "from": "1001", "to": "1002", "amount": 250}"#)?;
         let id = text("id", fields.id.as_str().unwrap_or_default())?;
         let transfer = contents(id, &fields.from, &fields.to, &fields.amount)?;
-        Ok(Instruction { transfer, terms: terms(fields.reference, fields.fees, fields.refund_of)? })
+        Ok(Instruction { transfer, terms: terms(fields.reference, fields.fees, fields.refund_of, fields.hold)? })
     };
     let fields: NewBatch = object(body, r#"{"transfers": [...]}"#).map_err(|problem| problem.of_batch("the body"))?;
     if fields.transfers.len() > MAX_TRANSFERS {
@@ -230,11 +267,13 @@ fn terms(
     reference: Option<Value>,
     fee_list: Option<Box<RawValue>>,
     refund_of: Option<Value>,
+    hold: Option<Value>,
 ) -> Result<Terms, Problem> {
     Ok(Terms {
         reference: reference.map(|reference| string("reference", &reference)).transpose()?,
         fees: fee_list.map_or(Ok(Vec::new()), |list| fees(&list))?,
         refund_of: refund_of.map(|key| string("refund_of", &key)).transpose()?,
+        hold: hold.map(|key| string("hold", &key)).transpose()?.map(HoldTerm::Capture),
     })
 }
 

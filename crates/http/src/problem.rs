@@ -28,7 +28,7 @@ pub struct Problem {
     pub code: Code,
     /// For people: what is wrong, and what to do.
     pub detail: String,
-    /// With `insufficient_funds`, if the token has `read`: the payer's balance when the transfer was rejected.
+    /// With `insufficient_funds`, if the token has `read`: the payer's balance at the rejection, with what was held.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     balance: Option<u64>,
@@ -83,6 +83,12 @@ impl Problem {
         Problem::new(Code::TransferNotFound, detail)
     }
 
+    pub fn no_such_hold(account: AccountId, id: TransferId) -> Problem {
+        let advice =
+            "if an attempt to open it may be on its way, send that again with the same key, and then release it";
+        Problem::new(Code::HoldNotFound, format!("account {account} has opened no hold {id} so far; {advice}"))
+    }
+
     pub(crate) fn no_such_node(name: &str) -> Problem {
         let detail = format!("no node is called {name}; `pennyrail nodes` and /v1/nodes list them");
         Problem::new(Code::NodeNotFound, detail)
@@ -129,7 +135,7 @@ impl From<PayError> for Problem {
         };
         let problem = Problem::new(code_of(reason), error);
         match reason {
-            Rejection::InsufficientFunds { sequence, balance } => {
+            Rejection::InsufficientFunds { sequence, balance } | Rejection::FundsHeld { sequence, balance } => {
                 Problem { balance: Some(balance), sequence: Some(sequence), ..problem }
             }
             Rejection::UnknownPayer => Problem { field: Some(Field::From), ..problem },
@@ -140,13 +146,16 @@ impl From<PayError> for Problem {
             | Rejection::CurrencyMismatch
             | Rejection::IdempotencyConflict
             | Rejection::AccountFrozen => problem,
+            Rejection::HoldNotOpen | Rejection::TooManyHolds => problem,
         }
     }
 }
 
 pub(crate) fn code_of(reason: Rejection) -> Code {
     match reason {
-        Rejection::InsufficientFunds { .. } | Rejection::InsufficientFundsConcealed => Code::InsufficientFunds,
+        Rejection::InsufficientFunds { .. } | Rejection::FundsHeld { .. } | Rejection::InsufficientFundsConcealed => {
+            Code::InsufficientFunds
+        }
         Rejection::UnknownPayer | Rejection::UnknownPayee | Rejection::UnknownFeePayee => Code::UnknownAccount,
         Rejection::CurrencyMismatch => Code::CurrencyMismatch,
         Rejection::UnknownPayment => Code::UnknownPayment,
@@ -154,6 +163,8 @@ pub(crate) fn code_of(reason: Rejection) -> Code {
         Rejection::AlreadyRefunded => Code::AlreadyRefunded,
         Rejection::IdempotencyConflict => Code::IdempotencyConflict,
         Rejection::AccountFrozen => Code::AccountFrozen,
+        Rejection::HoldNotOpen => Code::HoldNotOpen,
+        Rejection::TooManyHolds => Code::TooManyHolds,
     }
 }
 

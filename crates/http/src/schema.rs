@@ -52,6 +52,18 @@ impl PartialSchema for Amount {
     }
 }
 
+/// The seconds in which a hold expires.
+pub struct Lifetime;
+
+impl ToSchema for Lifetime {}
+
+impl PartialSchema for Lifetime {
+    fn schema() -> RefOr<Schema> {
+        let whole = ObjectBuilder::new().schema_type(Type::Integer).description(Some("In seconds."));
+        whole.minimum(Some(1)).maximum(Some(ledger::Lifetime::MAX.seconds())).examples([7200]).into()
+    }
+}
+
 /// The length of a page. A query may leave it empty.
 pub struct Limit;
 
@@ -117,11 +129,12 @@ pub enum TransferStatus {
     Settled,
 }
 
-/// What became of a key.
+/// What became of a key. `held`: it opened a hold, which may have been closed since.
 #[derive(ToSchema)]
 #[schema(rename_all = "lowercase")]
 pub enum PastStatus {
     Committed,
     Settled,
     Rejected,
+    Held,
 }

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use client::{Commit, Routes, Wait};
+use client::{Commit, Held, Routes, Wait};
 use ledger::{Fact, Instruction, Page, Timestamp};
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -115,6 +115,14 @@ pub struct Terms {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub refund_of: Option<String>,
+    /// The key of the hold that it captures. A payee's entry does not show it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub hold: Option<String>,
+    /// If the key is a hold's own: the lifetime that was asked for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub expires_in_s: Option<u64>,
 }
 
 #[derive(Debug, Serialize, ToSchema)]
@@ -124,11 +132,13 @@ pub struct Fee {
 }
 
 impl From<&ledger::Terms> for Terms {
-    fn from(ledger::Terms { reference, fees, refund_of }: &ledger::Terms) -> Terms {
+    fn from(terms @ ledger::Terms { reference, fees, refund_of, .. }: &ledger::Terms) -> Terms {
         Terms {
             reference: reference.as_ref().map(ToString::to_string),
             fees: fees.iter().map(|fee| Fee { to: fee.to.to_string(), amount: fee.amount.get() }).collect(),
             refund_of: refund_of.map(|id| id.to_string()),
+            hold: terms.captures_hold().map(|id| id.to_string()),
+            expires_in_s: terms.opens_hold().map(u64::from),
         }
     }
 }
@@ -144,6 +154,28 @@ impl Transfer {
             terms: (&terms).into(),
             balance: commit.balance,
             sequence: commit.sequence,
+        }
+    }
+}
+
+/// A hold that has been opened. A retry is told the same, even once the hold has been closed.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Hold {
+    /// The idempotency key, by which it is captured or released.
+    pub id: String,
+    pub account: String,
+    pub amount: u64,
+    /// By the cluster's clocks, in RFC 3339. It is closed soon after.
+    pub expires_at: String,
+}
+
+impl Hold {
+    pub fn new(ledger::Hold { id, account, amount, .. }: ledger::Hold, held: Held) -> Hold {
+        Hold {
+            id: id.to_string(),
+            account: account.to_string(),
+            amount: amount.get(),
+            expires_at: rfc3339(held.expires),
         }
     }
 }
@@ -284,7 +316,7 @@ pub struct PastTransfer {
     pub amount: u64,
     #[serde(flatten)]
     pub terms: Terms,
-    /// The payer's balance and sequence number just after the debit, unless it was rejected.
+    /// The payer's balance and sequence number just after the debit, if there was one.
     pub balance: Option<u64>,
     pub sequence: Option<u64>,
     pub time: String,
@@ -294,6 +326,7 @@ impl From<client::PastTransfer> for PastTransfer {
     fn from(client::PastTransfer { record, settled }: client::PastTransfer) -> PastTransfer {
         let (status, code) = match record.fact {
             Fact::Rejected(reason) => ("rejected", Some(crate::problem::code_of(reason))),
+            Fact::Held => ("held", None),
             _ => (if settled { "settled" } else { "committed" }, None),
         };
         PastTransfer {

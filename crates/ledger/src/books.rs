@@ -10,7 +10,8 @@
 use crate::{
     Absence, AccountId, Amount, Applied, Currency, Cursors, Delivery, Entry, Fact, Findings, Key, Outcome, Payee,
     Prefix, Receipt, ReceiptId, Refusal, Rejection, Stream, Terms, Timestamp, Transfer, TransferId, Watermark,
-    store::{Found, PREFETCHED, Restrictions, Store, StoredAccount, StoredRecord},
+    holds::judge_spending,
+    store::{Found, PREFETCHED, Store, StoredAccount, StoredRecord},
 };
 
 /// A serving shard's records, open for one command.
@@ -73,12 +74,18 @@ impl Books<'_> {
         let verdict = match payer {
             Some(payer) => match self.objection(payer.account, transfer, terms, payee, findings)? {
                 Some(rejection) => Err(rejection),
-                None => judge(&payer.account, self.store.restrictions(transfer.from), terms.total(transfer.amount))
-                    .map(|()| payer),
+                None => judge_spending(
+                    &payer.account,
+                    self.store.restrictions(transfer.from),
+                    terms.total(transfer.amount),
+                    terms.hold,
+                )
+                .map(|()| payer),
             },
             None => Err(Rejection::UnknownPayer),
         };
         let outcome = match verdict {
+            Ok(_) if let Some(lifetime) = terms.opens_hold() => self.open_hold(transfer, terms, lifetime),
             Ok(payer) => self.debit(payer, transfer, terms)?,
             Err(rejection) => {
                 // Remembered, so that a late duplicate cannot succeed after the caller was told no.
@@ -165,6 +172,9 @@ impl Books<'_> {
     }
 
     fn debit(&mut self, payer: Found, transfer: Transfer, terms: &Terms) -> Result<Outcome, Refusal> {
+        if let Some(id) = terms.captures_hold() {
+            self.close_holds(transfer.from, |hold| hold.id == id);
+        }
         // If one leg needs a receipt then each gets one, so the first receipt's number tells the caller all the others.
         let is_local = terms.legs(transfer).all(|leg| self.served.contains(leg.to.key()));
         let mut receipt = None;
@@ -231,16 +241,5 @@ impl Books<'_> {
         // Ids that it used before it existed may have been forgotten already.
         let floor = self.store.header(id.key()).floor;
         StoredAccount { id, currency, latest: 0, file: None, balance: 0, sequence: 0, floor }
-    }
-}
-
-fn judge(payer: &StoredAccount, restrictions: &Restrictions, total: u64) -> Result<(), Rejection> {
-    let (sequence, balance) = (payer.sequence, payer.balance);
-    if restrictions.frozen {
-        Err(Rejection::AccountFrozen)
-    } else if balance < total {
-        Err(Rejection::InsufficientFunds { sequence, balance })
-    } else {
-        Ok(())
     }
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Absence, Account, AccountId, Amount, ArchiveMark, Collected, Currency, Delivery, FileId, Handoff, Instruction,
-    Mark, Marker, Original, Outcome, Parcel, Prefix, SetFrozen, Span, Stream, Transfer, Watermark,
+    Mark, Marker, Original, Outcome, Parcel, Prefix, SetFrozen, Span, Stream, Transfer, TransferId, Watermark,
 };
 
 /// Any command may be applied late, twice, or in the wrong group: it is then refused, and changes nothing.
@@ -45,6 +45,10 @@ pub enum Command {
     Compare(ArchiveMark),
     /// `Pay`, for a transfer that has terms.
     PayWith { instruction: Box<Instruction>, payee: Payee, absence: Absence, findings: Box<Findings> },
+    /// Closes the account's hold with this key, if it is open.
+    ReleaseHold { account: AccountId, id: TransferId },
+    /// Closes those of these accounts' holds that have expired, by the time that the log gives the command.
+    ExpireHolds(Vec<AccountId>),
 }
 
 impl Command {
@@ -132,6 +136,10 @@ pub enum Applied {
     },
     /// The account has been frozen or thawed, and is now like this. None if it does not exist.
     Frozen(Option<Box<Account>>),
+    /// The hold is not open now.
+    Released {
+        was_open: bool,
+    },
     /// Every receipt of the delivery under this prefix is credited.
     Delivered(Prefix),
     /// The receiver is busy with the handoff, and needs this parcel next. Also the answer to a repeat or a gap.

@@ -1,4 +1,4 @@
-//! Freezes and thaws accounts. [`books`](crate::books) rejects what a frozen account may not pay.
+//! Freezes and thaws accounts. [`holds`](crate::holds) says what a frozen account may not pay.
 //!
 //! **Invariant:** at most one change is ever made from each version of an account. Every change raises the version, even
 //! one that leaves the account as it was, so it also fences off every earlier request that is still on its way.
@@ -14,7 +14,8 @@ impl Books<'_> {
         let is_retry =
             (current.version.checked_sub(1), current.frozen, current.nonce) == (Some(version), frozen, nonce);
         if current.version == version {
-            self.store.edit(id.key()).restrict(id, Restrictions { frozen, version: version + 1, nonce });
+            let changed = Restrictions { frozen, version: version + 1, nonce, ..current.clone() };
+            self.store.edit(id.key()).restrict(id, changed);
         } else if !is_retry {
             return Err(Refusal::OtherVersion(current.version));
         }

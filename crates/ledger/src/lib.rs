@@ -10,6 +10,7 @@ mod cut;
 mod freezing;
 mod handoff;
 mod history;
+mod holds;
 mod outbox;
 mod refund;
 mod secret;

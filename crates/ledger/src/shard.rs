@@ -101,7 +101,7 @@ impl Shard {
         }
     }
 
-    /// Applies a committed command. `at` comes from the log too, and only dates the history.
+    /// Applies a committed command. `at` comes from the log too, and only dates the history and the holds.
     pub fn apply(&mut self, at: Timestamp, command: Command) -> Result<Applied, Refusal> {
         if self.giving().is_some() || self.copies.is_running() {
             self.store.watch();
@@ -117,6 +117,8 @@ impl Shard {
                 self.books(at)?.pay(instruction.transfer, &instruction.terms, payee, absence, &findings)
             }
             Command::SetFrozen(change) => self.books(at)?.set_frozen(change),
+            Command::ReleaseHold { account, id } => self.books(at)?.release_hold(account, id),
+            Command::ExpireHolds(accounts) => self.books(at)?.expire_holds(&accounts),
             Command::Deliver(delivery) => self.books(at)?.deliver(&delivery),
             Command::Acknowledge { stream, numbers } => self.books(at)?.acknowledge(stream, &numbers),
             Command::Level(watermarks) => self.books(at)?.level(&watermarks),
@@ -239,6 +241,11 @@ impl Shard {
     pub fn needs_look_up(&self, payer: AccountId, id: TransferId, absence: Absence) -> bool {
         self.store.is_in_doubt(payer.key(), self.store.account(payer), id, absence)
             && self.store.outcome(payer, id).is_none()
+    }
+
+    /// The accounts that it serves and that have a hold which expires by `now`.
+    pub fn with_expired_holds(&self, now: Timestamp) -> impl Iterator<Item = AccountId> {
+        self.served().into_iter().flat_map(move |prefix| self.store.with_expired_holds(prefix, now))
     }
 
     pub fn is_credited(&self, payee: AccountId, receipt: ReceiptId) -> bool {

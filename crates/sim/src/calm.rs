@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use check::{Outage, Run, Time};
 use client::{Ask, Reply};
-use ledger::{Account, AccountId, GroupId, Handoff, Marker, Prefix, SetFrozen};
+use ledger::{Account, AccountId, GroupId, Handoff, Marker, Prefix};
 use rustc_hash::FxHashMap;
 use wire::{Member, ReplicaId, ReplicaStatus, Role};
 
@@ -76,6 +76,8 @@ impl World {
         let accounts = self.read_all(&ids)?;
         self.lift_restrictions(&accounts)?;
         self.check_all_can_pay(&accounts, healed)?;
+        // No hold is open any more, so the date may jump.
+        let dawn = self.dawn();
         self.retry_early_keys()?;
         self.settle()?;
         let mut history = self.history();
@@ -85,6 +87,7 @@ impl World {
             opening: &|id| reserves.iter().copied().find(|reserve| reserve.id == id),
             supplies,
             clock_error: Duration::ZERO,
+            dawn,
             end: self.now().into(),
             shards: vec![Prefix::ROOT],
             handoffs: self.handoffs().to_vec(),
@@ -101,16 +104,8 @@ impl World {
         Ok(())
     }
 
-    /// Thaws every account, so that all can pay.
-    fn lift_restrictions(&mut self, accounts: &[Account]) -> Result<(), Failure> {
-        for &Account { id: account, version, .. } in accounts.iter().filter(|account| account.frozen) {
-            self.ask(0, Ask::SetFrozen(SetFrozen { account, frozen: false, version, nonce: 0 }))?;
-        }
-        self.settle()
-    }
-
     /// Those of these accounts that exist.
-    fn read_all(&mut self, ids: &BTreeSet<AccountId>) -> Result<Vec<Account>, Failure> {
+    pub(crate) fn read_all(&mut self, ids: &BTreeSet<AccountId>) -> Result<Vec<Account>, Failure> {
         let first_read = self.calls().len();
         for &id in ids {
             self.ask(0, Ask::Read(id))?;

@@ -13,6 +13,7 @@ mod dates;
 mod failure;
 mod operator;
 mod records;
+mod restrictions;
 pub mod seeded;
 mod world;
 

@@ -6,7 +6,7 @@ use std::{
 };
 
 use client::{Ask, Reply};
-use ledger::{AccountId, Bookmark, Fact, Outcome, Page, Period, Query, Record, Transfer, TransferId};
+use ledger::{AccountId, Bookmark, Fact, Instruction, Outcome, Page, Period, Query, Record, Transfer, TransferId};
 
 use crate::{Call, Failure, World};
 
@@ -90,13 +90,19 @@ impl Records {
                 let first = self.outcomes.get(&(transfer.from, transfer.id));
                 call.paid().zip(first).is_some_and(|(paid, first)| paid.outcome == first.answer(&transfer, terms).0)
             }
+            (&Ask::Hold(hold), _) => {
+                let (Instruction { transfer, terms }, first) =
+                    (hold.into(), self.outcomes.get(&(hold.account, hold.id)));
+                call.paid().zip(first).is_some_and(|(paid, first)| paid.outcome == first.answer(&transfer, &terms).0)
+            }
             (Ask::Read(_), Some(Reply::Read(Ok(Some(account))))) => {
                 account.sequence == 0 || self.balance(account.id, account.sequence) == Some(account.balance)
             }
             (&Ask::Search(Query::Outcome { payer, id }), Some(Reply::LookedUp(Ok(found)))) => {
                 let first = self.outcomes.get(&(payer, id));
                 let has_ended = |other: &Call| {
-                    other.ask.payment().is_some_and(|(transfer, ..)| (transfer.from, transfer.id) == (payer, id))
+                    (other.ask.payment().is_some_and(|(transfer, ..)| (transfer.from, transfer.id) == (payer, id))
+                        || matches!(other.ask, Ask::Hold(hold) if (hold.account, hold.id) == (payer, id)))
                         && other.reply.as_ref().is_some_and(|(at, _)| *at < call.start)
                 };
                 found.as_deref() == first || found.is_none() && !calls.iter().any(has_ended)

@@ -1,4 +1,4 @@
-//! One record for each change of a balance, for each rejection, and for each payment that has been refunded.
+//! One record for each change of a balance, each rejection, each hold that is opened, and each payment that has been refunded.
 
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,8 @@ pub enum Fact {
     Rejected(Rejection),
     /// A refund's *mark*, which follows its debit. Its transfer is the refund, but with the id of the refunded payment.
     Refunded,
+    /// A hold was opened. Its transfer is from the account to itself, and its terms give its lifetime.
+    Held,
 }
 
 /// An account as one change of its balance left it. The account and the sequence number name an entry for ever.
@@ -49,7 +51,7 @@ impl Record {
     pub fn account(&self) -> AccountId {
         match self.fact {
             Fact::Issued(_) | Fact::Credited(_) => self.transfer.to,
-            Fact::Debited(..) | Fact::Rejected(_) | Fact::Refunded => self.transfer.from,
+            Fact::Debited(..) | Fact::Rejected(_) | Fact::Refunded | Fact::Held => self.transfer.from,
         }
     }
 
@@ -57,7 +59,7 @@ impl Record {
     pub fn entry(&self) -> Option<Entry> {
         match self.fact {
             Fact::Issued(entry) | Fact::Debited(entry, _) | Fact::Credited(entry) => Some(entry),
-            Fact::Rejected(_) | Fact::Refunded => None,
+            Fact::Rejected(_) | Fact::Refunded | Fact::Held => None,
         }
     }
 
@@ -71,7 +73,7 @@ impl Record {
         match self.fact {
             Fact::Issued(_) | Fact::Credited(_) => self.transfer.amount.get() as i64,
             Fact::Debited(..) => -(self.terms().total(self.transfer.amount) as i64),
-            Fact::Rejected(_) | Fact::Refunded => 0,
+            Fact::Rejected(_) | Fact::Refunded | Fact::Held => 0,
         }
     }
 
@@ -82,6 +84,10 @@ impl Record {
                 Some(Outcome::Committed { sequence, balance, receipt })
             }
             Fact::Rejected(rejection) => Some(Outcome::Rejected(rejection)),
+            Fact::Held => {
+                let expires = self.terms().opens_hold().map_or(self.at, |lifetime| lifetime.end(self.at));
+                Some(Outcome::Held { expires })
+            }
             Fact::Issued(_) | Fact::Credited(_) | Fact::Refunded => None,
         }
     }

@@ -6,7 +6,7 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Amount, Invalid, ReceiptId, Transfer, TransferId};
+use crate::{AccountId, Amount, HoldTerm, Invalid, ReceiptId, Transfer, TransferId};
 
 /// What a payer may add to a transfer. Terms are part of its contents: a retry with other terms is a conflict.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -16,6 +16,7 @@ pub struct Terms {
     pub fees: Vec<Fee>,
     /// The id of the payment that this transfer refunds. That payment's payer is this transfer's payee.
     pub refund_of: Option<TransferId>,
+    pub hold: Option<HoldTerm>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -38,7 +39,7 @@ pub struct Reference(Box<str>);
 
 impl Terms {
     /// Those of a plain transfer.
-    pub const NONE: &Terms = &Terms { reference: None, fees: Vec::new(), refund_of: None };
+    pub const NONE: &Terms = &Terms { reference: None, fees: Vec::new(), refund_of: None, hold: None };
 
     /// With the transfer's own payee, that makes eight.
     pub const MAX_FEES: usize = 7;
@@ -83,7 +84,9 @@ impl Terms {
 
     /// What the types alone cannot rule out, for a transfer with these terms.
     pub fn validate(&self, transfer: Transfer) -> Result<(), Invalid> {
-        if self.fees.len() > Terms::MAX_FEES {
+        if self.opens_hold().is_some() {
+            self.validate_opening(transfer)
+        } else if self.fees.len() > Terms::MAX_FEES {
             Err(Invalid("a transfer has at most 7 fees, which makes 8 payees"))
         } else if self.fees.iter().any(|fee| fee.to == transfer.from) {
             Err(Invalid("the payer cannot pay a fee to itself"))

@@ -5,7 +5,7 @@ use std::{fmt, str::FromStr, time::Duration};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use uuid::{Uuid, Variant};
 
-use crate::{AccountId, Invalid, ReceiptId};
+use crate::{AccountId, Hold, Invalid, ReceiptId};
 
 /// Milliseconds since 1970. No right answer depends on one being true.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -141,6 +141,10 @@ pub enum Outcome {
         receipt: Option<ReceiptId>,
     },
     Rejected(Rejection),
+    /// A hold was opened, and may have been closed since. It shows no balance, as a token that moves no money may not.
+    Held {
+        expires: Timestamp,
+    },
 }
 
 /// Why a transfer, with these contents, has not moved money and never will.
@@ -172,6 +176,18 @@ pub enum Rejection {
     IdempotencyConflict,
     #[error("the paying account is frozen; once it has been thawed, pay with a new key")]
     AccountFrozen,
+    /// The payer had this balance, at this sequence number. It would have been enough without the holds.
+    #[error(
+        "the payer's balance was {balance}, but too much of it is held; top it up or release a hold, and use a new key"
+    )]
+    FundsHeld { sequence: u64, balance: u64 },
+    #[error("the payer has no such open hold: it was never opened, or has been captured or released, or has expired")]
+    HoldNotOpen,
+    #[error(
+        "the account has {} open holds, which is the most; capture or release one, and use a new key",
+        Hold::MAX_OPEN
+    )]
+    TooManyHolds,
     /// What a token that may not read balances is told, in place of a rejection that names one. The ledger never stores it.
     #[error("the payer has too little to spend; top it up and pay with a new key")]
     InsufficientFundsConcealed,
@@ -179,7 +195,7 @@ pub enum Rejection {
 
 impl Rejection {
     pub fn conceal_balance(&mut self) {
-        if let Rejection::InsufficientFunds { .. } = self {
+        if let Rejection::InsufficientFunds { .. } | Rejection::FundsHeld { .. } = self {
             *self = Rejection::InsufficientFundsConcealed;
         }
     }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use crate::{Addr, Secret};
 
 /// Postcard has no field tags, so any change to a message needs a new version.
-pub const VERSION: u8 = 21;
+pub const VERSION: u8 = 22;
 
 /// The most that one node sends another at once. Clients are held to less.
 pub const MAX_FRAME_BYTES: usize = 64 << 20;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use types::{
     Account, AccountId, Amount, Currency, Cursors, Delivery, Handoff, Instruction, Key, Marker, Outcome, Parcel,
-    Prefix, Query, QueryResult, ReceiptId, SetFrozen, Stream, Sums, Terms, Total, Transfer,
+    Prefix, Query, QueryResult, ReceiptId, SetFrozen, Stream, Sums, Terms, Total, Transfer, TransferId,
 };
 
 use crate::{
@@ -93,6 +93,8 @@ pub enum Op {
     PayWith(Box<Instruction>),
     /// `Account`, as the change left it, or `OtherVersion`.
     SetFrozen(SetFrozen),
+    /// `Released`. A hold is opened, and captured, by `PayWith`.
+    ReleaseHold { account: AccountId, id: TransferId },
 }
 
 // A payment is moved a dozen times, and no rarer operation may make it larger.
@@ -155,6 +157,7 @@ impl Op {
             Op::Pay(Transfer { from: account, .. })
             | Op::AwaitCredit { payee: account, .. }
             | Op::Read(account)
+            | Op::ReleaseHold { account, .. }
             | Op::SetFrozen(SetFrozen { account, .. })
             | Op::Open { account, .. }
             | Op::Peer(PeerOp::CurrencyOf(account)) => Some(account.key()),
@@ -260,6 +263,10 @@ pub enum Answer {
     },
     /// The account has this version, which is not the one that the request named.
     OtherVersion(u64),
+    /// The hold is not open now. If it was not open before, it may yet be opened.
+    Released {
+        was_open: bool,
+    },
 }
 
 // Likewise, no rarer answer may make a payment's larger.

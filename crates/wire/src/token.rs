@@ -157,10 +157,11 @@ impl Grant {
 
     fn may_make(&self, transfer: Transfer, terms: &Terms) -> bool {
         // Every term is named here, so nobody can add one without saying how a token's limits bear on it.
-        // A refund is limited like any other payment.
-        let Terms { reference: _, fees: _, refund_of: _ } = terms;
+        // A refund is limited like any other payment, and so is a capture. The opening of a hold names no payee.
+        let Terms { reference: _, fees: _, refund_of: _, hold: _ } = terms;
+        let payees = self.payees.as_ref().filter(|_| terms.opens_hold().is_none());
         self.may_pay_from(transfer.from)
-            && self.payees.as_ref().is_none_or(|payees| terms.legs(transfer).all(|leg| payees.contains(&leg.to)))
+            && payees.is_none_or(|payees| terms.legs(transfer).all(|leg| payees.contains(&leg.to)))
             && self.max_amount.is_none_or(|most| terms.total(transfer.amount) <= most.get())
     }
 
@@ -177,6 +178,7 @@ impl Grant {
             Op::Pay(transfer) => self.may_make(*transfer, Terms::NONE),
             Op::PayWith(instruction) => self.may_make(instruction.transfer, &instruction.terms),
             Op::Open { account, .. } => self.may_use(*account, Scope::Open),
+            Op::ReleaseHold { account, .. } => self.may_pay_from(*account),
             Op::SetFrozen(change) => self.may_freeze(change.account),
             // It is part of paying, and of looking up an outcome.
             Op::AwaitCredit { .. } => self.has(Scope::Pay) || self.has(Scope::Reserve) || self.has(Scope::Read),

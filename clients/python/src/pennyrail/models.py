@@ -61,6 +61,7 @@ Code: TypeAlias = Literal[
     "forbidden",
     "account_not_found",
     "transfer_not_found",
+    "hold_not_found",
     "token_not_found",
     "node_not_found",
     "not_found",
@@ -77,6 +78,8 @@ Code: TypeAlias = Literal[
     "unknown_payment",
     "refund_exceeds_payment",
     "already_refunded",
+    "hold_not_open",
+    "too_many_holds",
     "idempotency_conflict",
     "unknown_currency",
     "over_limit",
@@ -95,6 +98,7 @@ Stable: programs should go by this.
 | `forbidden` | 403 | The token does not allow this. |
 | `account_not_found` | 404 | There is no such account. |
 | `transfer_not_found` | 404 | The key has no outcome so far. An attempt may still be on its way. |
+| `hold_not_found` | 404 | The key has opened no hold so far. An attempt may still be on its way. |
 | `token_not_found` | 404 | There is no such token. |
 | `node_not_found` | 404 | There is no such node. |
 | `not_found` | 404 | There is no such path. |
@@ -104,13 +108,15 @@ Stable: programs should go by this.
 | `id_in_future` | 409 | The key is dated ahead of the cluster's clocks. |
 | `version_mismatch` | 409 | The account has been frozen or thawed since that version. |
 | `body_too_large` | 413 | The body is over the limit. |
-| `insufficient_funds` | 422 | The payer has too little money. |
+| `insufficient_funds` | 422 | The payer has too little money that is not held. |
 | `unknown_account` | 422 | The payer or a payee does not exist. |
 | `currency_mismatch` | 422 | The accounts hold different currencies. |
 | `account_frozen` | 422 | The payer is frozen. |
 | `unknown_payment` | 422 | The refund names no payment from its payee to its payer. |
 | `refund_exceeds_payment` | 422 | The refund is for more than its payment's amount. |
 | `already_refunded` | 422 | The payment has been refunded under another key. |
+| `hold_not_open` | 422 | The hold was never opened, or has been captured or released, or has expired. |
+| `too_many_holds` | 422 | The account has as many open holds as it may. |
 | `idempotency_conflict` | 422 | The key was used with other contents, and may have paid with those. |
 | `unknown_currency` | 422 | There is no such currency. |
 | `over_limit` | 429 | The token is over its rate, or has too many connections. |
@@ -140,9 +146,32 @@ class Fee(TypedDict):
     to: str
 
 
+class Hold(TypedDict):
+    """
+    A hold that has been opened. A retry is told the same, even once the hold has been closed.
+    """
+
+    account: str
+    amount: int
+    expires_at: str
+    """
+    By the cluster's clocks, in RFC 3339. It is closed soon after.
+    """
+    id: str
+    """
+    The idempotency key, by which it is captured or released.
+    """
+
+
 IdempotencyKey: TypeAlias = str
 """
 A UUIDv7: new for each payment, and the same for its retries. It belongs to the paying account.
+"""
+
+
+Lifetime: TypeAlias = int
+"""
+In seconds.
 """
 
 
@@ -165,9 +194,15 @@ class NewFee(TypedDict):
     to: AccountId
 
 
-PastStatus: TypeAlias = Literal["committed", "settled", "rejected"]
+class NewHold(TypedDict):
+    account: AccountId
+    amount: Amount
+    expires_in_s: Lifetime
+
+
+PastStatus: TypeAlias = Literal["committed", "settled", "rejected", "held"]
 """
-What became of a key.
+What became of a key. `held`: it opened a hold, which may have been closed since.
 """
 
 
@@ -184,7 +219,7 @@ class Problem(TypedDict):
 
     balance: NotRequired[int]
     """
-    With `insufficient_funds`, if the token has `read`: the payer's balance when the transfer was rejected.
+    With `insufficient_funds`, if the token has `read`: the payer's balance at the rejection, with what was held.
     """
     code: Code
     detail: str
@@ -218,6 +253,8 @@ RejectionCode: TypeAlias = Literal[
     "unknown_payment",
     "refund_exceeds_payment",
     "already_refunded",
+    "hold_not_open",
+    "too_many_holds",
 ]
 """
 The codes after which a key has not moved money, and never will.
@@ -236,9 +273,17 @@ class Terms(TypedDict):
     A transfer's optional parts. Those that it does not have are left out.
     """
 
+    expires_in_s: NotRequired[int]
+    """
+    If the key is a hold's own: the lifetime that was asked for.
+    """
     fees: NotRequired[list[Fee]]
     """
     The payer was also debited for these. A payee's entry does not show them.
+    """
+    hold: NotRequired[str]
+    """
+    The key of the hold that it captures. A payee's entry does not show it.
     """
     reference: NotRequired[str]
     refund_of: NotRequired[str]
@@ -350,6 +395,7 @@ NewTransfer = TypedDict(
         "amount": Amount,
         "fees": NotRequired[list[NewFee] | None],
         "from": Payer,
+        "hold": NotRequired[IdempotencyKey | None],
         "reference": NotRequired[Reference | None],
         "refund_of": NotRequired[IdempotencyKey | None],
         "to": AccountId,
@@ -361,7 +407,9 @@ NewTransfer = TypedDict(
 PastTransfer = TypedDict(
     "PastTransfer",
     {
+        "expires_in_s": NotRequired[int],
         "fees": NotRequired[list[Fee]],
+        "hold": NotRequired[str],
         "reference": NotRequired[str],
         "refund_of": NotRequired[str],
         "amount": int,
@@ -391,7 +439,9 @@ class Statement(TypedDict):
 Transfer = TypedDict(
     "Transfer",
     {
+        "expires_in_s": NotRequired[int],
         "fees": NotRequired[list[Fee]],
+        "hold": NotRequired[str],
         "reference": NotRequired[str],
         "refund_of": NotRequired[str],
         "amount": int,

@@ -77,6 +77,10 @@ fn oddities() -> Contents {
         Fact::Rejected(Rejection::UnknownPayee),
         Fact::Rejected(Rejection::CurrencyMismatch),
         Fact::Rejected(Rejection::AccountFrozen),
+        Fact::Rejected(Rejection::FundsHeld { sequence: u64::MAX, balance: 1 }),
+        Fact::Rejected(Rejection::HoldNotOpen),
+        Fact::Rejected(Rejection::TooManyHolds),
+        Fact::Held,
         Fact::Rejected(Rejection::IdempotencyConflict),
         Fact::Rejected(Rejection::UnknownFeePayee),
         Fact::Rejected(Rejection::UnknownPayment),
@@ -90,8 +94,15 @@ fn oddities() -> Contents {
         let fees = vec![Fee { to: (!n).into(), amount: ledger::Amount::MAX }; n as usize % 4];
         let refund_of = (n % 5 == 1).then_some((!n).into());
         let reference = [None, Some(""), Some("\0 \"é\"\n")][n as usize % 3].map(|text| text.parse().unwrap());
+        let holds = [ledger::HoldTerm::Open(ledger::Lifetime::MAX), ledger::HoldTerm::Capture((!n).into())];
+        let hold = holds.get(n as usize % 4).copied();
         Row {
-            record: Record { at: Timestamp(0), transfer, fact, terms: Terms { reference, fees, refund_of }.boxed() },
+            record: Record {
+                at: Timestamp(0),
+                transfer,
+                fact,
+                terms: Terms { reference, fees, refund_of, hold }.boxed(),
+            },
             previous,
         }
     };

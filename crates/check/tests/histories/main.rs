@@ -2,6 +2,7 @@
 
 mod answers;
 mod model;
+mod restrictions;
 mod stalls;
 
 use std::time::{Duration, Instant};

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Change, Restrictions, accounts::Accounts, dates::ForgottenDates, history::History};
+use super::{Change, accounts::Accounts, dates::ForgottenDates, history::History, restrictions::Restricted};
 use crate::{AccountId, Amount, Currency, HashSecret, Key, Link, Outbox, Stream, Timestamp};
 
 pub(crate) struct Bucket {
@@ -15,8 +15,7 @@ pub(crate) struct Bucket {
     pub supplies: BTreeMap<Currency, Amount>,
     pub(super) accounts: Accounts,
     pub history: History,
-    /// Boxed, so that a search which finds nothing reads little besides keys.
-    pub(super) restrictions: BTreeMap<AccountId, Box<Restrictions>>,
+    pub(super) restricted: Restricted,
     pub outboxes: BTreeMap<Stream, Outbox>,
 }
 
@@ -61,7 +60,7 @@ impl Bucket {
             supplies: BTreeMap::new(),
             accounts: Accounts::new(secret),
             history: History::new(secret),
-            restrictions: BTreeMap::new(),
+            restricted: Restricted::default(),
             outboxes: BTreeMap::new(),
         })
     }
@@ -103,8 +102,9 @@ impl Bucket {
         });
         let terms = terms.map(move |(&at, terms)| (Part::Terms(at), Change::Terms(key, at, terms.clone())));
         let first = if let Part::Restrictions(id) = from { id } else { AccountId::from(0) };
-        let restrictions = self.restrictions.range(first..).take_while(move |_| !matches!(from, Part::Outbox(..)));
-        let restrictions = restrictions.map(|(&id, it)| (Part::Restrictions(id), Change::Restrictions(id, it.clone())));
+        let restrictions = self.restricted.from(first).take_while(move |_| !matches!(from, Part::Outbox(..)));
+        let restrictions =
+            restrictions.map(|(id, it)| (Part::Restrictions(id), Change::Restrictions(id, Box::new(it.clone()))));
         let (reached, number) =
             if let Part::Outbox(stream, number) = from { (stream, number) } else { (Stream(key), 0) };
         let outboxes = self.outboxes.range(reached..).flat_map(move |(&stream, outbox)| {
@@ -138,7 +138,7 @@ impl Bucket {
     pub(super) fn shed(&mut self) -> bool {
         self.accounts.shed()
             || self.history.shed()
-            || self.restrictions.pop_last().is_some()
+            || self.restricted.shed()
             || self.outboxes.values_mut().any(Outbox::shed)
     }
 }

@@ -86,7 +86,7 @@ impl Store {
             {
                 "a number is larger than any ledger makes"
             }
-            Change::Restrictions(_, ref restrictions) if restrictions.version > MAX_NUMBER => {
+            Change::Restrictions(_, ref restrictions) if !restrictions.is_possible() => {
                 "a number is larger than any ledger makes"
             }
             Change::Record(position, _) if position != held().end => "a history has no gaps",

@@ -18,6 +18,7 @@ pub(crate) struct Editor<'a> {
     digest: &'a mut Wrapping<u64>,
     counts: &'a mut Counts,
     streams: &'a mut BTreeSet<Stream>,
+    expiries: &'a mut BTreeSet<(Timestamp, usize)>,
     changed: &'a mut Option<Vec<(Place, Change)>>,
 }
 
@@ -26,9 +27,9 @@ impl Store {
     #[inline]
     pub fn edit(&mut self, key: Key) -> Editor<'_> {
         let number = self.number(key);
-        let Store { secret, buckets, digests, counts, streams, changed, .. } = self;
+        let Store { secret, buckets, digests, counts, streams, expiries, changed, .. } = self;
         let bucket = buckets[number].get_or_insert_with(|| Bucket::new(*secret));
-        Editor { key, number, bucket, digest: &mut digests[number], counts, streams, changed }
+        Editor { key, number, bucket, digest: &mut digests[number], counts, streams, expiries, changed }
     }
 }
 
@@ -154,10 +155,14 @@ impl Editor<'_> {
     /// Replaces all of the account's restrictions.
     pub fn restrict(&mut self, id: AccountId, restrictions: Restrictions) {
         self.note(Part::Restrictions(id), |_| Change::Restrictions(id, Box::new(restrictions.clone())));
-        let old = self.bucket.restrictions.remove(&id);
-        let new = (restrictions != Restrictions::default()).then(|| Box::new(restrictions));
-        replace(self.digest, old.as_ref().map(|old| (id, old)), new.as_ref().map(|new| (id, new)));
-        self.bucket.restrictions.extend(new.map(|new| (id, new)));
+        let (restricted, number) = (&mut self.bucket.restricted, self.number);
+        if let Some(expiry) = restricted.first_expiry() {
+            self.expiries.remove(&(expiry, number));
+        }
+        let new = (restrictions != Restrictions::default()).then_some(restrictions);
+        replace(self.digest, None, new.as_ref().map(|new| (id, new)));
+        replace(self.digest, restricted.replace(id, new).map(|old| (id, old)), None);
+        self.expiries.extend(restricted.first_expiry().map(|expiry| (expiry, number)));
     }
 
     /// Sets the last number of this key's stream, which it starts if need be.

@@ -34,10 +34,10 @@ pub(crate) use self::{
     copier::{Batch, Copier},
     prefetch::PREFETCHED,
     record::StoredRecord,
-    restrictions::Restrictions,
+    restrictions::{OpenHold, Restrictions},
 };
 use self::{bucket::Part, change::Change};
-use crate::{Absence, AccountId, HashSecret, Key, Link, Outbox, Prefix, Record, Stream, TransferId};
+use crate::{Absence, AccountId, HashSecret, Key, Link, Outbox, Prefix, Record, Stream, Timestamp, TransferId};
 
 /// A place in the store, in the order that a copy walks it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -54,6 +54,8 @@ pub(crate) struct Store {
     /// Apart from the buckets, so that those of any prefix can be added up in microseconds.
     digests: Vec<Wrapping<u64>>,
     streams: BTreeSet<Stream>,
+    /// The number of each bucket that has open holds, by its first expiry.
+    expiries: BTreeSet<(Timestamp, usize)>,
     counts: Counts,
     /// What has changed since the copiers were last told. None while there are no copiers.
     changed: Option<Vec<(Place, Change)>>,
@@ -79,6 +81,7 @@ impl Store {
             buckets: std::iter::repeat_with(|| None).take(1 << depth).collect(),
             digests: vec![Wrapping(0); 1 << depth],
             streams: BTreeSet::new(),
+            expiries: BTreeSet::new(),
             counts: Counts::default(),
             changed: None,
             garbage: Garbage::default(),
@@ -175,6 +178,7 @@ impl Store {
         let numbers = self.numbers(prefix);
         self.digests[numbers.clone()].fill(Wrapping(0));
         self.streams.retain(|stream| !prefix.contains(stream.0));
+        self.expiries.retain(|(_, number)| !numbers.contains(number));
         for bucket in self.buckets[numbers.clone()].iter_mut().filter_map(Option::take) {
             self.counts.accounts -= bucket.accounts.len() as u64;
             self.counts.receipts -= bucket.outboxes.values().map(|outbox| outbox.len() as u64).sum::<u64>();

@@ -46,7 +46,7 @@ impl Store {
         for Wanted { id, bucket, .. } in &batch {
             fetch_all(&bucket.history);
             fetch(&bucket.header.archived);
-            fetch_all(&bucket.restrictions);
+            fetch_all(&bucket.restricted);
             fetch(&self.digests[self.number(id.key())]);
         }
         fetch_index_lines(&mut batch);

@@ -17,6 +17,7 @@ const CREDITED: u64 = 1;
 const DEBITED: u64 = 2;
 const REJECTED: u64 = 3;
 const REFUNDED: u64 = 4;
+const HELD: u64 = 5;
 /// The kind shares a number with an entry's currency, or with a rejection's reason.
 const KINDS: u64 = 8;
 
@@ -30,6 +31,9 @@ const UNKNOWN_PAYMENT: u64 = 5;
 const REFUND_EXCEEDS_PAYMENT: u64 = 6;
 const ALREADY_REFUNDED: u64 = 7;
 const ACCOUNT_FROZEN: u64 = 8;
+const FUNDS_HELD: u64 = 9;
+const HOLD_NOT_OPEN: u64 = 10;
+const TOO_MANY_HOLDS: u64 = 11;
 
 impl StoredRecord {
     /// `previous` is the low bits of the position of the account's entry before this one.
@@ -41,6 +45,7 @@ impl StoredRecord {
             Fact::Debited(entry, receipt) => (DEBITED, of(entry), receipt),
             Fact::Rejected(rejection) => (REJECTED, pack_rejection(rejection), None),
             Fact::Refunded => (REFUNDED, (0, 0, 0), None),
+            Fact::Held => (HELD, (0, 0, 0), None),
         };
         let Transfer { id, from, to, amount } = transfer;
         let (own, other) = if kind >= DEBITED { (from, to) } else { (to, from) };
@@ -85,6 +90,7 @@ impl StoredRecord {
             ISSUED => Fact::Issued(entry()?),
             CREDITED => Fact::Credited(entry()?),
             DEBITED => Fact::Debited(entry()?, receipt),
+            HELD => Fact::Held,
             REJECTED => Fact::Rejected(unpack_rejection(kind / KINDS, sequence, balance)?),
             REFUNDED => Fact::Refunded,
             _ => return None,
@@ -142,6 +148,9 @@ fn pack_rejection(rejection: Rejection) -> (u64, u64, u64) {
         Rejection::RefundExceedsPayment => (REFUND_EXCEEDS_PAYMENT, 0, 0),
         Rejection::AlreadyRefunded => (ALREADY_REFUNDED, 0, 0),
         Rejection::AccountFrozen => (ACCOUNT_FROZEN, 0, 0),
+        Rejection::FundsHeld { sequence, balance } => (FUNDS_HELD, sequence, balance),
+        Rejection::HoldNotOpen => (HOLD_NOT_OPEN, 0, 0),
+        Rejection::TooManyHolds => (TOO_MANY_HOLDS, 0, 0),
         Rejection::IdempotencyConflict | Rejection::InsufficientFundsConcealed => {
             unreachable!("a rejection that is derived from the history was stored")
         }
@@ -159,6 +168,9 @@ fn unpack_rejection(reason: u64, sequence: u64, balance: u64) -> Option<Rejectio
         REFUND_EXCEEDS_PAYMENT => Rejection::RefundExceedsPayment,
         ALREADY_REFUNDED => Rejection::AlreadyRefunded,
         ACCOUNT_FROZEN => Rejection::AccountFrozen,
+        FUNDS_HELD => Rejection::FundsHeld { sequence, balance },
+        HOLD_NOT_OPEN => Rejection::HoldNotOpen,
+        TOO_MANY_HOLDS => Rejection::TooManyHolds,
         _ => return None,
     })
 }

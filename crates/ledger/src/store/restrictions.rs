@@ -1,11 +1,16 @@
-//! What limits an account's spending, besides its balance.
+//! What limits an account's spending, besides its balance: its freeze, and its open holds.
 //!
 //! Few accounts have any, so they are kept in a map beside the bucket's accounts, and the others pay no memory for them.
+//! Two indexes, which are derived and never copied, find the holds that have expired: each bucket orders its accounts by
+//! their first expiry, and the store orders its buckets likewise. So dropping a prefix takes a step for each bucket, and
+//! none for each hold.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Store, StoredAccount};
-use crate::{Account, AccountId};
+use super::{Store, StoredAccount, accounts::MAX_NUMBER};
+use crate::{Account, AccountId, Amount, Hold, Prefix, Timestamp, TransferId};
 
 /// The default restricts nothing, and is not stored.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,19 +19,88 @@ pub(crate) struct Restrictions {
     pub version: u64,
     /// That of the change which made this version.
     pub nonce: u64,
+    pub holds: Vec<OpenHold>,
 }
 
-static NONE: Restrictions = Restrictions { frozen: false, version: 0, nonce: 0 };
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct OpenHold {
+    pub id: TransferId,
+    pub amount: Amount,
+    pub expires: Timestamp,
+}
+
+static NONE: Restrictions = Restrictions { frozen: false, version: 0, nonce: 0, holds: Vec::new() };
+
+impl Restrictions {
+    pub fn held(&self) -> u64 {
+        self.holds.iter().map(|hold| hold.amount.get()).sum()
+    }
+
+    pub fn hold(&self, id: TransferId) -> Option<&OpenHold> {
+        self.holds.iter().find(|hold| hold.id == id)
+    }
+
+    /// Whether a ledger could have made it. One that comes in a copy is not trusted.
+    pub(super) fn is_possible(&self) -> bool {
+        self.version <= MAX_NUMBER && self.holds.len() <= Hold::MAX_OPEN
+    }
+
+    fn first_expiry(&self) -> Option<Timestamp> {
+        self.holds.iter().map(|hold| hold.expires).min()
+    }
+}
+
+/// One bucket's accounts that have restrictions.
+#[derive(Default)]
+pub(super) struct Restricted {
+    /// Boxed, so that a search which finds nothing reads little besides keys.
+    accounts: BTreeMap<AccountId, Box<Restrictions>>,
+    expiries: BTreeSet<(Timestamp, AccountId)>,
+}
+
+impl Restricted {
+    pub fn from(&self, first: AccountId) -> impl Iterator<Item = (AccountId, &Restrictions)> {
+        self.accounts.range(first..).map(|(&id, restrictions)| (id, &**restrictions))
+    }
+
+    pub fn first_expiry(&self) -> Option<Timestamp> {
+        self.expiries.first().map(|&(expiry, _)| expiry)
+    }
+
+    /// Sets or drops the account's restrictions, and gives those that it had.
+    pub fn replace(&mut self, id: AccountId, new: Option<Restrictions>) -> Option<Restrictions> {
+        let old = self.accounts.remove(&id).map(|old| *old);
+        if let Some(expiry) = old.as_ref().and_then(Restrictions::first_expiry) {
+            self.expiries.remove(&(expiry, id));
+        }
+        self.expiries.extend(new.as_ref().and_then(Restrictions::first_expiry).map(|expiry| (expiry, id)));
+        self.accounts.extend(new.map(|new| (id, Box::new(new))));
+        old
+    }
+
+    pub fn shed(&mut self) -> bool {
+        self.accounts.pop_last().is_some() || self.expiries.pop_last().is_some()
+    }
+}
 
 impl Store {
     #[inline]
     pub fn restrictions(&self, id: AccountId) -> &Restrictions {
-        self.bucket(id.key()).and_then(|bucket| bucket.restrictions.get(&id)).map_or(&NONE, |it| it)
+        self.bucket(id.key()).and_then(|bucket| bucket.restricted.accounts.get(&id)).map_or(&NONE, |it| it)
     }
 
     /// The account as its owner sees it.
     pub fn show(&self, StoredAccount { id, currency, balance, sequence, .. }: StoredAccount) -> Account {
-        let &Restrictions { frozen, version, .. } = self.restrictions(id);
-        Account { frozen, version, ..Account::new(id, currency, balance, sequence) }
+        let restrictions @ &Restrictions { frozen, version, .. } = self.restrictions(id);
+        Account { id, currency, balance, sequence, held: restrictions.held(), frozen, version }
+    }
+
+    /// The accounts under the prefix that have a hold which expires by `now`.
+    pub fn with_expired_holds(&self, prefix: Prefix, now: Timestamp) -> impl Iterator<Item = AccountId> {
+        let numbers = self.numbers(prefix);
+        let due = self.expiries.range(..=(now, usize::MAX)).filter(move |(_, number)| numbers.contains(number));
+        let buckets = due.filter_map(|&(_, number)| self.buckets[number].as_deref());
+        let accounts = buckets.flat_map(move |it| it.restricted.expiries.iter().take_while(move |(at, _)| *at <= now));
+        accounts.map(|&(_, id)| id)
     }
 }

@@ -39,7 +39,7 @@ impl Model {
             Outcome::Rejected(Rejection::InsufficientFunds { balance, .. }) => assert!(balance < amount),
             // The check of the payee may be as old as the command.
             Outcome::Rejected(Rejection::UnknownPayee) => {}
-            Outcome::Rejected(other) => panic!("{other:?} for {transfer:?}"),
+            other => panic!("{other:?} for {transfer:?}"),
         }
     }
 }

@@ -5,6 +5,7 @@ mod floods;
 mod freezing;
 mod handoffs;
 mod history;
+mod holds;
 mod late_keys;
 mod marks;
 mod payments;

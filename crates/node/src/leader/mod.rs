@@ -4,6 +4,7 @@
 //! deliveries, repairs) is worked out afresh from committed state by whoever leads next.
 
 mod archiving;
+mod expiry;
 mod giver;
 mod levelling;
 mod parcel_dedup;
@@ -21,6 +22,7 @@ use wire::{Answer, Note, ReplicaId, Unavailable};
 
 use self::{
     archiving::Archiving,
+    expiry::Expiry,
     giver::Giver,
     levelling::Levelling,
     parcel_dedup::ParcelDedup,
@@ -45,6 +47,7 @@ pub(crate) struct Leader {
     awaiting_credit: Vec<PendingRequest>,
     receipts: ReceiptSender,
     levelling: Levelling,
+    expiry: Expiry,
     archiving: Archiving,
     rollback: RollbackCheck,
     placement: Placement,
@@ -64,6 +67,7 @@ impl Leader {
             awaiting_credit: Vec::new(),
             receipts: ReceiptSender::default(),
             levelling: Levelling::default(),
+            expiry: Expiry::default(),
             archiving: Archiving::new(cx.env.now),
             rollback: RollbackCheck::default(),
             placement: Placement::new(group, &mut cx.env),
@@ -139,6 +143,7 @@ impl Leader {
         }
         self.rollback.tick(group, &mut cx.env);
         self.levelling.tick(&mut self.proposals, &group.shard, cx);
+        self.expiry.tick(&mut self.proposals, &group.shard, cx);
         self.repair.tick(group, cx);
         self.tick_placement(group, cx);
     }

@@ -33,6 +33,8 @@ pub(super) enum Waiter {
     Mark,
     /// The verdict on a shard that seemed older than its archive.
     Compare,
+    /// `Expiry` has one command outstanding at most.
+    Expiry,
     Nobody,
 }
 
@@ -135,6 +137,7 @@ impl Proposals {
                 Command::Archived(_, Collected { spans, .. }) | Command::Forget(spans) => {
                     spans.iter().map(|span| (span.end - span.start) as usize).sum()
                 }
+                Command::ExpireHolds(accounts) => accounts.len(),
                 Command::Cut(_) | Command::Handoff(_) => 0,
                 _ => 1,
             };

@@ -57,6 +57,7 @@ impl Leader {
                 Some(Payee::Unchecked) | None => Err(Answer::Retry(Unavailable::Unreachable)),
             },
             &Op::Issue { currency, supply } => Ok(Command::Issue { currency, supply }),
+            &Op::ReleaseHold { account, id } => Ok(Command::ReleaseHold { account, id }),
             &Op::SetFrozen(change) => Ok(Command::SetFrozen(change)),
             Op::Read(account) | Op::Peer(PeerOp::CurrencyOf(account)) => {
                 self.placement.count_read(account.key(), &request);
@@ -133,6 +134,7 @@ impl Leader {
         for (waiter, result) in proposal.waiters.into_iter().zip(results) {
             match waiter {
                 Waiter::Mark => self.archiving.announce(&mut self.rollback, &group.shard, &mut cx.env),
+                Waiter::Expiry => self.expiry.applied(),
                 Waiter::Compare => self.rollback.compared(),
                 _ => self.archiving.applied(&waiter),
             }
@@ -185,6 +187,7 @@ fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Gro
         }
         (Ok(Applied::Opened { created }), _) => Answer::Opened { created },
         (Ok(Applied::Frozen(account)), _) => Answer::Account(account.map(|account| *account)),
+        (Ok(Applied::Released { was_open }), _) => Answer::Released { was_open },
         (Ok(Applied::Delivered(prefix)), _) => Answer::Delivered(prefix),
         (Ok(Applied::Staged { next }), _) => Answer::Staged {
             next,

@@ -65,8 +65,14 @@ impl Action for LookUp {
 }
 
 /// Each term after a comma. A reference is quoted and escaped, since whoever paid chose its characters.
-pub fn describe(view::Terms { reference, fees, refund_of }: &view::Terms) -> String {
+pub fn describe(view::Terms { reference, fees, refund_of, hold, expires_in_s }: &view::Terms) -> String {
     let fees = fees.iter().map(|view::Fee { to, amount }| format!(", fee of {amount} to {to}"));
     let refund = refund_of.iter().map(|key| format!(", refunding {key}"));
-    fees.chain(refund).chain(reference.iter().map(|text| format!(", reference {text:?}"))).collect()
+    let capture = hold.iter().map(|key| format!(", capturing hold {key}"));
+    let opening = expires_in_s.iter().map(|seconds| format!(", as a hold for {seconds} s"));
+    fees.chain(refund)
+        .chain(capture)
+        .chain(opening)
+        .chain(reference.iter().map(|text| format!(", reference {text:?}")))
+        .collect()
 }

@@ -3,6 +3,7 @@
 mod audit;
 mod freezing;
 mod history;
+mod holds;
 mod load;
 mod money;
 mod nodes;
@@ -27,6 +28,10 @@ pub enum Command {
     Open(Remote<money::Open>),
     /// Pay from one account to another
     Pay(Remote<money::Pay>),
+    /// Reserve money for one later payment, which `pay --hold` makes
+    Hold(Remote<holds::Open>),
+    /// Free the money that a hold reserves
+    ReleaseHold(Remote<holds::Release>),
     /// Bring each of a currency's 1,024 cashiers to a balance, from its reserve
     Cashiers(Remote<money::Refill>),
     /// Show an account's balance
@@ -79,6 +84,8 @@ impl Command {
             Command::Currency(remote) => remote.run(),
             Command::Open(remote) => remote.run(),
             Command::Pay(remote) => remote.run(),
+            Command::Hold(remote) => remote.run(),
+            Command::ReleaseHold(remote) => remote.run(),
             Command::Cashiers(remote) => remote.run(),
             Command::Balance(remote) => remote.run(),
             Command::Freeze(remote) => remote.run(),

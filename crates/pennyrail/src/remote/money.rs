@@ -3,7 +3,9 @@
 use clap::Args;
 use client::{Client, PayError, Wait, new_transfer_id};
 use http::{Problem, cashiers, view};
-use ledger::{AccountId, Amount, Currency, Fee, Instruction, Invalid, Reference, Terms, Transfer, TransferId};
+use ledger::{
+    AccountId, Amount, Currency, Fee, HoldTerm, Instruction, Invalid, Reference, Terms, Transfer, TransferId,
+};
 
 use super::{Action, Report, history::describe};
 
@@ -63,6 +65,9 @@ pub struct Pay {
     /// Refund the payment that TO made to FROM with this key
     #[arg(long, value_name = "KEY")]
     refund_of: Option<TransferId>,
+    /// Capture the payer's open hold with this key, and free the rest of it
+    #[arg(long, value_name = "KEY")]
+    hold: Option<TransferId>,
     /// Return once the payer is debited, without waiting to see the credit
     #[arg(long)]
     no_settle: bool,
@@ -76,24 +81,19 @@ enum Payer {
 
 impl Action for Pay {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
-        let Pay { from, to, amount, key, reference, fees, refund_of, no_settle } = self;
+        let Pay { from, to, amount, key, reference, fees, refund_of, hold, no_settle } = self;
         let from = match from {
             Payer::Account(account) => account,
             Payer::Cashier(currency) => AccountId::cashier(currency, to),
         };
         let transfer = Transfer { id: key.unwrap_or_else(new_transfer_id), from, to, amount };
         let wait = if no_settle { Wait::Committed } else { Wait::Settled };
-        let instruction = Instruction { transfer, terms: Terms { reference, fees, refund_of } };
-        let commit = client.transfer(instruction.clone(), wait).await.map_err(|error| {
-            let next_step = match error {
-                PayError::Rejected { .. } => String::new(),
-                PayError::Conflict => format!(": pennyrail transfer {from} {}", transfer.id),
-                PayError::Invalid(_) | PayError::Unknown(_) => format!(": --key {}", transfer.id),
-            };
-            let mut problem = Problem::from(error);
-            problem.detail += &next_step;
-            problem
-        })?;
+        let instruction =
+            Instruction { transfer, terms: Terms { reference, fees, refund_of, hold: hold.map(HoldTerm::Capture) } };
+        let commit = client
+            .transfer(instruction.clone(), wait)
+            .await
+            .map_err(|error| with_next_step(error, from, transfer.id))?;
         let view = view::Transfer::new(instruction, wait, commit);
         let paid = if commit.replayed { "already paid" } else { "paid" };
         let text = format!(
@@ -136,9 +136,22 @@ pub struct Balance {
 impl Action for Balance {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
         let account = client.account(self.account).await?.ok_or_else(|| Problem::no_such_account(self.account))?;
+        let held = if account.held > 0 { format!(", {} available", account.available()) } else { String::new() };
         let frozen = if account.frozen { ", frozen" } else { "" };
-        Ok(Report::new(format!("{} {}{frozen}", account.balance, account.currency), view::Account::from(account)))
+        Ok(Report::new(format!("{} {}{held}{frozen}", account.balance, account.currency), view::Account::from(account)))
     }
+}
+
+/// Ends the error's advice with what to type.
+pub fn with_next_step(error: PayError, payer: AccountId, id: TransferId) -> Problem {
+    let next_step = match error {
+        PayError::Rejected { .. } => String::new(),
+        PayError::Conflict => format!(": pennyrail transfer {payer} {id}"),
+        PayError::Invalid(_) | PayError::Unknown(_) => format!(": --key {id}"),
+    };
+    let mut problem = Problem::from(error);
+    problem.detail += &next_step;
+    problem
 }
 
 pub fn account(text: &str) -> Result<AccountId, Invalid> {

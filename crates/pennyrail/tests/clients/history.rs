@@ -15,7 +15,7 @@ use crate::{
 const BUDGET: u64 = 200;
 
 /// Accounts 1 to 9 have 100 each. Shards remember for half a second.
-fn forgetful(store: Vec<(&'static str, String)>) -> Up {
+pub fn forgetful(store: Vec<(&'static str, String)>) -> Up {
     let settings = [("PENNYRAIL_RETRY_WINDOW", "500ms".into()), ("PENNYRAIL_ARCHIVE_BUDGET", BUDGET.to_string())];
     let up = Up::start_with(1, [settings.into(), store].concat());
     up.says("currency PNY 1000000");

@@ -8,6 +8,7 @@ mod examples;
 mod frames;
 mod freezing;
 mod history;
+mod holds;
 mod library;
 mod openapi;
 mod packages;

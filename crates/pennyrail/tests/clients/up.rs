@@ -126,7 +126,10 @@ impl Up {
             request = request.header("Idempotency-Key", key);
         }
         let (head, mut body) = self.agent.run(request.body(body).unwrap()).unwrap().into_parts();
-        let body = serde_json::from_slice(&body.read_to_vec().unwrap()).expect("every answer is JSON");
+        let body = match head.status.as_u16() {
+            204 => Value::Null,
+            _ => serde_json::from_slice(&body.read_to_vec().unwrap()).expect("every answer is JSON"),
+        };
         Answer { status: head.status.as_u16(), headers: head.headers, body }
     }
 

@@ -86,6 +86,23 @@ fn a_gate_pays_only_its_payees_and_no_more_than_its_largest_amount() {
     assert_eq!(stolen.sequence, 0);
 }
 
+#[test]
+fn a_gate_holds_no_more_than_its_largest_amount_and_captures_only_for_its_payees() {
+    let bench = start();
+    let (payees, max_amount) = (Some([OPERATOR.into()].into()), BALANCE.try_into().ok());
+    let (gate, _) = bench.token(Grant { payees, max_amount, ..grant(&["pay"], None) });
+    let post = |path: &str, body: Value| bench.http(0, &gate, &format!("POST /v1/{path}"), &body.to_string());
+    let hold = |amount| post("holds", json!({ "account": "1001", "amount": amount, "expires_in_s": 600 }));
+    assert_eq!(hold(BALANCE + 1).0, 403);
+    let ((status, held), (_, refused)) = (hold(BALANCE), hold(1));
+    assert_eq!((status, &refused["code"]), (201, &json!("insufficient_funds")));
+    assert!(!refused.to_string().contains(&BALANCE.to_string()), "{refused}");
+
+    let capture =
+        |to: u128| post("transfers", json!({ "from": "1001", "to": to.to_string(), "amount": 5, "hold": held["id"] }));
+    assert_eq!([capture(THIEF).0, capture(OPERATOR).0], [403, 201]);
+}
+
 /// Over HTTP the node makes a refill's transfers itself, with its own rights.
 #[test]
 fn a_refill_of_the_cashiers_is_no_way_around_a_limit() {

@@ -33,6 +33,8 @@ fn requests() -> Vec<(&'static str, Op, String, String)> {
     let statement =
         Op::Search(Query::Statement { account: 1001.into(), period: ledger::Period::ALL, limit: 1, from: None });
     let (open, issue) = (Op::Open { account: 9.into(), currency: currency() }, 5.try_into().unwrap());
+    let Transfer { id, from: account, amount, .. } = transfer(1001.into());
+    let hold = ledger::Hold { id, account, amount, expires_in: ledger::Lifetime::MAX };
     // No account has this version, so it is allowed and changes nothing.
     let freeze = |name, account| {
         let op = Op::SetFrozen(ledger::SetFrozen { account, frozen: true, version: 9, nonce: 0 });
@@ -54,6 +56,18 @@ fn requests() -> Vec<(&'static str, Op, String, String)> {
             json!({ "transfers": both }).to_string(),
         ),
         ("open", open, "PUT /v1/accounts/9".into(), r#"{"currency": "PNY"}"#.into()),
+        (
+            "hold",
+            Op::pay(hold.into()),
+            "POST /v1/holds".into(),
+            r#"{"account": "1001", "amount": 1, "expires_in_s": 1}"#.into(),
+        ),
+        (
+            "release",
+            Op::ReleaseHold { account: hold.account, id: hold.id },
+            format!("DELETE /v1/accounts/1001/holds/{}", hold.id),
+            String::new(),
+        ),
         freeze("freeze", 1001.into()),
         freeze("freeze-reserve", reserve),
         pay("reserve", reserve),
@@ -75,10 +89,10 @@ fn each_scope_allows_just_its_own_and_the_same_at_both_ports() {
     let everything = Vec::from_iter(requests().iter().map(|request| request.0)).join(" ");
     for (grant, expected) in [
         (grant(&["read"], None), "read statement audit status own-outcome outcome"),
-        (grant(&["pay"], None), "own-outcome outcome own-pay pay batch"),
+        (grant(&["pay"], None), "own-outcome outcome own-pay pay batch hold release"),
         (grant(&["open"], None), "open"),
         (grant(&["open"], Some(1001.into())), ""),
-        (grant(&["pay"], Some(1001.into())), "own-outcome own-pay"),
+        (grant(&["pay"], Some(1001.into())), "own-outcome own-pay hold release"),
         (grant(&["pay"], Some(AccountId::reserve(currency()))), ""),
         (grant(&["reserve"], None), "reserve cashier"),
         (grant(&["freeze"], None), "freeze"),

@@ -40,8 +40,10 @@ impl Web {
         let lines = self.stream.by_ref().lines().map_while(Result::ok);
         let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
         self.is_ended = head.iter().any(|line| line == "connection: close");
-        let mut body = vec![0; head.iter().find_map(|line| line.strip_prefix("content-length: "))?.parse().unwrap()];
+        let status = head.first()?.split(' ').nth(1)?.parse().unwrap();
+        let length = head.iter().find_map(|line| line.strip_prefix("content-length: "));
+        let mut body = vec![0; if status == 204 { 0 } else { length?.parse().unwrap() }];
         self.stream.read_exact(&mut body).ok()?;
-        Some((head[0].split(' ').nth(1)?.parse().unwrap(), serde_json::from_slice(&body).unwrap_or_default()))
+        Some((status, serde_json::from_slice(&body).unwrap_or_default()))
     }
 }

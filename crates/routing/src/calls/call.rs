@@ -114,6 +114,7 @@ impl<T> Call<T> {
                 | Op::Read(_)
                 | Op::Open { .. }
                 | Op::SetFrozen(_)
+                | Op::ReleaseHold { .. }
                 | Op::Peer(PeerOp::Deliver(_))
         ) || self.suits_any_replica()
     }

@@ -7,7 +7,7 @@ use client::{Ask, Reply, Wait};
 use ledger::{AccountId, Amount, Currency, Instruction, Key, Period, Prefix, Query, Transfer, TransferId};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 
-use super::{freezers::Freezers, late::LateCallers, merchants::Merchants, periods, pick, span};
+use super::{freezers::Freezers, late::LateCallers, merchants::Merchants, periods, pick, riders::Riders, span};
 use crate::{Failure, World};
 
 const SUPPLY: u64 = 1_000_000;
@@ -24,6 +24,7 @@ pub struct Load {
     late: LateCallers,
     freezers: Freezers,
     merchants: Merchants,
+    riders: Riders,
     /// The longest time between two bursts of calls, and between two handoffs, in milliseconds.
     pace: (u64, u64),
     calls_due: Duration,
@@ -48,6 +49,7 @@ impl Load {
         let late = LateCallers::new(SmallRng::from_rng(&mut copy));
         let freezers = Freezers::new(SmallRng::from_rng(&mut copy));
         let merchants = Merchants::new(SmallRng::from_rng(&mut copy));
+        let riders = Riders::new(SmallRng::from_rng(&mut copy));
         Ok(Load {
             rng,
             currencies,
@@ -57,6 +59,7 @@ impl Load {
             late,
             freezers,
             merchants,
+            riders,
             pace,
             calls_due,
             handoff_due,
@@ -71,6 +74,7 @@ impl Load {
             .min(self.late.due())
             .min(self.freezers.due())
             .min(self.merchants.due())
+            .min(self.riders.due())
     }
 
     pub fn act(&mut self, world: &mut World) -> Result<(), Failure> {
@@ -92,7 +96,9 @@ impl Load {
                 world.ask(client, answerable(ask, world))?;
             }
         }
-        while let Some((client, ask)) = self.freezers.call(world, &self.sent) {
+        while let Some((client, ask)) =
+            self.freezers.call(world, &self.sent).or_else(|| self.riders.call(world, &self.sent))
+        {
             if world.open_calls() < MAX_OPEN_CALLS {
                 world.ask(client, ask)?;
             }

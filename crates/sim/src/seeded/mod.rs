@@ -7,6 +7,7 @@ mod load;
 mod merchants;
 mod nemesis;
 mod periods;
+mod riders;
 mod shape;
 mod timely;
 

@@ -90,7 +90,9 @@ impl Timely {
         for call in world.calls().iter().filter(|call| call.start >= self.start) {
             let accounts = match call.ask {
                 Ask::Pay(transfer, _) => [transfer.from, transfer.to],
-                Ask::Read(account) => [account; 2],
+                Ask::Read(account) | Ask::ReleaseHold(account, _) => [account; 2],
+                Ask::SetFrozen(change) => [change.account; 2],
+                Ask::Hold(hold) => [hold.account; 2],
                 Ask::Open(account, currency) => [account, AccountId::reserve(currency)],
                 _ => continue,
             };

@@ -2,9 +2,9 @@
 
 use std::{hash::Hash, time::Duration};
 
-use check::{Audit, Freeze, History, Open, Paid, Payment, Read, Settlement};
-use client::{Ask, Commit, Error, PayError, Reply, Session, Wait};
-use ledger::{Account, Currency, Entry, Outcome, Period, Query, Record, Rejection, Total};
+use check::{Audit, Freeze, History, Open, Paid, Payment, Read, Release, Settlement};
+use client::{Ask, Commit, Error, Held, PayError, Reply, Session, Wait};
+use ledger::{Account, Currency, Entry, Instruction, Outcome, Period, Query, Record, Rejection, Total};
 
 use super::{Party, World, network::Message};
 use crate::{Failure, Path};
@@ -33,14 +33,18 @@ impl Call {
         }
     }
 
-    /// The outcome of a transfer, once it is known.
+    /// The outcome of a transfer or of opening a hold, once it is known.
     pub fn paid(&self) -> Option<Paid> {
-        let (at, Reply::Paid(paid)) = self.reply.as_ref()? else { return None };
-        let (outcome, replayed) = match *paid {
-            Ok(Commit { sequence, balance, receipt, replayed, .. }) => {
+        let (at, reply) = self.reply.as_ref()?;
+        let (outcome, replayed) = match *reply {
+            Reply::Held(Ok(Held { expires, replayed })) => (Outcome::Held { expires }, replayed),
+            Reply::Paid(Ok(Commit { sequence, balance, receipt, replayed, .. })) => {
                 (Outcome::Committed { sequence, balance, receipt }, replayed)
             }
-            Err(ref error) => error.rejection().map(|(reason, replayed)| (Outcome::Rejected(reason), replayed))?,
+            Reply::Paid(Err(ref error)) | Reply::Held(Err(ref error)) => {
+                error.rejection().map(|(reason, replayed)| (Outcome::Rejected(reason), replayed))?
+            }
+            _ => return None,
         };
         Some(Paid { at: (*at).into(), outcome, replayed })
     }
@@ -114,20 +118,32 @@ impl World {
         let path = match reply {
             Reply::Paid(Ok(Commit { replayed: true, .. })) => Path::Replayed,
             Reply::Paid(Ok(_)) if self.calls[call].is_early => Path::EarlyKeyCommitted,
+            Reply::Paid(Ok(_)) if self.calls[call].ask.payment().is_some_and(|(_, terms, _)| terms.hold.is_some()) => {
+                Path::Captured
+            }
             Reply::Paid(Ok(_)) => Path::Committed,
-            Reply::Paid(Err(error)) if let Some((reason, _)) = error.rejection() => match reason {
-                Rejection::InsufficientFunds { .. } => Path::InsufficientFunds,
-                Rejection::UnknownPayer => Path::UnknownPayer,
-                Rejection::UnknownPayee => Path::UnknownPayee,
-                Rejection::CurrencyMismatch => Path::CurrencyMismatch,
-                Rejection::InsufficientFundsConcealed => unreachable!("simulated clients may read"),
-                Rejection::UnknownFeePayee => Path::UnknownFeePayee,
-                Rejection::UnknownPayment => Path::UnknownPayment,
-                Rejection::RefundExceedsPayment => Path::RefundExceedsPayment,
-                Rejection::AlreadyRefunded => Path::AlreadyRefunded,
-                Rejection::IdempotencyConflict => Path::IdempotencyConflict,
-                Rejection::AccountFrozen => Path::AccountFrozen,
-            },
+            Reply::Held(Ok(Held { replayed: true, .. })) => Path::HoldReplayed,
+            Reply::Held(Ok(_)) => Path::Held,
+            Reply::Released(Ok(true)) => Path::HoldReleased,
+            Reply::Released(Ok(false)) => return Ok(()),
+            Reply::Paid(Err(error)) | Reply::Held(Err(error)) if let Some((reason, _)) = error.rejection() => {
+                match reason {
+                    Rejection::InsufficientFunds { .. } => Path::InsufficientFunds,
+                    Rejection::UnknownPayer => Path::UnknownPayer,
+                    Rejection::UnknownPayee => Path::UnknownPayee,
+                    Rejection::CurrencyMismatch => Path::CurrencyMismatch,
+                    Rejection::InsufficientFundsConcealed => unreachable!("simulated clients may read"),
+                    Rejection::UnknownFeePayee => Path::UnknownFeePayee,
+                    Rejection::UnknownPayment => Path::UnknownPayment,
+                    Rejection::RefundExceedsPayment => Path::RefundExceedsPayment,
+                    Rejection::AlreadyRefunded => Path::AlreadyRefunded,
+                    Rejection::IdempotencyConflict => Path::IdempotencyConflict,
+                    Rejection::AccountFrozen => Path::AccountFrozen,
+                    Rejection::FundsHeld { .. } => Path::FundsHeld,
+                    Rejection::HoldNotOpen => Path::HoldNotOpen,
+                    Rejection::TooManyHolds => Path::TooManyHolds,
+                }
+            }
             Reply::Paid(Err(PayError::Unknown(_))) if self.calls[call].is_early => Path::EarlyKeyGivenUp,
             Reply::Audited(Ok(totals)) if totals.iter().any(|total| total.in_flight > 0) => Path::AuditedInFlight,
             Reply::Audited(Ok(_)) => Path::AuditedAtRest,
@@ -192,6 +208,15 @@ impl World {
                     };
                     let answer = Some((at, Some(Account::new(id, currency, balance, sequence))));
                     history.statements.push(Read { account: id, start, answer });
+                }
+                Ask::Hold(hold) => {
+                    let Instruction { transfer, terms } = hold.into();
+                    let (terms, answer) = (terms.boxed(), call.paid());
+                    history.payments.push(Payment { transfer, terms, start, answer, settlement: Settlement::NotAsked });
+                }
+                Ask::ReleaseHold(account, id) => {
+                    let answer = reply.map(|(at, reply)| (at, *reply == Reply::Released(Ok(true))));
+                    history.releases.push(Release { account, id, start, answer });
                 }
                 Ask::SetFrozen(change) => {
                     let answer = match reply {

@@ -151,6 +151,7 @@ impl World {
         self.faults.push((id, fault));
         match fault {
             Fault::Crash { node, loses_power, damage } => self.crash(node, loses_power, damage),
+            Fault::Clock { .. } | Fault::TimeServer { .. } => self.has_had_wrong_clocks = true,
             Fault::Stop(node) => self.hosts[node].tell(self.now, Event::Stop),
             Fault::FailingDisk { node, after, .. } => self.hosts[node].folder.fail_after(Some(after)),
             _ => {}
@@ -175,6 +176,11 @@ impl World {
             self.heal(id)?;
         }
         Ok(())
+    }
+
+    /// The date at which the run began, if every clock has been right ever since.
+    pub(crate) fn dawn(&self) -> Option<ledger::Timestamp> {
+        (!self.has_had_wrong_clocks && self.skipped.is_zero()).then_some(super::clock::DAWN)
     }
 
     pub(crate) fn faults_injected(&self) -> u64 {

@@ -1,0 +1,78 @@
+//! Opens and releases holds. A transfer captures one.
+
+use axum::{
+    Json,
+    extract::{Path, rejection::PathRejection},
+    http::{HeaderMap, HeaderValue, StatusCode},
+    response::{IntoResponse, Response},
+};
+use client::{Held, PayError};
+use wire::Op;
+
+use crate::{
+    Body, Problem,
+    guard::{Caller, CallersClient},
+    parse,
+    problem::MEDIA_TYPE,
+    schema, view,
+};
+
+/// Open a hold
+///
+/// It reserves money until a transfer with `hold` captures it, or it is released, or it expires.
+/// The key works as a transfer's does: only a 201 or a 422 is final, and after anything else, send the same key again.
+#[utoipa::path(
+    post, path = "/v1/holds",
+    params(("Idempotency-Key" = schema::IdempotencyKey, Header)),
+    request_body = parse::NewHold,
+    responses(
+        (status = 201, description = "Opened, now or by an earlier attempt", body = view::Hold,
+            headers(("Idempotent-Replayed" = bool, description = "An earlier attempt had this outcome"))),
+        (status = 400, description = "Malformed; an earlier attempt may have opened it", body = Problem, content_type = MEDIA_TYPE),
+        (status = 409, description = "The key is dated in the future", body = Problem, content_type = MEDIA_TYPE),
+        (status = 422, description = "These contents are rejected for good", body = Problem, content_type = MEDIA_TYPE),
+        (status = "default", description = "The outcome is unknown", body = Problem, content_type = MEDIA_TYPE),
+    )
+)]
+pub async fn post_hold(
+    CallersClient(client): CallersClient,
+    caller: Caller,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response, Problem> {
+    let keys: Vec<_> = headers.get_all("idempotency-key").iter().map(HeaderValue::as_bytes).collect();
+    let hold = parse::hold(&keys, &body?)?;
+    caller.permit(&Op::pay(hold.into()))?;
+    let outcome = client.hold(hold).await;
+    let is_replayed =
+        matches!(outcome, Ok(Held { replayed: true, .. }) | Err(PayError::Rejected { replayed: true, .. }));
+    let mark = is_replayed.then_some([("idempotent-replayed", "true")]);
+    Ok(match outcome {
+        Ok(held) => (StatusCode::CREATED, mark, Json(view::Hold::new(hold, held))).into_response(),
+        Err(error) => (mark, Problem::from(error)).into_response(),
+    })
+}
+
+/// Release a hold
+///
+/// It may be repeated. A 204 does not say whether the hold was captured first.
+#[utoipa::path(
+    delete, path = "/v1/accounts/{id}/holds/{key}",
+    params(("id" = schema::AccountId, Path), ("key" = schema::IdempotencyKey, Path)),
+    responses(
+        (status = 204, description = "It is not open, and never will be again"),
+        (status = 404, description = "The key has opened no hold so far", body = Problem, content_type = MEDIA_TYPE),
+        (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
+    )
+)]
+pub async fn delete_hold(
+    CallersClient(client): CallersClient,
+    caller: Caller,
+    segments: Result<Path<(String, String)>, PathRejection>,
+) -> Result<StatusCode, Problem> {
+    let Path((account, id)) = segments?;
+    let (account, id) = (parse::text("id", &account)?, parse::text("key", &id)?);
+    caller.permit(&Op::ReleaseHold { account, id })?;
+    let is_closed = client.release_hold(account, id).await?;
+    is_closed.then_some(StatusCode::NO_CONTENT).ok_or_else(|| Problem::no_such_hold(account, id))
+}

@@ -1,0 +1,62 @@
+//! `pennyrail hold` and `release-hold`. `pay --hold` captures one.
+
+use clap::Args;
+use client::{Client, new_transfer_id};
+use http::{Problem, view};
+use ledger::{AccountId, Amount, Hold, Lifetime, TransferId};
+use serde_json::json;
+
+use super::{
+    Action, Report,
+    money::{account, amount, with_next_step},
+};
+
+#[derive(Args)]
+pub struct Open {
+    /// An account, or reserve:CODE for a currency's reserve
+    #[arg(value_parser = account)]
+    account: AccountId,
+    /// In the currency's smallest unit
+    #[arg(value_parser = amount, allow_negative_numbers = true)]
+    amount: Amount,
+    /// How long it stays open, such as 90s or 2h
+    #[arg(long, value_name = "DURATION", value_parser = lifetime)]
+    expires_in: Lifetime,
+    /// The idempotency key, a UUIDv7, which also names the hold. Repeat it to retry [default: a new one]
+    #[arg(long)]
+    key: Option<TransferId>,
+}
+
+impl Action for Open {
+    async fn act(self, client: &Client) -> Result<Report, Problem> {
+        let Open { account, amount, expires_in, key } = self;
+        let hold = Hold { id: key.unwrap_or_else(new_transfer_id), account, amount, expires_in };
+        let held = client.hold(hold).await.map_err(|error| with_next_step(error, account, hold.id))?;
+        let (view, state) = (view::Hold::new(hold, held), if held.replayed { "already held" } else { "held" });
+        let text = format!("{state} {} of {account}, until {} (key {})", view.amount, view.expires_at, view.id);
+        Ok(Report::new(text, view))
+    }
+}
+
+#[derive(Args)]
+pub struct Release {
+    /// An account, or reserve:CODE for a currency's reserve
+    #[arg(value_parser = account)]
+    account: AccountId,
+    /// The key with which the hold was opened
+    key: TransferId,
+}
+
+impl Action for Release {
+    async fn act(self, client: &Client) -> Result<Report, Problem> {
+        let is_closed = client.release_hold(self.account, self.key).await?;
+        let report = Report::new(format!("hold {} is no longer open", self.key), json!({}));
+        is_closed.then_some(report).ok_or_else(|| Problem::no_such_hold(self.account, self.key))
+    }
+}
+
+fn lifetime(text: &str) -> anyhow::Result<Lifetime> {
+    let span = humantime::parse_duration(text)?;
+    // Whatever is not a whole number of seconds is out of range, as 0 is.
+    Ok(Lifetime::try_from(if span.subsec_nanos() == 0 { span.as_secs() } else { 0 })?)
+}
