@@ -56,7 +56,7 @@ impl EventLoop {
         self.node.start_profiling(Instant::now);
         while !(self.node.may_stop() && self.http.is_closed()) {
             let timeout = self.wait(start, Instant::now());
-            let busy = self.poller.wait(timeout).context("cannot poll sockets")?;
+            let busy = self.poller.wait(timeout, self.clients.watched()).context("cannot poll sockets")?;
             self.trace.woke(timeout);
             let instant = Instant::now();
             let now = clock::now(instant - start, self.gate.skew_ms());
@@ -72,7 +72,7 @@ impl EventLoop {
             self.wake_links();
             self.read_inbox(instant, now)?;
             self.trace.lap("inbox");
-            self.read_sockets(instant, now);
+            self.read_sockets(instant, now)?;
             self.turn(instant, now)?;
             self.is_overloaded.store(self.node.is_overloaded(), Ordering::Relaxed);
             self.trace.synced(self.writers.take_slowest_sync());
@@ -82,6 +82,7 @@ impl EventLoop {
     }
 
     fn wait(&mut self, start: Instant, now: Instant) -> Duration {
+        self.clients.set_gathering(self.node.is_gathering());
         if self.links.has_input() || self.clients.has_input() || self.gate.has_released() {
             return Duration::ZERO;
         }
@@ -90,6 +91,7 @@ impl EventLoop {
             .next_turn()
             .saturating_sub(now - start)
             .min(for_gate)
+            .min(self.writers.ring.as_ref().and_then(|ring| ring.next_pass(now)).unwrap_or(MAX_SLEEP))
             .min(self.clients.next_pass().unwrap_or(MAX_SLEEP))
             .min(MAX_SLEEP)
     }
@@ -103,6 +105,11 @@ impl EventLoop {
     }
 
     fn read_inbox(&mut self, instant: Instant, now: Now) -> Result<()> {
+        if let Some(ring) = &mut self.writers.ring
+            && let Some(write) = ring.reap()?
+        {
+            self.gate.admit(Event::Logged(write)).into_iter().for_each(|event| self.node.handle(now, event));
+        }
         for message in self.inbox.try_iter() {
             match message {
                 Message::Event(event) => {
@@ -129,20 +136,18 @@ impl EventLoop {
         Ok(())
     }
 
-    fn read_sockets(&mut self, instant: Instant, now: Now) {
+    fn read_sockets(&mut self, instant: Instant, now: Now) -> Result<()> {
         self.gate.released().for_each(|event| self.node.handle(now, event));
         let takes_requests = self.node.takes_requests();
         let mut deliver = |event| self.gate.admit(event).into_iter().for_each(|event| self.node.handle(now, event));
         self.links.receive(instant, &mut deliver);
         self.trace.lap("packets");
-        let peers = self.clients.read(instant, self.poller.registry(), self.poller.events());
+        self.clients.read(instant).context("cannot poll the clients' sockets")?;
         if takes_requests {
             self.clients.deliver(deliver);
         }
-        for peer in peers {
-            self.links.adopt(instant, peer);
-        }
         self.trace.lap("requests");
+        Ok(())
     }
 
     fn turn(&mut self, instant: Instant, now: Now) -> Result<()> {
@@ -171,6 +176,7 @@ impl EventLoop {
         self.auth.follow(&self.node);
         self.trace.lap("effects");
         self.links.flush(instant);
+        self.writers.ring.as_mut().map(|ring| ring.submit(instant)).transpose()?;
         self.trace.lap("send");
         self.clients.flush()?;
         self.trace.lap("respond");

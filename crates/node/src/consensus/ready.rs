@@ -34,9 +34,12 @@ impl Consensus {
     /// Writes and sends what Raft has ready, and returns the entries to apply. Follow it with `applied`.
     pub fn advance(&mut self, env: &mut Env) -> Vec<RaftEntry> {
         self.release_synced(env);
-        if !self.raw.has_ready() {
-            return Vec::new();
-        }
+        let committed = if self.raw.has_ready() { self.handle_ready(env) } else { Vec::new() };
+        self.review_thrift(env);
+        committed
+    }
+
+    fn handle_ready(&mut self, env: &mut Env) -> Vec<RaftEntry> {
         let unapplied = self.applicable().saturating_sub(self.raw.raft.raft_log.applied);
         let steps = (1 + unapplied / BACKLOG_STEP).min(MAX_BACKLOG_STEPS);
         self.raw.raft.set_max_committed_size_per_ready(TURN_BYTES * steps);
@@ -66,8 +69,10 @@ impl Consensus {
                 message.msg_type,
                 MessageType::MsgAppend | MessageType::MsgHeartbeat | MessageType::MsgTimeoutNow
             );
-            if message.msg_type == MessageType::MsgHeartbeatResponse || from_leader && leader_may_send {
+            if message.msg_type == MessageType::MsgHeartbeatResponse {
                 self.send(envelope, env);
+            } else if from_leader && leader_may_send {
+                self.send_thriftily(envelope, env);
             } else {
                 waiting.push(envelope);
             }
@@ -130,7 +135,7 @@ impl Consensus {
         }
     }
 
-    fn send(&self, message: RaftMessage, env: &mut Env) {
+    pub(super) fn send(&self, message: RaftMessage, env: &mut Env) {
         if let Some(addr) = self.addr_of(message.to) {
             env.output.send(addr, PeerMessage::Raft(message));
         }

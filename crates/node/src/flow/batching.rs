@@ -23,12 +23,22 @@ impl BatchTimer {
     }
 
     pub fn interval(&self) -> Duration {
-        (self.commit_time / 2).clamp(INTERVAL[0], INTERVAL[1])
+        (self.commit_time / 2).clamp(Duration::from_micros(crate::exp("BEAT", 1000)), INTERVAL[1])
+    }
+
+    /// How long an entry may take to commit before it counts as late.
+    pub fn patience(&self) -> Duration {
+        2 * self.commit_time
+    }
+
+    /// When the next beat falls. It has passed if nothing has been proposed lately.
+    pub fn next_beat(&self) -> Duration {
+        self.last + self.interval()
     }
 
     /// When an entry may next be proposed. All leaders here go on the same beat, and so share a sync and their packets.
     pub fn next(&self, now: Duration) -> Duration {
-        if self.last == now { now } else { self.last + self.interval() }
+        if self.last == now { now } else { self.next_beat() }
     }
 
     pub fn record_proposal(&mut self, now: Duration) {

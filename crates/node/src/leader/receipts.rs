@@ -72,7 +72,10 @@ struct Sent {
 
 impl ReceiptSender {
     pub fn advance(&mut self, proposals: &mut Proposals, group: &Group, cx: &mut Context) {
-        if group.shard.receipts() == 0 || !(self.has_backlog || cx.env.is_due(cx.overlay.next_round())) {
+        if group.shard.receipts() == 0
+            || !(self.has_backlog
+                || cx.env.is_due_within(cx.overlay.next_round(), Duration::from_micros(crate::exp("SLACK", 2000))))
+        {
             return;
         }
         if self.layout != cx.hints.layout() {

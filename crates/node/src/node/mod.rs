@@ -228,6 +228,12 @@ impl Node {
         self.cx.env.next_turn.min(self.next_tick).min(self.cx.calls.next_tick().unwrap_or(Duration::MAX))
     }
 
+    /// Whether the next turn comes no later than the next entry can be proposed. A request that arrives meanwhile loses
+    /// nothing by waiting in its socket, so the driver need not wake for it.
+    pub fn is_gathering(&self) -> bool {
+        self.next_turn() <= self.cx.batch_timer.next_beat() && crate::exp("GATHER", 1) == 1
+    }
+
     /// Makes the node time its work by this clock, for [`take_profile`](Node::take_profile) alone.
     pub fn start_profiling(&mut self, clock: fn() -> Instant) {
         self.cx.env.profiler = Profiler::new(clock);

@@ -7,5 +7,5 @@ pub mod http;
 pub mod http_thread;
 mod listener;
 pub mod sockets;
-mod thread;
 mod unauthenticated;
+mod worker;

@@ -2,13 +2,16 @@
 
 use std::{
     io::{self, ErrorKind},
+    os::fd::AsFd,
     time::{Duration, Instant},
 };
 
 use mio::{Events, Poll, Registry};
+use rustix::event::{PollFd, PollFlags};
 
-/// Passes are at least this far apart. Waking a sleeping thread costs the sender as much as serving its request
-/// costs here, and a thread that is only resting between passes needs no waking.
+/// While events come in crowds, passes are at least this far apart. Waking a sleeping thread costs the sender as much as
+/// serving its request costs here, and a thread that is only resting between passes needs no waking. After a lone event
+/// there is no rest, which would most likely end with nothing to do, and cost one more wake-up.
 const PASS_INTERVAL: Duration = Duration::from_micros(200);
 
 const BUSY_WINDOW: Duration = Duration::from_millis(500);
@@ -29,6 +32,11 @@ impl Poller {
         Poller { poll, events: Events::with_capacity(4096), pass_began: now, window_began: now, idle, waited }
     }
 
+    /// Measures afresh, for a thread that takes these sockets over.
+    pub fn restart(&mut self) {
+        (self.pass_began, self.window_began, self.idle) = (Instant::now(), Instant::now(), Duration::ZERO);
+    }
+
     pub fn registry(&self) -> &Registry {
         self.poll.registry()
     }
@@ -44,15 +52,27 @@ impl Poller {
     }
 
     /// Waits for events, for about `limit` at most. Twice a second, returns the share of time spent not waiting.
-    pub fn wait(&mut self, limit: Duration) -> io::Result<Option<f32>> {
+    /// An event of `other` ends the wait too, and is left for it to [take](Poller::take_events).
+    pub fn wait(&mut self, limit: Duration, other: Option<&Poller>) -> io::Result<Option<f32>> {
         let before = Instant::now();
         let worked = before - self.pass_began;
-        let rest = PASS_INTERVAL.saturating_sub(worked).min(limit);
+        let is_crowded = self.events.iter().count() > node::exp("CROWD", 1) as usize;
+        let rest = if is_crowded {
+            Duration::from_micros(node::exp(
+                if std::thread::current().name() == Some("clients") { "CREST" } else { "REST" },
+                200,
+            ))
+            .saturating_sub(worked)
+            .min(limit)
+        } else {
+            Duration::ZERO
+        };
         std::thread::sleep(rest);
-        match self.poll.poll(&mut self.events, Some(limit - rest)) {
-            Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
-            _ => self.pass_began = Instant::now(),
+        if limit > rest {
+            self.sleep(limit - rest, other)?;
         }
+        self.take_events()?;
+        self.pass_began = Instant::now();
         let slept = self.pass_began - before;
         self.waited = worked.saturating_sub(slept) + slept.saturating_sub(limit);
         self.idle += slept;
@@ -62,4 +82,22 @@ impl Poller {
             (1.0 - std::mem::take(&mut self.idle).div_duration_f32(window)).max(0.0)
         }))
     }
+
+    /// Collects the events that have come, without waiting.
+    pub fn take_events(&mut self) -> io::Result<()> {
+        unless_interrupted(self.poll.poll(&mut self.events, Some(Duration::ZERO)))
+    }
+
+    /// `Poll` would round the timeout up to a millisecond, which every payment would then wait.
+    fn sleep(&self, timeout: Duration, other: Option<&Poller>) -> io::Result<()> {
+        let mut polls =
+            [self, other.unwrap_or(self)].map(|it| PollFd::from_borrowed_fd(it.registry().as_fd(), PollFlags::IN));
+        let (polls, timeout) =
+            (&mut polls[..1 + usize::from(other.is_some())], timeout.try_into().map_err(io::Error::other)?);
+        unless_interrupted(rustix::event::poll(polls, Some(&timeout)).map(drop).map_err(Into::into))
+    }
+}
+
+fn unless_interrupted(result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| if error.kind() == ErrorKind::Interrupted { Ok(()) } else { Err(error) })
 }

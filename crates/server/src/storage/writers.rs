@@ -32,28 +32,47 @@ pub enum LogTask {
 }
 
 pub struct Writers {
-    log: Sender<LogTask>,
+    log: Option<Sender<LogTask>>,
+    pub ring: Option<super::ring::RingLog>,
     snapshots: Sender<(SnapshotId, SnapshotWrite)>,
     /// In microseconds.
     slowest_sync: Arc<AtomicU64>,
 }
 
 impl Writers {
-    pub fn spawn(log: Log<Directory>, snapshots: Snapshots<Directory>, to_loop: &InboxSender) -> io::Result<Writers> {
+    pub fn spawn(
+        log: Log<Directory>,
+        snapshots: Snapshots<Directory>,
+        to_loop: &InboxSender,
+        registry: &mio::Registry,
+    ) -> io::Result<Writers> {
         let chores = spawn("log-chores", to_loop, |chores, _| chores.into_iter().try_for_each(Chore::run))?;
         let slowest_sync = Arc::<AtomicU64>::default();
+        let slowest = slowest_sync.clone();
+        let (log, ring) = if node::exp("RING", 0) == 1 {
+            (None, Some(super::ring::RingLog::new(log, chores, registry)?))
+        } else {
+            (
+                Some(spawn("log", to_loop, move |tasks, to_loop| {
+                    commit_groups(log, &tasks, &chores, &slowest, to_loop)
+                })?),
+                None,
+            )
+        };
         Ok(Writers {
-            slowest_sync: slowest_sync.clone(),
-            log: spawn("log", to_loop, move |tasks, to_loop| {
-                commit_groups(log, &tasks, &chores, &slowest_sync, to_loop)
-            })?,
+            slowest_sync,
+            log,
+            ring,
             snapshots: spawn("snapshots", to_loop, |writes, to_loop| write_snapshots(snapshots, writes, to_loop))?,
         })
     }
 
     // A thread that no longer listens has failed, and its error is already in the inbox.
-    pub fn log(&self, task: LogTask) {
-        let _ = self.log.send(task);
+    pub fn log(&mut self, task: LogTask) {
+        match &mut self.ring {
+            Some(ring) => ring.queued.push(task),
+            None => _ = self.log.as_ref().map(|log| log.send(task)),
+        }
     }
 
     pub fn snapshot(&self, id: SnapshotId, write: SnapshotWrite) {
@@ -89,13 +108,16 @@ fn commit_groups(
     to_loop: &InboxSender,
 ) -> io::Result<()> {
     let mut trace = Trace::new("log");
+    let mut next_sync = Instant::now();
     loop {
         if let Some(chore) = log.chore() {
             let _ = chores.send(chore);
         }
         let Ok(first) = tasks.recv() else { return Ok(()) };
+        thread::sleep(next_sync.saturating_duration_since(Instant::now()));
         trace.woke(Duration::MAX);
         let began = Instant::now();
+        next_sync = began + Duration::from_micros(node::exp("SYNC", 500));
         for task in [first].into_iter().chain(tasks.try_iter()) {
             match task {
                 LogTask::Write(write) => log.append(&write),
@@ -111,7 +133,6 @@ fn commit_groups(
         }
         trace.lap("sync");
         trace.end_pass();
-        thread::sleep(SYNC_INTERVAL.saturating_sub(began.elapsed()));
     }
 }
 
