@@ -113,24 +113,6 @@ impl<F: Folder> Log<F> {
         Ok(Some(write))
     }
 
-    /// For a driver that writes and syncs by itself: the file, the offset and the whole blocks that must go there. It
-    /// must call [`Log::end_sync`] once they are durable, and nothing else before that.
-    pub fn begin_sync(&mut self) -> Option<(&F::File, u64, Vec<u8>)> {
-        self.unsynced_write?;
-        let (length, block, offset) = (self.buffer.len(), F::File::BLOCK_BYTES, self.offset);
-        let mut blocks = self.buffer.clone();
-        blocks.resize(length.next_multiple_of(block), 0);
-        self.offset += self.buffer.drain(..length - length % block).len() as u64;
-        self.is_flushed = true;
-        Some((&self.current.file, offset, blocks))
-    }
-
-    pub fn end_sync(&mut self) -> io::Result<Option<u64>> {
-        self.testify()?;
-        self.roll();
-        Ok(self.unsynced_write.take())
-    }
-
     /// Gives up what lies before the last write that restates, by the next chore.
     pub fn trim(&mut self) {
         if let Some(checkpoint) = self.checkpoint.take_if(|place| place.record <= self.testimony.synced) {

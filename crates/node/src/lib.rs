@@ -45,11 +45,3 @@ pub use replica::{
     recovery::{Damaged, Recovery, found},
     replay::{CaughtUp, Replay},
 };
-
-pub fn exp(name: &'static str, default: u64) -> u64 {
-    static VARS: std::sync::OnceLock<Vec<(String, u64)>> = std::sync::OnceLock::new();
-    let vars = VARS.get_or_init(|| {
-        std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("X_")?.to_owned(), v.parse().ok()?))).collect()
-    });
-    vars.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
-}

@@ -32,6 +32,9 @@ use crate::{
 /// Links retry and signals are noticed at least this often.
 const MAX_SLEEP: Duration = Duration::from_millis(20);
 
+/// The node's timers may fire this late, so that most are served by a pass that a packet brings anyway.
+const TIMER_SLACK: Duration = Duration::from_micros(500);
+
 pub struct EventLoop {
     pub node: Node,
     pub poller: Poller,
@@ -56,13 +59,15 @@ impl EventLoop {
         self.node.start_profiling(Instant::now);
         while !(self.node.may_stop() && self.http.is_closed()) {
             let timeout = self.wait(start, Instant::now());
-            let busy = self.poller.wait(timeout, self.clients.watched()).context("cannot poll sockets")?;
+            let clients = self.clients.poller().filter(|_| !self.node.is_gathering());
+            let busy = self.poller.wait(timeout, clients).context("cannot poll sockets")?;
+            self.clients.bell().answer();
+            self.writers.bell().answer();
             self.trace.woke(timeout);
             let instant = Instant::now();
             let now = clock::now(instant - start, self.gate.skew_ms());
             if let Some(own) = busy {
-                // Either thread can be the limit.
-                self.node.handle(now, Event::Busy(own.max(self.clients.busy())));
+                self.node.handle(now, Event::Busy(self.clients.busy(own)));
             }
             self.node.handle(now, Event::Waited(self.clients.waited() + self.poller.waited()));
             if stop.swap(false, Ordering::Relaxed) {
@@ -77,21 +82,23 @@ impl EventLoop {
             self.is_overloaded.store(self.node.is_overloaded(), Ordering::Relaxed);
             self.trace.synced(self.writers.take_slowest_sync());
             self.trace.end_pass();
+            self.clients.end_pass(instant);
         }
         Ok(())
     }
 
     fn wait(&mut self, start: Instant, now: Instant) -> Duration {
-        self.clients.set_gathering(self.node.is_gathering());
-        if self.links.has_input() || self.clients.has_input() || self.gate.has_released() {
+        let has_requests = !self.node.is_gathering() && self.clients.bell().unmute();
+        let has_synced = self.node.awaits_sync() && self.writers.bell().unmute();
+        if has_requests || has_synced || self.links.has_input() || self.clients.has_input() || self.gate.has_released()
+        {
             return Duration::ZERO;
         }
         let for_gate = self.gate.next_due().map_or(MAX_SLEEP, |due| due.saturating_duration_since(now));
-        self.node
-            .next_turn()
-            .saturating_sub(now - start)
+        let for_node = self.node.next_turn().checked_sub(now - start);
+        for_node
+            .map_or(Duration::ZERO, |wait| wait + TIMER_SLACK)
             .min(for_gate)
-            .min(self.writers.ring.as_ref().and_then(|ring| ring.next_pass(now)).unwrap_or(MAX_SLEEP))
             .min(self.clients.next_pass().unwrap_or(MAX_SLEEP))
             .min(MAX_SLEEP)
     }
@@ -105,11 +112,6 @@ impl EventLoop {
     }
 
     fn read_inbox(&mut self, instant: Instant, now: Now) -> Result<()> {
-        if let Some(ring) = &mut self.writers.ring
-            && let Some(write) = ring.reap()?
-        {
-            self.gate.admit(Event::Logged(write)).into_iter().for_each(|event| self.node.handle(now, event));
-        }
         for message in self.inbox.try_iter() {
             match message {
                 Message::Event(event) => {
@@ -176,7 +178,6 @@ impl EventLoop {
         self.auth.follow(&self.node);
         self.trace.lap("effects");
         self.links.flush(instant);
-        self.writers.ring.as_mut().map(|ring| ring.submit(instant)).transpose()?;
         self.trace.lap("send");
         self.clients.flush()?;
         self.trace.lap("respond");

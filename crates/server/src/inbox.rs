@@ -4,7 +4,11 @@
 use std::{
     io,
     net::SocketAddr,
-    sync::{Arc, mpsc},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+        mpsc,
+    },
 };
 
 use mio::{Registry, Waker};
@@ -24,6 +28,36 @@ pub enum Message {
     Drill(Control),
 }
 
+/// A reason to wake the event loop, which it mutes while it will soon make a pass anyway. A wake-up costs more CPU than
+/// the work that most of them bring.
+///
+/// Each side writes its own flag and then reads the other's, so a ring during unmuting is noticed by one of them.
+#[derive(Default)]
+pub struct Bell {
+    is_muted: AtomicBool,
+    has_rung: AtomicBool,
+}
+
+impl Bell {
+    /// Call this once the news is in its queue. Returns whether the event loop must be woken.
+    pub fn ring(&self) -> bool {
+        self.has_rung.store(true, Ordering::SeqCst);
+        !self.is_muted.load(Ordering::SeqCst)
+    }
+
+    /// The event loop calls this as it begins a pass, before it reads the queue.
+    pub fn answer(&self) {
+        self.is_muted.store(true, Ordering::SeqCst);
+        self.has_rung.swap(false, Ordering::SeqCst);
+    }
+
+    /// The event loop calls this before it sleeps, if it wants to be woken. Returns whether there is news already.
+    pub fn unmute(&self) -> bool {
+        self.is_muted.store(false, Ordering::SeqCst);
+        self.has_rung.load(Ordering::SeqCst)
+    }
+}
+
 #[derive(Clone)]
 pub struct InboxSender {
     sender: mpsc::Sender<Message>,
@@ -39,6 +73,13 @@ impl InboxSender {
     pub fn post(&self, message: Message) {
         // Sending fails only when the node is stopping.
         if self.sender.send(message).is_ok() {
+            self.wake();
+        }
+    }
+
+    /// Like [`post`](InboxSender::post), but it wakes the event loop only if the bell is not muted.
+    pub fn post_with(&self, bell: &Bell, message: Message) {
+        if self.sender.send(message).is_ok() && bell.ring() {
             self.wake();
         }
     }

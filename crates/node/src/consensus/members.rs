@@ -68,7 +68,7 @@ impl Consensus {
         let progress = raft.prs().get(replica.0).expect("Raft does not track a member of the roster");
         Progress {
             has_started: progress.matched > 0,
-            entries_behind: raft.raft_log.committed.saturating_sub(progress.matched + self.held_entries(replica)),
+            entries_behind: raft.raft_log.committed.saturating_sub(progress.matched),
             entries_unapplied: self.heard.get(&replica).map_or(0, |heard| heard.unapplied),
             next: progress.next_idx,
             needs_snapshot: progress.next_idx < raft.raft_log.first_index(),

@@ -16,7 +16,6 @@ mod ready;
 mod tail;
 #[cfg(test)]
 mod tests;
-mod thrift;
 mod timing;
 mod vouching;
 
@@ -35,7 +34,6 @@ use self::{
     members::{Heard, Lagging},
     ready::Unsynced,
     tail::Tail,
-    thrift::Thrift,
     timing::Timing,
     vouching::{Verdict, Vouching},
 };
@@ -71,7 +69,6 @@ pub(crate) struct Consensus {
     vouching: Vouching,
     timing: Timing,
     detector: Detector,
-    thrift: Thrift,
     /// The numbers of the latest log writes that hold anything of this replica, its term and vote, and its roster.
     last_write: u64,
     vote_write: u64,
@@ -126,7 +123,6 @@ impl Consensus {
         Consensus {
             timing: Timing::new(raw.raft.term),
             detector: Detector::new(env),
-            thrift: Thrift::default(),
             raw,
             roster,
             vouching: Vouching::new(vouched, env.rng.random(), env.cluster_config().replicas.into()),

@@ -34,12 +34,9 @@ impl Consensus {
     /// Writes and sends what Raft has ready, and returns the entries to apply. Follow it with `applied`.
     pub fn advance(&mut self, env: &mut Env) -> Vec<RaftEntry> {
         self.release_synced(env);
-        let committed = if self.raw.has_ready() { self.handle_ready(env) } else { Vec::new() };
-        self.review_thrift(env);
-        committed
-    }
-
-    fn handle_ready(&mut self, env: &mut Env) -> Vec<RaftEntry> {
+        if !self.raw.has_ready() {
+            return Vec::new();
+        }
         let unapplied = self.applicable().saturating_sub(self.raw.raft.raft_log.applied);
         let steps = (1 + unapplied / BACKLOG_STEP).min(MAX_BACKLOG_STEPS);
         self.raw.raft.set_max_committed_size_per_ready(TURN_BYTES * steps);
@@ -69,10 +66,8 @@ impl Consensus {
                 message.msg_type,
                 MessageType::MsgAppend | MessageType::MsgHeartbeat | MessageType::MsgTimeoutNow
             );
-            if message.msg_type == MessageType::MsgHeartbeatResponse {
+            if message.msg_type == MessageType::MsgHeartbeatResponse || from_leader && leader_may_send {
                 self.send(envelope, env);
-            } else if from_leader && leader_may_send {
-                self.send_thriftily(envelope, env);
             } else {
                 waiting.push(envelope);
             }
@@ -90,6 +85,20 @@ impl Consensus {
     /// The last entry that is both committed and synced here.
     pub fn applicable(&self) -> u64 {
         self.raw.raft.raft_log.committed.min(self.raw.raft.raft_log.persisted)
+    }
+
+    pub fn is_syncing(&self) -> bool {
+        !self.unsynced.is_empty()
+    }
+
+    /// Whether this replica leads, and could neither send nor apply anything more if its log were synced.
+    pub fn awaits_followers(&self) -> bool {
+        let raft = &self.raw.raft;
+        let mut followers = raft.prs().iter().filter(|&(&id, _)| id != raft.id);
+        self.leads()
+            && self.roster.voters.len() > 1
+            && self.unsynced.iter().all(|it| it.messages.is_empty())
+            && followers.all(|(_, progress)| progress.matched <= raft.raft_log.persisted)
     }
 
     /// Whether `advance` has more to do at once.
@@ -135,7 +144,7 @@ impl Consensus {
         }
     }
 
-    pub(super) fn send(&self, message: RaftMessage, env: &mut Env) {
+    fn send(&self, message: RaftMessage, env: &mut Env) {
         if let Some(addr) = self.addr_of(message.to) {
             env.output.send(addr, PeerMessage::Raft(message));
         }

@@ -83,15 +83,6 @@ impl Env {
         time <= self.now
     }
 
-    /// Like [`is_due`](Env::is_due), for work that had rather join a turn that comes anyway, up to `slack` later, than
-    /// wake the node.
-    pub fn is_due_within(&mut self, time: Duration, slack: Duration) -> bool {
-        if time > self.now {
-            self.wake_by(time + slack);
-        }
-        time <= self.now
-    }
-
     /// Whether a failpoint stops this handoff at this stage.
     pub fn is_held(&self, handoff: Handoff, stage: Stage) -> bool {
         self.failpoints.iter().any(|failpoint| failpoint.stage == stage && handoff.touches(failpoint.prefix))

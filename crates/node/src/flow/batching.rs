@@ -23,12 +23,7 @@ impl BatchTimer {
     }
 
     pub fn interval(&self) -> Duration {
-        (self.commit_time / 2).clamp(Duration::from_micros(crate::exp("BEAT", 1000)), INTERVAL[1])
-    }
-
-    /// How long an entry may take to commit before it counts as late.
-    pub fn patience(&self) -> Duration {
-        2 * self.commit_time
+        (self.commit_time / 2).clamp(INTERVAL[0], INTERVAL[1])
     }
 
     /// When the next beat falls. It has passed if nothing has been proposed lately.

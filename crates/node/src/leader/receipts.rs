@@ -72,10 +72,7 @@ struct Sent {
 
 impl ReceiptSender {
     pub fn advance(&mut self, proposals: &mut Proposals, group: &Group, cx: &mut Context) {
-        if group.shard.receipts() == 0
-            || !(self.has_backlog
-                || cx.env.is_due_within(cx.overlay.next_round(), Duration::from_micros(crate::exp("SLACK", 2000))))
-        {
+        if group.shard.receipts() == 0 || !(self.has_backlog || cx.env.is_due(cx.overlay.next_round())) {
             return;
         }
         if self.layout != cx.hints.layout() {

@@ -70,11 +70,7 @@ impl Leader {
             &Op::AwaitCredit { payee, receipt } if shard.is_credited(payee, receipt) => Err(Answer::Done),
             Op::AwaitCredit { .. } => return self.awaiting_credit.push(request),
             Op::Split(_) | Op::Merge(_) => return self.planner.request(request, group, cx),
-            Op::Peer(PeerOp::Deliver(delivery)) => {
-                let command = Command::Deliver(delivery.clone());
-                let due = cx.env.now + Duration::from_micros(crate::exp("DELIVER", 4000));
-                return self.proposals.push_by(due, command, Waiter::Caller(request));
-            }
+            Op::Peer(PeerOp::Deliver(delivery)) => Ok(Command::Deliver(delivery.clone())),
             Op::Peer(PeerOp::Expect(handoff)) => Ok(Step::Expect(**handoff).into()),
             Op::Peer(PeerOp::Import { handoff, parcel, .. }) => {
                 let handoff = **handoff;

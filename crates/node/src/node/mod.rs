@@ -231,7 +231,15 @@ impl Node {
     /// Whether the next turn comes no later than the next entry can be proposed. A request that arrives meanwhile loses
     /// nothing by waiting in its socket, so the driver need not wake for it.
     pub fn is_gathering(&self) -> bool {
-        self.next_turn() <= self.cx.batch_timer.next_beat() && crate::exp("GATHER", 1) == 1
+        self.next_turn() <= self.cx.batch_timer.next_beat()
+    }
+
+    /// Whether the end of a sync would let the node do anything at once. If not, the driver need not wake for it: each
+    /// write is a leader's entry that no follower has acknowledged, and the acknowledgement will bring a turn.
+    pub fn awaits_sync(&self) -> bool {
+        let wal = &self.cx.env.wal;
+        let mut syncing = self.replicas.values().map(|it| &it.group.consensus).filter(|it| it.is_syncing()).peekable();
+        syncing.peek().is_none() || wal.holds_effects() || !syncing.all(Consensus::awaits_followers)
     }
 
     /// Makes the node time its work by this clock, for [`take_profile`](Node::take_profile) alone.

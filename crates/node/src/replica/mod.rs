@@ -110,10 +110,6 @@ impl Replica {
     }
 
     pub fn advance(&mut self, cx: &mut Context) {
-        // A handoff is paced by the slowest voter, and payments wait for its last entries.
-        let is_steady =
-            self.group.shard.giving().is_none() && self.group.shard.taking().is_none() && crate::exp("THRIFT", 1) == 1;
-        self.group.consensus.set_patience(is_steady.then(|| cx.batch_timer.patience()));
         self.follow_log(cx);
         if let Some(leader) = &mut self.leader {
             leader.advance(&mut self.group, cx);

@@ -1,14 +1,13 @@
 //! Who reads and writes the clients' sockets: the event loop itself, or a thread of their own.
 //!
-//! A second thread nearly doubles what a node can carry, if there is a second core. But it adds two wake-ups to a request,
-//! which under a light load cost more than the request does. So the event loop does the work while there is little, and
-//! lends it to the client thread while there is much. Either way a pass reads a bounded number of sockets, so clients
-//! cannot hold up a heartbeat.
+//! A second thread nearly doubles what a node can carry, if there is a second core. But its wake-ups add a quarter to what
+//! the node costs. So the event loop does the work while it has time to spare, and lends it to the client thread while it
+//! has not. Either way a pass reads a bounded number of sockets, so clients cannot hold up a heartbeat.
 
 use std::{
     io,
     sync::{
-        atomic::{Ordering, fence},
+        atomic::Ordering,
         mpsc::{self, Receiver, Sender},
     },
     thread,
@@ -23,17 +22,19 @@ use crate::{
         auth::Auth,
         worker::{Queues, Worker},
     },
-    inbox::InboxSender,
+    inbox::{Bell, InboxSender},
     net::poller::Poller,
-    trace::Trace,
 };
 
 /// The event loop takes no further batch in a pass once it has this many requests, so that heartbeats wait for few.
 const REQUESTS_PER_PASS: usize = 1024;
 
-/// The event loop lends the work out once it has spent this share of one window on it. It comes back below half of that.
-const MAX_INLINE_SHARE: f32 = 0.2;
-const WINDOW: Duration = Duration::from_millis(100);
+/// The event loop lends the work out once it has been busy for this share of a window. Beyond it, queues grow quickly.
+const LEND_ABOVE: f32 = 0.75;
+/// It takes the work back once the two threads' shares add up to less than this.
+const RECALL_BELOW: f32 = 0.65;
+/// Short, so that a burst or a copy soon gets the second core. Changing threads costs one wake-up.
+const WINDOW: Duration = Duration::from_millis(50);
 
 pub struct ClientSockets {
     /// None while the client thread has it.
@@ -44,8 +45,10 @@ pub struct ClientSockets {
     /// The oldest batch of requests, once it has been seen.
     next_batch: Option<Vec<Event>>,
     unsent: Vec<(ClientId, Response)>,
-    /// When the present window began, and how much of it the event loop has spent on clients.
-    window: (Instant, Duration),
+    /// The event loop's passes, in the present window.
+    passes: Stopwatch,
+    /// Its work for clients, since its utilization was last reported.
+    inline: Stopwatch,
 }
 
 struct ClientThread {
@@ -53,13 +56,30 @@ struct ClientThread {
     returned: Receiver<Box<Worker>>,
 }
 
+/// Adds up the time that is spent on something.
+struct Stopwatch {
+    since: Instant,
+    spent: Duration,
+}
+
+impl Stopwatch {
+    fn start() -> Stopwatch {
+        Stopwatch { since: Instant::now(), spent: Duration::ZERO }
+    }
+
+    /// Starts again, and returns the share of the time until now that was spent.
+    fn take_share(&mut self) -> f32 {
+        let ended = std::mem::replace(self, Stopwatch::start());
+        ended.spent.div_duration_f32(self.since - ended.since).min(1.0)
+    }
+}
+
 impl ClientThread {
     fn spawn(to_loop: InboxSender) -> io::Result<ClientThread> {
         let ((lent, borrowed), (returns, returned)) = (mpsc::channel::<Box<Worker>>(), mpsc::channel());
         thread::Builder::new().name("clients".into()).spawn(move || {
-            let mut trace = Trace::new("clients");
             for mut worker in borrowed {
-                worker.run(node::exp("INLINE", 20) as f32 / 100.0 / 2.0, &mut trace);
+                worker.run();
                 // Sending fails only when the node is stopping.
                 let _ = returns.send(worker);
                 to_loop.wake();
@@ -79,20 +99,19 @@ impl ClientSockets {
             queues,
             next_batch: None,
             unsent: Vec::new(),
-            window: (Instant::now(), Duration::ZERO),
+            passes: Stopwatch::start(),
+            inline: Stopwatch::start(),
         })
     }
 
-    /// Says whether new requests may wait for the event loop's next pass. Ask for [input](Self::has_input) afterwards.
-    pub fn set_gathering(&self, is_gathering: bool) {
-        self.queues.gauges.is_gathering.store(is_gathering, Ordering::Relaxed);
-        fence(Ordering::SeqCst);
+    /// Rung when the client thread has read requests.
+    pub fn bell(&self) -> &Bell {
+        &self.queues.gauges.bell
     }
 
-    /// The sockets that must wake the event loop.
-    pub fn watched(&self) -> Option<&Poller> {
-        let is_gathering = self.queues.gauges.is_gathering.load(Ordering::Relaxed);
-        self.worker.as_ref().filter(|_| !is_gathering).map(|worker| &worker.poller)
+    /// The clients' sockets, while it is for the event loop to wait for them.
+    pub fn poller(&self) -> Option<&Poller> {
+        self.worker.as_ref().map(|worker| &worker.poller)
     }
 
     /// How long the event loop may sleep for their sake. None if an event will wake it.
@@ -102,8 +121,10 @@ impl ClientSockets {
 
     /// Reads a pass's worth of sockets, if that is the event loop's job.
     pub fn read(&mut self, now: Instant) -> io::Result<()> {
-        self.change_threads(now);
-        self.work(|worker| worker.poller.take_events().map(|()| _ = worker.read(now)))
+        if let (None, Some(thread)) = (&self.worker, &self.thread) {
+            self.worker = thread.returned.try_recv().ok();
+        }
+        self.work(|worker| worker.poller.take_events().map(|()| _ = worker.read(now))).unwrap_or(Ok(()))
     }
 
     /// Whether requests have been read and not yet delivered.
@@ -128,17 +149,38 @@ impl ClientSockets {
     }
 
     pub fn flush(&mut self) -> io::Result<()> {
-        let has_sent = !self.unsent.is_empty() && self.queues.responses.send(std::mem::take(&mut self.unsent)).is_ok();
-        if has_sent && self.worker.is_none() {
+        let has_queued =
+            !self.unsent.is_empty() && self.queues.responses.send(std::mem::take(&mut self.unsent)).is_ok();
+        // The worker writes even if this pass has queued nothing, since the client thread may have left responses behind.
+        if self.work(Worker::write).is_none() && has_queued {
             self.queues.waker.wake()?;
         }
-        // The client thread may have left responses behind.
-        self.work(|worker| Ok(worker.write()))
+        Ok(())
     }
 
-    /// The share of its time that the client thread works.
-    pub fn busy(&self) -> f32 {
-        if self.worker.is_some() { 0.0 } else { f32::from_bits(self.queues.gauges.busy.load(Ordering::Relaxed)) }
+    /// Counts a pass of the event loop, and at the end of a window chooses who serves the clients in the next.
+    pub fn end_pass(&mut self, began: Instant) {
+        let (Some(thread), now) = (&self.thread, Instant::now()) else { return };
+        self.passes.spent += now - began;
+        if now < self.passes.since + WINDOW {
+            return;
+        }
+        let (busy, gauges) = (self.passes.take_share(), &self.queues.gauges);
+        if let Some(worker) = self.worker.take_if(|_| busy > LEND_ABOVE) {
+            gauges.is_recalled.store(false, Ordering::Relaxed);
+            *gauges.busy() = None;
+            thread.lent.send(worker).expect("the client thread has stopped");
+        } else if gauges.busy().is_some_and(|lent| busy + lent < RECALL_BELOW) {
+            gauges.is_recalled.store(true, Ordering::Relaxed);
+        }
+    }
+
+    /// How near the node is to its limit, given the event loop's utilization since the last call. With a second core
+    /// the limit is the busier of two threads, whether or not the second is at work yet.
+    pub fn busy(&mut self, event_loop: f32) -> f32 {
+        let lendable = if self.thread.is_some() { self.inline.take_share() } else { 0.0 };
+        let lent = self.queues.gauges.busy().filter(|_| self.worker.is_none());
+        (event_loop - lendable).max(lendable).max(lent.unwrap_or(0.0))
     }
 
     /// How long requests wait in their sockets, beyond what the event loop's own input waits.
@@ -146,20 +188,11 @@ impl ClientSockets {
         self.queues.gauges.unread_since().map_or(Duration::ZERO, |since| since.elapsed())
     }
 
-    fn work(&mut self, work: impl FnOnce(&mut Worker) -> io::Result<()>) -> io::Result<()> {
-        let Some(worker) = &mut self.worker else { return Ok(()) };
-        let began = Instant::now();
-        work(worker).inspect(|()| self.window.1 += began.elapsed())
-    }
-
-    fn change_threads(&mut self, now: Instant) {
-        let Some(ClientThread { lent, returned }) = &self.thread else { return };
-        if self.worker.is_none() {
-            (self.worker, self.window) = (returned.try_recv().ok(), (now, Duration::ZERO));
-        } else if self.window.1 > WINDOW.mul_f32(node::exp("INLINE", 20) as f32 / 100.0) {
-            self.worker = self.worker.take().and_then(|worker| lent.send(worker).err()).map(|unsent| unsent.0);
-        } else if now >= self.window.0 + WINDOW {
-            self.window = (now, Duration::ZERO);
-        }
+    /// None while the client thread has the worker.
+    fn work<T>(&mut self, work: impl FnOnce(&mut Worker) -> T) -> Option<T> {
+        let (worker, began) = (self.worker.as_mut()?, Instant::now());
+        let result = work(worker);
+        self.inline.spent += began.elapsed();
+        Some(result)
     }
 }

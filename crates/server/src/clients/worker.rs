@@ -7,7 +7,7 @@ use std::{
     io,
     sync::{
         Arc, Mutex, MutexGuard,
-        atomic::{AtomicBool, AtomicU32, Ordering},
+        atomic::{AtomicBool, Ordering},
         mpsc::{self, Receiver, Sender, SyncSender, TrySendError},
     },
     time::{Duration, Instant},
@@ -20,7 +20,7 @@ use wire::Response;
 use crate::{
     clients::auth::Auth,
     clients::listener::Clients,
-    inbox::{InboxSender, Message},
+    inbox::{Bell, InboxSender, Message},
     net::poller::Poller,
     net::source::Source,
     trace::Trace,
@@ -61,14 +61,20 @@ pub struct Queues {
 /// What the worker and the event loop tell each other of themselves.
 #[derive(Default)]
 pub struct Gauges {
-    /// Whether the event loop will look for requests in time, without being woken.
-    pub is_gathering: AtomicBool,
-    /// The client thread's utilization, as the bits of an `f32`.
-    pub busy: AtomicU32,
+    /// Rung when the client thread has queued requests.
+    pub bell: Bell,
+    /// Set when the event loop wants the worker back.
+    pub is_recalled: AtomicBool,
+    busy: Mutex<Option<f32>>,
     unread_since: Mutex<Option<Instant>>,
 }
 
 impl Gauges {
+    /// The client thread's utilization. None until it has had the worker for long enough to tell.
+    pub fn busy(&self) -> MutexGuard<'_, Option<f32>> {
+        self.busy.lock().expect("a thread panicked while it held this lock")
+    }
+
     /// Since when the oldest input that has yet to be read has waited.
     pub fn unread_since(&self) -> MutexGuard<'_, Option<Instant>> {
         self.unread_since.lock().expect("a thread panicked while it held this lock")
@@ -119,30 +125,24 @@ impl Worker {
         self.clients.flush();
     }
 
-    /// Runs on the client thread, until that has been busy for less than `min_busy` of its time.
-    pub fn run(&mut self, min_busy: f32, trace: &mut Trace) {
+    /// Runs on the client thread, until it is recalled.
+    pub fn run(&mut self) {
+        let mut trace = Trace::new("clients");
         self.poller.restart();
-        let mut is_first = true;
-        loop {
+        while !self.gauges.is_recalled.swap(false, Ordering::Relaxed) {
             let wait = self.next_pass().unwrap_or(MAX_SLEEP);
-            let busy = self.poller.wait(wait, None).expect("polling the clients' sockets failed");
-            trace.woke(if std::mem::take(&mut is_first) { Duration::MAX } else { wait });
+            if let Some(share) = self.poller.wait(wait, None).expect("polling the clients' sockets failed") {
+                *self.gauges.busy() = Some(share);
+            }
+            trace.woke(wait);
             let queued = self.read(Instant::now());
-            // The event loop clears the flag before it looks at the queue, so one of the two sees the other's write.
-            std::sync::atomic::fence(Ordering::SeqCst);
-            if queued >= LARGE_BATCH || queued > 0 && !self.gauges.is_gathering.load(Ordering::Relaxed) {
+            if queued > 0 && self.gauges.bell.ring() || queued >= LARGE_BATCH {
                 self.to_loop.wake();
             }
             trace.lap("receive");
             self.write();
             trace.lap("send");
             trace.end_pass();
-            if let Some(share) = busy {
-                self.gauges.busy.store(share.to_bits(), Ordering::Relaxed);
-                if share < min_busy {
-                    return;
-                }
-            }
         }
     }
 }

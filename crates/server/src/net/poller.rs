@@ -12,7 +12,7 @@ use rustix::event::{PollFd, PollFlags};
 /// While events come in crowds, passes are at least this far apart. Waking a sleeping thread costs the sender as much as
 /// serving its request costs here, and a thread that is only resting between passes needs no waking. After a lone event
 /// there is no rest, which would most likely end with nothing to do, and cost one more wake-up.
-const PASS_INTERVAL: Duration = Duration::from_micros(200);
+const PASS_INTERVAL: Duration = Duration::from_micros(400);
 
 const BUSY_WINDOW: Duration = Duration::from_millis(500);
 
@@ -56,17 +56,8 @@ impl Poller {
     pub fn wait(&mut self, limit: Duration, other: Option<&Poller>) -> io::Result<Option<f32>> {
         let before = Instant::now();
         let worked = before - self.pass_began;
-        let is_crowded = self.events.iter().count() > node::exp("CROWD", 1) as usize;
-        let rest = if is_crowded {
-            Duration::from_micros(node::exp(
-                if std::thread::current().name() == Some("clients") { "CREST" } else { "REST" },
-                200,
-            ))
-            .saturating_sub(worked)
-            .min(limit)
-        } else {
-            Duration::ZERO
-        };
+        let is_crowded = self.events.iter().count() > 1;
+        let rest = if is_crowded { PASS_INTERVAL.saturating_sub(worked).min(limit) } else { Duration::ZERO };
         std::thread::sleep(rest);
         if limit > rest {
             self.sleep(limit - rest, other)?;

@@ -2,5 +2,4 @@
 
 pub mod archive;
 pub mod data_folder;
-pub mod ring;
 pub mod writers;

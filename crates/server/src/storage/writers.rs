@@ -19,7 +19,7 @@ use disk::{Chore, Directory, Log, Snapshots};
 use node::{Event, LogWrite, SnapshotId, SnapshotWrite};
 
 use crate::{
-    inbox::{InboxSender, Message},
+    inbox::{Bell, InboxSender, Message},
     trace::Trace,
 };
 
@@ -32,56 +32,48 @@ pub enum LogTask {
 }
 
 pub struct Writers {
-    log: Option<Sender<LogTask>>,
-    pub ring: Option<super::ring::RingLog>,
+    log: Sender<LogTask>,
     snapshots: Sender<(SnapshotId, SnapshotWrite)>,
+    progress: Arc<Progress>,
+}
+
+/// What the log's thread and the event loop share.
+#[derive(Default)]
+struct Progress {
+    /// Rung after each sync.
+    bell: Bell,
     /// In microseconds.
-    slowest_sync: Arc<AtomicU64>,
+    slowest_sync: AtomicU64,
 }
 
 impl Writers {
-    pub fn spawn(
-        log: Log<Directory>,
-        snapshots: Snapshots<Directory>,
-        to_loop: &InboxSender,
-        registry: &mio::Registry,
-    ) -> io::Result<Writers> {
+    pub fn spawn(log: Log<Directory>, snapshots: Snapshots<Directory>, to_loop: &InboxSender) -> io::Result<Writers> {
         let chores = spawn("log-chores", to_loop, |chores, _| chores.into_iter().try_for_each(Chore::run))?;
-        let slowest_sync = Arc::<AtomicU64>::default();
-        let slowest = slowest_sync.clone();
-        let (log, ring) = if node::exp("RING", 0) == 1 {
-            (None, Some(super::ring::RingLog::new(log, chores, registry)?))
-        } else {
-            (
-                Some(spawn("log", to_loop, move |tasks, to_loop| {
-                    commit_groups(log, &tasks, &chores, &slowest, to_loop)
-                })?),
-                None,
-            )
-        };
+        let progress = Arc::<Progress>::default();
         Ok(Writers {
-            slowest_sync,
-            log,
-            ring,
+            progress: progress.clone(),
+            log: spawn("log", to_loop, move |tasks, to_loop| commit_groups(log, &tasks, &chores, &progress, to_loop))?,
             snapshots: spawn("snapshots", to_loop, |writes, to_loop| write_snapshots(snapshots, writes, to_loop))?,
         })
     }
 
     // A thread that no longer listens has failed, and its error is already in the inbox.
-    pub fn log(&mut self, task: LogTask) {
-        match &mut self.ring {
-            Some(ring) => ring.queued.push(task),
-            None => _ = self.log.as_ref().map(|log| log.send(task)),
-        }
+    pub fn log(&self, task: LogTask) {
+        let _ = self.log.send(task);
     }
 
     pub fn snapshot(&self, id: SnapshotId, write: SnapshotWrite) {
         let _ = self.snapshots.send((id, write));
     }
 
+    /// Rung when a sync has ended.
+    pub fn bell(&self) -> &Bell {
+        &self.progress.bell
+    }
+
     /// The longest sync that has ended since the last call.
     pub fn take_slowest_sync(&self) -> Duration {
-        Duration::from_micros(self.slowest_sync.swap(0, Ordering::Relaxed))
+        Duration::from_micros(self.progress.slowest_sync.swap(0, Ordering::Relaxed))
     }
 }
 
@@ -104,7 +96,7 @@ fn commit_groups(
     mut log: Log<Directory>,
     tasks: &Receiver<LogTask>,
     chores: &Sender<Chore<Directory>>,
-    slowest_sync: &AtomicU64,
+    progress: &Progress,
     to_loop: &InboxSender,
 ) -> io::Result<()> {
     let mut trace = Trace::new("log");
@@ -117,7 +109,7 @@ fn commit_groups(
         thread::sleep(next_sync.saturating_duration_since(Instant::now()));
         trace.woke(Duration::MAX);
         let began = Instant::now();
-        next_sync = began + Duration::from_micros(node::exp("SYNC", 500));
+        next_sync = began + SYNC_INTERVAL;
         for task in [first].into_iter().chain(tasks.try_iter()) {
             match task {
                 LogTask::Write(write) => log.append(&write),
@@ -128,8 +120,8 @@ fn commit_groups(
         log.flush()?;
         trace.lap("write");
         if let Some(number) = log.sync()? {
-            slowest_sync.fetch_max(began.elapsed().as_micros() as u64, Ordering::Relaxed);
-            to_loop.post(Message::Event(Event::Logged(number)));
+            progress.slowest_sync.fetch_max(began.elapsed().as_micros() as u64, Ordering::Relaxed);
+            to_loop.post_with(&progress.bell, Message::Event(Event::Logged(number)));
         }
         trace.lap("sync");
         trace.end_pass();

@@ -43,8 +43,6 @@ pub(crate) struct Overlay {
     links: BTreeMap<Addr, Link>,
     round: Duration,
     next_round: Duration,
-    /// Whether a delivery has been made since the round began.
-    has_delivered: bool,
     /// The id of the latest call. Ids rise, so a request with no higher id is a retry.
     latest_call: u64,
 }
@@ -81,7 +79,6 @@ impl Overlay {
             _ => None,
         };
         if is_first_attempt && items.is_some_and(|items| items <= MAX_GATHERED_ITEMS) && to != env.config.addr {
-            self.has_delivered |= matches!(request.op, Op::Peer(PeerOp::Deliver(_)));
             self.enqueue(Envelope::new(env.config.addr.clone(), to, Payload::Request(request)), env);
         } else {
             env.output.send(&to, PeerMessage::Request(request));
@@ -107,18 +104,12 @@ impl Overlay {
         for (to, response) in env.output.take_overlay_responses() {
             self.enqueue(Envelope::new(env.config.addr.clone(), to, Payload::Response(response)), env);
         }
-        if env.now >= self.next_round && std::mem::take(&mut self.has_delivered) {
-            self.next_round = env.now + self.round.max(Duration::from_micros(crate::exp("ROUND", 0)));
+        if env.now >= self.next_round && self.links.values().any(|link| !link.queue.is_empty()) {
+            self.next_round = env.now + self.round;
         }
         for (node, link) in self.links.iter_mut().filter(|(_, link)| !link.queue.is_empty()) {
             let interval = if link.is_urgent { self.round / URGENT_PACKETS_PER_ROUND } else { self.round };
-            let slack = Duration::from_micros(if link.is_urgent { 0 } else { crate::exp("SLACK", 2000) });
-            let is_only_answers = link
-                .queue
-                .iter()
-                .all(|it| matches!(it.payload, Payload::Response(Response { answer: Answer::Delivered(_), .. })));
-            let interval = if is_only_answers { interval * crate::exp("ACK", 3) as u32 } else { interval };
-            if env.output.has_messages_for(node) || env.is_due_within(link.last_packet + interval, slack) {
+            if env.output.has_messages_for(node) || env.is_due(link.last_packet + interval) {
                 link.queue.drain(..).for_each(|envelope| env.output.send(node, PeerMessage::Forward(envelope)));
                 link.is_urgent = false;
                 link.last_packet = env.now;
