@@ -44,6 +44,7 @@ Older entries also use these words:
 - [retries.md](decisions/retries.md): how a crowd of callers kept a slow cluster down, and what stops it.
 - [flow-control.md](decisions/flow-control.md): why a node paces its callers, and what became of thirty rules.
 - [integrating.md](decisions/integrating.md): batches over HTTP, derived keys, and what Schemathesis found.
+- [packages.md](decisions/packages.md): libraries for Rust, Python and TypeScript, and what is generated.
 - [gateways.md](decisions/gateways.md): clients that ask every leader, against one node that forwards.
 - [audit.md](decisions/audit.md): adding up the money without stopping it.
 - [growth.md](decisions/growth.md): cursors, audits, gossip and tokens that grew with the square or with the past.

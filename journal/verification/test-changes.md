@@ -777,3 +777,15 @@ Not yet checked by anybody else. No limit, timing, workload or seed changed. A c
 simulator's draws, and one script prints something else:
 
 - `traps/14-power-cut-at-every-stage`: after one power cut the split ends before the payment is answered, and not after. The payment now waits for the archive's marks.
+
+## The fare gate's tests are now the transit wallet's
+
+No test had failed. The example `fare_gate.py` was removed, because the Python package does what it showed, and its three tests went with it. Nobody else has checked their replacements yet.
+
+| the fare gate's test | what tests that now |
+| --- | --- |
+| Each tap is charged once, through lost answers, 503s and a crash with the outcome unknown | `the_transit_wallet_pays_once_through_lost_answers_and_crashes` has the same faults, on every key, and two more crashes. Moving to another node is in the packages' `spoiled_answers_are_never_taken_for_rejections` |
+| A tap from before its rider's forgotten payments is charged | `the_transit_wallet_pays_once_with_keys_from_before_forgotten_payments`, which also retries every key once it is forgotten |
+| Neither a 400 nor a conflict means unpaid | `the_transit_wallet_takes_neither_a_400_nor_a_conflict_to_mean_unpaid`. The wallet stops at a conflict, where the gate looked the key up. The packages' tests make that look-up |
+
+The gate's own behaviour, such as opening on trust, is no longer in any program. The tutorial's test expects three fares and the wallet's day, where it expected four fares.

@@ -27,6 +27,16 @@ export class Client {
     return this.#once("/v1/transfers", key, transfer);
   }
 
+  /** Reserves money, at most once for this account and key. A transfer whose `hold` is this key captures it. */
+  hold(key: string, hold: models.NewHold): Promise<Outcome<models.Hold>> {
+    return this.#once("/v1/holds", key, hold);
+  }
+
+  /** Frees what the hold reserves, if it is still open. */
+  async releaseHold(account: string, key: string): Promise<void> {
+    await this.#call("DELETE", path("accounts", account, "holds", key));
+  }
+
   /** What became of a key. Null is not final: an attempt may still be on its way. */
   lookUp(payer: string, key: string): Promise<models.PastTransfer | null> {
     return this.#find(path("accounts", payer, "transfers", key), "transfer_not_found");
@@ -40,6 +50,22 @@ export class Client {
   /** Opens an empty account, unless it exists with this currency. */
   openAccount(id: string, currency: string): Promise<models.Account> {
     return this.#call("PUT", path("accounts", id), { currency });
+  }
+
+  /** Freezes or thaws an account that has this version. Otherwise it is `Refused` with `version_mismatch`. */
+  async setFrozen(id: string, frozen: boolean, version: number): Promise<models.Account> {
+    try {
+      return await this.#call("PATCH", path("accounts", id), { frozen, version });
+    } catch (error) {
+      // An attempt whose answer was lost may itself have raised the version.
+      if (error instanceof Refused && error.code === "version_mismatch") {
+        const account = await this.account(id).catch((cause) =>
+          Promise.reject(cause instanceof Refused ? error : cause),
+        );
+        if (account?.frozen === frozen && account.version === version + 1) return account;
+      }
+      throw error;
+    }
   }
 
   /** An account's entries, newest first. It reads pages as needed. */

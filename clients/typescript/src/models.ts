@@ -268,7 +268,7 @@ export interface components {
         };
         TokenChange: components["schemas"]["Token"] & {
             /** @description The secret of a token that has just been made. It cannot be shown again. */
-            token?: string | null;
+            token?: string;
             /** @description The change is in force on every node but these, which learn it when they next hear from another. */
             unconfirmed: string[];
         };

@@ -48,7 +48,7 @@ async function perform(name: string, args: any[]): Promise<unknown> {
   }
   const method = name.replace(/_(.)/g, (_, letter) => letter.toUpperCase());
   const result = await (client as any)[method](...args);
-  return result?.kind ? describe(result) : result;
+  return result?.kind ? describe(result) : (result ?? null);
 }
 
 async function attempt([name, ...args]: [string, ...unknown[]]): Promise<unknown> {

@@ -29,7 +29,7 @@ mod tests {
 
     use super::*;
 
-    /// The value comes from `key_for` in `examples/fare_gate.py`.
+    /// The value comes from `key_for` in the Python package.
     #[test]
     fn an_order_always_has_the_same_key() {
         let created = SystemTime::UNIX_EPOCH + Duration::from_millis(1_767_225_600_000);

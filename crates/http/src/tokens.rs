@@ -64,6 +64,7 @@ pub struct TokenChange {
     pub about: Token,
     /// The secret of a token that has just been made. It cannot be shown again.
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
     pub token: Option<String>,
     /// The change is in force on every node but these, which learn it when they next hear from another.
     pub unconfirmed: Vec<String>,

@@ -1,4 +1,4 @@
-"""The Python client of Pennyrail. Start at `Client`. The JSON of requests and answers is typed in `pennyrail.models`."""
+"""The Python client of Pennyrail. Start at `Client`. Requests and answers are typed in `pennyrail.models`."""
 
 from .client import Client
 from .errors import Error, NoAnswer, Refused

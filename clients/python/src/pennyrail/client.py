@@ -1,6 +1,7 @@
 """The calls that a wallet makes."""
 
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
 from datetime import UTC, datetime
 from typing import Any, Self, cast
 from urllib.parse import quote, urlencode
@@ -42,6 +43,14 @@ class Client:
         """Pays, at most once for this payer and key, however often it is called."""
         return self._once("/v1/transfers", key, transfer)
 
+    def hold(self, key: str, hold: models.NewHold) -> Outcome[models.Hold]:
+        """Reserves money, at most once for this account and key. A transfer whose `hold` is this key captures it."""
+        return self._once("/v1/holds", key, hold)
+
+    def release_hold(self, account: str, key: str) -> None:
+        """Frees what the hold reserves, if it is still open."""
+        self._call("DELETE", _path("accounts", account, "holds", key))
+
     def look_up(self, payer: str, key: str) -> models.PastTransfer | None:
         """What became of a key. None is not final: an attempt may still be on its way."""
         path = _path("accounts", payer, "transfers", key)
@@ -55,10 +64,25 @@ class Client:
         """Opens an empty account, unless it exists with this currency."""
         return cast(models.Account, self._call("PUT", _path("accounts", id), {"currency": currency}))
 
+    def set_frozen(self, id: str, frozen: bool, version: int) -> models.Account:
+        """Freezes or thaws an account that has this version. Otherwise it is `Refused` with `version_mismatch`."""
+        try:
+            return cast(
+                models.Account, self._call("PATCH", _path("accounts", id), {"frozen": frozen, "version": version})
+            )
+        except Refused as refusal:
+            # An attempt whose answer was lost may itself have raised the version.
+            if refusal.code == "version_mismatch":
+                with suppress(Refused):
+                    account = self.account(id)
+                    if account is not None and (account["frozen"], account["version"]) == (frozen, version + 1):
+                        return account
+            raise
+
     def entries(
         self, account: str, *, since: datetime | None = None, until: datetime | None = None, page_size: int = 100
     ) -> Iterator[models.Entry]:
-        """An account's entries, newest first, from `since` up to but not including `until`. It reads pages as needed."""
+        """An account's entries, newest first, from `since` up to but not including `until`. It pages as needed."""
         query = {"limit": str(page_size)}
         query |= {name: _rfc3339(time) for name, time in [("since", since), ("until", until)] if time is not None}
         while True:

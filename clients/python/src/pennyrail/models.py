@@ -311,7 +311,7 @@ class Token(TypedDict):
 
 
 class TokenChange(Token):
-    token: NotRequired[str | None]
+    token: NotRequired[str]
     """
     The secret of a token that has just been made. It cannot be shown again.
     """

@@ -1,17 +1,18 @@
 //! The commands in the README and the tutorial, and the programs in `examples/`, on a real cluster.
 
 use std::{
+    collections::HashMap,
     env,
-    io::{self, BufRead, BufReader, Read, Write},
-    net::{Shutdown, TcpListener, TcpStream},
+    io::{BufRead, BufReader},
     path::Path,
-    process::{Child, Command, Stdio},
-    thread,
+    process::{Command, Stdio},
 };
 
 use crate::{
     history::wait_until_forgotten,
-    up::{PROGRAM, Up, eventually, new_key},
+    packages::driver::python,
+    proxy::{MALFORMED, Reply, UNAVAILABLE, proxy},
+    up::{PROGRAM, SUPPLY, Up, eventually, new_key},
 };
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
@@ -29,6 +30,7 @@ fn run_commands(up: &Up, script: &str) {
         .replace("http://127.0.0.1:7101", up.url(0))
         .replace("data/", up.path("").to_str().unwrap())
         .replace("examples/", &format!("{ROOT}/examples/"))
+        .replace("./clients/", &format!("{ROOT}/clients/"))
         .replace("cargo run", &format!("cargo run --manifest-path {ROOT}/Cargo.toml"));
     let path = format!("{}:{}", Path::new(PROGRAM).parent().unwrap().display(), env::var("PATH").unwrap());
     let mut bash = Command::new("bash");
@@ -62,97 +64,113 @@ fn the_tutorial_pays_by_curl_the_command_line_rust_and_python() {
     let rust_example = script.lines().find(|line| line.starts_with("cargo run")).unwrap();
     run_commands(&up, &format!("{script}{rust_example}"));
 
-    eventually("four fares have arrived", || (up.balance(1002) == 1000).then_some(()));
-    assert_eq!(up.balance(1001), 4000);
+    eventually("three fares have arrived", || (up.balance(1002) == 750).then_some(()));
+    assert_eq!(up.balance(1001), 4250);
+    assert_the_day_was_paid_once(&up);
+}
+
+/// What the transit wallet prints.
+const THE_DAY: &str = "\
+bank deposit 7741: done
+morning tap in: done
+morning fare: done
+coffee: done
+coffee refund: done
+second coffee refund: already_refunded
+noon tap in: done
+evening tap in: done
+finder's sandwich: account_frozen
+evening fare: done
+  -250   1295  evening fare
+  +100   1545  coffee refund
+  -305   1445  coffee
+  -250   1750  morning fare
+ +2000   2000  bank deposit 7741
+";
+
+/// The transit wallet, with events that are older than anything else on the ledger.
+fn wallet(up: &Up, nodes: &[&str]) -> Command {
+    let mut wallet = python("examples/transit_wallet.py");
+    wallet.args(["--day", "2026-01-01"]).args(nodes).env("PENNYRAIL_TOKEN", &up.token);
+    wallet
+}
+
+#[track_caller]
+fn finish_the_day(up: &Up, nodes: &[&str]) {
+    let output = wallet(up, nodes).stderr(Stdio::inherit()).output().unwrap();
+    assert_eq!((String::from_utf8(output.stdout).unwrap().as_str(), output.status.success()), (THE_DAY, true));
+    assert_the_day_was_paid_once(up);
+}
+
+#[track_caller]
+fn assert_the_day_was_paid_once(up: &Up) {
+    let balances = || [2001, 2002, 2003, 2004].map(|account| up.balance(account));
+    eventually("the day's credits have arrived", || (balances() == [1295, 500, 200, 5]).then_some(()));
+    let rider = up.get("/v1/accounts/2001").body;
+    assert_eq!((&rider["available"], &rider["frozen"]), (&1295.into(), &false.into()));
 }
 
 #[test]
-#[ignore = "needs Python"]
-fn the_fare_gate_charges_each_tap_once_through_lost_answers_and_a_crash() {
-    let up = Up::with_accounts(2, 3);
-    let (mute, misleading) = (proxy(up.url(0), ""), proxy(up.url(1), UNAVAILABLE));
-
-    // The ledger makes both payments, and the gate never hears so.
-    let mut crashing = gate(&up, &[&mute, &misleading], "1\n2\n");
-    let verdicts = BufReader::new(crashing.stdout.take().unwrap()).lines().take(2).map(Result::unwrap);
-    assert_eq!(Vec::from_iter(verdicts), ["1 open on trust", "2 open on trust"]);
-    eventually("both are paid", || (up.balance(3) == 160).then_some(()));
+#[ignore = "needs Python and Node.js"]
+fn the_transit_wallet_pays_once_through_lost_answers_and_crashes() {
+    let up = Up::start(2);
+    // The ledger makes the first payment, and the wallet is killed without ever hearing so.
+    let mute = proxy(up.url(0), |key| if key.is_some() { Reply::Lost } else { Reply::Faithful });
+    let mut crashing = wallet(&up, &[&mute]).spawn().unwrap();
+    eventually("the deposit is paid", || (up.get("/v1/accounts/2001").body["balance"] == 2000).then_some(()));
     crashing.kill().and_then(|()| crashing.wait()).unwrap();
 
-    assert!(gate(&up, &[&mute, &misleading, up.url(2)], "1\n1\n1\n99\n").wait_with_output().unwrap().status.success());
-    eventually("the credits arrive", || (up.balance(3) == 220).then_some(()));
-    assert_eq!([up.balance(1), up.balance(2)], [10, 70]);
-    let outcomes = sql(&up, "SELECT outcome FROM taps");
-    let mut outcomes = Vec::from_iter(outcomes.lines());
-    outcomes.sort();
-    assert_eq!(outcomes, ["insufficient_funds", "paid", "paid", "paid", "paid", "unknown_account"]);
+    // From now on the ledger acts on every attempt, but the wallet hears only of each key's third.
+    let mut attempts = HashMap::new();
+    let lossy = proxy(up.url(0), move |key| {
+        let Some(key) = key else { return Reply::Faithful };
+        match attempts.entry(key.to_owned()).and_modify(|count| *count += 1).or_insert(1) {
+            1 => Reply::Lost,
+            2 => UNAVAILABLE,
+            _ => Reply::Faithful,
+        }
+    });
+    // It is killed once with a hold open, and once with the card frozen.
+    for last_words in ["morning tap in", "finder's sandwich"] {
+        let mut crashing = wallet(&up, &[&lossy]).stdout(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(crashing.stdout.take().unwrap()).lines();
+        assert!(lines.any(|line| line.unwrap().starts_with(last_words)));
+        crashing.kill().and_then(|()| crashing.wait()).unwrap();
+    }
+    finish_the_day(&up, &[&lossy]);
 }
 
 #[test]
-#[ignore = "needs Python"]
-fn the_fare_gate_charges_a_tap_from_before_its_riders_forgotten_payments() {
+#[ignore = "needs Python and Node.js"]
+fn the_transit_wallet_pays_once_with_keys_from_before_forgotten_payments() {
     let up = Up::start_with(1, vec![("PENNYRAIL_RETRY_WINDOW", "500ms".into())]);
-    up.says("currency PNY 1000");
-    up.says("load 3 PNY --balance 100");
-    let mut offline = gate(&up, &["http://127.0.0.1:1"], "1\n");
-    assert_eq!(BufReader::new(offline.stdout.take().unwrap()).lines().next().unwrap().unwrap(), "1 open on trust");
-    offline.kill().and_then(|()| offline.wait()).unwrap();
-
-    assert_eq!(up.pay(&new_key(), 1, 2, 1).status, 201);
-    wait_until_forgotten(&up);
-    assert!(gate(&up, &[up.url(0)], "").wait().unwrap().success());
-    assert_eq!([up.balance(1), up.balance(3)], [69, 130]);
+    for words in [&format!("currency PNY {SUPPLY}"), "open 1 PNY", "open 2001 PNY", "pay reserve:PNY 1 1"] {
+        up.says(words);
+    }
+    up.pay(&new_key(), 2001, 1, 1).assert_problem(422, "insufficient_funds");
+    // The first run's keys are first attempts, and the second's are retries. Only the archive can tell which.
+    for _ in 0..2 {
+        wait_until_forgotten(&up);
+        finish_the_day(&up, &[up.url(0)]);
+    }
 }
 
 #[test]
-#[ignore = "needs Python"]
-fn the_fare_gate_takes_neither_a_400_nor_a_conflict_to_mean_unpaid() {
-    let up = Up::with_accounts(1, 3);
-    let mut misled = gate(&up, &[&proxy(up.url(0), MALFORMED)], "nobody\n1\n");
-    let verdicts = BufReader::new(misled.stdout.take().unwrap()).lines().take(2).map(Result::unwrap);
-    let verdicts = Vec::from_iter(verdicts);
-    eventually("the tap is paid", || (up.balance(1) == 70).then_some(()));
-    misled.kill().and_then(|()| misled.wait()).unwrap();
-    assert_eq!(verdicts, ["nobody closed: not a rider", "1 open on trust"]);
-
-    // Somebody edits the fare of the unfinished tap, so its retry conflicts with the attempt that was paid.
-    sql(&up, "UPDATE taps SET transfer = replace(transfer, '30', '31')");
-    assert!(gate(&up, &[up.url(0)], "").wait().unwrap().success());
-    assert_eq!((sql(&up, "SELECT outcome FROM taps"), up.balance(1)), ("paid\n".into(), 70));
-}
-
-/// Runs a statement on the gate's database, and gives its rows, one a line.
-fn sql(up: &Up, statement: &str) -> String {
-    let program = "import sqlite3, sys\n\
-                   for row in sqlite3.connect('gate-1.sqlite', isolation_level=None).execute(sys.argv[1]): print(*row)";
-    let output = Command::new("python3").args(["-c", program, statement]).current_dir(up.path("")).output().unwrap();
-    String::from_utf8(output.stdout).unwrap()
-}
-
-fn gate(up: &Up, nodes: &[&str], taps: &str) -> Child {
-    let mut python = Command::new("python3");
-    python.arg(format!("{ROOT}/examples/fare_gate.py")).args(["--merchant", "3", "--fare", "30"]).args(nodes);
-    python.env("PENNYRAIL_TOKEN", &up.token).current_dir(up.path(""));
-    let mut gate = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
-    gate.stdin.take().unwrap().write_all(taps.as_bytes()).unwrap();
-    gate
-}
-
-const UNAVAILABLE: &str = "HTTP/1.1 503 Service Unavailable\r\n\r\n{\"detail\": \"the answer was lost\"}";
-const MALFORMED: &str = "HTTP/1.1 400 Bad Request\r\n\r\n{\"code\": \"invalid_request\", \"detail\": \"garbled\"}";
-
-/// Passes each request on to a node, and once that has answered, says `instead`. Gives its own URL.
-fn proxy(node: &str, instead: &'static str) -> String {
-    let (listener, node) = (TcpListener::bind("127.0.0.1:0").unwrap(), node.trim_start_matches("http://").to_owned());
-    let url = format!("http://{}", listener.local_addr().unwrap());
-    let serve = move |mut caller: TcpStream| -> io::Result<()> {
-        let mut node = TcpStream::connect(&node)?;
-        let (mut from, mut to) = (caller.try_clone()?, node.try_clone()?);
-        thread::spawn(move || io::copy(&mut from, &mut to));
-        node.read_exact(&mut [0])?;
-        caller.write_all(instead.as_bytes())?;
-        caller.shutdown(Shutdown::Write)
+#[ignore = "needs Python and Node.js"]
+fn the_transit_wallet_takes_neither_a_400_nor_a_conflict_to_mean_unpaid() {
+    let up = Up::start(1);
+    let stops_with = |node: &str, advice: &str| {
+        let output = wallet(&up, &[node]).output().unwrap();
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert!(!output.status.success() && said.contains(advice), "{said}");
     };
-    thread::spawn(move || listener.incoming().flatten().for_each(|caller| _ = serve(caller)));
-    url
+    let garbling = proxy(up.url(0), |key| if key.is_some() { MALFORMED } else { Reply::Faithful });
+    stops_with(&garbling, "bank deposit 7741 may have been paid");
+    eventually("the deposit is paid", || (up.balance(2001) == 2000).then_some(()));
+
+    // Somebody has paid with the key of the coffee, but not for a coffee.
+    let key = up.says("key --order coffee --created 2026-01-01T00:00:00Z");
+    assert_eq!(up.pay(key.trim(), 2001, 2003, 1).status, 201);
+    stops_with(up.url(0), "coffee was sent before with other contents");
+    assert_eq!(up.balance(2001), 2000 - 1 - 250);
 }

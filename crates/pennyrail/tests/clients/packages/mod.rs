@@ -39,6 +39,7 @@ macro_rules! in_each_language {
 in_each_language![
     keys_are_those_of_the_rust_library,
     every_call_reaches_the_ledger,
+    every_wallet_operation_survives_a_lost_answer,
     spoiled_answers_are_never_taken_for_rejections,
     the_books_balance_when_the_node_in_use_dies,
 ];
@@ -122,6 +123,40 @@ fn every_call_reaches_the_ledger(language: Language) {
     assert_eq!(till.call(pay(&key, 1, 2, 10))["replayed"], true);
     assert_eq!(package.call(json!(["revoke_token", token["id"]]))["revoked"], true);
     assert_eq!(till.call(pay(&key, 1, 2, 10)), unknown("unauthorized"));
+}
+
+fn every_wallet_operation_survives_a_lost_answer(language: Language) {
+    let up = Up::with_accounts(2, 3);
+    let mut replies = [Reply::Lost, Reply::Faithful].into_iter().cycle();
+    let lossy = proxy(up.url(0), move |_| replies.next().unwrap());
+    let mut package = Driver::start(language, &[&lossy], &up.token, LONG);
+    let available = || up.get("/v1/accounts/1").body["available"].clone();
+    let hold = |key: &str, amount: u64| json!(["hold", key, { "account": "1", "amount": amount, "expires_in_s": 600 }]);
+
+    let (captured, released) = (new_key(), new_key());
+    assert_eq!(committed(package.call(hold(&captured, 50)))["id"], captured);
+    committed(package.call(hold(&released, 30)));
+    assert_eq!(package.call(hold(&new_key(), 30)), rejected("insufficient_funds", true));
+    assert_eq!(package.call(json!(["release_hold", "1", released])), Value::Null);
+    assert_eq!(available(), 50);
+
+    assert_eq!(package.call(json!(["set_frozen", "1", true, 0]))["version"], 1);
+    assert_eq!(package.call(json!(["set_frozen", "1", false, 0])), json!({ "error": "version_mismatch" }));
+    assert_eq!(package.call(pay(&new_key(), 1, 2, 1)), rejected("account_frozen", true));
+    assert_eq!(package.call(json!(["set_frozen", "1", false, 1]))["frozen"], false);
+
+    let (sale, fees) = (new_key(), json!([{ "to": "3", "amount": 2 }]));
+    let capture = json!({ "from": "1", "to": "2", "amount": 20, "fees": fees, "hold": captured, "reference": "ü" });
+    assert_eq!(committed(package.call(json!(["transfer", sale, capture])))["reference"], "ü");
+    assert_eq!(available(), 78);
+    let refund = json!({ "from": "2", "to": "1", "amount": 5, "refund_of": sale });
+    committed(package.call(json!(["transfer", new_key(), refund])));
+    assert_eq!(package.call(json!(["transfer", new_key(), refund])), rejected("already_refunded", true));
+
+    eventually("the refund has arrived", || (available() == 83).then_some(()));
+    let entries = package.call(json!(["entries", "1", 1]));
+    let between = package.call(json!(["entries", "1", 1, entries[1]["time"], entries[0]["time"]]));
+    assert_eq!(between, json!([entries[1]]));
 }
 
 /// In every case the ledger pays, and the answer is spoiled on its way back.

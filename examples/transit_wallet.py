@@ -1,0 +1,174 @@
+#!/usr/bin/env python3
+"""A transit wallet with no database of its own, and one rider's day on it.
+
+    pip install ./clients/python
+    export PENNYRAIL_TOKEN=...   # an admin's
+    python3 examples/transit_wallet.py http://127.0.0.1:7101 http://127.0.0.1:7103
+
+Every key is derived from the name and time of an event, such as a tap. So the program can be killed at any moment and
+run again for that day: what it has done is replayed, and nothing is paid twice.
+"""
+
+import argparse
+import os
+from collections.abc import Callable
+from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
+from typing import TypeVar, assert_never
+
+from pennyrail import Client, Committed, Conflict, NoAnswer, Outcome, Rejected, Unknown, key_for, models
+
+CURRENCY = "PNY"
+RIDER, TRAINS, KIOSK, WALLET_FEES = "2001", "2002", "2003", "2004"
+MAX_FARE = 800
+MAX_TRIP_SECONDS = 3 * 3600
+PURCHASE_FEE = 5
+
+T = TypeVar("T")
+
+
+@dataclass(frozen=True)
+class Event:
+    """Something that happened once, as the bank, the card or the till recorded it."""
+
+    name: str
+    time: datetime
+
+    @property
+    def key(self) -> str:
+        return key_for(self.name, self.time)
+
+
+def resolve(event: Event, send: Callable[[str], Outcome[T]]) -> None:
+    """Sends an event's key until it has a final outcome, and prints that."""
+    while True:
+        match outcome := send(event.key):
+            case Committed({"status": "committed"}):
+                pass  # The credit is still on its way, and this day is played so fast that the next event may need it.
+            case Committed():
+                return print(f"{event.name}: done")
+            case Rejected(code):
+                return print(f"{event.name}: {code}")
+            case Unknown(cause):
+                if not isinstance(cause, NoAnswer):
+                    raise SystemExit(f"{event.name} may have been paid. Mend this, and run again: {cause}")
+            case Conflict():
+                raise SystemExit(f"{event.name} was sent before with other contents. Look up {event.key}")
+            case _:
+                assert_never(outcome)
+
+
+class Gate:
+    """A fare gate. It reserves the highest fare at the tap in, and takes the real one at the tap out."""
+
+    # A token stolen from a gate can pay only the railway, and only a fare at a time.
+    RIGHTS: models.NewToken = {"name": "gate", "scopes": ["pay"], "payees": [TRAINS], "max_amount": MAX_FARE}
+
+    def __init__(self, ledger: Client) -> None:
+        self.ledger = ledger
+
+    def tap_in(self, tap: Event, card: str) -> None:
+        hold: models.NewHold = {"account": card, "amount": MAX_FARE, "expires_in_s": MAX_TRIP_SECONDS}
+        resolve(tap, lambda key: self.ledger.hold(key, hold))
+
+    def tap_out(self, tap: Event, card: str, tap_in: Event, fare: int) -> None:
+        capture: models.NewTransfer = {"from": card, "to": TRAINS, "amount": fare, "hold": tap_in.key}
+        resolve(tap, lambda key: self.ledger.transfer(key, capture | {"reference": tap.name}))
+
+    def turn_back(self, card: str, tap_in: Event) -> None:
+        self.ledger.release_hold(card, tap_in.key)
+
+
+class BackOffice:
+    """The wallet's own service, behind the rider's app."""
+
+    RIGHTS: models.NewToken = {"name": "back-office", "scopes": ["read", "open", "pay", "reserve", "freeze"]}
+
+    def __init__(self, ledger: Client, reserve: str) -> None:
+        self.ledger = ledger
+        self.reserve = reserve
+
+    def open(self, account: str) -> None:
+        self.ledger.open_account(account, CURRENCY)
+
+    def top_up(self, deposit: Event, card: str, amount: int) -> None:
+        self._pay(deposit, {"from": self.reserve, "to": card, "amount": amount})
+
+    def buy(self, sale: Event, card: str, shop: str, price: int) -> None:
+        self._pay(
+            sale, {"from": card, "to": shop, "amount": price, "fees": [{"to": WALLET_FEES, "amount": PURCHASE_FEE}]}
+        )
+
+    def refund(self, refund: Event, sale: Event, card: str, shop: str, amount: int) -> None:
+        self._pay(refund, {"from": shop, "to": card, "amount": amount, "refund_of": sale.key})
+
+    def set_lost(self, card: str, is_lost: bool) -> None:
+        account = self.ledger.account(card)
+        if account is None:
+            raise SystemExit(f"there is no card {card}")
+        self.ledger.set_frozen(card, is_lost, account["version"])
+
+    def print_statement(self, card: str, since: datetime, until: datetime) -> None:
+        for entry in self.ledger.entries(card, since=since, until=until):
+            print(f"{entry['amount']:+6} {entry['balance']:6}  {entry.get('reference', '')}")
+
+    def _pay(self, event: Event, transfer: models.NewTransfer) -> None:
+        resolve(event, lambda key: self.ledger.transfer(key, transfer | {"reference": event.name}))
+
+
+def play(day: datetime, office: BackOffice, gate: Gate) -> None:
+    def event(name: str) -> Event:
+        return Event(name, day)
+
+    for account in [RIDER, TRAINS, KIOSK, WALLET_FEES]:
+        office.open(account)
+    office.top_up(event("bank deposit 7741"), RIDER, 2000)
+
+    # The rider goes to work.
+    morning = event("morning tap in")
+    gate.tap_in(morning, RIDER)
+    gate.tap_out(event("morning fare"), RIDER, morning, 250)
+
+    # A coffee is spilt, and the kiosk pays it back. A second refund is rejected.
+    coffee = event("coffee")
+    office.buy(coffee, RIDER, KIOSK, 300)
+    office.refund(event("coffee refund"), coffee, RIDER, KIOSK, 100)
+    office.refund(event("second coffee refund"), coffee, RIDER, KIOSK, 100)
+
+    # At noon the rider taps in, and decides to walk.
+    noon = event("noon tap in")
+    gate.tap_in(noon, RIDER)
+    gate.turn_back(RIDER, noon)
+
+    # The card is lost on the way home. Its finder can buy nothing, but the trip that had begun is paid for.
+    evening = event("evening tap in")
+    gate.tap_in(evening, RIDER)
+    office.set_lost(RIDER, True)
+    office.buy(event("finder's sandwich"), RIDER, KIOSK, 450)
+    gate.tap_out(event("evening fare"), RIDER, evening, 250)
+    office.set_lost(RIDER, False)
+
+    office.print_statement(RIDER, since=day, until=datetime.now(UTC) + timedelta(minutes=1))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("nodes", nargs="+", help="the HTTP addresses of some nodes")
+    parser.add_argument("--day", default=str(datetime.now(UTC).date()), help="the date of the events; today by default")
+    options = parser.parse_args()
+    if "PENNYRAIL_TOKEN" not in os.environ:
+        parser.error("set PENNYRAIL_TOKEN to an admin's token")
+
+    admin = Client(options.nodes, os.environ["PENNYRAIL_TOKEN"])
+    reserve = admin.create_currency(CURRENCY, 1_000_000_000)["reserve"]
+    tokens = [admin.create_token(rights) for rights in [BackOffice.RIGHTS, Gate.RIGHTS]]
+    office, gate = (Client(options.nodes, token["token"]) for token in tokens)
+    try:
+        play(datetime.fromisoformat(options.day).replace(tzinfo=UTC), BackOffice(office, reserve), Gate(gate))
+    finally:
+        for token in tokens:
+            admin.revoke_token(token["id"])
+
+
+if __name__ == "__main__":
+    main()
