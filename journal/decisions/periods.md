@@ -40,6 +40,17 @@ Leaving out the lowest lists also makes the pass over a bucket's accounts come o
 **That test does not count the lists that remain**, because it writes one ordinary file. Each costs 1.25 bytes for each account in it. For riders who pay a few times a day, we estimate 3 bytes a transfer over
 all levels, so ids that are all random UUIDs can now take about 103. The reads are from `a_page_of_any_period_takes_few_reads_however_the_rider_rode`, which tries five habits. Paging back from today took up to 20,000.
 
+**Measured** with `cargo run --release -p archive --example statements 40000000`, before and after, side by side on a busy machine. It has a million accounts with small ids, and 153 files.
+
+| | before (`8502294`) | after (`982cbfc`) |
+| --- | --- | --- |
+| a rider's page of a period, a tenth of the ledger's age: most reads, median wait | | 33, 6 ms |
+| a busy till's page of that period | | 15, 0.04 ms |
+| a key of any age: most reads, mean wait | 3, 1.0 ms | 3, 0.7 ms |
+| a key that was never used | 3, 0.4 ms | 3, 0.4 ms |
+| archived bytes a transfer | 50 | 51 |
+| ns on the shard's thread to pay, collect, mark and forget a transfer | 2,459, 385, 569, 600 | 2,462, 400, 595, 615 |
+
 ## Files by day
 
 Putting the time of writing in a file's name would be wrong for the rows around midnight, for hours of rows after an outage of the store, and for any wrong clock. An analyst would get most of a day, and no error.

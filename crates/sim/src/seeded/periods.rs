@@ -1,6 +1,6 @@
 //! The periods that statements ask for.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use client::{Ask, Reply};
 use ledger::{Period, Query, Timestamp};
@@ -30,7 +30,9 @@ pub fn around(rng: &mut SmallRng, times: &[Timestamp]) -> Period {
 /// Reads every page of a few periods, now that the archive is as deep as it will get.
 pub fn read_some(world: &mut World, rng: &mut SmallRng) -> Result<(), Failure> {
     for _ in 0..FINAL_PERIODS {
-        let Some(account) = world.archived_rows().map(|row| row.record.account()).choose(rng) else { break };
+        // Every account is as likely, so that those which were mostly idle are read too.
+        let accounts = BTreeSet::from_iter(world.archived_rows().map(|row| row.record.account()));
+        let Some(account) = accounts.into_iter().choose(rng) else { break };
         let own = world.archived_rows().filter(|row| row.record.account() == account);
         let period = around(rng, &Vec::from_iter(own.map(|row| row.record.at)));
         let (limit, mut from) = (pick(rng, &[3, 20, 1000]), None);
