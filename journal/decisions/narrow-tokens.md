@@ -23,7 +23,9 @@ make those transfers itself.
 | --- | --- |
 | The leader conceals it, where the answer is made. | It may not have heard of the token yet, and would have to guess. |
 | Conceal it in every answer. | A gate could not show what is left, and the balance would become optional in every client. |
-| Conceal it wherever no money moved, at the port. | Chosen. To learn a balance, a thief must now put an entry on the rider's statement. |
+| Conceal it wherever no money moved, at the port. | Chosen. To be told a balance, a thief must now put an entry on the rider's statement. |
+
+That does not close the channel. Whoever may open a hold learns whether the account could afford it, and so can find a balance by bisection, up to the token's largest amount. No answer could hide that.
 
 In the library a concealed rejection is a reason of its own. A zero in place of the balance would have been a wrong answer.
 

@@ -68,18 +68,19 @@ function entries(id, { entries, next }) {
   ];
 }
 
-function transferFacts({ id, status, code, from, to, amount, fees = [], reference, refund_of, hold, balance, time }) {
+function transferFacts({ id, status, code, from, to, amount, balance, time, ...terms }) {
+  const { fees = [], reference, refund_of, hold, expires_in_s } = terms;
   return h(
     "dl",
     fact("Key", h("code", id)),
     fact("Outcome", h(code ? "span.state.warning" : "span.state.ok", status, code && `: ${words(code)}`)),
     fact("Amount", h("b", whole(amount))),
     fact("From", accountLink(from)),
-    fact("To", accountLink(to)),
+    expires_in_s ? fact("A hold for", `${whole(expires_in_s)} s`) : fact("To", accountLink(to)),
     fees.map((fee) => fact("Fee", `${whole(fee.amount)} to `, accountLink(fee.to))),
     reference != null && fact("Reference", reference),
-    refund_of && fact("Refunds", link(refund_of, { account: to, key: refund_of })),
-    hold && fact("Captures the hold", link(hold, { account: from, key: hold })),
+    refund_of != null && fact("Refunds", link(refund_of, { account: to, key: refund_of })),
+    hold != null && fact("Captures the hold", link(hold, { account: from, key: hold })),
     balance != null && fact("Payer’s balance after", whole(balance)),
     fact("Time", moment(time)),
   );

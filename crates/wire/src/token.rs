@@ -157,11 +157,11 @@ impl Grant {
 
     fn may_make(&self, transfer: Transfer, terms: &Terms) -> bool {
         // Every term is named here, so nobody can add one without saying how a token's limits bear on it.
-        // A refund is limited like any other payment, and so is a capture. The opening of a hold names no payee.
+        // A refund is limited like any other payment, and so is a capture. A hold is opened by a transfer to its own payer.
         let Terms { reference: _, fees: _, refund_of: _, hold: _ } = terms;
-        let payees = self.payees.as_ref().filter(|_| terms.opens_hold().is_none());
+        let is_listed = |to| to == transfer.from || self.payees.as_ref().is_none_or(|payees| payees.contains(&to));
         self.may_pay_from(transfer.from)
-            && payees.is_none_or(|payees| terms.legs(transfer).all(|leg| payees.contains(&leg.to)))
+            && terms.legs(transfer).all(|leg| is_listed(leg.to))
             && self.max_amount.is_none_or(|most| terms.total(transfer.amount) <= most.get())
     }
 
@@ -193,7 +193,7 @@ impl Grant {
 }
 
 impl Answer {
-    /// Makes it fit for a token without [`Scope::Read`]. Such a token sees a balance only where it has moved money,
+    /// Makes it fit for a token without [`Scope::Read`]. Such a token is told a balance only where money has moved,
     /// which shows on the account's statement.
     pub fn conceal_balance(&mut self) {
         match self {

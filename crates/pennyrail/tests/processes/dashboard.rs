@@ -183,6 +183,16 @@ fn on_a_phone_it_looks_up_accounts_and_transfers_and_charts_what_failed() {
     browser.click(&format!(".found [data-on*='{paid}']"));
     browser.wait_for(".found", &["From\n1001"]);
 
+    let (_, held) = bench.http(
+        0,
+        &bench.cluster.admin,
+        "POST /v1/holds",
+        r#"{"account": "1001", "amount": 2, "expires_in_s": 600}"#,
+    );
+    browser.each("[name=key]", "it.value = ''");
+    browser.type_into("[name=key]", &format!("{}\n", held["id"].as_str().unwrap()));
+    browser.wait_for(".found", &["Outcome\nheld", "A hold for\n600 s"]);
+
     // The charts begin when the page is opened. A key from the future is refused, and a dear fare is rejected.
     let tomorrow = TransferId::new(paid.date().plus(Duration::from_hours(24)), 0);
     let is_charted = |chart| browser.each(chart, "it.getBBox().width > 0 && it.getBBox().y < 100") == [true];
@@ -193,7 +203,7 @@ fn on_a_phone_it_looks_up_accounts_and_transfers_and_charts_what_failed() {
     browser.wait_for(".refusals", &["mostly future id"]);
 
     browser.click(".found [data-on*='1001']");
-    browser.wait_for(".found", &["7 PNY"]);
+    browser.wait_for(".found", &["7 PNY", "Available\n5"]);
     browser.click(".shard");
     browser.screenshot("looked-up");
     for width in [320, 390] {

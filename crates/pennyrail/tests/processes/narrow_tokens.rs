@@ -1,9 +1,10 @@
 //! A gate's token: what it may pay, and what it may learn.
 
 use client::{Credentials, Denial, Fee, Instruction, PayError, Rejection, Unknown, Wait, new_transfer_id};
-use ledger::{AccountId, Fact, Transfer};
+use ledger::{AccountId, Fact, HoldTerm, Lifetime, Transfer};
 use serde_json::{Value, json};
-use wire::Grant;
+use server::local::ask;
+use wire::{Answer, Grant, Op};
 
 use crate::{
     harness::{Bench, assert_fails, currency, wallet},
@@ -32,7 +33,8 @@ fn fare(to: u128, amount: u64) -> Instruction {
 fn as_json(Instruction { transfer, terms }: &Instruction) -> Value {
     let Transfer { from, to, amount, .. } = transfer;
     let fees = Value::from_iter(terms.fees.iter().map(|fee| json!({ "to": fee.to.to_string(), "amount": fee.amount })));
-    json!({ "from": from.to_string(), "to": to.to_string(), "amount": amount, "reference": terms.reference, "fees": fees })
+    let (from, to, refund_of) = (from.to_string(), to.to_string(), terms.refund_of.map(|id| id.to_string()));
+    json!({ "from": from, "to": to, "amount": amount, "reference": terms.reference, "fees": fees, "refund_of": refund_of })
 }
 
 /// Whether it was let in. The library, a request of its own and a place in a batch must all agree.
@@ -69,6 +71,10 @@ fn a_gate_pays_only_its_payees_and_no_more_than_its_largest_amount() {
         instruction.terms.fees.push(Fee { to: to.into(), amount: amount.try_into().unwrap() });
         instruction
     };
+    let as_refund = |mut instruction: Instruction| {
+        instruction.terms.refund_of = Some(new_transfer_id());
+        instruction
+    };
     for (instruction, expected) in [
         (fare(OPERATOR, MAX_FARE), true),
         (fare(OPERATOR, MAX_FARE + 1), false),
@@ -79,6 +85,9 @@ fn a_gate_pays_only_its_payees_and_no_more_than_its_largest_amount() {
         (with_fee(OPERATOR, MAX_FARE - 1), true),
         (with_fee(OPERATOR, MAX_FARE), false),
         (with_fee(THIEF, 1), false),
+        (as_refund(fare(OPERATOR, MAX_FARE)), true),
+        (as_refund(fare(OPERATOR, MAX_FARE + 1)), false),
+        (as_refund(fare(THIEF, 1)), false),
     ] {
         assert_eq!(is_allowed(&bench, &gate, &instruction), expected, "{instruction:?}");
     }
@@ -101,6 +110,28 @@ fn a_gate_holds_no_more_than_its_largest_amount_and_captures_only_for_its_payees
     let capture =
         |to: u128| post("transfers", json!({ "from": "1001", "to": to.to_string(), "amount": 5, "hold": held["id"] }));
     assert_eq!([capture(THIEF).0, capture(OPERATOR).0], [403, 201]);
+}
+
+#[test]
+fn holds_and_captures_are_limited_in_frames_too() {
+    let bench = start();
+    let (payees, max_amount) = (Some([OPERATOR.into()].into()), MAX_FARE.try_into().ok());
+    let (gate, _) = bench.token(Grant { payees, max_amount, ..grant(&["pay"], None) });
+    let (open, capture) = (HoldTerm::Open(Lifetime::MAX), HoldTerm::Capture(new_transfer_id()));
+    for (to, amount, term, expected) in [
+        (wallet().into(), MAX_FARE, open, true),
+        (wallet().into(), MAX_FARE + 1, open, false),
+        // The library would never send this one.
+        (THIEF, 1, open, false),
+        (OPERATOR, MAX_FARE, capture, true),
+        (OPERATOR, MAX_FARE + 1, capture, false),
+        (THIEF, 1, capture, false),
+    ] {
+        let mut instruction = fare(to, amount);
+        instruction.terms.hold = Some(term);
+        let answer = ask(&bench.cluster.nodes[0].addr, &gate, Op::pay(instruction.clone())).unwrap();
+        assert_eq!(answer != Answer::Denied(Denial::Forbidden), expected, "{instruction:?} got {answer:?}");
+    }
 }
 
 /// Over HTTP the node makes a refill's transfers itself, with its own rights.
