@@ -4,9 +4,8 @@
 //! suits any size of machine.
 //!
 //! **Invariant:** splits for heat end, however slow the cluster is. Each needs a load or a queue of the shard's own,
-//! and a cool node that would lead less with the half than this one leads now. If this one is saturated, a warm node
-//! will do, if it leads clearly less than this shard alone. Where every node is overloaded, a split would add overhead
-//! and no capacity.
+//! and a cool node that would lead less with the half than this one leads now. If this one is saturated, a hot node
+//! will do, if with the half it would lead less than this shard alone. Beyond that a split adds overhead and no capacity.
 //!
 //! Keys are hashed, so shards of one depth all grow hot together. Each waits for its nodes to finish the copies that
 //! they are in, but accepts one more for every few seconds that it has waited. Only an urgent split does not wait.
@@ -18,8 +17,7 @@ use crate::{
     node_load::leader_load,
     params::{
         COOL, COPY_WAIT, HOT, HOT_COPY_WAIT, LIGHT_SPLIT_DELAY, MAX_SHARD_ACCOUNTS, MIN_DIVISIBLE_SHARE, MIN_HOT_OPS,
-        MIN_OPEN_REQUESTS_TO_SPLIT, MIN_SAMPLE_HISTORY, MIN_SHARDS_PER_NODE, SPLIT_DELAY, STEEP_GROWTH, STRAINED_HEAT,
-        UNEVEN_LOAD,
+        MIN_OPEN_REQUESTS_TO_SPLIT, MIN_SAMPLE_HISTORY, MIN_SHARDS_PER_NODE, SPLIT_DELAY, STEEP_GROWTH, UNEVEN_LOAD,
     },
     shard_load::Sample,
 };
@@ -118,9 +116,8 @@ impl SplitReason {
             // In a full cluster every node is warm, which is better than one that cannot keep up. A saturated node gets
             // less done than it is asked, so this goes by the most that the shard has done.
             SplitReason::Urgent if saturates_node(load, view) => {
-                let demand = leader_load(load.peak_ops(MIN_SAMPLE_HISTORY, view.now).max(load.ops()));
-                let max_leader_load = (demand as f32 / UNEVEN_LOAD) as u32;
-                Some(Constraints { max_heat: STRAINED_HEAT, max_leader_load, max_copies: u32::MAX })
+                let demand = load.peak_ops(MIN_SAMPLE_HISTORY, view.now);
+                Some(Constraints { max_leader_load: demand / 2, ..Constraints::NONE })
             }
             SplitReason::Urgent => Some(on_a_cool_node(u32::MAX)),
             SplitReason::Heat | SplitReason::Outlier => {
