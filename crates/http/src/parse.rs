@@ -281,6 +281,9 @@ fn fees(list: &RawValue) -> Result<Vec<Fee>, Problem> {
     const EXAMPLE: &str = r#"{"to": "1003", "amount": 5}"#;
     let list: Vec<&RawValue> = serde_json::from_str(list.get())
         .map_err(|_| Problem::invalid(format!("fees: send an array like [{EXAMPLE}]")))?;
+    if list.len() > Terms::MAX_FEES {
+        return Err(Problem::invalid(format!("fees: a transfer has at most {} fees", Terms::MAX_FEES)));
+    }
     let fee = |json: &RawValue| {
         let fields: NewFee = object(json.get().as_bytes(), EXAMPLE)?;
         Ok(Fee { to: string("to", &fields.to)?, amount: amount("amount", &fields.amount)? })
@@ -421,10 +424,12 @@ mod tests {
         let good = format!(r#"{{"id": "{}", "from": "1", "to": "2", "amount": 5}}"#, KEY.escape_ascii());
         let parse = |transfers: &[&str]| batch(format!(r#"{{"transfers": [{}]}}"#, transfers.join(",")).as_bytes());
         assert_eq!(parse(&[good.as_str(); MAX_TRANSFERS]).unwrap().0.len(), MAX_TRANSFERS);
+        let eight_fees = format!(r#"5, "fees": [{}]}}"#, [r#"{"to": "3", "amount": 1}"#; 8].join(","));
         for (transfers, hint) in [
             (&[good.as_str(); MAX_TRANSFERS + 1][..], "1000 at most"),
             (&[&good, &good.replace("5}", "0}")], "transfers[1]: amount: "),
             (&[&good.replace("5}", r#"5, "amount": 500}"#)], "transfers[0]: duplicate field"),
+            (&[&good.replace("5}", &eight_fees)], "transfers[0]: fees: "),
             (&[&good.replace("-7c3e", "-4c3e")], "transfers[0]: id: "),
             (&[&format!(r#"["{}", "1", "2", 5]"#, KEY.escape_ascii())], "transfers[0]: send a JSON object"),
         ] {
