@@ -53,6 +53,7 @@ Older entries also use these words:
 - [cheap-look-ups.md](decisions/cheap-look-ups.md): filters and a cache, so that late keys do not swamp the store.
 - [late-keys.md](decisions/late-keys.md): a first attempt of any age is applied, and only once.
 - [old-keys.md](decisions/old-keys.md): finding any key or page in a few reads, however old the ledger.
+- [terms.md](decisions/terms.md): references, fees and refunds, and what they cost a plain transfer.
 - [periods.md](decisions/periods.md): statements between two times when time can go backwards, and an archive filed by day.
 - [archive-files.md](decisions/archive-files.md): Parquet at under 100 bytes a transfer.
 - [monitoring.md](decisions/monitoring.md): seeing a whole cluster from any node, at a bounded cost.

@@ -789,3 +789,17 @@ No test had failed. The example `fare_gate.py` was removed, because the Python p
 | Neither a 400 nor a conflict means unpaid | `the_transit_wallet_takes_neither_a_400_nor_a_conflict_to_mean_unpaid`. The wallet stops at a conflict, where the gate looked the key up. The packages' tests make that look-up |
 
 The gate's own behaviour, such as opening on trust, is no longer in any program. The tutorial's test expects three fares and the wallet's day, where it expected four fares.
+
+## References, fees and refunds
+
+These have not yet been checked by somebody else. No limit, fault or range of seeds has changed.
+
+| change | why |
+| --- | --- |
+| Every seed's load has merchants, in `seeded/merchants.rs`. They draw from a generator of their own, but their calls shift the timing of every seed. | The seeds must race terms against handoffs, retries and forgetting. |
+| The check of the archive pairs each debit with all of its credits and their terms, where it paired two entries by their transfer. | A debit may now have eight credits. It is stricter: two credits with no debit used to pair with each other. |
+| The checker takes a mismatch of currencies for unjust if every payee that exists has the payer's currency. Progress waits for the shard of each fee's payee, and for a refund needs its payee's majority. | A transfer may have several payees, and a refund's payment is read from its leader. A plain transfer's progress is judged as before. |
+| The pinned digest of a shard has changed, and the version of the disk with it. | A copy has a new kind of change. |
+| Five planted bugs quote new text: `no-funds-check`, `rejections-forgotten`, `absence-of-a-remembered-id`, `filter-has-no-rejections` and `older-route-wins`. | The code that they edit was rewritten. The bugs are the same. |
+| Schemathesis may get a 400 for a reference of over 64 bytes, a fee to the payer, or a total of 2^53 or more. | They are new rules that a schema cannot state. |
+| The new script `hard-cases/slow-refund` was rewritten after it failed, before it was on the main branch. Its two refunds now come one after the other, and it waits 10 s for the third. | Its draft expected a given one of two racing refunds to win, and the third's answer within 100 ms of a merge. After a rebase the other won, and the third was answered 160 ms later. Both are right. **It is looser: the two no longer race.** The seeds and `pennyrail/tests/clients/terms.rs` race refunds, whoever wins. |

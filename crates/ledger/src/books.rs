@@ -53,6 +53,8 @@ impl Books<'_> {
         Ok(Applied::Opened { created: found.is_none() })
     }
 
+    /// It is inlined, with the steps that read `terms`, so that a plain transfer runs a copy which has none of their code.
+    #[inline(always)]
     pub fn pay(
         &mut self,
         transfer: Transfer,
@@ -71,27 +73,19 @@ impl Books<'_> {
         if self.store.is_in_doubt(key, payer.map(|payer| payer.account), transfer.id, absence) {
             return Err(Refusal::Forgotten);
         }
-        let verdict = match payer {
-            Some(payer) => match self.objection(payer.account, transfer, terms, payee, findings)? {
-                Some(rejection) => Err(rejection),
-                None => judge_spending(
-                    &payer.account,
-                    self.store.restrictions(transfer.from),
-                    terms.total(transfer.amount),
-                    terms.hold,
-                )
-                .map(|()| payer),
-            },
-            None => Err(Rejection::UnknownPayer),
-        };
-        let outcome = match verdict {
-            Ok(_) if let Some(lifetime) = terms.opens_hold() => self.open_hold(transfer, terms, lifetime),
-            Ok(payer) => self.debit(payer, transfer, terms)?,
-            Err(rejection) => {
-                // Remembered, so that a late duplicate cannot succeed after the caller was told no.
-                let record = StoredRecord::new(self.at, transfer, Fact::Rejected(rejection), 0);
-                self.store.edit(key).append_with(&record, terms);
-                Outcome::Rejected(rejection)
+        let outcome = match &payer {
+            None => self.reject(transfer, terms, Rejection::UnknownPayer),
+            Some(payer) => {
+                let found = self.served.contains(transfer.to.key()).then(|| self.store.find(transfer.to));
+                let currency = match &found {
+                    Some(found) => found.as_ref().map(|payee| payee.account.currency),
+                    None => payee.currency()?,
+                };
+                match self.objection(&payer.account, transfer, terms, currency, findings)? {
+                    Some(rejection) => self.reject(transfer, terms, rejection),
+                    None if let Some(lifetime) = terms.opens_hold() => self.open_hold(transfer, terms, lifetime),
+                    None => self.debit(payer, found.flatten(), transfer, terms)?,
+                }
             }
         };
         Ok(Applied::Paid { outcome, replayed: false })
@@ -109,7 +103,7 @@ impl Books<'_> {
                 let is_new = |key| number > self.cursors.get(delivery.stream, key) && number <= delivery.through;
                 if part.contains(to.key()) && is_new(to.key()) {
                     let terms = delivery.terms.get(&number).unwrap_or(Terms::NONE);
-                    self.credit(Transfer { id, from, to, amount }, terms, currency)?;
+                    self.credit(self.store.find(to), Transfer { id, from, to, amount }, terms, currency)?;
                 }
             }
         }
@@ -135,21 +129,21 @@ impl Books<'_> {
         if self.served.contains(key) { Ok(()) } else { Err(Refusal::NotOwner) }
     }
 
-    /// Why the transfer cannot be made whatever its payer can spend: a payee does not fit, or it is no valid refund.
-    #[inline]
+    /// The first reason to reject the transfer, if there is one. `payee` is its payee's currency, if that exists.
+    #[inline(always)]
     fn objection(
         &self,
-        payer: StoredAccount,
+        payer: &StoredAccount,
         transfer: Transfer,
         terms: &Terms,
-        payee: Payee,
+        payee: Option<Currency>,
         findings: &Findings,
     ) -> Result<Option<Rejection>, Refusal> {
         let misfit = |currency: Option<Currency>, if_missing| match currency {
             Some(currency) => (currency != payer.currency).then_some(Rejection::CurrencyMismatch),
             None => Some(if_missing),
         };
-        if let Some(rejection) = misfit(self.currency_of(transfer.to, payee)?, Rejection::UnknownPayee) {
+        if let Some(rejection) = misfit(payee, Rejection::UnknownPayee) {
             return Ok(Some(rejection));
         }
         for (place, fee) in terms.fees.iter().enumerate() {
@@ -158,45 +152,77 @@ impl Books<'_> {
                 return Ok(Some(rejection));
             }
         }
-        terms.refund_of.map_or(Ok(None), |payment| self.objection_to_refund(payer, transfer, payment, findings))
+        if let Some(payment) = terms.refund_of
+            && let Some(rejection) = self.objection_to_refund(*payer, transfer, payment, findings)?
+        {
+            return Ok(Some(rejection));
+        }
+        Ok(judge_spending(payer, self.store.restrictions(transfer.from), terms.total(transfer.amount), terms.hold)
+            .err())
     }
 
     /// None if the payee does not exist.
     fn currency_of(&self, id: AccountId, checked: Payee) -> Result<Option<Currency>, Refusal> {
-        match checked {
-            _ if self.served.contains(id.key()) => Ok(self.store.account(id).map(|account| account.currency)),
-            Payee::Holds(currency) => Ok(Some(currency)),
-            Payee::Missing => Ok(None),
-            Payee::Unchecked => Err(Refusal::PayeeUnchecked),
+        if self.served.contains(id.key()) {
+            Ok(self.store.account(id).map(|account| account.currency))
+        } else {
+            checked.currency()
         }
     }
 
-    fn debit(&mut self, payer: Found, transfer: Transfer, terms: &Terms) -> Result<Outcome, Refusal> {
+    /// It is remembered, so that a late duplicate cannot succeed after the caller was told no.
+    fn reject(&mut self, transfer: Transfer, terms: &Terms, rejection: Rejection) -> Outcome {
+        let record = StoredRecord::new(self.at, transfer, Fact::Rejected(rejection), 0);
+        self.store.edit(transfer.from.key()).append_with(&record, terms);
+        Outcome::Rejected(rejection)
+    }
+
+    /// `payee` is the transfer's own payee, if that is served here.
+    #[inline(always)]
+    fn debit(
+        &mut self,
+        payer: &Found,
+        mut payee: Option<Found>,
+        transfer: Transfer,
+        terms: &Terms,
+    ) -> Result<Outcome, Refusal> {
         if let Some(id) = terms.captures_hold() {
             self.close_holds(transfer.from, |hold| hold.id == id);
         }
         // If one leg needs a receipt then each gets one, so the first receipt's number tells the caller all the others.
-        let is_local = terms.legs(transfer).all(|leg| self.served.contains(leg.to.key()));
+        let is_local = payee.is_some() && terms.fees.iter().all(|fee| self.served.contains(fee.to.key()));
         let mut receipt = None;
         if !is_local {
-            for (leg, terms) in terms.credits(transfer) {
-                receipt.get_or_insert(self.write_receipt(leg, &terms, payer.account.currency));
-            }
+            for_each_credit(transfer, terms, |leg, terms| {
+                receipt.get_or_insert(self.write_receipt(leg, terms, payer.account.currency));
+                Ok(())
+            })?;
         }
         let balance = payer.account.balance - terms.total(transfer.amount);
-        let payer = self.post(payer, balance, transfer, terms, |entry| Fact::Debited(entry, receipt));
+        let payer = self.post(*payer, balance, transfer, terms, |entry| Fact::Debited(entry, receipt));
         if let Some(payment) = terms.refund_of {
             self.mark_refunded(transfer, payment);
         }
         if is_local {
-            terms.credits(transfer).try_for_each(|(leg, terms)| self.credit(leg, &terms, payer.currency))?;
+            for_each_credit(transfer, terms, |leg, terms| {
+                // What was found before the debit is still current, unless it is the payer itself.
+                let payee =
+                    payee.take().filter(|found| found.account.id != payer.id).or_else(|| self.store.find(leg.to));
+                self.credit(payee, leg, terms, payer.currency)
+            })?;
         }
         Ok(Outcome::Committed { sequence: payer.sequence, balance, receipt })
     }
 
     /// Fails only in a log that the invariant was never true of.
-    fn credit(&mut self, transfer: Transfer, terms: &Terms, currency: Currency) -> Result<(), Refusal> {
-        let payee = self.store.find(transfer.to).ok_or(Refusal::Impossible)?;
+    fn credit(
+        &mut self,
+        payee: Option<Found>,
+        transfer: Transfer,
+        terms: &Terms,
+        currency: Currency,
+    ) -> Result<(), Refusal> {
+        let payee = payee.ok_or(Refusal::Impossible)?;
         let balance = payee.account.balance + transfer.amount.get();
         if payee.account.currency != currency || balance > Amount::MAX.get() {
             return Err(Refusal::Impossible);
@@ -241,5 +267,19 @@ impl Books<'_> {
         // Ids that it used before it existed may have been forgotten already.
         let floor = self.store.header(id.key()).floor;
         StoredAccount { id, currency, latest: 0, file: None, balance: 0, sequence: 0, floor }
+    }
+}
+
+/// Goes through [`Terms::credits`]. That iterator would add 2% to the instructions of a plain transfer, which skips it.
+#[inline(always)]
+fn for_each_credit(
+    transfer: Transfer,
+    terms: &Terms,
+    mut each: impl FnMut(Transfer, &Terms) -> Result<(), Refusal>,
+) -> Result<(), Refusal> {
+    if terms.is_empty() {
+        each(transfer, terms)
+    } else {
+        terms.credits(transfer).try_for_each(|(leg, terms)| each(leg, &terms))
     }
 }

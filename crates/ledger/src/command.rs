@@ -74,6 +74,18 @@ pub enum Payee {
     Unchecked,
 }
 
+impl Payee {
+    /// None if the payee does not exist.
+    #[inline]
+    pub(crate) fn currency(self) -> Result<Option<Currency>, Refusal> {
+        match self {
+            Payee::Holds(currency) => Ok(Some(currency)),
+            Payee::Missing => Ok(None),
+            Payee::Unchecked => Err(Refusal::PayeeUnchecked),
+        }
+    }
+}
+
 /// What the proposer found out for a transfer's terms.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Findings {

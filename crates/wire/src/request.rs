@@ -343,3 +343,21 @@ pub struct NodeCapacity {
     pub accounts: u64,
     pub accounts_that_fit: u64,
 }
+
+#[cfg(test)]
+mod tests {
+    use types::{Receipt, Timestamp, TransferId};
+
+    use super::*;
+
+    /// The numbers are those of the build before transfers had terms.
+    #[test]
+    fn a_plain_transfer_and_its_receipt_are_no_longer_for_the_terms_that_others_have() {
+        let (id, amount) = (TransferId::new(Timestamp(1_800_000_000_000), 0), 250.try_into().unwrap());
+        let (from, to) = (1001.into(), 1002.into());
+        let transfer = Transfer { id, from, to, amount };
+        let receipt = Receipt { number: 1, transfer: id, from, to, amount, currency: "PNY".parse().unwrap() };
+        assert_eq!(postcard::to_stdvec(&Op::pay(transfer.into())).unwrap().len(), 26);
+        assert_eq!(postcard::to_stdvec(&receipt).unwrap().len(), 29);
+    }
+}

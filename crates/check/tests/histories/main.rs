@@ -4,6 +4,7 @@ mod answers;
 mod model;
 mod restrictions;
 mod stalls;
+mod terms;
 
 use std::time::{Duration, Instant};
 

@@ -135,11 +135,11 @@ impl Editor<'_> {
     }
 
     /// Likewise, for a record that may have terms.
-    #[inline]
+    #[inline(always)]
     pub fn append_with(&mut self, record: &StoredRecord, terms: &Terms) -> u64 {
         let position = self.append(record);
-        if let Some(terms) = terms.boxed() {
-            self.set_terms(position, terms);
+        if !terms.is_empty() {
+            self.set_terms(position, Box::new(terms.clone()));
         }
         position
     }

@@ -136,8 +136,9 @@ impl History {
 
     #[inline(always)]
     fn hash(&self, (account, id, refunded_payer): Name) -> u32 {
-        let words = (u128::from(account), u128::from(id));
-        refunded_payer.map_or_else(|| self.secret.hash_one(words), |payer| self.secret.hash_one((words, payer))) as u32
+        // The payer is hashed first, with the secret, so that nobody can choose it to cancel a difference between ids.
+        let salt = refunded_payer.map_or(0, |payer| self.secret.hash_one(payer));
+        self.secret.hash_one((u128::from(account), u128::from(id) ^ u128::from(salt))) as u32
     }
 }
 

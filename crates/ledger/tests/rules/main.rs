@@ -10,6 +10,7 @@ mod late_keys;
 mod marks;
 mod payments;
 mod receipts;
+mod refunds;
 mod snapshots;
 mod support;
 mod terms;

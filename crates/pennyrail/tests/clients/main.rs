@@ -16,4 +16,5 @@ mod proxy;
 mod python;
 #[path = "../../../archive/tests/stores/s3.rs"]
 mod s3;
+mod terms;
 mod up;

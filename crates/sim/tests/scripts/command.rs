@@ -87,6 +87,9 @@ pub enum Command {
         /// Or so far in the past.
         #[arg(key)]
         age: Option<Duration>,
+        /// The name of the transfer that it refunds.
+        #[arg(key)]
+        refund_of: Option<String>,
     },
     Retry {
         name: String,

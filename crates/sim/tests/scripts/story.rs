@@ -100,6 +100,9 @@ fn state_of(call: &Call) -> Option<String> {
         Some(Reply::Paid(Err(PayError::Rejected { reason: Rejection::InsufficientFunds { balance, .. }, .. }))) => {
             format!("rejected, as the payer had {balance}")
         }
+        Some(Reply::Paid(Err(PayError::Rejected { reason: Rejection::AlreadyRefunded, .. }))) => {
+            "rejected, as its payment had been refunded".into()
+        }
         Some(Reply::Paid(Err(PayError::Unknown(Unknown::Unavailable(Unavailable::FutureId))))) => {
             "refused for now, as its key is dated in the future".into()
         }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use client::{Ask, Wait};
-use ledger::{AccountId, Currency, Prefix, Query, Timestamp, Transfer, TransferId};
+use ledger::{AccountId, Currency, Instruction, Prefix, Query, Terms, Timestamp, Transfer, TransferId};
 use sim::{Fault, FaultId, Party, Path, World};
 use wire::{Intent, Policy, Stage};
 
@@ -24,7 +24,7 @@ pub struct Theatre {
     story: Story,
     currency: Currency,
     accounts: BTreeMap<String, Vec<AccountId>>,
-    transfers: BTreeMap<String, Transfer>,
+    transfers: BTreeMap<String, Instruction>,
     /// Each with the command that made it.
     faults: Vec<(&'static str, FaultId)>,
     last_id: u128,
@@ -63,19 +63,20 @@ impl Theatre {
         match command {
             Command::Name(name, part, prefix) => self.cast.name(&self.world, name, part, prefix.0)?,
             Command::Open { name, under, balance, count } => self.open_accounts(name, under.0, *balance, count)?,
-            Command::Pay { name, from, to, amount, settled, client, wait, ahead, age } => {
+            Command::Pay { name, from, to, amount, settled, client, wait, ahead, age, refund_of } => {
                 let date = self.world.callers_date().plus(or_zero(ahead)).minus(or_zero(age));
                 let transfer = self.transfer(self.accounts(from)?[0], self.accounts(to)?[0], *amount, date)?;
-                self.transfers.insert(name.clone(), transfer);
+                let payment = refund_of.as_ref().map(|name| self.sent(name)).transpose()?;
+                let terms = Terms { refund_of: payment.map(|it| it.transfer.id), ..Terms::default() };
+                self.transfers.insert(name.clone(), Instruction { transfer, terms });
                 let until = if *settled { Wait::Settled } else { Wait::Committed };
-                self.call(name.clone(), *client, Ask::Pay(transfer, until), patience(wait))?;
+                self.call(name.clone(), *client, Ask::pay(self.sent(name)?, until), patience(wait))?;
             }
             Command::Retry { name, client } => {
-                let transfer = *self.transfers.get(name).ok_or("no transfer has that name")?;
-                self.call(format!("{name} again"), *client, Ask::Pay(transfer, Wait::Committed), SECOND)?;
+                self.call(format!("{name} again"), *client, Ask::pay(self.sent(name)?, Wait::Committed), SECOND)?;
             }
             Command::LookUp(name) => {
-                let Transfer { from: payer, id, .. } = *self.transfers.get(name).ok_or("no transfer has that name")?;
+                let Transfer { from: payer, id, .. } = self.sent(name)?.transfer;
                 self.call(format!("look-up of {name}"), 0, Ask::Search(Query::Outcome { payer, id }), SECOND)?;
             }
             Command::Read { account, client, wait } => {
@@ -128,9 +129,7 @@ impl Theatre {
             }
             &Command::Nodes { at_most, replicas_each } => said = self.story.nodes(at_most, replicas_each, &self.world),
             Command::Run(span) => self.run_until(**span, |_| false)?,
-            Command::SkipTo(name) => {
-                self.world.skip_to(self.transfers.get(name).ok_or("no transfer has that name")?.id.date())?
-            }
+            Command::SkipTo(name) => self.world.skip_to(self.sent(name)?.transfer.id.date())?,
             Command::AwaitBallot(from, to) => {
                 self.await_ballot([self.cast.nodes(from)?[0], self.cast.nodes(to)?[0]])?
             }
@@ -249,6 +248,10 @@ impl Theatre {
 
     fn accounts(&self, name: &str) -> Result<Vec<AccountId>> {
         Ok(self.accounts.get(name).ok_or(format!("no account is called {name}"))?.clone())
+    }
+
+    fn sent(&self, name: &str) -> Result<Instruction> {
+        Ok(self.transfers.get(name).ok_or("no transfer has that name")?.clone())
     }
 
     fn transfer(&mut self, from: AccountId, to: AccountId, amount: u64, date: Timestamp) -> Result<Transfer> {
