@@ -297,6 +297,10 @@ pub fn read(group: &RowGroup, account: AccountId, which: Rows) -> Result<Vec<Row
     Ok(rows)
 }
 
+pub fn read_all(group: &RowGroup) -> Result<Vec<Row>> {
+    decode(Reader { group, next: ACCOUNT, rows: 0..group.rows })
+}
+
 fn decode(mut reader: Reader) -> Result<Vec<Row>> {
     let accounts = reader.ids()?;
     let kinds = reader.column::<ByteArrayType>()?;

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use ledger::FileId;
+use wire::BackupName;
 
 use crate::Location;
 
@@ -18,6 +19,16 @@ pub enum Error {
     NotShared(Location),
     #[error("the archive at {0} belongs to another cluster; give this one an empty folder or prefix of its own")]
     Foreign(Location),
+    #[error("the archive at {0} is fenced: a restore has replaced its cluster")]
+    Fenced(Location),
+    #[error("there is no archive at {0}")]
+    NoArchive(Location),
+    #[error("the object `{1}` in the archive at {0} cannot be read")]
+    BadLineage(Location, &'static str),
+    #[error("there is no backup {0} in the archive at {1}; see `pennyrail backups list`")]
+    NoBackup(BackupName, Location),
+    #[error("backup {0} {1}")]
+    BadBackup(BackupName, String),
     #[error("archive file {0} is missing; restore it from a backup")]
     Missing(FileId),
     #[error("archive file {0} is damaged ({1}); restore it from a backup")]
@@ -40,6 +51,9 @@ impl Error {
         match self {
             Error::NotShared(_) => "the archive is not the one that this cluster was founded with",
             Error::Foreign(_) => "the archive belongs to another cluster",
+            Error::Fenced(_) => "the archive is fenced",
+            Error::NoArchive(_) | Error::BadLineage(..) => "an earlier cluster's archive cannot be found",
+            Error::NoBackup(..) | Error::BadBackup(..) => "a backup is missing, incomplete or damaged",
             Error::Missing(_) => "an archive file is missing",
             Error::Damaged(..) => "an archive file is damaged",
             Error::Taken(_) => "an archive file already exists with other contents",

@@ -5,6 +5,7 @@
 //! exactly the rows that were written or fails. It never gives fewer, for "no such row" is an answer about money.
 
 mod activity;
+mod backups;
 mod columns;
 mod error;
 mod fees;
@@ -12,9 +13,11 @@ mod file;
 mod filter;
 mod folder;
 mod index;
+mod lineage;
 mod location;
 mod marks;
 mod reader;
+mod scan;
 
 use std::{ffi::OsString, sync::Arc};
 
@@ -23,8 +26,11 @@ use chrono::DateTime;
 use ledger::{Contents, Excerpt, FileId, Wanted};
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, path::Path};
 
-use crate::reader::Reader;
 pub use crate::{error::Error, folder::make_folder, location::Location};
+use crate::{
+    lineage::{Ancestors, REPLACED_BY},
+    reader::Reader,
+};
 
 /// Holds the id of the cluster that the archive belongs to.
 const OWNER: &str = "cluster";
@@ -33,6 +39,7 @@ const OWNER: &str = "cluster";
 pub struct Archive {
     store: Arc<dyn ObjectStore>,
     location: Location,
+    cluster: u64,
     owner: Bytes,
     reader: Reader,
 }
@@ -50,8 +57,15 @@ impl Archive {
         cluster: u64,
         variables: impl IntoIterator<Item = (String, String)>,
     ) -> Result<Archive, Error> {
-        let (store, owner) = (location.connect(variables)?, format!("{cluster:016x}\n").into());
-        Ok(Archive { reader: Reader::new(store.clone()), store, location, owner })
+        let variables = Vec::from_iter(variables);
+        let (store, owner) = (location.connect(variables.clone())?, format!("{cluster:016x}\n").into());
+        let reader = Reader::new(store.clone(), Ancestors::new(variables));
+        Ok(Archive { reader, store, location, cluster, owner })
+    }
+
+    /// The id of the cluster that it belongs to.
+    pub fn cluster(&self) -> u64 {
+        self.cluster
     }
 
     /// Marks the archive as this cluster's. Only founding does this, so that a node with a folder of its own
@@ -61,10 +75,13 @@ impl Archive {
         is_ours.then_some(()).ok_or_else(|| Error::Foreign(self.location.clone()))
     }
 
-    /// Checks that this is the archive which the cluster's founder claimed.
+    /// Checks that this is the archive which the cluster's founder claimed, and that it has not been fenced.
     pub async fn verify(&self) -> Result<(), Error> {
         match self.get(&OWNER.into()).await {
             Ok(owner) if owner == self.owner => Ok(()),
+            Ok(owner) if owner.starts_with(&[&self.owner, REPLACED_BY.as_bytes()].concat()) => {
+                Err(Error::Fenced(self.location.clone()))
+            }
             Ok(_) => Err(Error::Foreign(self.location.clone())),
             Err(object_store::Error::NotFound { .. }) => Err(Error::NotShared(self.location.clone())),
             Err(error) => Err(error.into()),

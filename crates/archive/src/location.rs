@@ -16,6 +16,15 @@ pub enum Location {
 }
 
 impl Location {
+    /// The same place, named so that any process finds it.
+    pub fn absolute(&self) -> std::io::Result<Location> {
+        Ok(if let Location::Folder(folder) = self {
+            Location::Folder(std::path::absolute(folder)?)
+        } else {
+            self.clone()
+        })
+    }
+
     pub(crate) fn connect(
         &self,
         variables: impl IntoIterator<Item = (String, String)>,
@@ -23,7 +32,7 @@ impl Location {
         Ok(match self {
             Location::Folder(folder) => {
                 make_folder(folder)?;
-                Arc::new(LocalFileSystem::new_with_prefix(folder)?.with_fsync(true))
+                Arc::new(LocalFileSystem::new_with_prefix(folder)?.with_fsync(true).with_automatic_cleanup(true))
             }
             Location::Bucket { endpoint, bucket, prefix } => {
                 // Callers try again by themselves, and must soon hear that the store is down.

@@ -7,8 +7,9 @@
 //! Each part is fetched once, however many reads are waiting for it, and a read that the cache can answer never waits
 //! for the store. The cache is empty until something is read.
 
-use std::{any::Any, sync::Arc, time::Duration};
+use std::{any::Any, ops::Range, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ledger::{AccountId, Excerpt, FileId, Key, Link, Row, Rows, Wanted};
 use object_store::{ObjectStore, ObjectStoreExt};
@@ -23,6 +24,7 @@ use crate::{
     file::{self, Forks},
     filter::{BloomFilter, Verdict},
     index::{Extent, Group, Index},
+    lineage::Ancestors,
     path,
 };
 
@@ -40,6 +42,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Reader {
     store: Arc<dyn ObjectStore>,
+    ancestors: Ancestors,
     /// By file and offset. No part starts at 0, so that stands for the index.
     cache: Cache<(FileId, u64), Cached, ByMemory>,
     requests: Semaphore,
@@ -61,13 +64,13 @@ impl Weighter<(FileId, u64), Cached> for ByMemory {
 }
 
 impl Reader {
-    pub fn new(store: Arc<dyn ObjectStore>) -> Reader {
+    pub fn new(store: Arc<dyn ObjectStore>, ancestors: Ancestors) -> Reader {
         // One shard, because a part must fit in its shard's share of the capacity.
         let options =
             OptionsBuilder::new().shards(1).estimated_items_capacity(4096).weight_capacity(CACHE_BYTES).build();
         let options = options.expect("the cache's options are not valid");
         let cache = Cache::with_options(options, ByMemory, DefaultHashBuilder::default(), Default::default());
-        Reader { store, cache, requests: Semaphore::new(MAX_REQUESTS) }
+        Reader { store, ancestors, cache, requests: Semaphore::new(MAX_REQUESTS) }
     }
 
     pub async fn read_all(&self, parts: Vec<(FileId, Wanted)>) -> Result<Vec<Excerpt>, Error> {
@@ -155,7 +158,7 @@ impl Reader {
         decode: impl FnOnce(&[u8]) -> Result<T, ParquetError>,
     ) -> Result<Arc<T>, Error> {
         let fetch = || async move {
-            let bytes = self.request(file, self.store.get_range(&path(file), extent.span.clone())).await?;
+            let bytes = self.read_range(file, extent.span.clone()).await?;
             extent.check(&bytes).map_err(damaged(file))?;
             decode(&bytes).map_err(damaged(file))
         };
@@ -163,12 +166,11 @@ impl Reader {
     }
 
     async fn fetch_index(&self, file: FileId) -> Result<Index, Error> {
-        let path = path(file);
         // Not every server can give "the last n bytes" of a shorter object, so ask for its size.
-        let size = self.request(file, self.store.head(&path)).await?.size;
+        let size = self.request(file, |store| async move { store.head(&path(file)).await }).await?.size;
         let mut length = TAIL_BYTES;
         loop {
-            let tail = self.request(file, self.store.get_range(&path, size.saturating_sub(length)..size)).await?;
+            let tail = self.read_range(file, size.saturating_sub(length)..size).await?;
             let needed = Index::tail_bytes(&tail).map_err(damaged(file))? as u64;
             if needed <= length || size <= length {
                 return Index::parse(file, &tail).map_err(damaged(file));
@@ -193,14 +195,31 @@ impl Reader {
         Ok(cached.part.downcast().expect("two parts of a file start at the same offset"))
     }
 
-    async fn request<T>(&self, file: FileId, send: impl Future<Output = object_store::Result<T>>) -> Result<T, Error> {
+    async fn read_range(&self, file: FileId, range: Range<u64>) -> Result<Bytes, Error> {
+        let (start, end) = (range.start, range.end);
+        self.request(file, |store| async move { store.get_range(&path(file), start..end).await }).await
+    }
+
+    /// A file that this archive lacks may be from before a restore, and so is asked of each ancestor in turn.
+    async fn request<T, F: Future<Output = object_store::Result<T>>>(
+        &self,
+        file: FileId,
+        send: impl Fn(Arc<dyn ObjectStore>) -> F,
+    ) -> Result<T, Error> {
         // Its time starts with its turn, or under a long queue every request would be given up half done.
         let _turn = self.requests.acquire().await;
-        match timeout(REQUEST_TIMEOUT, send).await {
-            Ok(Err(object_store::Error::NotFound { .. })) => Err(Error::Missing(file)),
-            Ok(result) => Ok(result?),
-            Err(_) => Err(Error::TimedOut(REQUEST_TIMEOUT)),
-        }
+        let search = async {
+            let (mut store, mut generation) = (self.store.clone(), 0);
+            loop {
+                match send(store).await {
+                    Err(object_store::Error::NotFound { .. }) => {}
+                    result => return Ok(result?),
+                }
+                store = self.ancestors.get(&*self.store, generation).await?.ok_or(Error::Missing(file))?;
+                generation += 1;
+            }
+        };
+        timeout(REQUEST_TIMEOUT, search).await.unwrap_or(Err(Error::TimedOut(REQUEST_TIMEOUT)))
     }
 }
 

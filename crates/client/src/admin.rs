@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use routing::Routes;
 use tokio::time::{Instant, sleep};
 use types::{Handoff, Prefix, Total};
-use wire::{Addr, NodeStatus, Policy, Route, Unavailable};
+use wire::{Addr, BackupName, BackupProgress, NodeStatus, Policy, Route, Unavailable};
 
 use crate::{
     Ask, Client, Error, Reply, Unknown,
@@ -15,6 +15,8 @@ use crate::{
 /// Between a split's seal and its activation only one half has a new route. This is how long to wait for the other.
 const SPLIT_NEWS: Duration = Duration::from_secs(1);
 const ASK_AGAIN: Duration = Duration::from_millis(20);
+/// How often a node is asked how its backup is going.
+const BACKUP_POLL: Duration = Duration::from_millis(100);
 
 impl Client {
     /// The hints of one node, or of any.
@@ -63,6 +65,25 @@ impl Client {
     /// Each currency's totals, in a consistent cut across all shards that is taken during the call.
     pub async fn audit(&self) -> Result<Vec<Total>, Error> {
         ask!(self, Ask::Audit, Reply::Audited)
+    }
+
+    /// Writes a backup to the archive, and returns once it is complete. It holds everything that was confirmed before the
+    /// call. `progress` is told how many shards have been copied, and of how many. The timeout is for each question to
+    /// the cluster, and not for the whole.
+    pub async fn backup(&self, mut progress: impl FnMut(u32, u32)) -> Result<BackupName, Error> {
+        let (mut node, request) = (self.status(None).await?.addr, rand::random());
+        loop {
+            match ask!(self, Ask::Backup(node.clone(), request), Reply::Backup) {
+                Ok(BackupProgress::Done(name)) => return Ok(name),
+                Ok(BackupProgress::Failed(why)) => return Err(Error::Conflict(format!("the backup failed: {why}"))),
+                Ok(BackupProgress::Copying { ready, shards }) => progress(ready, shards),
+                Ok(BackupProgress::Queued) => {}
+                // The node that was taking it has failed, so another starts afresh.
+                Err(Error::Unknown(_)) => node = self.status(None).await?.addr,
+                Err(error) => return Err(error),
+            }
+            sleep(BACKUP_POLL).await;
+        }
     }
 
     /// Replaces the cluster's scaling policy.

@@ -47,6 +47,7 @@ pub enum ConnectError {
 }
 
 /// A handle to a cluster. Clones are cheap, and share one routing map and one connection to each node.
+/// It keeps to the first cluster that it meets, so after a restore a new one must be made.
 ///
 /// Dropping a call's future does not take the call back: it may still have its effect.
 #[derive(Clone)]
@@ -83,7 +84,7 @@ impl Client {
     /// Connects to nobody until the first call. Any one node is seed enough. Must be called inside a tokio runtime.
     pub fn new(seeds: Vec<Addr>, credentials: Credentials) -> Client {
         Client {
-            driver: driver::spawn(seeds.clone(), credentials.clone()),
+            driver: driver::spawn(seeds.clone(), credentials.clone(), Arc::default()),
             seeds: seeds.into(),
             credentials,
             timeout: DEFAULT_TIMEOUT,
@@ -115,7 +116,10 @@ impl Client {
 
     /// Unlike a clone, it has a task and connections of its own.
     pub fn twin(&self) -> Client {
-        Client { driver: driver::spawn(self.seeds.to_vec(), self.credentials.clone()), ..self.clone() }
+        Client {
+            driver: driver::spawn(self.seeds.to_vec(), self.credentials.clone(), self.driver.pin.clone()),
+            ..self.clone()
+        }
     }
 
     /// The addresses that the client was created with.

@@ -23,7 +23,7 @@ use wire::{Addr, Answer, Denial, Request, Response, TokenId, Unavailable};
 
 use crate::{
     Ask, Reply, Session, Unknown,
-    link::{Heard, Link},
+    link::{Heard, Link, Pin},
 };
 
 /// No new job starts while this many calls are open. A node holds fewer, and what it refuses is throttled.
@@ -55,6 +55,7 @@ enum Job {
 #[derive(Clone)]
 pub(crate) struct Handle {
     jobs: mpsc::Sender<Job>,
+    pub pin: Pin,
     /// Queued or open. Whoever sends calls adds them, and the task takes off each that ends.
     unanswered: Arc<AtomicUsize>,
 }
@@ -104,21 +105,23 @@ struct Driver {
     batches: Slab<Batch>,
     unanswered: Arc<AtomicUsize>,
     credentials: Credentials,
+    pin: Pin,
     links: HashMap<Addr, Link>,
     refusals: HashMap<Addr, (Denial, Duration)>,
     heard: mpsc::Sender<(Addr, Heard)>,
 }
 
-pub(crate) fn spawn(seeds: Vec<Addr>, credentials: Credentials) -> Handle {
+pub(crate) fn spawn(seeds: Vec<Addr>, credentials: Credentials, pin: Pin) -> Handle {
     let (job_sender, jobs) = mpsc::channel(QUEUED);
     let (heard_sender, heard) = mpsc::channel(QUEUED);
-    let handle = Handle { jobs: job_sender, unanswered: Arc::default() };
+    let handle = Handle { jobs: job_sender, pin: pin.clone(), unanswered: Arc::default() };
     let driver = Driver {
         started: Instant::now(),
         session: Session::new(rand::random(), seeds),
         batches: Slab::new(),
         unanswered: handle.unanswered.clone(),
         credentials,
+        pin,
         links: HashMap::new(),
         refusals: HashMap::new(),
         heard: heard_sender,
@@ -204,6 +207,10 @@ impl Driver {
                 self.links.remove(node);
                 self.session.unreachable(now, node);
             }
+            Heard::OtherCluster => {
+                self.links.remove(node);
+                self.session.other_cluster(now, node);
+            }
             Heard::OtherVersion(version) => {
                 self.links.remove(node);
                 self.session.other_version(now, node, version);
@@ -222,7 +229,8 @@ impl Driver {
                 self.hear(&node, Heard::Responses(requests.into_iter().map(refuse).collect()));
                 continue;
             }
-            let open = |node: &Addr| Link::open(node.clone(), self.credentials.clone(), self.heard.clone());
+            let open =
+                |node: &Addr| Link::open(node.clone(), self.credentials.clone(), self.pin.clone(), self.heard.clone());
             let lag = self.session.feared_lag(self.now());
             self.links.entry(node).or_insert_with_key(open).send(requests, lag);
         }

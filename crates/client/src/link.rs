@@ -1,17 +1,25 @@
 //! One connection to one node. It is opened by the first request and ends at the first fault; calls outlive it.
+//!
+//! **Invariant:** a client uses one cluster for life, though a restore may put another at the same addresses, with the same
+//! tokens. Until it knows which, a link asks its node before it sends anything. From then on each link names that cluster
+//! in its hello, and any other refuses it.
 
-use std::{io, sync::Mutex, time::Duration};
+use std::{
+    io,
+    sync::{Arc, Mutex, OnceLock},
+    time::Duration,
+};
 
 use access::Credentials;
 use bytes::{Buf, BytesMut};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::TcpStream,
-    sync::mpsc,
+    sync::{Notify, mpsc},
     time::timeout,
 };
 use tokio_rustls::TlsConnector;
-use wire::{Addr, FrameError, Hello, MAX_FRAME_BYTES, Request, Response, Secret};
+use wire::{Addr, Answer, ClusterId, Denial, FrameError, Hello, MAX_FRAME_BYTES, Op, Request, Response, Secret};
 
 /// A request takes under 100 bytes, or 450 with the longest terms, so this keeps a frame below the 1 MiB that nodes accept.
 const REQUESTS_PER_FRAME: usize = 2048;
@@ -24,6 +32,12 @@ const QUEUED_SENDS: usize = 1024;
 /// to the load.
 const STALLED: Duration = Duration::from_secs(2);
 
+/// The id of a link's own question, which no call has.
+const WHICH_CLUSTER: u64 = u64::MAX;
+
+/// The first cluster that any of a client's links has met.
+pub(crate) type Pin = Arc<OnceLock<ClusterId>>;
+
 type Reader = Box<dyn AsyncRead + Send + Unpin>;
 type Writer = Box<dyn AsyncWrite + Send + Unpin>;
 
@@ -32,6 +46,8 @@ pub(crate) enum Heard {
     Broken,
     /// It is broken because the node speaks this version of the wire format.
     OtherVersion(u8),
+    /// It is broken because the node is not of the client's cluster.
+    OtherCluster,
 }
 
 /// Dropping it closes the connection.
@@ -57,12 +73,17 @@ impl Owed {
 }
 
 impl Link {
-    pub fn open(node: Addr, credentials: Credentials, heard: mpsc::Sender<(Addr, Heard)>) -> Link {
+    pub fn open(node: Addr, credentials: Credentials, pin: Pin, heard: mpsc::Sender<(Addr, Heard)>) -> Link {
         let (sender, queue) = mpsc::channel(QUEUED_SENDS);
         tokio::spawn(async move {
-            let Err(error) = talk(&node, &credentials, queue, &heard).await else { return };
+            let Err(error) = talk(&node, &credentials, &pin, queue, &heard).await else { return };
             let news = match error.downcast() {
                 Ok(FrameError::Version(version)) => Heard::OtherVersion(version),
+                Err(error)
+                    if matches!(error.get_ref().and_then(|it| it.downcast_ref()), Some(Denial::OtherCluster)) =>
+                {
+                    Heard::OtherCluster
+                }
                 _ => Heard::Broken,
             };
             _ = heard.send((node, news)).await;
@@ -90,20 +111,50 @@ pub(crate) async fn dial(node: &Addr, credentials: &Credentials) -> io::Result<(
 async fn talk(
     node: &Addr,
     credentials: &Credentials,
+    pin: &Pin,
     queue: mpsc::Receiver<Outgoing>,
     heard: &mpsc::Sender<(Addr, Heard)>,
 ) -> io::Result<()> {
-    let (reader, writer) = dial(node, credentials).await?;
-    let owed = Owed::default();
+    let (reader, mut writer) = dial(node, credentials).await?;
+    let (owed, answered) = (Owed::default(), Notify::new());
+    let send = async {
+        let hello = introduce(&mut writer, credentials.secret(), pin, &owed, &answered).await?;
+        write(writer, hello, queue, &owed).await
+    };
     tokio::select! {
-        ended = write(writer, credentials.secret(), queue, &owed) => ended,
-        ended = read(reader, node, heard, &owed) => ended,
+        ended = send => ended,
+        ended = read(reader, node, heard, &owed, pin, &answered) => ended,
     }
 }
 
-async fn write(mut writer: Writer, token: &Secret, mut queue: mpsc::Receiver<Outgoing>, owed: &Owed) -> io::Result<()> {
+/// Returns the bytes that are still to be sent ahead of the first request.
+async fn introduce(
+    writer: &mut Writer,
+    token: &Secret,
+    pin: &Pin,
+    owed: &Owed,
+    answered: &Notify,
+) -> io::Result<Vec<u8>> {
     let mut bytes = Vec::new();
+    if let Some(&cluster) = pin.get() {
+        wire::encode(&Hello::ClientOf(cluster, token.clone()), &mut bytes);
+        return Ok(bytes);
+    }
     wire::encode(&Hello::Client(token.clone()), &mut bytes);
+    wire::encode(&[Request::new(WHICH_CLUSTER, false, Op::Cluster)][..], &mut bytes);
+    owed.set(Some(STALLED));
+    writer.write_all(&bytes).await?;
+    writer.flush().await?;
+    answered.notified().await;
+    Ok(Vec::new())
+}
+
+async fn write(
+    mut writer: Writer,
+    mut bytes: Vec<u8>,
+    mut queue: mpsc::Receiver<Outgoing>,
+    owed: &Owed,
+) -> io::Result<()> {
     while let Some(Outgoing { mut requests, timeout }) = queue.recv().await {
         while requests.len() < REQUESTS_PER_FRAME
             && let Ok(more) = queue.try_recv()
@@ -121,7 +172,14 @@ async fn write(mut writer: Writer, token: &Secret, mut queue: mpsc::Receiver<Out
     Ok(())
 }
 
-async fn read(mut reader: Reader, node: &Addr, heard: &mpsc::Sender<(Addr, Heard)>, owed: &Owed) -> io::Result<()> {
+async fn read(
+    mut reader: Reader,
+    node: &Addr,
+    heard: &mpsc::Sender<(Addr, Heard)>,
+    owed: &Owed,
+    pin: &Pin,
+    answered: &Notify,
+) -> io::Result<()> {
     let mut bytes = BytesMut::new();
     loop {
         bytes.reserve(4096);
@@ -139,8 +197,23 @@ async fn read(mut reader: Reader, node: &Addr, heard: &mpsc::Sender<(Addr, Heard
             responses.extend(frame);
         }
         bytes.advance(bytes.len() - rest.len());
+        match responses[..] {
+            [Response { id: 0, answer: Answer::Denied(Denial::OtherCluster), .. }] => return Err(other_cluster()),
+            [Response { id: WHICH_CLUSTER, ref answer, .. }] => {
+                if matches!(*answer, Answer::Cluster(Some(cluster)) if *pin.get_or_init(|| cluster) != cluster) {
+                    return Err(other_cluster());
+                }
+                answered.notify_one();
+                continue;
+            }
+            _ => {}
+        }
         if !responses.is_empty() && heard.send((node.clone(), Heard::Responses(responses))).await.is_err() {
             return Ok(());
         }
     }
+}
+
+fn other_cluster() -> io::Error {
+    io::Error::other(Denial::OtherCluster)
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use types::{Account, Handoff, Outcome, Page, Prefix, QueryResult, ReceiptId, Record, Rejection, Timestamp, Total};
-use wire::{Addr, Answer, Denial, NodeRecord, NodeStatus, Route, Token, Unavailable};
+use wire::{Addr, Answer, BackupProgress, Denial, NodeRecord, NodeStatus, Route, Token, Unavailable};
 
 /// How a [`Session`](crate::Session)'s call ended. Each [`Ask`](crate::Ask) names the variant that answers it.
 #[derive(Clone, Debug, PartialEq)]
@@ -38,6 +38,8 @@ pub enum Reply {
     Trusted(Result<u32, Error>),
     /// The totals of each currency.
     Audited(Result<Vec<Total>, Error>),
+    /// How far a backup has got.
+    Backup(Result<BackupProgress, Error>),
     /// The tokens that one node knows.
     Tokens(Result<Vec<Arc<Token>>, Error>),
     /// The node has the token on disk. It lists every node that it knows, which includes all that got their tokens from
@@ -209,6 +211,7 @@ pub(crate) enum Kind {
     Done,
     Trusted,
     Audited,
+    Backup,
     Tokens,
     TokenPut,
 }
@@ -244,6 +247,7 @@ impl Kind {
             (Kind::Trusted, Answer::Trusted(replicas)) => Reply::Trusted(Ok(replicas)),
             (Kind::Audited, Answer::Audited(totals)) => Reply::Audited(Ok(totals)),
             (Kind::Audited, Answer::Unaudited(shards)) => self.failed(Error::Unaudited(shards)),
+            (Kind::Backup, Answer::Backup(progress)) => Reply::Backup(Ok(progress)),
             (Kind::Tokens, Answer::Tokens(tokens)) => Reply::Tokens(Ok(tokens)),
             (Kind::TokenPut, Answer::TokenPut(nodes)) => Reply::TokenPut(Ok(nodes)),
             (_, Answer::Denied(denial)) => self.failed(Error::Denied(denial)),
@@ -270,6 +274,7 @@ impl Kind {
             Kind::Done => Reply::Done(Err(error)),
             Kind::Trusted => Reply::Trusted(Err(error)),
             Kind::Audited => Reply::Audited(Err(error)),
+            Kind::Backup => Reply::Backup(Err(error)),
             Kind::Tokens => Reply::Tokens(Err(error)),
             Kind::TokenPut => Reply::TokenPut(Err(error)),
         }

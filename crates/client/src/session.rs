@@ -9,7 +9,7 @@ use routing::{Calls, Routes, Target, Work};
 use types::{
     AccountId, Amount, Currency, Hold, Instruction, Prefix, Query, ReceiptId, SetFrozen, Terms, Transfer, TransferId,
 };
-use wire::{Addr, Intent, NodesDigest, Op, Policy, Request, Response, Token, TokenId};
+use wire::{Addr, Denial, Intent, NodesDigest, Op, Policy, Request, Response, Token, TokenId};
 
 use crate::{Commit, Error, Reply, Unknown, reply::Kind};
 
@@ -68,6 +68,8 @@ pub enum Ask {
     Trust(Addr, Prefix),
     /// `Audited`.
     Audit,
+    /// `Backup`. The first ask with this number starts one at that node, and repeats ask after it.
+    Backup(Addr, u64),
     /// `Tokens`, from any node.
     Tokens,
     /// `TokenPut`.
@@ -109,6 +111,7 @@ impl Ask {
             Ask::NodeRecords => Kind::NodeRecords,
             Ask::Trust(..) => Kind::Trusted,
             Ask::Audit => Kind::Audited,
+            Ask::Backup(..) => Kind::Backup,
             Ask::Tokens => Kind::Tokens,
             Ask::PutToken(..) => Kind::TokenPut,
         }
@@ -137,6 +140,7 @@ impl Ask {
             Ask::Assign(node, intent) => (Op::Assign(node, intent), None),
             Ask::Trust(node, prefix) => (Op::Trust(prefix), Some(node)),
             Ask::Audit => (Op::Audit, None),
+            Ask::Backup(node, request) => (Op::Backup(request), Some(node)),
             Ask::Tokens => (Op::Tokens, None),
             Ask::PutToken(node, token, nodes) => (Op::PutToken(token, nodes), Some(node)),
         }
@@ -149,8 +153,8 @@ pub struct Session<T> {
     routes: Routes,
     calls: Calls<Pending<T>>,
     replies: Vec<(T, Reply)>,
-    /// The nodes that have spoken another version of the wire format: which one, and when they last did.
-    other_versions: BTreeMap<Addr, (u8, Duration)>,
+    /// The nodes of another cluster, or of another version of the wire format: which of those, and when it last showed.
+    strangers: BTreeMap<Addr, (Unknown, Duration)>,
 }
 
 struct Pending<T> {
@@ -175,7 +179,7 @@ impl<T: Clone> Session<T> {
     pub fn new(entropy: u64, seeds: Vec<Addr>) -> Self {
         let mut calls = Calls::new(entropy);
         calls.set_seeds(seeds);
-        Session { routes: Routes::default(), calls, replies: Vec::new(), other_versions: BTreeMap::new() }
+        Session { routes: Routes::default(), calls, replies: Vec::new(), strangers: BTreeMap::new() }
     }
 
     /// Starts a call. Its [`Reply`] carries `tag`, and comes at `deadline` at the latest.
@@ -242,7 +246,13 @@ impl<T: Clone> Session<T> {
 
     /// `node` answered in another version of the wire format. Calls that then end in silence say so.
     pub fn other_version(&mut self, now: Duration, node: &Addr, version: u8) {
-        self.other_versions.insert(node.clone(), (version, now));
+        self.strangers.insert(node.clone(), (Unknown::Version(version), now));
+        self.unreachable(now, node);
+    }
+
+    /// `node` belongs to another cluster. Calls that then end in silence say so.
+    pub fn other_cluster(&mut self, now: Duration, node: &Addr) {
+        self.strangers.insert(node.clone(), (Unknown::Denied(Denial::OtherCluster), now));
         self.unreachable(now, node);
     }
 
@@ -254,10 +264,10 @@ impl<T: Clone> Session<T> {
     /// Retries the calls that are due, and ends those that are past their deadlines.
     pub fn tick(&mut self, now: Duration) {
         for (Pending { tag, kind, started, node, .. }, reason) in self.calls.tick(now, &self.routes) {
-            let other_version = self.other_versions.iter().find_map(|(addr, &(version, at))| {
-                (at >= started && node.as_ref().is_none_or(|node| node == addr)).then_some(Unknown::Version(version))
+            let stranger = self.strangers.iter().find_map(|(addr, &(why, at))| {
+                (at >= started && node.as_ref().is_none_or(|node| node == addr)).then_some(why)
             });
-            let why = reason.map(Unknown::Unavailable).or(other_version).unwrap_or(Unknown::Silence);
+            let why = reason.map(Unknown::Unavailable).or(stranger).unwrap_or(Unknown::Silence);
             self.replies.push((tag, kind.failed(why.into())));
         }
     }

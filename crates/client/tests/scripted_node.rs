@@ -36,7 +36,9 @@ async fn serve(mut stream: TcpStream, mut script: impl FnMut(Op) -> Option<Answe
     assert_eq!(wire::decode(&mut &frame(&mut stream).await?[..], LIMIT), Ok(Some(Hello::Client("".into()))));
     loop {
         let requests: Vec<Request> = wire::decode(&mut &frame(&mut stream).await?[..], LIMIT).unwrap().unwrap();
-        let respond = |Request { id, op, .. }| Some(Response::new(id, script(op)?));
+        let respond = |Request { id, op, .. }| {
+            Some(Response::new(id, if op == Op::Cluster { Answer::Cluster(None) } else { script(op)? }))
+        };
         let mut bytes = Vec::new();
         wire::encode(&requests.into_iter().rev().map(respond).collect::<Option<Vec<_>>>()?, &mut bytes);
         stream.write_all(&bytes).await.ok()?;

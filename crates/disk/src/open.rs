@@ -99,13 +99,28 @@ fn rng(entropy: u64) -> SmallRng {
 impl<F: Folder> Disk<F> {
     /// Gives a folder that was never used its first write. Any witness is of an earlier folder, and is replaced.
     pub fn found_with(self, entropy: u64, first: impl FnOnce(Identity) -> Vec<u8>) -> Result<(), Error> {
-        if self.folder.list()?.iter().any(|name| Name::parse(name).is_some() || name.starts_with(REJECTED)) {
-            return Err(Error::Used);
-        }
+        self.found_with_snapshots(entropy, Vec::new(), |identity, _| Ok(first(identity)))
+    }
+
+    /// The same, for a first write that names these snapshots. `first` must write them before it returns.
+    pub(crate) fn found_with_snapshots(
+        self,
+        entropy: u64,
+        snapshots: Vec<SnapshotId>,
+        first: impl FnOnce(Identity, Snapshots<F>) -> io::Result<Vec<u8>>,
+    ) -> Result<(), Error> {
+        self.check_unused()?;
         let mut rng = rng(!entropy);
-        let admitted = Admitted::new_disk(&mut rng);
-        self.begin(&admitted, rng, Some(&first(admitted.identity())))?;
+        let admitted = Admitted { snapshots, ..Admitted::new_disk(&mut rng) };
+        let first = first(admitted.identity(), Snapshots::new(self.folder.clone(), admitted.head.disk))?;
+        self.begin(&admitted, rng, Some(&first))?;
         Ok(())
+    }
+
+    /// Fails if a cluster could not be founded in the folder.
+    pub fn check_unused(&self) -> Result<(), Error> {
+        let is_used = self.folder.list()?.iter().any(|name| Name::parse(name).is_some() || name.starts_with(REJECTED));
+        if is_used { Err(Error::Used) } else { Ok(()) }
     }
 
     /// Begins a run. If the files are rejected, a second reader is made and is given nothing.

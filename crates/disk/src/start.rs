@@ -2,8 +2,9 @@
 
 use std::thread;
 
-use node::{CaughtUp, Config, Damaged, Identity, Node, Now, Recovery, Replay, SnapshotId};
-use wire::{ClusterConfig, ClusterId, Policy};
+use ledger::{Restored, Shard};
+use node::{CaughtUp, Config, Damaged, Identity, Node, Now, Recovery, Replay, SnapshotId, SnapshotWrite};
+use wire::{ClusterConfig, ClusterId, Manifest, Policy};
 
 use crate::{Disk, Error, Fault, Folder, Opened, Reader};
 
@@ -14,6 +15,34 @@ impl<F: Folder> Disk<F> {
     /// Makes a folder that was never used into the first node of a new cluster.
     pub fn found(self, config: &Config, cluster_config: ClusterConfig, policy: Policy) -> Result<(), Error> {
         self.found_with(config.entropy, |identity| node::found(config, identity, cluster_config, policy))
+    }
+
+    /// The same, with the shards of a backup. `saved` is called after each has been written.
+    pub fn found_restored(
+        self,
+        config: &Config,
+        cluster_config: ClusterConfig,
+        manifest: &Manifest,
+        restored: Restored,
+        mut saved: impl FnMut(),
+    ) -> Result<(), Error> {
+        let shards = restored.into_shards();
+        let groups = shards.iter().filter_map(Shard::marker).map(|marker| (marker.group, SnapshotId(marker.group.0)));
+        let groups = Vec::from_iter(groups);
+        let files = groups.iter().map(|&(_, file)| file).collect();
+        self.found_with_snapshots(config.entropy, files, |identity, mut snapshots| {
+            for (mut shard, &(_, file)) in shards.into_iter().zip(&groups) {
+                let (copy, mut is_whole) = (shard.start_copy(), false);
+                while !is_whole {
+                    let slice = shard.next_slice(copy, config.limits.slice_records);
+                    snapshots.write(file, SnapshotWrite::Append(slice.contents))?;
+                    is_whole = slice.last;
+                }
+                snapshots.write(file, SnapshotWrite::Finish)?;
+                saved();
+            }
+            Ok(node::found_restored(config, identity, cluster_config, manifest, &groups))
+        })
     }
 
     /// Starts the node that the folder holds, or a new one. With `cluster`, a folder of any other is an error.

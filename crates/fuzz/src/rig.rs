@@ -40,7 +40,7 @@ impl Rig {
         let start = |index| {
             let (folder, ram, config) = (Memory::default(), Memory::default(), config(index));
             if index == 0 {
-                let cluster_config = ClusterConfig { cluster: ClusterId(1), replicas: nodes, max_depth: MAX_DEPTH };
+                let cluster_config = ClusterConfig::new(ClusterId(1), nodes, MAX_DEPTH);
                 disk(&folder, &ram).found(&config, cluster_config, Policy::default()).unwrap();
             }
             let opened = disk(&folder, &ram).open(&config, None, now).unwrap();

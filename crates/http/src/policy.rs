@@ -21,11 +21,22 @@ pub struct Policy {
     pub merge_after_s: f64,
     /// Shards do not gather on fewer nodes than this.
     pub min_nodes: u32,
+    /// The seconds between scheduled backups. With null there are none.
+    pub backup_every_s: Option<f64>,
 }
 
 impl From<wire::Policy> for Policy {
-    fn from(wire::Policy { autoscale, split_above, merge_below, merge_after, min_nodes }: wire::Policy) -> Policy {
-        Policy { autoscale, split_above, merge_below, merge_after_s: merge_after.as_secs_f64(), min_nodes }
+    fn from(policy: wire::Policy) -> Policy {
+        let wire::Policy { autoscale, split_above, merge_below, merge_after, min_nodes, backup_every } = policy;
+        let backup_every_s = backup_every.map(|span| span.as_secs_f64());
+        Policy {
+            autoscale,
+            split_above,
+            merge_below,
+            merge_after_s: merge_after.as_secs_f64(),
+            min_nodes,
+            backup_every_s,
+        }
     }
 }
 
@@ -48,6 +59,9 @@ pub struct PolicyChange {
     #[serde(default, deserialize_with = "given")]
     #[schema(value_type = u32, minimum = 0, maximum = 4294967295u32)]
     pub min_nodes: Option<u32>,
+    #[serde(deserialize_with = "given")]
+    #[schema(value_type = Option<f64>, minimum = 1, maximum = 31536000)]
+    pub backup_every_s: Option<Option<f64>>,
 }
 
 /// Tells a null from a field that is left out.
@@ -62,6 +76,11 @@ impl PolicyChange {
         if self.merge_after_s.is_some_and(|seconds| !allowed.contains(&seconds)) {
             return Err(Problem::invalid("merge_after_s: give seconds, from 0 to 3600"));
         }
+        let (least, most) = wire::Policy::BACKUP_INTERVALS.into_inner();
+        let (least, most) = (least.as_secs_f64(), most.as_secs_f64());
+        if self.backup_every_s.flatten().is_some_and(|seconds| !(least..=most).contains(&seconds)) {
+            return Err(Problem::invalid(format!("backup_every_s: give seconds, from {least} to {most}, or null")));
+        }
         let old = client.status(None).await?.policy;
         let new = wire::Policy {
             autoscale: self.autoscale.unwrap_or(old.autoscale),
@@ -69,6 +88,7 @@ impl PolicyChange {
             merge_below: self.merge_below.unwrap_or(old.merge_below),
             merge_after: self.merge_after_s.map_or(old.merge_after, Duration::from_secs_f64),
             min_nodes: self.min_nodes.unwrap_or(old.min_nodes),
+            backup_every: self.backup_every_s.map_or(old.backup_every, |every| every.map(Duration::from_secs_f64)),
         };
         if new != old {
             client.set_policy(new).await?;

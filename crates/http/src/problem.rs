@@ -188,7 +188,7 @@ impl From<Denial> for Problem {
     fn from(denial: Denial) -> Problem {
         let code = match denial {
             Denial::NoToken | Denial::UnknownToken | Denial::Revoked => Code::Unauthorized,
-            Denial::Forbidden | Denial::NotAMember => Code::Forbidden,
+            Denial::Forbidden | Denial::NotAMember | Denial::OtherCluster => Code::Forbidden,
             Denial::TooManyConnections | Denial::TooFast => Code::OverLimit,
         };
         Problem::new(code, denial)

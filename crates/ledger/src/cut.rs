@@ -67,18 +67,23 @@ impl Shard {
             return;
         }
         let numbers = std::mem::replace(&mut self.cuts.number, number) + 1..=number;
+        self.end_backups(&numbers);
         self.cuts.kept.extend(self.count().map(|cut| (numbers, cut)));
         if self.cuts.kept.len() > KEPT {
             self.cuts.kept.pop_front();
         }
     }
 
-    /// Reads each bucket's running sums, and no account.
     fn count(&self) -> Option<Cut> {
-        let (prefix, marker) = self.served().zip(self.marker())?;
         if self.outboxes().map(|(_, outbox)| outbox.len()).sum::<usize>() > MAX_RECEIPTS {
             return None;
         }
+        Some(Cut { sums: Arc::new(self.sums()?), cursors: self.cursors.clone() })
+    }
+
+    /// Reads each bucket's running sums, and no account. None unless it serves.
+    pub(crate) fn sums(&self) -> Option<Sums> {
+        let (prefix, marker) = self.served().zip(self.marker())?;
         let (mut supplies, mut balances) = (Vec::new(), BTreeMap::new());
         for bucket in self.store.buckets(prefix) {
             supplies.extend(bucket.supplies.iter().map(|(&currency, &supply)| (currency, supply)));
@@ -93,7 +98,6 @@ impl Shard {
                 amount: it.amount,
             })
         });
-        let sums = Arc::new(Sums { marker, supplies, balances, receipts: receipts.collect() });
-        Some(Cut { sums, cursors: self.cursors.clone() })
+        Some(Sums { marker, supplies, balances, receipts: receipts.collect() })
     }
 }

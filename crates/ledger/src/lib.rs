@@ -4,6 +4,7 @@
 //! records to the archive, and `store` holds it all. Replicas that apply the same commands reach the same state,
 //! down to the bytes of every parcel. The values that clients see too are defined in `types`, and re-exported here.
 
+mod backup;
 mod books;
 mod command;
 mod cut;
@@ -18,6 +19,7 @@ mod shard;
 mod snapshot;
 mod store;
 
+pub use backup::{BackupCut, BackupSlice, Restored};
 pub use command::{Applied, Command, Findings, Payee, Refusal, Step};
 pub use cut::Cut;
 pub use handoff::{Giving, Taking};

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Cursors, HashSecret, Invalid, Prefix, Shard,
+    BackupSlice, Cursors, HashSecret, Invalid, Prefix, Shard,
     cut::Cuts,
     shard::ShardState,
     store::{Batch, Copier, Garbage, Store},
@@ -43,7 +43,9 @@ struct Ending {
 #[derive(Default)]
 pub(crate) struct Copies {
     started: u64,
-    running: BTreeMap<CopyId, Copier>,
+    pub running: BTreeMap<CopyId, Copier>,
+    /// Those of them that are backups, each with the slices that have not been taken yet.
+    pub backups: BTreeMap<CopyId, Vec<BackupSlice>>,
 }
 
 impl Copies {
@@ -77,37 +79,45 @@ impl Shard {
         let is_behind = copier.is_behind();
         let batch = copier.step(&self.store, records);
         let last = !is_behind && copier.has_walked_all();
-        let ending = last.then(|| {
+        if last {
             self.cancel_copy(copy);
-            Ending {
-                state: self.state.clone(),
-                cursors: self.cursors.clone(),
-                cut: self.cuts.number,
-                is_outdated: self.is_outdated,
-                digest: self.digest(),
-            }
-        });
-        Slice {
-            contents: postcard::to_stdvec(&Contents { batch, ending })
-                .expect("a snapshot slice could not be encoded")
-                .into(),
-            last,
         }
+        Slice { contents: self.encode_slice(batch, last), last }
+    }
+
+    /// A batch may end a copy only if it brings that copy level with the store.
+    pub(crate) fn encode_slice(&self, batch: Batch, ends: bool) -> Bytes {
+        let ending = ends.then(|| Ending {
+            state: self.state.clone(),
+            cursors: self.cursors.clone(),
+            cut: self.cuts.number,
+            is_outdated: self.is_outdated,
+            digest: self.digest(),
+        });
+        postcard::to_stdvec(&Contents { batch, ending }).expect("a snapshot slice could not be encoded").into()
     }
 
     pub fn cancel_copy(&mut self, copy: CopyId) {
         self.copies.running.remove(&copy);
+        self.copies.backups.remove(&copy);
     }
 }
 
 /// Rebuilds a shard from its slices.
 pub struct Restore {
     store: Store,
+    /// The endings of earlier cuts are passed over.
+    cut: u64,
 }
 
 impl Restore {
     pub fn new(max_depth: u8, secret: HashSecret) -> Restore {
-        Restore { store: Store::new(max_depth, secret) }
+        Restore::at_cut(0, max_depth, secret)
+    }
+
+    /// For a backup's slices, which must include the ending of this cut.
+    pub fn at_cut(cut: u64, max_depth: u8, secret: HashSecret) -> Restore {
+        Restore { store: Store::new(max_depth, secret), cut }
     }
 
     pub fn into_garbage(self) -> Garbage {
@@ -120,7 +130,8 @@ impl Restore {
             postcard::from_bytes(contents).map_err(|_| Invalid("a snapshot slice could not be decoded"))?;
         self.store.absorb(Prefix::ROOT, &contents.batch)?;
         self.store.sweep();
-        let Some(Ending { state, cursors, cut, is_outdated, digest }) = contents.ending else { return Ok(None) };
+        let ending = contents.ending.filter(|ending| ending.cut >= self.cut);
+        let Some(Ending { state, cursors, cut, is_outdated, digest }) = ending else { return Ok(None) };
         let empty = Store::new(0, self.store.secret());
         let store = std::mem::replace(&mut self.store, empty);
         let shard = Shard {

@@ -64,11 +64,13 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         stuck_handoffs(status),
         archive(status),
         lost_files(survey),
+        backup_overdue(survey),
         receipts(status),
         clocks(status),
         slow(status),
         out_of_memory(status),
         http_saturated(status),
+        rehearsal(status),
         strained(status),
         draining(status),
         idle(status),
@@ -241,6 +243,28 @@ fn lost_files(survey: &Survey) -> Option<Finding> {
     let advice = "Restore each under its own name, from a backup of the archive. Until then, the statements and old \
                   keys that need one are answered with 503. Balances do not depend on it.";
     finding(Severity::Critical, "archive_file_lost", summary, advice)
+}
+
+/// A backup is due after one interval, and has another in which to finish.
+fn backup_overdue(survey: &Survey) -> Option<Finding> {
+    let every = survey.up().find_map(|node| node.policy.backup_every)?;
+    let state = match survey.newest_backup() {
+        Some((_, age)) if age <= 2 * every => return None,
+        Some((name, age)) => format!("the newest, {name}, is {} s old", age.as_secs()),
+        None => "none is known to be complete".into(),
+    };
+    let advice = match survey.up().find_map(|node| node.backups.trouble.as_ref()) {
+        Some(trouble) => format!("An attempt failed: {trouble}. Mend that, and run `pennyrail backup`."),
+        None => "One may be under way. If this lasts, run `pennyrail backup`, which says what stops it.".into(),
+    };
+    let summary = format!("A backup is due every {} s, and {state}.", every.as_secs());
+    finding(Severity::Warning, "backup_overdue", summary, advice)
+}
+
+fn rehearsal(status: &Status) -> Option<Finding> {
+    let summary = format!("This cluster is a rehearsal, restored from backup {}.", status.rehearsal_of.as_ref()?);
+    let advice = "The ledger that it copies has not been fenced, so its money is not real. Send it no real payment.";
+    finding(Severity::Ok, "rehearsal", summary, advice)
 }
 
 fn receipts(status: &Status) -> Option<Finding> {

@@ -23,7 +23,7 @@ pub use nodes::{Node, NodeState};
 pub use readiness::{NotReady, Readiness};
 pub use shards::{Shard, ShardState};
 pub use shared::Monitor;
-pub use status::Status;
+pub use status::{Backup, Status};
 pub use survey::Survey;
 pub use trend::Point;
 

@@ -2,6 +2,7 @@
 
 use serde::Serialize;
 use utoipa::ToSchema;
+use wire::Origin;
 
 use crate::{Finding, Fleet, Handoff, Node, Point, Severity, Shard, Survey, findings, handoffs, nodes, shards, shared};
 
@@ -18,6 +19,10 @@ pub struct Status {
     pub receipts: u64,
     /// The unarchived records at which a shard refuses new transfers.
     pub archive_budget: u64,
+    /// The newest backup that a node has taken since it started, or that the schedule has found.
+    pub backup: Option<Backup>,
+    /// If this cluster is only a rehearsal of a restore: the backup that it was founded with.
+    pub rehearsal_of: Option<String>,
     pub nodes: Vec<Node>,
     pub fleet: Fleet,
     /// In key order. Every key is under exactly one.
@@ -30,6 +35,13 @@ pub struct Status {
     pub fresh_for_ms: u64,
 }
 
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct Backup {
+    pub name: String,
+    /// Since it began.
+    pub age_s: u64,
+}
+
 impl Status {
     pub fn of(survey: &Survey) -> Status {
         let shards = shards::shards(survey);
@@ -40,6 +52,11 @@ impl Status {
             ops: shards.iter().map(|shard| u64::from(shard.ops)).sum(),
             receipts: shards.iter().map(|shard| shard.receipts).sum(),
             archive_budget: survey.up().map(|node| node.archive_budget).min().unwrap_or(u64::MAX),
+            backup: survey.newest_backup().map(|(name, age)| Backup { name: name.to_string(), age_s: age.as_secs() }),
+            rehearsal_of: survey.cluster_config().and_then(|cluster_config| match cluster_config.origin {
+                Origin::Rehearsal(backup) => Some(backup.to_string()),
+                Origin::Empty | Origin::Replacement(_) => None,
+            }),
             nodes: nodes::nodes(survey, &shards),
             fleet: Fleet::of(survey),
             shards,

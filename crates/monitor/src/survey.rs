@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use client::{Client, Error, Unknown};
 use tokio::task::JoinSet;
-use wire::{Addr, ClusterConfig, Member, NodeRecord, NodeStatus, ReplicaStatus, Route};
+use wire::{Addr, BackupName, ClusterConfig, Member, NodeRecord, NodeStatus, ReplicaStatus, Route};
 
 /// A node that takes longer than this to speak of itself is taken to be dead.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -58,6 +58,11 @@ impl Survey {
 
     pub(crate) fn cluster_config(&self) -> Option<ClusterConfig> {
         self.up().find_map(|node| node.cluster_config)
+    }
+
+    /// With its age.
+    pub(crate) fn newest_backup(&self) -> Option<(BackupName, Duration)> {
+        self.up().filter_map(|node| node.backups.newest).max()
     }
 
     /// Whether the member's node still has the disk that the replica was put on. None if it did not answer.

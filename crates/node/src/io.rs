@@ -6,7 +6,7 @@ use bytes::Bytes;
 use ledger::{ArchiveMark, Contents, Excerpt, FileId, GroupId, Query, Timestamp, Wanted};
 use placement::HealthSample;
 use serde::{Deserialize, Serialize};
-use wire::{Addr, ClusterId, Failpoint, Note, Packet, Request, Response};
+use wire::{Addr, BackupName, ClusterId, Failpoint, Manifest, Note, Packet, PartId, Request, Response};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Now {
@@ -91,20 +91,38 @@ pub enum ArchiveTask {
     /// Checks that the archive can be reached, and that it is the one that the cluster was founded with.
     Check,
     /// Stores the mark, and only then the file. Once the mark is durable, the `redundant` ones may be deleted.
-    Write { file: FileId, contents: Contents, mark: ArchiveMark, redundant: Vec<ArchiveMark> },
+    Write {
+        file: FileId,
+        contents: Contents,
+        mark: ArchiveMark,
+        redundant: Vec<ArchiveMark>,
+    },
     /// Every mark in the archive, for this group's leader.
     ReadMarks(GroupId),
+    /// Slices of a shard's copy for a backup.
+    WritePart(PartId, Vec<Bytes>),
+    WriteManifest(Box<Manifest>),
+    /// The newest complete backup that began no later than this.
+    FindBackup(Timestamp),
     /// Parts of files, for the search with this question.
-    Read { query: Query, parts: Vec<(FileId, Wanted)> },
+    Read {
+        query: Query,
+        parts: Vec<(FileId, Wanted)>,
+    },
 }
 
 /// The result of an [`ArchiveTask`]. An error is a sentence for the operator.
 #[derive(Debug)]
 pub enum ArchiveResult {
     Checked(Result<(), String>),
+    /// It answers a check: a restore has replaced this cluster.
+    Fenced,
     /// `Ok` only once the file is durable. After an error it may or may not exist.
     Written(FileId, Result<(), String>),
     Marks(GroupId, Result<Vec<ArchiveMark>, String>),
+    PartWritten(PartId, Result<(), String>),
+    ManifestWritten(Result<(), String>),
+    BackupFound(Result<Option<BackupName>, String>),
     /// An excerpt for each part, in order. None if any of them could not be read.
     Read(Query, Option<Vec<Excerpt>>),
     /// It answers no task: these are the files that the driver now knows to be missing or damaged.

@@ -42,6 +42,7 @@ pub use io::{ArchiveResult, ArchiveTask, ClientId, Effect, Event, LogWrite, Now,
 pub use node::Node;
 pub use placement::{HealthSample, node_load::max_accounts, params::HEALTH_PERIOD};
 pub use replica::{
-    recovery::{Damaged, Recovery, found},
+    founding::{found, found_restored},
+    recovery::{Damaged, Recovery},
     replay::{CaughtUp, Replay},
 };

@@ -6,7 +6,7 @@ use wire::{Boot, ClusterConfig, ClusterId, Condition, DiskId, Packet, PeerMessag
 use crate::{Config, Damaged, Identity, Limits, Node, Now, Recovery, Replay};
 
 pub const IDENTITY: Identity = Identity { disk: DiskId(0), boot: Boot(0) };
-pub const CLUSTER: ClusterConfig = ClusterConfig { cluster: ClusterId(1), replicas: 3, max_depth: 8 };
+pub const CLUSTER: ClusterConfig = ClusterConfig::new(ClusterId(1), 3, 8);
 
 /// From a healthy and idle node of [`CLUSTER`].
 pub fn packet(messages: Vec<PeerMessage>) -> Packet {

@@ -1,9 +1,14 @@
 //! `pennyrail init`
 
 use anyhow::Result;
-use wire::{ClusterId, Policy};
+use archive::{Archive, Location};
+use server::restore::Successor;
+use wire::{BackupName, ClusterId, Policy};
 
-use crate::serve::{Whereabouts, cluster_id};
+use crate::{
+    restore::{self, Source},
+    serve::{Whereabouts, cluster_id},
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -15,6 +20,11 @@ pub struct Args {
     /// Split and merge only when told to
     #[arg(long)]
     no_autoscale: bool,
+    #[command(flatten)]
+    source: Source,
+    /// Make the restored cluster the live ledger, and fence this one for good. Stop its nodes first
+    #[arg(long, value_name = "CLUSTER_ID", requires = "restore", value_parser = cluster_id)]
+    replace: Option<ClusterId>,
     /// For a parent that must know the id beforehand. No two clusters may share one
     #[arg(long, hide = true, value_parser = cluster_id)]
     cluster: Option<ClusterId>,
@@ -24,12 +34,39 @@ impl Args {
     pub fn run(self) -> Result<()> {
         let config = self.node.config()?;
         let cluster = self.cluster.unwrap_or_else(|| ClusterId(rand::random()));
-        let policy = Policy { autoscale: !self.no_autoscale, ..Policy::default() };
-        server::found(&self.node.lock()?, &config, &self.node.archive(), cluster, self.replicas, policy)?;
+        let (folder, archive, replicas) = (&self.node.lock()?, &self.node.archive(), self.replicas);
+        if let Some((name, from)) = self.source.get() {
+            let successor = Successor { folder, config: &config, archive, cluster, replicas, replaces: self.replace };
+            tokio::runtime::Runtime::new()?.block_on(self.restore(successor, name, from))?;
+        } else {
+            let policy = Policy { autoscale: !self.no_autoscale, ..Policy::default() };
+            server::found(folder, &config, archive, cluster, replicas, policy)?;
+        }
         println!("Founded cluster {:016x}.", cluster.0);
         println!(
             "Run `pennyrail node` here with the same folder and address, and elsewhere with `--join {}`.",
             config.addr
+        );
+        Ok(())
+    }
+
+    async fn restore(&self, successor: Successor<'_>, name: BackupName, from: Location) -> Result<()> {
+        let source = Archive::open(from.clone()).await?;
+        let mut backup = restore::read(&source, name).await?;
+        println!("{}", restore::summary(&backup));
+        backup.manifest.policy.autoscale &= !self.no_autoscale;
+        let bar = restore::progress_bar();
+        let founded = successor.found(&source, backup, &restore::show(&bar)).await;
+        bar.finish_and_clear();
+        founded?;
+        match self.replace {
+            Some(old) => println!("Cluster {:016x} is fenced. Make sure that none of its nodes still runs.", old.0),
+            None => println!("This is a rehearsal: the live ledger is untouched, and the money here is only a copy."),
+        }
+        println!(
+            "Payments, holds, freezes and revocations after the backup's cut are lost here, and a retry of such a key is \
+             judged afresh.\nTo list the archived ones: pennyrail backups lost {name} --from {from}\n\
+             Keep that archive: the older history is read from it."
         );
         Ok(())
     }

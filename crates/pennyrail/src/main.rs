@@ -1,5 +1,6 @@
 //! The command line. No subcommand holds any of the ledger's logic.
 
+mod backups;
 mod bench;
 mod credentials;
 mod drills;
@@ -8,6 +9,7 @@ mod init;
 mod key;
 mod logs;
 mod remote;
+mod restore;
 mod serve;
 mod up;
 
@@ -28,12 +30,14 @@ enum Command {
     Up(up::Args),
     /// Make a cluster's certificates, the secret of its nodes, and its first token
     Credentials(credentials::Args),
-    /// Found a new cluster in an empty folder. Do it once, on one machine, and then run `node` there
+    /// Found a new cluster in an empty folder, empty or from a backup. Do it once, on one machine, and then run `node` there
     Init(init::Args),
     /// Run one node. On an empty folder it joins a cluster, and never founds one
     Node(serve::Args),
     #[command(flatten)]
     Remote(remote::Command),
+    /// List, check and prune the backups in an archive, or list the payments that came after one
+    Backups(backups::Args),
     /// Print an idempotency key for a payment
     Key(key::Args),
     /// Print the description of the HTTP API, which nodes serve as /openapi.json
@@ -52,6 +56,7 @@ impl Command {
             Command::Init(args) => args.run(),
             Command::Node(args) => args.run(),
             Command::Remote(command) => command.run(),
+            Command::Backups(args) => args.run(),
             Command::Key(args) => args.run(),
             Command::Openapi => Ok(writeln!(std::io::stdout(), "{}", http::description())?),
             Command::Drills(command) => command.run(),

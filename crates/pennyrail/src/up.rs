@@ -39,6 +39,8 @@ pub struct Args {
     /// Split and merge only when told to. Each start sets the policy's `autoscale` by this flag
     #[arg(long)]
     no_autoscale: bool,
+    #[command(flatten)]
+    source: crate::restore::Source,
 }
 
 impl Args {
@@ -47,6 +49,7 @@ impl Args {
         let mut cluster = Cluster::start(&Plan {
             base_port: Some(self.base_port.unwrap_or(BASE_PORT)),
             archive: self.archive.clone(),
+            restore: self.source.get(),
             ..Plan::new(std::env::current_exe()?, self.data.clone(), self.nodes.unwrap_or(NODES).into())
         })?;
         let (nodes, base_port) = (cluster.nodes.len(), cluster.base_port());

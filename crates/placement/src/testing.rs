@@ -136,7 +136,7 @@ impl World {
             condition: self.node.condition(intent, &LIMITS),
             load: &self.node,
             limits: Limits { capacity: self.capacity, ..LIMITS },
-            cluster: ClusterConfig { cluster: ClusterId(1), replicas: 3, max_depth: 12 },
+            cluster: ClusterConfig::new(ClusterId(1), 3, 12),
             policy: self.policy,
             nodes: &self.nodes,
             records: &self.records,

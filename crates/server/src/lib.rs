@@ -23,7 +23,7 @@
 //!
 //! | layer | modules |
 //! | --- | --- |
-//! | assembly | `start`, `local` |
+//! | assembly | `start`, `restore`, `local` |
 //! | the loop | `event_loop` |
 //! | I/O | `clients`, `links`, `storage`, `drill`, `hiccups` |
 //! | messages to the loop | `inbox` |
@@ -42,6 +42,7 @@ pub mod local;
 mod logging;
 mod machine;
 mod net;
+pub mod restore;
 mod start;
 mod storage;
 mod trace;

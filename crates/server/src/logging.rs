@@ -4,7 +4,7 @@
 //! The event loop writes them itself, so an output that blocks is like a paused node.
 
 use ledger::Handoff;
-use tracing::{debug, field, info};
+use tracing::{debug, field, info, warn};
 use wire::{Member, Note, Stage};
 
 pub fn log(note: &Note) {
@@ -27,6 +27,10 @@ pub fn log(note: &Note) {
         Note::Vouched { group, replica } => info!(event = "vouched", ?group, ?replica, "a replica here may vote"),
         Note::Restored { group, replica } => {
             info!(event = "restored", ?group, ?replica, "a replica here has taken its leader's snapshot")
+        }
+        Note::BackedUp { name, trouble: None } => info!(event = "backed_up", %name, "the backup is complete"),
+        Note::BackedUp { name, trouble: Some(why) } => {
+            warn!(event = "backup_failed", %name, why, "the backup is given up")
         }
         Note::Checkpointed => debug!(event = "checkpointed", "the older log is deleted"),
     }

@@ -66,7 +66,7 @@ pub fn found(
     replicas: u8,
     policy: Policy,
 ) -> Result<()> {
-    let cluster_config = ClusterConfig { cluster, replicas, max_depth: MAX_DEPTH };
+    let cluster_config = ClusterConfig::new(cluster, replicas, MAX_DEPTH);
     archive.claim(cluster)?;
     folder.disk(&config.addr).found(config, cluster_config, policy).with_context(|| folder.unusable())
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use check::Violation;
 use ledger::{GroupId, Marker};
-use wire::ReplicaId;
+use wire::{BackupName, ReplicaId};
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum Failure {
@@ -30,6 +30,8 @@ pub enum Failure {
     TrustedHarm(ReplicaId),
     #[error("{0:?} was found older than its archive, though most of its disks were sound")]
     FalselyOutdated(GroupId),
+    #[error("a wrong backup, {0}: {1}")]
+    BadBackup(BackupName, String),
     #[error("a senseless answer: {0}")]
     Senseless(String),
     #[error("stuck: {0}")]

@@ -23,7 +23,7 @@ impl World {
     /// It must have archived everything `within` this time.
     pub fn check_records(&mut self, within: Duration) -> Result<(), Failure> {
         self.await_archive(within)?;
-        let records = Records::of(self.archived_rows().map(|row| row.record.clone())).map_err(Failure::Misrecorded)?;
+        let records = Records::of(self.archived_records().into_iter()).map_err(Failure::Misrecorded)?;
         let wrong = self.calls().iter().find(|call| !records.agree_with(call, self.calls()));
         wrong.map_or(Ok(()), |call| Err(Failure::Misrecorded(format!("the archive disagrees with {call:?}"))))
     }

@@ -51,6 +51,15 @@ fn nodes_may_stall_and_lose_packets() {
 }
 
 #[test]
+fn backups_are_taken_and_restored_under_faults() {
+    (0..100).into_par_iter().for_each(|seed| {
+        let hint = "to see why: cargo run --release -p sim -- trace --faults disaster";
+        seeded::run(Faults::Disaster, seed, 0)
+            .unwrap_or_else(|failure| panic!("seed {seed}: {failure}\n{hint} {seed}"));
+    });
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("failed-seeds.txt").lines().map(|line| line.split('#').next().unwrap_or_default());
     let seeds: Vec<u64> = lines.flat_map(str::split_whitespace).map(|seed| seed.parse().expect("a seed")).collect();

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Addr, Secret};
+use crate::{Addr, ClusterId, Secret};
 
 /// Postcard has no field tags, so any change to a message needs a new version.
 pub const VERSION: u8 = 22;
@@ -19,6 +19,8 @@ pub enum Hello {
     Client(Secret),
     /// With the secret that the cluster's nodes share.
     Node(Addr, Secret),
+    /// Like `Client`, from one that has used this cluster, and must be refused by any other.
+    ClientOf(ClusterId, Secret),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

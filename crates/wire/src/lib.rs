@@ -3,6 +3,7 @@
 //! Any request may be sent again, to any node. The few rules here are those that both ends must agree on: whose key
 //! a request is for, who may ask it, which of two routes is later, and what makes a quorum.
 
+mod backup;
 mod counters;
 mod frame;
 mod health;
@@ -16,6 +17,7 @@ mod share;
 mod status;
 mod token;
 
+pub use backup::{BackupName, BackupProgress, BackupStatus, CopyProgress, Manifest, PartId, ShardCopy};
 pub use counters::{Counters, HandoffReport, Histogram};
 pub use frame::{FrameError, Hello, MAX_FRAME_BYTES, VERSION, decode, encode};
 pub use health::{Health, PacketCounts};
@@ -26,7 +28,7 @@ pub use peer::{
     Birth, Create, Envelope, Gossip, Packet, Payload, PeerMessage, RaftEntry, RaftMessage, SnapshotEnd, SnapshotSlice,
 };
 pub use request::{Answer, NodeCapacity, Op, Order, PeerOp, Request, Response, Unavailable};
-pub use settings::{ClusterConfig, DEFAULT_RETRY_WINDOW, Policy};
+pub use settings::{ClusterConfig, DEFAULT_RETRY_WINDOW, Origin, Policy};
 pub use share::{Claim, Share, TokenId};
 pub use status::{HttpStatus, NodeStatus, ReplicaStatus, Role};
 pub use token::{Denial, Fingerprint, Grant, NodesDigest, Scope, Secret, Token, TokensVersion};

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use types::{GroupId, Handoff, Marker, Prefix};
 
-use crate::{ReplicaId, Roster};
+use crate::{BackupName, ReplicaId, Roster};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Note {
@@ -50,6 +50,11 @@ pub enum Note {
     },
     /// Every replica here has a new snapshot, and the older log is gone.
     Checkpointed,
+    /// A backup that this node was taking is complete, or has been given up for this reason.
+    BackedUp {
+        name: BackupName,
+        trouble: Option<String>,
+    },
 }
 
 /// How far a handoff has got.

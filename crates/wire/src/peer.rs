@@ -166,7 +166,7 @@ pub struct Create {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Birth {
-    /// The cluster's first replica, which owns every key. Never sent.
+    /// A founder's replica. It owns every key, unless a restore has given it a snapshot. Never sent.
     Root,
     /// One of the first members of a group that a split makes.
     Split(Handoff),

@@ -9,8 +9,8 @@ use types::{
 };
 
 use crate::{
-    Addr, Boot, Condition, Denial, DiskId, Intent, NodeRecord, NodeStatus, NodesDigest, Policy, Route, RouteVersion,
-    Token, TokenId,
+    Addr, BackupName, BackupProgress, Boot, ClusterId, Condition, CopyProgress, Denial, DiskId, Intent, NodeRecord,
+    NodeStatus, NodesDigest, Policy, Route, RouteVersion, Token, TokenId,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -67,6 +67,8 @@ pub enum Op {
     Merge(Prefix),
     /// `Routes`: this node's hints.
     Routes,
+    /// `Cluster`: the one that this node belongs to, if it has joined.
+    Cluster,
     /// `Status` of this node.
     Status,
     /// `Done`, once it is on this node's disk and on another's. Gossip spreads it.
@@ -80,6 +82,8 @@ pub enum Op {
     Trust(Prefix),
     /// `Audited` or `Unaudited`. Any node gathers it.
     Audit,
+    /// `Backup`, at once. The first request with this number starts a backup at this node, and repeats ask after it.
+    Backup(u64),
     /// `Tokens`: those that this node knows.
     Tokens,
     /// `TokenPut`, once this node has the token or its revocation on disk. Or `Conflict`, if there are too many.
@@ -125,6 +129,11 @@ pub enum PeerOp {
     Capacity,
     /// `Done`, once it is on this node's disk.
     Keep(Box<Order>),
+    /// `Copy`, from the shard that owns this key. It copies itself for the backup for as long as it is asked.
+    /// Nobody has cut 0.
+    Copy { key: Key, backup: BackupName, cut: u64 },
+    /// `Done`: the backup needs no more of that copy.
+    EndCopy { key: Key, backup: BackupName },
 }
 
 /// The result of an operator's order, as the node that took it has logged it.
@@ -170,8 +179,11 @@ impl Op {
             Op::Merge(prefix) => Some(prefix.parent().unwrap_or(*prefix).last()),
             Op::Peer(PeerOp::Deliver(delivery)) => Some(delivery.prefix.first()),
             Op::Peer(PeerOp::Load(key) | PeerOp::Cut { key, .. } | PeerOp::Cursors { key, .. }) => Some(*key),
-            Op::Routes | Op::Status | Op::NodeRecords | Op::Audit | Op::Tokens | Op::WhoLeads { .. } => None,
-            Op::SetPolicy(_) | Op::Assign(..) | Op::Trust(_) | Op::PutToken(..) => None,
+            Op::Peer(PeerOp::Copy { key, .. } | PeerOp::EndCopy { key, .. }) => Some(*key),
+            Op::Routes | Op::Cluster | Op::Status | Op::NodeRecords | Op::Audit | Op::Tokens | Op::WhoLeads { .. } => {
+                None
+            }
+            Op::SetPolicy(_) | Op::Assign(..) | Op::Trust(_) | Op::PutToken(..) | Op::Backup(_) => None,
             Op::Peer(PeerOp::Expect(_) | PeerOp::Import { .. } | PeerOp::Capacity | PeerOp::Keep(_)) => None,
         }
     }
@@ -204,6 +216,7 @@ pub enum Answer {
     /// Both groups are busy with it.
     Begun(Box<Handoff>),
     Routes(Vec<Arc<Route>>),
+    Cluster(Option<ClusterId>),
     Status(Box<NodeStatus>),
     NodeRecords(Vec<NodeRecord>),
     /// How many replicas.
@@ -211,6 +224,7 @@ pub enum Answer {
     Audited(Vec<Total>),
     /// The shards that could not be counted.
     Unaudited(Vec<Prefix>),
+    Backup(BackupProgress),
     Tokens(Vec<Arc<Token>>),
     Done,
 
@@ -248,6 +262,11 @@ pub enum Answer {
     Cut {
         serves: Prefix,
         sums: Option<Arc<Sums>>,
+    },
+    /// What the shard serves now, and how its copy for a backup stands.
+    Copy {
+        serves: Prefix,
+        progress: Box<CopyProgress>,
     },
     /// With the shard's marker in that cut. None if it does not have the cut.
     Cursors(Option<(Marker, Cursors)>),

@@ -1,10 +1,10 @@
 //! What is the same on every node of a cluster.
 
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::ClusterId;
+use crate::{BackupName, ClusterId};
 
 /// Fixed when the cluster is founded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,12 +14,30 @@ pub struct ClusterConfig {
     pub replicas: u8,
     /// Records are kept in buckets by this many bits of their key, so no prefix can be longer.
     pub max_depth: u8,
+    pub origin: Origin,
+}
+
+impl ClusterConfig {
+    /// Of a cluster that is founded empty.
+    pub const fn new(cluster: ClusterId, replicas: u8, max_depth: u8) -> ClusterConfig {
+        ClusterConfig { cluster, replicas, max_depth, origin: Origin::Empty }
+    }
+}
+
+/// What a cluster was founded with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Origin {
+    Empty,
+    /// This backup, of a cluster that it has fenced.
+    Replacement(BackupName),
+    /// This backup, of a ledger that may live on. Its money is only a copy.
+    Rehearsal(BackupName),
 }
 
 /// How long a shard remembers an idempotency key, unless its node is configured otherwise.
 pub const DEFAULT_RETRY_WINDOW: Duration = Duration::from_secs(60);
 
-/// When shards split, merge and move by themselves. It can be changed while the cluster runs.
+/// When shards split, merge and move by themselves, and when they are backed up. It can be changed while the cluster runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Policy {
     pub autoscale: bool,
@@ -31,16 +49,21 @@ pub struct Policy {
     pub merge_after: Duration,
     /// Replicas do not gather on fewer nodes than this.
     pub min_nodes: u32,
+    /// A backup is taken whenever the newest is this old.
+    pub backup_every: Option<Duration>,
 }
 
 impl Policy {
     /// Each leader keeps its measurements for this long.
     pub const LONGEST_MERGE_AFTER: Duration = Duration::from_secs(3600);
+    pub const BACKUP_INTERVALS: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(365 * 86_400);
 
     /// What is wrong with it, if anything is.
     pub fn problem(&self) -> Option<&'static str> {
         if self.split_above == Some(0) {
             Some("no shard could stay below a `split_above` of 0; give a higher rate, or leave it to the ledger")
+        } else if self.backup_every.is_some_and(|every| !Policy::BACKUP_INTERVALS.contains(&every)) {
+            Some("backups can be from a second to a year apart")
         } else {
             (self.merge_after > Policy::LONGEST_MERGE_AFTER).then_some("`merge_after` can be an hour at most")
         }
@@ -55,6 +78,7 @@ impl Default for Policy {
             merge_below: None,
             merge_after: Duration::from_secs(120),
             min_nodes: 0,
+            backup_every: None,
         }
     }
 }

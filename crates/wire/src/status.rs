@@ -5,7 +5,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use types::{FileId, GroupId, Handoff, Key, Marker};
 
-use crate::{Addr, ClusterConfig, Condition, Counters, DiskId, Histogram, Policy, ReplicaId, Roster, Stage};
+use crate::{
+    Addr, BackupStatus, ClusterConfig, Condition, Counters, DiskId, Histogram, Policy, ReplicaId, Roster, Stage,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -30,6 +32,7 @@ pub struct NodeStatus {
     pub archive_budget: u64,
     /// Some of the archive's files that it has needed and found missing or damaged, and that still are.
     pub lost_files: Vec<FileId>,
+    pub backups: BackupStatus,
     /// How many nodes it has a record of, itself included. They are not listed, or surveying n nodes would cost n².
     pub known_nodes: u32,
     pub replicas: Vec<ReplicaStatus>,

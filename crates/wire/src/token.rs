@@ -103,6 +103,8 @@ pub enum Denial {
     TooFast,
     #[error("the caller is not a node of this cluster")]
     NotAMember,
+    #[error("the node belongs to another cluster than the one that this client has used, as after a restore")]
+    OtherCluster,
 }
 
 impl Grant {
@@ -174,7 +176,7 @@ impl Grant {
     /// It has no catch-all, so nobody can add an operation without saying who may ask it.
     pub fn allows(&self, op: &Op) -> bool {
         match op {
-            Op::Routes | Op::WhoLeads { .. } => true,
+            Op::Routes | Op::Cluster | Op::WhoLeads { .. } => true,
             Op::Pay(transfer) => self.may_make(*transfer, Terms::NONE),
             Op::PayWith(instruction) => self.may_make(instruction.transfer, &instruction.terms),
             Op::Open { account, .. } => self.may_use(*account, Scope::Open),
@@ -186,7 +188,7 @@ impl Grant {
             Op::Read(_) | Op::Search(Query::Statement { .. }) => self.has(Scope::Read),
             Op::Status | Op::NodeRecords | Op::Audit => self.has(Scope::Read),
             Op::Issue { .. } | Op::Split(_) | Op::Merge(_) | Op::SetPolicy(_) | Op::Trust(_) => self.has(Scope::Admin),
-            Op::Assign(..) | Op::Tokens | Op::PutToken(..) => self.has(Scope::Admin),
+            Op::Assign(..) | Op::Backup(_) | Op::Tokens | Op::PutToken(..) => self.has(Scope::Admin),
             Op::Peer(_) | Op::Search(Query::RefundMark { .. }) => false,
         }
     }

@@ -47,6 +47,8 @@ pub struct Occurrence {
     pub caught: Option<(Handoff, Stage)>,
     /// The shards whose leaders it hit.
     pub led: Vec<Prefix>,
+    /// When it was complete, if it is a backup.
+    pub completed: Option<Time>,
     /// The nodes that it hit, the ledger's answer, or why it did not fire.
     pub detail: String,
 }
@@ -80,6 +82,7 @@ struct Cue<'a> {
 enum Deed {
     Split(Prefix),
     Merge(Prefix),
+    Backup,
     Blow(Blow),
 }
 
@@ -125,6 +128,7 @@ impl<'a> Conductor<'a> {
                 fired: None,
                 caught: None,
                 led: Vec::new(),
+                completed: None,
                 detail,
             });
             let backups = match event.action {
@@ -169,6 +173,7 @@ impl<'a> Conductor<'a> {
             let deed = match cue.event.action {
                 Action::Split(prefix) => shard(prefix).map(Deed::Split),
                 Action::Merge(prefix) => shard(prefix).map(Deed::Merge),
+                Action::Backup => Some(Deed::Backup),
                 Action::Fault { fault, on, lasts } => {
                     let blow = Blow::aim(&state.picture, fault, on, lasts, caught, random);
                     blow.inspect(|blow| occurrence.led = blow.led(&state.picture)).map(Deed::Blow)
@@ -190,6 +195,7 @@ impl<'a> Conductor<'a> {
     fn land<'s>(&'s self, scope: &'s Scope<'s, '_>, cue: Cue, deed: Deed) {
         let (prefix, is_split) = match deed {
             Deed::Blow(blow) => return self.strike(scope, cue.number, blow, cue.backups),
+            Deed::Backup => return self.take_backup(scope, cue.number),
             Deed::Split(prefix) => (prefix, true),
             Deed::Merge(prefix) => (prefix, false),
         };
@@ -212,6 +218,18 @@ impl<'a> Conductor<'a> {
         if waits {
             _ = answered.recv_timeout(MAX_HOLD);
         }
+    }
+
+    /// One that fails counts as a missed event.
+    fn take_backup<'s>(&'s self, scope: &'s Scope<'s, '_>, number: usize) {
+        let asked = self.watch.clock.now();
+        scope.spawn(move || match self.operator.block_on(self.operator.client.backup(|_, _| {})) {
+            Ok(name) => {
+                self.record(number, Some(asked), name.to_string());
+                self.occurrences()[number].completed = Some(self.watch.clock.now());
+            }
+            Err(error) => self.record(number, None, error.to_string()),
+        });
     }
 
     pub fn occurrences(&self) -> std::sync::MutexGuard<'_, Vec<Occurrence>> {

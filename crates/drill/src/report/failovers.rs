@@ -73,7 +73,15 @@ mod tests {
     fn waits_are_sorted_by_payer_and_by_which_side_of_the_fault_they_began() {
         let (ms, led): (_, Prefix) = (Duration::from_millis, "1".parse().unwrap());
         let (due, fired) = (ms(10_000).into(), Some(ms(10_000).into()));
-        let occurrence = Occurrence { title: "".into(), due, fired, caught: None, led: vec![led], detail: "".into() };
+        let occurrence = Occurrence {
+            title: "".into(),
+            due,
+            fired,
+            caught: None,
+            led: vec![led],
+            completed: None,
+            detail: "".into(),
+        };
         let mut failover = Failover::of(&occurrence).unwrap();
         let mut pay = |is_led, start, wait| {
             let from = (0..).map(AccountId::from).find(|id| led.contains(id.key()) == is_led).unwrap();

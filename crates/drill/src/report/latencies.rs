@@ -1,6 +1,9 @@
 //! How long operations waited. Every one counts from its scheduled start, and an unanswered one until the end.
 
-use std::{ops::RangeInclusive, time::Duration};
+use std::{
+    ops::{Range, RangeInclusive},
+    time::Duration,
+};
 
 use check::{Payment, Settlement, Time};
 use hdrhistogram::Histogram;
@@ -137,6 +140,10 @@ impl Tally {
 
     pub fn commit(&self) -> Percentiles {
         Latencies::sum(self.seconds.iter().map(|second| &second.commit)).in_ms()
+    }
+
+    pub fn commit_in(&self, seconds: Range<usize>) -> Percentiles {
+        Latencies::sum(self.seconds.iter().take(seconds.end).skip(seconds.start).map(|second| &second.commit)).in_ms()
     }
 
     pub fn fresh(&self) -> Percentiles {

@@ -1,5 +1,6 @@
 //! The report of a run. `docs/reference/scenarios.md` defines each field. Times are seconds from the start of the load.
 
+mod backups;
 mod failovers;
 mod latencies;
 mod occupancy;
@@ -10,6 +11,7 @@ use check::{Outage, Promise, Time, Verdict};
 use serde::Serialize;
 use wire::Stage;
 
+use backups::BackedUp;
 use failovers::{FailedOver, Failover};
 pub use latencies::{Latencies, Percentiles, Tally};
 use slow_nodes::{SlowNode, slow_nodes};
@@ -81,6 +83,7 @@ pub struct Report {
     pub generator_lag_ms: Percentiles,
     pub events: Vec<Fired>,
     pub failovers: Vec<FailedOver>,
+    pub backups: Vec<BackedUp>,
     pub slow_nodes: Vec<SlowNode>,
     pub handoffs: Vec<Moved>,
     pub series: Vec<Point>,
@@ -153,6 +156,7 @@ impl Report {
         // Only of its own nodes can a drill tell whether they stopped.
         let stays_up = watched.usage.as_ref().map(|usage| (STAYS_UP, usage.deaths.clone()));
         let (promises, violations) = judgements(&verdict, stays_up.into_iter().chain([(TIDY, picture.leftovers())]));
+        let backups = watched.occurrences.iter().filter_map(|it| BackedUp::of(it, &tally)).collect();
         let events: Vec<_> = watched.occurrences.into_iter().map(|it| Fired::new(it, &picture)).collect();
         let events_missed: Vec<_> = events.iter().filter(|event| event.missed).cloned().collect();
 
@@ -245,6 +249,7 @@ impl Report {
             generator_lag_ms: tally.lag.in_ms(),
             events,
             failovers: tally.failovers.iter().map(Failover::report).collect(),
+            backups,
             slow_nodes,
             handoffs,
             series: tally.seconds.iter().enumerate().map(point).collect(),

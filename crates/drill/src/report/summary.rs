@@ -4,7 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use indicatif::HumanCount;
 
-use super::{FailedOver, Percentiles, Report};
+use super::{BackedUp, FailedOver, Percentiles, Report};
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -27,6 +27,11 @@ impl Report {
         for FailedOver { at, prefixes, own_ms, others_ms, others_before_ms } in &self.failovers {
             write!(f, "  {at:7.2} s  of {} shards, whose payers waited up to {:.0} ms; ", prefixes.len(), own_ms.max)?;
             writeln!(f, "the others' p99 went from {:.1} to {:.1} ms", others_before_ms.p99, others_ms.p99)?;
+        }
+        heading(f, "Backups", &self.backups)?;
+        for BackedUp { name, at, seconds, during_ms, before_ms } in &self.backups {
+            write!(f, "  {at:7.2} s  {name} took {seconds:.1} s; ")?;
+            writeln!(f, "the p99 went from {:.1} to {:.1} ms", before_ms.p99, during_ms.p99)?;
         }
         heading(f, "Handoffs", &self.handoffs)?;
         for moved in &self.handoffs {

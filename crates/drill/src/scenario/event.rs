@@ -26,6 +26,7 @@ pub enum Action {
     /// The shard that owns the lowest key of the prefix.
     Split(Prefix),
     Merge(Prefix),
+    Backup,
     /// Without `lasts`, a killed node stays dead, and any other fault lasts as long as the load.
     Fault {
         fault: Fault,
@@ -104,6 +105,7 @@ impl Event {
     pub fn prefix(&self) -> Prefix {
         match self.action {
             Action::Split(prefix) | Action::Merge(prefix) => prefix,
+            Action::Backup => Prefix::ROOT,
             Action::Fault { on, .. } => on.prefix(),
         }
     }
@@ -186,6 +188,7 @@ impl Written {
         let fault = match self.verb.as_str() {
             "split" => return shard().map(Action::Split),
             "merge" => return shard().map(Action::Merge),
+            "backup" => return require(self.on == "all", "`backup` is done on all").map(|()| Action::Backup),
             "kill" => Fault::Kill(Comeback::Intact),
             "reboot" => Fault::Kill(Comeback::Rebooted),
             "wipe" => Fault::Kill(Comeback::Wiped),
@@ -224,8 +227,8 @@ impl Written {
             }
             other => {
                 return Err(format!(
-                    "`do` is split, merge, kill, reboot, pause, stutter, lossy, isolate, cut, wipe, rollback, corrupt, \
-                     lag, slow or clock, not {other:?}"
+                    "`do` is split, merge, backup, kill, reboot, pause, stutter, lossy, isolate, cut, wipe, rollback, \
+                     corrupt, lag, slow or clock, not {other:?}"
                 ));
             }
         };

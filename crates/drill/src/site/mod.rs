@@ -73,6 +73,7 @@ impl Site {
         ensure!(is_empty, "{} is not empty; a drill needs a folder of its own", dir.display());
         let (nodes, replicas) = (shape.nodes.into(), shape.replicas);
         let plan = Plan {
+            restore: None,
             program: program.into(),
             dir: dir.clone(),
             nodes,

@@ -38,6 +38,7 @@ pub fn status(node: u64, disk: u64) -> Fact {
         archive_trouble: None,
         archive_budget: 0,
         lost_files: Vec::new(),
+        backups: Default::default(),
         known_nodes: 6,
         replicas: Vec::new(),
         counters: Default::default(),

@@ -77,6 +77,9 @@ pub(crate) enum RpcTag {
         _claim: Option<Claim>,
     },
     Audit,
+    Backup,
+    /// The answer does not matter.
+    Nobody,
     /// A copy of the operator's order with this id.
     Order(u64),
     /// A confirmed read of one account, from its owner.

@@ -39,6 +39,8 @@ pub(crate) enum Record {
     Dropped(ReplicaId),
     Token(Arc<Token>),
     Node(NodeRecord),
+    /// A restore has replaced this cluster, and the node never runs again.
+    Fenced,
 }
 
 /// Raft's hard state.

@@ -16,9 +16,10 @@ mod repair;
 mod requests;
 mod rollback;
 mod survey;
+mod upload;
 
-use ledger::{ArchiveMark, FileId, Step};
-use wire::{Answer, Note, ReplicaId, Unavailable};
+use ledger::{ArchiveMark, FileId, Shard, Step};
+use wire::{Answer, Note, PartId, ReplicaId, Unavailable};
 
 use self::{
     archiving::Archiving,
@@ -32,6 +33,7 @@ use self::{
     receipts::ReceiptSender,
     repair::Repair,
     rollback::RollbackCheck,
+    upload::Uploads,
 };
 pub(crate) use self::{giver::stage, placement_driver::abdicate, repair::invite};
 use crate::{
@@ -50,6 +52,7 @@ pub(crate) struct Leader {
     expiry: Expiry,
     archiving: Archiving,
     rollback: RollbackCheck,
+    uploads: Uploads,
     placement: Placement,
     planner: Planner,
     giver: Option<Giver>,
@@ -70,6 +73,7 @@ impl Leader {
             expiry: Expiry::default(),
             archiving: Archiving::new(cx.env.now),
             rollback: RollbackCheck::default(),
+            uploads: Uploads::default(),
             placement: Placement::new(group, &mut cx.env),
             planner: Planner::default(),
             giver: None,
@@ -80,7 +84,8 @@ impl Leader {
 
     /// Ends this leadership. Its open requests may yet be committed, but each is idempotent, so all are dispatched
     /// again.
-    pub fn resign(self, cx: &mut Context) {
+    pub fn resign(self, shard: &mut Shard, cx: &mut Context) {
+        self.uploads.end_all(shard);
         cx.returned
             .extend(self.proposals.into_requests().chain(self.awaiting_credit).chain(self.planner.into_requests()));
         cx.env.wake_by(cx.env.now);
@@ -126,6 +131,10 @@ impl Leader {
         self.archiving.written(file, is_durable);
     }
 
+    pub fn part_written(&mut self, part: PartId, result: &Result<(), String>, env: &mut Env) {
+        self.uploads.written(part, result, env);
+    }
+
     pub fn marks_read(&mut self, marks: Option<&[ArchiveMark]>, group: &Group, env: &Env) {
         self.rollback.read(marks, &mut self.proposals, &group.shard, env);
     }
@@ -161,6 +170,8 @@ impl Leader {
             self.archiving.advance(&mut self.proposals, &self.rollback, group, cx);
         }
         cx.env.profiler.charge(Work::Archive);
+        self.uploads.advance(group, cx);
+        cx.env.profiler.charge(Work::Snapshot);
         self.proposals.propose(group, cx);
         cx.env.profiler.charge(Work::Lead);
     }

@@ -20,12 +20,12 @@ const FUTURE_TOLERANCE: Duration = Duration::from_secs(10);
 
 impl Leader {
     /// Takes a request that the routes say this shard owns. Ownership is checked for real when the entry is applied.
-    pub fn take(&mut self, request: PendingRequest, group: &Group, cx: &mut Context) {
+    pub fn take(&mut self, request: PendingRequest, group: &mut Group, cx: &mut Context) {
         let shard = &group.shard;
         // An `Err` is an answer that needs no entry.
         let command = match &request.op {
             _ if let Some(reason) = self.rollback.objection(group, &cx.env) => Err(Answer::Retry(reason)),
-            // Only the cluster's first group is ever short of voters: a replacement is promoted before any leaves.
+            // Only a founder's groups are ever short of voters: a replacement is promoted before any leaves.
             _ if group.consensus.roster().voters.len() < cx.env.cluster_config().replicas.into() => {
                 Err(Answer::Retry(Unavailable::TooFewNodes))
             }
@@ -80,13 +80,19 @@ impl Leader {
                 Ok(Step::Import { handoff, parcel }.into())
             }
             Op::Peer(PeerOp::Load(_)) => Err(self.placement.report_load(group, cx)),
-            &Op::Peer(PeerOp::Cut { number, .. }) => Ok(Command::Cut(number)),
+            &Op::Peer(PeerOp::Cut { number, .. } | PeerOp::Copy { cut: number, .. }) => Ok(Command::Cut(number)),
+            &Op::Peer(PeerOp::EndCopy { backup, .. }) => {
+                self.uploads.end(backup, &mut group.shard);
+                Err(Answer::Done)
+            }
             Op::Peer(PeerOp::Cursors { number, streams, .. }) => {
                 Err(Answer::Cursors(shard.cut(*number).map(|cut| (cut.sums.marker, cut.cursors(streams)))))
             }
             Op::Routes
+            | Op::Cluster
             | Op::WhoLeads { .. }
             | Op::Audit
+            | Op::Backup(_)
             | Op::Tokens
             | Op::PutToken(..)
             | Op::Status
@@ -127,7 +133,7 @@ impl Leader {
     }
 
     /// Answers the callers of the entry just applied.
-    pub fn applied(&mut self, results: Vec<Result<Applied, Refusal>>, group: &Group, cx: &mut Context) {
+    pub fn applied(&mut self, results: Vec<Result<Applied, Refusal>>, group: &mut Group, cx: &mut Context) {
         let has_credited = results.iter().any(|result| matches!(result, Ok(Applied::Delivered(_))));
         let proposal = self.proposals.applied(group.applied.index, cx);
         assert_eq!(proposal.waiters.len(), results.len());
@@ -144,7 +150,16 @@ impl Leader {
                 {
                     self.placement.load.count_transfer(transfer.from.key(), request.arrival());
                 }
-                answer(request, result, group, cx);
+                match request.op {
+                    Op::Peer(PeerOp::Copy { key, backup, cut })
+                        if let (Ok(_), Some(serves)) =
+                            (&result, group.shard.served().filter(|it| it.contains(key))) =>
+                    {
+                        let progress = Box::new(self.uploads.ask(backup, cut, group, &mut cx.env));
+                        cx.env.output.answer(request.caller, Answer::Copy { serves, progress });
+                    }
+                    _ => answer(request, result, group, cx),
+                }
             }
         }
         for (account, request) in proposal.reads {
@@ -205,6 +220,7 @@ fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Gro
             }
             _ => return cx.returned.push(request),
         },
+        (Ok(Applied::Done), Op::Peer(PeerOp::Copy { .. })) => return cx.returned.push(request),
         (Ok(Applied::Done), _) => Answer::Done,
         (Err(Refusal::Forgotten), op) if let Some((Transfer { from, id, .. }, _)) = op.payment() => {
             return cx.search(Query::Outcome { payer: from, id }, request, &group.shard);

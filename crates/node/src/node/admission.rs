@@ -42,6 +42,7 @@ impl Node {
             (Some(problem), _) => Answer::Invalid(problem.into()),
             (_, Op::Status) => Answer::Status(Box::new(self.status())),
             (_, Op::Routes) => Answer::Routes(self.cx.hints.routes().spans().map(|(_, route)| route.clone()).collect()),
+            (_, Op::Cluster) => Answer::Cluster(self.cluster()),
             (_, Op::NodeRecords) => Answer::NodeRecords(self.cx.hints.current_node_records().cloned().collect()),
             (_, &Op::Trust(prefix)) => Answer::Trusted(self.trust(prefix)),
             (_, Op::Peer(PeerOp::Capacity)) => Answer::Capacity(Box::new(self.capacity())),
@@ -54,6 +55,7 @@ impl Node {
             (_, Op::PutToken(token, nodes)) => {
                 return self.tokens.put(caller, token.clone(), *nodes, &self.cx.hints, &mut self.cx.env);
             }
+            (_, &Op::Backup(request)) => Answer::Backup(self.backups.request(request, &mut self.cx)),
             (_, Op::Audit) => return self.auditor.request(caller, token, &mut self.cx),
             (_, &Op::Peer(PeerOp::CurrencyOf(account)))
                 if let Some(currency) = self.currencies_held_here(&[account])[0] =>

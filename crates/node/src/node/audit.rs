@@ -158,14 +158,14 @@ fn unaudited(gaps: Vec<Prefix>, cx: &Context) -> Answer {
 }
 
 /// The shards under `prefix`, as far as the known routes say, and the parts of it that have no route.
-fn shards_in(prefix: Prefix, routes: &Routes) -> Vec<Prefix> {
+pub(super) fn shards_in(prefix: Prefix, routes: &Routes) -> Vec<Prefix> {
     let mut shards: Vec<_> = routes.spans().filter_map(|(span, _)| span.intersection(prefix)).collect();
     shards.extend(gaps(prefix, &shards));
     shards
 }
 
 /// The parts of `prefix` that none of `covered` reaches.
-fn gaps(prefix: Prefix, covered: &[Prefix]) -> Vec<Prefix> {
+pub(super) fn gaps(prefix: Prefix, covered: &[Prefix]) -> Vec<Prefix> {
     let inside: Vec<_> = covered.iter().filter_map(|other| other.intersection(prefix)).collect();
     if inside.is_empty() {
         vec![prefix]

@@ -2,8 +2,10 @@
 
 mod admission;
 mod audit;
+mod backup;
 mod checkpoint;
 mod dispatch;
+mod fence;
 mod inquiries;
 mod load;
 mod orders;
@@ -20,13 +22,14 @@ use std::{
     time::{Duration, Instant},
 };
 
+use ledger::Key;
 use placement::NodeLoad;
 use routing::Calls;
 use wire::{Addr, Birth, Create, Note, Op, Packet, Payload, PeerMessage, PeerOp, ReplicaId, Request, Token};
 
 use self::{
-    audit::Auditor, checkpoint::Checkpoint, dispatch::Waiting, inquiries::Inquiry, orders::Orders, payees::Payees,
-    refunds::Refunds,
+    audit::Auditor, backup::Backups, checkpoint::Checkpoint, dispatch::Waiting, inquiries::Inquiry, orders::Orders,
+    payees::Payees, refunds::Refunds,
 };
 use crate::{
     ArchiveResult, CaughtUp, Config, Damaged, Effect, Event, Identity, Now, Recovery, Replay, Tokens,
@@ -62,6 +65,7 @@ pub struct Node {
     pub(crate) payees: Payees,
     pub(crate) refunds: Refunds,
     pub(crate) auditor: Auditor,
+    backups: Backups,
     pub(crate) checkpoint: Option<Checkpoint>,
     /// Frees what releases and ended replicas have left.
     sweeping: Job,
@@ -69,6 +73,7 @@ pub struct Node {
     orders: Orders,
     tokens: Tokens,
     joining: Joining,
+    is_fenced: bool,
     /// Messages from this node to itself, for the next turn.
     own_messages: Vec<PeerMessage>,
     http: wire::HttpStatus,
@@ -109,7 +114,7 @@ impl Node {
         };
         recovery.node_records.into_iter().for_each(|node_record| cx.hints.file(node_record, &cx.env.config.addr));
         let replicas = replicas.into_iter().map(|it| Replica::start(it, &mut cx));
-        Ok(Node {
+        let mut node = Node {
             replicas: replicas.collect(),
             tombstones: recovery.tombstones,
             waiting: Waiting::default(),
@@ -118,17 +123,23 @@ impl Node {
             payees: Payees::new(cx.env.config.limits.cached_payees, cx.env.config.hash_secret),
             refunds: Refunds::default(),
             auditor: Auditor::default(),
+            backups: Backups::default(),
             checkpoint: None,
             sweeping: Job::default(),
             inquiries: Vec::new(),
             orders: Orders::default(),
             tokens: recovery.tokens,
             joining: Joining::Asking,
+            is_fenced: false,
             own_messages: Vec::new(),
             ticks: 0,
             next_tick: now.elapsed,
             cx,
-        })
+        };
+        if recovery.is_fenced {
+            node.stay_fenced();
+        }
+        Ok(node)
     }
 
     /// Takes in one event. Little happens until the next [`turn`](Node::turn), so that events are batched.
@@ -136,6 +147,7 @@ impl Node {
         self.cx.env.now = now.elapsed;
         self.cx.env.wake_by(now.elapsed);
         match event {
+            Event::Request(..) | Event::Packet(..) | Event::Archive(_) if self.is_fenced => {}
             Event::Request(client, request) => self.admit(Caller::Client(client, request.token, request.id), request),
             Event::Packet(from, packet) => self.receive_packet(&from, packet),
             Event::Disconnected(node) => self.disconnected(&node),
@@ -288,6 +300,8 @@ impl Node {
         self.replicas.values_mut().for_each(|replica| replica.tick(cx));
         load::probe_links(cx);
         cx.archive.tick(&mut cx.env);
+        let leads_first_key = self.replicas.values().any(|it| it.leader.is_some() && it.group.shard.serves(Key(0)));
+        self.backups.tick(leads_first_key, cx);
         self.expire_waiting();
         self.answer_inquiries();
     }
@@ -301,6 +315,7 @@ impl Node {
     fn hear_archive(&mut self, result: ArchiveResult) {
         match result {
             ArchiveResult::Checked(result) => self.cx.archive.checked(result, &self.cx.env),
+            ArchiveResult::Fenced => self.fence(),
             ArchiveResult::Written(file, result) => {
                 let leaders = self.replicas.values_mut().filter_map(|replica| replica.leader.as_mut());
                 leaders.for_each(|leader| leader.file_written(file, result.is_ok()));
@@ -315,6 +330,14 @@ impl Node {
                     self.cx.archive.write_failed(reason, &self.cx.env);
                 }
             }
+            ArchiveResult::PartWritten(part, result) => {
+                let leaders = self.replicas.values_mut().filter_map(|replica| replica.leader.as_mut());
+                leaders.for_each(|leader| leader.part_written(part, &result, &mut self.cx.env));
+            }
+            ArchiveResult::ManifestWritten(result) => self.backups.conclude(result, &mut self.cx),
+            ArchiveResult::BackupFound(Ok(newest)) => self.backups.found(newest, &mut self.cx),
+            // The schedule asks again, and the archive's health is checked elsewhere.
+            ArchiveResult::BackupFound(Err(_)) => {}
             ArchiveResult::Lost(files) => self.cx.archive.lost_files = files,
             ArchiveResult::Read(query, excerpts) => self.cx.archive.read(query, excerpts, &mut self.cx.env),
         }

@@ -103,7 +103,7 @@ impl Replica {
                     .members()
                     .for_each(|member| gossip::send_route(&member.addr, route.clone(), &mut cx.env));
             }
-            leader.resign(cx);
+            leader.resign(&mut self.group.shard, cx);
         }
         self.abandon_snapshots(&mut cx.env);
         if let Some(saved) = self.snapshot {

@@ -28,6 +28,8 @@ impl Node {
             RpcTag::Relay { caller, .. } => self.end_relay(caller, answer),
             RpcTag::Order(id) => self.heard_from_keeper(id, answer),
             RpcTag::Audit => self.auditor.answered(answer, &mut self.cx),
+            RpcTag::Backup => self.backups.answered(answer, &self.tokens, &mut self.cx),
+            RpcTag::Nobody => {}
             RpcTag::Check(check) => self.heard_from_owner(*check, answer),
             RpcTag::Checks(checks) => self.heard_of_payees(checks, answer),
             RpcTag::Original(asked) => self.heard_of_original(*asked, answer),

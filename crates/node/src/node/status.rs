@@ -1,7 +1,7 @@
 //! Read-only views of a node, for operators and for the simulator.
 
 use ledger::{GroupId, Shard};
-use wire::{NodeStatus, ReplicaId, ReplicaStatus, Stage};
+use wire::{ClusterId, NodeStatus, ReplicaId, ReplicaStatus, Stage};
 
 use crate::{
     Node,
@@ -29,10 +29,16 @@ impl Node {
             archive_trouble: cx.archive.trouble(),
             archive_budget: cx.env.config.limits.unarchived_records,
             lost_files: cx.archive.lost_files.clone(),
+            backups: self.backups.status(cx),
             known_nodes: cx.hints.current_node_records().count() as u32,
             replicas: self.replicas.values().map(|replica| replica.status(&cx.env)).collect(),
             counters: cx.env.metrics.counters(cx.env.now),
         }
+    }
+
+    /// None until it has joined.
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.cx.env.cluster_config.map(|cluster_config| cluster_config.cluster)
     }
 
     /// Each replica's state, and the index of the last entry applied to it.

@@ -64,7 +64,7 @@ mod tests {
 
     /// The replicas that are left on a node with no leader in sight, and whether `trust` has vouched for each.
     fn after_trust(replicas: [Create; 2]) -> Vec<(u64, bool)> {
-        let cluster_config = Some(ClusterConfig { cluster: ClusterId(1), replicas: 3, max_depth: 1 });
+        let cluster_config = Some(ClusterConfig::new(ClusterId(1), 3, 1));
         let mut node =
             testing::start(testing::config("n"), Recovery { cluster_config, ..Recovery::default() }).unwrap();
         replicas.into_iter().for_each(|create| node.create(&"n2".into(), create));

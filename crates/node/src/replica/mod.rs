@@ -3,6 +3,7 @@
 //! **Invariant:** the shard changes only by applying committed entries in order, or by taking a snapshot of a
 //! replica that did.
 
+pub(crate) mod founding;
 pub(crate) mod recovery;
 pub(crate) mod replay;
 pub(crate) mod set;
@@ -176,7 +177,7 @@ impl Replica {
         let term = group.consensus.term();
         let leads = group.consensus.leads() && group.applied.term == term;
         if let Some(deposed) = self.leader.take_if(|leader| !leads || leader.term() != term) {
-            deposed.resign(cx);
+            deposed.resign(&mut group.shard, cx);
         }
         if leads && self.leader.is_none() {
             self.leader = Some(Leader::new(group, cx));

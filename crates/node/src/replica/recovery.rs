@@ -5,36 +5,18 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use ledger::{GroupId, HashSecret, MAX_DEPTH, Restore, Shard};
-use rand::{Rng, SeedableRng, rngs::SmallRng};
-use wire::{Addr, Birth, Boot, ClusterConfig, Create, Member, NodeRecord, Policy, RaftEntry, ReplicaId, Roster};
+use ledger::{HashSecret, MAX_DEPTH, Restore, Shard};
+use wire::{Addr, Birth, Boot, ClusterConfig, Create, NodeRecord, Policy, RaftEntry, ReplicaId};
 
 use crate::{
-    Config, Identity, Replay, SnapshotId, Tokens,
-    env::wal::{HardState, Record, Saved, encode},
+    Replay, SnapshotId, Tokens,
+    env::wal::{HardState, Record, Saved},
 };
 
 /// The node's files are inconsistent. The text says how.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct Damaged(pub String);
-
-/// The first write to the log of the node that founds a cluster: one group, whose only voter owns every key.
-pub fn found(config: &Config, identity: Identity, cluster_config: ClusterConfig, policy: Policy) -> Vec<u8> {
-    // The node may be started with the same entropy, and must not draw these ids again. So the seed is inverted.
-    let mut rng = SmallRng::seed_from_u64(!config.entropy);
-    let member = Member {
-        replica: ReplicaId(rng.random_range(1..=u64::MAX)),
-        name: config.name.clone(),
-        addr: config.addr.clone(),
-        machine: config.machine.clone(),
-        disk: identity.disk,
-        boot: identity.boot,
-    };
-    let roster = Roster::of(vec![member.clone()]);
-    let root = Create { member, group: GroupId(rng.random()), roster, birth: Birth::Root };
-    [Record::Joined(cluster_config), Record::Policy(1, policy), Record::Created(root)].iter().flat_map(encode).collect()
-}
 
 /// A node's state, as it is rebuilt from its files.
 #[derive(Default)]
@@ -48,6 +30,7 @@ pub struct Recovery {
     pub(crate) replicas: BTreeMap<ReplicaId, Recovered>,
     pub(crate) tombstones: BTreeSet<ReplicaId>,
     pub(crate) log_bytes: u64,
+    pub(crate) is_fenced: bool,
 }
 
 /// One replica, as the log left it.
@@ -101,6 +84,7 @@ impl Recovery {
             Record::Node(node_record) => self.node_records.push(node_record),
             Record::Policy(version, policy) => self.policy = Some((version, policy)),
             Record::Token(token) => _ = self.tokens.merge(&token),
+            Record::Fenced => self.is_fenced = true,
             Record::Created(origin) => {
                 self.replicas.entry(origin.member.replica).or_insert_with(|| Recovered::new(origin));
             }
@@ -182,19 +166,20 @@ fn is_possible(Create { member, roster, birth, .. }: &Create) -> bool {
 #[cfg(test)]
 mod tests {
     use ledger::{Command, Delivery, Key, Prefix, Receipt, Stream, Timestamp};
-    use wire::ClusterId;
+    use wire::{ClusterId, Roster};
 
     use super::*;
     use crate::{
         Effect, Node, Now,
+        env::wal::encode,
+        found,
         group::Batch,
         testing::{self, IDENTITY},
     };
 
     /// Starts a founder whose log ends in this entry.
     fn start(data: Vec<u8>, changes_roster: bool, is_committed: bool) -> Result<Node, Damaged> {
-        let (config, cluster_config) =
-            (testing::config("n"), ClusterConfig { cluster: ClusterId(1), replicas: 1, max_depth: 0 });
+        let (config, cluster_config) = (testing::config("n"), ClusterConfig::new(ClusterId(1), 1, 0));
         let mut recovery = Recovery::default();
         recovery.replay(&found(&config, IDENTITY, cluster_config, Policy::default()))?;
         let replica = *recovery.replicas.keys().next().unwrap();
@@ -230,7 +215,7 @@ mod tests {
         }
 
         let is_damage = |record| Recovery::default().replay(&encode(&record)).is_err();
-        let joined = |max_depth| Record::Joined(ClusterConfig { cluster: ClusterId(1), replicas: 3, max_depth });
+        let joined = |max_depth| Record::Joined(ClusterConfig::new(ClusterId(1), 3, max_depth));
         assert!(!is_damage(joined(14)));
         assert!(is_damage(joined(255)));
     }

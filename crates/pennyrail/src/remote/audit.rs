@@ -20,7 +20,7 @@ impl Action for Audit {
     }
 }
 
-fn line(total: &Total) -> String {
+pub fn line(total: &Total) -> String {
     let Total { currency, supply, balances, in_flight } = total;
     let parts = format!("{balances} in accounts + {in_flight} in flight");
     match total.excess() {

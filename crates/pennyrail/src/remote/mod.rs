@@ -1,6 +1,7 @@
 //! The commands that talk to a running cluster. With `--json` they print what the HTTP API would answer.
 
-mod audit;
+pub mod audit;
+mod backup;
 mod freezing;
 mod history;
 mod holds;
@@ -48,6 +49,8 @@ pub enum Command {
     Load(Remote<load::Load>),
     /// Check that balances and credits in flight add up to each supply
     Audit(Remote<audit::Audit>),
+    /// Write one consistent cut of the whole ledger to the archive, while it goes on serving
+    Backup(Remote<backup::Backup>),
     /// Say what is wrong with the cluster, and what to do. Fails if anything needs attention
     Status(Remote<status::Diagnose>),
     /// Show the shard tree
@@ -66,7 +69,7 @@ pub enum Command {
     Drain(Remote<nodes::Drain>),
     /// Forget a node that is empty and has stopped for good
     Remove(Remote<nodes::Remove>),
-    /// Show or change when shards split, merge and move by themselves
+    /// Show or change when shards split, merge and move by themselves, and how often they are backed up
     Policy(Remote<policy::Change>),
     /// Make, list and revoke tokens
     #[command(subcommand)]
@@ -94,6 +97,7 @@ impl Command {
             Command::Transfer(remote) => remote.run(),
             Command::Load(remote) => remote.run(),
             Command::Audit(remote) => remote.run(),
+            Command::Backup(remote) => remote.run(),
             Command::Status(remote) => remote.run(),
             Command::Shards(remote) => remote.run(),
             Command::Split(remote) => remote.run(),

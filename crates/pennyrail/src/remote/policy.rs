@@ -27,6 +27,9 @@ pub struct Change {
     /// Shards do not gather on fewer nodes than this
     #[arg(long, value_name = "COUNT")]
     min_nodes: Option<u32>,
+    /// Take a backup this often, such as 1h, or `never`
+    #[arg(long, value_name = "TIME", value_parser = interval)]
+    backup_every: Option<Interval>,
 }
 
 /// None is `auto`.
@@ -36,21 +39,32 @@ fn rate(text: &str) -> Result<Rate, &'static str> {
     if text == "auto" { Ok(None) } else { text.parse().map(Some).or(Err("give a whole number a second, or `auto`")) }
 }
 
+/// None is `never`.
+type Interval = Option<Duration>;
+
+fn interval(text: &str) -> Result<Interval, humantime::DurationError> {
+    if text == "never" { Ok(None) } else { humantime::parse_duration(text).map(Some) }
+}
+
 impl Action for Change {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
-        let Change { autoscale, split_above, merge_below, merge_after, min_nodes } = self;
+        let Change { autoscale, split_above, merge_below, merge_after, min_nodes, backup_every } = self;
+        let backup_every_s = backup_every.map(|every| every.map(|span| span.as_secs_f64()));
         let merge_after_s = merge_after.map(|span| span.as_secs_f64());
-        let policy =
-            PolicyChange { autoscale, split_above, merge_below, merge_after_s, min_nodes }.apply(client).await?;
+        let policy = PolicyChange { autoscale, split_above, merge_below, merge_after_s, min_nodes, backup_every_s }
+            .apply(client)
+            .await?;
 
         let show = |rate: Rate| rate.map_or("auto".into(), |rate| format!("{rate} a second"));
+        let span = |seconds| humantime::format_duration(Duration::from_secs_f64(seconds)).to_string();
         let text = format!(
-            "autoscale    {}\nsplit above  {}\nmerge below  {}\nmerge after  {}\nmin nodes    {}",
+            "autoscale    {}\nsplit above  {}\nmerge below  {}\nmerge after  {}\nmin nodes    {}\nbackup every {}",
             if policy.autoscale { "on" } else { "off" },
             show(policy.split_above),
             show(policy.merge_below),
-            humantime::format_duration(Duration::from_secs_f64(policy.merge_after_s)),
+            span(policy.merge_after_s),
             policy.min_nodes,
+            policy.backup_every_s.map_or("never".into(), span),
         );
         Ok(Report::new(text, policy))
     }

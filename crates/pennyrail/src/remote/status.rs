@@ -26,11 +26,13 @@ fn overview(status: &Status) -> String {
     let up = nodes.iter().filter(|node| node.is_up()).count();
     let moving = handoffs.iter().filter(|handoff| !handoff.has_ended()).count();
     let credits = if *receipts == 1 { "credit" } else { "credits" };
+    let backup = status.backup.as_ref().map(|backup| format!("\nbackup    {}, {} s old", backup.name, backup.age_s));
     format!(
         "nodes     {up} of {} up\nshards    {}, with {moving} splitting or merging\naccounts  {accounts}\n\
-         load      {ops} transfers and reads a second, {receipts} {credits} in flight",
+         load      {ops} transfers and reads a second, {receipts} {credits} in flight{}",
         nodes.len(),
         shards.len(),
+        backup.unwrap_or_default(),
     )
 }
 

@@ -54,6 +54,22 @@ fn a_drill_lands_its_faults_and_cleans_up() {
 }
 
 #[test]
+fn backups_that_meet_a_seal_a_merge_and_dead_nodes_are_complete_and_sound() {
+    let dir = tempfile::tempdir().unwrap();
+    let backups = "[[event]]\nat = 1\nevery = 1\nuntil = 8\ndo = 'backup'\non = 'all'\n";
+    let kill = "[[event]]\nat = 7\ndo = 'kill'\non = 'leader:1'\nfor = 1";
+    fs::write(dir.path().join("short.toml"), format!("{SHORT}{backups}{kill}")).unwrap();
+    let report = report(dir.path(), "short.toml --keep nodes", true);
+    assert_eq!(report["backups"].as_array().unwrap().len(), 8);
+    for backup in report["backups"].as_array().unwrap() {
+        let mut check = Command::new(PROGRAM);
+        check.args(["backups", "check", backup["name"].as_str().unwrap(), "--from", "nodes/archive"]);
+        let output = check.current_dir(dir.path()).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    }
+}
+
+#[test]
 fn a_drill_holds_over_tls_through_a_power_cut() {
     let dir = tempfile::tempdir().unwrap();
     let power_cut = "[[event]]\nat = 4\ndo = 'reboot'\non = 'all'\nfor = 1";

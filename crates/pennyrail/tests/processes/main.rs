@@ -2,6 +2,7 @@
 
 mod archives;
 mod authentication;
+mod backups;
 mod browser;
 mod controls;
 mod dashboard;

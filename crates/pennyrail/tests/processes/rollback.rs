@@ -42,7 +42,10 @@ fn start(bench: &mut Bench) {
 
 pub fn wait_until_archived(bench: &Bench) {
     let is_archived = |status: &NodeStatus| status.replicas.iter().all(|replica| replica.unarchived == 0);
-    eventually(|| Some(bench.cluster.statuses()).filter(|all| all.len() == 3 && all.iter().all(is_archived)));
+    eventually(|| {
+        Some(bench.cluster.statuses())
+            .filter(|all| all.len() == bench.cluster.nodes.len() && all.iter().all(is_archived))
+    });
 }
 
 fn history(bench: &Bench) -> Vec<PathBuf> {

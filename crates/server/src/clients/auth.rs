@@ -1,10 +1,10 @@
 //! What both ports need in order to authenticate a connection.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use access::{Keyring, Membership, ServerConfigs};
 use node::Node;
-use wire::TokensVersion;
+use wire::{ClusterId, TokensVersion};
 
 use crate::net::fd_budget::FdBudget;
 
@@ -13,6 +13,8 @@ pub struct Auth {
     pub fds: FdBudget,
     pub keyring: Arc<Keyring>,
     pub tls: Option<ServerConfigs>,
+    /// Set once the node has joined.
+    pub cluster: Arc<OnceLock<ClusterId>>,
     /// What the keyring was last told, and whether that was current.
     told: Option<(TokensVersion, bool)>,
 }
@@ -20,12 +22,15 @@ pub struct Auth {
 impl Auth {
     pub fn new(membership: &Membership) -> Auth {
         let keyring = Arc::new(Keyring::new(membership));
-        Auth { fds: FdBudget::new(), keyring, tls: membership.servers.clone(), told: None }
+        Auth { fds: FdBudget::new(), keyring, tls: membership.servers.clone(), cluster: Arc::default(), told: None }
     }
 
     /// Brings the keyring up to date. It must run before a turn's responses leave, so that whoever hears that a token
     /// is revoked can rely on it.
     pub fn follow(&mut self, node: &Node) {
+        if let Some(cluster) = node.cluster() {
+            self.cluster.get_or_init(|| cluster);
+        }
         let (tokens, has_caught_up) = node.tokens();
         // A cluster has its first token at least. A node that knows none has only met another newcomer.
         let are_current = has_caught_up && tokens.all().next().is_some();

@@ -11,7 +11,7 @@ use std::{
 use access::{ConnectionPermit, Refusal, Tls, TokenState};
 use mio::{Interest, Registry, net::TcpStream};
 use node::{ClientId, Event};
-use wire::{Addr, Answer, Claim, Denial, FrameError, Hello, Request, Response, Scope, Unavailable};
+use wire::{Addr, Answer, Claim, ClusterId, Denial, FrameError, Hello, Request, Response, Scope, Unavailable};
 
 use crate::{
     clients::auth::Auth,
@@ -44,6 +44,8 @@ pub enum Caller {
 pub struct Connection {
     pub id: ClientId,
     pub caller: Caller,
+    /// The only cluster that the caller will use, if it has said.
+    cluster: Option<ClusterId>,
     socket: TcpStream,
     tls: Option<Tls>,
     fd: FdPermit,
@@ -76,6 +78,7 @@ impl Connection {
         Ok(Connection {
             id,
             caller: Caller::Unknown,
+            cluster: None,
             socket,
             tls: auth.tls.as_ref().map(|tls| Tls::server(&tls.frames)).transpose()?,
             fd,
@@ -215,11 +218,24 @@ impl Connection {
         Ok(())
     }
 
+    fn check_cluster(&self, auth: &Auth) -> Result<(), CloseReason> {
+        match self.cluster.zip(auth.cluster.get()) {
+            Some((wanted, &ours)) if wanted != ours => Err(CloseReason(Answer::Denied(Denial::OtherCluster))),
+            _ => Ok(()),
+        }
+    }
+
     fn take_frames<'a>(&mut self, auth: &Auth, mut bytes: &'a [u8]) -> Result<&'a [u8], CloseReason> {
+        // The node may have joined a cluster since the hello.
+        self.check_cluster(auth)?;
         loop {
             match &self.caller {
                 Caller::Unknown => match wire::decode(&mut bytes, HELLO_BYTES)? {
-                    Some(hello) => self.caller = identify(hello, auth, self.tls.as_ref()).map_err(CloseReason)?,
+                    Some(hello) => {
+                        self.cluster = if let Hello::ClientOf(cluster, _) = hello { Some(cluster) } else { None };
+                        self.check_cluster(auth)?;
+                        self.caller = identify(hello, auth, self.tls.as_ref()).map_err(CloseReason)?;
+                    }
                     None => return Ok(bytes),
                 },
                 Caller::Client(_) => match wire::decode::<Vec<Request>>(&mut bytes, CLIENT_FRAME_BYTES)? {
@@ -245,9 +261,11 @@ fn identify(hello: Hello, auth: &Auth, tls: Option<&Tls>) -> Result<Caller, Answ
             Ok(Caller::Node(addr))
         }
         Hello::Node(..) => Err(Answer::Denied(Denial::NotAMember)),
-        Hello::Client(secret) => keyring.admit(&secret, free).map(Caller::Client).map_err(|refusal| match refusal {
-            Refusal::Denied(denial) => Answer::Denied(denial),
-            Refusal::CannotTell => Answer::Retry(Unavailable::NoOwner),
-        }),
+        Hello::Client(secret) | Hello::ClientOf(_, secret) => {
+            keyring.admit(&secret, free).map(Caller::Client).map_err(|refusal| match refusal {
+                Refusal::Denied(denial) => Answer::Denied(denial),
+                Refusal::CannotTell => Answer::Retry(Unavailable::NoOwner),
+            })
+        }
     }
 }

@@ -55,10 +55,13 @@ impl Gate {
             Event::Archive(result) if self.faults.without_archive => {
                 let cut = Err("a drill has cut this node off from the archive".to_string());
                 Some(Event::Archive(match result {
-                    ArchiveResult::Checked(_) => ArchiveResult::Checked(cut),
+                    ArchiveResult::Checked(_) | ArchiveResult::Fenced => ArchiveResult::Checked(cut),
                     ArchiveResult::Written(file, _) => ArchiveResult::Written(file, cut),
                     ArchiveResult::Read(query, _) => ArchiveResult::Read(query, None),
                     ArchiveResult::Marks(group, _) => ArchiveResult::Marks(group, cut.map(|()| Vec::new())),
+                    ArchiveResult::PartWritten(part, _) => ArchiveResult::PartWritten(part, cut),
+                    ArchiveResult::ManifestWritten(_) => ArchiveResult::ManifestWritten(cut),
+                    ArchiveResult::BackupFound(_) => ArchiveResult::BackupFound(cut.map(|()| None)),
                     lost @ ArchiveResult::Lost(_) => lost,
                 }))
             }

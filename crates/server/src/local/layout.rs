@@ -28,6 +28,8 @@ pub struct Layout {
     pub base_port: u16,
     /// With none, a folder beside the nodes' own, wherever those are now.
     archive: Option<String>,
+    /// The backup that it is a rehearsal of.
+    pub restored_from: Option<String>,
 }
 
 impl Layout {
@@ -43,15 +45,14 @@ impl Layout {
     pub fn choose(plan: &Plan) -> Result<(Layout, Reservation)> {
         let nodes = u16::try_from(plan.nodes).unwrap_or(u16::MAX);
         let replicas = plan.replicas.min(nodes.try_into().unwrap_or(u8::MAX));
-        let archive = match &plan.archive {
-            Some(Location::Folder(folder)) => Some(std::path::absolute(folder)?.display().to_string()),
-            other => other.as_ref().map(Location::to_string),
-        };
+        let archive = plan.archive.as_ref().map(Location::absolute).transpose()?.map(|it| it.to_string());
+        let restored_from = plan.restore.as_ref().map(|(backup, _)| backup.to_string());
         let (base_port, reservation) = match plan.base_port {
             Some(base_port) => (base_port, Reservation::default()),
             None => ports::reserve_any(nodes.saturating_mul(2))?,
         };
-        let layout = Layout { cluster: rand::random(), nodes, replicas, base_port, archive }.checked()?;
+        let layout =
+            Layout { cluster: rand::random(), nodes, replicas, base_port, archive, restored_from }.checked()?;
         ports::ensure_free(base_port..base_port + 2 * nodes)?;
         Ok((layout, reservation))
     }
@@ -98,7 +99,7 @@ impl Layout {
     }
 
     /// Founds the cluster on the first node's folder.
-    pub fn found(&self, dir: &Path, nodes: &[Process]) -> Result<()> {
+    pub fn found(&self, plan: &Plan, dir: &Path, nodes: &[Process]) -> Result<()> {
         for node in nodes {
             ensure!(
                 fs::read_dir(&node.data).map_or(true, |mut files| files.next().is_none()),
@@ -108,14 +109,20 @@ impl Layout {
             node.remove_witness()?;
         }
         let first = &nodes[0];
-        let output = Command::new(&first.command[0])
-            .args(["init", "--no-autoscale", "--name", &first.name, "--machine", &first.name])
+        let mut init = Command::new(&first.command[0]);
+        init.args(["init", "--no-autoscale", "--name", &first.name, "--machine", &first.name])
             .args(["--listen", first.addr.as_str(), "--replicas", &self.replicas.to_string()])
             .args(["--archive", &self.archive(dir)])
             .args(["--cluster", &format!("{:016x}", self.cluster), "--data"])
-            .arg(&first.data)
-            .output()?;
-        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
+            .arg(&first.data);
+        if let Some((backup, from)) = &plan.restore {
+            // It shows its own progress, and its own errors.
+            let status = init.args(["--restore", &backup.to_string(), "--from", &from.to_string()]).status()?;
+            ensure!(status.success(), "backup {backup} was not restored");
+        } else {
+            let output = init.output()?;
+            ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
+        }
         let mut file = File::create(dir.join(FILE))?;
         file.write_all(&serde_json::to_vec_pretty(self)?)?;
         file.sync_all()?;

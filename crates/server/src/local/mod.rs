@@ -21,7 +21,7 @@ pub use ports::{Reservation, reserve_any};
 pub use process::Process;
 use serde_json::json;
 pub use survey::{Shard, ask};
-use wire::{Answer, NodeStatus, Op, Policy};
+use wire::{Answer, BackupName, NodeStatus, Op, Policy};
 
 use crate::{
     MAX_DEPTH,
@@ -54,20 +54,22 @@ pub struct Plan {
     pub drill: bool,
     /// Whether a new cluster gets certificates. Any has tokens.
     pub tls: bool,
+    /// A new cluster is a rehearsal of this backup, from this archive.
+    pub restore: Option<(BackupName, archive::Location)>,
 }
 
 impl Plan {
     /// Three replicas of each shard, on any free ports, with nothing else asked for.
     pub fn new(program: impl Into<PathBuf>, dir: PathBuf, nodes: usize) -> Plan {
-        let (base_port, archive, retry_window, drill, tls) = Default::default();
-        Plan { program: program.into(), dir, nodes, replicas: 3, base_port, archive, retry_window, drill, tls }
+        let (base_port, archive, retry_window, drill, tls, restore) = Default::default();
+        Plan { program: program.into(), dir, nodes, replicas: 3, base_port, archive, retry_window, drill, tls, restore }
     }
 }
 
 /// Dropping it kills the nodes, and so does the end of this process, however that comes.
 pub struct Cluster {
     pub nodes: Vec<Process>,
-    /// Whether this start founded it. It then has one shard, and does not scale by itself.
+    /// Whether this start founded it. Unless it was restored it then has one shard, and it does not scale by itself.
     pub founded: bool,
     pub authority: Authority,
     /// With the first token.
@@ -92,6 +94,13 @@ impl Cluster {
         // It is there only while the cluster serves.
         if_there(fs::remove_file(dir.join(ANNOUNCEMENT)))?;
         let earlier = Layout::read(&dir)?;
+        if let Some((layout, (backup, _))) = earlier.as_ref().zip(plan.restore.as_ref()) {
+            ensure!(
+                layout.restored_from == Some(backup.to_string()),
+                "{} holds another cluster; restore into an empty folder",
+                dir.display()
+            );
+        }
         let (layout, ports) =
             earlier.clone().map_or_else(|| Layout::choose(plan), |layout| Ok((layout, Reservation::default())))?;
         let authority = authority(&dir);
@@ -102,7 +111,7 @@ impl Cluster {
         let (admin, own) = (authority.admin()?, Membership::read(&authority.node())?.credentials);
         let mut nodes = layout.processes(plan, &dir, &own);
         if earlier.is_none() {
-            layout.found(&dir, &nodes)?;
+            layout.found(plan, &dir, &nodes)?;
         }
         nodes.iter_mut().try_for_each(Process::start)?;
         Ok(Cluster {

@@ -26,7 +26,7 @@ use crate::inbox::{InboxSender, Message};
 
 const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 /// Between checks that nobody asked for. Without them, a node with nothing to write would never notice an outage.
-const WATCH_INTERVAL: Duration = Duration::from_secs(3);
+pub(crate) const WATCH_INTERVAL: Duration = Duration::from_secs(3);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// More would not tell an operator more, and each is read again at every check.
@@ -45,7 +45,7 @@ pub enum ArchivePlace {
 }
 
 impl ArchivePlace {
-    fn connect(&self, cluster: ClusterId) -> Result<Archive, archive::Error> {
+    pub(crate) fn connect(&self, cluster: ClusterId) -> Result<Archive, archive::Error> {
         let location = match self {
             ArchivePlace::At(location) => location.clone(),
             ArchivePlace::Beside(data) => {
@@ -137,11 +137,13 @@ impl WorkerPool {
 }
 
 impl Store {
-    /// Tells the node of a failure, after which the node checks for itself until the archive is back.
+    /// Tells the node of a fence. Or of a failure, after which the node checks for itself until the archive is back.
     async fn watch(self: Arc<Store>, cluster: ClusterId) {
         loop {
             sleep(WATCH_INTERVAL).await;
-            if let failed @ ArchiveResult::Checked(Err(_)) = self.run(cluster, ArchiveTask::Check).await {
+            if let failed @ (ArchiveResult::Checked(Err(_)) | ArchiveResult::Fenced) =
+                self.run(cluster, ArchiveTask::Check).await
+            {
                 self.to_loop.post(Message::Event(Event::Archive(failed)));
             }
         }
@@ -189,14 +191,7 @@ impl Store {
 
     async fn run(&self, cluster: ClusterId, task: ArchiveTask) -> ArchiveResult {
         match task {
-            ArchiveTask::Check if self.probe_from().is_some_and(|from| from <= Instant::now()) => {
-                let probe = async { self.archive(cluster)?.probe(rand::random()).await };
-                ArchiveResult::Checked(self.note_write(self.within(CHECK_TIMEOUT, probe).await))
-            }
-            ArchiveTask::Check => {
-                let check = async { self.archive(cluster)?.verify().await };
-                ArchiveResult::Checked(self.within(CHECK_TIMEOUT, check).await)
-            }
+            ArchiveTask::Check => self.check(cluster).await,
             ArchiveTask::Write { file, contents, mark, redundant } => {
                 self.probe_from().get_or_insert(Instant::now() + CHECK_TIMEOUT);
                 let write = async {
@@ -214,10 +209,35 @@ impl Store {
                 }
                 ArchiveResult::Marks(group, marks)
             }
+            ArchiveTask::WritePart(part, slices) => {
+                let write = async { self.archive(cluster)?.write_part(part, slices).await };
+                ArchiveResult::PartWritten(part, self.within(WRITE_TIMEOUT, write).await)
+            }
+            ArchiveTask::WriteManifest(manifest) => {
+                let write = async { self.archive(cluster)?.write_manifest(&manifest).await };
+                ArchiveResult::ManifestWritten(self.within(WRITE_TIMEOUT, write).await)
+            }
+            ArchiveTask::FindBackup(until) => {
+                let find = async { self.archive(cluster)?.newest_backup(until).await };
+                ArchiveResult::BackupFound(self.within(CHECK_TIMEOUT, find).await)
+            }
             ArchiveTask::Read { query, parts } => {
                 // The reader limits and times its own requests, so that what it has cached waits for none of them.
                 ArchiveResult::Read(query, self.report(self.read(cluster, query, parts).await).ok())
             }
+        }
+    }
+
+    async fn check(&self, cluster: ClusterId) -> ArchiveResult {
+        let must_write = self.probe_from().is_some_and(|from| from <= Instant::now());
+        let check = async {
+            let archive = self.archive(cluster)?;
+            if must_write { archive.probe(rand::random()).await } else { archive.verify().await }
+        };
+        match timeout(CHECK_TIMEOUT, check).await.unwrap_or(Err(archive::Error::TimedOut(CHECK_TIMEOUT))) {
+            Err(archive::Error::Fenced(_)) => ArchiveResult::Fenced,
+            result if must_write => ArchiveResult::Checked(self.note_write(self.report(result))),
+            result => ArchiveResult::Checked(self.report(result)),
         }
     }
 

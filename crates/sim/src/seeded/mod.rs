@@ -1,5 +1,6 @@
 //! Runs in which one seed picks everything: the cluster, its limits, the load and the faults.
 
+mod disaster;
 mod freezers;
 mod lasting;
 mod late;
@@ -60,6 +61,8 @@ pub enum Faults {
     Volumes,
     /// Nodes that stall or lose packets, in runs that are long enough for their replicas to move
     Slow,
+    /// Passing faults while backups are taken, and again while a new cluster starts from one of them
+    Disaster,
 }
 
 /// Runs one seed. A panic is a failure like any other, in builds where panics unwind.
@@ -68,6 +71,7 @@ pub fn run(faults: Faults, seed: u64, verbosity: u8) -> Result<Report, Failure> 
     let simulate = || match faults {
         Faults::Passing | Faults::Single | Faults::Volumes | Faults::Slow => simulate(faults, rng, verbosity),
         Faults::Lasting => lasting::simulate(rng, verbosity),
+        Faults::Disaster => disaster::simulate(rng, verbosity),
     };
     panic::catch_unwind(AssertUnwindSafe(simulate)).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());

@@ -5,10 +5,12 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use client::{Commit, PayError};
 use ledger::{Contents, Day, Excerpt, FileId, Query, Rejection, Row, Rows, Terms, Transfer, Wanted};
 use node::{ArchiveResult, ArchiveTask, Event};
 use rand::Rng;
+use wire::{BackupName, Manifest, PartId};
 
 use super::{Fault, Party, World, network::up_to};
 use crate::Path;
@@ -21,6 +23,21 @@ const ROW_BYTES: u64 = 40;
 const GROUP_ROWS: usize = 4096;
 
 pub type Files = BTreeMap<FileId, Contents>;
+
+#[derive(Clone, Default)]
+pub struct Backups {
+    pub parts: BTreeMap<PartId, Vec<Bytes>>,
+    pub manifests: BTreeMap<BackupName, Manifest>,
+}
+
+impl Backups {
+    fn complete(&mut self, manifest: Manifest) {
+        for part in manifest.shards.iter().flat_map(|shard| manifest.parts(shard)) {
+            assert!(self.parts.contains_key(&part), "a manifest names {part:?}, which has not been written");
+        }
+        self.manifests.insert(manifest.name, manifest);
+    }
+}
 
 /// One request to the store. The parts of a read are fetched one after another, as the busiest driver would.
 pub struct ArchiveRequest {
@@ -106,6 +123,25 @@ impl World {
             ArchiveTask::ReadMarks(group) => {
                 ArchiveResult::Marks(group, result.map(|()| self.marks.iter().copied().collect()))
             }
+            ArchiveTask::WritePart(part, slices) => {
+                if result.is_ok() || self.rng.random() {
+                    assert!(self.backups.parts.insert(part, slices).is_none(), "{part:?} was written twice");
+                }
+                ArchiveResult::PartWritten(part, result)
+            }
+            ArchiveTask::WriteManifest(manifest) if self.backups.manifests.contains_key(&manifest.name) => {
+                ArchiveResult::ManifestWritten(Err("another backup has this name".into()))
+            }
+            ArchiveTask::WriteManifest(manifest) => {
+                if result.is_ok() || self.rng.random() {
+                    self.backups.complete(*manifest);
+                }
+                ArchiveResult::ManifestWritten(result)
+            }
+            ArchiveTask::FindBackup(until) => {
+                let newest = self.backups.manifests.range(..=BackupName(until)).next_back();
+                ArchiveResult::BackupFound(result.map(|()| newest.map(|(&name, _)| name)))
+            }
             ArchiveTask::Read { query, parts } => {
                 self.coverage.count_if(result.is_ok(), Path::FileRead);
                 self.look_ups.asked.insert(query);
@@ -126,7 +162,11 @@ impl World {
 
     fn rows_moved(&self, ArchiveRequest { task, part }: &ArchiveRequest) -> usize {
         match task {
-            ArchiveTask::Check | ArchiveTask::ReadMarks(_) => 0,
+            ArchiveTask::Check
+            | ArchiveTask::ReadMarks(_)
+            | ArchiveTask::WriteManifest(_)
+            | ArchiveTask::FindBackup(_) => 0,
+            ArchiveTask::WritePart(_, slices) => slices.iter().map(Bytes::len).sum::<usize>() / ROW_BYTES as usize,
             ArchiveTask::Write { contents, .. } => contents.rows().count(),
             ArchiveTask::Read { parts, .. } => {
                 self.archive.get(&parts[*part].0).map_or(0, |contents| contents.rows().take(GROUP_ROWS).count())

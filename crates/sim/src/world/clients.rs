@@ -58,7 +58,7 @@ impl World {
     pub fn ask(&mut self, client: usize, ask: Ask) -> Result<usize, Failure> {
         let call = self.calls.len();
         self.trace(|| format!("c{client} asks #{call}: {ask:?}"));
-        let is_operator = matches!(ask, Ask::Split(_) | Ask::Merge(_) | Ask::Audit | Ask::Assign(..));
+        let is_operator = matches!(ask, Ask::Split(_) | Ask::Merge(_) | Ask::Audit | Ask::Assign(..) | Ask::Backup(..));
         let is_early = ask.payment().is_some_and(|(transfer, ..)| transfer.id.date() > self.date());
         let deadline = self.now + if is_operator || is_early { OPERATOR_TIMEOUT } else { Duration::from_hours(1) };
         self.calls.push(Call { client, ask: ask.clone(), start: self.now, is_early, reply: None, settled: None });
@@ -159,6 +159,7 @@ impl World {
             Reply::Settled(Ok(())) => Path::Settled,
             Reply::Begun(Err(Error::Conflict(_))) => Path::HandoffRefused,
             Reply::Trusted(Ok(1..)) => Path::OperatorTrusted,
+            Reply::Backup(Ok(_) | Err(Error::Unknown(_))) => return Ok(()),
             Reply::NodeRecords(Ok(_)) | Reply::Status(Ok(_)) => return Ok(()),
             Reply::Read(Ok(_)) | Reply::Opened(Ok(_) | Err(Error::Conflict(_))) | Reply::Trusted(Ok(_)) => {
                 return Ok(());

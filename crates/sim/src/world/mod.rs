@@ -12,6 +12,7 @@ mod network;
 mod overhearing;
 mod party;
 mod process;
+mod restore;
 mod sockets;
 mod traffic;
 
@@ -87,6 +88,9 @@ pub struct World {
     network: Network,
     archive: archive::Files,
     marks: BTreeSet<ArchiveMark>,
+    backups: archive::Backups,
+    /// None unless it was restored from another world's backup.
+    inheritance: Option<restore::Inheritance>,
     archive_pipe: Pipe,
     /// Of each node, once it is being counted.
     traffic: Option<Vec<Traffic>>,
@@ -108,9 +112,17 @@ pub struct World {
 impl World {
     /// Founds a cluster on node 0, and starts every node. `verbosity` 1 prints what happens, and 2 every message too.
     pub fn new(shape: Shape, seed: u64, verbosity: u8) -> Result<World, Failure> {
+        let mut world = World::unfounded(shape, seed, verbosity);
+        let Shape { replicas, max_depth, policy, .. } = world.shape;
+        let (config, cluster_config) = (world.config(0), ClusterConfig::new(ClusterId(seed), replicas, max_depth));
+        world.disk(0).found(&config, cluster_config, policy).map_err(|error| Failure::Stopped(error.to_string()))?;
+        world.start_founded()
+    }
+
+    fn unfounded(shape: Shape, seed: u64, verbosity: u8) -> World {
         let mut rng = SmallRng::seed_from_u64(seed);
         let addrs: Vec<Addr> = (0..shape.nodes).map(|node| Party::Node(node).addr()).collect();
-        let mut world = World {
+        World {
             now: Duration::ZERO,
             skipped: Duration::ZERO,
             hosts: (0..shape.nodes).map(|_| Host::new()).collect(),
@@ -124,6 +136,8 @@ impl World {
             addrs,
             archive: archive::Files::new(),
             marks: BTreeSet::new(),
+            backups: archive::Backups::default(),
+            inheritance: None,
             archive_pipe: Pipe::default(),
             traffic: None,
             look_ups: archive::LookUps::default(),
@@ -141,15 +155,14 @@ impl World {
             coverage: Coverage::default(),
             fingerprint: FxHasher::default(),
             verbosity,
-        };
-        let Shape { replicas, max_depth, policy, .. } = world.shape;
-        let (config, cluster_config) =
-            (world.config(0), ClusterConfig { cluster: ClusterId(seed), replicas, max_depth });
-        world.disk(0).found(&config, cluster_config, policy).map_err(|error| Failure::Stopped(error.to_string()))?;
-        world.obey_faults()?;
-        // The founder's first replica is made with its disk, so no node notes it.
-        world.replicas(0).iter().for_each(|root| world.harm.note_created(0, root.replica));
-        Ok(world)
+        }
+    }
+
+    fn start_founded(mut self) -> Result<World, Failure> {
+        self.obey_faults()?;
+        // The founder's first replicas are made with its disk, so no node notes them.
+        self.replicas(0).iter().for_each(|root| self.harm.note_created(0, root.replica));
+        Ok(self)
     }
 
     /// Does the next thing that is due by `until`, and says whether there was one. If not, it is then `until`.

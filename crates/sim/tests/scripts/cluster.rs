@@ -38,7 +38,14 @@ pub fn shape(command: &Command) -> Result<Shape> {
         clients: 2,
         replicas: 3,
         max_depth: 4,
-        policy: Policy { autoscale, split_above, merge_below, merge_after: Duration::from_secs(2), min_nodes: 0 },
+        policy: Policy {
+            autoscale,
+            split_above,
+            merge_below,
+            merge_after: Duration::from_secs(2),
+            min_nodes: 0,
+            backup_every: None,
+        },
         memory_bytes: accounts.map_or(1 << 30, |accounts| accounts * 128),
         limits: Limits {
             tail_bytes: tail_bytes.unwrap_or(usual.tail_bytes),

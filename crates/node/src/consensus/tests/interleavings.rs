@@ -84,7 +84,7 @@ fn place(replica: ReplicaId) -> usize {
 
 fn start(voter: usize, replicas: usize, disk: Disk, entropy: u64) -> (Consensus, Env) {
     let config = Config { entropy, ..testing::config(&voter.to_string()) };
-    let cluster_config = Some(ClusterConfig { cluster: ClusterId(0), replicas: VOTERS as u8, max_depth: 0 });
+    let cluster_config = Some(ClusterConfig::new(ClusterId(0), VOTERS as u8, 0));
     let mut env = Env::new(config, testing::IDENTITY, cluster_config, Wal::new(0), Duration::ZERO);
     let roster =
         Roster { learners: (VOTERS..replicas).map(member).collect(), ..Roster::of((0..VOTERS).map(member).collect()) };

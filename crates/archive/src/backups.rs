@@ -1,0 +1,144 @@
+//! Backups, each in a folder `backups/NAME/`: the parts of the shards' copies, and a manifest.
+//!
+//! **Invariant:** the manifest is written last and deleted first, so a backup that has one has all of its parts. Each
+//! object's checksum covers its name too, so one that is damaged or misplaced is refused, and never read as another.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use futures_util::TryStreamExt;
+use ledger::Timestamp;
+use object_store::{ObjectMeta, ObjectStoreExt, path::Path};
+use serde::{Serialize, de::DeserializeOwned};
+use wire::{BackupName, Manifest, PartId};
+
+use crate::{Archive, Error, compute};
+
+const FOLDER: &str = "backups";
+
+impl Archive {
+    /// It is safe to repeat with the same slices.
+    pub async fn write_part(&self, part: PartId, slices: Vec<Bytes>) -> Result<(), Error> {
+        let contents = compute(move || seal(&part_path(part), &slices)).await;
+        self.verify().await?;
+        self.create_once(part.backup, &part_path(part), contents).await
+    }
+
+    /// Completes a backup.
+    pub async fn write_manifest(&self, manifest: &Manifest) -> Result<(), Error> {
+        self.verify().await?;
+        self.size_of_parts(manifest).await?;
+        let path = manifest_path(manifest.name);
+        self.create_once(manifest.name, &path, seal(&path, manifest)).await
+    }
+
+    /// Every backup, complete or not, oldest first.
+    pub async fn backups(&self) -> Result<Vec<BackupName>, Error> {
+        let folders = self.store.list_with_delimiter(Some(&FOLDER.into())).await?.common_prefixes;
+        let names = BTreeSet::from_iter(folders.iter().filter_map(|folder| folder.filename()?.parse().ok()));
+        Ok(names.into_iter().collect())
+    }
+
+    /// The newest backup that has a sound manifest, and began no later than `until`.
+    pub async fn newest_backup(&self, until: Timestamp) -> Result<Option<BackupName>, Error> {
+        self.verify().await?;
+        for name in self.backups().await?.into_iter().rev().filter(|name| name.0 <= until) {
+            match self.manifest(name).await {
+                Err(Error::BadBackup(..)) => {}
+                result => return result.map(|_| Some(name)),
+            }
+        }
+        Ok(None)
+    }
+
+    pub async fn manifest(&self, name: BackupName) -> Result<Manifest, Error> {
+        let path = manifest_path(name);
+        match self.get(&path).await {
+            Err(object_store::Error::NotFound { .. }) if self.objects(name).await?.is_empty() => {
+                Err(Error::NoBackup(name, self.location.clone()))
+            }
+            Err(object_store::Error::NotFound { .. }) => {
+                Err(Error::BadBackup(name, "is incomplete: it has no manifest".into()))
+            }
+            contents => unseal(name, &path, &contents?),
+        }
+    }
+
+    /// In bytes. It fails if any part is missing.
+    pub async fn size_of_parts(&self, manifest: &Manifest) -> Result<u64, Error> {
+        let mut objects = self.objects(manifest.name).await?;
+        objects.sort_by(|a, b| a.location.cmp(&b.location));
+        let size = |part| {
+            let found = objects.binary_search_by_key(&&part_path(part), |object| &object.location);
+            found.map(|at| objects[at].size).map_err(|_| missing(part))
+        };
+        manifest.shards.iter().flat_map(|shard| manifest.parts(shard)).map(size).sum()
+    }
+
+    /// A part's slices, and its size.
+    pub async fn read_part(&self, part: PartId) -> Result<(Vec<Bytes>, u64), Error> {
+        match self.get(&part_path(part)).await {
+            Err(object_store::Error::NotFound { .. }) => Err(missing(part)),
+            Err(error) => Err(error.into()),
+            Ok(contents) => Ok((unseal(part.backup, &part_path(part), &contents)?, contents.len() as u64)),
+        }
+    }
+
+    /// Deletes nothing outside the backup's own folder.
+    pub async fn delete_backup(&self, name: BackupName) -> Result<(), Error> {
+        let mut objects = self.objects(name).await?;
+        objects.sort_by_key(|object| object.location != manifest_path(name));
+        for object in objects {
+            self.store.delete(&object.location).await?;
+        }
+        Ok(())
+    }
+
+    async fn objects(&self, name: BackupName) -> Result<Vec<ObjectMeta>, Error> {
+        Ok(self.store.list(Some(&format!("{FOLDER}/{name}").into())).try_collect().await?)
+    }
+
+    async fn create_once(&self, name: BackupName, path: &Path, contents: Bytes) -> Result<(), Error> {
+        let is_ours = self.create(path, contents).await?;
+        is_ours.then_some(()).ok_or_else(|| Error::BadBackup(name, "has the name of another".into()))
+    }
+}
+
+fn manifest_path(name: BackupName) -> Path {
+    format!("{FOLDER}/{name}/manifest").into()
+}
+
+fn part_path(PartId { backup, copy, number }: PartId) -> Path {
+    format!("{FOLDER}/{backup}/{copy:016x}-{number}").into()
+}
+
+fn missing(part: PartId) -> Error {
+    Error::BadBackup(part.backup, format!("is incomplete: {} is missing", part_path(part)))
+}
+
+/// A version, a postcard body, and a checksum. The version is the wire's, since a part holds the very slices that nodes
+/// send each other.
+fn seal(path: &Path, value: &impl Serialize) -> Bytes {
+    let mut bytes = postcard::to_extend(value, vec![wire::VERSION]).expect("a backup could not be encoded");
+    bytes.extend(checksum(path, &bytes));
+    bytes.into()
+}
+
+fn unseal<T: DeserializeOwned>(name: BackupName, path: &Path, contents: &[u8]) -> Result<T, Error> {
+    let damaged = |how| Error::BadBackup(name, format!("is damaged: {path} {how}"));
+    let sound = contents.split_last_chunk().filter(|(bytes, sum)| **sum == checksum(path, bytes));
+    match sound.and_then(|(bytes, _)| bytes.split_first()).ok_or_else(|| damaged("fails its checksum"))? {
+        (&wire::VERSION, body) => postcard::from_bytes(body).map_err(|_| damaged("cannot be decoded")),
+        (&version, _) => Err(Error::BadBackup(
+            name,
+            format!("has format {version}, and this program reads {}; use the release that wrote it", wire::VERSION),
+        )),
+    }
+}
+
+fn checksum(path: &Path, bytes: &[u8]) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(path.as_ref().as_bytes());
+    hasher.update(bytes);
+    hasher.finalize().to_le_bytes()
+}

@@ -1,0 +1,41 @@
+//! Reads whole files of history, for tools. Nodes only ever read small parts of them.
+
+use std::num::NonZeroU64;
+
+use futures_util::TryStreamExt;
+use ledger::{FileId, Record, Timestamp};
+
+use crate::{
+    Archive, Error,
+    columns::{self, RowGroup},
+    compute,
+    index::{Group, Index},
+    path,
+};
+
+impl Archive {
+    /// The files that the store says were written at or after this time, whether or not any shard has named them.
+    pub async fn files_since(&self, since: Timestamp) -> Result<Vec<FileId>, Error> {
+        let objects = self.store.list(Some(&"history".into())).try_filter_map(|object| async move {
+            let name = object.location.filename().and_then(|name| name.strip_suffix(".parquet"));
+            let file = name.and_then(|name| NonZeroU64::new(u64::from_str_radix(name, 16).ok()?)).map(FileId);
+            Ok(file.filter(|_| object.last_modified.timestamp_millis() >= since.0 as i64))
+        });
+        Ok(objects.try_collect().await?)
+    }
+
+    /// Every record of a file.
+    pub async fn records(&self, file: FileId) -> Result<Vec<Record>, Error> {
+        let bytes = self.get(&path(file)).await?;
+        let decode = move || {
+            let mut records = Vec::new();
+            for Group { rows, layout, .. } in Index::parse(file, &bytes)?.groups {
+                let part = bytes.get(rows.span.start as usize..rows.span.end as usize).unwrap_or_default();
+                rows.check(part)?;
+                records.extend(columns::read_all(&RowGroup::open(part, &layout)?)?.into_iter().map(|row| row.record));
+            }
+            Ok(records)
+        };
+        compute(decode).await.map_err(|error: parquet::errors::ParquetError| Error::Damaged(file, error.to_string()))
+    }
+}

@@ -1,0 +1,134 @@
+//! Backups: every shard as it was at one [cut](crate::Cut), copied while it goes on applying commands.
+//!
+//! A snapshot stands for the moment of its last slice, and a shard cannot choose when it takes a cut. So a backup's
+//! copy does not end when it has walked the store. It follows the changes, and writes an ending at every cut that the
+//! shard takes from then on. Which of those cuts every shard has is decided afterwards.
+//!
+//! **Invariant:** a copy's slices, up to the ending of a cut, give the shard exactly as it was when it took that cut.
+
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+
+use crate::{
+    AccountId, CopyId, GroupId, Invalid, Marker, Prefix, Shard, Tally, Total, handoff::HandoffRole, shard::ShardState,
+};
+
+/// A slice of a snapshot, which [`Restore::at_cut`](crate::Restore::at_cut) reads.
+#[derive(Clone, Debug)]
+pub struct BackupSlice {
+    pub contents: Bytes,
+    /// The cut whose ending it holds, if any.
+    pub ends: Option<BackupCut>,
+}
+
+#[derive(Clone, Debug)]
+pub struct BackupCut {
+    /// A shard that skips numbers takes one cut for them all.
+    pub numbers: RangeInclusive<u64>,
+    pub marker: Marker,
+}
+
+impl Shard {
+    /// Its slices pile up until they are taken, and it never ends by itself: see [`cancel_copy`](Shard::cancel_copy).
+    pub fn start_backup(&mut self) -> CopyId {
+        let copy = self.start_copy();
+        self.copies.backups.insert(copy, Vec::new());
+        copy
+    }
+
+    /// Makes a slice of what has changed, and of up to `records` more.
+    pub fn step_backup(&mut self, copy: CopyId, records: u32) {
+        let batch = self.copies.running.get_mut(&copy).expect("a backup has been cancelled").step(&self.store, records);
+        let contents = self.encode_slice(batch, false);
+        self.copies.backups.entry(copy).or_default().push(BackupSlice { contents, ends: None });
+    }
+
+    /// The slices that steps and cuts have made since the last call, in order.
+    pub fn take_backup_slices(&mut self, copy: CopyId) -> Vec<BackupSlice> {
+        self.copies.backups.get_mut(&copy).map(std::mem::take).unwrap_or_default()
+    }
+
+    /// Whether the copy has walked the whole store, and so will have the next cut.
+    pub fn is_ready_for_cut(&self, copy: CopyId) -> bool {
+        self.copies.running.get(&copy).is_some_and(|copier| copier.has_walked_all())
+    }
+
+    /// Gives each backup that is ready an ending for the cut that has just been taken.
+    pub(crate) fn end_backups(&mut self, numbers: &RangeInclusive<u64>) {
+        let Some(marker) = self.served().and(self.marker()) else { return };
+        for copy in Vec::from_iter(self.copies.backups.keys().copied().filter(|&copy| self.is_ready_for_cut(copy))) {
+            while self.copies.running[&copy].is_behind() {
+                self.step_backup(copy, 0);
+            }
+            let batch = self.copies.running.get_mut(&copy).expect("a backup has no copier").step(&self.store, 0);
+            let (contents, cut) = (self.encode_slice(batch, true), BackupCut { numbers: numbers.clone(), marker });
+            self.copies.backups.entry(copy).or_default().push(BackupSlice { contents, ends: Some(cut) });
+        }
+    }
+}
+
+/// The shards of one cut, which serve every key once and whose money adds up.
+pub struct Restored {
+    /// In key order.
+    shards: Vec<Shard>,
+    totals: Vec<Total>,
+}
+
+impl Restored {
+    /// Audits the shards, and gives each to a new group, with no handoff. One that was under way at the cut had either not
+    /// been sealed or been activated, so the records that a shard held and did not serve are dropped.
+    pub fn new(mut shards: Vec<Shard>, mut new_group: impl FnMut() -> GroupId) -> Result<Restored, Invalid> {
+        shards.sort_by_key(|shard| shard.served().map(Prefix::first));
+        let mut next_key = Some(0);
+        for shard in &mut shards {
+            let marker = shard.served().and(shard.marker()).filter(|marker| Some(marker.prefix.first().0) == next_key);
+            let marker = marker.ok_or(Invalid("the shards do not serve every key exactly once"))?;
+            next_key = marker.prefix.last().0.checked_add(1);
+            shard.keep_only(Marker { group: new_group(), ..marker });
+        }
+        if next_key.is_some() {
+            return Err(Invalid("the shards do not serve every key exactly once"));
+        }
+        let totals = audit(&shards);
+        if totals.iter().any(|total| total.excess() != 0) {
+            return Err(Invalid("the balances and the credits in flight do not add up to the supply"));
+        }
+        Ok(Restored { shards, totals })
+    }
+
+    pub fn shards(&self) -> &[Shard] {
+        &self.shards
+    }
+
+    pub fn into_shards(self) -> Vec<Shard> {
+        self.shards
+    }
+
+    pub fn totals(&self) -> &[Total] {
+        &self.totals
+    }
+
+    /// Whether the account's entry with this sequence number was made before the cut.
+    pub fn has_entry(&self, id: AccountId, sequence: u64) -> bool {
+        let owner = &self.shards[self.shards.partition_point(|shard| shard.anchor().0 <= id.key()) - 1];
+        matches!(owner.account(id), Ok(Some(account)) if account.sequence >= sequence)
+    }
+}
+
+impl Shard {
+    fn keep_only(&mut self, marker: Marker) {
+        let ancestors = std::iter::successors(Some(marker.prefix), |prefix| prefix.parent());
+        ancestors.filter_map(Prefix::sibling).for_each(|other| self.store.clear(other));
+        while self.store.sweep() {}
+        self.cursors = self.cursors.clipped(marker.prefix);
+        self.state = ShardState::Serving(marker, HandoffRole::Free);
+    }
+}
+
+fn audit(shards: &[Shard]) -> Vec<Total> {
+    let sums = Vec::from_iter(shards.iter().filter_map(Shard::sums));
+    let mut tally = Tally::new(&sums);
+    shards.iter().zip(&sums).for_each(|(shard, sums)| tally.judge(sums.marker, &shard.cursors));
+    tally.totals().expect("a shard's cursors were left out of an audit")
+}

@@ -1,0 +1,171 @@
+//! A leader's copies of its shard for backups, which it streams to the archive in parts. `node::backup` asks for them.
+//!
+//! **Invariant:** a copy is reported as stored for a cut only once every part up to that cut's ending is durable.
+//!
+//! A copy is a low-priority job of the node's budget, like a checkpoint's. It is lost with the leadership, and the next
+//! leader starts another.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use ledger::{BackupCut, BackupSlice, CopyId, Shard};
+use rand::Rng;
+use wire::{BackupName, CopyProgress, PartId, ShardCopy};
+
+use crate::{
+    ArchiveTask,
+    context::Context,
+    env::Env,
+    flow::budget::{CopyJob, Priority},
+    group::Group,
+};
+
+/// A copy that nobody has asked after for this long is dropped. Its backup asks at least once a second.
+const ABANDONED_TIMEOUT: Duration = Duration::from_secs(5);
+/// A part is closed at this many bytes for each record that a slice may hold, which makes it 4 MB.
+const PART_BYTES_PER_RECORD: usize = 1600;
+/// The walk waits while this many parts are not durable yet. Changes cannot wait, and go on filling parts.
+const WINDOW: usize = 2;
+/// A copy with this many parts in memory is dropped: the archive is slower than the shard changes.
+const MAX_WAITING_PARTS: usize = 64;
+/// Between the steps of a copy that only follows changes. Each costs a slot of the budget, however little has changed.
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(20);
+/// How many of the latest cuts a copy can be asked for. Audits take cuts too.
+const KEPT_CUTS: usize = 64;
+
+#[derive(Default)]
+pub(super) struct Uploads(BTreeMap<BackupName, Upload>);
+
+struct Upload {
+    copy: CopyId,
+    job: CopyJob,
+    /// The first part that is not durable yet.
+    next: PartId,
+    /// The closed parts from that one on. The first is with the driver.
+    waiting: VecDeque<Vec<Bytes>>,
+    open: Vec<Bytes>,
+    open_bytes: usize,
+    /// Each with the number of the part that holds its ending.
+    cuts: VecDeque<(BackupCut, u32)>,
+    asked: Duration,
+    failure: Option<String>,
+}
+
+impl Uploads {
+    /// Starts this backup's copy if need be, and says how it stands.
+    pub fn ask(&mut self, backup: BackupName, cut: u64, group: &mut Group, env: &mut Env) -> CopyProgress {
+        let upload = self.0.entry(backup).or_insert_with(|| Upload::new(backup, group, env));
+        upload.asked = env.now;
+        upload.gather(&mut group.shard, env);
+        let Some(reason) = upload.failure.take() else { return upload.progress(cut, &group.shard, env) };
+        self.end(backup, &mut group.shard);
+        CopyProgress::Failed(reason)
+    }
+
+    pub fn end(&mut self, backup: BackupName, shard: &mut Shard) {
+        if let Some(upload) = self.0.remove(&backup) {
+            shard.cancel_copy(upload.copy);
+        }
+    }
+
+    pub fn end_all(self, shard: &mut Shard) {
+        self.0.into_values().for_each(|upload| shard.cancel_copy(upload.copy));
+    }
+
+    pub fn advance(&mut self, group: &mut Group, cx: &mut Context) {
+        for (_, abandoned) in self.0.extract_if(.., |_, upload| cx.env.now - upload.asked > ABANDONED_TIMEOUT) {
+            group.shard.cancel_copy(abandoned.copy);
+        }
+        self.0.values_mut().filter(|upload| upload.failure.is_none()).for_each(|upload| upload.advance(group, cx));
+    }
+
+    pub fn written(&mut self, part: PartId, result: &Result<(), String>, env: &mut Env) {
+        let Some(upload) = self.0.get_mut(&part.backup).filter(|upload| upload.next == part) else { return };
+        if let Err(reason) = result {
+            upload.failure = Some(reason.clone());
+        } else {
+            upload.waiting.pop_front();
+            upload.next.number += 1;
+            upload.write_next(env);
+        }
+    }
+}
+
+impl Upload {
+    fn new(backup: BackupName, group: &mut Group, env: &mut Env) -> Upload {
+        Upload {
+            copy: group.shard.start_backup(),
+            job: CopyJob::new(group.inflow()),
+            next: PartId { backup, copy: env.rng.random(), number: 0 },
+            waiting: VecDeque::new(),
+            open: Vec::new(),
+            open_bytes: 0,
+            cuts: VecDeque::new(),
+            asked: env.now,
+            failure: None,
+        }
+    }
+
+    fn advance(&mut self, group: &mut Group, cx: &mut Context) {
+        if let Some(records) = cx.next_step(&mut self.job, Priority::Low, group.inflow()) {
+            let is_walking = self.waiting.len() < WINDOW && !group.shard.is_ready_for_cut(self.copy);
+            group.shard.step_backup(self.copy, if is_walking { records } else { 0 });
+            if !is_walking {
+                self.job.job.rest(cx.env.now + FOLLOW_INTERVAL);
+            }
+        }
+        self.gather(&mut group.shard, &mut cx.env);
+    }
+
+    /// Puts the shard's new slices into parts.
+    fn gather(&mut self, shard: &mut Shard, env: &mut Env) {
+        for BackupSlice { contents, ends } in shard.take_backup_slices(self.copy) {
+            self.cuts.extend(ends.map(|cut| (cut, self.open_part())));
+            if self.cuts.len() > KEPT_CUTS {
+                self.cuts.pop_front();
+            }
+            self.open_bytes += contents.len();
+            self.open.push(contents);
+            if self.open_bytes >= env.config.limits.slice_records as usize * PART_BYTES_PER_RECORD {
+                self.close_part(env);
+            }
+        }
+        if self.waiting.len() > MAX_WAITING_PARTS {
+            self.failure = Some("the archive is slower than a shard changes".into());
+        }
+    }
+
+    fn progress(&mut self, cut: u64, shard: &Shard, env: &mut Env) -> CopyProgress {
+        let Some(&(BackupCut { marker, .. }, last)) = self.cuts.iter().find(|(it, _)| it.numbers.contains(&cut)) else {
+            return if shard.is_ready_for_cut(self.copy) { CopyProgress::Ready } else { CopyProgress::Copying };
+        };
+        if last < self.next.number {
+            return CopyProgress::Stored(ShardCopy { marker, id: self.next.copy, parts: last + 1 });
+        }
+        if last == self.open_part() {
+            self.close_part(env);
+        }
+        CopyProgress::Storing(marker)
+    }
+
+    fn open_part(&self) -> u32 {
+        self.next.number + self.waiting.len() as u32
+    }
+
+    fn close_part(&mut self, env: &mut Env) {
+        self.waiting.push_back(std::mem::take(&mut self.open));
+        self.open_bytes = 0;
+        if self.waiting.len() == 1 {
+            self.write_next(env);
+        }
+    }
+
+    fn write_next(&self, env: &mut Env) {
+        if let Some(slices) = self.waiting.front() {
+            env.use_archive(ArchiveTask::WritePart(self.next, slices.clone()));
+        }
+    }
+}

@@ -1,0 +1,249 @@
+//! Takes backups: has every shard copy itself to the archive, finds one cut that all of the copies have, and writes the
+//! manifest. The cut is an [audit's](super::audit), so nothing pauses, and handoffs need no rules of their own.
+//!
+//! **Invariant:** a manifest names copies of one cut, which are durable and cover every key. Each began after the
+//! backup did, so the backup holds everything that was confirmed before that.
+//!
+//! A backup goes in rounds, and each asks the owner of every key how its copy stands. Once all are ready, the node draws
+//! a new cut, and asks for that until all have stored it. A cut can miss some keys: they were sealed, or a split or an
+//! election has given them a leader whose copy is not ready. The other copies then go on following their shards' changes
+//! until the next cut.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use ledger::{GroupId, Prefix};
+use routing::Target;
+use wire::{Answer, BackupName, BackupProgress, BackupStatus, CopyProgress, Manifest, Note, PeerOp, ShardCopy};
+
+use super::audit::{gaps, shards_in};
+use crate::{
+    ArchiveTask, Tokens,
+    context::{Context, RpcTag},
+};
+
+/// The pause between two rounds. Each costs every shard one command.
+const ROUND_INTERVAL: Duration = Duration::from_millis(40);
+/// A backup gives up once this many rounds have met a failed copy or a silent shard, or have lost their cut. With a
+/// shard that is down, that takes about a minute.
+const MAX_SETBACKS: u32 = 64;
+/// How many requests' results are kept for their callers to fetch.
+const KEPT_RESULTS: usize = 16;
+/// A scheduled backup that has failed is tried again this many times in each of the policy's intervals.
+const ATTEMPTS_AN_INTERVAL: u32 = 4;
+/// The longest pause before the archive is asked again for its newest backup, when it has not answered.
+const LOOK_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Takes one backup at a time.
+#[derive(Default)]
+pub(crate) struct Backups {
+    running: Option<Backup>,
+    results: VecDeque<(u64, BackupProgress)>,
+    newest: Option<BackupName>,
+    trouble: Option<String>,
+    /// The schedule does nothing before this time.
+    next_look: Duration,
+}
+
+struct Backup {
+    /// None if the schedule began it.
+    request: Option<u64>,
+    name: BackupName,
+    /// The cut that is being asked for, or 0 while the copies get ready. The shards in `stored` have stored it.
+    cut: u64,
+    stored: BTreeMap<GroupId, ShardCopy>,
+    setbacks: u32,
+    progress: BackupProgress,
+    stage: Stage,
+}
+
+enum Stage {
+    /// The next round starts at this time.
+    Resting(Duration),
+    Asking(Round),
+    WritingManifest,
+}
+
+#[derive(Default)]
+struct Round {
+    open_calls: usize,
+    trouble: Option<String>,
+    /// The prefixes that the shards that answered are serving now.
+    heard: Vec<Prefix>,
+    copying: u32,
+    /// The prefixes, in the cut, of the shards that have it and have not stored it yet.
+    storing: Vec<Prefix>,
+}
+
+impl Backups {
+    pub fn request(&mut self, request: u64, cx: &mut Context) -> BackupProgress {
+        if let Some((_, result)) = self.results.iter().find(|(number, _)| *number == request) {
+            return result.clone();
+        }
+        let backup = self.running.get_or_insert_with(|| Backup::new(Some(request), cx));
+        if backup.request == Some(request) { backup.progress.clone() } else { BackupProgress::Queued }
+    }
+
+    /// `keeps_schedule`: this node leads the first key's shard. Two that both think so only take a backup too many.
+    pub fn tick(&mut self, keeps_schedule: bool, cx: &mut Context) {
+        if let Some(backup) = &mut self.running {
+            if matches!(backup.stage, Stage::Resting(until) if cx.env.now >= until) {
+                backup.start_round(cx);
+            }
+        } else if keeps_schedule
+            && cx.env.now >= self.next_look
+            && let Some(every) = self.overdue_interval(cx)
+        {
+            // Another node may have taken one, so the archive is asked first.
+            self.next_look = cx.env.now + LOOK_INTERVAL.min(every / ATTEMPTS_AN_INTERVAL);
+            cx.env.use_archive(ArchiveTask::FindBackup(cx.peers.time(cx.env.now)));
+        }
+    }
+
+    /// The archive has said which is its newest complete backup.
+    pub fn found(&mut self, newest: Option<BackupName>, cx: &mut Context) {
+        self.newest = newest;
+        if let Some(every) = self.overdue_interval(cx).filter(|_| self.running.is_none()) {
+            self.next_look = cx.env.now + every / ATTEMPTS_AN_INTERVAL;
+            self.running = Some(Backup::new(None, cx));
+        }
+    }
+
+    pub fn answered(&mut self, answer: Answer, tokens: &Tokens, cx: &mut Context) {
+        let backup = self.running.as_mut().expect("a backup's call was answered while no backup was running");
+        if let Err(reason) = backup.answered(answer, tokens, cx) {
+            self.conclude(Err(reason), cx);
+        }
+    }
+
+    /// Ends the running backup. Without an error, its manifest is durable.
+    pub fn conclude(&mut self, result: Result<(), String>, cx: &mut Context) {
+        let Backup { request, name, .. } = self.running.take().expect("a backup ended while none was running");
+        for shard in shards_in(Prefix::ROOT, cx.hints.routes()) {
+            cx.call(PeerOp::EndCopy { key: shard.first(), backup: name }, Target::Owner, RpcTag::Nobody);
+        }
+        self.trouble = result.err();
+        self.newest = if self.trouble.is_none() { Some(name) } else { self.newest };
+        cx.env.output.note(Note::BackedUp { name, trouble: self.trouble.clone() });
+        let result = self.trouble.clone().map_or(BackupProgress::Done(name), BackupProgress::Failed);
+        self.results.extend(request.map(|request| (request, result)));
+        if self.results.len() > KEPT_RESULTS {
+            self.results.pop_front();
+        }
+    }
+
+    pub fn status(&self, cx: &Context) -> BackupStatus {
+        BackupStatus { newest: self.newest.zip(self.age(cx)), trouble: self.trouble.clone() }
+    }
+
+    /// None too if the newest is dated in the future, so that a clock that was once wrong does not stop the schedule.
+    fn age(&self, cx: &Context) -> Option<Duration> {
+        let BackupName(began) = self.newest?;
+        cx.peers.time(cx.env.now).0.checked_sub(began.0).map(Duration::from_millis)
+    }
+
+    /// The policy's interval, if the newest backup that this node knows of is older.
+    fn overdue_interval(&self, cx: &Context) -> Option<Duration> {
+        cx.hints.policy().backup_every.filter(|&every| self.age(cx).is_none_or(|age| age >= every))
+    }
+}
+
+impl Backup {
+    fn new(request: Option<u64>, cx: &Context) -> Backup {
+        Backup {
+            request,
+            name: BackupName(cx.peers.time(cx.env.now)),
+            cut: 0,
+            stored: BTreeMap::new(),
+            setbacks: 0,
+            progress: BackupProgress::Copying { ready: 0, shards: cx.hints.routes().spans().count() as u32 },
+            stage: Stage::Resting(cx.env.now),
+        }
+    }
+
+    fn start_round(&mut self, cx: &mut Context) {
+        self.stage =
+            Stage::Asking(Round { open_calls: ask(Prefix::ROOT, self.name, self.cut, cx), ..Round::default() });
+    }
+
+    /// An error is the reason for which the backup is given up.
+    fn answered(&mut self, answer: Answer, tokens: &Tokens, cx: &mut Context) -> Result<(), String> {
+        let Stage::Asking(round) = &mut self.stage else { unreachable!("a backup's call was answered between rounds") };
+        round.open_calls -= 1;
+        if let Answer::Copy { serves, progress } = answer {
+            round.heard.push(serves);
+            match *progress {
+                CopyProgress::Copying => round.copying += 1,
+                CopyProgress::Ready => {}
+                CopyProgress::Storing(marker) => round.storing.push(marker.prefix),
+                CopyProgress::Stored(copy) => _ = self.stored.insert(copy.marker.group, copy),
+                CopyProgress::Failed(reason) => round.trouble = Some(reason),
+            }
+        } else {
+            round.trouble.get_or_insert_with(|| "a shard does not serve; see `pennyrail status`".into());
+        }
+        // The routes were stale if some keys have had no answer, though no call has failed.
+        if round.open_calls == 0 && round.trouble.is_none() {
+            let unheard = gaps(Prefix::ROOT, &round.heard);
+            round.open_calls = unheard.into_iter().map(|gap| ask(gap, self.name, self.cut, cx)).sum();
+        }
+        if round.open_calls > 0 {
+            return Ok(());
+        }
+        let round = std::mem::take(round);
+        self.end_round(round, tokens, cx)
+    }
+
+    fn end_round(&mut self, round: Round, tokens: &Tokens, cx: &mut Context) -> Result<(), String> {
+        let Round { mut trouble, heard, copying, storing, .. } = round;
+        self.progress = BackupProgress::Copying { ready: heard.len() as u32 - copying, shards: heard.len() as u32 };
+        self.stage = Stage::Resting(cx.env.now + ROUND_INTERVAL);
+        let stored = Vec::from_iter(self.stored.values().map(|copy| copy.marker.prefix));
+        if gaps(Prefix::ROOT, &stored).is_empty() {
+            self.write_manifest(tokens, cx);
+            return Ok(());
+        }
+        if !gaps(Prefix::ROOT, &[stored, storing].concat()).is_empty() {
+            let has_lost_cut = std::mem::take(&mut self.cut) > 0;
+            self.stored.clear();
+            if copying == 0 && trouble.is_none() {
+                // Every answer has brought this node's number up to its shard's, so the next is new to all.
+                cx.cut += 1;
+                self.cut = cx.cut;
+                self.start_round(cx);
+            }
+            if has_lost_cut {
+                trouble
+                    .get_or_insert_with(|| "shards split or changed their leaders faster than they were copied".into());
+            }
+        }
+        self.setbacks += u32::from(trouble.is_some());
+        // A round that has just been started has calls open, and must end first.
+        let gives_up = self.setbacks >= MAX_SETBACKS && matches!(self.stage, Stage::Resting(_));
+        trouble.filter(|_| gives_up).map_or(Ok(()), Err)
+    }
+
+    fn write_manifest(&mut self, tokens: &Tokens, cx: &mut Context) {
+        let manifest = Manifest {
+            name: self.name,
+            cluster_config: cx.env.cluster_config(),
+            cut: self.cut,
+            shards: self.stored.values().copied().collect(),
+            policy: cx.hints.policy(),
+            tokens: tokens.all().cloned().collect(),
+        };
+        cx.env.use_archive(ArchiveTask::WriteManifest(Box::new(manifest)));
+        self.stage = Stage::WritingManifest;
+    }
+}
+
+/// Asks each shard under `prefix` about its copy, and returns the number of calls.
+fn ask(prefix: Prefix, backup: BackupName, cut: u64, cx: &mut Context) -> usize {
+    let shards = shards_in(prefix, cx.hints.routes());
+    for shard in &shards {
+        cx.call(PeerOp::Copy { key: shard.first(), backup, cut }, Target::Owner, RpcTag::Backup);
+    }
+    shards.len()
+}

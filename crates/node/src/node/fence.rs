@@ -1,0 +1,23 @@
+//! Stops a node for good, once a restore has replaced its cluster.
+//!
+//! **Invariant:** a node that has seen the fence takes in nothing more, and stops only when that is in its log. So it
+//! does not serve after a restart either, though the archive may be out of its reach by then.
+
+use crate::{Effect, Node, env::wal::Record};
+
+const FAREWELL: &str = "stopping for good, because a restore has replaced this cluster: its archive is fenced. The \
+                        files are untouched. To use this machine in the new cluster, give it an empty folder";
+
+impl Node {
+    pub(super) fn fence(&mut self) {
+        self.is_fenced = true;
+        self.cx.env.wal.append(&Record::Fenced);
+        self.cx.env.wal.after_sync(Effect::Stop(FAREWELL.into()));
+    }
+
+    /// For a node that finds the fence in its log. Nothing that it does in its first turn is carried out.
+    pub(super) fn stay_fenced(&mut self) {
+        self.is_fenced = true;
+        self.cx.env.output.effects.insert(0, Effect::Stop(FAREWELL.into()));
+    }
+}

@@ -1,0 +1,127 @@
+//! `pennyrail backups`. It reads the archive itself, so it works when no node does.
+
+use std::{
+    collections::BTreeMap,
+    io::{Write, stdout},
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+use anyhow::Result;
+use archive::{Archive, Error, Location};
+use bytesize::ByteSize;
+use ledger::{Fact, Record, Timestamp};
+use wire::BackupName;
+
+use crate::restore;
+
+/// An incomplete backup that is younger may still be under way, and is not pruned.
+const ABANDONED_AFTER: Duration = Duration::from_secs(24 * 3600);
+/// The most by which the store's clock is taken to be behind the cluster's.
+const CLOCK_ERROR: Duration = Duration::from_secs(24 * 3600);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+    /// The archive that holds them
+    #[arg(long, value_name = "ARCHIVE", env = "PENNYRAIL_ARCHIVE", global = true)]
+    from: Option<Location>,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// List the backups, oldest first
+    List,
+    /// Read a whole backup, and check that its money adds up
+    Check { name: BackupName },
+    /// Delete all but the newest backups. It never deletes history
+    Prune {
+        /// How many complete backups to keep
+        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+        keep: u32,
+    },
+    /// List, as CSV, the archived payments that came after a backup, and that restoring it would lose
+    Lost { name: BackupName },
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        let from = self.from.ok_or_else(|| anyhow::anyhow!("name the archive with --from, or in PENNYRAIL_ARCHIVE"))?;
+        tokio::runtime::Runtime::new()?.block_on(async {
+            let archive = Archive::open(from).await?;
+            match self.command {
+                Command::List => list(&archive).await,
+                Command::Check { name } => {
+                    Ok(writeln!(stdout(), "{}", restore::summary(&restore::read(&archive, name).await?))?)
+                }
+                Command::Prune { keep } => prune(&archive, keep).await,
+                Command::Lost { name } => lost(&archive, name).await,
+            }
+        })
+    }
+}
+
+/// A backup's size and its number of shards, or else what is wrong with it. Only `check` reads its parts.
+async fn inspect(archive: &Archive, name: BackupName) -> Result<Result<(u64, usize), String>> {
+    let inspect = async {
+        let manifest = archive.manifest(name).await?;
+        Ok((archive.size_of_parts(&manifest).await?, manifest.shards.len()))
+    };
+    match inspect.await {
+        Err(Error::BadBackup(_, problem)) => Ok(Err(problem)),
+        Err(Error::NoBackup(..)) => Ok(Err("is empty".into())),
+        result => Ok(Ok(result?)),
+    }
+}
+
+async fn list(archive: &Archive) -> Result<()> {
+    let is_fenced = matches!(archive.verify().await, Err(Error::Fenced(_)));
+    let fenced = if is_fenced { ", which has been replaced" } else { "" };
+    writeln!(stdout(), "The backups of cluster {:016x}{fenced}:", archive.cluster())?;
+    for name in archive.backups().await? {
+        match inspect(archive, name).await? {
+            Ok((bytes, shards)) => writeln!(stdout(), "{name}  complete, {}, shards: {shards}", ByteSize(bytes))?,
+            Err(problem) => writeln!(stdout(), "{name}  {problem}")?,
+        }
+    }
+    Ok(())
+}
+
+async fn prune(archive: &Archive, keep: u32) -> Result<()> {
+    let now = Timestamp(SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64);
+    let mut kept = 0;
+    for name in archive.backups().await?.into_iter().rev() {
+        // Only what is older than the backups that are kept is ever deleted: a bad one may be all that there is.
+        let is_complete = inspect(archive, name).await?.is_ok();
+        if kept < keep {
+            kept += u32::from(is_complete);
+        } else if is_complete || name.0 < now.minus(ABANDONED_AFTER) {
+            archive.delete_backup(name).await?;
+            writeln!(stdout(), "deleted {name}")?;
+        }
+    }
+    Ok(writeln!(stdout(), "Complete backups kept: {kept}.")?)
+}
+
+/// A payment is lost if its debit's sequence number is beyond its payer's in the backup. No clock decides that.
+async fn lost(archive: &Archive, name: BackupName) -> Result<()> {
+    let ledger = restore::read(archive, name).await?.ledger;
+    // A record can be in several files.
+    let mut lost = BTreeMap::new();
+    for file in archive.files_since(name.0.minus(CLOCK_ERROR)).await? {
+        for Record { at, transfer, fact, .. } in archive.records(file).await? {
+            if let Fact::Debited(entry, _) = fact
+                && !ledger.has_entry(transfer.from, entry.sequence)
+            {
+                lost.insert((at, transfer.from, entry.sequence), (transfer, entry.currency));
+            }
+        }
+    }
+    let mut out = std::io::BufWriter::new(stdout());
+    writeln!(out, "time,key,from,to,amount,currency,sequence")?;
+    for ((at, from, sequence), (transfer, currency)) in lost {
+        let time = humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(at.0));
+        writeln!(out, "{time},{},{from},{},{},{currency},{sequence}", transfer.id, transfer.to, transfer.amount.get())?;
+    }
+    Ok(out.flush()?)
+}

@@ -1,0 +1,52 @@
+//! What `init --restore`, `up --restore` and `backups` share.
+
+use anyhow::Result;
+use archive::{Archive, Location};
+use indicatif::{HumanCount, ProgressBar, ProgressStyle};
+use ledger::Shard;
+use server::restore::Backup;
+use wire::BackupName;
+
+#[derive(clap::Args)]
+pub struct Source {
+    /// Found the cluster from this backup. Unless it replaces another, it is a rehearsal, and touches nothing of that one
+    #[arg(long, value_name = "NAME", requires = "from")]
+    restore: Option<BackupName>,
+    /// The archive that holds the backup. It must be kept: the history from before the backup stays there
+    #[arg(long, value_name = "ARCHIVE", requires = "restore")]
+    from: Option<Location>,
+}
+
+impl Source {
+    pub fn get(&self) -> Option<(BackupName, Location)> {
+        self.restore.zip(self.from.clone())
+    }
+}
+
+pub fn progress_bar() -> ProgressBar {
+    let style = ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} {msg}, {elapsed}");
+    ProgressBar::no_length().with_style(style.expect("the template is well formed"))
+}
+
+pub fn show(bar: &ProgressBar) -> impl Fn(&'static str, u64, u64) {
+    |what, done, total| {
+        bar.set_message(what);
+        bar.set_length(total);
+        bar.set_position(done);
+    }
+}
+
+pub async fn read(source: &Archive, name: BackupName) -> Result<Backup> {
+    let bar = progress_bar();
+    let backup = Backup::read(source, name, &show(&bar)).await;
+    bar.finish_and_clear();
+    Ok(backup?)
+}
+
+/// What a backup holds.
+pub fn summary(Backup { manifest, ledger }: &Backup) -> String {
+    let (accounts, shards) = (HumanCount(ledger.shards().iter().map(Shard::accounts).sum()), ledger.shards().len());
+    let mut lines = vec![format!("Backup {} is sound. Accounts: {accounts}. Shards: {shards}.", manifest.name)];
+    lines.extend(ledger.totals().iter().map(crate::remote::audit::line));
+    lines.join("\n")
+}

@@ -1,0 +1,260 @@
+//! Backups and restores, by the commands that an operator runs.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::{Command, Output},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    thread,
+    time::Duration,
+};
+
+use client::{Bulk, Client, Wait};
+use ledger::{AccountId, Prefix, Transfer};
+use server::local::{Cluster, Plan};
+use tempfile::TempDir;
+
+use crate::{
+    harness::{Bench, PROGRAM, TEST_TIMEOUT, assert_fails, currency, eventually, run, top_up},
+    rollback::wait_until_archived,
+};
+
+/// Its shards archive and forget at once, so that old keys and statements need the archive.
+fn forgetful(nodes: usize) -> Bench {
+    let mut bench = Bench::start(nodes);
+    for node in &mut bench.cluster.nodes {
+        node.kill();
+        node.command.extend(["--retry-window".into(), "60ms".into()]);
+        node.start().unwrap();
+    }
+    bench
+}
+
+#[track_caller]
+fn said(output: Output) -> String {
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+fn back_up(bench: &Bench) -> String {
+    said(bench.run(["backup", "--timeout", "60s"])).lines().last().unwrap().into()
+}
+
+fn archive(bench: &Bench) -> PathBuf {
+    bench.dir.path().join("archive")
+}
+
+fn backups(archive: &Path, args: &[&str]) -> Output {
+    run(["backups"].iter().chain(args).chain(&["--from", archive.to_str().unwrap()]))
+}
+
+/// Every file under a folder, with its contents.
+fn contents(folder: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+    let mut paths = Vec::from_iter(fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()));
+    paths.sort();
+    let read =
+        |path: PathBuf| if path.is_dir() { contents(&path) } else { vec![(path.clone(), fs::read(path).unwrap())] };
+    paths.into_iter().flat_map(read).collect()
+}
+
+/// As `up --restore` does. The client keeps the old cluster's token.
+fn rehearse(old: &Bench, name: &str, nodes: usize) -> Bench {
+    let (dir, restore) = (tempfile::tempdir().unwrap(), Some((name.parse().unwrap(), old_location(old))));
+    let mut cluster = Cluster::start(&Plan { restore, ..Plan::new(PROGRAM, dir.path().into(), nodes) }).unwrap();
+    cluster.wait_until_serving(TEST_TIMEOUT).unwrap();
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let seeds = cluster.nodes.iter().map(|node| node.addr.clone()).collect();
+    let client = runtime.block_on(async { Client::new(seeds, old.cluster.admin.clone()).with_timeout(TEST_TIMEOUT) });
+    Bench { cluster, client, runtime, dir }
+}
+
+fn old_location(bench: &Bench) -> archive::Location {
+    archive::Location::Folder(archive(bench))
+}
+
+#[test]
+fn a_backup_under_load_and_handoffs_restores_all_that_was_confirmed_before_it() {
+    const PAYERS: u64 = 500;
+    let mut old = forgetful(3);
+    let bulk =
+        Bulk { accounts: 2000..2000 + PAYERS, currency: currency(), balance: Some(1_000_000.try_into().unwrap()) };
+    old.runtime.block_on(old.client.load(bulk, |_| {})).unwrap();
+    old.cluster.split_to(2, TEST_TIMEOUT).unwrap();
+    let round = || {
+        let payers = (2000..2000 + PAYERS).map(|id| AccountId::from(u128::from(id)));
+        Vec::from_iter(payers.map(|from| Transfer { from, ..top_up() }))
+    };
+    let pay = |bench: &Bench, transfers: &[Transfer]| {
+        let outcomes = bench.runtime.block_on(bench.client.transfer_batch(transfers, Wait::Committed));
+        Vec::from_iter(outcomes.into_iter().map(Result::unwrap))
+    };
+    let (early, late) = (round(), round());
+    let first_outcomes = pay(&old, &early);
+    let is_forgotten = |status: &wire::NodeStatus| status.replicas.iter().all(|replica| replica.records == 0);
+    eventually(|| old.cluster.statuses().iter().all(is_forgotten).then_some(()));
+
+    let is_done = AtomicBool::new(false);
+    let (name, mut sent) = thread::scope(|scope| {
+        let rounds = std::iter::repeat_with(round).take_while(|_| !is_done.load(Relaxed));
+        let load = scope.spawn(|| Vec::from_iter(rounds.inspect(|transfers| drop(pay(&old, transfers))).flatten()));
+        scope.spawn(|| {
+            let upper: Prefix = "1".parse().unwrap();
+            while !is_done.load(Relaxed) {
+                _ = old.runtime.block_on(old.client.split(upper));
+                _ = old.runtime.block_on(old.client.merge(upper.halves().unwrap()[1]));
+                thread::sleep(Duration::from_millis(100));
+            }
+        });
+        thread::sleep(Duration::from_millis(300));
+        let output = old.run(["backup", "--timeout", "60s"]);
+        is_done.store(true, Relaxed);
+        (said(output).lines().last().unwrap().to_string(), load.join().unwrap())
+    });
+    pay(&old, &late);
+    sent.extend(&late);
+    eventually(|| (old.balance() == PAYERS + sent.len() as u64).then_some(()));
+    wait_until_archived(&old);
+    old.cluster.nodes.iter_mut().for_each(|node| node.kill());
+    let untouched = contents(&archive(&old));
+
+    let new = rehearse(&old, &name, 4);
+    assert!(said(new.run(["audit"])).contains("supply 1000000000 ="));
+    eventually(|| String::from_utf8(new.run(["status"]).stdout).ok().filter(|said| said.contains("is a rehearsal")));
+    for (retry, first) in pay(&new, &early).into_iter().zip(first_outcomes) {
+        assert_eq!((retry.replayed, retry.sequence, retry.balance), (true, first.sequence, first.balance));
+    }
+    // Exactly the payments that are listed as lost are judged afresh, and each is credited once.
+    let lost = said(backups(&archive(&old), &["lost", &name]));
+    let lost = std::collections::BTreeSet::from_iter(lost.lines().skip(1).map(|line| line.split(',').nth(1).unwrap()));
+    for (transfer, retry) in sent.iter().zip(pay(&new, &sent)) {
+        assert_eq!(retry.replayed, !lost.contains(transfer.id.to_string().as_str()), "{transfer:?}");
+    }
+    assert!(late.iter().all(|transfer| lost.contains(transfer.id.to_string().as_str())));
+    eventually(|| (new.balance() == PAYERS + sent.len() as u64).then_some(()));
+    let statement = new.runtime.block_on(new.client.statement(early[0].from, 1000, None)).unwrap().unwrap();
+    assert_eq!(statement.entries.iter().rev().nth(1).unwrap().transfer, early[0]);
+    assert!(contents(&archive(&old)) == untouched, "the rehearsal has changed the live ledger's archive");
+
+    // Two restores deep, the oldest history is still read.
+    let newer = rehearse(&new, &back_up(&new), 1);
+    assert!(pay(&newer, &early).iter().all(|retry| retry.replayed));
+}
+
+#[test]
+fn a_damaged_or_incomplete_backup_is_refused_by_name_and_pruning_spares_history() {
+    let bench = forgetful(1);
+    bench.pay(3);
+    wait_until_archived(&bench);
+    let [oldest, kept, flipped, short, unfinished] = [(); 5].map(|()| back_up(&bench));
+    let archive = archive(&bench);
+    let part = |name: &str| contents(&archive.join("backups").join(name)).remove(0);
+    let (path, mut bytes) = part(&flipped);
+    bytes[40] ^= 1;
+    fs::write(path, bytes).unwrap();
+    fs::remove_file(part(&short).0).unwrap();
+    fs::remove_file(archive.join("backups").join(&unfinished).join("manifest")).unwrap();
+
+    let new = tempfile::tempdir().unwrap();
+    let restore = |name: &str| {
+        let (base_port, _ports) = server::local::reserve_any(6).unwrap();
+        let place = ["--data", new.path().to_str().unwrap(), "--from", archive.to_str().unwrap()];
+        run(["up", "--restore", name, "--base-port", &base_port.to_string()].iter().chain(&place))
+    };
+    assert_fails(&restore(&flipped), &format!("backup {flipped} is damaged"));
+    assert_fails(&restore(&short), &format!("backup {short} is incomplete"));
+    assert_fails(&restore(&unfinished), &format!("backup {unfinished} is incomplete"));
+    assert_fails(&restore("20200101-000000-000"), "there is no backup 20200101-000000-000");
+    assert!(!new.path().join("archive").exists());
+
+    let history = contents(&archive.join("history"));
+    said(backups(&archive, &["prune", "--keep", "2"]));
+    let list = said(backups(&archive, &["list"]));
+    assert!(!list.contains(&oldest) && list.contains(&format!("{short}  is incomplete")), "{list}");
+    assert!(said(backups(&archive, &["check", &kept])).contains("supply 1000000000 ="));
+    assert!(contents(&archive.join("history")) == history);
+}
+
+#[test]
+fn the_schedule_takes_backups_and_status_warns_when_it_cannot() {
+    let bench = Bench::start(1);
+    let status = || String::from_utf8(bench.run(["status"]).stdout).unwrap();
+    let without_archive = |without_archive| {
+        bench.cluster.nodes[0]
+            .remote()
+            .set_faults(&server::drill::Faults { without_archive, ..Default::default() })
+            .unwrap()
+    };
+    said(bench.run(["policy", "--backup-every", "1s"]));
+    eventually(|| (said(backups(&archive(&bench), &["list"])).matches("  complete").count() >= 2).then_some(()));
+    without_archive(true);
+    eventually(|| status().contains("A backup is due every 1 s, and the newest").then_some(()));
+    without_archive(false);
+    eventually(|| Some(status()).filter(|said| said.contains("All is well") && said.contains("\nbackup ")));
+}
+
+fn cluster_of(archive: &Path) -> String {
+    fs::read_to_string(archive.join("cluster")).unwrap().lines().next().unwrap().into()
+}
+
+/// Founds a one-node cluster at the old one's address, and with its credentials. It returns the command that runs it.
+fn replace(old: &Bench, name: &str, cluster: &str, dir: &TempDir) -> (Output, Vec<String>) {
+    let mut command = old.cluster.nodes[0].command.clone();
+    let mut set = |flag: &str, value: PathBuf| {
+        let at = command.iter().position(|word| word == flag).unwrap();
+        command[at + 1] = value.to_str().unwrap().into();
+    };
+    set("--data", dir.path().join("n1"));
+    set("--archive", dir.path().join("archive"));
+    let at = command.iter().position(|word| word == "--cluster").unwrap();
+    command.splice(at..at + 2, ["--witness-dir".into(), dir.path().to_str().unwrap().into()]);
+
+    let shared = ["--data", "--archive", "--listen", "--name", "--machine", "--witness-dir"];
+    let mut init = Command::new(PROGRAM);
+    init.args(["init", "--replicas", "1", "--restore", name, "--replace", cluster, "--from"]).arg(archive(old));
+    init.args(command[2..].windows(2).filter(|pair| shared.contains(&pair[0].as_str())).flatten());
+    (init.output().unwrap(), command)
+}
+
+#[track_caller]
+fn assert_stops_for_good(bench: &mut Bench) {
+    let death = eventually(|| bench.cluster.nodes[0].died());
+    assert!(death.contains("a restore has replaced this cluster"), "{death}");
+}
+
+#[test]
+fn a_replacement_stops_the_old_cluster_for_good_and_only_the_last_of_several_lives() {
+    let mut old = Bench::start(1);
+    old.pay(2);
+    let (name, first) = (back_up(&old), cluster_of(&archive(&old)));
+    old.pay(1);
+    let [second_dir, third_dir] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    assert_fails(&replace(&old, &name, "1234", &second_dir).0, &format!("give --replace {first}"));
+    assert_eq!(old.balance(), 3);
+
+    let (output, command) = replace(&old, &name, &first, &second_dir);
+    assert!(said(output).contains("a retry of such a key is judged afresh"));
+    assert_stops_for_good(&mut old);
+    // Its own log remembers, when the archive cannot tell it.
+    fs::rename(archive(&old), old.dir.path().join("away")).unwrap();
+    old.cluster.nodes[0].start().unwrap();
+    assert_stops_for_good(&mut old);
+    _ = fs::remove_dir(archive(&old));
+    fs::rename(old.dir.path().join("away"), archive(&old)).unwrap();
+
+    let old_command = std::mem::replace(&mut old.cluster.nodes[0].command, command);
+    old.cluster.nodes[0].start().unwrap();
+    let fresh = old.client_with(&old.cluster.admin);
+    let stale = std::mem::replace(&mut old.client, fresh);
+    assert_eq!(old.balance(), 2);
+    assert!(!said(old.run(["status"])).contains("rehearsal"));
+    let refusal = old.runtime.block_on(stale.with_timeout(Duration::from_secs(2)).transfer(top_up(), Wait::Committed));
+    assert!(refusal.unwrap_err().to_string().contains("another cluster"));
+    assert_eq!(old.balance(), 2);
+
+    // The same backup cannot be made live twice without stopping the first.
+    let second = cluster_of(&second_dir.path().join("archive"));
+    old.cluster.nodes[0].command = old_command;
+    assert_fails(&replace(&old, &name, &first, &third_dir).0, &format!("give --replace {second}"));
+    said(replace(&old, &name, &second, &third_dir).0);
+    assert_stops_for_good(&mut old);
+}
