@@ -778,6 +778,8 @@ simulator's draws, and one script prints something else:
 
 - `traps/14-power-cut-at-every-stage`: after one power cut the split ends before the payment is answered, and not after. The payment now waits for the archive's marks.
 
+The scripted node of `client/tests/scripted_node.rs` now answers a connection's first question, `Op::Cluster`, by itself. Its scripts and their assertions are the same.
+
 ## The fare gate's tests are now the transit wallet's
 
 No test had failed. The example `fare_gate.py` was removed, because the Python package does what it showed, and its three tests went with it. Nobody else has checked their replacements yet.

@@ -39,6 +39,7 @@ const OWNER: &str = "cluster";
 pub struct Archive {
     store: Arc<dyn ObjectStore>,
     location: Location,
+    variables: Vec<(String, String)>,
     cluster: u64,
     owner: Bytes,
     reader: Reader,
@@ -47,8 +48,7 @@ pub struct Archive {
 impl Archive {
     /// Sends nothing, so a node can start while the store is down.
     pub fn new(location: Location, cluster: u64) -> Result<Archive, Error> {
-        let text = |(name, value): (OsString, OsString)| name.into_string().ok().zip(value.into_string().ok());
-        Archive::with_variables(location, cluster, std::env::vars_os().filter_map(text))
+        Archive::with_variables(location, cluster, environment())
     }
 
     /// Takes the `AWS_*` variables from the caller, not from the environment.
@@ -59,8 +59,8 @@ impl Archive {
     ) -> Result<Archive, Error> {
         let variables = Vec::from_iter(variables);
         let (store, owner) = (location.connect(variables.clone())?, format!("{cluster:016x}\n").into());
-        let reader = Reader::new(store.clone(), Ancestors::new(variables));
-        Ok(Archive { reader, store, location, cluster, owner })
+        let reader = Reader::new(store.clone(), Ancestors::new(variables.clone()));
+        Ok(Archive { reader, store, location, variables, cluster, owner })
     }
 
     /// The id of the cluster that it belongs to.
@@ -133,6 +133,11 @@ impl Archive {
 fn path(id: FileId) -> Path {
     let midnight = DateTime::from_timestamp_millis(id.day().start().0 as i64).expect("a file's day has no date");
     format!("history/date={}/{id}.parquet", midnight.date_naive()).into()
+}
+
+fn environment() -> Vec<(String, String)> {
+    let text = |(name, value): (OsString, OsString)| name.into_string().ok().zip(value.into_string().ok());
+    std::env::vars_os().filter_map(text).collect()
 }
 
 /// Keeps compression off the threads that move bytes.

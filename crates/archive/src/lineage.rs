@@ -14,7 +14,7 @@ use bytes::Bytes;
 use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::sync::OnceCell;
 
-use crate::{Archive, Error, Location, OWNER};
+use crate::{Archive, Error, Location, OWNER, environment};
 
 const ANCESTORS: &str = "ancestors";
 const FENCE: &str = "fence";
@@ -24,13 +24,17 @@ pub(crate) const REPLACED_BY: &str = "replaced by ";
 impl Archive {
     /// Opens an archive that exists, as the cluster that it belongs to. It creates nothing.
     pub async fn open(location: Location) -> Result<Archive, Error> {
+        Archive::open_with(location, &environment()).await
+    }
+
+    async fn open_with(location: Location, variables: &[(String, String)]) -> Result<Archive, Error> {
         if matches!(&location, Location::Folder(folder) if !folder.is_dir()) {
             return Err(Error::NoArchive(location));
         }
-        let unowned = Archive::new(location.clone(), 0)?;
+        let unowned = Archive::with_variables(location.clone(), 0, variables.to_vec())?;
         let owner = read_text(&*unowned.store, OWNER).await?.unwrap_or_default();
         let cluster = owner.lines().next().and_then(|id| u64::from_str_radix(id, 16).ok());
-        Archive::new(location.clone(), cluster.ok_or(Error::NoArchive(location))?)
+        Archive::with_variables(location.clone(), cluster.ok_or(Error::NoArchive(location))?, variables.to_vec())
     }
 
     /// Lets this archive read the history of that one, and of its ancestors. It writes nothing there.
@@ -44,11 +48,11 @@ impl Archive {
     /// The archive of the cluster that holds this ledger now: this one, or the last that has replaced it.
     /// It also completes any fence on the way that was left half made.
     pub async fn current(&self) -> Result<Archive, Error> {
-        let mut archive = Archive::open(self.location.clone()).await?;
+        let mut archive = Archive::open_with(self.location.clone(), &self.variables).await?;
         while let Some(fence) = read_text(&*archive.store, FENCE).await? {
             let unreadable = || Error::BadLineage(archive.location.clone(), FENCE);
             let (id, location) = fence.trim_end().split_once('\n').ok_or_else(unreadable)?;
-            let next = Archive::open(location.parse().map_err(|_| unreadable())?).await?;
+            let next = Archive::open_with(location.parse().map_err(|_| unreadable())?, &self.variables).await?;
             if id != format!("{:016x}", next.cluster) {
                 return Err(Error::Foreign(next.location));
             }
@@ -77,7 +81,12 @@ impl Archive {
 #[derive(Default)]
 pub(crate) struct Ancestors {
     variables: Vec<(String, String)>,
-    locations: OnceCell<Vec<(Location, OnceCell<Arc<dyn ObjectStore>>)>>,
+    locations: OnceCell<Vec<Ancestor>>,
+}
+
+struct Ancestor {
+    location: Location,
+    store: OnceCell<Arc<dyn ObjectStore>>,
 }
 
 impl Ancestors {
@@ -90,13 +99,16 @@ impl Ancestors {
         let list = || async {
             // An absent list is not remembered: the archive's own folder may be unmounted just now.
             let lines = read_text(own, ANCESTORS).await.map_err(Some)?.ok_or(None)?;
-            Ok(lines.lines().filter_map(|line| Some((line.parse().ok()?, OnceCell::new()))).collect())
+            Ok(lines
+                .lines()
+                .filter_map(|line| Some(Ancestor { location: line.parse().ok()?, store: OnceCell::new() }))
+                .collect())
         };
         let locations = match self.locations.get_or_try_init(list).await {
             Ok(locations) => locations,
             Err(error) => return Option::map_or(error, Ok(None), Err),
         };
-        let Some((location, store)) = locations.get(generation) else { return Ok(None) };
+        let Some(Ancestor { location, store }) = locations.get(generation) else { return Ok(None) };
         let connect = || async {
             match location {
                 Location::Folder(folder) if !folder.is_dir() => Err(Error::NoArchive(location.clone())),

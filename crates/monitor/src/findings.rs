@@ -94,8 +94,8 @@ fn outdated(status: &Status) -> Option<Finding> {
     let outdated = shards(status, |shard| shard.state == ShardState::Outdated)?;
     let summary =
         format!("The archive has later entries than {outdated}, which will not serve: the folders are old copies.");
-    let advice = "Stop every node. If the latest folders still exist, put them back and start again. If not, read \
-                  \"Old copies of the folders\" in docs/guides/recover.md.";
+    let advice = "Stop every node. If the latest folders still exist, put them back and start again. If not, \
+                  restore the ledger from a backup, as docs/guides/backup.md says.";
     finding(Severity::Critical, "shard_outdated", summary, advice)
 }
 
@@ -109,8 +109,8 @@ fn disks_lost(status: &Status) -> Option<Finding> {
     let wiped = names(status, has_lost_its_disks, |shard| shard.wiped.clone())?;
     let summary = format!("The folders on {wiped} are not those that held {lost}, and too few copies are left.");
     let advice = format!(
-        "{} Never restore one from a backup. If they are destroyed, those keys never serve again: keep the last copy, \
-         and read \"A lost majority\" in docs/guides/recover.md.",
+        "{} Never put back an old copy of one. If they are destroyed, those keys never serve again in this cluster: \
+         restore the whole ledger from a backup, as docs/guides/backup.md says.",
         put_folders_back(&status.shards, has_lost_its_disks)?
     );
     finding(Severity::Critical, "disks_lost", summary, advice)
@@ -142,7 +142,7 @@ fn no_majority(status: &Status) -> Option<Finding> {
     let folders = put_folders_back(&status.shards, is_lost).map_or(String::new(), |advice| advice + " ");
     let advice = format!(
         "Bring back {needed}, with the same data folder. {folders}Nothing is lost while those disks exist; never \
-         restore one from a backup. If they are destroyed, read \"A lost majority\" in docs/guides/recover.md."
+         put back an old copy of one. If they are destroyed, restore the ledger as docs/guides/backup.md says."
     );
     finding(Severity::Critical, "no_majority", format!("No majority, and so no payments, for {lost}."), advice)
 }

@@ -109,19 +109,29 @@ async fn lost(archive: &Archive, name: BackupName) -> Result<()> {
     // A record can be in several files.
     let mut lost = BTreeMap::new();
     for file in archive.files_since(name.0.minus(CLOCK_ERROR)).await? {
-        for Record { at, transfer, fact, .. } in archive.records(file).await? {
+        for record in archive.records(file).await? {
+            let Record { at, transfer, fact, .. } = record;
             if let Fact::Debited(entry, _) = fact
                 && !ledger.has_entry(transfer.from, entry.sequence)
             {
-                lost.insert((at, transfer.from, entry.sequence), (transfer, entry.currency));
+                lost.insert(
+                    (at, transfer.from, entry.sequence),
+                    (transfer, -record.signed_amount() as u64 - transfer.amount.get(), entry.currency),
+                );
             }
         }
     }
     let mut out = std::io::BufWriter::new(stdout());
-    writeln!(out, "time,key,from,to,amount,currency,sequence")?;
-    for ((at, from, sequence), (transfer, currency)) in lost {
+    writeln!(out, "time,key,from,to,amount,fees,currency,sequence")?;
+    for ((at, from, sequence), (transfer, fees, currency)) in lost {
         let time = humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(at.0));
-        writeln!(out, "{time},{},{from},{},{},{currency},{sequence}", transfer.id, transfer.to, transfer.amount.get())?;
+        writeln!(
+            out,
+            "{time},{},{from},{},{},{fees},{currency},{sequence}",
+            transfer.id,
+            transfer.to,
+            transfer.amount.get()
+        )?;
     }
     Ok(out.flush()?)
 }

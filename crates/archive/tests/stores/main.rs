@@ -1,5 +1,6 @@
 //! The archive in a folder, and on a real S3 server.
 
+mod disasters;
 mod s3;
 
 use std::{collections::HashMap, num::NonZeroU64, path::Path, time::Instant};
@@ -192,12 +193,19 @@ async fn in_a_folder() {
 }
 
 #[tokio::test]
+async fn a_folder_survives_a_disaster() {
+    let root = tempfile::tempdir().unwrap();
+    disasters::survives_a_disaster([1, 2, 3].map(|n| in_folder(&root.path().join(n.to_string()), n))).await;
+}
+
+#[tokio::test]
 async fn on_s3_and_through_an_outage() {
     let root = tempfile::tempdir().unwrap();
     let server = s3::Server::start(root.path(), None);
     let (archive, port) = (on_s3(&server, "eu/1", CLUSTER), server.port);
     gives_back_exactly_what_was_written(&archive).await;
     assert!(matches!(on_s3(&server, "eu/2", CLUSTER).verify().await, Err(Error::NotShared(_))));
+    disasters::survives_a_disaster([1, 2, 3].map(|n| on_s3(&server, &format!("us/{n}"), n))).await;
     assert!(matches!(on_s3(&server, "eu/1", CLUSTER + 1).claim().await, Err(Error::Foreign(_))));
 
     let cold = on_s3(&server, "eu/1", CLUSTER);

@@ -1,0 +1,71 @@
+//! Marks, backups, ancestors and fences. The same story must hold in a folder and on S3.
+
+use archive::{Archive, Error};
+use bytes::Bytes;
+use ledger::{ArchiveMark, Epoch, GroupId, Marker, Prefix, Timestamp};
+use wire::{BackupName, ClusterConfig, ClusterId, Manifest, PartId, Policy, ShardCopy};
+
+use crate::{ODD_FORK, file, oddities};
+
+/// The archives are empty, and each is of another cluster.
+pub async fn survives_a_disaster([first, second, third]: [Archive; 3]) {
+    for archive in [&first, &second, &third] {
+        archive.claim().await.unwrap();
+    }
+    keeps_only_the_latest_mark(&first).await;
+    completes_a_backup_only_with_all_of_its_parts(&first).await;
+
+    first.write(file(1), oddities()).await.unwrap();
+    assert_eq!(first.files_since(Timestamp(0)).await.unwrap(), [file(1)]);
+    assert_eq!(first.records(file(1)).await.unwrap().len(), oddities().rows().count());
+    second.descend_from(&first).await.unwrap();
+    third.descend_from(&second).await.unwrap();
+    assert_eq!(third.read(file(1), ODD_FORK).await.unwrap(), oddities().excerpt(ODD_FORK));
+    assert!(matches!(third.read(file(2), ODD_FORK).await, Err(Error::Missing(_))));
+
+    first.fence(&second).await.unwrap();
+    assert!(matches!(first.fence(&third).await, Err(Error::Fenced(_))));
+    assert!(matches!(first.write(file(2), oddities()).await, Err(Error::Fenced(_))));
+    assert_eq!(first.current().await.unwrap().cluster(), second.cluster());
+    second.fence(&third).await.unwrap();
+    assert_eq!(first.current().await.unwrap().cluster(), third.cluster());
+    third.verify().await.unwrap();
+}
+
+async fn keeps_only_the_latest_mark(archive: &Archive) {
+    let [old, new] = [1, 2].map(|number| ArchiveMark { prefix: Prefix::ROOT, number });
+    assert_eq!(archive.marks().await.unwrap(), []);
+    archive.put_mark(old, &[]).await.unwrap();
+    archive.put_mark(new, &[old]).await.unwrap();
+    assert_eq!(archive.marks().await.unwrap(), [new]);
+}
+
+async fn completes_a_backup_only_with_all_of_its_parts(archive: &Archive) {
+    let (name, marker) =
+        (BackupName(Timestamp(5_000)), Marker { prefix: Prefix::ROOT, epoch: Epoch(1), group: GroupId(1) });
+    let manifest = Manifest {
+        name,
+        cluster_config: ClusterConfig::new(ClusterId(archive.cluster()), 3, 14),
+        cut: 1,
+        shards: vec![ShardCopy { marker, id: 9, parts: 2 }],
+        policy: Policy::default(),
+        tokens: Vec::new(),
+    };
+    let (part, slices) = (|number| PartId { backup: name, copy: 9, number }, vec![Bytes::from("slice")]);
+    assert_eq!(archive.newest_backup(name.0).await.unwrap(), None);
+    archive.write_part(part(0), slices.clone()).await.unwrap();
+    assert!(matches!(archive.write_manifest(&manifest).await, Err(Error::BadBackup(..))));
+    assert_eq!(archive.newest_backup(name.0).await.unwrap(), None);
+
+    archive.write_part(part(1), slices.clone()).await.unwrap();
+    archive.write_manifest(&manifest).await.unwrap();
+    assert_eq!(archive.newest_backup(name.0).await.unwrap(), Some(name));
+    assert_eq!(archive.newest_backup(Timestamp(4_999)).await.unwrap(), None);
+    assert_eq!(
+        (archive.manifest(name).await.unwrap(), archive.read_part(part(1)).await.unwrap().0),
+        (manifest, slices)
+    );
+
+    archive.delete_backup(name).await.unwrap();
+    assert!(matches!(archive.manifest(name).await, Err(Error::NoBackup(..))));
+}

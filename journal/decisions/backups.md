@@ -1,0 +1,62 @@
+# Backups and restores
+
+## The problem
+
+A shard that lost two disks never served again, and nothing could bring the ledger back. The archive is not enough: an account with no entry is not in it, and
+shards archive at different moments. Copies of the folders are [worse than nothing](rollback.md).
+
+## Getting every shard at one cut
+
+The audit already has a consistent cut, whose number spreads like a Lamport clock. Snapshots already copy a shard while it changes. They do not fit together: a snapshot stands
+for its last slice, and a cut comes when it comes. Only the last option was built, and the figures for the others are arithmetic.
+
+| option | why not |
+| --- | --- |
+| Pause payments for the last slices | Every shard waits for the slowest, and a coordinator that dies leaves them paused. |
+| Copy on write, by bucket, from the cut on | At 150,000 transfers a second nearly all 16,384 buckets are written within a few tenths of a second, so the whole ledger would be serialized in that time. |
+| Copy on write, by record | It needs an undo record for every kind of state, in a store that was gaining three new kinds that day. |
+| Snapshots, and each shard's log up to the cut | A restore would replay handoffs, and a backup would depend on the format of commands. |
+| **A copy that follows its shard, and has an ending at every cut** | A cut is lost if any shard is younger than its copy. The others then follow for longer. |
+
+The last treats the store as opaque slices. Holds, freezes, fees and refunds arrived while it was being written, and needed no line of it.
+
+Its weakness is a very large cluster in which some shard is always new. A backup gives up after 64 setbacks, and the schedule tries again. If that is ever seen, the
+receiver of a split could start its copy while it is still importing.
+
+## Restoring onto one node first
+
+Each group is founded on the first node with one voter, and repair adds the others. That is the path by which every cluster already begins, so a restore adds no
+state to a running node. The price is that one machine must hold one copy of the whole ledger for a while, and that it begins with a replica of every shard.
+The alternative, in which each node fetches its own shards from the store, needs a roster for each group before any node has joined.
+
+## The fence
+
+A second `--replace` from the same backup was the hard case. To refuse it strands an operator whose first restore died after fencing. To allow it makes two live ledgers.
+So a fence names its successor, a restore follows the chain, and `--replace` takes the id of the cluster at its end. A command that is run twice by mistake names the
+wrong one, and is refused.
+
+A rehearsal's backup cannot replace anything. Otherwise rehearse, back up and replace would give a live ledger that had fenced only the rehearsal.
+
+The fence is also written into the object that nodes already read every 3 seconds. A second object would double those reads, and S3 answers 403 for a missing one
+unless the whole bucket may be listed.
+
+## A shard lost for good: not built
+
+The wish was to bring one shard back from its last replica, with money constant, one owner for each key, no key applied twice, and no number used again. The last replica may lack
+any suffix of what the other two committed, and the rest of the ledger has acted on that suffix.
+
+| the lost suffix had | what the revived shard would do | can others repair it? |
+| --- | --- | --- |
+| a debit whose receipt was credited | Money is made. | Partly. The payee's shard has the credit, but in memory for only a minute, and then somewhere in the archive. |
+| a credit whose receipt was acknowledged and dropped | Money is lost. | Likewise, from the payer's debit. |
+| a debit whose receipt had not been delivered, a payment within the shard, or a rejection | The key is judged again, after its caller was told the outcome. Its sequence number is used again. | **No.** Unless it was archived, no other copy ever existed. |
+| a seal | Two shards own the keys. | Only by asking every group, and a receiver that is waiting for its closing parcel may get one that is still in flight. |
+
+The third row decides it. Numbers could be skipped, but statements promise that they have no gaps, and nothing says how many to skip. And "exactly what may have been lost" would be:
+any key of any of the shard's accounts. Meanwhile the other shards would keep effects whose causes are gone, which a restore never does. So status points to a restore.
+What would change this is a log that is shipped to the archive before a payment is confirmed, at the price of the store's latency on every payment.
+
+## What the tests found
+
+- A node that started on a fenced folder checked its archive before it stopped, and so could end its log with a warning instead of the reason. It now stops before any other effect.
+- A leader that could not list [the marks](rollback.md) wrote no files and reported no trouble. An existing test of status caught that.
