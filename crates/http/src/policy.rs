@@ -59,7 +59,7 @@ pub struct PolicyChange {
     #[serde(default, deserialize_with = "given")]
     #[schema(value_type = u32, minimum = 0, maximum = 4294967295u32)]
     pub min_nodes: Option<u32>,
-    #[serde(deserialize_with = "given")]
+    #[serde(default, deserialize_with = "given")]
     #[schema(value_type = Option<f64>, minimum = 1, maximum = 31536000)]
     pub backup_every_s: Option<Option<f64>>,
 }
