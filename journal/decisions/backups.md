@@ -60,3 +60,5 @@ What would change this is a log that is shipped to the archive before a payment 
 
 - A node that started on a fenced folder checked its archive before it stopped, and so could end its log with a warning instead of the reason. It now stops before any other effect.
 - A leader that could not list [the marks](rollback.md) wrote no files and reported no trouble. An existing test of status caught that.
+- Following the guide, a restored cluster began its scheduled backup while its shards still had one voter each. That backup failed, and the next attempt would have come a quarter of
+  an hour later, with status warning meanwhile. The schedule now waits until the shards are formed.

@@ -1,6 +1,7 @@
 //! `pennyrail up`
 
 use std::{
+    collections::BTreeMap,
     io::{IsTerminal, stdout},
     path::PathBuf,
     sync::atomic::{AtomicBool, Ordering},
@@ -8,9 +9,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use server::local::{Cluster, NotReady, Plan};
 use wire::Policy;
+
+use crate::restore;
 
 const NODES: u16 = 3;
 const BASE_PORT: u16 = 7100;
@@ -40,7 +43,7 @@ pub struct Args {
     #[arg(long)]
     no_autoscale: bool,
     #[command(flatten)]
-    source: crate::restore::Source,
+    source: restore::Source,
 }
 
 impl Args {
@@ -58,6 +61,9 @@ impl Args {
                 && self.base_port.is_none_or(|port| port == base_port),
             "this cluster was founded with --nodes {nodes} --base-port {base_port}; leave those out, or use a new folder"
         );
+        if cluster.founded && self.source.get().is_some() {
+            await_copies(&mut cluster, &stop)?;
+        }
         if until_ready(&stop, || self.shape(&mut cluster))? {
             let announcement = cluster.announce()?;
             for node in &cluster.nodes {
@@ -82,6 +88,33 @@ impl Args {
         let Some(status) = cluster.statuses().into_iter().next() else { return Ok(()) };
         cluster.set_policy(Policy { autoscale: !self.no_autoscale, ..status.policy }, COMPLAIN_AFTER)
     }
+}
+
+/// Shows how far the first node has got in copying a restored ledger to the others.
+fn await_copies(cluster: &mut Cluster, stop: &AtomicBool) -> Result<()> {
+    let bar = restore::progress_bar();
+    while !stop.load(Ordering::Relaxed) {
+        if let Some(death) = cluster.nodes.iter_mut().find_map(|node| node.died()) {
+            bail!(death);
+        }
+        // Replicas may lag, so each group counts by its largest roster.
+        let (mut voters, mut wanted) = (BTreeMap::new(), 0);
+        for status in cluster.statuses() {
+            wanted = status.cluster_config.map_or(wanted, |cluster_config| cluster_config.replicas.into());
+            for replica in status.replicas {
+                let most: &mut usize = voters.entry(replica.group).or_default();
+                *most = replica.roster.voters.len().min(wanted).max(*most);
+            }
+        }
+        let (made, needed) = (voters.values().sum::<usize>() as u64, (voters.len() * wanted) as u64);
+        if needed > 0 && made == needed {
+            break;
+        }
+        restore::show(&bar)("replicas made", made, needed);
+        thread::sleep(POLL);
+    }
+    bar.finish_and_clear();
+    Ok(())
 }
 
 /// False if a signal came first. There is no time limit, since a large disk or an operator may take any time.

@@ -81,7 +81,7 @@ impl Successor<'_> {
     /// Makes an unused folder the first node of a new cluster that holds the backup's ledger. Nothing is served
     /// until [`serve`](crate::serve).
     pub async fn found(&self, source: &Archive, backup: Backup, progress: Progress<'_>) -> Result<()> {
-        let Backup { manifest, ledger } = backup;
+        let Backup { mut manifest, ledger } = backup;
         let disk = self.folder.disk(&self.config.addr);
         disk.check_unused().with_context(|| self.folder.unusable())?;
         ensure!(source.cluster() != self.cluster.0, "a restored cluster needs an id of its own");
@@ -99,6 +99,8 @@ impl Successor<'_> {
             origin = Origin::Replacement(manifest.name);
         }
         let fenced = Instant::now();
+        // A rehearsal has nothing that is worth a schedule of backups.
+        manifest.policy.backup_every.take_if(|_| replaced.is_none());
 
         let cluster_config =
             ClusterConfig { cluster: self.cluster, replicas: self.replicas, origin, ..manifest.cluster_config };

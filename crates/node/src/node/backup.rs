@@ -95,6 +95,7 @@ impl Backups {
         } else if keeps_schedule
             && cx.env.now >= self.next_look
             && let Some(every) = self.overdue_interval(cx)
+            && is_formed(cx)
         {
             // Another node may have taken one, so the archive is asked first.
             self.next_look = cx.env.now + LOOK_INTERVAL.min(every / ATTEMPTS_AN_INTERVAL);
@@ -237,6 +238,12 @@ impl Backup {
         cx.env.use_archive(ArchiveTask::WriteManifest(Box::new(manifest)));
         self.stage = Stage::WritingManifest;
     }
+}
+
+/// Whether every shard has been given its voters. A restored cluster serves nothing until then, and that can take minutes.
+fn is_formed(cx: &Context) -> bool {
+    let replicas = usize::from(cx.env.cluster_config().replicas);
+    cx.hints.routes().spans().all(|(_, route)| route.roster.voters.len() >= replicas)
 }
 
 /// Asks each shard under `prefix` about its copy, and returns the number of calls.

@@ -11,11 +11,12 @@ use std::{
 
 use client::{Bulk, Client, Wait};
 use ledger::{AccountId, Prefix, Transfer};
+use rustix::process::{Pid, Signal, kill_process};
 use server::local::{Cluster, Plan};
 use tempfile::TempDir;
 
 use crate::{
-    harness::{Bench, PROGRAM, TEST_TIMEOUT, assert_fails, currency, eventually, run, top_up},
+    harness::{Bench, PROGRAM, Running, TEST_TIMEOUT, assert_fails, currency, eventually, run, top_up, wallet},
     rollback::wait_until_archived,
 };
 
@@ -190,6 +191,32 @@ fn the_schedule_takes_backups_and_status_warns_when_it_cannot() {
     eventually(|| status().contains("A backup is due every 1 s, and the newest").then_some(()));
     without_archive(false);
     eventually(|| Some(status()).filter(|said| said.contains("All is well") && said.contains("\nbackup ")));
+}
+
+#[test]
+fn up_restores_a_rehearsal_and_starts_it_again_without_restoring_twice() {
+    let mut old = Bench::start(1);
+    old.pay(2);
+    old.cluster.split_to(3, TEST_TIMEOUT).unwrap();
+    let (name, dir, (base_port, _ports)) =
+        (back_up(&old), tempfile::tempdir().unwrap(), server::local::reserve_any(6).unwrap());
+    for expected in [3, 4] {
+        let mut up = Command::new(PROGRAM);
+        up.args(["up", "--restore", &name, "--base-port", &base_port.to_string(), "--from"]).arg(archive(&old));
+        let mut up = Running::spawn(up.arg("--data").arg(dir.path()));
+        eventually(|| dir.path().join("cluster.json").exists().then_some(()));
+        old.runtime.block_on(async {
+            let client = Client::new(vec![format!("127.0.0.1:{base_port}").as_str().into()], old.cluster.admin.clone());
+            let client = client.with_timeout(TEST_TIMEOUT).with_settle_timeout(TEST_TIMEOUT);
+            client.transfer(top_up(), Wait::Settled).await.unwrap();
+            assert_eq!(client.account(wallet()).await.unwrap().unwrap().balance, expected);
+        });
+        kill_process(Pid::from_child(&up.0), Signal::TERM).unwrap();
+        assert!(up.0.wait().unwrap().success());
+    }
+    assert_eq!(old.balance(), 2);
+    // This removes the nodes' witnesses.
+    Cluster::start(&Plan::new(PROGRAM, dir.path().into(), 3)).unwrap().destroy().unwrap();
 }
 
 fn cluster_of(archive: &Path) -> String {
