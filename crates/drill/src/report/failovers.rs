@@ -5,9 +5,14 @@ use std::time::Duration;
 use check::{Payment, Settlement, Time};
 use ledger::Prefix;
 use serde::Serialize;
+use wire::Note;
 
 use super::{Latencies, Percentiles};
-use crate::{clock::seconds, conduct::Occurrence};
+use crate::{
+    clock::seconds,
+    conduct::Occurrence,
+    watch::{Entry, Fact},
+};
 
 const WINDOW: Duration = Duration::from_secs(2);
 /// A transfer that was due this much before the fault may still have been caught by it.
@@ -25,6 +30,8 @@ pub struct Failover {
 pub struct FailedOver {
     pub at: f64,
     pub prefixes: Vec<String>,
+    /// Until the drill had heard of a new leader for each of those shards. Null if one had none within two seconds.
+    pub elected_ms: Option<f64>,
     pub own_ms: Percentiles,
     pub others_ms: Percentiles,
     pub others_before_ms: Percentiles,
@@ -52,10 +59,22 @@ impl Failover {
         }
     }
 
-    pub fn report(&self) -> FailedOver {
+    fn elected_after(&self, log: &[Entry]) -> Option<Duration> {
+        let window = log.iter().filter(|entry| (self.at..self.at.plus(WINDOW)).contains(&entry.at));
+        let wins = window.filter_map(|entry| match entry.fact {
+            Fact::Note(Note::Leads { marker, .. }) => Some((marker?.prefix, entry.at.since(self.at))),
+            _ => None,
+        });
+        self.led.iter().try_fold(Duration::ZERO, |longest, &led| {
+            wins.clone().find(|&(prefix, _)| prefix == led).map(|(_, took)| longest.max(took))
+        })
+    }
+
+    pub fn report(&self, log: &[Entry]) -> FailedOver {
         FailedOver {
             at: seconds(self.at),
             prefixes: self.led.iter().map(Prefix::to_string).collect(),
+            elected_ms: self.elected_after(log).map(|took| took.as_secs_f64() * 1e3),
             own_ms: self.own.in_ms(),
             others_ms: self.others.in_ms(),
             others_before_ms: self.others_before.in_ms(),
@@ -92,7 +111,7 @@ mod tests {
         for (is_led, start, wait) in [(true, 9_990, 400), (false, 11_000, 2), (false, 9_000, 1), (false, 13_000, 900)] {
             pay(is_led, start, wait);
         }
-        let FailedOver { own_ms, others_ms, others_before_ms, .. } = failover.report();
+        let FailedOver { own_ms, others_ms, others_before_ms, .. } = failover.report(&[]);
         assert_eq!([own_ms, others_ms, others_before_ms].map(|latencies| latencies.max.floor()), [400.0, 2.0, 1.0]);
     }
 }

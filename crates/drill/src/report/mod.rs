@@ -12,7 +12,7 @@ use serde::Serialize;
 use wire::Stage;
 
 use backups::BackedUp;
-use failovers::{FailedOver, Failover};
+use failovers::FailedOver;
 pub use latencies::{Latencies, Percentiles, Tally};
 use slow_nodes::{SlowNode, slow_nodes};
 
@@ -248,7 +248,7 @@ impl Report {
             server_peak_rss_mb: watched.usage.as_ref().map(|usage| (usage.peak_rss_bytes >> 20) as f64),
             generator_lag_ms: tally.lag.in_ms(),
             events,
-            failovers: tally.failovers.iter().map(Failover::report).collect(),
+            failovers: tally.failovers.iter().map(|failover| failover.report(&watched.log)).collect(),
             backups,
             slow_nodes,
             handoffs,

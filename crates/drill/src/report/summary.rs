@@ -24,7 +24,7 @@ impl Report {
             writeln!(f, "  {:7.2} s  {missed}{}: {}", event.fired.unwrap_or(event.due), event.event, event.detail)?;
         }
         heading(f, "Leaders hit", &self.failovers)?;
-        for FailedOver { at, prefixes, own_ms, others_ms, others_before_ms } in &self.failovers {
+        for FailedOver { at, prefixes, own_ms, others_ms, others_before_ms, .. } in &self.failovers {
             write!(f, "  {at:7.2} s  of {} shards, whose payers waited up to {:.0} ms; ", prefixes.len(), own_ms.max)?;
             writeln!(f, "the others' p99 went from {:.1} to {:.1} ms", others_before_ms.p99, others_ms.p99)?;
         }
