@@ -26,6 +26,7 @@ use crate::{
     event_loop::EventLoop,
     inbox::InboxSender,
     links::Links,
+    net::fd_budget::close_first,
     net::poller::Poller,
     net::socket::{give_up_after, send_unpaced},
     storage::archive::Archiver,
@@ -151,7 +152,8 @@ fn check_exposure(options: &Options, sockets: [&Socket; 2]) -> Result<()> {
 fn listen(socket: Socket, flag: &str) -> Result<TcpListener> {
     // All clients come at once when a leader changes. The system cuts this down to its own limit.
     socket.listen(1 << 16).with_context(|| format!("cannot listen on the port of {flag}; give it another"))?;
-    Ok(socket.into())
+    // Otherwise a killed node would go on taking connections while it closed the others.
+    Ok(close_first(socket).into())
 }
 
 fn report(standing: &Standing) {

@@ -1,7 +1,7 @@
 //! Which of its connections a node answers another on. The others are played by bare sockets.
 
 use std::{
-    io::{Read, Write},
+    io::{ErrorKind, Read, Write},
     net::{TcpListener, TcpStream},
 };
 
@@ -122,4 +122,24 @@ fn a_revocation_names_a_node_that_has_the_tokens_though_no_list_has_it_yet() {
 
     let revoked = bench.runtime.block_on(bench.client.revoke_token(id)).unwrap().unwrap();
     assert_eq!(revoked.unconfirmed, [name.local_addr().unwrap().to_string().as_str().into()]);
+}
+
+/// Followers start an election when the link breaks, and thousands of clients' sockets take the kernel long to close.
+#[test]
+fn a_killed_node_closes_its_links_before_its_clients_connections() {
+    let (mut bench, address) = (Bench::start(1), listen());
+    let mut peer = Peer::dial(&bench, &address);
+    let connect = |_| TcpStream::connect(bench.cluster.nodes[0].addr.as_str()).unwrap();
+    let mut clients = Vec::from_iter((0..500).map(connect));
+    // Connections are accepted in order, so the node has all of those once it has answered this.
+    Peer::dial(&bench, &listen());
+
+    let (node, youngest) = (&mut bench.cluster.nodes[0], clients.last_mut().unwrap());
+    peer.socket.set_nonblocking(true).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| node.kill());
+        let _ = youngest.read_to_end(&mut Vec::new());
+        let end = peer.socket.read_to_end(&mut Vec::new());
+        assert!(!end.is_err_and(|error| error.kind() == ErrorKind::WouldBlock), "the link is still open");
+    });
 }

@@ -1,9 +1,15 @@
 //! Divides the process's file descriptors. Incoming connections never take so many that the log or a link to another node
 //! would go without, and clients never so many that another node could not connect.
 
-use std::sync::Arc;
+use std::{
+    os::fd::{AsFd, OwnedFd},
+    sync::Arc,
+};
 
-use rustix::process::{Resource, getrlimit};
+use rustix::{
+    io::fcntl_dupfd_cloexec,
+    process::{Resource, getrlimit},
+};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use wire::Share;
 
@@ -11,6 +17,9 @@ use wire::Share;
 const MAX_LINKS: usize = 4096;
 
 pub const MAX_FDS: usize = 1 << 22;
+
+/// Links get descriptors just below this. The kernel's table costs 8 bytes for each number up to the highest in use.
+const MAX_LINK_FD: usize = 1 << 16;
 
 /// The most unauthenticated connections at each port.
 const MAX_UNAUTHENTICATED: usize = 8192;
@@ -60,6 +69,16 @@ pub fn max_client_connections() -> usize {
 
 pub fn max_links() -> usize {
     (open_files() / 8).clamp(1, MAX_LINKS)
+}
+
+/// Moves a socket to a descriptor above those of clients, so that it is among the first to close if the process is killed.
+///
+/// Linux closes a dead process's descriptors from the highest down, and 10,000 clients' sockets take it about 100 ms. Links
+/// are older than most clients, so followers would be the last to hear that their leader had died. Nothing but the speed of
+/// a failover depends on that order.
+pub fn close_first<S: AsFd + From<OwnedFd>>(socket: S) -> S {
+    let lowest = open_files().min(MAX_LINK_FD).saturating_sub(2 * max_links());
+    fcntl_dupfd_cloexec(&socket, lowest as i32).map_or(socket, S::from)
 }
 
 fn open_files() -> usize {

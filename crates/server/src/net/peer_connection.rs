@@ -16,7 +16,7 @@ use wire::{Addr, Answer, FrameError, MAX_FRAME_BYTES, Packet, PacketCounts, Peer
 
 use crate::{
     net::bulk_limit::BulkLimit,
-    net::fd_budget::FdPermit,
+    net::fd_budget::{FdPermit, close_first},
     net::loss,
     net::socket::{self, Unread, Unsent},
     net::source::Source,
@@ -85,7 +85,7 @@ impl PeerConnection {
             displaced: None,
             frames: Unsent::default(),
             bulk: BulkLimit::default(),
-            socket,
+            socket: close_first(socket),
             tls,
             sealed: Unsent::default(),
             opening: None,
