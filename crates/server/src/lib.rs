@@ -34,6 +34,7 @@ mod clock;
 mod control;
 pub mod drill;
 mod event_loop;
+mod executor;
 mod hiccups;
 mod inbox;
 mod interrupts;
