@@ -103,3 +103,28 @@ One run each at full size on `f36995d`, on 32 cores that ran nothing else. All p
 | `stuttering-leader` | Its leads were gone in 0.6 s. A second's p99 was 3.0 to 4.0 ms before, and 2.9 to 3.4 after. Its replicas moved after 26 s. |
 | `lossy-leader` | Its leads were gone in 1.5 s. A second's p99 was 3.2 to 4.0 ms before, and 3.0 to 5.0 after. Its replicas moved after 23 s. |
 | `equally-slow` | No node was called slow. Changes of leader were not counted. |
+
+## Why a crowd outlasts a leader of 3,000 frames a second
+
+We took the crowd of `crowd.rs` to one shard, with `Fault::SlowCpu` of 3 on every node. It offers 1,500 a second, then 9,000 for 10 s, then 1,500 for 20 s. We counted each second's messages
+by kind, and changed one thing at a time. Each row is one run. The changes were a few lines each, and were not committed.
+
+| | fewest commits in a second | longest wait | normal again after |
+| --- | --- | --- | --- |
+| as it is | 1,771 | over 28 s | not in 20 s |
+| every client knows the route (so too in the rows below) | 2,137 | 18.6 s | not in 20 s |
+| a follower's report lets no further frame go | 1,462 | 19.6 s | 19 s |
+| each unanswered inquiry doubles the wait for the next | 2,457 | 11.7 s | 12 s |
+| a control: one inquiry, and no more | 3,324 | 7.7 s | 10 s |
+| a control: a third as many clients, making the same load | 3,632 | 3.7 s | 3 s |
+
+There are three causes.
+
+1. **A third of the clients had no route**, since their first call happened to reach the leader and was not redirected. They have nobody to inquire about, so they send copies on a timer: 14,000 a second.
+   `Client::connect` fetches the routes, and is spared this.
+2. **Inquiries overload the followers.** Each waiting caller asks every 120 ms until one answer tells it to be patient, and the answers queue behind the questions. There were 27,000 a second, and one round
+   in four goes to the leader itself.
+3. **One round of callers takes 3.3 s**, and a caller is paced only once it has been answered. Until then it sends more frames, which lengthen the round. That is what is left in the first control, and what the
+   second removes. So what matters is callers over frames a second: recovery took 3 s at a ratio of 1.1, on fast machines and on slow ones, and no change to callers brought it under 10 s at 3.3.
+
+We did not adopt the doubling. It misses the 5 s too, and a caller that can reach only the last node in its list would need over a second to find it.

@@ -38,7 +38,8 @@ struct Second {
 }
 
 impl Crowd {
-    /// A cluster that has been split evenly in these steps, and whose routes every client has learned.
+    /// A cluster that has been split evenly in these steps, and whose shards every client has read from. A client
+    /// that happened to ask a leader first was not redirected, and so has no route for that shard.
     fn new(nodes: usize, clients: usize, autoscale: bool, splits: &[&str]) -> Crowd {
         let shape = Shape {
             nodes,
