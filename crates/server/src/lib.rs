@@ -34,7 +34,6 @@ mod clock;
 mod control;
 pub mod drill;
 mod event_loop;
-mod executor;
 mod hiccups;
 mod inbox;
 mod interrupts;

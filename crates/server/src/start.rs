@@ -74,7 +74,6 @@ pub fn found(
 
 /// Runs a node on this thread, until SIGINT or SIGTERM or until it cannot go on.
 pub fn serve(folder: &DataFolder, config: &Config, options: &Options) -> Result<()> {
-    crate::executor::spawn()?;
     // Ports come first, so that a mistake in them leaves the disk untouched. They listen only once the node can answer.
     let (frames, http_socket) = (bind(&options.listen, "--listen")?, bind(&options.http, "--http")?);
     check_exposure(options, [&frames, &http_socket])?;
