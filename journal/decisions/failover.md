@@ -84,6 +84,37 @@ After those fixes, the longest wait in the 25,000 such seeds of 9,300,000..9,450
 
 Pauses meet their 300 ms. **All nine kills miss their 150**, and take as long as a pause, which fits the guess that a large process's sockets close too late to help. The others' p99 doubled in 3 cases of 18.
 
+## Why a kill was no faster than a pause
+
+**Our guess was the smaller half of the cause.** A test process was killed, and we timed the end of its oldest and its newest connection, in ms:
+
+| it held | newest | oldest |
+| --- | --- | --- |
+| 2 sockets | 2 | 2 |
+| 2 sockets, and 500 MB in small pages | 34 | 34 |
+| 10,000 sockets | 2 | **92** |
+| both | 38 | **133** |
+
+Linux closes descriptors from the highest down, and a node's links were its oldest. So its followers were the last to be told, and gave up on silence first. The report now has `elected_ms`, which shows it.
+
+We ran `peak-failover.toml` with a tenth of its load and accounts, all 10,000 clients, and a kill every 8 s. Other work shared the 32 cores, so the load generator's lag (p99) is given for each run.
+
+| | lag | until the election, in five kills | longest wait |
+| --- | --- | --- | --- |
+| before | 4 | 109, 91, 111, 105, 106 | 96 to 213 |
+| | 4 | 109, 105, 110, 109, 110 | 116 to 125 |
+| **links and listeners get the highest descriptors** | 2 | 23, 18, 18, 93, 20 | 96 to 141 |
+| | 26 | 16, 26, 80, 51, 59 | 103 to 327 |
+| | 55 | 58, 44, 133, 258, 174 | 175 to 452 |
+| | 238 | 81, 114, 164, 126, 90 | 331 to 672 |
+| that, and a second process shares the memory, so that it is freed last | 16 | 53, 42, 10, 9, 11 | 76 to 321 |
+
+The second process is in "Try a second process that frees a killed node's memory after its sockets have closed". It gave the fastest elections, and we removed it all the same. It does nothing when the kernel or a
+supervisor kills the whole group, it shows in `ps` as a second node of the same size, and it needs a bare `clone`. It should come back if a quiet run shows that memory alone takes 100 ms.
+
+The longest wait gains less than the election, since a caller hears nothing until its own socket's turn. **Neither target is shown at full size:** that needs a quiet machine. The others' p99 doubled in 3 of the 10 kills before, and in
+1 of the 20 after, but it moved by more than that between faults.
+
 ## Two seeds in half a million
 
 Of the 501,600 fresh seeds from 30,000,000 on `b54871f`, two failed. In 30132336 a read took 1.08 s, and in 30363318 1.05 s, where 1 s is promised. Neither gave a wrong answer.

@@ -128,3 +128,9 @@ There are three causes.
    second removes. So what matters is callers over frames a second: recovery took 3 s at a ratio of 1.1, on fast machines and on slow ones, and no change to callers brought it under 10 s at 3.3.
 
 We did not adopt the doubling. It misses the 5 s too, and a caller that can reach only the last node in its list would need over a second to find it.
+
+## A true threefold overload on real processes
+
+With the rate of `thin-crowd.toml` climbing by 2,000 each second, the p99 stayed near the 90 ms of the stutter alone up to 24,000 a second, and was 383 ms at 26,000. So its 30,000 was a quarter too much, and not three times.
+It now offers 75,000. In one run, at a load average of 40 on 32 cores but with the load generator only 5 ms late, every promise held and **both targets were missed**. The worst second committed 20,000, which is 83% of 24,000,
+and the mean about 45,000. The longest wait was 21 s, and calls were still waiting when the run ended, 9 s after the load fell. That is how the slow leader above behaves, but we did not count its messages.

@@ -805,3 +805,7 @@ These have not yet been checked by somebody else. No limit, fault or range of se
 | Five planted bugs quote new text: `no-funds-check`, `rejections-forgotten`, `absence-of-a-remembered-id`, `filter-has-no-rejections` and `older-route-wins`. | The code that they edit was rewritten. The bugs are the same. |
 | Schemathesis may get a 400 for a reference of over 64 bytes, a fee to the payer, or a total of 2^53 or more. | They are new rules that a schema cannot state. |
 | The new script `hard-cases/slow-refund` was rewritten after it failed, before it was on the main branch. Its two refunds now come one after the other, and it waits 10 s for the third. | Its draft expected a given one of two racing refunds to win, and the third's answer within 100 ms of a merge. After a rebase the other won, and the third was answered 160 ms later. Both are right. **It is looser: the two no longer race.** The seeds and `pennyrail/tests/clients/terms.rs` race refunds, whoever wins. |
+
+## `thin-crowd` offers 75,000 a second
+
+It offered 30,000, which was [no threefold overload](../decisions/flow-control.md#a-true-threefold-overload-on-real-processes). Nothing else in it changed, and it had not failed.
