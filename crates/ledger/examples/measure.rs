@@ -56,12 +56,33 @@ fn main() {
     run(&mut shard, "pay between two accounts", TRANSFERS, |number| pay(id(number % 2), id(1 - number % 2), 1));
     let scattered = |number: u64, limit| id(id(number).key().0 % limit);
     run(&mut shard, "pay between any accounts", TRANSFERS, |n| pay(scattered(n, funded), scattered(!n, accounts), 1));
+    let mut pay_unheld = |n| pay(scattered(n, funded / 2), scattered(!n, accounts), 1);
+    run(&mut shard, "pay, where nobody holds", TRANSFERS, &mut pay_unheld);
+    run(&mut shard, "hold", funded / 2, |number| hold(id(funded / 2 + number)));
+    run(&mut shard, "pay, where others hold", TRANSFERS, &mut pay_unheld);
+    expire(&mut shard, funded / 2);
     let mut cutting = Watch::default();
     cutting.time(|| shard.apply(NOW, Command::Cut(1)).unwrap());
     cutting.report("take a cut", 1);
     split(&mut shard);
     archive_and_forget(&mut shard);
     snapshot(&mut shard, "used");
+}
+
+fn hold(account: AccountId) -> Command {
+    let (amount, expires_in) = (1.try_into().unwrap(), Lifetime::MAX);
+    let instruction = Box::new(Hold { id: TransferId::new(NOW, 0), account, amount, expires_in }.into());
+    Command::PayWith { instruction, payee: Payee::Unchecked, absence: Absence::default(), findings: Box::default() }
+}
+
+fn expire(shard: &mut Shard, holds: u64) {
+    let (mut watch, end) = (Watch::default(), Lifetime::MAX.end(NOW));
+    while shard.with_expired_holds(end).next().is_some() {
+        watch.time(|| {
+            shard.apply(end, Command::ExpireHolds(shard.with_expired_holds(end).take(1024).collect())).unwrap()
+        });
+    }
+    watch.report("expire a hold", holds);
 }
 
 /// Leaves the accounts as a busy day does: each names a file of the archive, and each payer has a floor.
