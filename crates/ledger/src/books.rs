@@ -81,9 +81,9 @@ impl Books<'_> {
                     Some(found) => found.as_ref().map(|payee| payee.account.currency),
                     None => payee.currency()?,
                 };
-                match self.objection(&payer.account, transfer, terms, currency, findings)? {
+                match self.objection(payer, transfer, terms, currency, findings)? {
                     Some(rejection) => self.reject(transfer, terms, rejection),
-                    None if let Some(lifetime) = terms.opens_hold() => self.open_hold(transfer, terms, lifetime),
+                    None if let Some(lifetime) = terms.opens_hold() => self.open_hold(payer, transfer, terms, lifetime),
                     None => self.debit(payer, found.flatten(), transfer, terms)?,
                 }
             }
@@ -133,7 +133,7 @@ impl Books<'_> {
     #[inline(always)]
     fn objection(
         &self,
-        payer: &StoredAccount,
+        found @ Found { account: payer, .. }: &Found,
         transfer: Transfer,
         terms: &Terms,
         payee: Option<Currency>,
@@ -157,8 +157,7 @@ impl Books<'_> {
         {
             return Ok(Some(rejection));
         }
-        Ok(judge_spending(payer, self.store.restrictions(transfer.from), terms.total(transfer.amount), terms.hold)
-            .err())
+        Ok(judge_spending(payer, self.store.restrictions(found), terms.total(transfer.amount), terms.hold).err())
     }
 
     /// None if the payee does not exist.

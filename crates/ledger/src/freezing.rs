@@ -9,13 +9,13 @@ impl Books<'_> {
     pub(crate) fn set_frozen(&mut self, change: SetFrozen) -> Result<Applied, Refusal> {
         let SetFrozen { account: id, frozen, version, nonce } = change;
         self.own(id.key())?;
-        let Some(account) = self.store.account(id) else { return Ok(Applied::Frozen(None)) };
-        let current = self.store.restrictions(id);
+        let Some(account) = self.store.find(id) else { return Ok(Applied::Frozen(None)) };
+        let current = self.store.restrictions(&account);
         let is_retry =
             (current.version.checked_sub(1), current.frozen, current.nonce) == (Some(version), frozen, nonce);
         if current.version == version {
             let changed = Restrictions { frozen, version: version + 1, nonce, ..current.clone() };
-            self.store.edit(id.key()).restrict(id, changed);
+            self.store.edit(id.key()).restrict(&account, changed);
         } else if !is_retry {
             return Err(Refusal::OtherVersion(current.version));
         }

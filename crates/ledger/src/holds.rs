@@ -10,7 +10,7 @@
 use crate::{
     AccountId, Applied, Fact, Hold, HoldTerm, Lifetime, Outcome, Refusal, Rejection, Terms, Transfer, TransferId,
     books::Books,
-    store::{OpenHold, Restrictions, StoredAccount, StoredRecord},
+    store::{Found, OpenHold, Restrictions, StoredAccount, StoredRecord},
 };
 
 /// Whether the payer may spend, or hold, this `total`.
@@ -41,13 +41,18 @@ pub(crate) fn judge_spending(
 
 impl Books<'_> {
     /// For a transfer that has been judged.
-    pub(crate) fn open_hold(&mut self, transfer: Transfer, terms: &Terms, lifetime: Lifetime) -> Outcome {
-        let (account, expires) = (transfer.from, lifetime.end(self.at));
-        let current = self.store.restrictions(account);
+    pub(crate) fn open_hold(
+        &mut self,
+        payer: &Found,
+        transfer: Transfer,
+        terms: &Terms,
+        lifetime: Lifetime,
+    ) -> Outcome {
+        let (current, expires) = (self.store.restrictions(payer), lifetime.end(self.at));
         let holds = [&current.holds[..], &[OpenHold { id: transfer.id, amount: transfer.amount, expires }]].concat();
         let restrictions = Restrictions { holds, ..*current };
-        let mut editor = self.store.edit(account.key());
-        editor.restrict(account, restrictions);
+        let mut editor = self.store.edit(payer.key);
+        editor.restrict(payer, restrictions);
         editor.append_with(&StoredRecord::new(self.at, transfer, Fact::Held, 0), terms);
         Outcome::Held { expires }
     }
@@ -68,10 +73,11 @@ impl Books<'_> {
 
     /// Says whether it closed any.
     pub(crate) fn close_holds(&mut self, account: AccountId, is_closed: impl Fn(&OpenHold) -> bool) -> bool {
-        let mut restrictions = self.store.restrictions(account).clone();
+        let Some(account) = self.store.find(account) else { return false };
+        let mut restrictions = self.store.restrictions(&account).clone();
         let closed = restrictions.holds.extract_if(.., |hold| is_closed(hold)).count();
         if closed > 0 {
-            self.store.edit(account.key()).restrict(account, restrictions);
+            self.store.edit(account.key).restrict(&account, restrictions);
         }
         closed > 0
     }

@@ -209,7 +209,7 @@ impl Shard {
     }
 
     pub fn account(&self, id: AccountId) -> Result<Option<Account>, Refusal> {
-        self.serves(id.key()).then(|| self.store.account(id).map(|it| self.store.show(it))).ok_or(Refusal::NotOwner)
+        self.serves(id.key()).then(|| self.store.find(id).map(|it| self.store.show(it))).ok_or(Refusal::NotOwner)
     }
 
     /// Of a served or frozen account. However stale this replica, the answer stays true.

@@ -65,7 +65,10 @@ impl Store {
             },
             Change::Record(_, ref record) => _ = self.edit(key).append(record),
             Change::Terms(_, position, ref terms) => self.edit(key).set_terms(position, terms.clone()),
-            Change::Restrictions(id, ref restrictions) => self.edit(key).restrict(id, (**restrictions).clone()),
+            Change::Restrictions(id, ref restrictions) => {
+                let account = self.find(id).ok_or(Invalid("restrictions belong to no account"))?;
+                self.edit(key).restrict(&account, (**restrictions).clone());
+            }
             Change::Stream(_, last) => self.edit(key).set_last(last),
             Change::Receipt(_, receipt, ref terms) => self.edit(key).put_receipt(receipt, terms.clone()),
             Change::Acknowledged(_, number) => self.edit(key).acknowledge(number),

@@ -153,7 +153,8 @@ impl Editor<'_> {
     }
 
     /// Replaces all of the account's restrictions.
-    pub fn restrict(&mut self, id: AccountId, restrictions: Restrictions) {
+    pub fn restrict(&mut self, account: &Found, restrictions: Restrictions) {
+        let id = account.account.id;
         self.note(Part::Restrictions(id), |_| Change::Restrictions(id, Box::new(restrictions.clone())));
         let (restricted, number) = (&mut self.bucket.restricted, self.number);
         if let Some(expiry) = restricted.first_expiry() {
@@ -161,7 +162,7 @@ impl Editor<'_> {
         }
         let new = (restrictions != Restrictions::default()).then_some(restrictions);
         replace(self.digest, None, new.as_ref().map(|new| (id, new)));
-        replace(self.digest, restricted.replace(id, new).map(|old| (id, old)), None);
+        replace(self.digest, restricted.replace(account, new).map(|old| (id, old)), None);
         self.expiries.extend(restricted.first_expiry().map(|expiry| (expiry, number)));
     }
 

@@ -1,6 +1,8 @@
 //! What limits an account's spending, besides its balance: its freeze, and its open holds.
 //!
 //! Few accounts have any, so they are kept in a map beside the bucket's accounts, and the others pay no memory for them.
+//! A bitmap says which accounts are in that map, so the others do not pay for a search of it either.
+//!
 //! Two indexes, which are derived and never copied, find the holds that have expired: each bucket orders its accounts by
 //! their first expiry, and the store orders its buckets likewise. So dropping a prefix takes a step for each bucket, and
 //! none for each hold.
@@ -9,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Store, StoredAccount, accounts::MAX_NUMBER};
+use super::{Found, Store, StoredAccount, accounts::MAX_NUMBER, prefetch::fetch};
 use crate::{Account, AccountId, Amount, Hold, Prefix, Timestamp, TransferId};
 
 /// The default restricts nothing, and is not stored.
@@ -53,12 +55,26 @@ impl Restrictions {
 /// One bucket's accounts that have restrictions.
 #[derive(Default)]
 pub(super) struct Restricted {
-    /// Boxed, so that a search which finds nothing reads little besides keys.
+    /// A bit for each slot, up to the last that has ever been restricted.
+    pub marks: Vec<u64>,
+    /// Boxed, since the nodes of a tree are only part full.
     accounts: BTreeMap<AccountId, Box<Restrictions>>,
     expiries: BTreeSet<(Timestamp, AccountId)>,
 }
 
 impl Restricted {
+    #[inline]
+    fn get(&self, account: &Found) -> Option<&Restrictions> {
+        let (word, bit) = mark(account.slot);
+        self.marks.get(word).filter(|&marks| marks & bit != 0)?;
+        Some(&self.accounts[&account.account.id])
+    }
+
+    #[inline(always)]
+    pub fn prefetch_mark(&self, slot: u32) {
+        self.marks.get(mark(slot).0).inspect(|&marks| fetch(marks));
+    }
+
     pub fn from(&self, first: AccountId) -> impl Iterator<Item = (AccountId, &Restrictions)> {
         self.accounts.range(first..).map(|(&id, restrictions)| (id, &**restrictions))
     }
@@ -68,7 +84,10 @@ impl Restricted {
     }
 
     /// Sets or drops the account's restrictions, and gives those that it had.
-    pub fn replace(&mut self, id: AccountId, new: Option<Restrictions>) -> Option<Restrictions> {
+    pub fn replace(&mut self, account: &Found, new: Option<Restrictions>) -> Option<Restrictions> {
+        let (id, (word, bit)) = (account.account.id, mark(account.slot));
+        self.marks.resize(self.marks.len().max(word + 1), 0);
+        self.marks[word] = if new.is_some() { self.marks[word] | bit } else { self.marks[word] & !bit };
         let old = self.accounts.remove(&id).map(|old| *old);
         if let Some(expiry) = old.as_ref().and_then(Restrictions::first_expiry) {
             self.expiries.remove(&(expiry, id));
@@ -83,15 +102,22 @@ impl Restricted {
     }
 }
 
+/// Where a slot's mark is: the number of its word, and its bit in that.
+#[inline(always)]
+fn mark(slot: u32) -> (usize, u64) {
+    ((slot / u64::BITS) as usize, 1 << (slot % u64::BITS))
+}
+
 impl Store {
     #[inline]
-    pub fn restrictions(&self, id: AccountId) -> &Restrictions {
-        self.bucket(id.key()).and_then(|bucket| bucket.restricted.accounts.get(&id)).map_or(&NONE, |it| it)
+    pub fn restrictions(&self, account: &Found) -> &Restrictions {
+        self.bucket(account.key).and_then(|bucket| bucket.restricted.get(account)).unwrap_or(&NONE)
     }
 
     /// The account as its owner sees it.
-    pub fn show(&self, StoredAccount { id, currency, balance, sequence, .. }: StoredAccount) -> Account {
-        let restrictions @ &Restrictions { frozen, version, .. } = self.restrictions(id);
+    pub fn show(&self, account: Found) -> Account {
+        let StoredAccount { id, currency, balance, sequence, .. } = account.account;
+        let restrictions @ &Restrictions { frozen, version, .. } = self.restrictions(&account);
         Account { id, currency, balance, sequence, held: restrictions.held(), frozen, version }
     }
 
