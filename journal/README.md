@@ -49,6 +49,7 @@ Older entries also use these words:
 - [gateways.md](decisions/gateways.md): clients that ask every leader, against one node that forwards.
 - [audit.md](decisions/audit.md): adding up the money without stopping it.
 - [growth.md](decisions/growth.md): cursors, audits, gossip and tokens that grew with the square or with the past.
+- [holds-and-freezing.md](decisions/holds-and-freezing.md): reserving money and stopping a card, at no cost in memory to the accounts that do neither.
 - [cashiers.md](decisions/cashiers.md): topping up faster than one account can.
 - [history.md](decisions/history.md): how history leaves a shard and can still be paged.
 - [cheap-look-ups.md](decisions/cheap-look-ups.md): filters and a cache, so that late keys do not swamp the store.
