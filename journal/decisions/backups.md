@@ -62,3 +62,27 @@ What would change this is a log that is shipped to the archive before a payment 
 - A leader that could not list [the marks](rollback.md) wrote no files and reported no trouble. An existing test of status caught that.
 - Following the guide, a restored cluster began its scheduled backup while its shards still had one voter each. That backup failed, and the next attempt would have come a quarter of
   an hour later, with status warning meanwhile. The schedule now waits until the shards are formed.
+- Of nine planted bugs, one survived the 100 disaster seeds of `cargo test`: a restored giver that keeps the cursors of keys it has given away. It needs a cut between an activation
+  and its release, and then a merge. `crates/ledger/tests/rules/backups.rs` now stages that. Seeds 100 to 5,099 of `--faults disaster` passed, with 59,453 faults.
+
+## What was measured, and what was not
+
+The guide was followed once on one machine: nodes on five loopback addresses, with TLS and a real S3 server, and shell functions in place of systemd. It was an unoptimized build on
+a crowded machine, so these figures show only that nothing is stuck. The ledger had 3 million accounts, each funded within the last minute, on 8 shards.
+
+| step | took |
+| --- | --- |
+| a backup, of about 360 MiB, most of it recent history | 7 to 10 s |
+| a backup once that history had been archived, of 52 MiB | 2.4 s |
+| `init --restore --replace`, with its 6 s of waiting for old nodes | 7 s |
+| from starting five nodes until status was content, which included a scheduled backup | 47 s |
+
+**Neither target has been measured:** that a backup raises the p99 at the rush by a quarter at most, and that 40 million accounts are restored in a few minutes. On a quiet machine:
+
+```sh
+pennyrail drill scenarios/rush-backup.toml --keep run --report rush.json    # prints the p99 before and during three backups
+time pennyrail up --data restored --restore "$(jq -r '.backups[-1].name' rush.json)" --from run/archive --nodes 12    # Ctrl-C once it serves
+```
+
+Most of a restore is the first node sending two copies of every shard. Its budget allows 2.56 million accounts a second, and a record of history counts as three. So 40 million accounts
+with a minute of the rush's history cannot take less than about 75 s.

@@ -1,6 +1,7 @@
 //! Each rule of the state machine, through its public interface.
 
 mod audits;
+mod backups;
 mod floods;
 mod freezing;
 mod handoffs;

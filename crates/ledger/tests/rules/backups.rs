@@ -1,0 +1,46 @@
+//! Restoring cuts that catch a handoff half way.
+
+use ledger::*;
+
+use crate::support::*;
+
+/// Backs the shards up at cut 1, and restores them.
+fn restore<const N: usize>(shards: [&mut Shard; N]) -> Result<Restored, Invalid> {
+    let rebuild = |shard: &mut Shard| {
+        let copy = shard.start_backup();
+        shard.step_backup(copy, u32::MAX);
+        shard.run(Command::Cut(1)).unwrap();
+        let mut restore = Restore::at_cut(1, DEPTH, SECRET);
+        shard.take_backup_slices(copy).iter().find_map(|slice| restore.absorb(&slice.contents).unwrap())
+    };
+    let mut groups = (100..).map(GroupId);
+    Restored::new(shards.into_iter().filter_map(rebuild).collect(), || groups.next().unwrap())
+}
+
+#[test]
+fn a_cut_between_a_seal_and_its_activation_is_refused() {
+    let mut giver = funded(&[under("0", 0), under("1", 0)]);
+    let (handoff, mut receiver) = begin_split(&mut giver, 2);
+    giver.pack(u32::MAX);
+    giver.step(Step::Seal(handoff)).unwrap();
+    assert!(restore([&mut giver, &mut receiver]).is_err_and(|why| why.0.contains("every key exactly once")));
+}
+
+#[test]
+fn a_giver_that_was_not_released_is_restored_without_what_it_gave() {
+    let mut giver = funded(&[under("0", 0), under("1", 0)]);
+    // This gives every key a cursor, which two shards must not both have when they merge.
+    let mark = giver.next_mark().unwrap();
+    giver.run(Command::Mark(mark)).unwrap();
+    let (_, mut receiver) = begin_split(&mut giver, 2);
+    finish(&mut giver, &mut receiver);
+
+    let Ok([mut lower, upper]) = <[Shard; 2]>::try_from(restore([&mut giver, &mut receiver]).unwrap().into_shards())
+    else {
+        panic!("two shards were backed up");
+    };
+    assert_eq!(lower.accounts() + upper.accounts(), 3);
+    merge(upper, &mut lower);
+    assert!(lower.has_committed(mark));
+    assert_eq!(lower.balance(under("1", 0)), 100);
+}
