@@ -27,6 +27,7 @@ receiver of a split could start its copy while it is still importing.
 
 Each group is founded on the first node with one voter, and repair adds the others. That is the path by which every cluster already begins, so a restore adds no
 state to a running node. The price is that one machine must hold one copy of the whole ledger for a while, and that it begins with a replica of every shard.
+On twelve idle nodes, all 17 shards of one restore ended on the same three.
 The alternative, in which each node fetches its own shards from the store, needs a roster for each group before any node has joined.
 
 ## The fence
