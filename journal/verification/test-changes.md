@@ -732,7 +732,7 @@ does occur exactly once in its file. **None excuses a wrong answer. `nodes/strai
 
 ## Freezing and holds
 
-These have not yet been checked by somebody else.
+These were [checked by somebody else](#the-check-of-the-wallets-and-the-backups-test-changes).
 
 | change | why |
 | --- | --- |
@@ -745,6 +745,7 @@ These have not yet been checked by somebody else.
 | The table of what each scope allows has four more requests and two more tokens. The tests' HTTP clients take a 204, which has no body. | Stricter. |
 | `Applied::Opened` no longer holds the account, so two tests of `ledger` read it from the shard. | Only tests used it, and the larger `Account` would have made every payment's result larger. They assert the same values. |
 | The pinned digest of a shard has changed, and the version of the disk with it. | A copy has a new kind of change, which renumbers the others. |
+
 ## Seeds draw `direct_nodes`
 
 A third of the seeds now run with the default, in which their few nodes never forward, as [a check asked](#the-check-of-the-witnesss-tests-and-the-overlays). The rest have 0, as all had.
@@ -764,16 +765,18 @@ The script is byte for byte that of `fa43526` again, with two replicas on each n
 the spread may be `[3, 2, 2, 2, 2, 1]`. Under at least 13 it must be even too. Of 60 seeds, 49 were even and 11 were that one move short, so the ledger is as it was when 8 of 10 were.
 
 One seed failed one change in five by chance, and passed the policy from before [relief was widened](../decisions/placement.md#relief) one time in six. Twenty should fail about one change in fifty by chance,
-and pass that policy almost never. A ledger that was even half of the time would be caught seven times in eight, against one in two. This has not yet had its check by somebody else.
+and pass that policy almost never. A ledger that was even half of the time would be caught seven times in eight, against one in two.
+
 ## Narrow tokens
 
 | change | why |
 | --- | --- |
 | `each_scope_allows_just_its_own` no longer expects `pay` to open an account, and tries `open`. | The rule changed, and is stricter. |
 | Schemathesis may get a 400 for `until` before `since`, for over 100 payers and payees in all, and for an admin with payees or a largest amount. | They are new rules that JSON Schema cannot state. |
+
 ## Marks, backups and restores
 
-Not yet checked by anybody else. No limit, timing, workload or seed changed. A commit before each archive file, and a listing for each new leader, shift the
+No limit, timing, workload or seed changed. A commit before each archive file, and a listing for each new leader, shift the
 simulator's draws, and one script prints something else:
 
 - `traps/14-power-cut-at-every-stage`: after one power cut the split ends before the payment is answered, and not after. The payment now waits for the archive's marks.
@@ -782,7 +785,7 @@ The scripted node of `client/tests/scripted_node.rs` now answers a connection's 
 
 ## The fare gate's tests are now the transit wallet's
 
-No test had failed. The example `fare_gate.py` was removed, because the Python package does what it showed, and its three tests went with it. Nobody else has checked their replacements yet.
+No test had failed. The example `fare_gate.py` was removed, because the Python package does what it showed, and its three tests went with it.
 
 | the fare gate's test | what tests that now |
 | --- | --- |
@@ -794,7 +797,7 @@ The gate's own behaviour, such as opening on trust, is no longer in any program.
 
 ## References, fees and refunds
 
-These have not yet been checked by somebody else. No limit, fault or range of seeds has changed.
+These were [checked by somebody else](#the-check-of-the-wallets-and-the-backups-test-changes). No limit, fault or range of seeds has changed.
 
 | change | why |
 | --- | --- |
@@ -809,3 +812,28 @@ These have not yet been checked by somebody else. No limit, fault or range of se
 ## `thin-crowd` offers 75,000 a second
 
 It offered 30,000, which was [no threefold overload](../decisions/flow-control.md#a-true-threefold-overload-on-real-processes). Nothing else in it changed, and it had not failed.
+
+## The check of the wallet's and the backups' test changes
+
+Somebody who wrote none of them read every change to an existing test, script, scenario, checker and planted bug since `c603094`. **None excuses a wrong answer, and no limit was raised.**
+
+| change | is it as strict? |
+| --- | --- |
+| Freezers, riders, merchants and periods in every seed, and the draw of `direct_nodes` | Yes. They add calls, and no rule for the old ones is relaxed. In 4,000 timed seeds, freezes caused 27,590 rejections among 2,967,154 calls, so they displace little. |
+| The timed seeds' limits for the new calls | **Not at first.** Only plain transfers were timed, so no capture, fee, reference or refund was. All are now, and 4,000 timed seeds pass. |
+| A statement with a period is no longer a read for the checker | Yes, nearly. Its first page must still reach every sequence number that a caller had been told. That left out transfers with terms, and now has them. |
+| The end of a run thaws and releases | Yes. It comes after the final reads, and its deadline still counts from the healing. |
+| The checker's rules for funds, currencies and progress | Yes. For a plain transfer they are the same, except that a mismatch of currencies with a payee that never existed is now a violation. |
+| Debits are paired with all of their credits | Stricter. |
+| `many-seeds/strain` | Stricter. The single seed had come to expect the uneven spread, which is now allowed in 7 of 20 at most. The script is indeed that of `fa43526`. |
+| `traps/14-power-cut-at-every-stage` | Yes. Two lines changed places, and the payment has the same 5 s. |
+| `hard-cases/slow-refund` | It is new. Its draft asserted which of two racing refunds wins, which nothing promises. The checker's rule for refunds judges that race in the seeds. |
+| The fare gate's tests are the transit wallet's | Yes, for the ledger: the same faults, on more kinds of call, and exact balances. |
+| The table of scopes, 204s, `Applied::Opened`, the pinned digest, the test of damage, the scripted node | Yes. |
+| Schemathesis's exceptions | Yes. Each is a documented rule, and none covers a request that was valid before. |
+| Planted bugs that quote new text or paths | Yes. Each is the same bug. |
+| Not listed: `953938a` raised `max_depth` from 4 to 8 for all of `sim/tests/crowd.rs`, for the sake of one new test | **No.** The rush on starved machines could split into 256 shards, and not 16. The older tests have 4 again, and pass. |
+| Not listed: the tests of `store/run.rs` pack their runs from a store | Stricter. They also compare digests, and refuse a run of another base. |
+| Not listed: `documents.rs` skips `node_modules`, and reads `clients` | Yes. |
+
+The check changed one test itself. `opening_an_account_shows_its_balance_only_to_a_token_that_may_read` had failed since opening took a scope of its own. Its two tokens now have `open` too, and its assertions are the same.

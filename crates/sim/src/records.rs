@@ -137,9 +137,7 @@ impl Records {
 fn sequence_known(account: AccountId, time: Duration, calls: &[Call]) -> u64 {
     let told = |call: &Call| match (&call.ask, call.paid().map(|paid| paid.outcome), call.reply.as_ref()?) {
         (.., (at, _)) if *at >= time => None,
-        (Ask::Pay(transfer, _), Some(Outcome::Committed { sequence, .. }), _) if transfer.from == account => {
-            Some(sequence)
-        }
+        (ask, Some(Outcome::Committed { sequence, .. }), _) if ask.payment()?.0.from == account => Some(sequence),
         (.., (_, Reply::Read(Ok(Some(read))))) if read.id == account => Some(read.sequence),
         _ => None,
     };

@@ -41,12 +41,17 @@ impl Crowd {
     /// A cluster that has been split evenly in these steps, and whose shards every client has read from. A client
     /// that happened to ask a leader first was not redirected, and so has no route for that shard.
     fn new(nodes: usize, clients: usize, autoscale: bool, splits: &[&str]) -> Crowd {
+        Crowd::with_depth(4, nodes, clients, autoscale, splits)
+    }
+
+    /// The same, where no prefix can be longer than `max_depth`.
+    fn with_depth(max_depth: u8, nodes: usize, clients: usize, autoscale: bool, splits: &[&str]) -> Crowd {
         let shape = Shape {
             nodes,
             machines: nodes,
             clients,
             replicas: 3,
-            max_depth: 8,
+            max_depth,
             policy: Policy { autoscale, ..Policy::default() },
             memory_bytes: 1 << 30,
             limits: Limits::default(),
@@ -164,7 +169,7 @@ fn a_rush_that_meets_starved_machines_keeps_nobody_waiting_five_seconds() {
 /// Once every node leads, a split adds no capacity, and each shard costs its nodes something.
 #[test]
 fn a_cluster_that_is_overloaded_everywhere_stops_splitting() {
-    let mut crowd = Crowd::new(9, CLIENTS / 5, true, &[]);
+    let mut crowd = Crowd::with_depth(8, 9, CLIENTS / 5, true, &[]);
     for node in 0..9 {
         crowd.world.inject(Fault::SlowCpu { node, factor: 4 + node as u32 % 3 * 3 }).unwrap();
     }

@@ -78,7 +78,8 @@ fn an_object_stores_error_body_is_repeated_nowhere_and_its_url_only_in_the_log()
 fn opening_an_account_shows_its_balance_only_to_a_token_that_may_read() {
     let bench = Bench::start(1);
     bench.pay(777);
-    let (payer, reader) = (bench.token(grant(&["pay"], None)).0, bench.token(grant(&["pay", "read"], None)).0);
+    let (payer, reader) =
+        (bench.token(grant(&["open", "pay"], None)).0, bench.token(grant(&["open", "pay", "read"], None)).0);
     let open = |token| bench.http(0, token, "PUT /v1/accounts/1001", r#"{"currency": "PNY"}"#);
 
     let (status, account) = open(&payer);

@@ -89,15 +89,17 @@ impl Timely {
         let mut longest = [Duration::ZERO; Delay::COUNT];
         for call in world.calls().iter().filter(|call| call.start >= self.start) {
             let accounts = match call.ask {
-                Ask::Pay(transfer, _) => [transfer.from, transfer.to],
-                Ask::Read(account) | Ask::ReleaseHold(account, _) => [account; 2],
-                Ask::SetFrozen(change) => [change.account; 2],
-                Ask::Hold(hold) => [hold.account; 2],
-                Ask::Open(account, currency) => [account, AccountId::reserve(currency)],
+                _ if let Some((transfer, terms, _)) = call.ask.payment() => {
+                    terms.legs(transfer).map(|leg| leg.to).chain([transfer.from]).collect()
+                }
+                Ask::Read(account) | Ask::ReleaseHold(account, _) => vec![account],
+                Ask::SetFrozen(change) => vec![change.account],
+                Ask::Hold(hold) => vec![hold.account],
+                Ask::Open(account, currency) => vec![account, AccountId::reserve(currency)],
                 _ => continue,
             };
             let (end, _) = call.reply.as_ref().expect("the run has settled");
-            let (delay, took) = self.wait(world, accounts, call.start.into(), (*end).into());
+            let (delay, took) = self.wait(world, &accounts, call.start.into(), (*end).into());
             if took > delay.limit() {
                 return Err(Failure::Slow { call: format!("{call:?}"), took, limit: delay.limit() });
             }
@@ -107,7 +109,7 @@ impl Timely {
     }
 
     /// A call that a power cut has held up is owed less. One that starts once the cluster is whole again is not.
-    fn wait(&self, world: &World, accounts: [AccountId; 2], start: Time, end: Time) -> (Delay, Duration) {
+    fn wait(&self, world: &World, accounts: &[AccountId], start: Time, end: Time) -> (Delay, Duration) {
         let moves_it = |it: &TimedHandoff| accounts.iter().any(|account| it.handoff.moving().contains(account.key()));
         let is_moved = world.handoffs().iter().any(|it| moves_it(it) && it.begun <= end && start <= it.ended);
         let usual = if is_moved { Delay::Handoff } else { Delay::Failover };
