@@ -732,3 +732,21 @@ Each has a test that failed first.
 - **Cause:** a leader reported a voter as missing if it was silent, or far behind the commit index. Heartbeats do not wait for the disk, and with a majority hung the commit index stands still, so neither held.
 - **Fix:** a voter is also missing if it has had entries to sync for the same second, and has synced none. The leader judges its own disk in the same way. Only status reads this, so elections and repairs are as before.
 - **What is left:** a hung disk shows only once the shard has something to write.
+
+## A late copy of a release closed a hold that was opened after its answer
+
+- **Symptom:** a release was told that its key had opened no hold. The hold was then opened, and a copy of the same release, which the network had delayed, closed it. The held money could be spent.
+- **Found:** by the checker, in seed 510 of a branch that had only shifted the draws. `crates/pennyrail/tests/processes/releases.rs` fails without the fix.
+- **Cause:** every other command is either filed under its key or fenced by a version. A release that found nothing left no trace, so each copy was judged afresh.
+- **Fix:** the client first makes a linearizable read, and sends a release only for a hold that it has seen open. A hold is opened once, so no copy can then close another. It costs a round trip.
+  Filing the early release under the hold's key would have let it refuse the opening too, but needs a new kind of record, and the archive for any old key.
+  Telling the checker that a 404 may still take effect would have left callers with no way to know.
+- **What is left:** a freeze or a thaw that names a version which the account has yet to reach is refused now, and a late copy of it would be applied then. Callers must name a version that they have been told.
+
+## A gate's token could look up its riders' other payments
+
+- **Symptom:** a token limited to one payee was shown the payee, amount, reference and balance of any transfer whose key it knew. Keys that are derived from orders can be guessed.
+- **Found:** by reading. `a_gate_looks_up_only_what_it_could_have_paid` fails without the fix.
+- **Cause:** tokens are checked against the request, and a look-up's request names only the payer.
+- **Fix:** both ports check the record too. Without `read`, a token gets a 403 for a transfer that it could not have made. A 404 would have been a wrong answer.
+- **What is left:** such a token can still release a hold above its largest amount. To refuse that would protect nothing, since a capture of 1 frees the rest as well.

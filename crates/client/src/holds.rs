@@ -15,8 +15,8 @@ impl Client {
 
     /// Closes a hold, if it is open. After `true`, it is not open and never will be again.
     ///
-    /// `false` says that the key has no outcome as a hold so far. An attempt to open it may still be on its way: to be
-    /// sure, call [`hold`](Client::hold) again, and then this.
+    /// `false` says that the key has no outcome as a hold so far, and that this call will never close one. An attempt to
+    /// open it may still be on its way: to be sure, call [`hold`](Client::hold) again, and then this.
     pub async fn release_hold(&self, account: AccountId, id: TransferId) -> Result<bool, Error> {
         let release = async || ask!(self, Ask::ReleaseHold(account, id), Reply::Released);
         if release().await? {

@@ -48,7 +48,7 @@ pub enum Reply {
 }
 
 impl Reply {
-    /// As [`Answer::conceal_balance`] does.
+    /// Leaves out the balances that [`Answer::conceal_from`] does.
     pub(crate) fn conceal_balance(&mut self) {
         match self {
             Reply::Paid(Err(PayError::Rejected { reason, .. }))

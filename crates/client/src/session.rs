@@ -9,7 +9,7 @@ use routing::{Calls, Routes, Target, Work};
 use types::{
     AccountId, Amount, Currency, Hold, Instruction, Prefix, Query, ReceiptId, SetFrozen, Terms, Transfer, TransferId,
 };
-use wire::{Addr, Denial, Intent, NodesDigest, Op, Policy, Request, Response, Token, TokenId};
+use wire::{Addr, Answer, Denial, Intent, NodesDigest, Op, Policy, Request, Response, Token, TokenId};
 
 use crate::{Commit, Error, Reply, Unknown, reply::Kind};
 
@@ -42,7 +42,8 @@ pub enum Ask {
     SetFrozen(SetFrozen),
     /// `Held`.
     Hold(Hold),
-    /// `Released`.
+    /// `Released`. The hold is read first, and released only if it is open. So however late a copy of either request
+    /// arrives, it cannot close a hold that is opened after the reply.
     ReleaseHold(AccountId, TransferId),
     /// `Statement` or `LookedUp`.
     Search(Query),
@@ -126,7 +127,7 @@ impl Ask {
             Ask::Read(account) => (Op::Read(account), None),
             Ask::SetFrozen(change) => (Op::SetFrozen(change), None),
             Ask::Hold(hold) => (Op::pay(hold.into()), None),
-            Ask::ReleaseHold(account, id) => (Op::ReleaseHold { account, id }, None),
+            Ask::ReleaseHold(account, id) => (Op::ReadHold { account, id }, None),
             Ask::Search(query) => (Op::Search(query), None),
             Ask::Open(account, currency) => (Op::Open { account, currency }, None),
             Ask::Issue(currency, supply) => (Op::Issue { currency, supply }, None),
@@ -163,7 +164,14 @@ struct Pending<T> {
     started: Duration,
     /// The node that must answer, unless any may.
     node: Option<Addr>,
-    settling: Option<Box<Settling>>,
+    sequel: Option<Box<Sequel>>,
+}
+
+/// The further requests of a call that may take more than one.
+enum Sequel {
+    Settling(Settling),
+    /// It is sent, with this deadline, if the hold turns out to be open.
+    Release(Work, Duration),
 }
 
 /// The credits that are awaited after a commit, one after another.
@@ -188,15 +196,18 @@ impl<T: Clone> Session<T> {
     }
 
     pub(crate) fn start_for(&mut self, token: TokenId, now: Duration, ask: Ask, deadline: Duration, tag: T) {
-        let mut settling = None;
+        let mut sequel = None;
         if let Some((transfer, terms, wait)) = ask.payment() {
             // The first check keeps out the opening of a hold, which has another kind of reply.
             if let Err(invalid) = transfer.validate().and_then(|()| terms.validate(transfer)) {
                 return self.replies.push((tag, Kind::Paid.failed(Error::Invalid(invalid.to_string()))));
             }
-            let instruction = || Instruction { transfer, terms: terms.clone() };
-            settling = (wait == Wait::Settled)
-                .then(|| Box::new(Settling { instruction: instruction(), deadline, left: Vec::new() }));
+            if wait == Wait::Settled {
+                let instruction = Instruction { transfer, terms: terms.clone() };
+                sequel = Some(Box::new(Sequel::Settling(Settling { instruction, deadline, left: Vec::new() })));
+            }
+        } else if let Ask::ReleaseHold(account, id) = ask {
+            sequel = Some(Box::new(Sequel::Release(Work { op: Op::ReleaseHold { account, id }, token }, deadline)));
         }
         let (kind, (op, node)) = (ask.kind(), ask.into_call());
         let target = node.clone().map_or(Target::Owner, Target::Node);
@@ -206,14 +217,22 @@ impl<T: Clone> Session<T> {
             Work { op, token },
             target,
             deadline,
-            Pending { tag, kind, started: now, node, settling },
+            Pending { tag, kind, started: now, node, sequel },
         );
     }
 
     /// Takes in a response that arrived from the node `from`.
     pub fn handle(&mut self, now: Duration, from: &Addr, response: Response) {
         let Some((pending, answer)) = self.calls.handle(now, &mut self.routes, from, response) else { return };
-        let Pending { tag, kind, settling, .. } = pending;
+        let Pending { tag, kind, started, node, sequel } = pending;
+        let settling = match sequel.map(|sequel| *sequel) {
+            Some(Sequel::Release(work, deadline)) if answer == Answer::HoldIsOpen => {
+                let pending = Pending { tag, kind, started, node, sequel: None };
+                return self.calls.start(now, &self.routes, work, Target::Owner, deadline, pending);
+            }
+            Some(Sequel::Settling(settling)) => Some(settling),
+            Some(Sequel::Release(..)) | None => None,
+        };
         let reply = kind.answered(answer);
         if let Reply::Routes(Ok(routes)) = &reply {
             routes.iter().for_each(|route| _ = self.routes.learn(route.clone()));
@@ -230,12 +249,13 @@ impl<T: Clone> Session<T> {
         }
     }
 
-    fn await_next_credit(&mut self, now: Duration, mut settling: Box<Settling>, tag: T) {
+    fn await_next_credit(&mut self, now: Duration, mut settling: Settling, tag: T) {
         let Some((payee, receipt)) = settling.left.pop() else {
             return self.replies.push((tag, Reply::Settled(Ok(()))));
         };
         let (op, deadline) = (Op::AwaitCredit { payee, receipt }, settling.deadline);
-        let pending = Pending { tag, kind: Kind::Settled, started: now, node: None, settling: Some(settling) };
+        let sequel = Some(Box::new(Sequel::Settling(settling)));
+        let pending = Pending { tag, kind: Kind::Settled, started: now, node: None, sequel };
         self.calls.start(now, &self.routes, op, Target::Owner, deadline, pending);
     }
 

@@ -5,7 +5,7 @@ use axum::{
     extract::{Path, RawQuery, rejection::PathRejection},
 };
 use ledger::Query;
-use wire::Op;
+use wire::{Denial, Op};
 
 use crate::{
     Problem, Segment,
@@ -68,5 +68,8 @@ pub async fn get_transfer(
     let (payer, id) = (parse::text("id", &payer)?, parse::text("key", &id)?);
     caller.permit(&Op::Search(Query::Outcome { payer, id }))?;
     let past = client.look_up(payer, id).await?.ok_or_else(|| Problem::no_such_transfer(payer, id))?;
+    if !caller.grant.may_see(&past.record) {
+        return Err(Denial::Forbidden.into());
+    }
     Ok(Json(past.into()))
 }

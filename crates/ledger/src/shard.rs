@@ -243,6 +243,11 @@ impl Shard {
             && self.store.outcome(payer, id).is_none()
     }
 
+    pub fn has_open_hold(&self, account: AccountId, id: TransferId) -> bool {
+        let found = self.store.find(account).filter(|found| self.serves(found.key));
+        found.is_some_and(|found| self.store.restrictions(&found).hold(id).is_some())
+    }
+
     /// The accounts that it serves and that have a hold which expires by `now`.
     pub fn with_expired_holds(&self, now: Timestamp) -> impl Iterator<Item = AccountId> {
         self.served().into_iter().flat_map(move |prefix| self.store.with_expired_holds(prefix, now))

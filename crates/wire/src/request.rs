@@ -97,8 +97,11 @@ pub enum Op {
     PayWith(Box<Instruction>),
     /// `Account`, as the change left it, or `OtherVersion`.
     SetFrozen(SetFrozen),
-    /// `Released`. A hold is opened, and captured, by `PayWith`.
+    /// `Released`. Send it only for a hold that is known to have been opened, or a late copy could close one that is
+    /// opened after the answer. A hold is opened, and captured, by `PayWith`.
     ReleaseHold { account: AccountId, id: TransferId },
+    /// `HoldIsOpen`, or else `Released`: a linearizable read.
+    ReadHold { account: AccountId, id: TransferId },
 }
 
 // A payment is moved a dozen times, and no rarer operation may make it larger.
@@ -167,6 +170,7 @@ impl Op {
             | Op::AwaitCredit { payee: account, .. }
             | Op::Read(account)
             | Op::ReleaseHold { account, .. }
+            | Op::ReadHold { account, .. }
             | Op::SetFrozen(SetFrozen { account, .. })
             | Op::Open { account, .. }
             | Op::Peer(PeerOp::CurrencyOf(account)) => Some(account.key()),
@@ -286,6 +290,7 @@ pub enum Answer {
     Released {
         was_open: bool,
     },
+    HoldIsOpen,
 }
 
 // Likewise, no rarer answer may make a payment's larger.

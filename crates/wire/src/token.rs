@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use types::{AccountId, Amount, Outcome, Query, QueryResult, Terms, Transfer};
+use types::{AccountId, Amount, Outcome, Query, QueryResult, Record, Terms, Transfer};
 
 use crate::{Addr, Answer, Op};
 
@@ -167,6 +167,12 @@ impl Grant {
             && self.max_amount.is_none_or(|most| terms.total(transfer.amount) <= most.get())
     }
 
+    /// Whether a look-up may show it this record. Without `Read`, it sees only a transfer that it could have made itself,
+    /// or the opening of a hold, which names no payee and no balance.
+    pub fn may_see(&self, record: &Record) -> bool {
+        self.has(Scope::Read) || record.terms().opens_hold().is_some() || self.may_make(record.transfer, record.terms())
+    }
+
     fn may_freeze(&self, account: AccountId) -> bool {
         self.has(Scope::Freeze)
             && (self.has(Scope::Reserve) || !account.is_reserve() && !account.is_cashier())
@@ -180,7 +186,7 @@ impl Grant {
             Op::Pay(transfer) => self.may_make(*transfer, Terms::NONE),
             Op::PayWith(instruction) => self.may_make(instruction.transfer, &instruction.terms),
             Op::Open { account, .. } => self.may_use(*account, Scope::Open),
-            Op::ReleaseHold { account, .. } => self.may_pay_from(*account),
+            Op::ReadHold { account, .. } | Op::ReleaseHold { account, .. } => self.may_pay_from(*account),
             Op::SetFrozen(change) => self.may_freeze(change.account),
             // It is part of paying, and of looking up an outcome.
             Op::AwaitCredit { .. } => self.has(Scope::Pay) || self.has(Scope::Reserve) || self.has(Scope::Read),
@@ -197,8 +203,11 @@ impl Grant {
 impl Answer {
     /// Makes it fit for a token without [`Scope::Read`]. Such a token is told a balance only where money has moved,
     /// which shows on the account's statement.
-    pub fn conceal_balance(&mut self) {
+    pub fn conceal_from(&mut self, grant: &Grant) {
         match self {
+            Answer::Found(QueryResult::Outcome(Some(record))) if !grant.may_see(record) => {
+                *self = Answer::Denied(Denial::Forbidden)
+            }
             Answer::Paid { outcome: Outcome::Rejected(reason), .. } => reason.conceal_balance(),
             Answer::Found(QueryResult::Outcome(Some(record))) => record.conceal_balance(),
             _ => {}

@@ -59,7 +59,7 @@ impl Leader {
             &Op::Issue { currency, supply } => Ok(Command::Issue { currency, supply }),
             &Op::ReleaseHold { account, id } => Ok(Command::ReleaseHold { account, id }),
             &Op::SetFrozen(change) => Ok(Command::SetFrozen(change)),
-            Op::Read(account) | Op::Peer(PeerOp::CurrencyOf(account)) => {
+            Op::Read(account) | Op::ReadHold { account, .. } | Op::Peer(PeerOp::CurrencyOf(account)) => {
                 self.placement.count_read(account.key(), &request);
                 return self.proposals.read(*account, request);
             }
@@ -165,6 +165,11 @@ impl Leader {
         for (account, request) in proposal.reads {
             match group.shard.account(account) {
                 Ok(_) if let Op::Search(query) = request.op => cx.search(query, request, &group.shard),
+                Ok(_) if let Op::ReadHold { id, .. } = request.op => {
+                    let is_open = group.shard.has_open_hold(account, id);
+                    let answer = if is_open { Answer::HoldIsOpen } else { Answer::Released { was_open: false } };
+                    cx.env.output.answer(request.caller, answer)
+                }
                 Ok(account) => cx.env.output.answer(request.caller, Answer::Account(account)),
                 Err(_) => cx.returned.push(request),
             }

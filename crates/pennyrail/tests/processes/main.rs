@@ -16,6 +16,7 @@ mod logs;
 mod narrow_tokens;
 mod nodes;
 mod overload;
+mod releases;
 mod rollback;
 mod signals;
 mod sockets;

@@ -1,6 +1,6 @@
 //! A gate's token: what it may pay, and what it may learn.
 
-use client::{Credentials, Denial, Fee, Instruction, PayError, Rejection, Unknown, Wait, new_transfer_id};
+use client::{Credentials, Denial, Error, Fee, Hold, Instruction, PayError, Rejection, Unknown, Wait, new_transfer_id};
 use ledger::{AccountId, Fact, HoldTerm, Lifetime, Transfer};
 use serde_json::{Value, json};
 use server::local::ask;
@@ -110,6 +110,38 @@ fn a_gate_holds_no_more_than_its_largest_amount_and_captures_only_for_its_payees
     let capture =
         |to: u128| post("transfers", json!({ "from": "1001", "to": to.to_string(), "amount": 5, "hold": held["id"] }));
     assert_eq!([capture(THIEF).0, capture(OPERATOR).0], [403, 201]);
+}
+
+/// A key is no secret: callers may derive it from an order's number.
+#[test]
+fn a_gate_looks_up_only_what_it_could_have_paid() {
+    let bench = start();
+    let (payees, max_amount) = (Some([OPERATOR.into()].into()), MAX_FARE.try_into().ok());
+    let token = |scopes| bench.token(Grant { payees: payees.clone(), max_amount, ..grant(scopes, None) }).0;
+    let (gate, reader) = (token(&["pay"]), token(&["pay", "read"]));
+    for (payment, is_a_fare) in
+        [(fare(OPERATOR, MAX_FARE), true), (fare(OPERATOR, MAX_FARE + 1), false), (fare(THIEF, 1), false)]
+    {
+        let id = payment.transfer.id;
+        bench.runtime.block_on(bench.client.transfer(payment, Wait::Settled)).unwrap();
+        for (token, is_shown) in [(&gate, is_a_fare), (&reader, true)] {
+            let found = bench.runtime.block_on(bench.client_with(token).look_up(wallet(), id));
+            let expected = if is_shown { Ok(true) } else { Err(Error::Denied(Denial::Forbidden)) };
+            assert_eq!(found.map(|past| past.is_some()), expected);
+            let (status, body) = bench.http(0, token, &format!("GET /v1/accounts/1001/transfers/{id}"), "");
+            assert_eq!(status, if is_shown { 200 } else { 403 }, "{body}");
+        }
+    }
+
+    // Another gate's larger hold is released all the same, and repeating that takes a look-up.
+    let (id, amount) = (new_transfer_id(), (MAX_FARE + 1).try_into().unwrap());
+    bench
+        .runtime
+        .block_on(bench.client.hold(Hold { id, account: wallet(), amount, expires_in: Lifetime::MAX }))
+        .unwrap();
+    for _ in 0..2 {
+        assert_eq!(bench.runtime.block_on(bench.client_with(&gate).release_hold(wallet(), id)), Ok(true));
+    }
 }
 
 #[test]

@@ -115,6 +115,7 @@ impl<T> Call<T> {
                 | Op::Open { .. }
                 | Op::SetFrozen(_)
                 | Op::ReleaseHold { .. }
+                | Op::ReadHold { .. }
                 | Op::Peer(PeerOp::Deliver(_))
         ) || self.suits_any_replica()
     }

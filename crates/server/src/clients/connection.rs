@@ -180,8 +180,11 @@ impl Connection {
     /// Writes all of a pass's responses at once.
     pub fn send(&mut self, buffer: &mut Vec<u8>) -> io::Result<()> {
         buffer.clear();
-        if self.token().is_some_and(|token| !token.grant.has(Scope::Read)) {
-            self.responses.iter_mut().for_each(|response| response.answer.conceal_balance());
+        if let Caller::Client(permit) = &self.caller
+            && let token = permit.token()
+            && !token.grant.has(Scope::Read)
+        {
+            self.responses.iter_mut().for_each(|response| response.answer.conceal_from(&token.grant));
         }
         std::mem::take(&mut self.responses).chunks(RESPONSES_PER_FRAME).for_each(|frame| wire::encode(frame, buffer));
         if let Some(tls) = &mut self.tls {
