@@ -10,7 +10,7 @@ use futures_util::TryStreamExt;
 use ledger::Timestamp;
 use object_store::{ObjectMeta, ObjectStoreExt, path::Path};
 use serde::{Serialize, de::DeserializeOwned};
-use wire::{BackupName, Manifest, PartId};
+use wire::{BackupName, Format, Formats, Manifest, PartId};
 
 use crate::{Archive, Error, compute};
 
@@ -60,7 +60,7 @@ impl Archive {
             Err(object_store::Error::NotFound { .. }) => {
                 Err(Error::BadBackup(name, "is incomplete: it has no manifest".into()))
             }
-            contents => unseal(name, &path, &contents?),
+            contents => unseal_manifest(name, &path, &contents?),
         }
     }
 
@@ -116,10 +116,9 @@ fn missing(part: PartId) -> Error {
     Error::BadBackup(part.backup, format!("is incomplete: {} is missing", part_path(part)))
 }
 
-/// A version, a postcard body, and a checksum. The version is the wire's, since a part holds the very slices that nodes
-/// send each other.
+/// A postcard body and a checksum. A manifest begins with its [`Format`], which is also that of the parts.
 fn seal(path: &Path, value: &impl Serialize) -> Bytes {
-    let mut bytes = postcard::to_extend(value, vec![wire::VERSION]).expect("a backup could not be encoded");
+    let mut bytes = postcard::to_stdvec(value).expect("a backup could not be encoded");
     bytes.extend(checksum(path, &bytes));
     bytes.into()
 }
@@ -127,13 +126,15 @@ fn seal(path: &Path, value: &impl Serialize) -> Bytes {
 fn unseal<T: DeserializeOwned>(name: BackupName, path: &Path, contents: &[u8]) -> Result<T, Error> {
     let damaged = |how| Error::BadBackup(name, format!("is damaged: {path} {how}"));
     let sound = contents.split_last_chunk().filter(|(bytes, sum)| **sum == checksum(path, bytes));
-    match sound.and_then(|(bytes, _)| bytes.split_first()).ok_or_else(|| damaged("fails its checksum"))? {
-        (&wire::VERSION, body) => postcard::from_bytes(body).map_err(|_| damaged("cannot be decoded")),
-        (&version, _) => Err(Error::BadBackup(
-            name,
-            format!("has format {version}, and this program reads {}; use the release that wrote it", wire::VERSION),
-        )),
-    }
+    let (body, _) = sound.ok_or_else(|| damaged("fails its checksum"))?;
+    postcard::from_bytes(body).map_err(|_| damaged("cannot be decoded"))
+}
+
+/// A backup of any earlier format can be restored, since the new cluster has no older node to write for.
+fn unseal_manifest(name: BackupName, path: &Path, contents: &[u8]) -> Result<Manifest, Error> {
+    let readable = Formats { oldest: Format::FIRST, ..Formats::OF_THIS_BUILD };
+    readable.check(unseal(name, path, contents)?).map_err(|why| Error::BadBackup(name, why.to_string()))?;
+    unseal(name, path, contents)
 }
 
 fn checksum(path: &Path, bytes: &[u8]) -> [u8; 4] {

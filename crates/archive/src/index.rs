@@ -17,7 +17,8 @@ use crate::{
     filter::Ids,
 };
 
-const VERSION: u8 = 7;
+/// Of a history file: its index, and all that the index points to.
+pub const VERSION: u8 = 7;
 
 /// Parquet's footer ends with its length and "PAR1".
 const TRAILER_BYTES: usize = 8;

@@ -31,6 +31,7 @@ use crate::{
     lineage::{Ancestors, REPLACED_BY},
     reader::Reader,
 };
+pub use index::VERSION;
 
 /// Holds the id of the cluster that the archive belongs to.
 const OWNER: &str = "cluster";

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use routing::Routes;
 use tokio::time::{Instant, sleep};
 use types::{Handoff, Prefix, Total};
-use wire::{Addr, BackupName, BackupProgress, NodeStatus, Policy, Route, Unavailable};
+use wire::{Addr, BackupName, BackupProgress, Format, NodeStatus, Policy, Route, Unavailable};
 
 use crate::{
     Ask, Client, Error, Reply, Unknown,
@@ -89,6 +89,17 @@ impl Client {
     /// Replaces the cluster's scaling policy.
     pub async fn set_policy(&self, policy: Policy) -> Result<(), Error> {
         ask!(self, Ask::SetPolicy(policy), Reply::Done)
+    }
+
+    /// Makes the cluster write the newest format that any node supports, and returns it. **No node can then go back to
+    /// a release without that format.** It is refused unless every node that is meant to be on answers, and supports it.
+    pub async fn upgrade(&self) -> Result<Format, Error> {
+        let mut newest = Format::FIRST;
+        for node in self.nodes().await?.iter().filter(|node| node.record.intent.is_on()) {
+            let silent = || Error::Conflict(format!("{} does not answer; start or remove it first", node.record.name));
+            newest = newest.max(node.status.as_ref().ok_or_else(silent)?.formats.newest);
+        }
+        ask!(self, Ask::Upgrade(newest), Reply::Done).map(|()| newest)
     }
 
     /// Lets leaderless replicas of the shards under `prefix` vote although nothing vouches for their disks, and says

@@ -9,7 +9,7 @@ use routing::{Calls, Routes, Target, Work};
 use types::{
     AccountId, Amount, Currency, Hold, Instruction, Prefix, Query, ReceiptId, SetFrozen, Terms, Transfer, TransferId,
 };
-use wire::{Addr, Answer, Denial, Intent, NodesDigest, Op, Policy, Request, Response, Token, TokenId};
+use wire::{Addr, Answer, Denial, Format, Intent, NodesDigest, Op, Policy, Request, Response, Token, TokenId};
 
 use crate::{Commit, Error, Reply, Unknown, reply::Kind};
 
@@ -61,6 +61,8 @@ pub enum Ask {
     Status(Option<Addr>),
     /// `Done`.
     SetPolicy(Policy),
+    /// `Done`.
+    Upgrade(Format),
     /// `NodeRecords`.
     NodeRecords,
     /// `Done`.
@@ -108,7 +110,7 @@ impl Ask {
             Ask::Split(_) | Ask::Merge(_) => Kind::Begun,
             Ask::Routes(_) => Kind::Routes,
             Ask::Status(_) => Kind::Status,
-            Ask::SetPolicy(_) | Ask::Assign(..) => Kind::Done,
+            Ask::SetPolicy(_) | Ask::Upgrade(_) | Ask::Assign(..) => Kind::Done,
             Ask::NodeRecords => Kind::NodeRecords,
             Ask::Trust(..) => Kind::Trusted,
             Ask::Audit => Kind::Audited,
@@ -135,6 +137,7 @@ impl Ask {
             Ask::Merge(prefix) => (Op::Merge(prefix), None),
             Ask::Routes(node) => (Op::Routes, node),
             Ask::Status(node) => (Op::Status, node),
+            Ask::Upgrade(format) => (Op::Upgrade(format), None),
             Ask::SetPolicy(policy) => (Op::SetPolicy(policy), None),
             Ask::NodeRecords => (Op::NodeRecords, None),
             Ask::Assign(node, Intent::Released) => (Op::Assign(node.clone(), Intent::Released), Some(node)),

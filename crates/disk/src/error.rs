@@ -2,7 +2,7 @@
 
 use std::io;
 
-use wire::ClusterId;
+use wire::{ClusterId, Unsupported};
 
 use crate::format::VERSION;
 
@@ -13,6 +13,8 @@ pub enum Error {
     Io(io::Error),
     #[error("its files have version {0} and this program reads version {VERSION}; run the release that wrote them")]
     Version(u32),
+    #[error("it {0}. Nothing in it has been changed")]
+    Format(Unsupported),
     #[error("it has been used before; found a cluster in an empty folder, or start this one with `pennyrail node`")]
     Used,
     #[error(

@@ -6,8 +6,8 @@ use node::SnapshotId;
 
 use crate::{Error, Fault, File, Folder};
 
-/// Covers this layout and all that the node writes inside it.
-pub const VERSION: u32 = 13;
+/// Of this layout. What the node writes inside it has a [`Format`](wire::Format), which the log names.
+pub const VERSION: u32 = 14;
 
 const MAGIC: &[u8; 8] = b"pennyrl\0";
 

@@ -26,6 +26,7 @@ mod witness;
 pub use directory::{Directory, LocalFile};
 pub use error::{Error, Fault};
 pub use folder::{File, Folder, Stamp};
+pub use format::VERSION;
 pub use log::{Chore, Log};
 pub use memory::{Memory, MemoryFile};
 pub use open::{Disk, Opened, Reader, Standing};

@@ -59,6 +59,7 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         stranded(status),
         leaderless(status),
         other_versions(status, survey),
+        left_behind(status),
         dead(status, survey),
         short(status, survey),
         stuck_handoffs(status),
@@ -70,6 +71,7 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         slow(status),
         out_of_memory(status),
         http_saturated(status),
+        upgrading(status),
         rehearsal(status),
         strained(status),
         draining(status),
@@ -179,6 +181,29 @@ fn other_versions(status: &Status, survey: &Survey) -> Option<Finding> {
     let summary = format!("The cluster speaks wire version {}, but not {}.", wire::VERSION, list(others.collect())?);
     let advice = "Nodes with different versions cannot talk. Run the same release on every machine.";
     finding(Severity::Warning, "version_mismatch", summary, advice)
+}
+
+/// A released node is named too, since a scheduler may start it at any time.
+fn left_behind(status: &Status) -> Option<Finding> {
+    let format = status.format?;
+    let behind = nodes(status, |node| node.newest_format < format)?;
+    let summary = format!("The cluster writes format {format}, which the release on {behind} does not support.");
+    let advice = "Such a node stops as soon as it starts, and erases nothing. Install the new release, and start it.";
+    finding(Severity::Warning, "release_too_old", summary, advice)
+}
+
+fn upgrading(status: &Status) -> Option<Finding> {
+    let on = Vec::from_iter(status.nodes.iter().filter(|node| node.state != NodeState::Released));
+    let format = status.format?;
+    let newest = on.iter().map(|node| node.newest_format).max().filter(|&newest| newest > format)?;
+    let behind = Vec::from_iter(on.iter().filter(|node| node.newest_format < newest).map(|node| node.name.clone()));
+    let (ready, all) = (on.len() - behind.len(), on.len());
+    let summary = format!("{ready} of {all} nodes support format {newest}. The cluster still writes format {format}.");
+    let advice = match list(behind) {
+        Some(behind) => format!("Install the new release on {behind}, one at a time. Any node can still go back."),
+        None => "Run `pennyrail upgrade` to finish. Until then, any node can still go back.".into(),
+    };
+    finding(Severity::Ok, "upgrading", summary, advice)
 }
 
 fn dead(status: &Status, survey: &Survey) -> Option<Finding> {

@@ -32,6 +32,8 @@ pub struct Node {
     pub leads: usize,
     /// How far its clock is ahead of the time that the cluster has been keeping. Negative if it is behind.
     pub clock_error_ms: i64,
+    /// The newest format that its release supports, as of when it last ran.
+    pub newest_format: u8,
     /// Why it cannot use the archive, or null.
     pub archive_trouble: Option<String>,
 }
@@ -89,6 +91,7 @@ impl Node {
             replicas,
             leads: held.iter().filter(|replica| replica.role == Role::Leader).count(),
             clock_error_ms: status.map_or(0, |status| status.clock_error_ms),
+            newest_format: status.map_or(node_record.formats, |status| status.formats).newest.0,
             archive_trouble: status.and_then(|status| status.archive_trouble.clone()),
         }
     }

@@ -23,6 +23,8 @@ pub struct Status {
     pub backup: Option<Backup>,
     /// If this cluster is only a rehearsal of a restore: the backup that it was founded with.
     pub rehearsal_of: Option<String>,
+    /// The format that the cluster writes. Null if no node that answered has joined it.
+    pub format: Option<u8>,
     pub nodes: Vec<Node>,
     pub fleet: Fleet,
     /// In key order. Every key is under exactly one.
@@ -57,6 +59,7 @@ impl Status {
                 Origin::Rehearsal(backup) => Some(backup.to_string()),
                 Origin::Empty | Origin::Replacement(_) => None,
             }),
+            format: survey.up().filter(|node| node.cluster_config.is_some()).map(|node| node.format.0).max(),
             nodes: nodes::nodes(survey, &shards),
             fleet: Fleet::of(survey),
             shards,

@@ -27,6 +27,7 @@ async fn cluster() -> (Client, Asked) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (addr, name) = (listener.local_addr().unwrap().to_string(), Arc::<str>::from(format!("n{node}")));
         node_records.push(NodeRecord {
+            formats: wire::Formats::OF_THIS_BUILD,
             addr: addr.as_str().into(),
             version: 1,
             intent: Intent::Serve,
@@ -77,6 +78,8 @@ async fn frame(stream: &mut TcpStream) -> Option<Vec<u8>> {
 
 fn status(node_record: &NodeRecord) -> NodeStatus {
     NodeStatus {
+        format: wire::Formats::OF_THIS_BUILD.newest,
+        formats: wire::Formats::OF_THIS_BUILD,
         name: node_record.name.clone(),
         addr: node_record.addr.clone(),
         machine: node_record.machine.clone(),

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use ledger::HashSecret;
-use wire::{Addr, Boot, DiskId};
+use wire::{Addr, Boot, DiskId, Formats};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -20,6 +20,8 @@ pub struct Config {
     pub entropy: u64,
     /// Keys the tables whose keys callers choose. It must not derive from `entropy`, which the ids that are drawn reveal.
     pub hash_secret: HashSecret,
+    /// Those of this build, unless a test plays another.
+    pub formats: Formats,
     pub limits: Limits,
 }
 

@@ -11,6 +11,7 @@ pub const CLUSTER: ClusterConfig = ClusterConfig::new(ClusterId(1), 3, 8);
 /// From a healthy and idle node of [`CLUSTER`].
 pub fn packet(messages: Vec<PeerMessage>) -> Packet {
     Packet {
+        format: wire::Format::FIRST,
         cluster: Some(CLUSTER.cluster),
         clock: Now::default().wall,
         leader_load: 0,
@@ -35,6 +36,7 @@ pub fn config(name: &str) -> Config {
         memory_bytes: 0,
         entropy: 0,
         hash_secret: HashSecret::new(0),
+        formats: wire::Formats::OF_THIS_BUILD,
         limits: Limits::default(),
     }
 }

@@ -18,7 +18,7 @@ use std::{io::Write, process::ExitCode};
 use clap::{Parser, Subcommand};
 
 #[derive(Parser)]
-#[command(version, about)]
+#[command(version, long_version = versions(), about)]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -63,6 +63,19 @@ impl Command {
             Command::Bench(args) => args.run(),
         }
     }
+}
+
+/// What `--version` prints after the program's name.
+fn versions() -> &'static str {
+    let formats = wire::Formats::OF_THIS_BUILD;
+    let lines = [
+        env!("CARGO_PKG_VERSION").into(),
+        format!("disk     {formats}, in files of version {}", disk::VERSION),
+        format!("wire     {formats}"),
+        format!("archive  history of version {}, and backups up to format {}", archive::VERSION, formats.newest),
+        format!("clients  version {}", wire::VERSION),
+    ];
+    lines.join("\n").leak()
 }
 
 fn main() -> ExitCode {

@@ -10,7 +10,7 @@ use archive::Location;
 use bytesize::ByteSize;
 use node::{Config, Limits};
 use server::{ArchivePlace, DataFolder, Options};
-use wire::{Addr, ClusterId};
+use wire::{Addr, ClusterId, Formats};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -81,6 +81,9 @@ pub struct Whereabouts {
     /// A folder that a power cut empties and a restart of the process does not. It must never be backed up or restored
     #[arg(long, value_name = "DIR", default_value = server::WITNESS_DIR)]
     witness_dir: PathBuf,
+    /// For tests of upgrades: behave like a build that supports these formats, such as 1-2
+    #[arg(long, hide = true)]
+    formats: Option<Formats>,
 }
 
 impl Whereabouts {
@@ -104,6 +107,7 @@ impl Whereabouts {
             memory_bytes: server::memory_bytes(),
             entropy: rand::random(),
             hash_secret: ledger::HashSecret::new(rand::random()),
+            formats: self.formats.unwrap_or(Formats::OF_THIS_BUILD),
             limits: Limits::default(),
         })
     }

@@ -98,7 +98,17 @@ impl World {
         for letter in nodes.chars() {
             let NodeCapacity { addr, name, machine, .. } = capacity(&letter.to_string());
             self.nodes.insert(addr.clone());
-            self.records.insert(addr.clone(), NodeRecord { addr, version: 1, intent: Intent::Serve, name, machine });
+            self.records.insert(
+                addr.clone(),
+                NodeRecord {
+                    addr,
+                    version: 1,
+                    intent: Intent::Serve,
+                    name,
+                    machine,
+                    formats: wire::Formats::OF_THIS_BUILD,
+                },
+            );
         }
     }
 

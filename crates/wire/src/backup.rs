@@ -10,7 +10,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use types::{Invalid, Marker, Timestamp};
 
-use crate::{ClusterConfig, Policy, Token};
+use crate::{ClusterConfig, Format, Policy, Token};
 
 /// When a backup began, by the cluster's time. It is written like `20270105-061800-123`, in UTC.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -87,6 +87,8 @@ pub struct PartId {
 /// It is written last, so a backup that has one is complete.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
+    /// No part is of a later one.
+    pub format: Format,
     pub name: BackupName,
     pub cluster_config: ClusterConfig,
     pub cut: u64,

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{Addr, ClusterId, Secret};
 
-/// Postcard has no field tags, so any change to a message needs a new version.
+/// The version of the clients' protocol, which is also that of the frames themselves. A new operation leaves it alone,
+/// and so does any change between nodes: their packets name a [`Format`](crate::Format) of their own.
 pub const VERSION: u8 = 22;
 
 /// The most that one node sends another at once. Clients are held to less.

@@ -5,6 +5,7 @@
 
 mod backup;
 mod counters;
+mod format;
 mod frame;
 mod health;
 mod member;
@@ -19,6 +20,7 @@ mod token;
 
 pub use backup::{BackupName, BackupProgress, BackupStatus, CopyProgress, Manifest, PartId, ShardCopy};
 pub use counters::{Counters, HandoffReport, Histogram};
+pub use format::{Format, Formats, Unsupported};
 pub use frame::{FrameError, Hello, MAX_FRAME_BYTES, VERSION, decode, encode};
 pub use health::{Health, PacketCounts};
 pub use member::{Addr, Boot, ClusterId, DiskId, Member, ReplicaId, Roster, Route, RouteVersion};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Addr;
+use crate::{Addr, Formats};
 
 /// Of two records for one address, the one that compares greater is the later.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -15,6 +15,8 @@ pub struct NodeRecord {
     pub intent: Intent,
     pub name: Arc<str>,
     pub machine: Arc<str>,
+    /// Those of the build that it last ran.
+    pub formats: Formats,
 }
 
 /// What the operator wants of a node.

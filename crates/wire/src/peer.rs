@@ -7,13 +7,15 @@ use serde::{Deserialize, Serialize};
 use types::{Epoch, GroupId, Handoff, Key, Timestamp, Watermark};
 
 use crate::{
-    Addr, ClusterConfig, ClusterId, Condition, Health, Member, NodeRecord, Op, PacketCounts, PeerOp, Policy, ReplicaId,
-    Request, Response, Roster, Route, Token, TokensVersion,
+    Addr, ClusterConfig, ClusterId, Condition, Format, Health, Member, NodeRecord, Op, PacketCounts, PeerOp, Policy,
+    ReplicaId, Request, Response, Roster, Route, Token, TokensVersion,
 };
 
 /// What one node has for another in one turn.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Packet {
+    /// The one that the sender's cluster writes, as far as it knows. Nothing in the packet is of a later one.
+    pub format: Format,
     /// None from a node that has not joined yet.
     pub cluster: Option<ClusterId>,
     /// The sender's wall clock. Nodes go by the median, so that one wrong clock costs nothing.

@@ -9,8 +9,8 @@ use types::{
 };
 
 use crate::{
-    Addr, BackupName, BackupProgress, Boot, ClusterId, Condition, CopyProgress, Denial, DiskId, Intent, NodeRecord,
-    NodeStatus, NodesDigest, Policy, Route, RouteVersion, Token, TokenId,
+    Addr, BackupName, BackupProgress, Boot, ClusterId, Condition, CopyProgress, Denial, DiskId, Format, Intent,
+    NodeRecord, NodeStatus, NodesDigest, Policy, Route, RouteVersion, Token, TokenId,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -102,6 +102,8 @@ pub enum Op {
     ReleaseHold { account: AccountId, id: TransferId },
     /// `HoldIsOpen`, or else `Released`: a linearizable read.
     ReadHold { account: AccountId, id: TransferId },
+    /// `Done` like `SetPolicy`: the cluster writes this format or a later one. `Conflict` if a node does not support it.
+    Upgrade(Format),
 }
 
 // A payment is moved a dozen times, and no rarer operation may make it larger.
@@ -145,6 +147,8 @@ pub enum Order {
     Node(NodeRecord),
     /// With its version.
     Policy(u64, Policy),
+    /// The one that the packet names.
+    Format,
 }
 
 impl Op {
@@ -187,7 +191,9 @@ impl Op {
             Op::Routes | Op::Cluster | Op::Status | Op::NodeRecords | Op::Audit | Op::Tokens | Op::WhoLeads { .. } => {
                 None
             }
-            Op::SetPolicy(_) | Op::Assign(..) | Op::Trust(_) | Op::PutToken(..) | Op::Backup(_) => None,
+            Op::SetPolicy(_) | Op::Assign(..) | Op::Trust(_) | Op::PutToken(..) | Op::Backup(_) | Op::Upgrade(_) => {
+                None
+            }
             Op::Peer(PeerOp::Expect(_) | PeerOp::Import { .. } | PeerOp::Capacity | PeerOp::Keep(_)) => None,
         }
     }

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use types::{FileId, GroupId, Handoff, Key, Marker};
 
 use crate::{
-    Addr, BackupStatus, ClusterConfig, Condition, Counters, DiskId, Histogram, Policy, ReplicaId, Roster, Stage,
+    Addr, BackupStatus, ClusterConfig, Condition, Counters, DiskId, Format, Formats, Histogram, Policy, ReplicaId,
+    Roster, Stage,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -17,6 +18,9 @@ pub struct NodeStatus {
     pub disk: DiskId,
     /// None until it has joined.
     pub cluster_config: Option<ClusterConfig>,
+    /// The one that it writes, and those that its build supports.
+    pub format: Format,
+    pub formats: Formats,
     pub policy: Policy,
     pub condition: Condition,
     /// The share of its time that its busiest thread works, HTTP's included.

@@ -193,7 +193,9 @@ impl Grant {
             Op::Search(Query::Outcome { payer, .. }) => self.has(Scope::Read) || self.may_pay_from(*payer),
             Op::Read(_) | Op::Search(Query::Statement { .. }) => self.has(Scope::Read),
             Op::Status | Op::NodeRecords | Op::Audit => self.has(Scope::Read),
-            Op::Issue { .. } | Op::Split(_) | Op::Merge(_) | Op::SetPolicy(_) | Op::Trust(_) => self.has(Scope::Admin),
+            Op::Issue { .. } | Op::Split(_) | Op::Merge(_) | Op::SetPolicy(_) | Op::Upgrade(_) | Op::Trust(_) => {
+                self.has(Scope::Admin)
+            }
             Op::Assign(..) | Op::Backup(_) | Op::Tokens | Op::PutToken(..) => self.has(Scope::Admin),
             Op::Peer(_) | Op::Search(Query::RefundMark { .. }) => false,
         }

@@ -24,6 +24,8 @@ pub fn roster(nodes: RangeInclusive<u64>) -> Roster {
 
 pub fn status(node: u64, disk: u64) -> Fact {
     Fact::Status(Box::new(NodeStatus {
+        format: wire::Formats::OF_THIS_BUILD.newest,
+        formats: wire::Formats::OF_THIS_BUILD,
         name: format!("n{node}").into(),
         addr: addr(node),
         machine: format!("n{node}").into(),

@@ -49,6 +49,7 @@ impl Joining {
         }
         if env.cluster_config.is_none() {
             env.cluster_config = Some(cluster_config);
+            env.wal.append(&Record::Format(env.format));
             env.wal.append(&Record::Joined(cluster_config));
         }
         if env.cluster_config == Some(cluster_config) {

@@ -37,6 +37,7 @@ impl Hints {
             },
             name: config.name.clone(),
             machine: config.machine.clone(),
+            formats: config.formats,
         };
         if known != Some(&node_record) {
             self.adopt_node_record(NodeRecord { version: node_record.version.saturating_add(1), ..node_record }, env);

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use ledger::{Garbage, Handoff};
 use rand::{SeedableRng, rngs::SmallRng};
-use wire::{ClusterConfig, Failpoint, Stage};
+use wire::{ClusterConfig, Failpoint, Format, Stage};
 
 use self::{disk_stall::DiskStall, metrics::Metrics, output::Output, profile::Profiler, wal::Wal};
 use crate::{ArchiveTask, Config, Effect, Identity};
@@ -23,6 +23,8 @@ pub(crate) struct Env {
     pub identity: Identity,
     /// None until the node has joined a cluster.
     pub cluster_config: Option<ClusterConfig>,
+    /// The latest that the cluster is known to write. Nothing may be written that a build with only this one cannot read.
+    pub format: Format,
     /// Monotonic time, as of the present event or turn.
     pub now: Duration,
     /// The only source of randomness, so that a seed replays exactly.
@@ -50,6 +52,7 @@ impl Env {
     ) -> Env {
         Env {
             rng: SmallRng::seed_from_u64(config.entropy),
+            format: config.formats.oldest,
             config,
             identity,
             cluster_config,

@@ -6,7 +6,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use wire::{Addr, Boot, ClusterConfig, Create, NodeRecord, Policy, RaftEntry, ReplicaId, SnapshotEnd, Token};
+use wire::{Addr, Boot, ClusterConfig, Create, Format, NodeRecord, Policy, RaftEntry, ReplicaId, SnapshotEnd, Token};
 
 use crate::{Effect, LogWrite, SnapshotId};
 
@@ -41,6 +41,8 @@ pub(crate) enum Record {
     Node(NodeRecord),
     /// A restore has replaced this cluster, and the node never runs again.
     Fenced,
+    /// What follows may be in this format.
+    Format(Format),
 }
 
 /// Raft's hard state.

@@ -97,6 +97,7 @@ impl Leader {
             | Op::PutToken(..)
             | Op::Status
             | Op::SetPolicy(_)
+            | Op::Upgrade(_)
             | Op::NodeRecords
             | Op::Assign(..)
             | Op::Trust(_)

@@ -228,6 +228,7 @@ impl Backup {
 
     fn write_manifest(&mut self, tokens: &Tokens, cx: &mut Context) {
         let manifest = Manifest {
+            format: cx.env.format,
             name: self.name,
             cluster_config: cx.env.cluster_config(),
             cut: self.cut,

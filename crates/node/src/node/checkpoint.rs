@@ -44,6 +44,7 @@ impl Node {
             return;
         }
         cx.env.wal.flush(false, &mut cx.env.output.effects);
+        cx.env.wal.append(&Record::Format(cx.env.format));
         let joined = cx.env.cluster_config.map(Record::Joined);
         let tokens = self.tokens.all().cloned().map(Record::Token);
         let tombstones = self.tombstones.iter().copied().map(Record::Dropped);

@@ -16,6 +16,7 @@ mod rpc;
 mod shutdown;
 mod status;
 mod trust;
+mod upgrade;
 
 use std::{
     collections::BTreeSet,
@@ -112,6 +113,7 @@ impl Node {
             cut: 0,
             returned: Vec::new(),
         };
+        cx.env.format = recovery.format.unwrap_or(cx.env.format);
         recovery.node_records.into_iter().for_each(|node_record| cx.hints.file(node_record, &cx.env.config.addr));
         let replicas = replicas.into_iter().map(|it| Replica::start(it, &mut cx));
         let mut node = Node {
@@ -219,6 +221,7 @@ impl Node {
         cx.pacing.pace(&mut cx.env.output.responses, &cx.delay, cx.env.now);
         let queueing_ms = cx.delay.standing().as_millis().try_into().unwrap_or(u16::MAX);
         cx.env.output.flush(|messages| Packet {
+            format: cx.env.format,
             cluster,
             clock: now.wall,
             trusted_time: cx.peers.trusted_time(now.elapsed),
@@ -346,6 +349,10 @@ impl Node {
     fn receive_packet(&mut self, from: &Addr, packet: Packet) {
         let is_ours = packet.cluster.is_some()
             && packet.cluster == self.cx.env.cluster_config.map(|cluster_config| cluster_config.cluster);
+        let is_welcome = || packet.messages.iter().any(|message| matches!(message, PeerMessage::Welcome(_)));
+        if (is_ours || self.cluster().is_none() && is_welcome()) && !self.follow_format(from, packet.format) {
+            return;
+        }
         if is_ours {
             self.cx.peers.hear(from, &packet, self.cx.env.now);
             self.cx.cut = self.cx.cut.max(packet.cut);

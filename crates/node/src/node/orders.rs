@@ -1,4 +1,4 @@
-//! An operator's orders: a change of a node's record, or of the scaling policy.
+//! An operator's orders: a change of a node's record, of the scaling policy, or of the cluster's format.
 //!
 //! **Invariant:** an order is confirmed only once it is on the disks of two nodes, so it outlasts the loss of either.
 //! The only exception is a node that knows of no other.
@@ -46,7 +46,7 @@ impl Node {
     }
 
     /// An order that changed nothing is copied too: it may be the retry of one that is on this disk alone.
-    fn copy_order(&mut self, caller: Caller, order: Order) {
+    pub(super) fn copy_order(&mut self, caller: Caller, order: Order) {
         let cx = &mut self.cx;
         let keepers = cx.hints.keepers(&mut cx.env);
         if keepers.is_empty() {
@@ -67,6 +67,8 @@ impl Node {
         match order {
             Order::Node(node_record) => self.cx.hints.adopt_node_record(node_record, &mut self.cx.env),
             Order::Policy(version, policy) => self.cx.hints.adopt_policy((version, policy), &mut self.cx.env),
+            // It was logged when the packet arrived.
+            Order::Format => {}
         }
         self.confirm_once_synced(caller);
     }

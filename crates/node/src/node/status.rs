@@ -20,6 +20,8 @@ impl Node {
             machine: cx.env.config.machine.clone(),
             disk: cx.env.identity.disk,
             cluster_config: cx.env.cluster_config,
+            format: cx.env.format,
+            formats: cx.env.config.formats,
             policy: cx.hints.policy(),
             condition: cx.condition(),
             busy: cx.load.busy.max(self.http.busy),

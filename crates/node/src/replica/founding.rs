@@ -16,7 +16,11 @@ pub fn found(config: &Config, identity: Identity, cluster_config: ClusterConfig,
     let mut rng = rng(config);
     let member = founder(config, identity, &mut rng);
     let root = first_replica(member, GroupId(rng.random()));
-    [Record::Joined(cluster_config), Record::Policy(1, policy), Record::Created(root)].iter().flat_map(encode).collect()
+    let format = Record::Format(config.formats.newest);
+    [format, Record::Joined(cluster_config), Record::Policy(1, policy), Record::Created(root)]
+        .iter()
+        .flat_map(encode)
+        .collect()
 }
 
 /// For a ledger that is restored from a backup. Each of these groups starts from a snapshot of its shard.
@@ -28,7 +32,8 @@ pub fn found_restored(
     groups: &[(GroupId, SnapshotId)],
 ) -> Vec<u8> {
     let mut rng = rng(config);
-    let mut records = vec![Record::Joined(cluster_config), Record::Policy(1, manifest.policy)];
+    let mut records =
+        vec![Record::Format(config.formats.newest), Record::Joined(cluster_config), Record::Policy(1, manifest.policy)];
     records.extend(manifest.tokens.iter().cloned().map(Record::Token));
     for &(group, file) in groups {
         let origin = first_replica(founder(config, identity, &mut rng), group);

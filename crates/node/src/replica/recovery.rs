@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use ledger::{HashSecret, MAX_DEPTH, Restore, Shard};
-use wire::{Addr, Birth, Boot, ClusterConfig, Create, NodeRecord, Policy, RaftEntry, ReplicaId};
+use wire::{Addr, Birth, Boot, ClusterConfig, Create, Format, NodeRecord, Policy, RaftEntry, ReplicaId};
 
 use crate::{
     Replay, SnapshotId, Tokens,
@@ -21,6 +21,7 @@ pub struct Damaged(pub String);
 /// A node's state, as it is rebuilt from its files.
 #[derive(Default)]
 pub struct Recovery {
+    pub(crate) format: Option<Format>,
     pub(crate) cluster_config: Option<ClusterConfig>,
     pub(crate) nodes: Vec<Addr>,
     /// Oldest first.
@@ -62,6 +63,11 @@ impl Recovery {
         self.cluster_config
     }
 
+    /// The latest that the log has named so far. If that is beyond this build, an unreadable record is no damage.
+    pub fn format(&self) -> Option<Format> {
+        self.format
+    }
+
     /// Reads one write of the log. Call it for each, oldest first.
     pub fn replay(&mut self, mut write: &[u8]) -> Result<(), Damaged> {
         self.log_bytes += write.len() as u64;
@@ -84,6 +90,7 @@ impl Recovery {
             Record::Node(node_record) => self.node_records.push(node_record),
             Record::Policy(version, policy) => self.policy = Some((version, policy)),
             Record::Token(token) => _ = self.tokens.merge(&token),
+            Record::Format(format) => self.format = self.format.max(Some(format)),
             Record::Fenced => self.is_fenced = true,
             Record::Created(origin) => {
                 self.replicas.entry(origin.member.replica).or_insert_with(|| Recovered::new(origin));

@@ -12,6 +12,7 @@ mod policy;
 mod shards;
 mod status;
 mod tokens;
+mod upgrade;
 
 use std::{io::Write, time::Duration};
 
@@ -71,6 +72,8 @@ pub enum Command {
     Remove(Remote<nodes::Remove>),
     /// Show or change when shards split, merge and move by themselves, and how often they are backed up
     Policy(Remote<policy::Change>),
+    /// Once every node runs the new release, start to write its format. No node can go back afterwards
+    Upgrade(Remote<upgrade::Upgrade>),
     /// Make, list and revoke tokens
     #[command(subcommand)]
     Token(tokens::Command),
@@ -108,6 +111,7 @@ impl Command {
             Command::Drain(remote) => remote.run(),
             Command::Remove(remote) => remote.run(),
             Command::Policy(remote) => remote.run(),
+            Command::Upgrade(remote) => remote.run(),
             Command::Token(command) => command.run(),
             Command::Trust(remote) => remote.run(),
         }

@@ -27,11 +27,13 @@ fn overview(status: &Status) -> String {
     let moving = handoffs.iter().filter(|handoff| !handoff.has_ended()).count();
     let credits = if *receipts == 1 { "credit" } else { "credits" };
     let backup = status.backup.as_ref().map(|backup| format!("\nbackup    {}, {} s old", backup.name, backup.age_s));
+    let format = status.format.map(|format| format!("\nformat    {format}"));
     format!(
         "nodes     {up} of {} up\nshards    {}, with {moving} splitting or merging\naccounts  {accounts}\n\
-         load      {ops} transfers and reads a second, {receipts} {credits} in flight{}",
+         load      {ops} transfers and reads a second, {receipts} {credits} in flight{}{}",
         nodes.len(),
         shards.len(),
+        format.unwrap_or_default(),
         backup.unwrap_or_default(),
     )
 }

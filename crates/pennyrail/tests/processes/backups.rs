@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// Its shards archive and forget at once, so that old keys and statements need the archive.
-fn forgetful(nodes: usize) -> Bench {
+pub fn forgetful(nodes: usize) -> Bench {
     let mut bench = Bench::start(nodes);
     for node in &mut bench.cluster.nodes {
         node.kill();
@@ -32,16 +32,16 @@ fn forgetful(nodes: usize) -> Bench {
 }
 
 #[track_caller]
-fn said(output: Output) -> String {
+pub fn said(output: Output) -> String {
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     String::from_utf8(output.stdout).unwrap()
 }
 
-fn back_up(bench: &Bench) -> String {
+pub fn back_up(bench: &Bench) -> String {
     said(bench.run(["backup", "--timeout", "60s"])).lines().last().unwrap().into()
 }
 
-fn archive(bench: &Bench) -> PathBuf {
+pub fn archive(bench: &Bench) -> PathBuf {
     bench.dir.path().join("archive")
 }
 
@@ -50,7 +50,7 @@ fn backups(archive: &Path, args: &[&str]) -> Output {
 }
 
 /// Every file under a folder, with its contents.
-fn contents(folder: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+pub fn contents(folder: &Path) -> Vec<(PathBuf, Vec<u8>)> {
     let mut paths = Vec::from_iter(fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()));
     paths.sort();
     let read =

@@ -38,14 +38,19 @@ impl Bench {
         let plan = Plan { drill: true, tls, ..Plan::new(PROGRAM, dir.path().into(), nodes) };
         let mut cluster = Cluster::start(&plan).unwrap();
         cluster.wait_until_serving(TEST_TIMEOUT).unwrap();
-        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-        let client = runtime.block_on(async {
-            let seeds = cluster.nodes.iter().map(|node| node.addr.clone()).collect();
-            let client = Client::new(seeds, cluster.admin.clone()).with_timeout(TEST_TIMEOUT);
-            client.issue(currency(), 1_000_000_000.try_into().unwrap()).await.unwrap();
-            client.open(wallet(), currency()).await.unwrap();
-            client
+        let bench = Bench::around(cluster, dir);
+        bench.runtime.block_on(async {
+            bench.client.issue(currency(), 1_000_000_000.try_into().unwrap()).await.unwrap();
+            bench.client.open(wallet(), currency()).await.unwrap();
         });
+        bench
+    }
+
+    /// Gives a cluster that serves an admin's client.
+    pub fn around(cluster: Cluster, dir: TempDir) -> Bench {
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let seeds = cluster.nodes.iter().map(|node| node.addr.clone()).collect();
+        let client = runtime.block_on(async { Client::new(seeds, cluster.admin.clone()).with_timeout(TEST_TIMEOUT) });
         Bench { cluster, client, runtime, dir }
     }
 

@@ -60,6 +60,7 @@ impl Peer {
 pub fn packet(cluster: Option<wire::ClusterId>, message: PeerMessage) -> Packet {
     let (clock, condition, tokens) = (Timestamp(0), <_>::default(), <_>::default());
     Packet {
+        format: wire::Format::FIRST,
         cluster,
         clock,
         leader_load: 0,

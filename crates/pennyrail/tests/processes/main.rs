@@ -23,4 +23,5 @@ mod sockets;
 mod status;
 mod tokens;
 mod up;
+mod upgrades;
 mod web;

@@ -58,7 +58,10 @@ impl World {
     pub fn ask(&mut self, client: usize, ask: Ask) -> Result<usize, Failure> {
         let call = self.calls.len();
         self.trace(|| format!("c{client} asks #{call}: {ask:?}"));
-        let is_operator = matches!(ask, Ask::Split(_) | Ask::Merge(_) | Ask::Audit | Ask::Assign(..) | Ask::Backup(..));
+        let is_operator = matches!(
+            ask,
+            Ask::Split(_) | Ask::Merge(_) | Ask::Audit | Ask::Assign(..) | Ask::Backup(..) | Ask::Upgrade(_)
+        );
         let is_early = ask.payment().is_some_and(|(transfer, ..)| transfer.id.date() > self.date());
         let deadline = self.now + if is_operator || is_early { OPERATOR_TIMEOUT } else { Duration::from_hours(1) };
         self.calls.push(Call { client, ask: ask.clone(), start: self.now, is_early, reply: None, settled: None });
@@ -166,7 +169,7 @@ impl World {
             }
             Reply::Begun(Ok(_) | Err(Error::Unknown(_))) | Reply::Done(Ok(())) => return Ok(()),
             Reply::Done(Err(Error::Conflict(_) | Error::Unknown(_)))
-                if matches!(self.calls[call].ask, Ask::Assign(..)) =>
+                if matches!(self.calls[call].ask, Ask::Assign(..) | Ask::Upgrade(_)) =>
             {
                 return Ok(());
             }

@@ -5,7 +5,7 @@ use std::{hash::Hash, time::Duration};
 use disk::{Disk, Memory, Standing};
 use node::{ClientId, Config, Effect, Event, HEALTH_PERIOD, HealthSample, Identity};
 use rand::Rng;
-use wire::{Failpoint, Op, ReplicaStatus, Request};
+use wire::{Failpoint, Formats, Op, ReplicaStatus, Request};
 
 use super::{
     Damage, Fault, Party, World,
@@ -29,6 +29,8 @@ pub struct Host {
     left_behind: Option<Memory>,
     /// How often its volume has been moved.
     moves: u64,
+    /// Those of the build that is installed on it.
+    pub formats: Formats,
     pub process: Option<Box<Process>>,
     /// What the process held when it died.
     pub last_replicas: Vec<ReplicaStatus>,
@@ -86,6 +88,7 @@ impl Host {
             stand_in: None,
             left_behind: None,
             moves: 0,
+            formats: Formats::OF_THIS_BUILD,
             process: None,
             last_replicas: Vec::new(),
             is_destroyed: false,
@@ -188,6 +191,7 @@ impl World {
             memory_bytes: self.shape.memory_bytes,
             entropy,
             hash_secret: ledger::HashSecret::new(entropy.into()),
+            formats: self.hosts[node].formats,
             limits: self.shape.limits.clone(),
         }
     }

@@ -29,7 +29,9 @@ use ledger::{ArchiveMark, GroupId, Timestamp};
 use node::{ClientId, Event, Limits};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHasher;
-use wire::{Addr, ClusterConfig, ClusterId, Condition, Note, PeerMessage, Policy, ReplicaStatus, Request, TokenId};
+use wire::{
+    Addr, ClusterConfig, ClusterId, Condition, Formats, Note, PeerMessage, Policy, ReplicaStatus, Request, TokenId,
+};
 
 pub use self::{
     capacity::Capacity,
@@ -112,7 +114,13 @@ pub struct World {
 impl World {
     /// Founds a cluster on node 0, and starts every node. `verbosity` 1 prints what happens, and 2 every message too.
     pub fn new(shape: Shape, seed: u64, verbosity: u8) -> Result<World, Failure> {
+        World::of_build(Formats::OF_THIS_BUILD, shape, seed, verbosity)
+    }
+
+    /// The same, with every node playing a build that supports these formats.
+    pub fn of_build(formats: Formats, shape: Shape, seed: u64, verbosity: u8) -> Result<World, Failure> {
         let mut world = World::unfounded(shape, seed, verbosity);
+        world.hosts.iter_mut().for_each(|host| host.formats = formats);
         let Shape { replicas, max_depth, policy, .. } = world.shape;
         let (config, cluster_config) = (world.config(0), ClusterConfig::new(ClusterId(seed), replicas, max_depth));
         world.disk(0).found(&config, cluster_config, policy).map_err(|error| Failure::Stopped(error.to_string()))?;
@@ -227,6 +235,11 @@ impl World {
     /// Nodes that start from now on are told to join only through these, and not through all.
     pub fn set_seeds(&mut self, nodes: &[usize]) {
         self.seeds = nodes.iter().map(|&node| self.addrs[node].clone()).collect();
+    }
+
+    /// From its next start, the node plays a build that supports these formats.
+    pub fn install(&mut self, node: usize, formats: Formats) {
+        self.hosts[node].formats = formats;
     }
 
     pub fn shape(&self) -> &Shape {

@@ -26,6 +26,7 @@ pub fn shape(command: &Command) -> Result<Shape> {
         packet_cost,
         link_bandwidth,
         archive_bandwidth,
+        formats: _,
     } = command
     else {
         return Err("a script starts with `cluster`".into());

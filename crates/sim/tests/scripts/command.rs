@@ -4,7 +4,7 @@ use std::str::FromStr;
 
 use humantime::Duration;
 use ledger::{Invalid, Prefix};
-use wire::Stage;
+use wire::{Formats, Stage};
 
 #[derive(goldenscript::Command)]
 pub enum Command {
@@ -46,6 +46,9 @@ pub enum Command {
         /// Bytes a second, for all nodes together.
         #[arg(key)]
         archive_bandwidth: Option<u64>,
+        /// Those of the build that every node plays at first.
+        #[arg(key)]
+        formats: Option<Formats>,
     },
     /// Turns autoscaling on with no threshold for a split. Replicas move, and shards merge only if `merges`.
     Policy {
@@ -151,6 +154,12 @@ pub enum Command {
     Trust(String),
     Drain(String, #[arg(key = "undo", optional)] bool),
     Remove(String),
+    /// From their next start, these nodes play a build with such formats.
+    Install(String, Formats),
+    /// Orders the cluster to write this format.
+    Upgrade(u8),
+    /// Prints the formats that the running nodes write.
+    Formats,
 
     Run(Duration),
     /// Makes the date of this transfer's key the true date.

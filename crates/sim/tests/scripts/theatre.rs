@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use client::{Ask, Wait};
 use ledger::{AccountId, Currency, Instruction, Prefix, Query, Terms, Timestamp, Transfer, TransferId};
 use sim::{Fault, FaultId, Party, Path, World};
-use wire::{Intent, Policy, Stage};
+use wire::{Format, Formats, Intent, Policy, Stage};
 
 use crate::{
     Result,
@@ -33,7 +33,9 @@ pub struct Theatre {
 
 impl Theatre {
     pub fn open(command: &Command, seed: u64) -> Result<Theatre> {
-        let mut world = World::new(
+        let formats = if let Command::Cluster { formats, .. } = command { *formats } else { None };
+        let mut world = World::of_build(
+            formats.unwrap_or(Formats::OF_THIS_BUILD),
             cluster::shape(command)?,
             seed,
             std::env::var("TRACE").map_or(0, |level| level.parse().unwrap_or(1)),
@@ -104,6 +106,14 @@ impl Theatre {
             }
             Command::Drain(name, undo) => self.assign(name, if *undo { Intent::Serve } else { Intent::Drain })?,
             Command::Remove(name) => self.assign(name, Intent::Removed)?,
+            Command::Install(name, formats) => {
+                self.cast.nodes(name)?.into_iter().for_each(|node| self.world.install(node, *formats))
+            }
+            &Command::Upgrade(format) => self.call("upgrade".into(), 0, Ask::Upgrade(Format(format)), SECOND)?,
+            Command::Formats => {
+                let statuses = self.world.nodes().filter_map(|node| self.world.status(node));
+                said = format!("formats: {:?}\n", Vec::from_iter(statuses.map(|status| status.format.0)));
+            }
             &Command::Policy { merges, min_nodes } => {
                 let merge_below = (!merges).then_some(0);
                 let policy = Policy { autoscale: true, merge_below, min_nodes, ..self.world.shape().policy };

@@ -1,0 +1,97 @@
+//! Upgrades, by the commands that an operator runs. With `--formats`, this one program plays several releases.
+
+use std::process::Command;
+
+use wire::Formats;
+
+use crate::{
+    backups::{archive, back_up, contents, said},
+    harness::{Bench, TEST_TIMEOUT, assert_fails, eventually, run},
+};
+
+/// The format of a new cluster, and the next two.
+const OLD: u8 = Formats::OF_THIS_BUILD.newest.0;
+const NEW: u8 = OLD + 1;
+const LATER: u8 = OLD + 2;
+
+fn command(bench: &Bench, node: usize, oldest: u8, newest: u8) -> Vec<String> {
+    let words = bench.cluster.nodes[node].command.iter().filter(|word| !word.starts_with("--formats="));
+    words.cloned().chain([format!("--formats={oldest}-{newest}")]).collect()
+}
+
+fn restart(bench: &mut Bench, node: usize, oldest: u8, newest: u8) {
+    bench.cluster.nodes[node].stop().unwrap();
+    bench.cluster.nodes[node].command = command(bench, node, oldest, newest);
+    bench.cluster.nodes[node].start().unwrap();
+    bench.cluster.wait_until_serving(TEST_TIMEOUT).unwrap();
+    bench.pay(5);
+}
+
+#[track_caller]
+fn assert_refuses_to_run(bench: &Bench, node: usize, oldest: u8, newest: u8, why: &str) {
+    let command = command(bench, node, oldest, newest);
+    assert_fails(&Command::new(&command[0]).args(&command[1..]).output().unwrap(), why);
+}
+
+#[track_caller]
+fn await_status(bench: &Bench, words: &str) {
+    eventually(|| String::from_utf8(bench.run(["status"]).stdout).ok().filter(|said| said.contains(words)));
+}
+
+/// A node may take a moment to hear what the last one to restart supports.
+fn upgrade(bench: &Bench) {
+    let output = eventually(|| Some(bench.run(["upgrade"])).filter(|output| output.status.success()));
+    assert_eq!(said(output), format!("the cluster writes format {NEW}\n"));
+}
+
+#[test]
+fn a_node_can_go_back_until_the_upgrade_is_finished_and_is_then_refused_with_its_folder_untouched() {
+    let mut bench = Bench::start(3);
+    restart(&mut bench, 0, OLD, NEW);
+    restart(&mut bench, 1, OLD, NEW);
+    await_status(&bench, &format!("2 of 3 nodes support format {NEW}. The cluster still writes format {OLD}."));
+    assert_fails(&bench.run(["upgrade"]), "n3");
+    restart(&mut bench, 0, OLD, OLD);
+    await_status(&bench, "Install the new release on n1 and n3");
+    restart(&mut bench, 0, OLD, NEW);
+    restart(&mut bench, 2, OLD, NEW);
+    await_status(&bench, "Run `pennyrail upgrade`");
+    upgrade(&bench);
+    bench.pay(5);
+    eventually(|| bench.cluster.statuses().iter().all(|status| status.format.0 == NEW).then_some(()));
+
+    bench.cluster.nodes[2].stop().unwrap();
+    assert_fails(&bench.run(["upgrade"]), "n3 does not answer");
+    let before = contents(&bench.cluster.nodes[2].data);
+    assert_refuses_to_run(&bench, 2, OLD, OLD, &format!("is in format {NEW}, and this program supports format {OLD};"));
+    assert_refuses_to_run(&bench, 2, LATER, LATER, "upgrade through the releases in between");
+    assert!(contents(&bench.cluster.nodes[2].data) == before);
+    restart(&mut bench, 2, NEW, LATER);
+    assert_eq!(bench.balance(), 35);
+
+    // An empty folder has no format, so here the cluster's is what refuses the node.
+    bench.cluster.nodes[2].wipe().unwrap();
+    for format in [OLD, LATER] {
+        assert_refuses_to_run(&bench, 2, format, format, "the cluster of the node at");
+    }
+}
+
+#[test]
+fn a_backup_of_a_later_format_is_refused_by_name() {
+    let mut bench = Bench::start(1);
+    restart(&mut bench, 0, OLD, NEW);
+    let (earlier, archive) = (back_up(&bench), archive(&bench));
+    upgrade(&bench);
+    let check = |name: &str| run(["backups", "check", name, "--from", archive.to_str().unwrap()]);
+    said(check(&earlier));
+    assert_fails(&check(&back_up(&bench)), &format!("is in format {NEW}, and this program supports"));
+}
+
+#[test]
+fn the_version_names_every_format() {
+    let version = said(run(["--version"]));
+    let formats = Formats::OF_THIS_BUILD;
+    for line in [format!("disk     {formats}"), format!("wire     {formats}"), "archive".into(), "clients".into()] {
+        assert!(version.lines().any(|it| it.starts_with(&line)), "{version}");
+    }
+}
