@@ -43,8 +43,6 @@ pub struct Limits {
     pub open_requests: usize,
     /// The most commands in one log entry.
     pub batch_commands: usize,
-    /// Whether a leader applies the batch that it proposed, instead of decoding its entry.
-    pub keeps_batches: bool,
     /// The most receipts in one delivery.
     pub delivery_receipts: usize,
     /// While no more nodes than this hold replicas, they reach each other directly. Beyond it they forward for each other.
@@ -88,7 +86,6 @@ impl Default for Limits {
             tick: Duration::from_millis(10),
             open_requests: 16_384,
             batch_commands: 4096,
-            keeps_batches: std::env::var_os("X_WHOLE").is_some(),
             delivery_receipts: 4096,
             direct_nodes: 12,
             outbox_receipts: 2_000_000,
@@ -98,7 +95,7 @@ impl Default for Limits {
             retry_window: wire::DEFAULT_RETRY_WINDOW,
             remembered_records: 4_000_000,
             unarchived_records: 8_000_000,
-            file_rows: if std::env::var_os("X_LARGE_FILES").is_some() { 1 << 20 } else { 1 << 18 },
+            file_rows: 1 << 18,
             gathered_accounts: 24_000_000,
             max_accounts: u64::MAX,
             capacity: None,

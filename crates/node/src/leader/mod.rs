@@ -91,10 +91,6 @@ impl Leader {
         cx.env.wake_by(cx.env.now);
     }
 
-    pub fn take_batch(&mut self, index: u64) -> Option<crate::group::Batch> {
-        self.proposals.take_batch(index)
-    }
-
     pub fn term(&self) -> u64 {
         self.term
     }

@@ -40,8 +40,6 @@ pub(super) enum Waiter {
 
 pub(super) struct Proposal {
     index: u64,
-    /// What the entry encodes, so that the leader need not decode it again.
-    batch: Option<Batch>,
     proposed: Duration,
     /// One waiter for each command in the entry, in order.
     pub waiters: Vec<Waiter>,
@@ -146,11 +144,9 @@ impl Proposals {
             commands.push(command);
             waiters.push(waiter);
         }
-        let batch = Batch { at: cx.peers.time(cx.env.now), commands };
-        let index = group.consensus.propose(encode(&batch));
+        let index = group.consensus.propose(encode(&Batch { at: cx.peers.time(cx.env.now), commands }));
         self.in_flight.push_back(Proposal {
             index,
-            batch: cx.env.config.limits.keeps_batches.then_some(batch),
             proposed: cx.env.now,
             waiters,
             reads: std::mem::take(&mut self.reads),
@@ -162,10 +158,6 @@ impl Proposals {
         } else {
             cx.env.wake_by(cx.env.now);
         }
-    }
-
-    pub fn take_batch(&mut self, index: u64) -> Option<Batch> {
-        self.in_flight.front_mut().filter(|proposal| proposal.index == index)?.batch.take()
     }
 
     /// Takes the proposal for the entry just applied. Every batch that a `Leader` applies is its own, since it is
@@ -183,7 +175,6 @@ impl Proposals {
     pub fn into_requests(self) -> impl Iterator<Item = PendingRequest> {
         let queued = Proposal {
             index: 0,
-            batch: None,
             proposed: Duration::ZERO,
             waiters: self.steps.into_iter().chain(self.commands).map(|(_, waiter)| waiter).collect(),
             reads: self.reads,

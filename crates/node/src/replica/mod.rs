@@ -150,8 +150,7 @@ impl Replica {
         let group = &mut self.group;
         assert_eq!(entry.index, group.applied.index + 1);
         group.applied = Position { index: entry.index, term: entry.term };
-        let kept = self.leader.as_mut().and_then(|leader| leader.take_batch(entry.index)).map(Change::Batch);
-        let batch = match kept.unwrap_or_else(|| Change::of(&entry).expect("a committed entry could not be decoded")) {
+        let batch = match Change::of(&entry).expect("a committed entry could not be decoded") {
             Change::Nothing => return,
             Change::Roster(roster) => return group.change_roster(roster, cx),
             Change::Batch(batch) => batch,
