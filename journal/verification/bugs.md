@@ -750,3 +750,16 @@ Each has a test that failed first.
 - **Cause:** tokens are checked against the request, and a look-up's request names only the payer.
 - **Fix:** both ports check the record too. Without `read`, a token gets a 403 for a transfer that it could not have made. A 404 would have been a wrong answer.
 - **What is left:** such a token can still release a hold above its largest amount. To refuse that would protect nothing, since a capture of 1 frees the rest as well.
+
+## A client at its token's rate never learned which cluster it used
+
+- **Symptom:** a new client's first question, which cluster it has reached, was refused like any other request. It then paid without knowing, and after a restore would have gone on to the new cluster.
+- **Found:** by reading. `a_token_that_has_spent_its_rate_is_still_told_which_cluster_it_has_reached` fails without the fix.
+- **Fix:** each connection may ask that once for nothing. It costs the node less than accepting the connection did.
+
+## A backup from a clock that was ahead displaced every later one
+
+- **Symptom:** `backups prune --keep 1` kept the backup that was dated next year, and deleted the latest. `backups lost` listed nothing for it.
+- **Found:** by reading. `a_backup_named_by_a_wrong_clock_lists_what_came_after_it_and_displaces_no_later_one` fails in both ways without the fix.
+- **Cause:** both took a backup's name for the time at which it was made.
+- **Fix:** pruning passes over a name that is in the future, as the schedule already did. The search for lost payments starts from the store's own date for the backup, if that is earlier.

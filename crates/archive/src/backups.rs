@@ -75,6 +75,13 @@ impl Archive {
         manifest.shards.iter().flat_map(|shard| manifest.parts(shard)).map(size).sum()
     }
 
+    /// When the first of its objects was written, by the store's clock. Its name is by the cluster's.
+    pub async fn first_written(&self, name: BackupName) -> Result<Timestamp, Error> {
+        let first = self.objects(name).await?.iter().map(|object| object.last_modified).min();
+        let first = first.ok_or_else(|| Error::NoBackup(name, self.location.clone()))?;
+        Ok(Timestamp(first.timestamp_millis().max(0) as u64))
+    }
+
     /// A part's slices, and its size.
     pub async fn read_part(&self, part: PartId) -> Result<(Vec<Bytes>, u64), Error> {
         match self.get(&part_path(part)).await {

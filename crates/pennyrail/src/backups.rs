@@ -16,7 +16,8 @@ use crate::restore;
 
 /// An incomplete backup that is younger may still be under way, and is not pruned.
 const ABANDONED_AFTER: Duration = Duration::from_secs(24 * 3600);
-/// The most by which the store's clock is taken to be behind the cluster's.
+/// How much older than a backup a file may seem and still be searched for later payments. It allows for slow writes, and
+/// for a store whose clock has been set back.
 const CLOCK_ERROR: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(clap::Args)]
@@ -90,7 +91,8 @@ async fn list(archive: &Archive) -> Result<()> {
 async fn prune(archive: &Archive, keep: u32) -> Result<()> {
     let now = Timestamp(SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64);
     let mut kept = 0;
-    for name in archive.backups().await?.into_iter().rev() {
+    // One that a wrong clock has dated in the future may be the oldest of all, so it must displace no other.
+    for name in archive.backups().await?.into_iter().rev().filter(|name| name.0 <= now) {
         // Only what is older than the backups that are kept is ever deleted: a bad one may be all that there is.
         let is_complete = inspect(archive, name).await?.is_ok();
         if kept < keep {
@@ -108,7 +110,9 @@ async fn lost(archive: &Archive, name: BackupName) -> Result<()> {
     let ledger = restore::read(archive, name).await?.ledger;
     // A record can be in several files.
     let mut lost = BTreeMap::new();
-    for file in archive.files_since(name.0.minus(CLOCK_ERROR)).await? {
+    // The cluster's clocks may have been ahead, and a copy of an archive is dated when it was copied.
+    let began = name.0.min(archive.first_written(name).await?);
+    for file in archive.files_since(began.minus(CLOCK_ERROR)).await? {
         for record in archive.records(file).await? {
             let Record { at, transfer, fact, .. } = record;
             if let Fact::Debited(entry, _) = fact

@@ -9,15 +9,18 @@ use std::{
     time::Duration,
 };
 
+use archive::Archive;
 use client::{Bulk, Client, Wait};
 use ledger::{AccountId, Prefix, Transfer};
 use rustix::process::{Pid, Signal, kill_process};
 use server::local::{Cluster, Plan};
 use tempfile::TempDir;
+use wire::{Answer, BackupName, Grant, Manifest, Op, PartId, Unavailable};
 
 use crate::{
     harness::{Bench, PROGRAM, Running, TEST_TIMEOUT, assert_fails, currency, eventually, run, top_up, wallet},
     rollback::wait_until_archived,
+    tokens::grant,
 };
 
 /// Its shards archive and forget at once, so that old keys and statements need the archive.
@@ -173,6 +176,43 @@ fn a_damaged_or_incomplete_backup_is_refused_by_name_and_pruning_spares_history(
     assert!(!list.contains(&oldest) && list.contains(&format!("{short}  is incomplete")), "{list}");
     assert!(said(backups(&archive, &["check", &kept])).contains("supply 1000000000 ="));
     assert!(contents(&archive.join("history")) == history);
+}
+
+/// Copies a backup to the name that a cluster whose clocks were a year ahead would have given it.
+async fn postdate(archive: archive::Location, name: &str) -> String {
+    let archive = Archive::open(archive).await.unwrap();
+    let manifest = archive.manifest(name.parse().unwrap()).await.unwrap();
+    let name = BackupName(manifest.name.0.plus(Duration::from_hours(365 * 24)));
+    for part in manifest.shards.iter().flat_map(|shard| manifest.parts(shard)) {
+        let (slices, _) = archive.read_part(part).await.unwrap();
+        archive.write_part(PartId { backup: name, ..part }, slices).await.unwrap();
+    }
+    archive.write_manifest(&Manifest { name, ..manifest }).await.unwrap();
+    name.to_string()
+}
+
+#[test]
+fn a_backup_named_by_a_wrong_clock_lists_what_came_after_it_and_displaces_no_later_one() {
+    let bench = forgetful(1);
+    let postdated = bench.runtime.block_on(postdate(old_location(&bench), &back_up(&bench)));
+    bench.pay(3);
+    wait_until_archived(&bench);
+    let (latest, archive) = (back_up(&bench), archive(&bench));
+    said(backups(&archive, &["prune", "--keep", "1"]));
+    let is_kept = said(backups(&archive, &["list"])).contains(&latest);
+    let lost = said(backups(&archive, &["lost", &postdated])).lines().skip(1).count();
+    assert_eq!((is_kept, lost), (true, 3));
+}
+
+/// A client that was not told would go on to use whichever cluster it met next.
+#[test]
+fn a_token_that_has_spent_its_rate_is_still_told_which_cluster_it_has_reached() {
+    let bench = Bench::start(1);
+    let (token, _) = bench.token(Grant { rate: Some(1), ..grant(&["read"], None) });
+    let ask = |op| server::local::ask(&bench.cluster.nodes[0].addr, &token, op).unwrap();
+    eventually(|| (ask(Op::Routes) == Answer::Retry(Unavailable::TooFast)).then_some(()));
+    let answer = ask(Op::Cluster);
+    assert!(matches!(answer, Answer::Cluster(Some(_))), "{answer:?}");
 }
 
 #[test]

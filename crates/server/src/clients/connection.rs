@@ -11,7 +11,7 @@ use std::{
 use access::{ConnectionPermit, Refusal, Tls, TokenState};
 use mio::{Interest, Registry, net::TcpStream};
 use node::{ClientId, Event};
-use wire::{Addr, Answer, Claim, ClusterId, Denial, FrameError, Hello, Request, Response, Scope, Unavailable};
+use wire::{Addr, Answer, Claim, ClusterId, Denial, FrameError, Hello, Op, Request, Response, Scope, Unavailable};
 
 use crate::{
     clients::auth::Auth,
@@ -46,6 +46,7 @@ pub struct Connection {
     pub caller: Caller,
     /// The only cluster that the caller will use, if it has said.
     cluster: Option<ClusterId>,
+    has_asked_cluster: bool,
     socket: TcpStream,
     tls: Option<Tls>,
     fd: FdPermit,
@@ -79,6 +80,7 @@ impl Connection {
             id,
             caller: Caller::Unknown,
             cluster: None,
+            has_asked_cluster: false,
             socket,
             tls: auth.tls.as_ref().map(|tls| Tls::server(&tls.frames)).transpose()?,
             fd,
@@ -158,7 +160,10 @@ impl Connection {
         let size_in_requests = taken.max(std::mem::take(&mut self.uncounted_bytes) / BYTES_PER_REQUEST);
         for request in self.backlog.drain(..taken) {
             let id = request.id;
-            match permit.token().permit(&request.op).and_then(|()| permit.token().spend(request.op.weight())) {
+            // A client must learn which cluster it has reached even when its token's rate is spent, so the first question is free.
+            let is_free = matches!(request.op, Op::Cluster) && !std::mem::replace(&mut self.has_asked_cluster, true);
+            let spend = |()| if is_free { Ok(()) } else { permit.token().spend(request.op.weight()) };
+            match permit.token().permit(&request.op).and_then(spend) {
                 Ok(()) => {
                     deliver(Event::Request(self.id, Request { token: permit.token().owner_of(&request), ..request }))
                 }
