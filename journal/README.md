@@ -25,7 +25,7 @@ Older entries also use these words:
 
 - [main-job.md](decisions/main-job.md): the job, and the one number that we chase. Start here.
 - [handoff.md](decisions/handoff.md): one protocol for split and merge, and what real systems taught.
-- [copy-cost.md](decisions/copy-cost.md): copying in packed runs, and one budget for all background work.
+- [copy-cost.md](decisions/copy-cost.md): copying in packed runs and then in whole chunks, and one budget for all background work.
 - [slow-seconds.md](decisions/slow-seconds.md): a trace that names the cause of each spike, and what it found.
 - [receipts.md](decisions/receipts.md): crediting exactly once between shards that keep changing.
 - [overlay.md](decisions/overlay.md): why receipts ride on replication's packets, and not through hubs or a mesh.

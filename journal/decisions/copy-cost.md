@@ -29,6 +29,36 @@ the digest out from what it stores, so the digest protects exactly what it did.
 - *A warm standby.* Every payment would be applied on six replicas all night, to save a copy of a few seconds.
 - *Splitting in place* [puts the copy off](../measurements/pacing.md#sealing-first-b26dbd1-and-splitting-in-place), and adds no machine until it is done.
 
+## Chunks (`9b60b8d`)
+
+Our argument against raw chunks had gone out of date: accounts had since become [narrow](store.md#narrow-accounts-and-one-cache-line-a-search), and a run was unpacking one
+compact form only to build another. So we built the second design. A run is now the store's own chunks of 63 accounts. The giver copies their bytes, and the receiver
+keeps them as they came. It still checks each account, indexes it, and works out the digest from what it keeps, so the handoff's argument is unchanged.
+
+One thing is new. A column stays wide after its large number has gone, so a replica that was restored from a snapshot may store the same accounts in other widths.
+Every replica must pack the same parcels, so a chunk is narrowed on its way out if it can be. The planted bug `run-keeps-stale-widths` leaves that out.
+
+The same example, with 4 million accounts and the system's allocator, twice each in turn on a crowded machine. A *used* account has a file and a floor.
+
+| | packed accounts (last in `b034f8d`) | chunks |
+| --- | --- | --- |
+| a new account out, ns | 33, 33 | 9, 10 |
+| a new account in, ns | 53, 54 | 40, 39 |
+| a used account out, ns | 82, 77 | 61, 61 |
+| a used account in, ns | 81, 77 | 56, 57 |
+| a range that is mostly history, out and in, ns a unit | 17 and 45, 15 and 44 | 13 and 41, 14 and 43 |
+| bytes for a new account | 7 | 3 |
+| bytes for a used account | **14** | **20** |
+
+In a profile with 16 million accounts, about 40 ns of copying a used account out was the system's allocator, which a node does not use, and the copier's own part fell from 34 ns to 13.
+The example now uses a node's allocator.
+
+**Chunks won on CPU, and the packed form is removed. They lost on bytes**: a used account takes 40 to 60% more in the receiver's log, on the network and in a snapshot, because
+one payer widens its whole chunk. We have not measured that on a slow disk. In [whole runs](slow-seconds.md#the-second-set-of-runs) the nodes' CPU fell by 2%, and a split took as long as before,
+since the budget sets its pace.
+
+*Only the leader packs* could now save about 25 ns an account, of about 200 for the six replicas together. That is not worth a second way to recover from a leader's failure, and we did not build it.
+
 ## One budget (`ad6a7cf`)
 
 `flow/pacer.rs` had fourteen constants, for handoffs alone. Snapshots, checkpoints and archiving each had a fixed pause, and a snapshot had no minimum rate, so nothing made one

@@ -95,7 +95,7 @@ That allows 5 s to see the rise before each round. **Only the first round is har
 So a load that will grow by 30% in 15 s is a **race**. Every shard that is heading for heat splits at once, and its parcels are
 5,120 records whatever the trip. With trips of 30 to 60 ms that is 4 to 8 s. Each of the night's nodes then packs 20 million
 records, 2 CPU-seconds on a fast machine, so payments will wait longer for those seconds. A shard with a `split_above` never
-races: its operator has chosen the slack.
+raced, since its operator had chosen the slack. [That was a mistake](slow-seconds.md#the-first-splits-lost-a-race-that-they-were-not-in).
 
 On one crowded machine, a shortened `surge.toml` at `--scale 0.3` began its split 3.5 s into the ramp, at a heat of 0.2, in both of two runs. The copy
 took 2.5 s, at about 700,000 records a second, and the moving payers' p99 was 26 and 50 ms. Recent history counts too, three times an account each, so a

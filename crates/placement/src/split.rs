@@ -31,7 +31,7 @@ pub(crate) fn max_accounts(view: &View) -> u64 {
 /// node's throughput is level or falling, however fast the offered load grows.
 pub fn is_urgent(load: &ShardLoad, view: &View) -> bool {
     let is_steep = load.ops() >= view.ops_here(MIN_HOT_OPS) && load.growth() >= STEEP_GROWTH;
-    view.splits_by_heat() && (is_steep || saturates_node(load, view))
+    view.policy.autoscale && (is_steep || saturates_node(load, view))
 }
 
 /// This goes by the shard's queue, because a saturated node may get less done than a warm one.
