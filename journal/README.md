@@ -27,6 +27,7 @@ Older entries also use these words:
 - [handoff.md](decisions/handoff.md): one protocol for split and merge, and what real systems taught.
 - [copy-cost.md](decisions/copy-cost.md): copying in packed runs and then in whole chunks, and one budget for all background work.
 - [slow-seconds.md](decisions/slow-seconds.md): a trace that names the cause of each spike, and what it found.
+- [wake-ups.md](decisions/wake-ups.md): CPU goes on waking threads. What was avoided, and why `io_uring` and thrifty replication lost.
 - [receipts.md](decisions/receipts.md): crediting exactly once between shards that keep changing.
 - [overlay.md](decisions/overlay.md): why receipts ride on replication's packets, and not through hubs or a mesh.
 - [idempotency.md](decisions/idempotency.md): at most once, for ever, in bounded memory.

@@ -75,3 +75,5 @@ At a fifth of the size, side by side on a crowded machine, the two took 7.1 and 
 - **Memory.** The six nodes that load the accounts reach 1.1 to 1.3 GiB, and the others about 1. A busy node still gives nothing back.
 - **The night is dear.** After the rush, 5,300 operations a second took 4.8 to 5.6 cores, where the peak's 200,000 took 13. The event loops and the logs' threads each woke about 40,000 times a second or more.
   At that load nearly every payment and every delivery is probably an entry of its own, with three syncs and four packets. That is where we would look next.
+
+[wake-ups.md](../decisions/wake-ups.md) has what we found there.

@@ -1,7 +1,7 @@
 //! Who reads and writes the clients' sockets: the event loop itself, or a thread of their own.
 //!
-//! A second thread nearly doubles what a node can carry, if there is a second core. But its wake-ups add a quarter to what
-//! the node costs. So the event loop does the work while it has time to spare, and lends it to the client thread while it
+//! A second thread nearly doubles what a node can carry, if there is a second core. But its wake-ups add up to a third to
+//! what the node costs. So the event loop does the work while it has time to spare, and lends it to the client thread while it
 //! has not. Either way a pass reads a bounded number of sockets, so clients cannot hold up a heartbeat.
 
 use std::{
