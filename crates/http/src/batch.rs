@@ -21,7 +21,7 @@ use crate::{
 
 pub(crate) const MAX_TRANSFERS: usize = 1000;
 
-/// Room for the most transfers, with the longest ids and any usual indentation.
+/// Room for the most transfers, with the longest ids and any usual indentation. Fewer fit if they have terms.
 pub(crate) const MAX_BODY_BYTES: usize = MAX_TRANSFERS * MAX_TRANSFER_BYTES;
 const MAX_TRANSFER_BYTES: usize = 256;
 

@@ -3,7 +3,7 @@
 use axum::{
     Json,
     extract::{Path, rejection::PathRejection},
-    http::{HeaderMap, HeaderValue, StatusCode},
+    http::{HeaderMap, StatusCode},
     response::{IntoResponse, Response},
 };
 use client::{Held, PayError};
@@ -12,6 +12,7 @@ use wire::Op;
 use crate::{
     Body, Problem,
     guard::{Caller, CallersClient},
+    money::{REPLAYED, idempotency_keys},
     parse,
     problem::MEDIA_TYPE,
     schema, view,
@@ -40,13 +41,12 @@ pub async fn post_hold(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, Problem> {
-    let keys: Vec<_> = headers.get_all("idempotency-key").iter().map(HeaderValue::as_bytes).collect();
-    let hold = parse::hold(&keys, &body?)?;
+    let hold = parse::hold(&idempotency_keys(&headers), &body?)?;
     caller.permit(&Op::pay(hold.into()))?;
     let outcome = client.hold(hold).await;
     let is_replayed =
         matches!(outcome, Ok(Held { replayed: true, .. }) | Err(PayError::Rejected { replayed: true, .. }));
-    let mark = is_replayed.then_some([("idempotent-replayed", "true")]);
+    let mark = is_replayed.then_some(REPLAYED);
     Ok(match outcome {
         Ok(held) => (StatusCode::CREATED, mark, Json(view::Hold::new(hold, held))).into_response(),
         Err(error) => (mark, Problem::from(error)).into_response(),

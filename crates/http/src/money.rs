@@ -18,6 +18,9 @@ use crate::{
     schema, view,
 };
 
+/// The header of an answer whose outcome an earlier attempt had.
+pub(crate) const REPLAYED: [(&str, &str); 1] = [("idempotent-replayed", "true")];
+
 /// Create a currency
 #[utoipa::path(
     put, path = "/v1/currencies/{code}",
@@ -126,15 +129,18 @@ pub(crate) async fn pay(
     headers: &HeaderMap,
     body: &[u8],
 ) -> Result<Response, Problem> {
-    let keys: Vec<_> = headers.get_all("idempotency-key").iter().map(HeaderValue::as_bytes).collect();
-    let (transfer, wait) = parse::transfer(&keys, body)?;
+    let (transfer, wait) = parse::transfer(&idempotency_keys(headers), body)?;
     caller.permit(&Op::pay(transfer.clone()))?;
     let outcome = client.transfer(transfer.clone(), wait).await;
-    let mark = is_replayed(&outcome).then_some([("idempotent-replayed", "true")]);
+    let mark = is_replayed(&outcome).then_some(REPLAYED);
     Ok(match outcome {
         Ok(commit) => (StatusCode::CREATED, mark, Json(view::Transfer::new(transfer, wait, commit))).into_response(),
         Err(error) => (mark, Problem::from(error)).into_response(),
     })
+}
+
+pub(crate) fn idempotency_keys(headers: &HeaderMap) -> Vec<&[u8]> {
+    headers.get_all("idempotency-key").iter().map(HeaderValue::as_bytes).collect()
 }
 
 pub(crate) fn is_replayed(outcome: &Result<Commit, PayError>) -> bool {

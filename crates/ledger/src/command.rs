@@ -89,9 +89,9 @@ impl Payee {
 /// What the proposer found out for a transfer's terms.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Findings {
-    /// For the first so many fees. The rest are unchecked.
+    /// What was found of each fee's payee, in the fees' order. The fees beyond its end are unchecked.
     pub fee_payees: Vec<Payee>,
-    /// For a refund, once its payment has been looked up.
+    /// The payment that a refund names, once that has been looked up.
     pub original: Option<Original>,
     pub mark: Mark,
 }

@@ -40,7 +40,7 @@ pub(crate) fn judge_spending(
 }
 
 impl Books<'_> {
-    /// For a transfer that has been judged.
+    /// Opens the hold that the transfer asks for. [`judge_spending`] must have allowed it.
     pub(crate) fn open_hold(
         &mut self,
         payer: &Found,

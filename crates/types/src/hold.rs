@@ -51,7 +51,7 @@ impl Terms {
         if let Some(HoldTerm::Capture(id)) = self.hold { Some(id) } else { None }
     }
 
-    /// For a transfer that opens a hold.
+    /// Checks that a transfer which opens a hold pays nobody, and has no other terms.
     pub(crate) fn validate_opening(&self, transfer: Transfer) -> Result<(), Invalid> {
         let is_bare = transfer.from == transfer.to && *self == Terms { hold: self.hold, ..Terms::default() };
         is_bare.then_some(()).ok_or(Invalid("a hold has no payee and no other terms; give those when it is captured"))

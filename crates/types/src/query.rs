@@ -20,7 +20,7 @@ pub enum Query {
 pub enum QueryResult {
     /// None if there is no such account.
     Statement(Option<Page>),
-    /// The debit, the rejection or the mark, if there has been one.
+    /// The debit, the rejection, the opening of a hold or the refund's mark, if there has been one.
     Outcome(Option<Box<Record>>),
 }
 

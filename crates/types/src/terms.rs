@@ -38,10 +38,10 @@ pub struct Instruction {
 pub struct Reference(Box<str>);
 
 impl Terms {
-    /// Those of a plain transfer.
+    /// The terms of a plain transfer.
     pub const NONE: &Terms = &Terms { reference: None, fees: Vec::new(), refund_of: None, hold: None };
 
-    /// With the transfer's own payee, that makes eight.
+    /// The most fees of one transfer. With its own payee, that makes eight payees.
     pub const MAX_FEES: usize = 7;
 
     #[inline]
@@ -49,7 +49,7 @@ impl Terms {
         self == Terms::NONE
     }
 
-    /// As a record or a receipt keeps them.
+    /// The terms as a record or a receipt keeps them: None if they are empty.
     #[inline]
     pub fn boxed(&self) -> Option<Box<Terms>> {
         (!self.is_empty()).then(|| Box::new(self.clone()))
@@ -105,7 +105,7 @@ impl From<Transfer> for Instruction {
 }
 
 impl Reference {
-    /// In UTF-8.
+    /// The longest reference, in bytes of UTF-8.
     pub const MAX_BYTES: usize = 64;
 
     pub fn as_str(&self) -> &str {

@@ -6,7 +6,7 @@
 //! is the top of a tree whose lower parts are in the archive. Ten years of a file every ten seconds make it 8 deep.
 //!
 //! **Invariant:** the links, in order, cover every archived position of the bucket once. A link's dates cover the id of
-//! every debit and rejection under it, and its times cover every entry. A fold keeps this because it applies only to
+//! every outcome and refund's mark under it, and its times cover every entry. A fold keeps this because it applies only to
 //! the very links that its file stores.
 
 use serde::{Deserialize, Serialize};
@@ -25,7 +25,7 @@ pub struct Link {
     /// At 0 the file has the records. Above, it has a fork of links that are one level lower.
     pub level: u8,
     pub start: u64,
-    /// The earliest and the latest date among the ids of the debits and rejections, if there are any.
+    /// The earliest and the latest date among the ids of the outcomes and refunds' marks, if there are any.
     pub dates: Option<(Timestamp, Timestamp)>,
     /// The earliest and the latest time among the entries, if there are any. After a wrong clock, these need not be the
     /// times of the first entry and the last.

@@ -40,7 +40,7 @@ pub enum Rows {
     Entries(u64, u64),
     /// The newest entry of the period, among those up to this sequence number.
     Newest(Period, u64),
-    /// The debit or rejection with this id.
+    /// The debit, rejection or opening of a hold with this id.
     Outcome(TransferId),
     /// The mark of the refund of this payer's payment.
     RefundMark(AccountId, TransferId),

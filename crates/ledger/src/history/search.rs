@@ -58,7 +58,7 @@ struct Draft {
     period: Period,
     /// The time of the last entry that it was shown, if that was outside the period.
     outside: Option<Timestamp>,
-    /// The bucket's, as the search left the shard.
+    /// The bucket's catalogue, as it was when the search left the shard.
     catalogue: Box<[Link]>,
 }
 

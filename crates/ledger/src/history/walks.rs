@@ -17,7 +17,7 @@ const ACCOUNTS_A_RECORD: u64 = 32;
 pub struct Collecting {
     pub contents: Contents,
     pub rows: u64,
-    /// That of its first record, once it has one.
+    /// The day of its first record, once it has one.
     pub day: Option<Day>,
     /// Each makes one `Archived` command.
     pub steps: Vec<Collected>,

@@ -1,5 +1,5 @@
 //! One bucket's recent records, oldest first. Each has a position, which counts from the ledger's first day and
-//! moves with the bucket. Debits and rejections are indexed by payer and id: they are the remembered outcomes.
+//! moves with the bucket. Debits, rejections and openings of holds are indexed by payer and id: they are the remembered outcomes.
 //! Refunds' marks are in the same index, and count as outcomes wherever ids are dated and forgotten.
 
 use std::{collections::BTreeMap, hash::BuildHasher, ops::Range};
@@ -50,7 +50,7 @@ impl History {
         self.from(start + u64::from(low_bits.wrapping_sub(start as u32))).next()
     }
 
-    /// The debit or rejection that this payer got for this id.
+    /// The debit, rejection or hold that this payer got for this id.
     pub fn outcome(&self, payer: AccountId, id: TransferId) -> Option<Record> {
         self.find((payer, id, None))
     }

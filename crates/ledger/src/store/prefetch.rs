@@ -46,7 +46,7 @@ impl Store {
         for Wanted { id, bucket, .. } in &batch {
             fetch_all(&bucket.history);
             fetch(&bucket.header.archived);
-            fetch_all(&bucket.restricted.marks);
+            fetch_all(&bucket.restricted.bitmap);
             fetch(&self.digests[self.number(id.key())]);
         }
         fetch_index_lines(&mut batch);
@@ -56,7 +56,7 @@ impl Store {
         }
         fetch_chunks(&mut batch);
         batch.iter().for_each(|it| it.bucket.history.prefetch_end());
-        batch.iter().for_each(|it| it.bucket.restricted.prefetch_mark(it.slot));
+        batch.iter().for_each(|it| it.bucket.restricted.prefetch_bit(it.slot));
         fetch_rows(&batch);
     }
 

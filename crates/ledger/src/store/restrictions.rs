@@ -19,7 +19,7 @@ use crate::{Account, AccountId, Amount, Hold, Prefix, Timestamp, TransferId};
 pub(crate) struct Restrictions {
     pub frozen: bool,
     pub version: u64,
-    /// That of the change which made this version.
+    /// The nonce of the change that made this version, by which a retry of that change is recognised.
     pub nonce: u64,
     pub holds: Vec<OpenHold>,
 }
@@ -56,7 +56,7 @@ impl Restrictions {
 #[derive(Default)]
 pub(super) struct Restricted {
     /// A bit for each slot, up to the last that has ever been restricted.
-    pub marks: Vec<u64>,
+    pub bitmap: Vec<u64>,
     /// Boxed, since the nodes of a tree are only part full.
     accounts: BTreeMap<AccountId, Box<Restrictions>>,
     expiries: BTreeSet<(Timestamp, AccountId)>,
@@ -65,14 +65,14 @@ pub(super) struct Restricted {
 impl Restricted {
     #[inline]
     fn get(&self, account: &Found) -> Option<&Restrictions> {
-        let (word, bit) = mark(account.slot);
-        self.marks.get(word).filter(|&marks| marks & bit != 0)?;
+        let (word, bit) = place_of(account.slot);
+        self.bitmap.get(word).filter(|&bits| bits & bit != 0)?;
         Some(&self.accounts[&account.account.id])
     }
 
     #[inline(always)]
-    pub fn prefetch_mark(&self, slot: u32) {
-        self.marks.get(mark(slot).0).inspect(|&marks| fetch(marks));
+    pub fn prefetch_bit(&self, slot: u32) {
+        self.bitmap.get(place_of(slot).0).inspect(|&word| fetch(word));
     }
 
     pub fn from(&self, first: AccountId) -> impl Iterator<Item = (AccountId, &Restrictions)> {
@@ -85,9 +85,9 @@ impl Restricted {
 
     /// Sets or drops the account's restrictions, and gives those that it had.
     pub fn replace(&mut self, account: &Found, new: Option<Restrictions>) -> Option<Restrictions> {
-        let (id, (word, bit)) = (account.account.id, mark(account.slot));
-        self.marks.resize(self.marks.len().max(word + 1), 0);
-        self.marks[word] = if new.is_some() { self.marks[word] | bit } else { self.marks[word] & !bit };
+        let (id, (word, bit)) = (account.account.id, place_of(account.slot));
+        self.bitmap.resize(self.bitmap.len().max(word + 1), 0);
+        self.bitmap[word] = if new.is_some() { self.bitmap[word] | bit } else { self.bitmap[word] & !bit };
         let old = self.accounts.remove(&id).map(|old| *old);
         if let Some(expiry) = old.as_ref().and_then(Restrictions::first_expiry) {
             self.expiries.remove(&(expiry, id));
@@ -102,9 +102,9 @@ impl Restricted {
     }
 }
 
-/// Where a slot's mark is: the number of its word, and its bit in that.
+/// Where a slot is in the bitmap: the number of its word, and its bit in that.
 #[inline(always)]
-fn mark(slot: u32) -> (usize, u64) {
+fn place_of(slot: u32) -> (usize, u64) {
     ((slot / u64::BITS) as usize, 1 << (slot % u64::BITS))
 }
 

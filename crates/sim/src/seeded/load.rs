@@ -96,14 +96,12 @@ impl Load {
                 world.ask(client, answerable(ask, world))?;
             }
         }
-        while let Some((client, ask)) =
-            self.freezers.call(world, &self.sent).or_else(|| self.riders.call(world, &self.sent))
+        while let Some((client, ask)) = self
+            .freezers
+            .call(world, &self.sent)
+            .or_else(|| self.riders.call(world, &self.sent))
+            .or_else(|| self.merchants.call(world, &self.sent))
         {
-            if world.open_calls() < MAX_OPEN_CALLS {
-                world.ask(client, ask)?;
-            }
-        }
-        while let Some((client, ask)) = self.merchants.call(world, &self.sent) {
             if world.open_calls() < MAX_OPEN_CALLS {
                 world.ask(client, ask)?;
             }
