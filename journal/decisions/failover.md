@@ -137,3 +137,10 @@ We chose to make a split vote cheap, and not rarer still. The rival was that a r
 on a link that is slower than the followers' turns each could make the other give up for ever.
 
 The scripts for these found a third delay, in the caller. If its inquiry brought a later roster with the same dead leader, it forgot that the connection had broken, and waited out 120 ms of silence.
+
+**Near misses.** After those fixes, 40,000 seeds of `--faults single` from 100,000 on `8502294` passed. We traced their five longest waits.
+
+- **109260, 1.35 s** where a handoff allowed 2. A caller with no route asked a node that was cut off from the others ten times running. Every other try goes to the node that spoke last, and the tries between
+  picked the same one by chance. They now leave it out.
+- **122362, 106931 and 101471, 0.72 to 0.95 s, are not mended.** Each had a leader with a slow disk. In the first, a sync that finished just inside the 300 ms after which it would hand over began the count afresh, and a payment
+  waited through several. So a disk whose syncs all take nearly that long keeps its leads, and a long search may find a second's wait there. Adding the stalls up would mend it, but must not move leads when all disks are slow.

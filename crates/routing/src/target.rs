@@ -38,16 +38,19 @@ impl<'a> Contacts<'a> {
         }
     }
 
-    /// On every other lap it is the one that spoke last, since the caller may reach few others.
+    /// On every other lap it is the one that spoke last, since the caller may reach few others. On the laps between it
+    /// is some other, since the one that spoke last may be cut off from the rest, and have said only that it knows nothing.
     fn outsider(&self, route: Option<&Arc<Route>>, salt: usize, lap: usize) -> Option<&'a Addr> {
         let is_outsider = |node: &&Addr| !voters(route).any(|voter| voter == *node);
-        let pick = match self.health.last_heard(is_outsider) {
+        let latest = self.health.last_heard(is_outsider);
+        let pick = match latest {
             Some(node) if lap.is_multiple_of(2) => return Some(node),
             Some(_) => salt + lap / 2,
             None => salt + lap,
         };
         let others = || self.seeds.iter().chain(voters(self.routes.pick(pick))).filter(is_outsider);
-        others().nth(pick.checked_rem(others().count())?)
+        let mut from_pick = others().skip(pick.checked_rem(others().count())?).chain(others());
+        from_pick.find(|&node| Some(node) != latest).or(latest)
     }
 }
 

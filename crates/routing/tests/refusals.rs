@@ -39,3 +39,19 @@ fn searches_that_found_no_room_are_sent_again_a_few_at_a_time_until_there_is_som
     }
     assert!(calls.is_empty() && sent < 2 * CALLS + 100, "{sent}");
 }
+
+/// A node that is cut off from the others still answers, so it is always the one that spoke last.
+#[test]
+fn a_caller_with_no_route_soon_leaves_a_node_that_knows_no_owner() {
+    let seeds = Vec::from_iter(["a:1", "b:1", "c:1"].map(Addr::from));
+    for entropy in 0..100 {
+        let (mut calls, mut routes, mut now) = (Calls::new(entropy), Routes::default(), Duration::ZERO);
+        calls.set_seeds(seeds.clone());
+        calls.start(now, &routes, Op::Read(1.into()), Target::Owner, Duration::from_secs(10), ());
+        let (first, request) = calls.drain().next().unwrap();
+        calls.handle(now, &mut routes, &first, Response::new(request.id, Answer::Retry(Unavailable::NoOwner)));
+        now = calls.next_tick().unwrap();
+        calls.tick(now, &routes);
+        assert_ne!(calls.drain().next().unwrap().0, first);
+    }
+}
