@@ -179,6 +179,36 @@ fn a_cluster_that_is_overloaded_everywhere_stops_splitting() {
     assert!((8..=2 * 9).contains(&shards), "{shards} shards on 9 nodes");
 }
 
+/// Offers sixteen leaders a quarter more than they could take if each payment had its own frame.
+fn spread_thinly() -> Crowd {
+    let splits = ["", "0", "1", "00", "01", "10", "11", "000", "001", "010", "011", "100", "101", "110", "111"];
+    let mut crowd = Crowd::new(16, ACCOUNTS as usize, false, &splits);
+    for node in 0..16 {
+        crowd.world.inject(Fault::SlowCpu { node, factor: 2 }).unwrap();
+    }
+    crowd.offer(8 * BEST_RATE, 1);
+    crowd.offer(10 * BEST_RATE, 1);
+    crowd
+}
+
+/// With pauses alone, the p99 is over 100 ms.
+#[test]
+fn callers_that_many_leaders_pace_go_through_gateways() {
+    assert!(spread_thinly().seconds()[1].p99 < 50 * MS);
+}
+
+#[test]
+fn a_gateway_that_dies_or_hangs_keeps_nobody_waiting_a_second() {
+    let mut crowd = spread_thinly();
+    crowd.world.inject(Fault::Crash { node: 3, loses_power: false, damage: None }).unwrap();
+    crowd.world.inject(Fault::Pause(12)).unwrap();
+    crowd.offer(4 * BEST_RATE, 2);
+    let seconds = crowd.seconds();
+    assert!(seconds.iter().all(|second| second.longest < 1_000 * MS));
+    assert!(seconds[3].p99 < 100 * MS);
+    crowd.world.finish(Vec::new()).unwrap();
+}
+
 /// The checker fails the run if a range with writes waiting answers none for two seconds.
 #[test]
 fn every_promise_holds_while_all_shards_are_overloaded_and_a_leader_dies() {

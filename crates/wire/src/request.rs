@@ -167,6 +167,11 @@ impl Op {
         }
     }
 
+    /// Whether it is part of an ordinary payment. Such requests are small and many, so they are worth gathering.
+    pub fn is_routine(&self) -> bool {
+        matches!(self, Op::Pay(_) | Op::PayWith(_) | Op::Read(_) | Op::AwaitCredit { .. })
+    }
+
     /// The key whose owner must answer. With none, the request is for one node or one group, which the caller names.
     pub fn key(&self) -> Option<Key> {
         match self {

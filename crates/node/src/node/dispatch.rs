@@ -4,7 +4,7 @@
 //! it, or say "try again". The owner checks for itself when it applies the entry. The one exception is a fact
 //! that stays true once it is: the outcome that the archive holds for an id.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use ledger::{Absence, AccountId, GroupId, Handoff, Key, Query, Shard, Transfer, TransferId};
 use routing::{Target, Work};
@@ -18,12 +18,18 @@ use crate::{
     replica::Replica,
 };
 
+/// Relayed requests are answered this often. They return from many leaders, one by one.
+const RELAY_ANSWER_INTERVAL: Duration = Duration::from_millis(8);
+
 #[derive(Default)]
 pub(crate) struct Waiting {
     /// Requests that have nowhere to go just now.
     requests: Vec<PendingRequest>,
     /// Requests that have been passed on to another node.
     relayed: usize,
+    /// Their answers, which wait for `next_answers` so that each client gets several in a frame.
+    answers: Vec<(Caller, Answer)>,
+    next_answers: Duration,
     /// Roughly how many requests the whole node holds unanswered. The node's own calls do not count.
     open: usize,
     shares: Shares,
@@ -148,7 +154,18 @@ impl Node {
 
     pub(crate) fn end_relay(&mut self, caller: Caller, answer: Answer) {
         self.waiting.relayed -= 1;
-        self.cx.env.output.answer(caller, answer);
+        match caller {
+            Caller::Client(..) => self.waiting.answers.push((caller, answer)),
+            Caller::Node(..) | Caller::Overlay(..) => self.cx.env.output.answer(caller, answer),
+        }
+    }
+
+    pub(crate) fn answer_relayed(&mut self) {
+        let (Waiting { answers, next_answers, .. }, env) = (&mut self.waiting, &mut self.cx.env);
+        if !answers.is_empty() && env.is_due(*next_answers) {
+            *next_answers = env.now + RELAY_ANSWER_INTERVAL;
+            answers.drain(..).for_each(|(caller, answer)| env.output.answer(caller, answer));
+        }
     }
 
     pub(crate) fn retry_waiting(&mut self) {

@@ -203,6 +203,7 @@ impl Node {
         self.sweep();
         self.cx.env.profiler.charge(Work::Free);
         self.dispatch_returned();
+        self.answer_relayed();
         self.confirm_synced_orders();
 
         let cx = &mut self.cx;

@@ -21,6 +21,7 @@ pub(super) struct Call<T> {
     /// With no leader to ask: how many nodes have been tried in vain.
     pub turn: u16,
     pub may_relay: bool,
+    pub was_sent: bool,
     pub deadline: Duration,
     pub timer: Duration,
     /// None during a pause, and while a throttle holds it.
@@ -37,7 +38,18 @@ pub(super) struct Call<T> {
 pub(super) struct Attempt {
     pub node: Addr,
     pub sent: Duration,
-    pub relay: bool,
+    pub way: Way,
+}
+
+/// What the node that is asked is to do.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Way {
+    /// Answer, or redirect.
+    Direct,
+    /// Relay the call, because the caller may be unable to reach the leader.
+    Detour,
+    /// Relay it, to save the leader a frame.
+    Gateway,
 }
 
 impl<T> Call<T> {
@@ -52,6 +64,7 @@ impl<T> Call<T> {
             token,
             tag,
             may_relay: true,
+            was_sent: false,
             deadline,
             timer: deadline,
             attempt: None,
@@ -89,12 +102,16 @@ impl<T> Call<T> {
         self.route.as_ref().filter(|route| route.leader().is_some()).map(|route| (route.marker.prefix, route.version()))
     }
 
-    pub fn request(&self, relay: bool) -> Request {
-        Request { id: self.id, relay, token: self.token, op: self.op.clone() }
+    pub fn request(&self, way: Way) -> Request {
+        Request { id: self.id, relay: way != Way::Direct, token: self.token, op: self.op.clone() }
     }
 
     pub fn is_asking(&self, node: &Addr) -> bool {
         self.attempt.as_ref().is_some_and(|attempt| attempt.node == *node)
+    }
+
+    pub fn is_with_gateway(&self) -> bool {
+        self.attempt.as_ref().is_some_and(|attempt| attempt.way == Way::Gateway)
     }
 
     pub fn suits_any_replica(&self) -> bool {

@@ -5,10 +5,11 @@
 //!
 //! It holds because a call has one owner. It is in `open`, under its timer, or else a step has taken it out, and each
 //! step either ends it or hands it to `park`. `send` chooses a node, `retry` deals with all that is not an answer,
-//! `throttled` with an overloaded node, and `doubt` with a leader that may have failed.
+//! `throttled` with an overloaded node, `gateway` with many of them, and `doubt` with a leader that may have failed.
 
 mod call;
 mod doubt;
+mod gateway;
 mod retry;
 mod send;
 mod throttled;
@@ -19,8 +20,9 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use wire::{Addr, Answer, Op, Request, Response, TokenId, Unavailable};
 
 use self::{
-    call::Call,
+    call::{Call, Way},
     doubt::{Doubt, RouteId},
+    gateway::Gateway,
 };
 use crate::{
     Routes, Target,
@@ -50,6 +52,7 @@ pub struct Calls<T> {
     doubts: BTreeMap<RouteId, Doubt>,
     next_early_inquiry: Duration,
     throttles: BTreeMap<(Addr, Queue), Throttle>,
+    gateway: Gateway,
     seeds: Vec<Addr>,
     outgoing: Vec<(Addr, Request)>,
     last_id: u64,
@@ -60,6 +63,7 @@ impl<T> Calls<T> {
     /// `entropy` must differ from run to run, so that an answer meant for an earlier run matches no call.
     pub fn new(entropy: u64) -> Self {
         let mut rng = SmallRng::seed_from_u64(entropy);
+        let last_id = rng.random::<u64>() >> 1;
         Calls {
             open: TimerQueue::new(),
             health: PeerHealth::default(),
@@ -68,7 +72,8 @@ impl<T> Calls<T> {
             throttles: BTreeMap::new(),
             seeds: Vec::new(),
             outgoing: Vec::new(),
-            last_id: rng.random::<u64>() >> 1,
+            last_id,
+            gateway: Gateway::new(last_id as u16),
             rng,
         }
     }
@@ -126,10 +131,11 @@ impl<T> Calls<T> {
         };
         if let Some(attempt) = call.attempt.as_ref().filter(|attempt| attempt.node == *from) {
             // After a retry, an answer does not say which attempt it is for.
-            let is_telling = call.is_prompt() && call.timeouts == 0 && !attempt.relay;
+            let is_telling = call.is_prompt() && call.timeouts == 0 && attempt.way != Way::Detour;
             self.health.note_answer(from, attempt.sent, is_telling.then(|| now.saturating_sub(attempt.sent)));
         }
-        self.pace(now, from, call.token, response.pause_ms);
+        let pause_ms = self.review_diversion(now, from, response.pause_ms);
+        self.pace(now, from, call.token, pause_ms);
         let queue = call.queue_at(from);
         let has_room = !matches!(response.answer, Answer::Retry(reason) if is_full(reason));
         let mut ended = None;
@@ -155,6 +161,7 @@ impl<T> Calls<T> {
     /// The connection to `node` broke, or could not be made.
     pub fn unreachable(&mut self, now: Duration, routes: &Routes, node: &Addr) {
         self.end_pacing(node, now);
+        self.leave_gateway(now, node);
         for id in self.find(|call| call.is_asking(node)) {
             let call = self.take(id);
             self.hung_up(now, routes, node, call);

@@ -8,7 +8,11 @@ use std::time::Duration;
 use rand::{Rng, rngs::SmallRng};
 use wire::{Addr, Unavailable};
 
-use super::{Call, Calls, call::Attempt, doubt::Path};
+use super::{
+    Call, Calls,
+    call::{Attempt, Way},
+    doubt::Path,
+};
 use crate::{Routes, throttle::is_full};
 
 /// A node that owes an answer and says nothing at all for this long is doubted. Nodes hold a request for less, and a
@@ -50,7 +54,7 @@ impl<T> Calls<T> {
         call.searches_full = (reason == Unavailable::SearchesFull).then(|| from.clone());
         if !call.is_asking(from) {
             self.park(call.timer, call);
-        } else if call.follow(routes) {
+        } else if call.follow(routes) || call.is_with_gateway() {
             self.send(now, routes, call);
         } else if is_full(reason) {
             self.throttle(now, from, call);
@@ -82,7 +86,7 @@ impl<T> Calls<T> {
 
     /// The connection on which the call was waiting has broken.
     pub(super) fn hung_up(&mut self, now: Duration, routes: &Routes, node: &Addr, mut call: Box<Call<T>>) {
-        if call.follow(routes) {
+        if call.follow(routes) || call.is_with_gateway() {
             return self.send(now, routes, call);
         }
         let Some(doubt) = self.doubt(now, routes, &call) else {
@@ -100,8 +104,11 @@ impl<T> Calls<T> {
 
     /// The call's timer has fired.
     pub(super) fn wake(&mut self, now: Duration, routes: &Routes, mut call: Box<Call<T>>) {
+        if call.is_with_gateway() {
+            return self.wake_diverted(now, routes, call);
+        }
         let has_moved = call.follow(routes);
-        let Some(Attempt { node, sent, relay }) = call.attempt.as_ref().filter(|_| !has_moved) else {
+        let Some(Attempt { node, sent, way }) = call.attempt.as_ref().filter(|_| !has_moved) else {
             return self.send(now, routes, call);
         };
         // A call that has been sent again may simply be slow work, so it waits longer. With no leader to inquire about,
@@ -109,7 +116,7 @@ impl<T> Calls<T> {
         let doublings = if call.leader().is_some() { call.timeouts } else { call.timeouts / 8 };
         let (contact, patience) = (self.health.of(node), self.patience(now).max(SILENCE * (1 << doublings.min(2))));
         // What else a relay says shows nothing of its link to the leader.
-        let quiet_since = if *relay && call.leader().is_some() { *sent } else { contact.heard.max(*sent) };
+        let quiet_since = if *way == Way::Detour && call.leader().is_some() { *sent } else { contact.heard.max(*sent) };
         // A call is taken as lost only if its node has answered a later one, and has had twice its latest round trip.
         let timeout = SILENCE * if call.is_prompt() { 2 } else { 4 } * (1 << call.timeouts.min(2));
         let timeout = timeout.max(2 * contact.round_trip).max(patience);

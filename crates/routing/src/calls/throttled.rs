@@ -9,6 +9,7 @@ use wire::{Addr, TokenId};
 
 use super::{
     Call, Calls,
+    call::Way,
     retry::{OVERLOAD_BACKOFF, backoff},
 };
 use crate::{
@@ -26,7 +27,7 @@ impl<T> Calls<T> {
     pub(super) fn throttle(&mut self, now: Duration, node: &Addr, call: Box<Call<T>>) {
         let throttle = self.throttles.entry((node.clone(), call.queue_at(node))).or_default();
         throttle.refused(now, |backoffs| backoff(OVERLOAD_BACKOFF, backoffs, &mut self.rng));
-        self.send_to(now, node.clone(), false, call);
+        self.send_to(now, node.clone(), Way::Direct, call);
     }
 
     /// Takes the pause that `node` asks for before the next frame. Zero ends its pacing.

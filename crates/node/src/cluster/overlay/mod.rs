@@ -1,4 +1,4 @@
-//! Carries deliveries and payee checks between shards, so that a node exchanges packets with a few neighbours however
+//! Carries deliveries, payee checks and relayed payments between nodes, so that a node exchanges packets with a few neighbours however
 //! large the cluster is. The neighbours forward them, gathered with everybody else's. `docs/internals/receipts.md` has more.
 //!
 //! **Invariant:** the overlay is only more network. It stores nothing, and may lose, delay or reorder what it carries, as
@@ -76,7 +76,7 @@ impl Overlay {
         let items = match &request.op {
             Op::Peer(PeerOp::Deliver(delivery)) => Some(delivery.receipts.len()),
             Op::Peer(PeerOp::CurrenciesOf(accounts)) => Some(accounts.len()),
-            _ => None,
+            op => op.is_routine().then_some(1),
         };
         if is_first_attempt && items.is_some_and(|items| items <= MAX_GATHERED_ITEMS) && to != env.config.addr {
             self.enqueue(Envelope::new(env.config.addr.clone(), to, Payload::Request(request)), env);
