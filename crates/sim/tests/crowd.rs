@@ -201,7 +201,7 @@ fn callers_that_many_leaders_pace_go_through_gateways() {
 fn a_gateway_that_dies_or_hangs_keeps_nobody_waiting_a_second() {
     let mut crowd = spread_thinly();
     crowd.world.inject(Fault::Crash { node: 3, loses_power: false, damage: None }).unwrap();
-    crowd.world.inject(Fault::Pause(12)).unwrap();
+    crowd.world.inject(Fault::Pause { node: 12, suspended: false }).unwrap();
     crowd.offer(4 * BEST_RATE, 2);
     let seconds = crowd.seconds();
     assert!(seconds.iter().all(|second| second.longest < 1_000 * MS));
