@@ -29,7 +29,7 @@ pub use note::{Failpoint, Note, Stage};
 pub use peer::{
     Birth, Create, Envelope, Gossip, Packet, Payload, PeerMessage, RaftEntry, RaftMessage, SnapshotEnd, SnapshotSlice,
 };
-pub use request::{Answer, NodeCapacity, Op, Order, PeerOp, Request, Response, Unavailable};
+pub use request::{Answer, NodeCapacity, Op, Order, PeerOp, Relay, Request, Response, Unavailable};
 pub use settings::{ClusterConfig, DEFAULT_RETRY_WINDOW, Origin, Policy};
 pub use share::{Claim, Share, TokenId};
 pub use status::{HttpStatus, NodeStatus, ReplicaStatus, Role};

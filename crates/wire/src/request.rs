@@ -17,16 +17,26 @@ use crate::{
 pub struct Request {
     /// The caller's own number, repeated in the response.
     pub id: u64,
-    /// The caller cannot reach the leader: pass the request on, instead of redirecting it.
-    pub relay: bool,
+    pub relay: Relay,
     /// Only a node is believed, when it passes on a request that came over HTTP or that it relays.
     pub token: TokenId,
     pub op: Op,
 }
 
+/// Whether a node that is not the leader should pass a request on, and why.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Relay {
+    /// It should redirect the caller.
+    No,
+    /// The caller cannot reach the leader, and has probably tried.
+    Detour,
+    /// It is a first attempt, which may wait a little to share packets with others.
+    Gateway,
+}
+
 impl Request {
-    pub fn new(id: u64, relay: bool, op: Op) -> Request {
-        Request { id, relay, token: TokenId::NONE, op }
+    pub fn new(id: u64, is_detour: bool, op: Op) -> Request {
+        Request { id, relay: if is_detour { Relay::Detour } else { Relay::No }, token: TokenId::NONE, op }
     }
 }
 

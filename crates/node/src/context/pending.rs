@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use ledger::{Absence, AccountId, Delivery, Findings, Handoff, Original, Payee, Transfer, TransferId};
-use wire::{Claim, Op, ReplicaId, TokenId};
+use wire::{Claim, Op, Relay, ReplicaId, TokenId};
 
 use crate::env::output::Caller;
 
@@ -22,7 +22,7 @@ pub(crate) struct PendingRequest {
     pub claim: Option<Claim>,
     pub op: Op,
     /// Whether this node may forward it to another, rather than redirect the caller.
-    pub relay: bool,
+    pub relay: Relay,
     /// Its arrival plus [`HOLD_TIMEOUT`].
     pub deadline: Duration,
     /// The result of looking up its payee or currency, once that is done. `Unchecked` means that nobody answered.
@@ -74,6 +74,8 @@ pub(crate) enum RpcTag {
     /// A request that was forwarded for this caller.
     Relay {
         caller: Caller,
+        /// Whether this node is its gateway, and so answers it together with others.
+        is_gathered: bool,
         _claim: Option<Claim>,
     },
     Audit,

@@ -41,7 +41,8 @@ impl Placement {
         self.proposed_move.as_mut().map(|(_, survey)| survey)
     }
 
-    /// Every attempt at a read carries the same id, unless it was relayed, and a first attempt seldom is.
+    /// Every attempt at a read carries the same id, unless it took a detour, which a first attempt seldom does.
+    /// What a gateway relays comes through the overlay, and is a first attempt.
     pub fn count_read(&mut self, key: Key, request: &PendingRequest) {
         let is_relayed = matches!(request.caller, Caller::Node(..)) && !matches!(request.op, Op::Peer(_));
         if !is_relayed {

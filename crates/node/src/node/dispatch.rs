@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use ledger::{Absence, AccountId, GroupId, Handoff, Key, Query, Shard, Transfer, TransferId};
 use routing::{Target, Work};
-use wire::{Answer, Claim, Op, PeerOp, TokenId, Unavailable};
+use wire::{Answer, Claim, Op, PeerOp, Relay, TokenId, Unavailable};
 
 use crate::{
     Node,
@@ -18,7 +18,7 @@ use crate::{
     replica::Replica,
 };
 
-/// Relayed requests are answered this often. They return from many leaders, one by one.
+/// A gateway answers the requests that it has relayed this often. They return from many leaders, one by one.
 const RELAY_ANSWER_INTERVAL: Duration = Duration::from_millis(8);
 
 #[derive(Default)]
@@ -27,7 +27,7 @@ pub(crate) struct Waiting {
     requests: Vec<PendingRequest>,
     /// Requests that have been passed on to another node.
     relayed: usize,
-    /// Their answers, which wait for `next_answers` so that each client gets several in a frame.
+    /// A gateway's answers, which wait for `next_answers` so that each client gets several in a frame.
     answers: Vec<(Caller, Answer)>,
     next_answers: Duration,
     /// Roughly how many requests the whole node holds unanswered. The node's own calls do not count.
@@ -51,7 +51,7 @@ impl Waiting {
 }
 
 impl Node {
-    pub(crate) fn dispatch_new(&mut self, caller: Caller, token: TokenId, claim: Option<Claim>, op: Op, relay: bool) {
+    pub(crate) fn dispatch_new(&mut self, caller: Caller, token: TokenId, claim: Option<Claim>, op: Op, relay: Relay) {
         self.waiting.open += 1;
         let deadline = self.cx.env.now + HOLD_TIMEOUT;
         self.dispatch(PendingRequest {
@@ -105,7 +105,7 @@ impl Node {
         });
         if is_electing || route.leader().is_none_or(|leader| leader.addr == self.cx.env.config.addr) {
             self.waiting.requests.push(request);
-        } else if request.relay {
+        } else if request.relay != Relay::No {
             self.relay(request, Target::Owner);
         } else {
             self.cx.env.output.answer(request.caller, Answer::Redirect(Arc::clone(route)));
@@ -125,7 +125,7 @@ impl Node {
         // time.
         let leader = consensus.leader().filter(|&leader| consensus.silence(leader, &self.cx.env) < HOLD_TIMEOUT);
         let leader = leader.and_then(|leader| consensus.addr_of(leader));
-        match leader.filter(|&addr| request.relay && *addr != self.cx.env.config.addr) {
+        match leader.filter(|&addr| request.relay != Relay::No && *addr != self.cx.env.config.addr) {
             _ if replica.leader.is_some() => self.hand_to_leader(handoff.receiving_group(), request),
             Some(addr) => self.relay(request, Target::Node(addr.clone())),
             None => self.waiting.requests.push(request),
@@ -142,21 +142,25 @@ impl Node {
     fn relay(&mut self, request: PendingRequest, target: Target) {
         self.waiting.relayed += 1;
         let cx = &mut self.cx;
-        cx.calls.start_direct(
+        let is_gathered = request.relay == Relay::Gateway && request.op.is_routine();
+        let id = cx.calls.start_direct(
             cx.env.now,
             cx.hints.routes(),
             Work { op: request.op, token: request.token },
             target,
             cx.env.now + RPC_TIMEOUT,
-            RpcTag::Relay { caller: request.caller, _claim: request.claim },
+            RpcTag::Relay { caller: request.caller, is_gathered, _claim: request.claim },
         );
+        if is_gathered {
+            cx.overlay.carry(id);
+        }
     }
 
-    pub(crate) fn end_relay(&mut self, caller: Caller, answer: Answer) {
+    pub(crate) fn end_relay(&mut self, caller: Caller, is_gathered: bool, answer: Answer) {
         self.waiting.relayed -= 1;
-        match caller {
-            Caller::Client(..) => self.waiting.answers.push((caller, answer)),
-            Caller::Node(..) | Caller::Overlay(..) => self.cx.env.output.answer(caller, answer),
+        match is_gathered {
+            true => self.waiting.answers.push((caller, answer)),
+            false => self.cx.env.output.answer(caller, answer),
         }
     }
 

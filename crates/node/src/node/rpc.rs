@@ -25,7 +25,7 @@ impl Node {
 
     fn conclude(&mut self, tag: RpcTag, answer: Answer) {
         match tag {
-            RpcTag::Relay { caller, .. } => self.end_relay(caller, answer),
+            RpcTag::Relay { caller, is_gathered, .. } => self.end_relay(caller, is_gathered, answer),
             RpcTag::Order(id) => self.heard_from_keeper(id, answer),
             RpcTag::Audit => self.auditor.answered(answer, &mut self.cx),
             RpcTag::Backup => self.backups.answered(answer, &self.tokens, &mut self.cx),

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use types::Key;
-use wire::{Addr, Op, PeerOp, Request, Route, TokenId, Unavailable};
+use wire::{Addr, Op, PeerOp, Relay, Request, Route, TokenId, Unavailable};
 
 use super::{Work, doubt::RouteId};
 use crate::{Routes, Target, throttle::Queue};
@@ -38,18 +38,7 @@ pub(super) struct Call<T> {
 pub(super) struct Attempt {
     pub node: Addr,
     pub sent: Duration,
-    pub way: Way,
-}
-
-/// What the node that is asked is to do.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Way {
-    /// Answer, or redirect.
-    Direct,
-    /// Relay the call, because the caller may be unable to reach the leader.
-    Detour,
-    /// Relay it, to save the leader a frame.
-    Gateway,
+    pub relay: Relay,
 }
 
 impl<T> Call<T> {
@@ -102,8 +91,8 @@ impl<T> Call<T> {
         self.route.as_ref().filter(|route| route.leader().is_some()).map(|route| (route.marker.prefix, route.version()))
     }
 
-    pub fn request(&self, way: Way) -> Request {
-        Request { id: self.id, relay: way != Way::Direct, token: self.token, op: self.op.clone() }
+    pub fn request(&self, relay: Relay) -> Request {
+        Request { id: self.id, relay, token: self.token, op: self.op.clone() }
     }
 
     pub fn is_asking(&self, node: &Addr) -> bool {
@@ -111,7 +100,7 @@ impl<T> Call<T> {
     }
 
     pub fn is_with_gateway(&self) -> bool {
-        self.attempt.as_ref().is_some_and(|attempt| attempt.way == Way::Gateway)
+        self.attempt.as_ref().is_some_and(|attempt| attempt.relay == Relay::Gateway)
     }
 
     pub fn suits_any_replica(&self) -> bool {

@@ -17,10 +17,10 @@ mod throttled;
 use std::{collections::BTreeMap, time::Duration};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use wire::{Addr, Answer, Op, Request, Response, TokenId, Unavailable};
+use wire::{Addr, Answer, Op, Relay, Request, Response, TokenId, Unavailable};
 
 use self::{
-    call::{Call, Way},
+    call::Call,
     doubt::{Doubt, RouteId},
     gateway::Gateway,
 };
@@ -98,6 +98,7 @@ impl<T> Calls<T> {
     }
 
     /// Like `start`, but never asks a node to relay. For calls that are themselves relays, so that none loops.
+    /// Returns the id that its requests carry.
     pub fn start_direct(
         &mut self,
         now: Duration,
@@ -106,10 +107,12 @@ impl<T> Calls<T> {
         target: Target,
         deadline: Duration,
         tag: T,
-    ) {
+    ) -> u64 {
         let mut call = self.new_call(work.into(), target, deadline, tag);
         call.may_relay = false;
+        let id = call.id;
         self.send(now, routes, call);
+        id
     }
 
     /// Returns the call that this response ends, if any. The answer is never `Redirect` or `Retry`.
@@ -131,7 +134,7 @@ impl<T> Calls<T> {
         };
         if let Some(attempt) = call.attempt.as_ref().filter(|attempt| attempt.node == *from) {
             // After a retry, an answer does not say which attempt it is for.
-            let is_telling = call.is_prompt() && call.timeouts == 0 && attempt.way != Way::Detour;
+            let is_telling = call.is_prompt() && call.timeouts == 0 && attempt.relay != Relay::Detour;
             self.health.note_answer(from, attempt.sent, is_telling.then(|| now.saturating_sub(attempt.sent)));
         }
         let pause_ms = self.review_diversion(now, from, response.pause_ms);

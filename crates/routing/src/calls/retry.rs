@@ -6,13 +6,9 @@
 use std::time::Duration;
 
 use rand::{Rng, rngs::SmallRng};
-use wire::{Addr, Unavailable};
+use wire::{Addr, Relay, Unavailable};
 
-use super::{
-    Call, Calls,
-    call::{Attempt, Way},
-    doubt::Path,
-};
+use super::{Call, Calls, call::Attempt, doubt::Path};
 use crate::{Routes, throttle::is_full};
 
 /// A node that owes an answer and says nothing at all for this long is doubted. Nodes hold a request for less, and a
@@ -108,7 +104,7 @@ impl<T> Calls<T> {
             return self.wake_diverted(now, routes, call);
         }
         let has_moved = call.follow(routes);
-        let Some(Attempt { node, sent, way }) = call.attempt.as_ref().filter(|_| !has_moved) else {
+        let Some(Attempt { node, sent, relay }) = call.attempt.as_ref().filter(|_| !has_moved) else {
             return self.send(now, routes, call);
         };
         // A call that has been sent again may simply be slow work, so it waits longer. With no leader to inquire about,
@@ -116,7 +112,8 @@ impl<T> Calls<T> {
         let doublings = if call.leader().is_some() { call.timeouts } else { call.timeouts / 8 };
         let (contact, patience) = (self.health.of(node), self.patience(now).max(SILENCE * (1 << doublings.min(2))));
         // What else a relay says shows nothing of its link to the leader.
-        let quiet_since = if *way == Way::Detour && call.leader().is_some() { *sent } else { contact.heard.max(*sent) };
+        let quiet_since =
+            if *relay == Relay::Detour && call.leader().is_some() { *sent } else { contact.heard.max(*sent) };
         // A call is taken as lost only if its node has answered a later one, and has had twice its latest round trip.
         let timeout = SILENCE * if call.is_prompt() { 2 } else { 4 } * (1 << call.timeouts.min(2));
         let timeout = timeout.max(2 * contact.round_trip).max(patience);

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use wire::Addr;
+use wire::{Addr, Relay};
 
 use super::{
     Call, Calls,
-    call::{Attempt, Way},
+    call::Attempt,
     doubt::Path,
     retry::{BACKOFF, SILENCE},
 };
@@ -18,7 +18,7 @@ use crate::{
 impl<T> Calls<T> {
     pub(super) fn send(&mut self, now: Duration, routes: &Routes, mut call: Box<Call<T>>) {
         call.follow(routes);
-        let Some((node, way)) = self.destination(routes, &call) else { return self.pause(now, BACKOFF, call) };
+        let Some((node, relay)) = self.destination(routes, &call) else { return self.pause(now, BACKOFF, call) };
         if let Some((&which, doubt)) = call.route_id().and_then(|which| self.doubts.get_key_value(&which)) {
             let is_stranded = doubt.path == Path::Broken && call.is_for(&node);
             // A call that goes straight to the leader is its own inquiry.
@@ -26,12 +26,12 @@ impl<T> Calls<T> {
                 self.inquire(now, routes, which);
             }
             if is_stranded {
-                return self.wait_for(now, node, Way::Direct, call);
+                return self.wait_for(now, node, Relay::No, call);
             }
         } else if let Some(gateway) = self.diversion(now, routes, &node, &call) {
-            return self.send_to(now, gateway, Way::Gateway, call);
+            return self.send_to(now, gateway, Relay::Gateway, call);
         }
-        self.send_to(now, node, way, call);
+        self.send_to(now, node, relay, call);
     }
 
     /// Gives up the present attempt, and makes another.
@@ -41,9 +41,9 @@ impl<T> Calls<T> {
     }
 
     /// The node to ask now, and whether it is to relay the call.
-    pub(super) fn destination(&self, routes: &Routes, call: &Call<T>) -> Option<(Addr, Way)> {
+    pub(super) fn destination(&self, routes: &Routes, call: &Call<T>) -> Option<(Addr, Relay)> {
         let turn = usize::from(call.turn);
-        let (node, relay) = match (&call.target, call.leader()) {
+        let (node, is_detour) = match (&call.target, call.leader()) {
             (Target::Node(node), _) => (node, false),
             (Target::Group(members), _) => {
                 let latest =
@@ -64,20 +64,20 @@ impl<T> Calls<T> {
                 _ => (leader, false),
             },
         };
-        Some((node.clone(), if relay { Way::Detour } else { Way::Direct }))
+        Some((node.clone(), if is_detour { Relay::Detour } else { Relay::No }))
     }
 
-    pub(super) fn send_to(&mut self, now: Duration, node: Addr, way: Way, mut call: Box<Call<T>>) {
+    pub(super) fn send_to(&mut self, now: Duration, node: Addr, relay: Relay, mut call: Box<Call<T>>) {
         if !self.admit(now, &node, &call) {
             call.attempt = None;
             return self.park(call.deadline, call);
         }
-        self.outgoing.push((node.clone(), call.request(way)));
-        self.wait_for(now, node, way, call);
+        self.outgoing.push((node.clone(), call.request(relay)));
+        self.wait_for(now, node, relay, call);
     }
 
-    fn wait_for(&mut self, now: Duration, node: Addr, way: Way, mut call: Box<Call<T>>) {
-        call.attempt = Some(Attempt { node, sent: now, way });
+    fn wait_for(&mut self, now: Duration, node: Addr, relay: Relay, mut call: Box<Call<T>>) {
+        call.attempt = Some(Attempt { node, sent: now, relay });
         call.was_sent = true;
         self.park(now + SILENCE, call);
     }

@@ -5,11 +5,10 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use wire::{Addr, TokenId};
+use wire::{Addr, Relay, TokenId};
 
 use super::{
     Call, Calls,
-    call::Way,
     retry::{OVERLOAD_BACKOFF, backoff},
 };
 use crate::{
@@ -27,7 +26,7 @@ impl<T> Calls<T> {
     pub(super) fn throttle(&mut self, now: Duration, node: &Addr, call: Box<Call<T>>) {
         let throttle = self.throttles.entry((node.clone(), call.queue_at(node))).or_default();
         throttle.refused(now, |backoffs| backoff(OVERLOAD_BACKOFF, backoffs, &mut self.rng));
-        self.send_to(now, node.clone(), Way::Direct, call);
+        self.send_to(now, node.clone(), Relay::No, call);
     }
 
     /// Takes the pause that `node` asks for before the next frame. Zero ends its pacing.

@@ -6,7 +6,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use routing::{Calls, Routes, Target};
 use types::{Key, Marker, Prefix};
-use wire::{Answer, Op, Request, Response, Route};
+use wire::{Answer, Op, Relay, Request, Response, Route};
 
 use crate::world::{addr, route};
 
@@ -88,7 +88,7 @@ impl Crowd {
             let key = if let Op::WhoLeads { key, .. } = request.op { key } else { request.op.key().unwrap() };
             let route = self.routes.get(key).unwrap().clone();
             let leader: usize = route.leader().unwrap().addr.as_str().parse().unwrap();
-            if leader != index && request.relay {
+            if leader != index && request.relay != Relay::No {
                 self.nodes[leader].queue.push_back((caller, asked, request, self.now));
                 continue;
             }

@@ -5,7 +5,7 @@ mod storm;
 mod world;
 
 use routing::{Routes, Target};
-use wire::{Answer, Op, Unavailable};
+use wire::{Answer, Op, Relay, Unavailable};
 use world::{Mood, World, addr, route};
 
 /// Each story is played by a busy caller and by a sparse one, with several draws of the jitter.
@@ -18,7 +18,7 @@ fn assert_goes_straight_to(world: &mut World, leader: usize) {
     world.sent.clear();
     world.call(Target::Owner);
     world.run(1000);
-    let sent: Vec<_> = world.sent.iter().map(|(node, request)| (*node, request.relay)).collect();
+    let sent: Vec<_> = world.sent.iter().map(|(node, request)| (*node, request.relay != Relay::No)).collect();
     assert_eq!(sent, [(leader, false)]);
 }
 
@@ -70,7 +70,7 @@ fn a_direct_call_never_relays() {
     world.calls.start_direct(world.time(), &world.routes, Op::Read(1.into()), Target::Owner, world.deadline(), 0);
     world.run(5000);
     assert_eq!(world.expired, [None]);
-    assert!(world.sent.iter().all(|(_, request)| !request.relay));
+    assert!(world.sent.iter().all(|(_, request)| request.relay == Relay::No));
 }
 
 #[test]
@@ -173,7 +173,7 @@ fn a_group_is_asked_first_where_it_last_answered() {
         world.call(group.clone());
         world.max_latency();
     }
-    let sent: Vec<_> = world.sent.iter().map(|(node, request)| (*node, request.relay)).collect();
+    let sent: Vec<_> = world.sent.iter().map(|(node, request)| (*node, request.relay != Relay::No)).collect();
     assert_eq!(sent, [(1, true), (2, true), (2, true)]);
 }
 

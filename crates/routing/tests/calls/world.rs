@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use routing::{Calls, Routes, Target};
 use types::{Epoch, GroupId, Marker, Prefix};
 use wire::{
-    Addr, Answer, Boot, DiskId, Member, Op, ReplicaId, Request, Response, Roster, Route, RouteVersion, Unavailable,
+    Addr, Answer, Boot, DiskId, Member, Op, Relay, ReplicaId, Request, Response, Roster, Route, RouteVersion,
+    Unavailable,
 };
 
 #[derive(Clone)]
@@ -173,8 +174,8 @@ impl World {
                 self.inquiries.push((node, request.id, known, self.now + 100))
             }
             Mood::Well if node == self.leader() => self.answer(node, request.id, Answer::Done),
-            Mood::Well if request.relay => self.relays.push((node, request.id)),
-            Mood::MuteToNodes if request.relay => {}
+            Mood::Well if request.relay != Relay::No => self.relays.push((node, request.id)),
+            Mood::MuteToNodes if request.relay != Relay::No => {}
             Mood::Well | Mood::MuteToNodes => self.answer(node, request.id, Answer::Redirect(self.truth.clone())),
             Mood::Says(answer) => self.answer(node, request.id, answer),
             Mood::Killed => self.arriving.entry(self.now + self.round_trip).or_default().push((node, None)),

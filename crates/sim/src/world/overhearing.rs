@@ -1,6 +1,6 @@
 //! What the simulator makes of messages and notes: the rare paths that were reached, and facts for its invariants.
 
-use wire::{Answer, Envelope, Note, Op, Payload, PeerMessage, PeerOp, Request, Unavailable};
+use wire::{Answer, Envelope, Note, Op, Payload, PeerMessage, PeerOp, Relay, Request, Unavailable};
 
 use super::{Group, Party, World, network::Message};
 use crate::{Failure, Path};
@@ -34,7 +34,9 @@ impl World {
         let count = |path| self.coverage.count(path);
         match message {
             Message::Packet(packet) => packet.messages.iter().filter_map(of_peer).for_each(count),
-            Message::Request(request) => request.relay.then_some(Path::Relayed).into_iter().for_each(count),
+            Message::Request(request) => {
+                (request.relay != Relay::No).then_some(Path::Relayed).into_iter().for_each(count)
+            }
             Message::Response(response) => of_answer(&response.answer).into_iter().for_each(count),
             Message::Reset => self.coverage.count(Path::Reset),
         }

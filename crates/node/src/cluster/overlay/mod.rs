@@ -45,6 +45,8 @@ pub(crate) struct Overlay {
     next_round: Duration,
     /// The id of the latest call. Ids rise, so a request with no higher id is a retry.
     latest_call: u64,
+    /// The ids of the calls that this node has begun in this turn as a client's gateway, in order.
+    relayed: Vec<u64>,
 }
 
 impl Overlay {
@@ -69,6 +71,11 @@ impl Overlay {
         self.next_round
     }
 
+    /// Marks a call that this node makes as a client's gateway, so that its first attempt goes through the overlay.
+    pub fn carry(&mut self, call: u64) {
+        self.relayed.push(call);
+    }
+
     /// Sends one of this node's own requests, through the overlay if it is a first attempt that can be gathered.
     pub fn send_request(&mut self, to: Addr, request: Request, env: &mut Env) {
         let is_first_attempt = request.id > self.latest_call;
@@ -76,7 +83,7 @@ impl Overlay {
         let items = match &request.op {
             Op::Peer(PeerOp::Deliver(delivery)) => Some(delivery.receipts.len()),
             Op::Peer(PeerOp::CurrenciesOf(accounts)) => Some(accounts.len()),
-            op => op.is_routine().then_some(1),
+            _ => self.relayed.binary_search(&request.id).ok().map(|_| 1),
         };
         if is_first_attempt && items.is_some_and(|items| items <= MAX_GATHERED_ITEMS) && to != env.config.addr {
             self.enqueue(Envelope::new(env.config.addr.clone(), to, Payload::Request(request)), env);
@@ -101,6 +108,7 @@ impl Overlay {
 
     /// Ends a turn: sends the envelopes that are due.
     pub fn flush(&mut self, env: &mut Env) {
+        self.relayed.clear();
         for (to, response) in env.output.take_overlay_responses() {
             self.enqueue(Envelope::new(env.config.addr.clone(), to, Payload::Response(response)), env);
         }
