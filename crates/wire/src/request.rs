@@ -113,6 +113,7 @@ pub enum Op {
     /// `HoldIsOpen`, or else `Released`: a linearizable read.
     ReadHold { account: AccountId, id: TransferId },
     /// `Done` like `SetPolicy`: the cluster writes this format or a later one. `Conflict` if a node does not support it.
+    /// It goes to the leader of the first key.
     Upgrade(Format),
 }
 
@@ -197,6 +198,7 @@ impl Op {
             Op::Peer(PeerOp::CurrenciesOf(accounts)) => accounts.first().map(|account| account.key()),
             Op::Search(query) => Some(query.account().key()),
             Op::Issue { currency, .. } => Some(AccountId::reserve(*currency).key()),
+            Op::Upgrade(_) => Some(Key(0)),
             Op::Split(prefix) => Some(prefix.first()),
             // The 1-sibling gives, so it decides.
             Op::Merge(prefix) => Some(prefix.parent().unwrap_or(*prefix).last()),
@@ -206,9 +208,7 @@ impl Op {
             Op::Routes | Op::Cluster | Op::Status | Op::NodeRecords | Op::Audit | Op::Tokens | Op::WhoLeads { .. } => {
                 None
             }
-            Op::SetPolicy(_) | Op::Assign(..) | Op::Trust(_) | Op::PutToken(..) | Op::Backup(_) | Op::Upgrade(_) => {
-                None
-            }
+            Op::SetPolicy(_) | Op::Assign(..) | Op::Trust(_) | Op::PutToken(..) | Op::Backup(_) => None,
             Op::Peer(PeerOp::Expect(_) | PeerOp::Import { .. } | PeerOp::Capacity | PeerOp::Keep(_)) => None,
         }
     }

@@ -102,7 +102,7 @@ impl Leader {
             | Op::Assign(..)
             | Op::Trust(_)
             | Op::Peer(PeerOp::Capacity | PeerOp::Keep(_) | PeerOp::CurrenciesOf(_)) => {
-                unreachable!("a leader was given a request that admission should have answered")
+                unreachable!("a leader was given a request that the node itself should have answered")
             }
         };
         match command {

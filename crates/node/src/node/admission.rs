@@ -48,7 +48,6 @@ impl Node {
             (_, Op::Peer(PeerOp::Capacity)) => Answer::Capacity(Box::new(self.capacity())),
             _ if self.cx.env.cluster_config.is_none() => Answer::Retry(Unavailable::NoOwner),
             (_, &Op::WhoLeads { key, known }) => return self.take_inquiry(caller, key, known),
-            (_, &Op::Upgrade(format)) => return self.upgrade(caller, format),
             (_, &Op::SetPolicy(policy)) => return self.set_policy(caller, policy),
             (_, Op::Assign(node, intent)) => return self.assign(caller, node, *intent),
             (_, Op::Peer(PeerOp::Keep(order))) => return self.keep_order(caller, (**order).clone()),

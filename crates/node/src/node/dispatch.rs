@@ -85,6 +85,9 @@ impl Node {
         let is_for_operator = matches!(request.op, Op::Split(_) | Op::Merge(_));
         let can_answer = |shard: &Shard| shard.serves(key) || is_for_operator && shard.marker().is_some();
         if let Some(replica) = local.filter(|replica| replica.leader.is_some() && can_answer(&replica.group.shard)) {
+            if let Op::Upgrade(format) = request.op {
+                return self.upgrade(request.caller, format);
+            }
             // A retry that the archive answers needs neither its payee nor the log, so a flood of them costs little.
             if let Some((Transfer { from: payer, id, .. }, _)) = request.op.payment()
                 && id.date() < self.cx.peers.time(self.cx.env.now).minus(self.cx.env.config.limits.retry_window)

@@ -5,7 +5,9 @@
 //! what it cannot read: it first meets the number, and refuses by name.
 //!
 //! The format only rises, and only on an operator's order, which is refused unless every node's record says that its
-//! build supports it. A record may be stale. Then a node stops until it is given the right build, and nothing is lost.
+//! build supports it. The leader of the first key takes the order, because a leader's disk is vouched for: an old copy
+//! could know of too few nodes. A record may still trail gossip. Then a node stops until it is given the right build, and
+//! nothing is lost.
 
 use wire::{Addr, Answer, Format, Order};
 
