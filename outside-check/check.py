@@ -17,8 +17,10 @@ import judge
 import record
 from faults import clocks, episodes, floods, hostility, mistakes, network, readiness, slowness, strain, tides, upkeep
 from faults.cluster import SMALL, WIDE, local_cluster
+from judge.verdicts import WALLET
 from recorder.meetings import MEETINGS, meet
 from recorder.run import run
+from recorder.specialists import SPECIALISTS
 
 SETS = {
     "round": episodes.ROUND,
@@ -32,7 +34,7 @@ SETS = {
     "hostility": hostility.HOSTILITY,
 }
 WHOLE = ["round", "upkeep", "strain"]
-ELSEWHERE = {"scales", "late", "clocks", "slow", "fair", "ready", "cashiers", "settles"}  # what those do not try
+ELSEWHERE = {"scales", "late", "clocks", "slow", "fair", "ready", "cashiers", "settles", *WALLET}  # what those do not try
 FAULTS = sorted({*SETS, *sum(SETS.values(), []), "sabotage", "kill_when_ready"})
 SHIMS = {"sync.c": upkeep.SYNC_FAULTS + strain.SYNC_FAULTS, "slow.c": ["flood_with_slow_archive"], "clock.c": clocks.CLOCKS}
 ON = {"action": argparse.BooleanOptionalAction, "default": True}
@@ -41,6 +43,10 @@ STILL = 40  # seconds without handoffs, in which it is known which shards a faul
 
 class Faults(tides.Tides, mistakes.Mistakes, clocks.Clocks, slowness.Slowness, hostility.Hostility, readiness.Readiness):
     """Every fault, as a method of its name."""
+
+
+def extras(args):
+    return ["guests", "batches"] * args.guests + list(SPECIALISTS) * args.specialists + ["cards", "gates"] * args.wallet
 
 
 async def run_locally(args):
@@ -56,7 +62,7 @@ async def run_locally(args):
                 rng = random.Random(f"{args.seed} faults")
                 return episodes.play(Faults(nodes, steward, writer, rng), faults)
 
-            await run(cluster, args.folder, args.seed, args.rate, args.guests, args.specialists, break_things)
+            await run(cluster, args.folder, args.seed, args.rate, extras(args), break_things)
 
 
 async def record_remotely(args):
@@ -79,7 +85,7 @@ async def record_remotely(args):
             for name in args.floods:
                 await meet(steward, writer, name, processes=8)
 
-    await run(cluster, args.folder, args.seed, args.rate, args.guests, args.specialists, stand_by)
+    await run(cluster, args.folder, args.seed, args.rate, extras(args), stand_by)
 
 
 def arguments():
@@ -96,6 +102,7 @@ def arguments():
         command.add_argument("--rate", type=int, default=1600, help="client actions a second, each one or more requests")
         command.add_argument("--guests", **ON, help="clients of batches, tokens and locked doors")
         command.add_argument("--specialists", action="store_true", help="clients of late keys, credits, cashiers and /readyz")
+        command.add_argument("--wallet", action="store_true", help="clients of terms, holds, freezes, periods and narrow tokens")
     local.add_argument("--wide", action="store_true", help="18 nodes and 16 to 32 shards, so that nodes forward receipts")
     local.add_argument("--binary", default=Path(__file__).resolve().parents[1] / "target/release/pennyrail")
     local.add_argument("--faults", nargs="*", choices=FAULTS, default=WHOLE)

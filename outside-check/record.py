@@ -22,6 +22,11 @@ def depths_of(cluster):
     return cluster.get("depths", (0, DEPTH))
 
 
+def contents(line):
+    """What makes two attempts the same transfer. The opening of a hold is written as one from the account to itself."""
+    return line["key"], line["payer"], line["payee"], line["amount"], json.dumps(line.get("terms", {}))
+
+
 EIGHTHS = prefixes_of(DEPTH)
 
 

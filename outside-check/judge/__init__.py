@@ -1,11 +1,13 @@
 """Judges a record against each promise, from what the clients saw and the faults that were stated."""
 
 from judge import ages, balances, cashiers, crossings, doors, fairness, floods, inputs, mending, outcomes
+from judge import freezes, holds, periods, refunds, terms
 from judge import readiness, scaling, service, shards, slowness, stalls, statements, totals, upkeep
 from judge.history import History
 from judge.verdicts import Verdicts
 
 MONEY = (outcomes, balances, totals, statements, ages, cashiers)
+WALLET = (terms, refunds, holds, freezes, periods)
 SERVICE = (shards, stalls, service, floods, mending, scaling, crossings, slowness, fairness)
 OPERATING = (inputs, doors, upkeep, readiness)
 
@@ -13,6 +15,6 @@ OPERATING = (inputs, doors, upkeep, readiness)
 def judge(lines):
     history = History(lines)
     verdicts = Verdicts(lines)
-    for part in MONEY + SERVICE + OPERATING:
+    for part in MONEY + WALLET + SERVICE + OPERATING:
         part.judge(history, verdicts)
     return verdicts

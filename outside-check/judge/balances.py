@@ -74,7 +74,7 @@ def judge_order(account, seen, verdicts):
 
 
 def judge_credits(account, seen, verdicts):
-    debited = Tally((t.commit["reply"]["sequence"], t.amount) for t in account.debits)
+    debited = Tally((t.commit["reply"]["sequence"], t.total) for t in account.debits)
     settled = Tally((t.settled, t.amount) for t in account.credits)
     sent = Tally((t.sent, t.amount) for t in account.credits)
     unused = defaultdict(list)
@@ -112,7 +112,7 @@ def judge_refusals(history, verdicts):
     """A balance falls only at a debit, so its lowest point in a while is at the start or after a debit."""
     refused = defaultdict(list)
     for transfer in history.transfers:
-        if transfer.answers and transfer.answers[0]["reply"].get("code") == "insufficient_funds":
+        if transfer.code == "insufficient_funds":
             refused[transfer.payer].append(transfer)
     for payer, transfers in refused.items():
         if not (account := history.accounts.get(payer)):
@@ -121,13 +121,15 @@ def judge_refusals(history, verdicts):
         latest = Highest([(s.end, (s.sequence, s.balance)) for s in seen], otherwise=(0, account.supply))
         debits = sorted((s.sequence, s.balance, s.start) for s in seen if s.is_debit)
         credited = Tally((t.settled, t.amount) for t in account.credits)
-        debited = Tally((t.sent, t.amount) for t in account.debits)
+        debited = Tally((t.sent, t.total) for t in account.debits)
         for transfer in transfers:
             line = transfer.answers[0]
             sequence, balance = latest.before(transfer.sent)
             later = range(bisect_right(debits, (sequence, inf)), len(debits))
             lows = (debits[n][1] for n in later if debits[n][2] < line["end"])
-            could_be_short = balance < transfer.amount or any(low < transfer.amount for low in lows)
+            others = (hold for key, hold in account.holds.items() if key != transfer.terms.get("hold"))
+            needed = transfer.total + sum(hold.amount for hold in others if hold.may_be_open(transfer.sent, line["end"]))
+            could_be_short = balance < needed or any(low < needed for low in lows)
             surely_had = account.supply + credited.before(transfer.sent)[1] - debited.before(line["end"])[1]
-            true = could_be_short and surely_had < transfer.amount
+            true = could_be_short and surely_had < needed
             verdicts.expect("reasons", true, "the payer had enough all the while", line)

@@ -14,6 +14,7 @@ CATCH_UP = 2.0
 HANG_UP = 2.0
 OLD_DISKS = ("roll_back", "power_cut_with_old_disk")  # may take a token that they had once heard revoked
 LOST_DISKS = ("wipe", "corrupt", "remove", "power_cut_and_trust")  # take no token until they have heard of them all
+WITH_TOKENS = ("transfer", "hold", "release", "freeze", "open")
 POWER_LOST = ("power_cut", "reboot", "wipe_machine")
 
 
@@ -25,11 +26,12 @@ def judge(history, verdicts):
         doubted.setdefault(line["id"], line["start"])
         if line["status"] == 200:
             revoked.setdefault(line["id"], line)
-    for line in lines["door"] + [line for line in lines["transfer"] if "bearer" in line]:
+    for line in lines["door"] + [line for kind in WITH_TOKENS for line in lines[kind] if "bearer" in line]:
         token, status = line["bearer"]["id"], status_of(line)
         put_off = status == 503 and "has not heard from the others" in (line["reply"] or {}).get("detail", "")
         if not status or put_off and any(overlaps(line, fault) for fault in lines["fault"]):
             continue  # a node that has just started may not know whom to let in, and then lets in nobody
+        scopes = "narrow" if line["action"] in rights.NARROW else "scopes"
         if token is None:
             verdicts.expect("strangers", status == 401, "a stranger was not turned away", line)
         elif token in revoked and knows(line, revoked[token], lines):
@@ -39,9 +41,11 @@ def judge(history, verdicts):
                 sure = knows(line, made[token], lines, OLD_DISKS + LOST_DISKS)
                 verdicts.expect("scopes", not sure, "a good token was turned away", made[token], line)
         elif rights.allows(line["bearer"], line["action"]):
-            verdicts.expect("scopes", status != 403, "a token was denied what it allows", line)
-        elif not (line["action"] == "batch_from_another" and is_shed(line, lines["fault"])):
-            verdicts.expect("scopes", status == 403, "a token did more than it allows", line)
+            verdicts.expect(scopes, status != 403, "a token was denied what it allows", line)
+            if (status == 422 or line["action"].startswith("open")) and {"read", "admin"}.isdisjoint(line["bearer"]["scopes"]):
+                verdicts.expect("narrow", "balance" not in (line["reply"] or {}), "a token without `read` was told a balance", line)
+        elif not (line["action"].startswith("batch") and is_shed(line, lines["fault"])):
+            verdicts.expect(scopes, status == 403, "a token did more than it allows", line)
     for line in lines["hang_up"]:
         undisturbed = not any(overlaps(line, fault) for fault in lines["fault"])
         if line["id"] in revoked and undisturbed and knows(line, revoked[line["id"]], lines):

@@ -4,21 +4,52 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 from math import inf
 
-from record import FINAL
+from judge.lifetimes import gather_holds
+from record import FINAL, contents
 
 
 @dataclass(slots=True, eq=False)
 class Transfer:
-    """One key, from one payer, with one set of contents."""
+    """One key, from one payer, with one set of contents. The opening of a hold is one too, but debits nothing."""
 
     key: str
     payer: str
     payee: str
     amount: int
+    terms: dict
     sent: float = inf  # when its first attempt began
     settled: float = inf  # when a client first heard `settled`
     answers: list = field(default_factory=list, repr=False)  # the final ones, earliest first
     commit: dict = None  # the first 201
+
+    @property
+    def legs(self):
+        return [(self.payee, self.amount), *((fee["to"], fee["amount"]) for fee in self.terms.get("fees", ()))]
+
+    @property
+    def total(self):
+        return sum(amount for _, amount in self.legs)
+
+    @property
+    def opens_hold(self):
+        return "expires_in_s" in self.terms
+
+    @property
+    def code(self):
+        """Why it was rejected, if it was."""
+        return self.answers[0]["reply"].get("code") if self.answers else None
+
+
+@dataclass(slots=True, eq=False)
+class Credit:
+    """One payee's part of a committed transfer."""
+
+    transfer: Transfer
+    amount: int
+
+    key = property(lambda self: self.transfer.key)
+    sent = property(lambda self: self.transfer.sent)
+    settled = property(lambda self: self.transfer.settled)
 
 
 @dataclass
@@ -30,6 +61,7 @@ class Account:
     debits: list = field(default_factory=list)
     credits: list = field(default_factory=list)
     reads: list = field(default_factory=list)
+    holds: dict = field(default_factory=dict)  # those that were opened, by key
 
 
 class History:
@@ -40,6 +72,7 @@ class History:
         self.supplies = {}
         self.gather_accounts()
         self.gather_transfers()
+        gather_holds(self)
 
     def gather_accounts(self):
         for line in self.lines["currency"]:
@@ -57,20 +90,23 @@ class History:
 
     def gather_transfers(self):
         transfers = {}
-        for line in sorted(self.lines["transfer"], key=lambda line: line["end"]):
-            contents = (line["key"], line["payer"], line["payee"], line["amount"])
-            if not (transfer := transfers.get(contents)):
-                transfer = transfers[contents] = Transfer(*contents)
+        for line in sorted(self.lines["transfer"] + self.lines["hold"], key=lambda line: line["end"]):
+            if not (transfer := transfers.get(same := contents(line))):
+                transfer = transfers[same] = Transfer(*same[:4], line.get("terms", {}))
                 self.keys[transfer.payer, transfer.key].append(transfer)
             transfer.sent = min(transfer.sent, line["start"])
             if line["status"] in FINAL:
                 transfer.answers.append(line)
             if line["status"] != 201:
                 continue
+            if transfer.opens_hold:
+                transfer.commit = transfer.commit or line
+                continue
             if not transfer.commit:
                 transfer.commit = line
                 self.accounts[transfer.payer].debits.append(transfer)
-                self.accounts[transfer.payee].credits.append(transfer)
+                for payee, amount in transfer.legs:
+                    self.accounts[payee].credits.append(Credit(transfer, amount))
             if line["reply"]["status"] == "settled":
                 transfer.settled = min(transfer.settled, line["end"])
         self.transfers = list(transfers.values())

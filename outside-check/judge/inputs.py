@@ -6,9 +6,10 @@ from judge.verdicts import EXCHANGES
 
 CODES = {
     400: {"invalid_request"},
-    404: {"account_not_found", "not_found", "transfer_not_found"},
-    409: {"conflict"},
-    422: {"insufficient_funds", "unknown_account", "currency_mismatch", "idempotency_conflict"},
+    404: {"account_not_found", "not_found", "transfer_not_found", "hold_not_found"},
+    409: {"conflict", "version_mismatch"},
+    422: {"insufficient_funds", "unknown_account", "currency_mismatch", "idempotency_conflict", "account_frozen"}
+    | {"hold_not_open", "too_many_holds", "unknown_payment", "already_refunded", "refund_exceeds_payment"},
     503: {"outcome_unknown", "unavailable"},
 }
 

@@ -52,7 +52,7 @@ def judge_statement(name, account, entries, verdicts):
         if not verdicts.expect("statements", (sequence, entry["balance"]) == (number, balance), f"{name} jumps", entry):
             break
     listed = Counter((e["transfer"], e["amount"]) for n, e in entries.items() if n > bool(account.supply))
-    made = Counter([(t.key, -t.amount) for t in account.debits] + [(t.key, t.amount) for t in account.credits])
+    made = Counter([(t.key, -t.total) for t in account.debits] + [(t.key, t.amount) for t in account.credits])
     verdicts.expect("statements", listed == made, f"{name} has extra or missing entries", listed - made, made - listed)
     for debit in account.debits:
         entry = entries.get(debit.commit["reply"]["sequence"], {})
@@ -69,5 +69,17 @@ def judge_look_up(line, rivals, verdicts):
         verdicts.expect("look_ups", not line.get("last"), "not found", first, line)
     elif line["status"] == 200:
         fields = ("to", "amount", "balance", "sequence") if first["status"] == 201 else ("code",)
+        if first["status"] == 201 and decided[0].opens_hold:
+            fields = ("amount",)
+            verdicts.expect("look_ups", reply["status"] == "held", "a hold was not found as one", first, line)
         agrees = all(reply.get(field) == first["reply"][field] for field in fields)
         verdicts.expect("look_ups", agrees, "a look-up gave another outcome", first, line)
+
+
+def entries_of(history):
+    """Each account's entries by sequence number, from all the pages that were read."""
+    entries = defaultdict(dict)
+    for page in history.lines["page"]:
+        if page["status"] == 200:
+            entries[page["account"]].update((entry["sequence"], entry) for entry in page["reply"]["entries"])
+    return entries

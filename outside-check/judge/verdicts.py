@@ -2,6 +2,14 @@
 
 from collections import Counter, defaultdict
 
+WALLET = {
+    "terms": "20. One debit pays every fee, and each side's entry has the terms that it should",
+    "refunds": "21. A payment is refunded at most once, by its payee, for no more than its amount",
+    "holds": "25. Held money is spent only by its capture, and a hold is closed once",
+    "frozen": "26. A frozen account pays nothing new, and each version is changed once",
+    "periods": "14. A statement between two times has exactly the entries of those times",
+    "narrow": "18. A token keeps to its payees, its largest amount, and the scopes `open` and `freeze`",
+}
 PROMISES = {
     "kept": "1. A committed transfer is never lost, and is credited once",
     "funds": "2. No balance goes negative",
@@ -41,10 +49,11 @@ PROMISES = {
     "cashiers": "Cashiers: a top-up is paid once, by its payee's cashier, whatever is refilled",
     "ready": "Upkeep: /readyz is 200 only with a majority, and after a restart",
     "disk": "Upkeep: a failed sync stops its node",
+    **WALLET,
 }
-EXCHANGES = ("transfer", "read", "open", "page", "look_up", "audit", "shards", "handoff", "nonsense")
+EXCHANGES = ("transfer", "read", "open", "page", "look_up", "audit", "shards", "handoff", "nonsense", "hold", "release", "freeze")
 EXTRAS = ("batch", "bad_batch", "mint", "revoke", "door", "without_tls", "future", "status", "flood", "tide")
-SPECIAL = ("crossing", "top_up", "refill", "ready")
+SPECIAL = ("crossing", "top_up", "refill", "ready", "period")
 FLOODED = ("sent", "paid", "put_off")
 
 

@@ -27,13 +27,34 @@ class Api:
             endpoint.close()
 
     def transfer(self, key, payer, payee, amount, wait="settled", **about):
-        body = {"from": payer, "to": payee, "amount": amount, "wait": wait}
+        body = {"from": payer, "to": payee, "amount": amount, "wait": wait, **about.get("terms", {})}
         about.update(key=key, payer=payer, payee=payee, amount=amount)
         return self.call("transfer", "POST", "/v1/transfers", body, {"Idempotency-Key": key}, **about)
 
-    def open(self, account, currency):
+    def hold(self, key, account, amount, seconds, **about):
+        terms = {"expires_in_s": seconds}
+        about.update(key=key, payer=account, payee=account, amount=amount, terms=terms)
+        body = {"account": account, "amount": amount, **terms}
+        return self.call("hold", "POST", "/v1/holds", body, {"Idempotency-Key": key}, **about)
+
+    def resend(self, line, **about):
+        """Another attempt at the transfer or the hold in that line of the record."""
+        if line["kind"] == "hold":
+            return self.hold(line["key"], line["payer"], line["amount"], line["terms"]["expires_in_s"], **about)
+        if "terms" in line:
+            about["terms"] = line["terms"]
+        return self.transfer(line["key"], line["payer"], line["payee"], line["amount"], **about)
+
+    def release(self, account, key, **about):
+        return self.call("release", "DELETE", f"/v1/accounts/{account}/holds/{key}", account=account, key=key, **about)
+
+    def freeze(self, account, frozen, version, **about):
+        body = {"frozen": frozen, "version": version}
+        return self.call("freeze", "PATCH", f"/v1/accounts/{account}", body, account=account, **body, **about)
+
+    def open(self, account, currency, **about):
         body = {"currency": currency}
-        return self.call("open", "PUT", f"/v1/accounts/{account}", body, account=account, currency=currency)
+        return self.call("open", "PUT", f"/v1/accounts/{account}", body, account=account, currency=currency, **about)
 
     def read(self, account, **about):
         return self.call("read", "GET", f"/v1/accounts/{account}", account=account, **about)

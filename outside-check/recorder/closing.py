@@ -9,14 +9,14 @@ SAMPLE = 20_000
 
 
 async def close_books(api, lines):
-    sent = {(t["key"], t["payer"], t["payee"], t["amount"]): False for t in lines["transfer"]}
-    for t in lines["transfer"]:
-        sent[t["key"], t["payer"], t["payee"], t["amount"]] |= t["status"] in record.FINAL
+    attempts = lines["transfer"] + lines["hold"]
+    sent = {record.contents(line): line for line in attempts}
+    known = {record.contents(line) for line in attempts if line["status"] in record.FINAL}
 
-    def resend(transfer):
-        return insist(lambda: api.transfer(*transfer))
+    def resend(transfer, **about):
+        return insist(lambda: api.resend(sent[transfer], **about))
 
-    await each([transfer for transfer, known in sent.items() if not known], resend)
+    await each([transfer for transfer in sent if transfer not in known], resend)
     await await_credits(api)
 
     # Balances come before the last resends, which would put a lost transfer back.
@@ -25,7 +25,7 @@ async def close_books(api, lines):
     await each(sorted(accounts), lambda account: insist(lambda: api.read(account, last=True), (200, 404)))
     await insist(lambda: api.audit(last=True), (200,))
     sample = api.rng.sample(sorted(sent), min(SAMPLE, len(sent)))
-    await each(sample, lambda transfer: insist(lambda: api.transfer(*transfer, again=True)))
+    await each(sample, lambda transfer: resend(transfer, again=True))
     await each(sorted(accounts), lambda account: read_whole_statement(api, account))
     await each(sample[:3000], lambda t: insist(lambda: api.look_up(t[1], t[0], last=True), (200, 404)))
     await count_copies(api)

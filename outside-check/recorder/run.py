@@ -10,8 +10,10 @@ from contextlib import closing, suppress
 import record
 from recorder import batches
 from recorder.api import Api, open_loop
+from recorder.cards import Cards
 from recorder.clients import Clients
 from recorder.closing import close_books
+from recorder.gates import Gates
 from recorder.guests import Guests
 from recorder.opening import open_world
 from recorder.probes import probe
@@ -22,8 +24,8 @@ PROCESSES = 4
 CLOSING = 1800  # seconds. A broken ledger may never answer, and the judge then holds that against it
 
 
-async def run(cluster, folder, seed, rate, guests, specialists, meanwhile):
-    """Keeps `rate` actions a second going for as long as `meanwhile(steward)` takes."""
+async def run(cluster, folder, seed, rate, extras, meanwhile):
+    """Keeps `rate` actions a second going for as long as `meanwhile(steward)` takes. `extras` names further clients."""
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
     context = multiprocessing.get_context("spawn")
@@ -35,7 +37,7 @@ async def run(cluster, folder, seed, rate, guests, specialists, meanwhile):
         writer.write("depth", bits=record.depths_of(cluster)[1])
         world = await open_world(api)
         names = [f"{job}-{n}" for job in ("probes", "clients") for n in range(PROCESSES)]
-        names += ["guests", "batches"] * guests + list(SPECIALISTS) * specialists
+        names += extras
         shared = (cluster, folder, seed, rate / PROCESSES, world, stop)
         processes = [context.Process(target=play, args=(name, *shared), daemon=True) for name in names]
         for process in processes:
@@ -72,6 +74,10 @@ def play(name, cluster, folder, seed, rate, world, stop):
                 asyncio.run(Guests(api, cluster, world).run(stop))
             case ["batches"]:
                 asyncio.run(open_loop(batches.Batches(api, world).act, batches.RATE, stop))
+            case ["cards"]:
+                asyncio.run(Cards(api, world).run(stop))
+            case ["gates"]:
+                asyncio.run(Gates(api, world).run(stop))
             case [job] if job in SPECIALISTS:
                 asyncio.run(SPECIALISTS[job](api, world, stop))
             case _:

@@ -52,6 +52,7 @@ class Ledger:
 
     def read(self, account, **about):
         reply = {"id": account, "currency": "PNY", "key": f"{key_of(account):016x}", **self.state(account)}
+        reply.update(available=reply["balance"], frozen=False, version=0)
         return self.note("read", 200, reply, account=account, **about)
 
     def audit(self, **about):
