@@ -15,9 +15,9 @@ from pathlib import Path
 
 import judge
 import record
-from faults import clocks, episodes, floods, hostility, mistakes, network, readiness, slowness, strain, tides, upkeep
+from faults import clocks, disasters, episodes, floods, hostility, mistakes, network, readiness, slowness, strain, tides, upkeep
 from faults.cluster import SMALL, WIDE, local_cluster
-from judge.verdicts import WALLET
+from judge.verdicts import DISASTERS, WALLET
 from recorder.meetings import MEETINGS, meet
 from recorder.run import run
 from recorder.specialists import SPECIALISTS
@@ -32,16 +32,19 @@ SETS = {
     "clocks": clocks.CLOCKS,
     "slowness": slowness.SLOWNESS,
     "hostility": hostility.HOSTILITY,
+    "backups": disasters.BACKUPS,
 }
 WHOLE = ["round", "upkeep", "strain"]
-ELSEWHERE = {"scales", "late", "clocks", "slow", "fair", "ready", "cashiers", "settles", *WALLET}  # what those do not try
+ELSEWHERE = {"scales", "late", "clocks", "slow", "fair", "ready", "cashiers", "settles", *WALLET, *DISASTERS}  # what those do not try
 FAULTS = sorted({*SETS, *sum(SETS.values(), []), "sabotage", "kill_when_ready"})
 SHIMS = {"sync.c": upkeep.SYNC_FAULTS + strain.SYNC_FAULTS, "slow.c": ["flood_with_slow_archive"], "clock.c": clocks.CLOCKS}
 ON = {"action": argparse.BooleanOptionalAction, "default": True}
 STILL = 40  # seconds without handoffs, in which it is known which shards a fault leaves a majority
 
 
-class Faults(tides.Tides, mistakes.Mistakes, clocks.Clocks, slowness.Slowness, hostility.Hostility, readiness.Readiness):
+class Faults(
+    tides.Tides, mistakes.Mistakes, clocks.Clocks, slowness.Slowness, hostility.Hostility, readiness.Readiness, disasters.Backups
+):
     """Every fault, as a method of its name."""
 
 
@@ -63,6 +66,8 @@ async def run_locally(args):
                 return episodes.play(Faults(nodes, steward, writer, rng), faults)
 
             await run(cluster, args.folder, args.seed, args.rate, extras(args), break_things)
+            if not set(faults).isdisjoint(disasters.BACKUPS):
+                await disasters.aftermath(cluster, nodes, args.folder, args.seed)
 
 
 async def record_remotely(args):

@@ -837,3 +837,13 @@ Somebody who wrote none of them read every change to an existing test, script, s
 | Not listed: `documents.rs` skips `node_modules`, and reads `clients` | Yes. |
 
 The check changed one test itself. `opening_an_account_shows_its_balance_only_to_a_token_that_may_read` had failed since opening took a scope of its own. Its two tokens now have `open` too, and its assertions are the same.
+
+## The outside check tries the wallet's operations and backups
+
+The new clients run only with `--wallet`, and the new faults only with `--faults backups`, so every earlier seed keeps its workload. For a plain transfer from an account without holds, each old rule is the same.
+
+| change | why |
+| --- | --- |
+| The judge knows the new error codes. `account_frozen` and the others are judged by rules of their own | They are documented now. An account that nobody froze still may not give that answer |
+| A unit test that doctors a read's `balance` doctors its `available` too | The new rule for holds found the two at odds |
+| **Looser, after it failed:** a release may get a 204 once the hold's opening has been rejected | The rule's first draft allowed a 204 only for a hold that was opened, as the table in `http.md` said, and seed 32 broke it 69 times. Each was a key whose opening was rejected for good, so what a 204 promises was true: the hold is not open and never will be. `http.md` now says so. A 204 before the opening was sent is still a breach. Nobody else has checked this change yet |

@@ -10,6 +10,11 @@ WALLET = {
     "periods": "14. A statement between two times has exactly the entries of those times",
     "narrow": "18. A token keeps to its payees, its largest amount, and the scopes `open` and `freeze`",
 }
+DISASTERS = {
+    "backups": "22. A backup is one consistent cut, and holds all that was confirmed before it began",
+    "one_ledger": "23. A rehearsal changes nothing, and a replacement fences the old cluster",
+    "rollback": "24. A shard that is older than its archive refuses to serve",
+}
 PROMISES = {
     "kept": "1. A committed transfer is never lost, and is credited once",
     "funds": "2. No balance goes negative",
@@ -50,10 +55,11 @@ PROMISES = {
     "ready": "Upkeep: /readyz is 200 only with a majority, and after a restart",
     "disk": "Upkeep: a failed sync stops its node",
     **WALLET,
+    **DISASTERS,
 }
 EXCHANGES = ("transfer", "read", "open", "page", "look_up", "audit", "shards", "handoff", "nonsense", "hold", "release", "freeze")
 EXTRAS = ("batch", "bad_batch", "mint", "revoke", "door", "without_tls", "future", "status", "flood", "tide")
-SPECIAL = ("crossing", "top_up", "refill", "ready", "period")
+SPECIAL = ("crossing", "top_up", "refill", "ready", "period", "backup", "restored", "restored_retry")
 FLOODED = ("sent", "paid", "put_off")
 
 

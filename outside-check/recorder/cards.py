@@ -36,6 +36,9 @@ class Cards:
 
     async def run(self, stop):
         await fund(self.api, self.world.currency, self.cards)
+        for card in self.cards[::4]:  # these holds must last through every fault, and be in every backup
+            key, amount = new_key(self.rng), self.rng.randint(1, 9999)
+            await insist(lambda: self.api.hold(key, card, amount, 86400))
         await open_loop(lambda: self.rng.choices(list(self.mix), self.mix.values())[0](), RATE, stop)
 
     def patience(self):

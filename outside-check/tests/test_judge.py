@@ -91,7 +91,7 @@ class Money(Case):
 
     def test_a_read_may_lack_a_credit_that_is_only_committed(self):
         self.ledger.pay("a", ANN, BOB, 30)["reply"]["status"] = "committed"
-        self.ledger.read(BOB)["reply"].update(sequence=0, balance=0)
+        self.ledger.read(BOB)["reply"].update(sequence=0, balance=0, available=0)
         self.holds()
 
     def test_a_read_from_the_future(self):

@@ -6,7 +6,7 @@ READER = {"id": "t", "scopes": ["read"]}
 SHED = {"code": "outcome_unknown", "detail": "the node has more work than it can take"}
 
 
-class Doors(Case):
+class Knocking(Case):
     def setUp(self):
         super().setUp()
         self.ledger.lines["node"].append({"name": "n1", "addr": "one:7100"})
@@ -18,6 +18,8 @@ class Doors(Case):
     def revoke(self, *unconfirmed):
         self.ledger.note("revoke", 200, {"unconfirmed": unconfirmed}, id="t")
 
+
+class Doors(Knocking):
     def test_an_honest_life_passes(self):
         self.knock(200)
         self.knock(403, "pay")
