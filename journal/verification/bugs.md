@@ -763,3 +763,10 @@ Each has a test that failed first.
 - **Found:** by reading. `a_backup_named_by_a_wrong_clock_lists_what_came_after_it_and_displaces_no_later_one` fails in both ways without the fix.
 - **Cause:** both took a backup's name for the time at which it was made.
 - **Fix:** pruning passes over a name that is in the future, as the schedule already did. The search for lost payments starts from the store's own date for the backup, if that is earlier.
+
+## A sole voter with a slow disk panicked
+
+- **Symptom:** the first node of a restored cluster stopped with an assertion of the `raft` crate. A cluster with one replica could do the same. No answer was wrong.
+- **Found:** by seed 7001581 of `--faults disaster`, one in 2,500. The script `disks/slow-sole-voter` fails without the fix.
+- **Cause:** a leader steps down while its disk stalls, and may campaign again once any one sync has ended. Raft requires a new leader's whole log to be synced, and relies on the requests for votes to wait for that. A sole voter sends none.
+- **Fix:** a sole voter does not campaign until its log is synced.

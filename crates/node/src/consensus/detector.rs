@@ -155,9 +155,10 @@ impl Consensus {
     /// may be a refusal of an earlier request, made before the leader's last entries came.
     pub(super) fn campaign_if_due(&mut self, env: &Env) -> bool {
         let Some((_, term)) = self.detector.countdown.take_if(|(ticks, _)| *ticks == 0) else { return false };
+        let awaits_disk = env.disk_stall.must_go_silent() || self.would_lead_unsynced();
         let raft = &mut self.raw.raft;
         let is_leaderless = raft.term == term && raft.leader_id == INVALID_ID;
-        let is_due = is_leaderless && raft.promotable() && !env.disk_stall.must_go_silent();
+        let is_due = is_leaderless && raft.promotable() && !awaits_disk;
         if is_due {
             if raft.state == StateRole::Follower {
                 self.detector.countdown = Some((self.roster.voters.len() * STAGGER_TICKS, term));

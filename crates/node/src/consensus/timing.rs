@@ -56,15 +56,21 @@ impl Consensus {
             self.check_quorum(env);
         }
         self.watch_disk(env);
+        let may_campaign = self.vouching.may_campaign(&self.raw.raft) && !self.would_lead_unsynced();
         let raft = &mut self.raw.raft;
-        if env.disk_stall.must_go_silent()
-            || raft.election_elapsed >= STICKINESS_TICKS && !self.vouching.may_campaign(raft)
-        {
+        if env.disk_stall.must_go_silent() || raft.election_elapsed >= STICKINESS_TICKS && !may_campaign {
             // Forget the leader and restart the election timer, so that this replica never campaigns.
             raft.become_follower(raft.term, raft::INVALID_ID);
         }
         self.timing.set_election_timeout(raft, env);
         (self.raw.tick() | self.tick_detector(is_slow, env)) && self.role() == Role::Candidate
+    }
+
+    /// Whether a campaign would make this replica the leader before its log is synced, which Raft does not allow. Requests
+    /// for votes wait for that sync, but a sole voter wins without sending any.
+    pub(super) fn would_lead_unsynced(&self) -> bool {
+        let (raft, log) = (&self.raw.raft, &self.raw.raft.raft_log);
+        !self.leads() && raft.prs().is_singleton() && log.persisted < log.last_index()
     }
 
     /// Breaks a tie. Two replicas that start campaigning at once would each grant the other's pre-vote, and then split

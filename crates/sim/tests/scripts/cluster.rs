@@ -37,7 +37,7 @@ pub fn shape(command: &Command) -> Result<Shape> {
         nodes,
         machines: nodes,
         clients: 2,
-        replicas: 3,
+        replicas: nodes.min(3) as u8,
         max_depth: 4,
         policy: Policy {
             autoscale,
