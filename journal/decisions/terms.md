@@ -42,8 +42,20 @@ Callgrind counted the instructions of `Shard::apply_all` for 100,000 plain payme
 | without the iterator over fees for a plain transfer | 5,550 | 4,031 |
 | that and inlining, and a local payee found once and not twice | 5,109 | 3,915 |
 
-Inlining alone lost, because the iterator's adapters were then left out of line. **A payment to another shard still takes 7% more instructions to apply**, about 25 ns on each replica
-(386 and 411 ns, the best of 25 runs each on a busy machine). That misses the aim. What it does to a whole node has not been measured.
+Inlining alone lost, because the iterator's adapters were then left out of line. A payment to another shard still took 7% more instructions to apply, about 25 ns on each replica
+(386 and 411 ns, the best of 25 runs each on a busy machine).
+
+The profile showed no one cause, but many small copies and calls. So we won it back from work that had always been done twice. The harness was written again, so these rows compare only with each other.
+In the last column the receipts are acknowledged between batches, outside the count, so the outbox is as short as a node's.
+
+| build | same shard | another | another, acknowledged |
+| --- | --- | --- | --- |
+| before terms (`c603094`) | 5,094 | 3,639 | 3,441 |
+| with all of the wallet's operations (`ea3c195`) | 5,024 | 3,871 | 3,673 |
+| an account's row decoded once, its currency's sum found once, and one hash fewer in the prefetch | 4,800 | 3,757 | 3,559 |
+| that, the outbox found once for a receipt's number, and the small steps inlined | **4,728** | **3,626** | **3,428** |
+
+A payment to another shard is level with what it was, and a local one takes 7% fewer. What either does to a whole node has not been measured.
 
 ## Fees
 

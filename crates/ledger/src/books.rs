@@ -230,6 +230,7 @@ impl Books<'_> {
         Ok(())
     }
 
+    #[inline(always)]
     fn write_receipt(
         &mut self,
         Transfer { id, from, to, amount }: Transfer,
@@ -237,14 +238,14 @@ impl Books<'_> {
         currency: Currency,
     ) -> ReceiptId {
         let stream = Stream(self.served.first());
-        let number = self.store.outbox(stream).map_or(0, |outbox| outbox.last()) + 1;
         let mut editor = self.store.edit(stream.0);
-        editor.set_last(number);
+        let number = editor.next_number();
         editor.put_receipt(Receipt { number, transfer: id, from, to, amount, currency }, terms.boxed());
         ReceiptId { stream, number }
     }
 
     /// The only place where a balance changes, so every change has its entry.
+    #[inline(always)]
     fn post(
         &mut self,
         Found { key, slot, account }: Found,

@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// Whether the payer may spend, or hold, this `total`.
-#[inline]
+#[inline(always)]
 pub(crate) fn judge_spending(
     payer: &StoredAccount,
     restrictions: &Restrictions,

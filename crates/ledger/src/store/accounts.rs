@@ -145,8 +145,14 @@ impl Accounts {
 
     #[inline]
     pub fn get(&self, key: Key, id: AccountId) -> Option<Found> {
-        let slot = self.index.find(self.hash(id), |slot| self.slots.id(slot) == id)?;
-        Some(Found { key, slot, account: self.slots.get(slot) })
+        // Few candidates are another account, so each is decoded whole, and the one that matches is not read again.
+        let mut found = None;
+        self.index.find(self.hash(id), |slot| {
+            let account = self.slots.get(slot);
+            found = Some(Found { key, slot, account });
+            account.id == id
+        })?;
+        found
     }
 
     /// The first of three steps that prefetch an account. Each returns what the next one takes.
@@ -197,7 +203,10 @@ impl Accounts {
         let old = self.slots.get(slot);
         assert!(old.id == account.id, "an account's slot holds another account");
         self.slots.set(slot, account);
-        if (old.currency, old.balance) != (account.currency, account.balance) {
+        if old.currency == account.currency {
+            let sum = self.sum(account.currency);
+            *sum = *sum + u128::from(account.balance) - u128::from(old.balance);
+        } else {
             *self.sum(account.currency) += u128::from(account.balance);
             *self.sum(old.currency) -= u128::from(old.balance);
         }
@@ -222,6 +231,7 @@ impl Accounts {
         self.slots.rows.shed() || self.index.shed()
     }
 
+    #[inline(always)]
     fn sum(&mut self, currency: Currency) -> &mut u128 {
         let place = self.balances.binary_search_by_key(&currency, |&(currency, _)| currency).unwrap_or_else(|place| {
             self.balances.reserve_exact(1);

@@ -24,7 +24,7 @@ pub(crate) struct Editor<'a> {
 
 impl Store {
     /// For changing what is filed under this key.
-    #[inline]
+    #[inline(always)]
     pub fn edit(&mut self, key: Key) -> Editor<'_> {
         let number = self.number(key);
         let Store { secret, buckets, digests, counts, streams, expiries, changed, .. } = self;
@@ -168,17 +168,34 @@ impl Editor<'_> {
 
     /// Sets the last number of this key's stream, which it starts if need be.
     pub fn set_last(&mut self, last: u64) {
+        self.change_last(|_| last);
+    }
+
+    /// Raises that number by one, and gives it.
+    #[inline(always)]
+    pub fn next_number(&mut self) -> u64 {
+        self.change_last(|last| last + 1)
+    }
+
+    #[inline(always)]
+    fn change_last(&mut self, change: impl FnOnce(u64) -> u64) -> u64 {
         let stream = Stream(self.key);
-        let old = self.bucket.outboxes.get_mut(&stream).map(|outbox| std::mem::replace(&mut outbox.last, last));
-        if old.is_none() {
-            self.bucket.outboxes.entry(stream).or_default().last = last;
-            self.streams.insert(stream);
-        }
+        let (old, outbox) = match self.bucket.outboxes.get_mut(&stream) {
+            Some(outbox) => (Some(outbox.last), outbox),
+            None => {
+                self.streams.insert(stream);
+                (None, self.bucket.outboxes.entry(stream).or_default())
+            }
+        };
+        let last = change(outbox.last);
+        outbox.last = last;
         replace(self.digest, old.map(|old| (stream, old)), Some((stream, last)));
         self.note(Part::Outbox(stream, 0), |_| Change::Stream(stream, last));
+        last
     }
 
     /// The stream must have been started.
+    #[inline(always)]
     pub fn put_receipt(&mut self, receipt: Receipt, terms: Option<Box<Terms>>) {
         let (stream, number) = (Stream(self.key), receipt.number);
         self.note(Part::Outbox(stream, number), |_| Change::Receipt(stream, receipt, terms.clone()));
@@ -205,6 +222,7 @@ impl Editor<'_> {
         }
     }
 
+    #[inline(always)]
     fn note(&mut self, part: Part, change: impl FnOnce(Key) -> Change) {
         if let Some(changed) = self.changed {
             changed.push((Place { bucket: self.number, part }, change(self.key)));

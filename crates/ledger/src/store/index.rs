@@ -33,7 +33,7 @@ impl<T: Tag, const N: usize> Index<T, N> {
     }
 
     #[inline(always)]
-    pub fn find(&self, hash: u32, is_wanted: impl Fn(u32) -> bool) -> Option<u32> {
+    pub fn find(&self, hash: u32, is_wanted: impl FnMut(u32) -> bool) -> Option<u32> {
         self.table(hash)?.find(hash, is_wanted)
     }
 

@@ -104,6 +104,7 @@ impl Store {
         combine(&self.digests)
     }
 
+    #[inline(always)]
     pub fn bucket(&self, key: Key) -> Option<&Bucket> {
         self.buckets[self.number(key)].as_deref()
     }
@@ -135,13 +136,14 @@ impl Store {
         self.find(id).map(|found| found.account)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn find(&self, id: AccountId) -> Option<Found> {
         let key = id.key();
         self.bucket(key)?.accounts.get(key, id)
     }
 
     /// The remembered debit or rejection.
+    #[inline(always)]
     pub fn outcome(&self, payer: AccountId, id: TransferId) -> Option<Record> {
         self.bucket(payer.key())?.history.outcome(payer, id)
     }

@@ -18,6 +18,8 @@ const CACHE_LINE: usize = 64;
 /// An account on its way into the cache.
 struct Wanted<'a> {
     id: AccountId,
+    /// Its bucket's.
+    number: usize,
     bucket: &'a Bucket,
     hash: u32,
     slot: u32,
@@ -43,11 +45,11 @@ impl Store {
     ) {
         let mut batch = Batch::new();
         self.fetch_buckets(accounts, &mut batch);
-        for Wanted { id, bucket, .. } in &batch {
+        for &Wanted { number, bucket, .. } in &batch {
             fetch_all(&bucket.history);
             fetch(&bucket.header.archived);
             fetch_all(&bucket.restricted.bitmap);
-            fetch(&self.digests[self.number(id.key())]);
+            fetch(&self.digests[number]);
         }
         fetch_index_lines(&mut batch);
         batch.iter().for_each(|it| it.bucket.history.prefetch_last_page());
@@ -63,9 +65,10 @@ impl Store {
     #[inline(always)]
     fn fetch_buckets<'a>(&'a self, accounts: impl Iterator<Item = AccountId>, batch: &mut Batch<'a>) {
         accounts.for_each(|id| {
-            if let Some(bucket) = self.bucket(id.key()) {
+            let number = self.number(id.key());
+            if let Some(bucket) = self.buckets[number].as_deref() {
                 fetch_all(&bucket.accounts);
-                batch.push(Wanted { id, bucket, hash: 0, slot: 0 });
+                batch.push(Wanted { id, number, bucket, hash: 0, slot: 0 });
             }
         });
     }

@@ -80,7 +80,7 @@ impl<T: Tag, const N: usize> Table<T, N> {
     }
 
     #[inline(always)]
-    pub fn find(&self, hash: u32, is_wanted: impl Fn(u32) -> bool) -> Option<u32> {
+    pub fn find(&self, hash: u32, is_wanted: impl FnMut(u32) -> bool) -> Option<u32> {
         self.locate(hash, is_wanted).map(|(line, place)| self.lines[line].values[place])
     }
 
@@ -119,7 +119,7 @@ impl<T: Tag, const N: usize> Table<T, N> {
 
     /// The line that holds a value, and its place there.
     #[inline(always)]
-    fn locate(&self, hash: u32, is_wanted: impl Fn(u32) -> bool) -> Option<(usize, usize)> {
+    fn locate(&self, hash: u32, mut is_wanted: impl FnMut(u32) -> bool) -> Option<(usize, usize)> {
         let mut number = self.home(hash);
         for _ in 0..self.lines.len() {
             let line = &self.lines[number];
