@@ -35,6 +35,18 @@ as the median and range of four runs. The three builds ran side by side on a cro
 The search cost a plain payment 13%, and the bitmap 2 to 3%, which is about the spread between runs. An account took 16 to 18 bytes in all three.
 A hold takes about 2.4 µs and 377 bytes, with its record until that is forgotten, and expiring one takes 0.6 µs.
 
+## Memory
+
+At first neither holds nor the terms in the history counted against any limit. In `crates/sim/tests/memory.rs`, a node with room for 40 accounts opened all 80 holds that it was asked for.
+And by the sizes of the types, a record with 7 fees and a reference takes about seven times what the archive's budget allows for it.
+
+A limit in bytes would be exact, but it would be a second rule beside those that placement, merges and status already use. So each counts in the existing unit. Restrictions weigh one account, and
+one more for each hold. Terms weigh the records that would take as much memory. These weights come from the sizes of the types, and not from a measurement. A shard with many holds now also splits, and is moved, as one with
+many accounts would be.
+
+A full node refuses to open a hold, as it does an account. It never refuses a freeze, because a lost card must be stopped, and an account has only one. The price is that a token which fills a node with holds
+also stops accounts from being opened there. The terms of undelivered receipts are still not counted: the limit on receipts bounds them, at under four times the memory of plain ones.
+
 ## Expiry
 
 A capture could compare the log's time with the hold's. But then a read, which has no command, would need a time too, and a hold would reopen if the clocks went back.
@@ -60,5 +72,5 @@ So each call has a random nonce, and the account keeps the last one.
 
 The seeds catch all 14 planted bugs. Twelve fall within the first 15 seeds. The two that need a capture during a freeze took 285 and 467, so that race is the thinnest in the load.
 
-**Left out.** The archive has no row for a freeze, a release or an expiry, so a restore cannot list those that it undoes. Open holds are not counted in a node's limit on accounts.
+**Left out.** The archive has no row for a freeze, a release or an expiry, so a restore cannot list those that it undoes.
 No drill sends holds or freezes, so they have not been measured on a cluster.

@@ -262,12 +262,17 @@ impl Shard {
         self.store.counts().accounts
     }
 
+    /// The memory that those take with their holds and freezes, as a number of accounts that have none.
+    pub fn size(&self) -> u64 {
+        self.store.counts().accounts + self.store.counts().restrictions
+    }
+
     /// Unacknowledged: served, frozen and staged.
     pub fn receipts(&self) -> u64 {
         self.store.counts().receipts
     }
 
-    /// Records of history: served, frozen and staged.
+    /// Records of history: served, frozen and staged. One with terms counts as several, by the memory that it takes.
     pub fn records(&self) -> u64 {
         self.store.counts().records
     }

@@ -319,8 +319,9 @@ fn slow(status: &Status) -> Option<Finding> {
 
 fn out_of_memory(status: &Status) -> Option<Finding> {
     let full = nodes(status, |node| node.out_of_memory)?;
-    let summary =
-        format!("No memory for more accounts on {full}. Shards with a replica there open none, and still pay.");
+    let summary = format!(
+        "No memory for more accounts or holds on {full}. Shards with a replica there open none, and still pay."
+    );
     finding(Severity::Warning, "out_of_memory", summary, "Add machines, or restart those nodes with more --memory.")
 }
 

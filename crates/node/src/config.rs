@@ -58,7 +58,8 @@ pub struct Limits {
     pub log_bytes: u64,
     /// How long a shard remembers an archived id. After that, its payer's older ids must be looked up.
     pub retry_window: Duration,
-    /// Records of history on one shard, 50 to 90 bytes each, beyond which it forgets archived ones early.
+    /// Records of history on one shard, 50 to 90 bytes each, beyond which it forgets archived ones early. Here and
+    /// in the next limit, a record with terms [counts as several](ledger::Shard::records).
     pub remembered_records: u64,
     /// Unarchived records on one shard, at which it refuses new transfers: the budget for the archive's outages.
     pub unarchived_records: u64,
@@ -67,7 +68,8 @@ pub struct Limits {
     /// Accounts beyond which replicas do not gather on a node. A slow machine of 2 cores hands over half of these in
     /// about 5 seconds, which is what a steep dusk allows.
     pub gathered_accounts: u64,
-    /// Accounts on one node, at which no shard with a replica there opens another. See [`max_accounts`](crate::max_accounts).
+    /// Accounts on one node, at which no shard with a replica there opens another, or a hold. Here and in placement, holds
+    /// and freezes [count as accounts](ledger::Shard::size). See [`max_accounts`](crate::max_accounts).
     pub max_accounts: u64,
     /// The transfers and reads a second that this machine can lead, if its operator has said. Placement then goes by
     /// that, and not by how busy the node is.

@@ -45,7 +45,7 @@ pub enum Condition {
     Fit,
     /// It has had too much work for some seconds, or holds more than its memory should.
     Strained,
-    /// It is strained, and holds so many accounts that its shards must open no more.
+    /// It is strained, and holds so many accounts and holds that its shards must open no more.
     OutOfMemory,
     /// It stalls, or loses packets, far more than its peers, or has lately done so. It gives up its leads.
     Slow,

@@ -359,7 +359,9 @@ pub enum Unavailable {
     TooFast,
     #[error("the node has as many searches of the archive under way as it can take")]
     SearchesFull,
-    #[error("a node of the account's shard has no memory for more accounts; add machines, or raise its --memory")]
+    #[error(
+        "a node of the account's shard has no memory for more accounts or holds; add machines, or raise its --memory"
+    )]
     OutOfMemory,
     #[error("the shard was started on old copies of its folders, and lacks payments; see `pennyrail status`")]
     Outdated,

@@ -83,7 +83,7 @@ pub struct ReplicaStatus {
     pub accounts: u64,
     /// Receipts not yet acknowledged.
     pub receipts: u64,
-    /// Records of history in memory, and those of them that are not archived yet.
+    /// Records of history in memory, and those of them that are not archived yet. One with terms counts as several.
     pub records: u64,
     pub unarchived: u64,
     /// Transfers and reads a second, if it leads.

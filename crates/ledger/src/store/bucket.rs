@@ -100,7 +100,7 @@ impl Bucket {
             Part::Restrictions(_) | Part::Outbox(..) => u64::MAX..,
             _ => 0..,
         });
-        let terms = terms.map(move |(&at, terms)| (Part::Terms(at), Change::Terms(key, at, terms.clone())));
+        let terms = terms.map(move |(at, terms)| (Part::Terms(at), Change::Terms(key, at, Box::new(terms.clone()))));
         let first = if let Part::Restrictions(id) = from { id } else { AccountId::from(0) };
         let restrictions = self.restricted.from(first).take_while(move |_| !matches!(from, Part::Outbox(..)));
         let restrictions =
@@ -125,13 +125,14 @@ impl Bucket {
         self.catalogue.splice(from..to, link).next()
     }
 
+    /// With the weight of their terms.
     pub(super) fn records(&self) -> u64 {
-        self.history.positions().end - self.history.positions().start
+        self.history.positions().end - self.history.positions().start + self.history.terms.weight
     }
 
-    /// In a copy under way, the header can be ahead of the records.
+    /// Likewise. In a copy under way, the header can be ahead of the records.
     pub(super) fn unarchived(&self) -> u64 {
-        self.history.positions().end.saturating_sub(self.header.archived)
+        self.history.positions().end.saturating_sub(self.header.archived) + self.history.terms.unarchived_weight
     }
 
     /// Frees one allocation or so. False once what is left is quick to drop.

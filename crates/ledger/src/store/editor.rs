@@ -36,16 +36,15 @@ impl Store {
 impl Editor<'_> {
     /// Drops the records that it calls forgotten, and gives the payer and id of each outcome among them.
     pub fn set_header(&mut self, header: Header) -> Vec<(AccountId, TransferId)> {
-        self.counts.records -= self.bucket.records();
-        self.counts.unarchived -= self.bucket.unarchived();
+        self.counts.subtract_history(self.bucket);
         replace(self.digest, Some(std::mem::replace(&mut self.bucket.header, header)), Some(header));
         let dropped = |position, record: &StoredRecord| replace(self.digest, Some((position, record.row())), None);
         let outcomes = self.bucket.history.start_at(header.forgotten, dropped);
-        for terms in self.bucket.history.take_terms_before(header.forgotten) {
+        self.bucket.history.terms.set_archived(header.archived);
+        for terms in self.bucket.history.terms.take_before(header.forgotten) {
             replace(self.digest, Some(terms), None);
         }
-        self.counts.records += self.bucket.records();
-        self.counts.unarchived += self.bucket.unarchived();
+        self.counts.add_history(self.bucket);
         self.note(Part::Header, |key| Change::Header(key, header));
         outcomes
     }
@@ -148,7 +147,9 @@ impl Editor<'_> {
     pub(super) fn set_terms(&mut self, position: u64, terms: Box<Terms>) {
         self.note(Part::Terms(position), |key| Change::Terms(key, position, terms.clone()));
         replace(self.digest, None, Some((position, &terms)));
+        self.counts.subtract_history(self.bucket);
         let old = self.bucket.history.terms.insert(position, terms);
+        self.counts.add_history(self.bucket);
         replace(self.digest, old.map(|old| (position, old)), None);
     }
 
@@ -162,7 +163,9 @@ impl Editor<'_> {
         }
         let new = (restrictions != Restrictions::default()).then_some(restrictions);
         replace(self.digest, None, new.as_ref().map(|new| (id, new)));
+        self.counts.restrictions -= restricted.weight;
         replace(self.digest, restricted.replace(account, new).map(|old| (id, old)), None);
+        self.counts.restrictions += restricted.weight;
         self.expiries.extend(restricted.first_expiry().map(|expiry| (expiry, number)));
     }
 

@@ -2,18 +2,17 @@
 //! moves with the bucket. Debits, rejections and openings of holds are indexed by payer and id: they are the remembered outcomes.
 //! Refunds' marks are in the same index, and count as outcomes wherever ids are dated and forgotten.
 
-use std::{collections::BTreeMap, hash::BuildHasher, ops::Range};
+use std::{hash::BuildHasher, ops::Range};
 
-use super::{StoredRecord, index::Index, tape::Tape};
-use crate::{AccountId, HashSecret, Record, Terms, TransferId};
+use super::{StoredRecord, index::Index, tape::Tape, terms::TermsTable};
+use crate::{AccountId, HashSecret, Record, TransferId};
 
 pub(crate) struct History {
     records: Tape,
     /// The low bits of each outcome's position. It keeps whole hashes, because reading a record takes a walk over its page.
     outcomes: Index<u32, 7>,
     secret: HashSecret,
-    /// By position, for the records that have any. They are apart, so that the other records stay small.
-    pub(super) terms: BTreeMap<u64, Box<Terms>>,
+    pub(super) terms: TermsTable,
 }
 
 /// What the index finds a record by: its account and id, and for a mark the payer whose id that is. So no id that a
@@ -22,7 +21,7 @@ type Name = (AccountId, TransferId, Option<AccountId>);
 
 impl History {
     pub(super) fn new(secret: HashSecret) -> History {
-        History { records: Tape::default(), outcomes: Index::default(), secret, terms: BTreeMap::new() }
+        History { records: Tape::default(), outcomes: Index::default(), secret, terms: TermsTable::default() }
     }
 
     pub fn positions(&self) -> Range<u64> {
@@ -36,7 +35,7 @@ impl History {
     /// The whole of the record that is stored at this position.
     #[inline]
     pub fn record(&self, position: u64, stored: &StoredRecord) -> Record {
-        Record { terms: self.terms.get(&position).cloned(), ..stored.record() }
+        Record { terms: self.terms.get(position), ..stored.record() }
     }
 
     /// Appends these records to `out` as a [run](super::run). It must hold them all, and at least one.
@@ -124,14 +123,8 @@ impl History {
         outcomes
     }
 
-    /// Drops the terms of the records before `position`, and gives them.
-    pub(super) fn take_terms_before(&mut self, position: u64) -> BTreeMap<u64, Box<Terms>> {
-        let kept = self.terms.split_off(&position);
-        std::mem::replace(&mut self.terms, kept)
-    }
-
     pub(super) fn shed(&mut self) -> bool {
-        self.records.shed() || self.outcomes.shed() || self.terms.pop_last().is_some()
+        self.records.shed() || self.outcomes.shed() || self.terms.shed()
     }
 
     #[inline(always)]

@@ -22,12 +22,12 @@ mod restrictions;
 mod run;
 mod table;
 mod tape;
+mod terms;
 
 use std::{collections::BTreeSet, num::Wrapping, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
-pub use self::garbage::Garbage;
 pub(crate) use self::{
     accounts::{Found, StoredAccount},
     bucket::{Bucket, Header},
@@ -37,6 +37,7 @@ pub(crate) use self::{
     restrictions::{OpenHold, Restrictions},
 };
 use self::{bucket::Part, change::Change};
+pub use self::{garbage::Garbage, terms::max_records_of};
 use crate::{Absence, AccountId, HashSecret, Key, Link, Outbox, Prefix, Record, Stream, Timestamp, TransferId};
 
 /// A place in the store, in the order that a copy walks it.
@@ -65,11 +66,26 @@ pub(crate) struct Store {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Counts {
     pub accounts: u64,
+    /// The weight of their holds and freezes, in accounts.
+    pub restrictions: u64,
     pub receipts: u64,
+    /// This and the next include the weight of the records' terms.
     pub records: u64,
     pub unarchived: u64,
     /// Records added since this store was made, whether or not they are still in it.
     pub appended: u64,
+}
+
+impl Counts {
+    fn add_history(&mut self, bucket: &Bucket) {
+        self.records += bucket.records();
+        self.unarchived += bucket.unarchived();
+    }
+
+    fn subtract_history(&mut self, bucket: &Bucket) {
+        self.records -= bucket.records();
+        self.unarchived -= bucket.unarchived();
+    }
 }
 
 impl Store {
@@ -184,8 +200,8 @@ impl Store {
         for bucket in self.buckets[numbers.clone()].iter_mut().filter_map(Option::take) {
             self.counts.accounts -= bucket.accounts.len() as u64;
             self.counts.receipts -= bucket.outboxes.values().map(|outbox| outbox.len() as u64).sum::<u64>();
-            self.counts.records -= bucket.records();
-            self.counts.unarchived -= bucket.unarchived();
+            self.counts.restrictions -= bucket.restricted.weight;
+            self.counts.subtract_history(&bucket);
             self.garbage.push(bucket);
         }
         if let Some(changed) = &mut self.changed {

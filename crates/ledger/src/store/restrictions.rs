@@ -47,6 +47,12 @@ impl Restrictions {
         self.version <= MAX_NUMBER && self.holds.len() <= Hold::MAX_OPEN
     }
 
+    /// How many accounts it counts as in a node's memory, where each is allowed 96 bytes. It takes about that much itself,
+    /// and so does a first hold with its place among the expiries. Each further hold takes less.
+    fn weight(&self) -> u64 {
+        1 + self.holds.len() as u64
+    }
+
     fn first_expiry(&self) -> Option<Timestamp> {
         self.holds.iter().map(|hold| hold.expires).min()
     }
@@ -60,6 +66,8 @@ pub(super) struct Restricted {
     /// Boxed, since the nodes of a tree are only part full.
     accounts: BTreeMap<AccountId, Box<Restrictions>>,
     expiries: BTreeSet<(Timestamp, AccountId)>,
+    /// The sum of the weights of `accounts`.
+    pub weight: u64,
 }
 
 impl Restricted {
@@ -89,6 +97,8 @@ impl Restricted {
         self.bitmap.resize(self.bitmap.len().max(word + 1), 0);
         self.bitmap[word] = if new.is_some() { self.bitmap[word] | bit } else { self.bitmap[word] & !bit };
         let old = self.accounts.remove(&id).map(|old| *old);
+        self.weight += new.as_ref().map_or(0, Restrictions::weight);
+        self.weight -= old.as_ref().map_or(0, Restrictions::weight);
         if let Some(expiry) = old.as_ref().and_then(Restrictions::first_expiry) {
             self.expiries.remove(&(expiry, id));
         }

@@ -26,7 +26,8 @@ impl Group {
         if let Some(second) = &mut self.second {
             assert_eq!(second.apply(at, command.clone()), result);
             assert_eq!(second.digest(), self.shard.digest(), "replicas differ after {command:?}");
-            let counts = |shard: &Shard| [shard.accounts(), shard.receipts(), shard.records(), shard.unarchived()];
+            let counts =
+                |shard: &Shard| [shard.accounts(), shard.size(), shard.receipts(), shard.records(), shard.unarchived()];
             assert_eq!(counts(second), counts(&self.shard));
             second.sweep();
         }

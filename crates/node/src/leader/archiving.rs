@@ -5,7 +5,9 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use ledger::{ArchiveMark, Collected, Collecting, Command, Contents, FileId, Forgetting, GroupId, Shard};
+use ledger::{
+    ArchiveMark, Collected, Collecting, Command, Contents, FileId, Forgetting, GroupId, Shard, Terms, max_records_of,
+};
 use rand::Rng;
 
 use super::{
@@ -99,9 +101,14 @@ impl Archiving {
         }
     }
 
-    /// Whether a new transfer may add its records, the payer's and the payee's. If so, they are counted.
-    pub fn admits_transfer(&mut self, shard: &Shard, env: &Env) -> bool {
-        self.backpressure.admits(2, shard.unarchived(), Bounds::unarchived(&env.config.limits), env.now)
+    /// Whether a new transfer may add its records, the payer's and the payees'. If so, they are counted.
+    pub fn admits_transfer(&mut self, terms: &Terms, shard: &Shard, env: &Env) -> bool {
+        self.backpressure.admits(
+            max_records_of(terms),
+            shard.unarchived(),
+            Bounds::unarchived(&env.config.limits),
+            env.now,
+        )
     }
 
     /// Writes the file whose mark has just been applied. If a seal came first, its records are collected again.

@@ -170,7 +170,7 @@ fn shard_view(Group { shard, consensus, .. }: &Group) -> ShardView<'_> {
         marker: shard.marker(),
         served: shard.served(),
         epoch: shard.anchor().1,
-        accounts: shard.accounts(),
+        accounts: shard.size(),
         roster: consensus.roster(),
     }
 }

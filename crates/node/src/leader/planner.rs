@@ -160,7 +160,7 @@ impl Planner {
                 if awaits_home && !self.operators.is_empty() && !survey.has_waited(HOME_TIMEOUT, &mut cx.env) {
                     return None;
                 }
-                let (givers, accounts) = (answers.iter().filter(|node| is_member(node, group)), group.shard.accounts());
+                let (givers, accounts) = (answers.iter().filter(|node| is_member(node, group)), group.shard.size());
                 let check =
                     |receivers: &[NodeCapacity]| constraints.check(reshard, accounts, givers.clone(), receivers);
                 let receivers = survey.conclude(match new_group {

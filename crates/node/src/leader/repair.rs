@@ -164,7 +164,7 @@ impl Repair {
             self.survey = None;
         } else if self.survey.is_none() && may_place {
             let (view, rng) = cx.placement_view();
-            let need = Need::replacement(&staying, group.shard.accounts(), &view);
+            let need = Need::replacement(&staying, group.shard.size(), &view);
             self.survey = Some((Survey::of(need.candidates(&view, rng), group, cx), need));
         }
         let (survey, need) = self.survey.as_ref()?;

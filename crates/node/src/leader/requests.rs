@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use ledger::{Absence, AccountId, Applied, Command, Giving, Payee, Query, Refusal, Shard, Step, Terms, Transfer};
+use ledger::{Absence, Applied, Command, Giving, Payee, Query, Refusal, Step, Terms, Transfer};
 use wire::{Answer, Note, Op, PeerOp, Stage, Unavailable};
 
 use super::{Leader, proposals::Waiter};
@@ -29,7 +29,7 @@ impl Leader {
             _ if group.consensus.roster().voters.len() < cx.env.cluster_config().replicas.into() => {
                 Err(Answer::Retry(Unavailable::TooFewNodes))
             }
-            &Op::Pay(transfer) => match self.reason_to_defer(transfer, Terms::NONE, request.absence, shard, cx) {
+            &Op::Pay(transfer) => match self.reason_to_defer(transfer, Terms::NONE, request.absence, group, cx) {
                 Some(reason) => Err(Answer::Retry(reason)),
                 None => Ok(Command::Pay {
                     transfer,
@@ -38,7 +38,7 @@ impl Leader {
                 }),
             },
             Op::PayWith(instruction) => {
-                match self.reason_to_defer(instruction.transfer, &instruction.terms, request.absence, shard, cx) {
+                match self.reason_to_defer(instruction.transfer, &instruction.terms, request.absence, group, cx) {
                     Some(reason) => Err(Answer::Retry(reason)),
                     None => Ok(Command::PayWith {
                         instruction: instruction.clone(),
@@ -49,7 +49,8 @@ impl Leader {
                 }
             }
             &Op::Open { account, currency } => match request.checked {
-                Some(Payee::Holds(_)) if !has_memory_for(account, group, cx) => {
+                // Opening an account again takes no memory.
+                Some(Payee::Holds(_)) if !has_memory(group, cx) && shard.currency_of(account).is_none() => {
                     Err(Answer::Retry(Unavailable::OutOfMemory))
                 }
                 Some(Payee::Holds(_)) => Ok(Command::Open { account, currency }),
@@ -117,15 +118,17 @@ impl Leader {
         transfer: Transfer,
         terms: &Terms,
         absence: Absence,
-        shard: &Shard,
+        group: &Group,
         cx: &Context,
     ) -> Option<Unavailable> {
-        let (env, mut payees) = (&cx.env, terms.legs(transfer).map(|leg| leg.to.key()));
+        let (shard, env, mut payees) = (&group.shard, &cx.env, terms.legs(transfer).map(|leg| leg.to.key()));
         let reason = if transfer.id.date() > cx.peers.latest_time(env.now).plus(FUTURE_TOLERANCE) {
             Unavailable::FutureId
+        } else if terms.opens_hold().is_some() && !has_memory(group, cx) {
+            Unavailable::OutOfMemory
         } else if payees.any(|payee| !shard.serves(payee) && !self.receipts.admits(payee, shard.receipts(), env)) {
             Unavailable::Crowded
-        } else if !self.archiving.admits_transfer(shard, env) {
+        } else if !self.archiving.admits_transfer(terms, shard, env) {
             Unavailable::ArchiveBehind
         } else {
             return None;
@@ -192,10 +195,9 @@ impl Leader {
     }
 }
 
-/// A follower must apply whatever is committed, so the leader refuses for it. Opening an account again takes no memory.
-fn has_memory_for(account: AccountId, group: &Group, cx: &Context) -> bool {
+/// Whether the shard may open another account or hold. A follower must apply whatever is committed, so the leader refuses for it.
+fn has_memory(group: &Group, cx: &Context) -> bool {
     !group.consensus.roster().members().any(|member| cx.is_out_of_memory(&member.addr))
-        || group.shard.currency_of(account).is_some()
 }
 
 /// Turns the result of a command into its caller's answer.

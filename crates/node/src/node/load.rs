@@ -49,6 +49,6 @@ pub(super) fn replica_load(Replica { group, leader, .. }: &Replica) -> ReplicaLo
         led_ops: leader.as_ref().map(Leader::ops),
         is_pending,
         is_copying: is_pending || is_in_handoff || feeds_learner,
-        accounts: group.shard.accounts(),
+        accounts: group.shard.size(),
     }
 }

@@ -1,0 +1,108 @@
+//! The terms of one bucket's records, by position. They are apart from the records, so that the other records stay small.
+//!
+//! The limits on history are counted in records. Terms take more memory than their record does, so they have a **weight**:
+//! the number of records that would take as much. The sums of the weights are derived, and never copied.
+
+use std::{collections::BTreeMap, ops::RangeBounds};
+
+use crate::{Fee, Terms};
+
+/// The memory that a record takes, with its share of the index.
+const RECORD_BYTES: usize = 64;
+
+/// That of any terms: their box, and their place in a tree whose nodes are half full.
+const TERMS_BYTES: usize = 128;
+const _: () = assert!(size_of::<Terms>() + 2 * size_of::<(u64, Box<Terms>)>() <= TERMS_BYTES);
+
+#[derive(Default)]
+pub(super) struct TermsTable {
+    by_position: BTreeMap<u64, Box<Terms>>,
+    /// The first position that is not in the archive.
+    archived: u64,
+    pub weight: u64,
+    pub unarchived_weight: u64,
+}
+
+/// The most that a transfer with these terms adds to the history, in records: its payer's and its payees', and their terms.
+#[inline]
+pub fn max_records_of(terms: &Terms) -> u64 {
+    if terms.is_empty() {
+        2
+    } else {
+        (2 + terms.fees.len() as u64) * (1 + weight(terms)) + u64::from(terms.refund_of.is_some())
+    }
+}
+
+fn weight(terms: &Terms) -> u64 {
+    let reference = terms.reference.as_ref().map_or(0, |reference| reference.as_str().len());
+    (TERMS_BYTES + reference + terms.fees.len() * size_of::<Fee>()).div_ceil(RECORD_BYTES) as u64
+}
+
+impl TermsTable {
+    #[inline]
+    pub fn get(&self, position: u64) -> Option<Box<Terms>> {
+        self.by_position.get(&position).cloned()
+    }
+
+    pub fn range(&self, positions: impl RangeBounds<u64>) -> impl Iterator<Item = (u64, &Terms)> {
+        self.by_position.range(positions).map(|(&position, terms)| (position, &**terms))
+    }
+
+    /// Gives those that were there.
+    pub fn insert(&mut self, position: u64, terms: Box<Terms>) -> Option<Box<Terms>> {
+        self.weight += weight(&terms);
+        self.unarchived_weight += if position >= self.archived { weight(&terms) } else { 0 };
+        self.by_position.insert(position, terms).inspect(|old| self.subtract(position, old))
+    }
+
+    pub fn set_archived(&mut self, archived: u64) {
+        let between = self.range(archived.min(self.archived)..archived.max(self.archived));
+        let moved: u64 = between.map(|(_, terms)| weight(terms)).sum();
+        if archived > self.archived {
+            self.unarchived_weight -= moved;
+        } else {
+            self.unarchived_weight += moved;
+        }
+        self.archived = archived;
+    }
+
+    /// Drops the terms of the records before `position`, and gives them.
+    pub fn take_before(&mut self, position: u64) -> BTreeMap<u64, Box<Terms>> {
+        let kept = self.by_position.split_off(&position);
+        let taken = std::mem::replace(&mut self.by_position, kept);
+        taken.iter().for_each(|(&position, terms)| self.subtract(position, terms));
+        taken
+    }
+
+    /// Frees one record's terms, if there are any. The table is of no more use.
+    pub fn shed(&mut self) -> bool {
+        self.by_position.pop_last().is_some()
+    }
+
+    fn subtract(&mut self, position: u64, terms: &Terms) {
+        self.weight -= weight(terms);
+        self.unarchived_weight -= if position >= self.archived { weight(terms) } else { 0 };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::mix;
+
+    #[test]
+    fn the_sums_follow_what_is_in_the_table() {
+        let mut table = TermsTable::default();
+        for step in 0..10_000 {
+            let position = mix(step) % 100;
+            let reference = "x".repeat(step as usize % 3).parse().ok();
+            match step % 16 {
+                0 => _ = table.take_before(position),
+                1 | 2 => table.set_archived(position),
+                _ => _ = table.insert(position, Box::new(Terms { reference, ..Terms::default() })),
+            }
+            let from = |first| table.range(first..).map(|(_, terms)| weight(terms)).sum::<u64>();
+            assert_eq!((table.weight, table.unarchived_weight), (from(0), from(table.archived)));
+        }
+    }
+}
