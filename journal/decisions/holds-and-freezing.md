@@ -73,4 +73,4 @@ So each call has a random nonce, and the account keeps the last one.
 The seeds catch all 14 planted bugs. Twelve fall within the first 15 seeds. The two that need a capture during a freeze took 285 and 467, so that race is the thinnest in the load.
 
 **Left out.** The archive has no row for a freeze, a release or an expiry, so a restore cannot list those that it undoes.
-No drill sends holds or freezes, so they have not been measured on a cluster.
+The drill `wallet` checks holds and freezes on real processes, at a low rate. Their speed on a cluster has not been measured.

@@ -10,18 +10,22 @@ use sysinfo::System;
 use wire::Stage;
 
 use crate::{
-    CALM,
+    CALM, clock,
     fleet::Packed,
     load::{Book, SUPPLY},
     operator::Operator,
     outside::Outside,
     play::{Heading, Recording},
     report::{Findings, Report, Tally},
+    scenario::{Action, Event, Fault},
     watch::{self, Picture, Progress},
 };
 
 /// What the checker needs for each operation that it holds.
 const BYTES_AN_OPERATION: u64 = 320;
+
+/// Nodes go by each other's clocks, which they take to agree within this. So a hold may be closed this much early.
+const CLOCK_TOLERANCE: Duration = Duration::from_secs(1);
 
 pub fn judge(
     recordings: Vec<Recording>,
@@ -41,11 +45,14 @@ pub fn judge(
     let outages = watch::outages(&mut picture, &watched.log);
 
     let batches: Vec<_> = batches.into_iter().flatten().collect();
+    // Only the drill's own nodes are known to share its clock.
+    let is_skew = |event: &Event| matches!(event.action, Action::Fault { fault: Fault::Clock { .. }, .. });
+    let has_true_clocks = watched.usage.is_some() && !scenario.events.iter().any(is_skew);
     let run = Run {
         opening: &book.opening(),
         supplies: vec![(book.currency, SUPPLY.get())],
         clock_error,
-        dawn: None,
+        dawn: has_true_clocks.then(|| clock::date(start).plus(CLOCK_TOLERANCE)),
         end,
         shards: watched.markers.iter().map(|marker| marker.prefix).collect(),
         handoffs: picture.handoffs.iter().map(timed).collect(),
@@ -122,9 +129,13 @@ fn history(batches: &[Packed], slice: Slice, run: &Run, expected: usize) -> Resu
         let payments =
             batch.payments.into_iter().map(|(payment, _)| payment).filter(|it| slice.needs(it, run)).collect();
         let reads = batch.reads.into_iter().filter(|read| slice.has_account(read.account)).collect();
+        let freezes = batch.freezes.into_iter().filter(|freeze| slice.has_account(freeze.change.account)).collect();
+        let releases = batch.releases.into_iter().filter(|release| slice.has_account(release.account)).collect();
         history.lock().expect("a thread panicked while it held this lock").append(History {
             payments,
             reads,
+            freezes,
+            releases,
             ..History::default()
         });
         anyhow::Ok(())

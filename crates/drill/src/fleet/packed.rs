@@ -27,7 +27,7 @@ impl Packed {
         let mut frame = Vec::new();
         wire::encode(batch, &mut frame);
         let bytes = zstd::bulk::compress(&frame, 1).expect("anything can be compressed");
-        let operations = (batch.payments.len() + batch.reads.len()) as u32;
+        let operations = (batch.payments.len() + batch.reads.len() + batch.freezes.len() + batch.releases.len()) as u32;
         Packed { operations, bytes: Bytes::Held(bytes.as_slice().into()) }
     }
 

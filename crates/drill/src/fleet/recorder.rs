@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use check::{Paid, Payment, Read, Settlement, Time};
-use client::{Ask, Commit, Reply, Wait};
-use ledger::Outcome;
+use check::{Freeze, Paid, Payment, Read, Release, Settlement, Time};
+use client::{Ask, Commit, Error, Held, Reply, Wait};
+use ledger::{Account, Hold, Instruction, Outcome, SetFrozen};
 use serde::{Deserialize, Serialize};
 use slab::Slab;
 
@@ -15,6 +15,8 @@ use crate::load::{Attempt, Planned, Task};
 pub struct Batch {
     pub payments: Vec<(Payment, Attempt)>,
     pub reads: Vec<Read>,
+    pub freezes: Vec<Freeze>,
+    pub releases: Vec<Release>,
     /// How late each operation that began in it was started, in microseconds.
     pub lags: Vec<u32>,
 }
@@ -26,8 +28,19 @@ pub struct Recorder {
 }
 
 enum Open {
-    Payment { payment: Payment, attempt: Attempt },
+    Payment {
+        payment: Payment,
+        attempt: Attempt,
+    },
     Read(Read),
+    /// The read that a freeze begins with.
+    Version {
+        read: Read,
+        client: usize,
+        nonce: u64,
+    },
+    Freeze(Freeze),
+    Release(Release),
 }
 
 /// Names an open operation.
@@ -35,36 +48,61 @@ enum Open {
 pub struct Ticket(usize);
 
 impl Recorder {
-    pub fn begin(&mut self, planned: Planned, now: Duration) -> (Ask, Ticket) {
+    /// `client` is the place of the planned one among this process's.
+    pub fn begin(&mut self, planned: Planned, client: usize, now: Duration) -> (Ask, Ticket) {
         self.batch.lags.push(now.saturating_sub(planned.at).as_micros().try_into().unwrap_or(u32::MAX));
         let start = Time::from(planned.at);
+        let read = |account| Read { account, start, answer: None };
         let (ask, open) = match planned.task {
-            Task::Read(account) => (Ask::Read(account), Open::Read(Read { account, start, answer: None })),
-            Task::Pay { transfer, settled, attempt } => {
+            Task::Read(account) => (Ask::Read(account), Open::Read(read(account))),
+            Task::Freeze { account, nonce } => {
+                (Ask::Read(account), Open::Version { read: read(account), client, nonce })
+            }
+            Task::Release(account, id) => {
+                (Ask::ReleaseHold(account, id), Open::Release(Release { account, id, start, answer: None }))
+            }
+            Task::Pay { transfer, terms, settled, attempt } => {
                 let (wait, settlement) = if settled {
                     (Wait::Settled, Settlement::Awaited)
                 } else {
                     (Wait::Committed, Settlement::NotAsked)
                 };
-                let payment = Payment { transfer, terms: None, start, answer: None, settlement };
-                (Ask::Pay(transfer, wait), Open::Payment { payment, attempt })
+                let ask = match terms.as_deref() {
+                    None => Ask::Pay(transfer, wait),
+                    Some(terms) if let Some(expires_in) = terms.opens_hold() => {
+                        Ask::Hold(Hold { id: transfer.id, account: transfer.from, amount: transfer.amount, expires_in })
+                    }
+                    Some(terms) => Ask::pay(Instruction { transfer, terms: terms.clone() }, wait),
+                };
+                (ask, Open::Payment { payment: Payment { transfer, terms, start, answer: None, settlement }, attempt })
             }
         };
         (ask, Ticket(self.open.insert(open)))
     }
 
-    /// A reply that is no answer, as at the deadline, leaves the operation on record as unanswered.
-    pub fn hear(&mut self, Ticket(key): Ticket, reply: Reply, at: Time) {
+    /// A reply that is no answer, as at the deadline, leaves the operation on record as unanswered. If the answer leads
+    /// to another call, it gives that, with the client that is to make it.
+    pub fn hear(&mut self, Ticket(key): Ticket, reply: Reply, at: Time) -> Option<(usize, Ask, Ticket)> {
         match (&mut self.open[key], reply) {
-            (Open::Read(read), Reply::Read(Ok(account))) => read.answer = Some((at, account)),
+            (Open::Read(read) | Open::Version { read, .. }, Reply::Read(Ok(account))) => {
+                read.answer = Some((at, account))
+            }
+            (Open::Freeze(freeze), Reply::Read(Ok(account))) => freeze.answer = Some((at, account.map(Ok))),
+            (Open::Freeze(freeze), Reply::Read(Err(Error::OtherVersion(version)))) => {
+                freeze.answer = Some((at, Some(Err(version))));
+            }
+            (Open::Release(release), Reply::Released(Ok(was_open))) => release.answer = Some((at, was_open)),
             (Open::Payment { payment, .. }, Reply::Paid(Ok(Commit { sequence, balance, receipt, replayed, .. }))) => {
                 payment.answer =
                     Some(Paid { at, outcome: Outcome::Committed { sequence, balance, receipt }, replayed });
                 if payment.settlement == Settlement::Awaited {
-                    return;
+                    return None;
                 }
             }
-            (Open::Payment { payment, .. }, Reply::Paid(Err(error)))
+            (Open::Payment { payment, .. }, Reply::Held(Ok(Held { expires, replayed }))) => {
+                payment.answer = Some(Paid { at, outcome: Outcome::Held { expires }, replayed });
+            }
+            (Open::Payment { payment, .. }, Reply::Paid(Err(error)) | Reply::Held(Err(error)))
                 if let Some((reason, replayed)) = error.rejection() =>
             {
                 payment.answer = Some(Paid { at, outcome: Outcome::Rejected(reason), replayed });
@@ -75,7 +113,17 @@ impl Recorder {
         match self.open.remove(key) {
             Open::Payment { payment, attempt } => self.batch.payments.push((payment, attempt)),
             Open::Read(read) => self.batch.reads.push(read),
+            Open::Freeze(freeze) => self.batch.freezes.push(freeze),
+            Open::Release(release) => self.batch.releases.push(release),
+            Open::Version { read, client, nonce } => {
+                self.batch.reads.push(read);
+                let Account { id: account, frozen, version, .. } = read.answer?.1?;
+                let change = SetFrozen { account, frozen: !frozen, version, nonce };
+                let key = self.open.insert(Open::Freeze(Freeze { change, start: at, answer: None }));
+                return Some((client, Ask::SetFrozen(change), Ticket(key)));
+            }
         }
+        None
     }
 
     pub fn is_idle(&self) -> bool {

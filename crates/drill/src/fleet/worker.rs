@@ -119,7 +119,8 @@ impl<C: Clients> Worker<C> {
             for _ in 0..STARTS_PER_TURN {
                 let now = self.clock.elapsed();
                 let Some(planned) = schedule.next_if(|planned| planned.at <= now) else { break };
-                let (client, (ask, ticket)) = (position(planned.client), self.recorder.begin(planned, now));
+                let client = position(planned.client);
+                let (ask, ticket) = self.recorder.begin(planned, client, now);
                 self.clients.start(now, client, ask, ticket);
             }
             let now = self.clock.elapsed();
@@ -136,7 +137,10 @@ impl<C: Clients> Worker<C> {
     }
 
     fn record(&mut self) {
-        let now = self.clock.elapsed().into();
-        self.clients.replies().for_each(|(ticket, reply)| self.recorder.hear(ticket, reply, now));
+        let now = self.clock.elapsed();
+        let heard = self.clients.replies().filter_map(|(ticket, reply)| self.recorder.hear(ticket, reply, now.into()));
+        for (client, ask, ticket) in Vec::from_iter(heard) {
+            self.clients.start(now, client, ask, ticket);
+        }
     }
 }

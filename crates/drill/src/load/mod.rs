@@ -2,6 +2,7 @@
 
 mod accounts;
 mod arrivals;
+mod payments;
 mod schedule;
 
 pub use accounts::{Book, CASHIER_BALANCE, Picker, SUPPLY};

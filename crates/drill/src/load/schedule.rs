@@ -5,12 +5,17 @@
 
 use std::{cmp::Reverse, collections::BinaryHeap, str::FromStr, time::Duration};
 
-use ledger::{AccountId, Amount, Timestamp, Transfer, TransferId};
+use ledger::{AccountId, Terms, Timestamp, Transfer, TransferId};
 use rand::{Rng, rngs::SmallRng};
 use serde::{Deserialize, Serialize};
 
-use super::{Book, accounts::Picker, arrivals::Arrivals};
-use crate::scenario::{Clients, Flow, Pool, Scenario, ScenarioError, Seconds, Span, Work};
+use super::{
+    Book,
+    accounts::Picker,
+    arrivals::Arrivals,
+    payments::{Payer, RIVALS, Step},
+};
+use crate::scenario::{Clients, Flow, Scenario, ScenarioError, Work};
 
 /// One of `count` equal shares of the clients.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,17 +58,29 @@ impl FromStr for Part {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Planned {
     pub at: Duration,
     pub client: u32,
     pub task: Task,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Task {
     Read(AccountId),
-    Pay { transfer: Transfer, settled: bool, attempt: Attempt },
+    /// A transfer, or the opening of a hold.
+    Pay {
+        transfer: Transfer,
+        terms: Option<Box<Terms>>,
+        settled: bool,
+        attempt: Attempt,
+    },
+    Release(AccountId, TransferId),
+    /// A read, and then a change from the version that it shows.
+    Freeze {
+        account: AccountId,
+        nonce: u64,
+    },
 }
 
 /// How an attempt at a transfer relates to its key. The report gives separate latencies by this.
@@ -94,7 +111,7 @@ pub struct Schedule {
     retry_window: Duration,
     date: Timestamp,
     feeds: Vec<Feed>,
-    /// Each flow's next arrival, and this part's resends.
+    /// Each flow's next arrival, and this part's later steps and resends.
     due: BinaryHeap<Reverse<Due>>,
 }
 
@@ -103,16 +120,13 @@ struct Feed {
     arrivals: Arrivals,
     random: SmallRng,
     from: Picker,
-    /// None for reads.
-    terms: Option<Terms>,
+    kind: Kind,
 }
 
-struct Terms {
-    from_cashier: bool,
-    to: Picker,
-    amount: Span<Amount>,
-    settled: bool,
-    age: Option<Span<Seconds>>,
+enum Kind {
+    Read,
+    Freeze,
+    Pay(Box<Payer>),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -120,10 +134,13 @@ struct Due {
     at: Duration,
     client: u32,
     flow: usize,
+    /// When its arrival was due.
+    began: Duration,
     /// When it was first sent, which is before `at` for a resend.
     first_at: Duration,
     /// Decides its contents.
     seed: u64,
+    step: u8,
     resend: bool,
 }
 
@@ -146,54 +163,56 @@ impl Schedule {
         self.date = date;
     }
 
-    /// Moves a flow on to its next arrival in this part, noting the resends that fall to this part on the way.
+    /// Moves a flow on to its next arrival in this part, noting the later steps and resends that fall to this part on the way.
     fn advance(&mut self, flow: usize) {
-        let Feed { arrivals, random, terms, .. } = &mut self.feeds[flow];
+        let Feed { arrivals, random, kind, .. } = &mut self.feeds[flow];
         let Clients { count, resend, resend_after, .. } = self.clients;
+        let payments = if let Kind::Pay(payer) = kind { Some(payer.flow) } else { None };
+        let after = payments.and_then(|it| it.sequel).map(|(_, after)| after);
         while let Some(at) = arrivals.next(random) {
             let client = random.random_range(0..count);
-            let due = Due { at, client, flow, first_at: at, seed: random.random(), resend: false };
-            if terms.is_some() && random.random_bool(resend.0) {
-                let at = at + random.random_range(resend_after.low.0..=resend_after.high.0);
-                let client =
-                    ((u64::from(client) + random.random_range(1..count.max(2).into())) % u64::from(count)) as u32;
-                if at < self.end && self.part.has(client) {
-                    self.due.push(Reverse(Due { at, client, resend: true, ..due }));
+            let arrival =
+                Due { at, client, flow, began: at, first_at: at, seed: random.random(), step: 0, resend: false };
+            let mut note = |due: Due| {
+                if due.at < self.end && self.part.has(due.client) {
+                    self.due.push(Reverse(due));
+                }
+            };
+            for step in 0..=after.map_or(0, |_| RIVALS) {
+                let mut due = arrival;
+                if let Some(after) = after.filter(|_| step > 0) {
+                    let at = at + random.random_range(after.low.0..=after.high.0);
+                    due = Due { at, first_at: at, client: random.random_range(0..count), step, ..arrival };
+                    note(due);
+                }
+                if payments.is_some() && random.random_bool(resend.0) {
+                    let at = due.at + random.random_range(resend_after.low.0..=resend_after.high.0);
+                    let other = u64::from(due.client) + random.random_range(1..count.max(2).into());
+                    note(Due { at, client: (other % u64::from(count)) as u32, resend: true, ..due });
                 }
             }
             if self.part.has(client) {
-                return self.due.push(Reverse(due));
+                return self.due.push(Reverse(arrival));
             }
         }
     }
 
     fn task(&self, due: Due) -> Task {
-        let (feed, random) = (&self.feeds[due.flow], &mut self.book.random(due.seed));
-        let Some(Terms { from_cashier, to, amount, settled, age }) = &feed.terms else {
-            return Task::Read(self.book.id(feed.from.draw(random)));
-        };
-        let accounts = match to.sole() {
-            Some(payee) => feed.from.draw_other(payee, random).zip(Some(payee)),
-            None => Some(feed.from.draw(random)).and_then(|payer| Some((payer, to.draw_other(payer, random)?))),
-        };
-        let (payer, payee) = accounts.expect("a flow has two different accounts");
-        let (payer, payee) = (self.book.id(payer), self.book.id(payee));
-        let amount = random.random_range(amount.low.get()..=amount.high.get());
-        let id_bits = random.random();
-        let key_age = age.map_or(Duration::ZERO, |age| random.random_range(age.low.0..=age.high.0));
-        let transfer = Transfer {
-            id: TransferId::new(self.date.plus(due.first_at).minus(key_age), id_bits),
-            from: if *from_cashier { AccountId::cashier(self.book.currency, payee) } else { payer },
-            to: payee,
-            amount: amount.try_into().expect("it lies between two amounts"),
+        let Feed { from, kind, .. } = &self.feeds[due.flow];
+        let account = || self.book.id(from.draw(&mut self.book.random(due.seed)));
+        let payer = match kind {
+            Kind::Read => return Task::Read(account()),
+            Kind::Freeze => return Task::Freeze { account: account(), nonce: due.seed },
+            Kind::Pay(payer) => payer,
         };
         let attempt = match due.resend {
             true if due.at - due.first_at > self.retry_window => Attempt::LateResend,
             true => Attempt::Resend,
-            false if age.is_some() => Attempt::Aged,
+            false if payer.flow.age.is_some() && due.step == 0 => Attempt::Aged,
             false => Attempt::Fresh,
         };
-        Task::Pay { transfer, settled: *settled, attempt }
+        let (began, date) = (self.date.plus(due.began), self.date.plus(due.first_at));
+        payer.task(&self.book, from, Step { seed: due.seed, number: due.step, began, date, attempt })
     }
 }
 
@@ -202,7 +221,7 @@ impl Iterator for Schedule {
 
     fn next(&mut self) -> Option<Planned> {
         let Reverse(due) = self.due.pop()?;
-        if !due.resend {
+        if !due.resend && due.step == 0 {
             self.advance(due.flow);
         }
         Some(Planned { at: due.at, client: due.client, task: self.task(due) })
@@ -212,29 +231,21 @@ impl Iterator for Schedule {
 impl Feed {
     fn new(book: &Book, index: usize, flow: &Flow, end: Duration) -> Result<Feed, String> {
         let from = Picker::new(book, flow.from)?;
-        let terms = match flow.work {
-            Work::Read => None,
-            Work::Transfer { to, amount, settled, age } => Some(Terms {
-                from_cashier: flow.from.pool == Pool::Cashiers,
-                to: Picker::new(book, to)?,
-                amount,
-                settled,
-                age,
-            }),
+        let kind = match flow.work {
+            Work::Read => Kind::Read,
+            Work::Freeze => Kind::Freeze,
+            Work::Pay(payments) => Kind::Pay(Box::new(Payer::new(book, flow.from.pool, &from, payments)?)),
         };
-        if from.sole().is_some() && terms.as_ref().is_some_and(|terms| terms.to.sole() == from.sole()) {
-            return Err("`from` and `to` keep the same single account, which cannot pay itself".into());
-        }
-        Ok(Feed { arrivals: Arrivals::new(&flow.rate, end), random: book.random(("flow", index)), from, terms })
+        Ok(Feed { arrivals: Arrivals::new(&flow.rate, end), random: book.random(("flow", index)), from, kind })
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::HashMap;
+    use std::collections::{HashMap, HashSet};
 
     use super::*;
-    use crate::scenario::tests::scenario;
+    use crate::scenario::{Seconds, tests::scenario};
 
     fn plan(part: Part) -> Vec<Planned> {
         let flows = r#"
@@ -262,6 +273,39 @@ mod tests {
         let mut together = parts.concat();
         together.sort_by_key(|planned| planned.at);
         assert_eq!(together, plan(Part::WHOLE));
+    }
+
+    #[test]
+    fn the_rivals_of_a_hold_or_a_sale_name_it_however_the_load_is_divided() {
+        let flow = |fields| {
+            let rest = r#"rate = [[0, 10]], from = { pool = "riders" }, to = { pool = "merchants" }, amount = [1, 9]"#;
+            format!(r#"{{ name = "f", after = [0, 2], {fields}, {rest} }}"#)
+        };
+        let scenario =
+            scenario(&format!("flow = [{}, {}]", flow("op = 'refund'"), flow("op = 'hold', expires_in = 1")));
+        let plan = |part| Schedule::new(&scenario, part).unwrap();
+        let mut together = Vec::from_iter(Part::WHOLE.divide(3).flat_map(plan));
+        together.sort_by_key(|planned| planned.at);
+        assert_eq!(together, Vec::from_iter(plan(Part::WHOLE)));
+
+        let (mut firsts, mut rivals) = (HashSet::new(), [0; 3]);
+        for Planned { task, .. } in together {
+            let (kind, named) = match task {
+                Task::Release(account, id) => (0, (account, id)),
+                Task::Pay { transfer, terms, .. } => match terms.map(|it| (it.captures_hold(), it.refund_of)) {
+                    Some((Some(hold), _)) => (1, (transfer.from, hold)),
+                    Some((_, Some(sale))) => (2, (transfer.to, sale)),
+                    _ => {
+                        firsts.insert((transfer.from, transfer.id));
+                        continue;
+                    }
+                },
+                other => unreachable!("the flows have no {other:?}"),
+            };
+            assert!(firsts.contains(&named));
+            rivals[kind] += 1;
+        }
+        assert!(rivals.iter().all(|&count| count > 500), "{rivals:?}");
     }
 
     #[test]

@@ -11,7 +11,7 @@ use ledger::{Outcome, Prefix};
 use serde::Serialize;
 use wire::Stage;
 
-use super::failovers::Failover;
+use super::{exercised::Exercised, failovers::Failover};
 use crate::{conduct::Occurrence, fleet::Batch, load::Attempt, watch::Progress};
 
 /// A gate that has waited this long has missed the tap.
@@ -75,6 +75,7 @@ pub struct Tally {
     /// Of the transfers whose payer was moving, in any handoff: see [`Moving::whole`] and [`Moving::seal`].
     pub whole: Latencies,
     pub seal: Latencies,
+    pub exercised: Exercised,
     missed_taps: u64,
     end: Time,
 }
@@ -126,6 +127,7 @@ impl Tally {
 
             for (payment, attempt) in &batch.payments {
                 tally.time(payment, *attempt, &near);
+                tally.exercised.note(payment);
                 if attempt.is_first() {
                     tally.count(payment);
                 }

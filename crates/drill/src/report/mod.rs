@@ -1,6 +1,7 @@
 //! The report of a run. `docs/reference/scenarios.md` defines each field. Times are seconds from the start of the load.
 
 mod backups;
+mod exercised;
 mod failovers;
 mod latencies;
 mod occupancy;
@@ -12,6 +13,7 @@ use serde::Serialize;
 use wire::Stage;
 
 use backups::BackedUp;
+use exercised::Exercised;
 use failovers::FailedOver;
 pub use latencies::{Latencies, Percentiles, Tally};
 use slow_nodes::{SlowNode, slow_nodes};
@@ -94,6 +96,8 @@ pub struct Judged {
     pub promise: String,
     pub says: String,
     pub held: bool,
+    /// Whether the load put it to the test. If not, it is held only for want of trying.
+    pub exercised: bool,
     /// How many there were. Only the first few are listed.
     pub violations: u64,
 }
@@ -155,7 +159,8 @@ impl Report {
         let Findings { verdict, mut tally, picture, outages, watched } = findings;
         // Only of its own nodes can a drill tell whether they stopped.
         let stays_up = watched.usage.as_ref().map(|usage| (STAYS_UP, usage.deaths.clone()));
-        let (promises, violations) = judgements(&verdict, stays_up.into_iter().chain([(TIDY, picture.leftovers())]));
+        let (promises, violations) =
+            judgements(&verdict, &tally.exercised, stays_up.into_iter().chain([(TIDY, picture.leftovers())]));
         let backups = watched.occurrences.iter().filter_map(|it| BackedUp::of(it, &tally)).collect();
         let events: Vec<_> = watched.occurrences.into_iter().map(|it| Fired::new(it, &picture)).collect();
         let events_missed: Vec<_> = events.iter().filter(|event| event.missed).cloned().collect();
@@ -260,17 +265,25 @@ impl Report {
 /// The checker's promises, and then the drill's own, each with what broke it.
 fn judgements(
     verdict: &Verdict,
+    exercised: &Exercised,
     own: impl Iterator<Item = (OwnPromise, Vec<String>)>,
 ) -> (Vec<Judged>, Vec<Violation>) {
     let name = |promise: Promise| serde_json::json!(promise).as_str().unwrap_or_default().to_owned();
-    let judged = |promise, says, violations| Judged { promise, says, held: violations == 0, violations };
+    let judged = |promise, says, violations, exercised: bool| Judged {
+        promise,
+        says,
+        held: violations == 0,
+        exercised: exercised || violations > 0,
+        violations,
+    };
     let count = |promise| verdict.broken.get(&promise).copied().unwrap_or(0);
-    let mut promises = Vec::from(Promise::ALL.map(|it| judged(name(it), it.to_string(), count(it))));
+    let mut promises =
+        Vec::from(Promise::ALL.map(|it| judged(name(it), it.to_string(), count(it), exercised.contains(it))));
     let checked = verdict.violations.iter().cloned();
     let mut violations: Vec<_> =
         checked.map(|it| Violation { promise: name(it.promise), what: it.what, operations: it.operations }).collect();
     for ((promise, says), breaches) in own {
-        promises.push(judged(promise.into(), says.into(), breaches.len() as u64));
+        promises.push(judged(promise.into(), says.into(), breaches.len() as u64, true));
         violations.extend(breaches.into_iter().map(|what| Violation {
             promise: promise.into(),
             what,

@@ -90,6 +90,7 @@ impl Report {
         writeln!(f, "\nPromises")?;
         for promise in &self.promises {
             match promise.violations {
+                0 if !promise.exercised => writeln!(f, "  -       {} (not exercised)", promise.says)?,
                 0 => writeln!(f, "  held    {}", promise.says)?,
                 count => writeln!(f, "  BROKEN  {} ({count})", promise.says)?,
             }

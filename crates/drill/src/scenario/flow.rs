@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledger::{Amount, Prefix};
+use ledger::{Amount, Lifetime, Prefix, Terms};
 use serde::{Deserialize, Deserializer, de::Error};
 
 use super::{Seconds, Span, require};
@@ -20,13 +20,37 @@ pub struct Flow {
 #[derive(Clone, Debug)]
 pub enum Work {
     Read,
-    /// With an `age`, each key is dated that long before its first attempt.
-    Transfer {
-        to: Pick,
-        amount: Span<Amount>,
-        settled: bool,
-        age: Option<Span<Seconds>>,
-    },
+    /// Reads an account, and then freezes it if it was not frozen, or thaws it if it was.
+    Freeze,
+    Pay(Payments),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Payments {
+    pub to: Pick,
+    pub amount: Span<Amount>,
+    pub settled: bool,
+    /// With one, each key is dated that long before its first attempt.
+    pub age: Option<Span<Seconds>>,
+    pub reference: bool,
+    pub fees: usize,
+    /// What follows each arrival, and how long after it.
+    pub sequel: Option<(Sequel, Span<Seconds>)>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Sequel {
+    /// The arrival is a sale, which its payee refunds.
+    Refund,
+    /// The arrival opens a hold with this lifetime, which is captured or released.
+    Close(Lifetime),
+}
+
+impl Work {
+    /// Whether it is a read or a transfer without terms.
+    pub fn is_plain(&self) -> bool {
+        matches!(self, Work::Read | Work::Pay(Payments { reference: false, fees: 0, sequel: None, .. }))
+    }
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -69,6 +93,12 @@ struct Written {
     amount: Option<Span<Amount>>,
     wait: Option<Wait>,
     age: Option<Span<Seconds>>,
+    #[serde(default)]
+    reference: bool,
+    #[serde(default)]
+    fees: usize,
+    after: Option<Span<Seconds>>,
+    expires_in: Option<Lifetime>,
 }
 
 #[derive(Deserialize)]
@@ -76,6 +106,9 @@ struct Written {
 enum Op {
     Transfer,
     Read,
+    Hold,
+    Refund,
+    Freeze,
 }
 
 #[derive(PartialEq, Deserialize)]
@@ -88,7 +121,8 @@ enum Wait {
 impl TryFrom<Written> for Flow {
     type Error = String;
 
-    fn try_from(Written { name, op, rate, from, to, amount, wait, age }: Written) -> Result<Self, String> {
+    fn try_from(written: Written) -> Result<Self, String> {
+        let Written { name, op, rate, from, to, amount, wait, age, reference, fees, after, expires_in } = written;
         require(!rate.is_empty(), "`rate` needs at least one [time, rate]")?;
         require(rate.is_sorted_by_key(|(time, _)| time.0), "the points of `rate` must be in order of time")?;
         require(rate.iter().all(|(_, rate)| (0.0..=1e9).contains(rate)), "a rate is from 0 to a billion a second")?;
@@ -101,13 +135,28 @@ impl TryFrom<Written> for Flow {
             (from.pool != Pool::Cashiers || is_top_up) && to.is_none_or(|to| to.pool != Pool::Cashiers),
             "the pool `cashiers` can only be a transfer's `from`, with no `prefix` or `count`: the payee decides which pays",
         )?;
-        let work = match (op, to, amount, wait, age) {
-            (Op::Read, None, None, None, None) => Work::Read,
-            (Op::Read, ..) => return Err("a read has no `to`, `amount`, `wait` or `age`".into()),
-            (Op::Transfer, Some(to), Some(amount), wait, age) => {
-                Work::Transfer { to, amount, settled: wait == Some(Wait::Settled), age }
+        require(
+            after.is_some() == matches!(op, Op::Hold | Op::Refund),
+            "a hold or a refund, and no other, needs `after`",
+        )?;
+        require(expires_in.is_some() == matches!(op, Op::Hold), "a hold, and no other, needs `expires_in`")?;
+        require(fees <= Terms::MAX_FEES, "`fees` is at most 7")?;
+        let has_payment = to.is_some() || amount.is_some() || wait.is_some() || age.is_some() || reference || fees > 0;
+        let work = match (op, to.zip(amount)) {
+            (Op::Read | Op::Freeze, _) if has_payment => {
+                return Err(
+                    "a read has no `to`, `amount`, `wait`, `age`, `reference` or `fees`, and nor has a freeze".into()
+                );
             }
-            (Op::Transfer, ..) => return Err("a transfer needs `to` and `amount`".into()),
+            (Op::Read, _) => Work::Read,
+            (Op::Freeze, _) => Work::Freeze,
+            (_, None) => return Err("a transfer, a hold or a refund needs `to` and `amount`".into()),
+            (_, Some((to, amount))) => {
+                let largest = amount.high.get() + fees as u64 * amount.low.get();
+                require(largest <= Amount::MAX.get(), "`amount` and `fees` must add up to less than 2^53")?;
+                let sequel = after.map(|after| (expires_in.map_or(Sequel::Refund, Sequel::Close), after));
+                Work::Pay(Payments { to, amount, settled: wait == Some(Wait::Settled), age, reference, fees, sequel })
+            }
         };
         Ok(Flow { name, rate: rate.into_iter().map(|(time, rate)| (time.0, rate)).collect(), from, work })
     }

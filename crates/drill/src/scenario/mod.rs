@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use wire::Policy;
 
 pub use event::{Action, Comeback, Event, Fault, Nodes, Other};
-pub use flow::{Flow, Pick, Pool, Work};
+pub use flow::{Flow, Payments, Pick, Pool, Sequel, Work};
 pub use values::{Seconds, Share, Span};
 
 /// A scenario file as it was given, with what the command line changes. Every process of a drill reads the same.
@@ -112,6 +112,9 @@ impl Source {
         let mut scenario: Scenario = toml::from_str(&self.text)?;
         scenario.seed = self.seed.unwrap_or(scenario.seed);
         scenario.check().map_err(ScenarioError::Senseless)?;
+        if self.http && !scenario.flows.iter().all(|flow| flow.work.is_plain()) {
+            return Err(ScenarioError::Senseless("--http sends only reads, and transfers without terms".into()));
+        }
         scenario.scale(self.scale).map_err(ScenarioError::Senseless)?;
         Ok(scenario)
     }
@@ -245,6 +248,10 @@ pub(crate) mod tests {
             (flow(r#"op = "read", rate = [[5, 1], [2, 1]]"#), "in order of time"),
             (flow(r#"op = "read", rate = [[0, 1]], amount = [1, 2]"#), "a read has no"),
             (flow(r#"op = "transfer", rate = [[0, 1]], amount = [1, 2]"#), "needs `to`"),
+            (flow(r#"op = "refund", rate = [[0, 1]]"#), "needs `after`"),
+            (flow(r#"op = "hold", rate = [[0, 1]], after = [0, 1]"#), "needs `expires_in`"),
+            (flow(r#"op = "transfer", rate = [[0, 1]], fees = 8"#), "at most 7"),
+            (flow(r#"op = "freeze", rate = [[0, 1]], reference = true"#), "nor has a freeze"),
             (event(r#"do = "kill", on = "shard:0""#), "nodes are named"),
             (event(r#"do = "split", on = "leader:0""#), "shard:BITS"),
             (event(r#"do = "kill", on = "leader:2""#), "string of up to 64 bits"),

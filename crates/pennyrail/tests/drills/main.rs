@@ -48,9 +48,22 @@ fn a_drill_lands_its_faults_and_cleans_up() {
     assert!(report["majorities_lost"][0]["until"].as_f64() > Some(6.0), "{report}");
     assert_eq!((&report["shards_peak"], &report["shards_end"]), (&json!(3), &json!(2)));
     assert!(report["promises"].to_string().contains("stays_up"), "{report}");
+    assert_eq!(not_exercised(&report), ["refunded_once", "frozen", "held"]);
     let in_use = report["series"].as_array().unwrap().iter().map(|second| second["nodes"].as_u64().unwrap());
     assert!(in_use.clone().all(|nodes| nodes >= 3) && report["node_seconds"] == in_use.sum::<u64>(), "{report}");
     assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 2, "only the scenario and the report are left");
+}
+
+#[test]
+fn the_wallets_operations_keep_their_promises_through_faults_and_handoffs() {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("wallet.toml"), include_str!("../../../../scenarios/wallet.toml")).unwrap();
+    assert_eq!(not_exercised(&report(dir.path(), "wallet.toml", true)), [""; 0]);
+}
+
+fn not_exercised(report: &Value) -> Vec<&str> {
+    let promises = report["promises"].as_array().unwrap().iter();
+    promises.filter(|it| it["exercised"] != true).map(|it| it["promise"].as_str().unwrap()).collect()
 }
 
 #[test]

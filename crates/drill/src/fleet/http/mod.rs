@@ -252,7 +252,7 @@ impl Clients for HttpClients {
         let operation = match ask {
             Ask::Pay(transfer, wait) => Operation::Pay(transfer, wait),
             Ask::Read(account) => Operation::Read(account),
-            other => unreachable!("a scenario has only transfers and reads, but asked for {other:?}"),
+            other => unreachable!("a scenario over HTTP has only plain transfers and reads, but asked for {other:?}"),
         };
         let call = Call {
             client,

@@ -70,7 +70,9 @@ impl Plot {
         let original = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").canonicalize()?;
         let tree = tempfile::tempdir()?;
         let mut copy = Command::new("cp");
-        copy.current_dir(&original).args(["-R", "Cargo.toml", "Cargo.lock", "crates", "docs"]).arg(tree.path());
+        copy.current_dir(&original)
+            .args(["-R", "Cargo.toml", "Cargo.lock", "crates", "docs", "scenarios"])
+            .arg(tree.path());
         succeed(&mut copy)?;
         let target = std::env::var_os("CARGO_TARGET_DIR").map_or_else(|| original.join("target"), PathBuf::from);
         Ok(Plot { target: std::path::absolute(target)?.join("planted"), tree, threads: threads.to_string() })
