@@ -142,5 +142,5 @@ The scripts for these found a third delay, in the caller. If its inquiry brought
 
 - **109260, 1.35 s** where a handoff allowed 2. A caller with no route asked a node that was cut off from the others ten times running. Every other try goes to the node that spoke last, and the tries between
   picked the same one by chance. They now leave it out.
-- **122362, 106931 and 101471, 0.72 to 0.95 s, are not mended.** Each had a leader with a slow disk. In the first, a sync that finished just inside the 300 ms after which it would hand over began the count afresh, and a payment
+- **122362, 106931 and 101471, 0.72 to 0.95 s, were [mended later](hung-disks.md#a-disk-that-is-slow-and-has-not-hung).** Each had a leader with a slow disk. In the first, a sync that finished just inside the 300 ms after which it would hand over began the count afresh, and a payment
   waited through several. So a disk whose syncs all take nearly that long keeps its leads, and a long search may find a second's wait there. Adding the stalls up would mend it, but must not move leads when all disks are slow.

@@ -26,3 +26,19 @@ It was a failure on two quiet cores, in a fresh clone, that left no such excuse.
 
 **What it costs.** A leader gives way one commit of its followers later than before. A hung follower that is sent nothing new has no evidence, and
 falls silent after 5 s and not 0.8. A replica that is far behind can still take old entries for new ones.
+
+## A disk that is slow, and has not hung
+
+Each sync began the count afresh, and a payment can wait through three. [Seeds came near the limit of a second](failover.md#two-seeds-in-half-a-million) that way.
+`crates/sim/tests/slow_disks.rs` slows the disk of one leader 5,000 times, with each sync drawn evenly from zero to a bound. The longest wait of 1,000 runs, in ms:
+
+| syncs of up to | 150 | 290 | 400 | 1,000 | 3,000 |
+| --- | --- | --- | --- | --- | --- |
+| before | 298 | 570 | over 1,000 | 695 | 604 |
+| the stalls of the last 640 ms add up | 298 | 869 | 951 | 428 | 424 |
+| **that, and the node then calls itself slow** | 298 | 425 | 429 | 428 | 424 |
+
+We expected the second row to be enough. But the node then led least, so the balancer handed it leads again, up to eight changes of leader in 5 s, and it needs slow syncs to take one up.
+A single long sync brings no probation, since a hiccup should not cost a node its leads for 30 s.
+
+With every disk slow, one disk is now and then the slowest by chance. Of 100 runs at each bound, those at 400 ms had at most one election before and after, and those at 290 had none before and at most one after.

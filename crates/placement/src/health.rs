@@ -11,6 +11,8 @@
 //!   Only packets sent since then count. A lossy link delivers reports late, and a clean figure from before the
 //!   trouble would look like proof that the peer is spared.
 //!
+//! A slow disk is found in another way, by entries that other replicas commit first, and has the same probation.
+//!
 //! A node judges the best of its own recent figures against the worst that its peers admit to. That bias keeps noise,
 //! and trouble that reaches all nodes at once, from singling one out.
 
@@ -111,6 +113,11 @@ impl HealthMonitor {
         self.spell.take_if(|spell| now - spell.last_verdict > SLOW_PROBATION);
     }
 
+    /// The node's disk keeps holding up entries that other replicas have committed. That starts a probation, or extends one.
+    pub fn note_slow_disk(&mut self, now: Duration) {
+        self.spell.get_or_insert(SlowSpell { last_verdict: now, as_follower: Duration::ZERO }).last_verdict = now;
+    }
+
     /// Takes a peer's count of what it has sent to this node.
     pub fn hear_probe(&mut self, from: &Addr, counts: PacketCounts, now: Duration) {
         self.links.entry(from.clone()).or_default().incoming = Some((now, counts));
@@ -136,7 +143,7 @@ impl HealthMonitor {
     /// None unless the node is slow, or on probation.
     pub(crate) fn condition(&self) -> Option<Condition> {
         let (spell, latest) = (self.spell.as_ref()?, self.recent.back()?);
-        let is_still_slow = latest.at - spell.last_verdict < LOSS_WINDOW;
+        let is_still_slow = latest.at.saturating_sub(spell.last_verdict) < LOSS_WINDOW;
         Some(if is_still_slow && spell.as_follower >= DEGRADED_AFTER { Condition::Degraded } else { Condition::Slow })
     }
 

@@ -2,8 +2,11 @@
 //!
 //! Heartbeats do not wait for the disk, so Raft alone would keep a node with a hung disk as a leader and a voter for
 //! ever. Instead its leaders first transfer their leadership. Then its replicas go silent, as if the process were
-//! paused: they accept nothing that could pile up, and are eventually replaced. The first sync that finishes undoes all
-//! this.
+//! paused: they accept nothing that could pile up, and are eventually replaced. The first sync that finishes ends the
+//! silence.
+//!
+//! A disk that is only slow can hold a payment up for as long, through several syncs. So for the handover their stalls
+//! add up, and a node that is outrun in one sync after another calls itself slow, so that no lead is handed back to it.
 //!
 //! The short timeouts count only time in which the node is *outrun*: other replicas have committed an entry that
 //! arrived here after this disk came under suspicion. An earlier entry proves nothing, since their disks may have hung
@@ -14,6 +17,7 @@ use super::wal::Wal;
 
 /// The disk is suspected once a write has waited this many ticks with no sync finishing.
 const TICKS_TO_SUSPECT: u32 = 10;
+/// Out of the last 64, which is as many as `outrun_history` holds.
 const OUTRUN_TICKS_TO_HAND_OVER: u32 = 20;
 /// Long enough after `OUTRUN_TICKS_TO_HAND_OVER` for the leadership transfers to finish.
 const OUTRUN_TICKS_TO_SILENCE: u32 = 70;
@@ -24,16 +28,21 @@ const TICKS_TO_SILENCE: u32 = 500;
 pub(crate) struct DiskStall {
     /// The last write that was synced.
     synced: u64,
+    /// The ticks that the present sync has taken, and those of them in which the node was outrun.
     ticks: u32,
     outrun_ticks: u32,
+    /// One bit for each recent tick, whichever sync it fell in: whether the node was outrun.
+    outrun_history: u64,
 }
 
 impl DiskStall {
     /// `is_outrun` says whether any replica on this node is outrun.
     pub fn tick(&mut self, wal: &Wal, is_outrun: bool) {
+        self.outrun_history <<= 1;
         if wal.is_synced(wal.latest()) || wal.last_synced() != self.synced {
-            *self = DiskStall { synced: wal.last_synced(), ..DiskStall::default() };
+            (self.synced, self.ticks, self.outrun_ticks) = (wal.last_synced(), 0, 0);
         } else {
+            self.outrun_history |= u64::from(is_outrun);
             self.ticks = self.ticks.saturating_add(1);
             self.outrun_ticks = self.outrun_ticks.saturating_add(is_outrun.into());
         }
@@ -44,7 +53,12 @@ impl DiskStall {
     }
 
     pub fn must_hand_over(&self) -> bool {
-        self.outrun_ticks >= OUTRUN_TICKS_TO_HAND_OVER
+        self.outrun_history.count_ones() >= OUTRUN_TICKS_TO_HAND_OVER
+    }
+
+    /// Whether the disk is slow in one sync after another. A single long sync may be a hiccup.
+    pub fn is_chronic(&self) -> bool {
+        self.must_hand_over() && (1..self.outrun_history.count_ones()).contains(&self.outrun_ticks)
     }
 
     pub fn must_go_silent(&self) -> bool {

@@ -299,6 +299,9 @@ impl Node {
         }
         self.ticks += 1;
         cx.env.disk_stall.tick(&cx.env.wal, self.replicas.values().any(|replica| replica.group.consensus.is_outrun()));
+        if cx.env.disk_stall.is_chronic() {
+            cx.load.health.note_slow_disk(now.elapsed);
+        }
 
         cx.load.recount(self.replicas.values().map(load::replica_load));
         self.replicas.values_mut().for_each(|replica| replica.tick(cx));
