@@ -134,3 +134,13 @@ We did not adopt the doubling. It misses the 5 s too, and a caller that can reac
 With the rate of `thin-crowd.toml` climbing by 2,000 each second, the p99 stayed near the 90 ms of the stutter alone up to 24,000 a second, and was 383 ms at 26,000. So its 30,000 was a quarter too much, and not three times.
 It now offers 75,000. In one run, at a load average of 40 on 32 cores but with the load generator only 5 ms late, every promise held and **both targets were missed**. The worst second committed 20,000, which is 83% of 24,000,
 and the mean about 45,000. The longest wait was 21 s, and calls were still waiting when the run ended, 9 s after the load fell. That is how the slow leader above behaves, but we did not count its messages.
+
+## A long turn deposed each new leader
+
+The script `nodes/swamped-in-a-full-cluster` passed by its seed. Of 60 seeds, 9 left thousands of payments uncommitted after 20 s, and 22 kept a call waiting over 5 s.
+
+**We blamed the balancer,** whose handovers filled the trace. But most changes of leader had no decision behind them: they were elections, and one shard reached its 36th term. A caller sends all of its open calls
+to a new leader at once. That node took them in one turn, at 210 µs each, and sent no heartbeat meanwhile, so its followers elected another. The balancer only saw a node that led nothing.
+
+The simulator put no bound on a turn. The server's was about 2,000 requests, which on that machine would still be 430 ms. A lower count would cost fast machines their batches, so the node now sets the limit by time
+(`flow/intake.rs`), and both drivers obey it. Placement is unchanged. All 60 seeds then committed everything, and the longest wait was 2.1 s.

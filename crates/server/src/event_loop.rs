@@ -140,13 +140,13 @@ impl EventLoop {
 
     fn read_sockets(&mut self, instant: Instant, now: Now) -> Result<()> {
         self.gate.released().for_each(|event| self.node.handle(now, event));
-        let takes_requests = self.node.takes_requests();
+        let (takes_requests, limit) = (self.node.takes_requests(), self.node.request_limit());
         let mut deliver = |event| self.gate.admit(event).into_iter().for_each(|event| self.node.handle(now, event));
         self.links.receive(instant, &mut deliver);
         self.trace.lap("packets");
         self.clients.read(instant).context("cannot poll the clients' sockets")?;
         if takes_requests {
-            self.clients.deliver(deliver);
+            self.clients.deliver(limit, deliver);
         }
         self.trace.lap("requests");
         Ok(())

@@ -20,6 +20,7 @@ use crate::{
         batching::BatchTimer,
         budget::{Budget, CopyJob, Priority},
         delay::QueueingDelay,
+        intake::Intake,
         pacing::Pacing,
     },
 };
@@ -35,6 +36,7 @@ pub(crate) struct Context {
     pub load: NodeLoad,
     pub batch_timer: BatchTimer,
     pub delay: QueueingDelay,
+    pub intake: Intake,
     pub budget: Budget,
     pub pacing: Pacing,
     /// The highest audit cut that this node has heard of. It spreads like a Lamport clock: see `node::audit`.

@@ -11,6 +11,7 @@
 //! | [`pacing`] | when each caller may send its next frame. `routing::throttle` is the caller's half |
 //! | [`budget`] | when background work may take a step |
 //! | [`backpressure`] | how much may be added to a backlog of receipts, uncopied changes or unarchived records |
+//! | [`intake`] | how many requests one turn may take, so that heartbeats keep their time |
 //! | [`shares`] | how much of a bounded queue one token may hold |
 //! | [`batching`] | how often to propose an entry |
 
@@ -18,5 +19,6 @@ pub(crate) mod backpressure;
 pub(crate) mod batching;
 pub(crate) mod budget;
 pub(crate) mod delay;
+pub(crate) mod intake;
 pub(crate) mod pacing;
 pub(crate) mod shares;

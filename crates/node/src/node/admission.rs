@@ -23,6 +23,11 @@ impl Node {
         !self.cx.delay.is_congested() || led.all(|it| it.group.applied.index >= it.group.consensus.applicable())
     }
 
+    /// The most clients' requests that the driver should deliver for this turn. The rest must wait for later turns.
+    pub fn request_limit(&self) -> usize {
+        self.cx.intake.limit()
+    }
+
     pub(crate) fn admit(&mut self, caller: Caller, Request { relay, token, op, .. }: Request) {
         // Handoffs and deliveries are how an overloaded node gets out of it, so they are refused last.
         let limit = self.cx.env.config.limits.open_requests

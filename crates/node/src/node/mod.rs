@@ -47,6 +47,7 @@ use crate::{
         batching::BatchTimer,
         budget::{Budget, Job},
         delay::QueueingDelay,
+        intake::Intake,
         pacing::Pacing,
     },
     replica::{Replica, recovery::Recovered, set::Replicas},
@@ -109,6 +110,7 @@ impl Node {
             batch_timer: BatchTimer::default(),
             budget: Budget::default(),
             delay: QueueingDelay::default(),
+            intake: Intake::default(),
             pacing: Pacing::default(),
             cut: 0,
             returned: Vec::new(),
@@ -150,7 +152,10 @@ impl Node {
         self.cx.env.wake_by(now.elapsed);
         match event {
             Event::Request(..) | Event::Packet(..) | Event::Archive(_) if self.is_fenced => {}
-            Event::Request(client, request) => self.admit(Caller::Client(client, request.token, request.id), request),
+            Event::Request(client, request) => {
+                self.cx.intake.count_request();
+                self.admit(Caller::Client(client, request.token, request.id), request)
+            }
             Event::Packet(from, packet) => self.receive_packet(&from, packet),
             Event::Disconnected(node) => self.disconnected(&node),
             Event::Logged(write) => self.cx.env.wal.synced(write),
@@ -168,7 +173,10 @@ impl Node {
             }
             Event::Busy(share) => self.cx.load.report(share, self.cx.env.config.limits.capacity),
             Event::HttpStatus(status) => self.http = *status,
-            Event::Waited(waited) => self.cx.delay.record(now.elapsed, waited),
+            Event::Waited(waited) => {
+                self.cx.delay.record(now.elapsed, waited);
+                self.cx.intake.begin_turn(now.elapsed);
+            }
             Event::Health(sample) => self.cx.load.sample_health(sample, &self.cx.peers, now.elapsed),
             Event::Stop => _ = self.cx.load.stopping.get_or_insert(now.elapsed),
             Event::Failpoints(failpoints) => {

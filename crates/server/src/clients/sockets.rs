@@ -133,11 +133,12 @@ impl ClientSockets {
         self.next_batch.is_some()
     }
 
-    /// Delivers one pass's requests.
-    pub fn deliver(&mut self, mut deliver: impl FnMut(Event)) {
+    /// Delivers one pass's requests, and no more than `limit`.
+    pub fn deliver(&mut self, limit: usize, mut deliver: impl FnMut(Event)) {
         let mut taken = 0;
-        while self.has_input() && taken < REQUESTS_PER_PASS {
-            let batch = self.next_batch.take().unwrap_or_default();
+        while self.has_input() && taken < REQUESTS_PER_PASS.min(limit) {
+            let mut batch = self.next_batch.take().unwrap_or_default();
+            self.next_batch = (batch.len() > limit - taken).then(|| batch.split_off(limit - taken));
             taken += batch.len();
             batch.into_iter().for_each(&mut deliver);
         }

@@ -343,6 +343,7 @@ impl World {
         let waited = if process.inbox.is_empty() { Duration::ZERO } else { self.now - process.inbox_since };
         process.node.handle(now, Event::Waited(waited.max(process.sockets.longest_wait(self.now))));
         let frames = if process.node.takes_requests() { process.sockets.read(&mut process.inbox) } else { 0 };
+        process.sockets.hold_back(process.node.request_limit(), self.now - waited, &mut process.inbox);
         let events = 1 + process.inbox.len() as u32;
         let mut work = (self.shape.event_cost * events + self.shape.capacity.frame_cost * frames) * host.cpu_factor;
         for event in process.inbox.drain(..).chain(busy).chain(health.map(Event::Health)) {

@@ -19,6 +19,8 @@ pub struct Sockets {
     /// Those that have input, and since when.
     ready: VecDeque<(ClientId, Duration)>,
     unread: BTreeMap<ClientId, Unread>,
+    /// Requests that have been read and were over a turn's limit, and since when each has waited.
+    held: VecDeque<(Event, Duration)>,
 }
 
 struct Unread {
@@ -41,15 +43,19 @@ impl Sockets {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.ready.is_empty()
+        self.ready.is_empty() && self.held.is_empty()
     }
 
     pub fn longest_wait(&self, now: Duration) -> Duration {
-        self.ready.front().map_or(Duration::ZERO, |&(_, since)| now - since)
+        let oldest = [self.ready.front().map(|it| it.1), self.held.front().map(|it| it.1)];
+        oldest.into_iter().flatten().min().map_or(Duration::ZERO, |since| now - since)
     }
 
     /// Adds one turn's requests to `events`, and returns how many frames they came in.
     pub fn read(&mut self, events: &mut Vec<Event>) -> u32 {
+        if !self.held.is_empty() {
+            return 0;
+        }
         let mut frames = 0;
         for (client, _) in self.ready.drain(..self.ready.len().min(READS_PER_TURN)) {
             let unread = self.unread.remove(&client).expect("a socket that is ready has input");
@@ -57,5 +63,18 @@ impl Sockets {
             frames += unread.frames;
         }
         frames
+    }
+
+    /// Leaves `events` with the oldest `limit` requests, counting those held back before. The rest have waited `since`.
+    pub fn hold_back(&mut self, limit: usize, since: Duration, events: &mut Vec<Event>) {
+        let mut count = self.held.len();
+        let is_behind = |event: &mut Event| {
+            let is_request = matches!(event, Event::Request(..));
+            count += usize::from(is_request);
+            is_request && count > limit
+        };
+        let behind: Vec<Event> = events.extract_if(.., is_behind).collect();
+        events.splice(..0, self.held.drain(..self.held.len().min(limit)).map(|(event, _)| event));
+        self.held.extend(behind.into_iter().map(|event| (event, since)));
     }
 }

@@ -1,5 +1,7 @@
 //! Scripts whose output is partly chance, so that one seed would pass or fail them by luck.
 
+use std::time::Duration;
+
 use rayon::prelude::*;
 
 use crate::Runner;
@@ -16,4 +18,18 @@ fn strained_nodes_share_their_replicas_evenly() {
     };
     let even = (0..20).into_par_iter().filter(is_even).count();
     assert!(even >= 13, "the spread was even under only {even} seeds of 20");
+}
+
+/// Which shards split is partly chance. But the backlog must drain, whoever leads them.
+#[test]
+fn a_swamped_cluster_commits_everything_and_keeps_nobody_waiting_five_seconds() {
+    let script = include_str!("../../scripts/nodes/swamped-in-a-full-cluster");
+    (0..20).into_par_iter().for_each(|seed| {
+        let mut runner = Runner::new(seed);
+        let output = goldenscript::generate(&mut runner, script).unwrap();
+        assert!(output.contains("flood: 72000 of 72000 committed"), "with seed {seed}: {output}");
+        let world = runner.theatre.unwrap().world;
+        let longest = world.calls().iter().filter_map(|call| Some(call.reply.as_ref()?.0 - call.start)).max().unwrap();
+        assert!(longest < Duration::from_secs(5), "with seed {seed}, a call waited {longest:?}");
+    });
 }
