@@ -847,3 +847,8 @@ The new clients run only with `--wallet`, and the new faults only with `--faults
 | The judge knows the new error codes. `account_frozen` and the others are judged by rules of their own | They are documented now. An account that nobody froze still may not give that answer |
 | A unit test that doctors a read's `balance` doctors its `available` too | The new rule for holds found the two at odds |
 | **Looser, after it failed:** a release may get a 204 once the hold's opening has been rejected | The rule's first draft allowed a 204 only for a hold that was opened, as the table in `http.md` said, and seed 32 broke it 69 times. Each was a key whose opening was rejected for good, so what a 204 promises was true: the hold is not open and never will be. `http.md` now says so. A 204 before the opening was sent is still a breach. Nobody else has checked this change yet |
+
+## The fuzz seeds include the wallet's operations
+
+A second script adds terms, holds, freezes, searches, a backup and an upgrade to the seeds, and the HTTP target parses holds. The first script is unchanged. Each target still gets 10,000
+mutations from the same generator, so they are other inputs, and about half as many come from the first script.

@@ -1,12 +1,14 @@
-//! Valid inputs to start from: what two nodes say and write while they take payments, split and merge.
+//! Valid inputs to start from: what two nodes say and write while they take payments, hold, freeze, split and merge.
 
 use std::collections::BTreeMap;
 
 use disk::{File, Folder, Memory};
-use ledger::{AccountId, Prefix, Transfer, TransferId};
+use ledger::{
+    AccountId, Fee, Hold, HoldTerm, Instruction, Period, Prefix, Query, SetFrozen, Terms, Transfer, TransferId,
+};
 use node::{Effect, SnapshotId, SnapshotWrite};
 use serde::Serialize;
-use wire::{Hello, Op, Policy, Request};
+use wire::{Formats, Hello, Op, Policy, Request};
 
 use crate::{
     SEPARATOR,
@@ -27,25 +29,23 @@ pub struct Seeds {
 
 impl Seeds {
     pub fn gather() -> Seeds {
-        let (mut seeds, mut rig) = (Seeds::default(), Rig::new(2));
-        let (mut requests, mut slices) = (Vec::new(), BTreeMap::new());
-        rig.run(200, |effect| seeds.watch(effect, &mut slices));
-        for op in script() {
-            requests.push(Request::new(1, false, op.clone()));
-            seeds.frames.push(frame(&requests[requests.len() - 1..]));
-            seeds.requests.push(postcard::to_stdvec(&requests).unwrap());
-            rig.ask(op);
-            for _ in 0..8 {
-                rig.run(5, |effect| seeds.watch(effect, &mut slices));
-                seeds.folders.extend(rig.nodes.iter().map(|(folder, _)| image(folder)));
-            }
-        }
+        let mut seeds = Seeds::default();
+        [plain_script(), wallet_script()].into_iter().for_each(|script| seeds.play(script));
         seeds
             .frames
             .extend([frame(&Hello::Client("pny_0".into())), frame(&Hello::Node("n1:7100".into(), "pny_1".into()))]);
         let transfer =
             br#"{"from": "1001", "to": "01a2f0c8-7b10-7c3e-9d41-5be0a6f2c917", "amount": 2, "wait": "settled"}"#;
-        let http: [[&[u8]; 2]; 4] = [
+        let with_terms =
+            br#"{"from": "1", "to": "2", "amount": 2, "reference": "order 7", "fees": [{"to": "3", "amount": 1}],
+            "refund_of": "01a2f0c8-7b10-7c3e-9d41-5be0a6f2c918", "hold": "01a2f0c8-7b10-7c3e-9d41-5be0a6f2c919"}"#;
+        let batch =
+            br#"{"transfers": [{"id": "01a2f0c8-7b10-7c3e-9d41-5be0a6f2c917", "from": "1", "to": "2", "amount": 2,
+            "reference": "order 7", "fees": [{"to": "3", "amount": 1}]}]}"#;
+        let http: [[&[u8]; 2]; 7] = [
+            [b"01a2f0c8-7b10-7c3e-9d41-5be0a6f2c917", with_terms],
+            [b"01a2f0c8-7b10-7c3e-9d41-5be0a6f2c917", br#"{"account": "1", "amount": 2, "expires_in_s": 60}"#],
+            [b"since=2027-01-05T07:00:00Z&until=2027-01-06T07:00:00.5%2B01:00", batch],
             [b"01a2f0c8-7b10-7c3e-9d41-5be0a6f2c917", transfer],
             [b"PNY", br#"{"supply": 1000000000}"#],
             [b"1001", br#"{"currency": "PNY"}"#],
@@ -55,6 +55,21 @@ impl Seeds {
         seeds.folders.sort();
         seeds.folders.dedup();
         seeds
+    }
+
+    fn play(&mut self, script: Vec<Op>) {
+        let (mut rig, mut requests, mut slices) = (Rig::new(2), Vec::new(), BTreeMap::new());
+        rig.run(200, |effect| self.watch(effect, &mut slices));
+        for op in script {
+            requests.push(Request::new(1, false, op.clone()));
+            self.frames.push(frame(&requests[requests.len() - 1..]));
+            self.requests.push(postcard::to_stdvec(&requests).unwrap());
+            rig.ask(op);
+            for _ in 0..8 {
+                rig.run(5, |effect| self.watch(effect, &mut slices));
+                self.folders.extend(rig.nodes.iter().map(|(folder, _)| image(folder)));
+            }
+        }
     }
 
     fn watch(&mut self, effect: &Effect, slices: &mut BTreeMap<SnapshotId, Vec<Vec<u8>>>) {
@@ -68,7 +83,7 @@ impl Seeds {
     }
 }
 
-fn script() -> Vec<Op> {
+fn plain_script() -> Vec<Op> {
     let currency = "PNY".parse().unwrap();
     let open = |id: u128| Op::Open { account: id.into(), currency };
     let pay = |n: u128| {
@@ -80,6 +95,52 @@ fn script() -> Vec<Op> {
     script.extend([Op::Read(1.into()), Op::Audit, Op::Merge("1".parse().unwrap()), Op::Routes, Op::Status]);
     script.extend([Op::SetPolicy(Policy { split_above: Some(1), ..Policy::default() }), Op::Trust(Prefix::ROOT)]);
     script
+}
+
+/// Terms, holds and freezes, on both sides of a split.
+fn wallet_script() -> Vec<Op> {
+    let currency = "PNY".parse().unwrap();
+    let (reserve, rider, merchant) = (AccountId::reserve(currency), AccountId::from(1), AccountId::from(3));
+    let (id, amount) = (|n| TransferId::new(EPOCH, n), 10.try_into().unwrap());
+    let pay = |n, from, to, terms| {
+        Op::PayWith(Box::new(Instruction { transfer: Transfer { id: id(n), from, to, amount }, terms }))
+    };
+    let hold = |n, seconds: u64| {
+        Op::PayWith(Box::new(
+            Hold { id: id(n), account: rider, amount, expires_in: seconds.try_into().unwrap() }.into(),
+        ))
+    };
+    let sale =
+        Terms { reference: "order 7".parse().ok(), fees: vec![Fee { to: rider, amount }; 3], ..Terms::default() };
+    let freeze = SetFrozen { account: rider, frozen: true, version: 0, nonce: 1 };
+    vec![
+        Op::Issue { currency, supply: 2000.try_into().unwrap() },
+        Op::Open { account: rider, currency },
+        Op::Open { account: merchant, currency },
+        pay(0, reserve, merchant, sale.clone()),
+        hold(1, 1),
+        hold(2, 60),
+        hold(3, 60),
+        Op::SetFrozen(freeze),
+        Op::Split(Prefix::ROOT),
+        pay(4, reserve, merchant, sale),
+        pay(5, merchant, reserve, Terms { refund_of: Some(id(0)), ..Terms::default() }),
+        pay(6, rider, merchant, Terms { hold: Some(HoldTerm::Capture(id(2))), ..Terms::default() }),
+        Op::ReadHold { account: rider, id: id(3) },
+        Op::ReleaseHold { account: rider, id: id(3) },
+        Op::SetFrozen(SetFrozen { nonce: 2, ..freeze }),
+        Op::Search(Query::Statement {
+            account: merchant,
+            period: Period { since: EPOCH, ..Period::ALL },
+            limit: 2,
+            from: None,
+        }),
+        Op::Search(Query::Outcome { payer: reserve, id: id(0) }),
+        Op::Search(Query::RefundMark { refunder: merchant, payer: reserve, id: id(0) }),
+        Op::Cluster,
+        Op::Backup(1),
+        Op::Upgrade(Formats::OF_THIS_BUILD.newest),
+    ]
 }
 
 fn frame(message: &(impl Serialize + ?Sized)) -> Vec<u8> {

@@ -98,6 +98,7 @@ pub fn http(input: &[u8]) -> bool {
     let _ =
         (parse::text::<AccountId>("id", &segment), parse::text::<Currency>("code", &segment), parse::page(&segment));
     parse::transfer(&[key], body).is_ok()
+        | parse::hold(&[key], body).is_ok()
         | parse::batch(body).is_ok()
         | parse::supply(body).is_ok()
         | parse::currency(body).is_ok()
