@@ -78,7 +78,7 @@ mark, which never changes. Three places for the mark were considered.
 A refund may need three searches: its own key, its payment and the mark. A search's result is kept for a second and for one retry, which is enough for one search. With three slow ones, each retry
 would begin again at the first. So a node remembers, for its last 4,096 refunds, the findings that stay true. `hard-cases/slow-refund` is the control: it fails without that memory.
 
-The look-up of the payment goes straight to the payer's leader, and not through [the overlay](overlay.md). Refunds are rare, but in a large cluster each may open a connection.
+The look-up of the payment at first went straight to the payer's leader, so in a large cluster each refund could open a connection. Its first attempt now goes through [the overlay](overlay.md), like a payee check.
 
 ## How it is checked
 

@@ -231,7 +231,8 @@ impl<T: Clone> Session<T> {
         let settling = match sequel.map(|sequel| *sequel) {
             Some(Sequel::Release(work, deadline)) if answer == Answer::HoldIsOpen => {
                 let pending = Pending { tag, kind, started, node, sequel: None };
-                return self.calls.start(now, &self.routes, work, Target::Owner, deadline, pending);
+                self.calls.start(now, &self.routes, work, Target::Owner, deadline, pending);
+                return;
             }
             Some(Sequel::Settling(settling)) => Some(settling),
             Some(Sequel::Release(..)) | None => None,

@@ -28,7 +28,8 @@ fn searches_that_found_no_room_are_sent_again_a_few_at_a_time_until_there_is_som
     const CALLS: usize = 1000;
     let (deadline, node) = (Duration::from_secs(60), Addr::from("node:1"));
     let (mut calls, mut routes, mut sent) = (Calls::new(1), Routes::default(), 0);
-    (0..CALLS).for_each(|_| calls.start(Duration::ZERO, &routes, Op::Audit, Target::Node(node.clone()), deadline, ()));
+    (0..CALLS)
+        .for_each(|_| _ = calls.start(Duration::ZERO, &routes, Op::Audit, Target::Node(node.clone()), deadline, ()));
     for now in (0..1200).map(|step| Duration::from_millis(10 * step)) {
         calls.tick(now, &routes);
         for (_, request) in Vec::from_iter(calls.drain()) {

@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use client::{Ask, Reply, Wait};
 use disk::Sizes;
-use ledger::{AccountId, Currency, Key, Prefix, Transfer, TransferId};
+use ledger::{AccountId, Currency, Instruction, Key, Prefix, Terms, Transfer, TransferId};
 use node::Limits;
 use sim::{Capacity, Fault, Shape, World};
 use wire::{Note, Policy, Stage};
@@ -191,6 +191,28 @@ fn a_change_of_route_costs_a_node_a_few_copies_of_that_route_and_none_of_the_oth
     println!("each of {nodes} nodes gossips {bytes} bytes for each of {changes} changes");
     // A route takes about 150 bytes, and is pushed to log n nodes.
     assert!(bytes < 200 * u64::from(nodes.ilog2()));
+}
+
+#[test]
+fn a_refund_looks_up_its_payment_through_the_overlay() {
+    let mut cluster = Cluster::new(16);
+    cluster.reshard(4);
+    cluster.world.run_for(3_000 * MS).unwrap();
+    let first = cluster.world.calls().len();
+    cluster.start_round(cluster.accounts.len() / 2);
+    cluster.run([]);
+    let sales = Vec::from_iter(cluster.world.calls()[first..].iter().map(|call| call.ask.payment().unwrap().0));
+    let (first, id) = (cluster.world.calls().len(), TransferId::new(cluster.world.date(), 0));
+    cluster.world.count_traffic();
+    cluster.run(sales.iter().map(|sale| {
+        let terms = Terms { refund_of: Some(sale.id), ..Terms::default() };
+        Ask::pay(
+            Instruction { transfer: Transfer { id, from: sale.to, to: sale.from, ..*sale }, terms },
+            Wait::Committed,
+        )
+    }));
+    assert!(cluster.world.calls()[first..].iter().all(|call| matches!(call.reply, Some((_, Reply::Paid(Ok(_)))))));
+    assert_eq!(cluster.bytes(&["request.search"]), 0);
 }
 
 #[test]

@@ -77,7 +77,8 @@ impl Node {
         let op = Op::Search(Query::Outcome { payer: refund.to, id: payment });
         let (work, cx) = (Work { op, token: request.token }, &mut self.cx);
         let tag = RpcTag::Original(Box::new((refund, request)));
-        cx.calls.start(cx.env.now, cx.hints.routes(), work, Target::Owner, cx.env.now + RPC_TIMEOUT, tag);
+        let call = cx.calls.start(cx.env.now, cx.hints.routes(), work, Target::Owner, cx.env.now + RPC_TIMEOUT, tag);
+        cx.overlay.carry(call);
     }
 
     pub(crate) fn heard_of_original(&mut self, (refund, mut request): (Transfer, PendingRequest), answer: Answer) {

@@ -83,7 +83,7 @@ impl<T> Calls<T> {
         self.seeds = seeds;
     }
 
-    /// `deadline` is a time, like `now`.
+    /// `deadline` is a time, like `now`. Returns the id that its requests carry.
     pub fn start(
         &mut self,
         now: Duration,
@@ -92,13 +92,14 @@ impl<T> Calls<T> {
         target: Target,
         deadline: Duration,
         tag: T,
-    ) {
+    ) -> u64 {
         let call = self.new_call(work.into(), target, deadline, tag);
+        let id = call.id;
         self.send(now, routes, call);
+        id
     }
 
     /// Like `start`, but never asks a node to relay. For calls that are themselves relays, so that none loops.
-    /// Returns the id that its requests carry.
     pub fn start_direct(
         &mut self,
         now: Duration,

@@ -45,7 +45,7 @@ pub(crate) struct Overlay {
     next_round: Duration,
     /// The id of the latest call. Ids rise, so a request with no higher id is a retry.
     latest_call: u64,
-    /// The ids of the calls that this node has begun in this turn as a client's gateway, in order.
+    /// The ids of the calls that this node has begun in this turn as a client's gateway or for a refund, in order.
     relayed: Vec<u64>,
 }
 
@@ -71,7 +71,7 @@ impl Overlay {
         self.next_round
     }
 
-    /// Marks a call that this node makes as a client's gateway, so that its first attempt goes through the overlay.
+    /// Marks a call that this node makes as a client's gateway or for a refund, so that its first attempt goes through the overlay.
     pub fn carry(&mut self, call: u64) {
         self.relayed.push(call);
     }
