@@ -22,6 +22,7 @@ pub struct Cursors(BTreeMap<Stream, Steps>);
 struct Steps(Vec<Step>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename = "CursorStep")] // The recorded schema goes by name, and a handoff has a `Step` too.
 struct Step {
     #[serde(with = "crate::key::boundary")]
     from: Key,

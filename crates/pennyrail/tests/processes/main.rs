@@ -18,6 +18,8 @@ mod nodes;
 mod overload;
 mod releases;
 mod rollback;
+mod samples;
+mod schema;
 mod signals;
 mod sockets;
 mod status;

@@ -1,0 +1,189 @@
+//! Every format that there has been is kept in `tests/samples`, as the build that introduced it wrote it.
+//!
+//! | file | holds |
+//! | --- | --- |
+//! | `schema.txt` | the shape of every message and command |
+//! | `folder/`, `folder.txt` | a node's log and snapshots, and the shards that they give |
+//! | `archive/`, `archive.txt` | history and a backup, and the statements that they give |
+
+use std::{
+    collections::BTreeSet,
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use archive::Location;
+use disk::{Disk, Sizes, Standing};
+use node::{Config, Limits, Now};
+use serde_json::Value;
+use server::local::{Cluster, Plan};
+use wire::{Format, Formats};
+
+use crate::{
+    backups::{archive, back_up, forgetful, said},
+    harness::{Bench, PROGRAM, TEST_TIMEOUT, eventually},
+    schema::schema,
+};
+
+const ADVICE: &str = "This build cannot read what an earlier one wrote. Undo the change, or make it in a new format, as \
+                      \"Change a format\" in CONTRIBUTING.md says. Never rewrite the samples of a released format.";
+
+const NEWEST: Format = Formats::OF_THIS_BUILD.newest;
+/// They fall on both sides of the first split.
+const ACCOUNTS: [&str; 4] = ["1001", "1002", "1003", "1004"];
+
+fn sample(format: Format) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/samples/{format}"))
+}
+
+fn samples() -> impl Iterator<Item = PathBuf> {
+    (Format::FIRST.0..=NEWEST.0).map(Format).map(sample)
+}
+
+fn read(path: PathBuf) -> String {
+    fs::read_to_string(&path).unwrap_or_else(|error| panic!("{}: {error}. Run `cargo samples`", path.display()))
+}
+
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-r").args([from, to]).status().unwrap().success());
+}
+
+#[test]
+fn messages_and_commands_keep_their_shapes_and_new_ones_come_with_a_new_format() {
+    let (schema, recorded) =
+        (schema(), |sample: PathBuf| BTreeSet::from_iter(read(sample.join("schema.txt")).lines().map(String::from)));
+    for sample in samples() {
+        let lost = &recorded(sample) - &schema;
+        assert!(lost.is_empty(), "These have changed or gone: {lost:#?}\n{ADVICE}");
+    }
+    let added = &schema - &recorded(sample(NEWEST));
+    assert!(
+        added.is_empty(),
+        "These are not in format {NEWEST}: {added:#?}\nSee \"Change a format\" in CONTRIBUTING.md."
+    );
+}
+
+#[test]
+fn the_folder_of_every_format_gives_the_same_shards() {
+    for sample in samples() {
+        assert_eq!(shards(&sample.join("folder")), read(sample.join("folder.txt")), "{ADVICE}");
+    }
+}
+
+#[test]
+fn the_archive_of_every_format_restores_with_the_same_statements() {
+    for sample in samples() {
+        let ledger = restore(&sample.join("archive"));
+        assert_eq!(statements(&ledger), read(sample.join("archive.txt")), "{ADVICE}");
+    }
+}
+
+#[test]
+#[ignore = "it is `cargo samples`, which rewrites the samples of the newest format"]
+fn write_samples() {
+    let (sample, schema) = (sample(NEWEST), schema());
+    _ = fs::remove_dir_all(&sample);
+    fs::create_dir_all(&sample).unwrap();
+    fs::write(sample.join("schema.txt"), String::from_iter(schema.into_iter().map(|line| line + "\n"))).unwrap();
+
+    // The backup holds some records, and the others are only in the history files.
+    let mut first = forgetful(1);
+    do_everything(&mut first);
+    eventually(|| first.cluster.statuses()[0].replicas.iter().all(|replica| replica.records == 0).then_some(()));
+    first.cluster.nodes[0].stop().unwrap();
+    first.cluster.nodes[0].command.retain(|word| !["--retry-window", "60ms"].contains(&word.as_str()));
+    first.cluster.nodes[0].start().unwrap();
+    do_everything(&mut first);
+    back_up(&first);
+    fs::write(sample.join("archive.txt"), statements(&first)).unwrap();
+    first.cluster.nodes[0].stop().unwrap();
+    copy(&archive(&first), &sample.join("archive"));
+
+    // A restored node starts from snapshots, so its folder has those as well as a log.
+    let mut second = restore(&sample.join("archive"));
+    do_everything(&mut second);
+    second.cluster.nodes[0].stop().unwrap();
+    copy(&second.cluster.nodes[0].data, &sample.join("folder"));
+    fs::write(sample.join("folder.txt"), shards(&sample.join("folder"))).unwrap();
+}
+
+/// Leaves every kind of record that a caller can cause. It begins with a merge if there are two shards, and ends with two.
+fn do_everything(bench: &mut Bench) {
+    if bench.cluster.wait_until_serving(TEST_TIMEOUT).unwrap().len() == 2 {
+        said(bench.run(["merge", "1"]));
+        eventually(|| (bench.cluster.wait_until_serving(TEST_TIMEOUT).unwrap().len() == 1).then_some(()));
+    }
+    bench.cluster.split_to(2, TEST_TIMEOUT).unwrap();
+    let run = |words: &str| said(bench.run(words.split(' ')));
+    let key = |words: &str| {
+        let answer: Value = serde_json::from_str(&run(&format!("{words} --json"))).unwrap();
+        answer["id"].as_str().unwrap().to_owned()
+    };
+    for account in ACCOUNTS {
+        run(&format!("open {account} PNY"));
+        run(&format!("pay reserve:PNY {account} 1000"));
+    }
+    let payment = key("pay 1001 1002 50 --fee 1003=2 --fee 1004=1 --reference fare");
+    run(&format!("pay 1002 1001 20 --refund-of {payment}"));
+    run(&format!("pay 1003 1004 30 --hold {}", key("hold 1003 90 --expires-in 1h")));
+    run(&format!("release-hold 1003 {}", key("hold 1003 80 --expires-in 1h")));
+    run("hold 1004 70 --expires-in 1h");
+    run("freeze 1002");
+    assert!(!bench.run(["pay", "1002", "1001", "1"]).status.success());
+    run("thaw 1002");
+    run("audit");
+    eventually(|| bench.cluster.statuses()[0].replicas.iter().all(|replica| replica.receipts == 0).then_some(()));
+}
+
+/// Starts a cluster from the only backup in an archive, which it leaves untouched.
+fn restore(archive: &Path) -> Bench {
+    let backup = fs::read_dir(archive.join("backups")).unwrap().next().unwrap().unwrap().file_name();
+    let restore = Some((backup.to_str().unwrap().parse().unwrap(), Location::Folder(archive.into())));
+    let dir = tempfile::tempdir().unwrap();
+    let mut cluster = Cluster::start(&Plan { restore, ..Plan::new(PROGRAM, dir.path().into(), 1) }).expect(ADVICE);
+    cluster.wait_until_serving(TEST_TIMEOUT).unwrap();
+    Bench::around(cluster, dir)
+}
+
+/// The fields are named, so that the HTTP API may gain others.
+fn statements(bench: &Bench) -> String {
+    let mut text = String::new();
+    for account in ACCOUNTS {
+        let (status, page) = bench.http(0, &bench.cluster.admin, &format!("GET /v1/accounts/{account}/entries"), "");
+        assert_eq!(status, 200, "{page}\n{ADVICE}");
+        for entry in page["entries"].as_array().unwrap() {
+            let fields =
+                ["sequence", "transfer", "time", "amount", "balance", "reference", "fees", "refund_of", "hold"];
+            text += &format!("{account} {}\n", fields.map(|field| entry[field].to_string()).join(" "));
+        }
+    }
+    text
+}
+
+/// Replays a copy of the folder. A shard's digest covers all that it holds.
+fn shards(folder: &Path) -> String {
+    let dir = tempfile::tempdir().unwrap();
+    copy(folder, &dir.path().join("copy"));
+    let config = Config {
+        name: "n1".into(),
+        addr: "n1".into(),
+        machine: "n1".into(),
+        seeds: Vec::new(),
+        memory_bytes: 1 << 30,
+        entropy: 0,
+        hash_secret: ledger::HashSecret::new(0),
+        // A cluster that has been upgraded may still have records of any earlier format in its logs.
+        formats: Formats { oldest: Format::FIRST, newest: NEWEST },
+        limits: Limits::default(),
+    };
+    let folder = disk::Directory::from(fs::File::open(dir.path().join("copy")).unwrap());
+    let opened = Disk { folder, witness: None, sizes: Sizes::default() }.open(&config, None, Now::default());
+    let opened = opened.expect(ADVICE);
+    assert_eq!(opened.standing, Standing::Unvouched, "{ADVICE}");
+    let line = |(_, applied, shard): (_, u64, &ledger::Shard)| {
+        let (prefix, accounts, digest) = (shard.served().unwrap(), shard.accounts(), shard.digest());
+        format!("shard {prefix} at entry {applied}: {accounts} accounts, digest {digest:016x}\n")
+    };
+    opened.node.shards().map(line).collect()
+}

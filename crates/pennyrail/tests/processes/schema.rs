@@ -1,0 +1,38 @@
+//! The shape of every message and command, as serde sees it. Postcard writes no names or tags, so this is the format.
+
+use std::collections::BTreeSet;
+
+use ledger::Currency;
+use serde_reflection::{ContainerFormat, Tracer, TracerConfig};
+
+/// One line for each struct, and one for each variant of an enum, with its number.
+pub fn schema() -> BTreeSet<String> {
+    // The tracer makes a value of each type from these, so they must pass the types' own checks.
+    let config = TracerConfig::default()
+        .default_u8_value(1)
+        .default_u32_value("PNY".parse::<Currency>().unwrap().into())
+        .default_u64_value(1)
+        .default_string_value("text".into())
+        .default_borrowed_bytes_value(&[0; 16]);
+    let mut tracer = Tracer::new(config);
+    macro_rules! trace {
+        ($($krate:ident::{$($name:ident),*}),*) => {
+            $($(tracer.trace_simple_type::<$krate::$name>().expect(stringify!($name));)*)*
+        };
+    }
+    // The tracer finds structs by itself, but must be given each enum, and before any that holds it.
+    trace!(
+        ledger::{HoldTerm, Rejection, Outcome, Fact, Receiver, Place, Query, QueryResult},
+        ledger::{Payee, Original, Mark, Step, Command},
+        wire::{Intent, Condition, Origin, Role, Stage, Scope, Denial, Unavailable, Birth, BackupProgress, CopyProgress},
+        wire::{Relay, Order, PeerOp, Op, Answer, Payload, PeerMessage, Hello, Packet, Manifest}
+    );
+    let text = |name: String, shape: serde_json::Value| format!("{name} {shape}").replace('"', "");
+    let lines = |(name, shape)| match shape {
+        ContainerFormat::Enum(variants) => Vec::from_iter(
+            variants.iter().map(|(number, variant)| text(format!("{name}.{number:02}"), serde_json::json!(variant))),
+        ),
+        _ => vec![text(name, serde_json::json!(shape))],
+    };
+    tracer.registry().expect("add these enums to the list above").into_iter().flat_map(lines).collect()
+}
