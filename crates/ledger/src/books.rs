@@ -116,11 +116,11 @@ impl Books<'_> {
         Ok(Applied::Done)
     }
 
-    pub fn acknowledge(&mut self, stream: Stream, numbers: &[u64]) -> Result<Applied, Refusal> {
+    pub fn acknowledge(&mut self, stream: Stream, numbers: impl IntoIterator<Item = u64>) -> Result<Applied, Refusal> {
         self.own(stream.0)?;
         if self.store.outbox(stream).is_some() {
             let mut editor = self.store.edit(stream.0);
-            numbers.iter().for_each(|&number| editor.acknowledge(number));
+            numbers.into_iter().for_each(|number| editor.acknowledge(number));
         }
         Ok(Applied::Done)
     }

@@ -49,9 +49,18 @@ pub enum Command {
     ReleaseHold { account: AccountId, id: TransferId },
     /// Closes those of these accounts' holds that have expired, by the time that the log gives the command.
     ExpireHolds(Vec<AccountId>),
+    /// `Acknowledge`, with each number given as its distance from the one before, or from 0. Since format 2.
+    AcknowledgeGaps { stream: Stream, gaps: Vec<u64> },
 }
 
 impl Command {
+    /// A busy stream's numbers take four or five bytes each in the log, and the gaps between them take one.
+    pub fn acknowledge_gaps(stream: Stream, mut numbers: Vec<u64>) -> Command {
+        numbers.sort();
+        numbers.iter_mut().fold(0, |previous, number| std::mem::replace(number, *number - previous));
+        Command::AcknowledgeGaps { stream, gaps: numbers }
+    }
+
     /// The transfer that it asks for, with or without terms.
     #[inline]
     pub fn transfer(&self) -> Option<Transfer> {

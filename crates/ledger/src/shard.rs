@@ -120,7 +120,14 @@ impl Shard {
             Command::ReleaseHold { account, id } => self.books(at)?.release_hold(account, id),
             Command::ExpireHolds(accounts) => self.books(at)?.expire_holds(&accounts),
             Command::Deliver(delivery) => self.books(at)?.deliver(&delivery),
-            Command::Acknowledge { stream, numbers } => self.books(at)?.acknowledge(stream, &numbers),
+            Command::Acknowledge { stream, numbers } => self.books(at)?.acknowledge(stream, numbers),
+            Command::AcknowledgeGaps { stream, gaps } => {
+                let numbers = gaps.into_iter().scan(0, |number: &mut u64, gap| {
+                    *number = number.checked_add(gap)?;
+                    Some(*number)
+                });
+                self.books(at)?.acknowledge(stream, numbers)
+            }
             Command::Level(watermarks) => self.books(at)?.level(&watermarks),
             Command::Archived(file, collected) => self.books(at)?.archived(file, &collected),
             Command::Forget(spans) => self.books(at)?.forget(&spans),

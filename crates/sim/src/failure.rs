@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use check::Violation;
 use ledger::{GroupId, Marker};
-use wire::{BackupName, ReplicaId};
+use wire::{BackupName, Format, ReplicaId};
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum Failure {
@@ -32,6 +32,10 @@ pub enum Failure {
     FalselyOutdated(GroupId),
     #[error("a wrong backup, {0}: {1}")]
     BadBackup(BackupName, String),
+    #[error("a packet in format {0} holds a command of a later one")]
+    EarlyCommand(Format),
+    #[error("n{0} restarted in an earlier format than it had reached")]
+    ForgottenFormat(usize),
     #[error("a senseless answer: {0}")]
     Senseless(String),
     #[error("stuck: {0}")]

@@ -60,6 +60,16 @@ fn backups_are_taken_and_restored_under_faults() {
 }
 
 #[test]
+fn a_cluster_is_upgraded_under_faults() {
+    let run = |seed| {
+        let hint = "to see why: cargo run --release -p sim -- trace --faults upgrade";
+        seeded::run(Faults::Upgrade, seed, 0).unwrap_or_else(|failure| panic!("seed {seed}: {failure}\n{hint} {seed}"))
+    };
+    let upgraded = (0..40).into_par_iter().map(run).filter(|report| report.is_upgraded).count();
+    assert!(upgraded >= 20, "only {upgraded} of 40 runs reached the new format");
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("failed-seeds.txt").lines().map(|line| line.split('#').next().unwrap_or_default());
     let seeds: Vec<u64> = lines.flat_map(str::split_whitespace).map(|seed| seed.parse().expect("a seed")).collect();

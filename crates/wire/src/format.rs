@@ -13,6 +13,8 @@ pub struct Format(pub u8);
 
 impl Format {
     pub const FIRST: Format = Format(1);
+    /// A shard logs the receipts that have been credited by the gaps between their numbers.
+    pub const ACKNOWLEDGED_GAPS: Format = Format(2);
 }
 
 impl fmt::Display for Format {
@@ -29,7 +31,7 @@ pub struct Formats {
 }
 
 impl Formats {
-    pub const OF_THIS_BUILD: Formats = Formats { oldest: Format::FIRST, newest: Format::FIRST };
+    pub const OF_THIS_BUILD: Formats = Formats { oldest: Format::FIRST, newest: Format::ACKNOWLEDGED_GAPS };
 
     pub fn check(self, found: Format) -> Result<(), Unsupported> {
         (self.oldest..=self.newest).contains(&found).then_some(()).ok_or(Unsupported { found, supported: self })

@@ -28,6 +28,20 @@ fn a_receipt_is_credited_once_and_kept_until_acknowledged() {
 }
 
 #[test]
+fn gaps_acknowledge_exactly_their_receipts_in_a_byte_each() {
+    let (a, b) = (under("0", 0), under("1", 0));
+    let mut low = funded(&[a, b]);
+    split(&mut low, 2);
+    let stream = [1, 2, 3, 4, 5].map(|id| receipt_of(low.pay(transfer(id, a, b, 1))))[0].stream;
+    low.run(Command::acknowledge_gaps(stream, vec![5, 2, 2, 1])).unwrap();
+    assert_eq!(Vec::from_iter(low.delivery("1").receipts.iter().map(|receipt| receipt.number)), [3, 4]);
+
+    let (numbers, bytes) = (Vec::from_iter(10_000_000..10_001_000), |it| postcard::to_stdvec(&it).unwrap().len());
+    assert_eq!(bytes(Command::Acknowledge { stream, numbers: numbers.clone() }), 4004);
+    assert_eq!(bytes(Command::acknowledge_gaps(stream, numbers)), 1007);
+}
+
+#[test]
 fn a_merge_keeps_the_cursors_of_its_halves_apart() {
     let (a, b, c) = (under("0", 0), under("10", 0), under("11", 0));
     let mut low = funded(&[a, b, c]);

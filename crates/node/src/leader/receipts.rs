@@ -16,7 +16,7 @@ use std::{
 
 use ledger::{Command, Delivery, Key, Outbox, Prefix, Stream};
 use routing::Target;
-use wire::{Answer, PeerOp};
+use wire::{Answer, Format, PeerOp};
 
 use super::proposals::{Proposals, Waiter};
 use crate::{
@@ -83,11 +83,12 @@ impl ReceiptSender {
             self.streams.values_mut().for_each(|queues| queues.divide(&self.prefixes));
         }
         for (stream, numbers) in std::mem::take(&mut self.credited) {
-            proposals.push_by(
-                cx.env.now + ACKNOWLEDGE_WITHIN,
-                Command::Acknowledge { stream, numbers },
-                Waiter::Nobody,
-            );
+            let command = if cx.env.format >= Format::ACKNOWLEDGED_GAPS {
+                Command::acknowledge_gaps(stream, numbers)
+            } else {
+                Command::Acknowledge { stream, numbers }
+            };
+            proposals.push_by(cx.env.now + ACKNOWLEDGE_WITHIN, command, Waiter::Nobody);
         }
 
         let limit = cx.env.config.limits.delivery_receipts;

@@ -11,6 +11,7 @@ mod periods;
 mod riders;
 mod shape;
 mod timely;
+mod upgrade;
 
 use std::{
     panic::{self, AssertUnwindSafe},
@@ -37,6 +38,8 @@ pub struct Report {
     pub faults: u64,
     pub simulated: Duration,
     pub fingerprint: u64,
+    /// Whether every running node ended in this build's newest format.
+    pub is_upgraded: bool,
     /// For each [`Delay`], if the run owed the time promises.
     pub longest_waits: Option<[Duration; Delay::COUNT]>,
 }
@@ -63,6 +66,8 @@ pub enum Faults {
     Slow,
     /// Passing faults while backups are taken, and again while a new cluster starts from one of them
     Disaster,
+    /// Passing faults during a rolling upgrade, in which nodes also go back
+    Upgrade,
 }
 
 /// Runs one seed. A panic is a failure like any other, in builds where panics unwind.
@@ -71,6 +76,7 @@ pub fn run(faults: Faults, seed: u64, verbosity: u8) -> Result<Report, Failure> 
     let simulate = || match faults {
         Faults::Passing | Faults::Single | Faults::Volumes | Faults::Slow => simulate(faults, rng, verbosity),
         Faults::Lasting => lasting::simulate(rng, verbosity),
+        Faults::Upgrade => upgrade::simulate(rng, verbosity),
         Faults::Disaster => disaster::simulate(rng, verbosity),
     };
     panic::catch_unwind(AssertUnwindSafe(simulate)).unwrap_or_else(|panic| {
@@ -125,6 +131,7 @@ fn conclude(mut world: World) -> Result<Report, Failure> {
         faults: world.faults_injected(),
         simulated: world.now(),
         fingerprint: world.fingerprint(),
+        is_upgraded: world.nodes().filter_map(|node| world.status(node)).all(|it| it.format == it.formats.newest),
         longest_waits: None,
     })
 }

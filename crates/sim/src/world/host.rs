@@ -11,6 +11,7 @@ use super::{
     Damage, Fault, Party, World,
     capacity::Stutter,
     clock::Clock,
+    formats,
     network::{Message, up_to},
     process::{Process, Thread},
 };
@@ -383,6 +384,7 @@ impl World {
                     self.send_at(departure(to), from, to, Message::Response(response));
                 }
                 Some(Effect::Send(to, packet)) => {
+                    formats::check(&packet)?;
                     let to = Party::Node(Party::node_at(&to));
                     self.send_at(departure(to), from, to, Message::Packet(packet));
                 }

@@ -5,6 +5,7 @@ mod capacity;
 mod clients;
 mod clock;
 mod fault;
+mod formats;
 mod harm;
 mod host;
 mod invariants;
