@@ -28,6 +28,11 @@ use crate::{
 
 /// Deliveries in flight for one queue: about a round trip through the overlay, at one delivery a round.
 const MAX_IN_FLIGHT: usize = 8;
+/// A shard is sent at most this many deliveries a second, however large the cluster: each sender keeps to its share.
+/// Otherwise a large merchant's shard would get one for every receipt, and a delivery costs many times what a credit does.
+const MAX_DELIVERY_RATE: u32 = 4_000;
+/// A queue may run this many deliveries ahead of its share, so that an ordinary receipt seldom waits.
+const DELIVERY_BURST: u32 = 3;
 /// Nobody waits for credited receipts to be dropped, so that may wait this long for an entry that goes anyway.
 const ACKNOWLEDGE_WITHIN: Duration = Duration::from_millis(200);
 /// Receipts sorted in one turn, so that a long backlog cannot hold the thread.
@@ -61,6 +66,8 @@ struct DeliveryQueue {
     filled: u64,
     /// In the order sent.
     in_flight: Vec<Sent>,
+    /// When it will have kept to its share of deliveries, as in the generic cell rate algorithm.
+    within_rate_at: Duration,
 }
 
 /// The range of numbers in one delivery.
@@ -92,6 +99,7 @@ impl ReceiptSender {
         }
 
         let limit = cx.env.config.limits.delivery_receipts;
+        let interval = Duration::from_secs(self.prefixes.len() as u64) / MAX_DELIVERY_RATE;
         self.has_backlog = false;
         for (stream, outbox) in group.shard.outboxes() {
             if outbox.after(0).next().is_none() {
@@ -104,8 +112,11 @@ impl ReceiptSender {
                 self.has_backlog = true;
                 cx.env.wake_by(cx.env.now);
             }
-            for (&prefix, queue) in &mut queues.by_prefix {
-                if let Some(delivery) = queue.next_delivery(stream, prefix, outbox, limit) {
+            for (&prefix, queue) in queues.by_prefix.iter_mut().filter(|(_, queue)| !queue.numbers.is_empty()) {
+                if cx.env.is_due(queue.within_rate_at.saturating_sub(interval * DELIVERY_BURST))
+                    && let Some(delivery) = queue.next_delivery(stream, prefix, outbox, limit)
+                {
+                    queue.within_rate_at = queue.within_rate_at.max(cx.env.now) + interval;
                     let delivery = Arc::new(delivery);
                     group.call(PeerOp::Deliver(delivery.clone()), Target::Owner, LeaderRpc::Deliver(delivery), cx);
                 }
