@@ -234,6 +234,25 @@ fn under_load_a_node_replicates_delivers_and_checks_payees_with_a_few_neighbours
 }
 
 #[test]
+fn a_merchant_whom_every_shard_pays_gets_a_few_thousand_deliveries_a_second() {
+    let mut cluster = Cluster::new(64);
+    cluster.reshard(peak_depth());
+    cluster.world.run_for(3_000 * MS).unwrap();
+    cluster.world.count_traffic();
+    let accounts = cluster.accounts.clone();
+    for _ in 0..250 {
+        accounts[1..].iter().for_each(|&payer| cluster.pay(payer, accounts[0], 1));
+        cluster.world.run_for(4 * MS).unwrap();
+    }
+    let traffic = cluster.world.nodes().map(|node| cluster.world.traffic(node).unwrap());
+    let hops: u64 = traffic.filter_map(|sent| Some(sent.get("forward.deliver")?.messages)).sum();
+    println!("the deliveries of {} receipts made {hops} hops", 250 * (accounts.len() - 1));
+    // A delivery makes about three.
+    assert!((4_000..4 * 4_000).contains(&hops));
+    cluster.world.finish(Vec::new()).unwrap();
+}
+
+#[test]
 fn receipts_go_around_a_node_that_stops_forwarding() {
     let mut cluster = Cluster::new(64);
     cluster.peak();
