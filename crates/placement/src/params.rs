@@ -150,7 +150,9 @@ pub const OUTGROWN: f32 = 1.5;
 
 /// How many nodes are sampled and asked for their capacity.
 pub const SURVEY_SIZE: usize = 12;
-/// A split surveys this many of the emptiest copysets, and half as many more that are known to be switched on.
+/// A split considers this many copysets, at random.
+pub const SAMPLED_COPYSETS: usize = 16;
+/// It surveys this many of the emptiest of those, and half as many more that are known to be switched on.
 pub const SURVEYED_COPYSETS: usize = 4;
 /// A repair or a move prefers this many of the nodes that hold nothing, in case some are switched off.
 pub const SURVEYED_SPARES: usize = 3;

@@ -18,7 +18,7 @@ use crate::{
     node_load::leader_load,
     params::{
         LEADER_LOAD_PER_REPLICA, LEADER_LOAD_PER_REPLICA_TO_LEAD, REPLICAS_PER_COPY, REPLICAS_PER_HEAT,
-        REPLICAS_PER_OUTSIDER, SURVEY_SIZE, SURVEYED_COPYSETS, SURVEYED_SPARES, UNEVEN_LOAD,
+        REPLICAS_PER_OUTSIDER, SAMPLED_COPYSETS, SURVEY_SIZE, SURVEYED_COPYSETS, SURVEYED_SPARES, UNEVEN_LOAD,
     },
 };
 
@@ -50,7 +50,9 @@ impl NewGroup {
         let shards = (view.rosters().count() + 1).next_power_of_two();
 
         let mut emptiest: Vec<Vec<Addr>> = copysets.all().collect();
+        // Leaders that split together would all find the same last empty copyset, so each looks at its own sample.
         emptiest.shuffle(rng);
+        emptiest.truncate(SAMPLED_COPYSETS);
         emptiest.sort_by_cached_key(|set| set.iter().map(|node| held.get(node).copied()).min());
         // The emptiest may have been switched off, so some are taken from those that have lately been heard.
         let rest = emptiest.split_off(SURVEYED_COPYSETS.min(emptiest.len()));

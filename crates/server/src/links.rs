@@ -279,8 +279,7 @@ impl Links {
         let PeerConnection { to, .. } = self.connections.remove(slot);
         self.ready.retain(|&ready| ready != slot);
         let Some(link) = self.links.get_mut(&to).filter(|link| link.state == State::Through(slot)) else { return };
-        if error.kind() == ErrorKind::InvalidData && link.last_warning.is_none_or(|at| now > at + WARNING_INTERVAL) {
-            link.last_warning = Some(now);
+        if error.kind() == ErrorKind::InvalidData && link.may_warn(now) {
             match error.get_ref().and_then(|cause| cause.downcast_ref()) {
                 Some(FrameError::Version(_)) => tracing::warn!("cannot link to {to}: {error}"),
                 _ => tracing::warn!("cannot link to {to}: {error}; give every node the same --credentials"),
@@ -294,7 +293,16 @@ impl Links {
         let is_spent =
             |it: &PeerConnection| it.is_overdue(now) || it.is_dialled() && now >= it.last_used + IDLE_TIMEOUT;
         let spent = Vec::from_iter(self.connections.iter().filter(|(_, it)| is_spent(it)).map(|(slot, _)| slot));
-        spent.into_iter().for_each(|slot| self.close(now, slot, &ErrorKind::TimedOut.into()));
+        for slot in spent {
+            let connection = &self.connections[slot];
+            if connection.is_overdue(now)
+                && let Some(link) = self.links.get_mut(&connection.to)
+                && link.may_warn(now)
+            {
+                tracing::warn!("the link to {} has timed out", connection.to);
+            }
+            self.close(now, slot, &ErrorKind::TimedOut.into());
+        }
         self.links.retain(|_, link| matches!(link.state, State::Through(_)) || now < link.last_used + IDLE_TIMEOUT);
         let waiting = self.links.iter().filter(|(_, link)| !link.waiting.is_empty());
         Vec::from_iter(waiting.map(|(addr, _)| addr.clone())).iter().for_each(|addr| self.reach(now, addr));
@@ -302,6 +310,15 @@ impl Links {
 }
 
 impl Link {
+    /// Whether a warning is due. If so, it is counted as given.
+    fn may_warn(&mut self, now: Instant) -> bool {
+        let is_due = self.last_warning.is_none_or(|at| now > at + WARNING_INTERVAL);
+        if is_due {
+            self.last_warning = Some(now);
+        }
+        is_due
+    }
+
     fn fail(&mut self, now: Instant) {
         (self.state, self.waiting) = (State::Down { retry_at: now + BACKOFF }, Vec::new());
         self.failures += 1;
