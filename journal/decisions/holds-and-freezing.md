@@ -72,5 +72,8 @@ So each call has a random nonce, and the account keeps the last one.
 
 The seeds catch all 14 planted bugs. Twelve fall within the first 15 seeds. The two that need a capture during a freeze took 285 and 467, so that race is the thinnest in the load.
 
+The drill `wallet` can fail too. One build had three bugs at once: a frozen account paid, held money could be spent, and a refund could exceed its payment. The drill
+reported 16, 15 and 20 violations of the three promises.
+
 **Left out.** The archive has no row for a freeze, a release or an expiry, so a restore cannot list those that it undoes.
 The drill `wallet` checks holds and freezes on real processes, at a low rate. Their speed on a cluster has not been measured.
