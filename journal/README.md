@@ -37,6 +37,7 @@ Older entries also use these words:
 - [witnesses.md](decisions/witnesses.md): how nodes threw out good disks, and what a witness may say of a disk that has been away.
 - [rollback.md](decisions/rollback.md): how a shard notices that all of its folders are old copies.
 - [backups.md](decisions/backups.md): one cut with no pause, a chain of fences, and why one lost shard cannot be revived.
+- [upgrades.md](decisions/upgrades.md): one format number that travels ahead of its bytes, and a rolling upgrade under load.
 - [hung-disks.md](decisions/hung-disks.md): telling one hung disk from three, and a flaky test that was right.
 - [store.md](decisions/store.md): how a shard keeps its records, so that no step grows with it.
 - [keyed-hashes.md](decisions/keyed-hashes.md): tables that a caller cannot flood, and digests that outlive a compiler.

@@ -770,3 +770,10 @@ Each has a test that failed first.
 - **Found:** by seed 7001581 of `--faults disaster`, one in 2,500. The script `disks/slow-sole-voter` fails without the fix.
 - **Cause:** a leader steps down while its disk stalls, and may campaign again once any one sync has ended. Raft requires a new leader's whole log to be synced, and relies on the requests for votes to wait for that. A sole voter sends none.
 - **Fix:** a sole voter does not campaign until its log is synced.
+
+## An old copy of the founder upgraded the cluster alone
+
+- **Symptom:** a node of the old release stopped, because the cluster was in format 2, though it had never supported that format.
+- **Found:** by seed 1482 of `--faults upgrade`, as that was first written.
+- **Cause:** any node took the order if all the nodes that it knew supported the format. The founder had been rolled back to a disk that knew none.
+- **Fix:** only the leader of the first key takes the order. See [upgrades.md](../decisions/upgrades.md#what-the-simulator-found).
