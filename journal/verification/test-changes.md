@@ -846,9 +846,26 @@ The new clients run only with `--wallet`, and the new faults only with `--faults
 | --- | --- |
 | The judge knows the new error codes. `account_frozen` and the others are judged by rules of their own | They are documented now. An account that nobody froze still may not give that answer |
 | A unit test that doctors a read's `balance` doctors its `available` too | The new rule for holds found the two at odds |
-| **Looser, after it failed:** a release may get a 204 once the hold's opening has been rejected | The rule's first draft allowed a 204 only for a hold that was opened, as the table in `http.md` said, and seed 32 broke it 69 times. Each was a key whose opening was rejected for good, so what a 204 promises was true: the hold is not open and never will be. `http.md` now says so. A 204 before the opening was sent is still a breach. Nobody else has checked this change yet |
+| **Looser, after it failed:** a release may get a 204 once the hold's opening has been rejected | The rule's first draft allowed a 204 only for a hold that was opened, as the table in `http.md` said, and seed 32 broke it 69 times. Each was a key whose opening was rejected for good, so what a 204 promises was true: the hold is not open and never will be. `http.md` now says so. A 204 before the opening was sent is still a breach |
 
 ## The fuzz seeds include the wallet's operations
 
 A second script adds terms, holds, freezes, searches, a backup and an upgrade to the seeds, and the HTTP target parses holds. The first script is unchanged. Each target still gets 10,000
 mutations from the same generator, so they are other inputs, and about half as many come from the first script.
+
+## The second check of the wallet's and the upgrade's test changes
+
+The same reader went through all that had changed since, up to `7b8e299`. **None excuses a wrong answer, and no limit was raised.**
+
+| change | is it as strict? |
+| --- | --- |
+| From outside, a 204 for a hold whose opening was rejected | Yes, for what is promised. The draft rule was wrong, since such a hold is not open and never will be. Any 204 still marks its hold as closed, so a later capture, or money that is still held, is a breach. |
+| The outside judge's new codes, totals and holds | Yes. With no holds and no fees each old rule reduces to what it was, and every `account_frozen` goes to the judge of freezes. |
+| `thin-crowd` offers 75,000 | Stricter. |
+| The fuzz seeds have a second script | **Not at first.** The first script's share of the mutations had halved. Each target now gets 20,000. |
+| Not listed: a simulated node takes a limited number of requests in a turn | Yes. The server got the same limit, from the same method, and the time for which a request is held back counts in its wait. |
+| Not listed: the planted bug that keeps a restored shard's old cursors is run against `ledger`'s tests, and not the seeds | The bug is the same. So the seeds are no longer shown to catch it. |
+| Not listed: a drill's holds may expire only on time, if no clock was disturbed; `ledger`'s random test compares sizes too | Stricter. |
+| Not listed: the tests of `routing` follow `Relay`, and the process tests share `Bench::around` | Yes. Only their types changed. |
+
+The reader made three changes of its own, which nobody else has checked: the scope `open` for the two tokens above; 20,000 mutations; and a script's cluster of fewer than three nodes has that many replicas, which only the new `disks/slow-sole-voter` uses.

@@ -3,7 +3,7 @@
 use fuzz::{Seeds, TARGETS};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
-const INPUTS: usize = 10_000;
+const INPUTS: usize = 20_000;
 
 fn mutate(input: &mut Vec<u8>, rng: &mut SmallRng) {
     let at = rng.random_range(0..input.len());
