@@ -228,3 +228,27 @@ fn every_promise_holds_while_all_shards_are_overloaded_and_a_leader_dies() {
     assert!(seconds[16].p99 < 50 * MS);
     crowd.world.finish(Vec::new()).unwrap();
 }
+
+#[test]
+fn one_round_of_the_crowd_outlasts_the_longest_pause() {
+    let mut crowd = Crowd::new(3, CLIENTS, false, &[]);
+    for node in 0..3 {
+        crowd.world.inject(Fault::SlowCpu { node, factor: 3 }).unwrap();
+    }
+    crowd.offer(BEST_RATE / 6, 1);
+    crowd.offer(BEST_RATE, 10);
+    crowd.offer(BEST_RATE / 6, 15);
+    crowd.seconds();
+}
+
+#[test]
+fn four_full() {
+    let mut crowd = Crowd::new(4, CLIENTS, false, &["", "0", "1"]);
+    for node in 0..4 {
+        crowd.world.inject(Fault::SlowCpu { node, factor: 3 }).unwrap();
+    }
+    crowd.offer(BEST_RATE / 3, 1);
+    crowd.offer(2 * BEST_RATE, 5);
+    crowd.offer(BEST_RATE / 3, 14);
+    crowd.seconds();
+}

@@ -151,3 +151,8 @@ pub struct RouteVersion {
     term: u64,
     roster: u64,
 }
+
+impl RouteVersion {
+    /// Earlier than any route's.
+    pub const NONE: RouteVersion = RouteVersion { epoch: types::Epoch(0), term: 0, roster: 0 };
+}

@@ -34,6 +34,7 @@ pub(super) struct Doubt {
     /// Since when some call has had no word from the end of that path.
     quiet_since: Option<Duration>,
     rounds: usize,
+    asked: std::collections::BTreeMap<Addr, (Duration, u32)>,
     last_round: Duration,
     pub next_round: Duration,
 }
@@ -70,7 +71,17 @@ impl<T> Calls<T> {
         self.doubts.entry(which).or_insert_with(|| {
             self.last_id += 1;
             let (id, route) = (self.last_id, route.clone());
-            Doubt { id, key, route, path: Path::Direct, quiet_since: None, rounds: 0, last_round: now, next_round: now }
+            Doubt {
+                id,
+                key,
+                route,
+                path: Path::Direct,
+                quiet_since: None,
+                rounds: 0,
+                asked: Default::default(),
+                last_round: now,
+                next_round: now,
+            }
         });
         self.inquire(now, routes, which);
         self.doubts.get_mut(&which)
@@ -85,7 +96,32 @@ impl<T> Calls<T> {
         let informant = contacts.informant(Some(&doubt.route), doubt.id as u16 as usize, doubt.rounds);
         let leader = Some(doubt.leader()).filter(|&leader| doubt.path != Path::Direct && Some(leader) != informant);
         let leader = leader.filter(|&leader| !is_paced(&self.throttles, leader));
-        for node in informant.into_iter().chain(leader) {
+        for node in &Vec::from_iter(informant.into_iter().chain(leader).cloned()) {
+            if super::x('L') && node == doubt.leader() && doubt.path == Path::Direct {
+                continue;
+            }
+            let is_leader = node == doubt.leader() && doubt.path == Path::Direct;
+            if is_leader && super::x('M') && is_paced(&self.throttles, node) {
+                continue;
+            }
+            if is_leader && super::x('Q') && doubt.rounds < QUICK_ROUNDS {
+                continue;
+            }
+            if super::x('F') {
+                let heard = self.health.of(node).heard;
+                if doubt.asked.get(node).is_some_and(|it| heard < it.0 && now < it.0 + Duration::from_secs(1)) {
+                    continue;
+                }
+                doubt.asked.insert(node.clone(), (now, 0));
+            }
+            if super::x('I') {
+                let heard = self.health.of(node).heard;
+                let (at, n) = doubt.asked.get(node).copied().filter(|it| heard < it.0).unwrap_or_default();
+                if n > 0 && now < at + SILENCE * (4 << n.min(3)) {
+                    continue;
+                }
+                doubt.asked.insert(node.clone(), (now, n + 1));
+            }
             let op = Op::WhoLeads { key: doubt.key, known: doubt.route.version() };
             self.outgoing.push((node.clone(), Request::new(doubt.id, false, op)));
         }
@@ -110,7 +146,15 @@ impl<T> Calls<T> {
         let is_unexplained = quiet_since.is_some_and(|since| now >= since + SILENCE + 2 * queueing.max(jitter));
         if 2 * queueing >= SILENCE {
             // The leader's own request for a pause is stuck behind its queue.
-            self.pace(now, &leader, TokenId::NONE, queueing_ms);
+            if super::x('D') {
+                self.review_diversion(now, &leader, queueing_ms);
+            }
+            let which = (leader.clone(), crate::throttle::Queue::All(TokenId::NONE));
+            if super::x('N') {
+                self.throttles.entry(which).or_default().hold(now);
+            } else {
+                self.pace(now, &leader, TokenId::NONE, queueing_ms);
+            }
         } else if is_unexplained {
             self.end_pacing(&leader, now);
         }

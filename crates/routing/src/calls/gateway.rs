@@ -48,9 +48,20 @@ impl<T> Calls<T> {
             let pacing = self.throttles.iter().filter(|(_, throttle)| throttle.is_paced()).map(|((node, _), _)| node);
             let mut others = Vec::from_iter(pacing.filter(|&other| other != node && !diverted.contains_key(other)));
             others.dedup();
-            if 1 + others.len() + diverted.len() >= MIN_PACING_NODES {
-                diverted.insert(node.clone(), now + self.rng.random_range(DIVERSION));
+            let is_swamped = super::x('D') && 2 * Duration::from_millis(pause_ms.into()) >= SILENCE;
+            if is_swamped || 1 + others.len() + diverted.len() >= MIN_PACING_NODES {
+                diverted.insert(
+                    node.clone(),
+                    now + if is_swamped && super::x('S') {
+                        Duration::from_secs(4)
+                    } else {
+                        self.rng.random_range(DIVERSION)
+                    },
+                );
             }
+        }
+        if super::x('S') && current.as_ref() == Some(node) && pause_ms > 0 {
+            diverted.values_mut().for_each(|until| *until = (*until).max(now + Duration::from_secs(4)));
         }
         if current.as_ref() != Some(node) {
             return pause_ms;
@@ -68,7 +79,15 @@ impl<T> Calls<T> {
         if !is_diverted || call.was_sent || !call.may_relay || !call.op.is_routine() {
             return None;
         }
-        let gateway = &routes.pick(self.gateway.pick.into())?.leader()?.addr;
+        let route = routes.pick(self.gateway.pick.into())?;
+        let mut gateway = &route.leader()?.addr;
+        if super::x('D') && gateway == leader && self.gateway.diverted.len() < MIN_PACING_NODES {
+            let voters = &route.roster.voters;
+            gateway = &voters[usize::from(self.gateway.pick) % voters.len()].addr;
+            if gateway == leader {
+                return None;
+            }
+        }
         self.gateway.current = Some(gateway.clone());
         Some(gateway.clone())
     }
@@ -78,6 +97,7 @@ impl<T> Calls<T> {
         let Attempt { node, sent, .. } = call.attempt.as_ref().expect("a diverted call has an attempt");
         let contact = self.health.of(node);
         let patience = self.patience(now).max(2 * contact.round_trip);
+        let patience = if super::x('P') { patience.max(Duration::from_secs(4)) } else { patience };
         let (silent_at, lost_at) = (contact.heard.max(*sent) + patience, *sent + patience.max(4 * SILENCE));
         if silent_at <= now {
             self.leave_gateway(now, node);

@@ -17,7 +17,7 @@ mod throttled;
 use std::{collections::BTreeMap, time::Duration};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use wire::{Addr, Answer, Op, Relay, Request, Response, TokenId, Unavailable};
+use wire::{Addr, Answer, Op, Relay, Request, Response, RouteVersion, TokenId, Unavailable};
 
 use self::{
     call::Call,
@@ -30,6 +30,11 @@ use crate::{
     throttle::{Queue, Throttle, is_full},
     timer_queue::TimerQueue,
 };
+
+pub(crate) fn x(c: char) -> bool {
+    static X: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("X").unwrap_or_default());
+    X.contains(c)
+}
 
 /// What a call asks, and on which token's behalf.
 pub struct Work {
@@ -151,6 +156,14 @@ impl<T> Calls<T> {
                     self.health.note_served(now, from, members);
                 } else if let Some(which) = call.route_id().filter(|_| !self.doubts.is_empty() && call.is_for(from)) {
                     self.end_doubt(now, routes, which);
+                }
+                if x('R')
+                    && call.route.is_none()
+                    && let Some(key) = call.key
+                    && routes.get(key).is_none()
+                {
+                    let op = Op::WhoLeads { key, known: RouteVersion::NONE };
+                    self.outgoing.push((from.clone(), Request::new(0, false, op)));
                 }
                 ended = Some((call.tag, answer));
             }
