@@ -129,16 +129,6 @@ impl Throttle {
         }
     }
 
-    pub fn hold(&mut self, now: Duration) {
-        if self.pace.as_ref().is_none_or(|pace| pace.unanswered.is_some()) {
-            self.pace = Some(Pace {
-                next_frame: now + MAX_ANSWER_TIMEOUT,
-                unanswered: Some(Duration::ZERO),
-                timeout: MAX_ANSWER_TIMEOUT,
-            });
-        }
-    }
-
     /// Only the first refusal since the last trial starts a longer backoff.
     pub fn refused(&mut self, now: Duration, backoff: impl FnOnce(u8) -> Duration) {
         let window = self.window.get_or_insert_default();

@@ -38,8 +38,7 @@ struct Second {
 }
 
 impl Crowd {
-    /// A cluster that has been split evenly in these steps, and whose shards every client has read from. A client
-    /// that happened to ask a leader first was not redirected, and so has no route for that shard.
+    /// A cluster that has been split evenly in these steps, and whose shards every client has read from.
     fn new(nodes: usize, clients: usize, autoscale: bool, splits: &[&str]) -> Crowd {
         Crowd::with_depth(4, nodes, clients, autoscale, splits)
     }
@@ -153,6 +152,22 @@ fn offered_three_times_what_it_can_take_a_cluster_keeps_its_rate_and_its_leader_
     assert_eq!(crowd.elections(), 0);
 }
 
+/// This leader needs over three seconds to serve each client once, which is longer than any pause.
+#[test]
+fn so_does_a_leader_that_is_a_third_as_fast() {
+    let mut crowd = Crowd::new(3, CLIENTS, false, &[]);
+    for node in 0..3 {
+        crowd.world.inject(Fault::SlowCpu { node, factor: 3 }).unwrap();
+    }
+    crowd.offer(BEST_RATE / 6, 1);
+    crowd.offer(BEST_RATE, 10);
+    crowd.offer(BEST_RATE / 6, 10);
+    let seconds = crowd.seconds();
+    assert!(seconds[1..11].iter().all(|second| second.committed >= BEST_RATE / 3 * 9 / 10));
+    assert!(seconds[19..].iter().all(|second| second.p99 < 25 * MS));
+    assert_eq!(crowd.elections(), 0);
+}
+
 #[test]
 fn a_rush_that_meets_starved_machines_keeps_nobody_waiting_five_seconds() {
     let mut crowd = Crowd::new(9, CLIENTS, true, &[]);
@@ -227,28 +242,4 @@ fn every_promise_holds_while_all_shards_are_overloaded_and_a_leader_dies() {
     let seconds = crowd.seconds();
     assert!(seconds[16].p99 < 50 * MS);
     crowd.world.finish(Vec::new()).unwrap();
-}
-
-#[test]
-fn one_round_of_the_crowd_outlasts_the_longest_pause() {
-    let mut crowd = Crowd::new(3, CLIENTS, false, &[]);
-    for node in 0..3 {
-        crowd.world.inject(Fault::SlowCpu { node, factor: 3 }).unwrap();
-    }
-    crowd.offer(BEST_RATE / 6, 1);
-    crowd.offer(BEST_RATE, 10);
-    crowd.offer(BEST_RATE / 6, 15);
-    crowd.seconds();
-}
-
-#[test]
-fn four_full() {
-    let mut crowd = Crowd::new(4, CLIENTS, false, &["", "0", "1"]);
-    for node in 0..4 {
-        crowd.world.inject(Fault::SlowCpu { node, factor: 3 }).unwrap();
-    }
-    crowd.offer(BEST_RATE / 3, 1);
-    crowd.offer(2 * BEST_RATE, 5);
-    crowd.offer(BEST_RATE / 3, 14);
-    crowd.seconds();
 }

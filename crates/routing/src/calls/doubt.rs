@@ -9,7 +9,7 @@
 //!
 //! So a slow leader is sent no copies, and a call is relayed only by a node that has just shown that it reaches both ends.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use types::{Key, Prefix};
 use wire::{Addr, Answer, Op, Request, Route, RouteVersion, TokenId};
@@ -19,6 +19,10 @@ use crate::{Routes, target::Contacts};
 
 /// After this many rounds an outage is no mere election, and they come half as often.
 const QUICK_ROUNDS: usize = 8;
+
+/// A node that owes an answer is not asked again for this long. It is most likely slow, and a crowd's repeated questions
+/// would keep it so.
+const REPEAT_AFTER: Duration = Duration::from_secs(1);
 
 /// A doubt that no call has needed for this long is dropped.
 const FORGET_AFTER: Duration = Duration::from_secs(30);
@@ -33,8 +37,9 @@ pub(super) struct Doubt {
     pub path: Path,
     /// Since when some call has had no word from the end of that path.
     quiet_since: Option<Duration>,
+    /// When each node was last asked. The call that started the doubt counts as a question to the leader.
+    asked: BTreeMap<Addr, Duration>,
     rounds: usize,
-    asked: std::collections::BTreeMap<Addr, (Duration, u32)>,
     last_round: Duration,
     pub next_round: Duration,
 }
@@ -51,6 +56,11 @@ pub(super) enum Path {
 impl Doubt {
     fn leader(&self) -> &Addr {
         &self.route.leader().expect("only a route with a leader is doubted").addr
+    }
+
+    /// The connection to `node` has broken, so it owes no answer.
+    pub fn forget_question(&mut self, node: &Addr) {
+        self.asked.remove(node);
     }
 
     pub fn next_hop(&self) -> &Addr {
@@ -71,14 +81,17 @@ impl<T> Calls<T> {
         self.doubts.entry(which).or_insert_with(|| {
             self.last_id += 1;
             let (id, route) = (self.last_id, route.clone());
+            // With no followers, only the leader can be asked.
+            let leader = call.leader().filter(|_| route.roster.voters.len() > 1);
+            let asked = leader.map(|leader| (leader.clone(), now)).into_iter().collect();
             Doubt {
                 id,
                 key,
                 route,
                 path: Path::Direct,
                 quiet_since: None,
+                asked,
                 rounds: 0,
-                asked: Default::default(),
                 last_round: now,
                 next_round: now,
             }
@@ -87,41 +100,32 @@ impl<T> Calls<T> {
         self.doubts.get_mut(&which)
     }
 
-    /// Asks the next informant, if a round is due. While calls avoid the leader, it is asked too, unless it is
-    /// congested.
+    /// A caller that happened to ask the leader first was not redirected. With no route it could not inquire, and would
+    /// send copies of its calls to a slow leader. So it asks the node that has just served it.
+    pub(super) fn fetch_route(&mut self, now: Duration, routes: &Routes, node: &Addr, call: &Call<T>) {
+        let Some(key) = call.key.filter(|&key| call.route.is_none() && routes.get(key).is_none()) else { return };
+        if now >= self.next_route_fetch {
+            (self.next_route_fetch, self.last_id) = (now + SILENCE, self.last_id + 1);
+            let op = Op::WhoLeads { key, known: RouteVersion::NONE };
+            self.outgoing.push((node.clone(), Request::new(self.last_id, false, op)));
+        }
+    }
+
+    /// Asks the next informant, if a round is due and that node owes no answer. While calls avoid the leader, it is
+    /// asked too, unless it is congested.
     pub(super) fn inquire(&mut self, now: Duration, routes: &Routes, which: RouteId) {
         let patience = self.patience(now);
         let Some(doubt) = self.doubts.get_mut(&which).filter(|doubt| doubt.next_round <= now) else { return };
         let contacts = Contacts { routes, seeds: &self.seeds, health: &self.health };
         let informant = contacts.informant(Some(&doubt.route), doubt.id as u16 as usize, doubt.rounds);
+        let owes_answer = |node: &Addr| {
+            doubt.asked.get(node).is_some_and(|&asked| self.health.of(node).heard < asked && now < asked + REPEAT_AFTER)
+        };
+        let informant = informant.filter(|node| !owes_answer(node));
+        doubt.asked.extend(informant.map(|node| (node.clone(), now)));
         let leader = Some(doubt.leader()).filter(|&leader| doubt.path != Path::Direct && Some(leader) != informant);
         let leader = leader.filter(|&leader| !is_paced(&self.throttles, leader));
-        for node in &Vec::from_iter(informant.into_iter().chain(leader).cloned()) {
-            if super::x('L') && node == doubt.leader() && doubt.path == Path::Direct {
-                continue;
-            }
-            let is_leader = node == doubt.leader() && doubt.path == Path::Direct;
-            if is_leader && super::x('M') && is_paced(&self.throttles, node) {
-                continue;
-            }
-            if is_leader && super::x('Q') && doubt.rounds < QUICK_ROUNDS {
-                continue;
-            }
-            if super::x('F') {
-                let heard = self.health.of(node).heard;
-                if doubt.asked.get(node).is_some_and(|it| heard < it.0 && now < it.0 + Duration::from_secs(1)) {
-                    continue;
-                }
-                doubt.asked.insert(node.clone(), (now, 0));
-            }
-            if super::x('I') {
-                let heard = self.health.of(node).heard;
-                let (at, n) = doubt.asked.get(node).copied().filter(|it| heard < it.0).unwrap_or_default();
-                if n > 0 && now < at + SILENCE * (4 << n.min(3)) {
-                    continue;
-                }
-                doubt.asked.insert(node.clone(), (now, n + 1));
-            }
+        for node in informant.into_iter().chain(leader) {
             let op = Op::WhoLeads { key: doubt.key, known: doubt.route.version() };
             self.outgoing.push((node.clone(), Request::new(doubt.id, false, op)));
         }
@@ -146,15 +150,8 @@ impl<T> Calls<T> {
         let is_unexplained = quiet_since.is_some_and(|since| now >= since + SILENCE + 2 * queueing.max(jitter));
         if 2 * queueing >= SILENCE {
             // The leader's own request for a pause is stuck behind its queue.
-            if super::x('D') {
-                self.review_diversion(now, &leader, queueing_ms);
-            }
-            let which = (leader.clone(), crate::throttle::Queue::All(TokenId::NONE));
-            if super::x('N') {
-                self.throttles.entry(which).or_default().hold(now);
-            } else {
-                self.pace(now, &leader, TokenId::NONE, queueing_ms);
-            }
+            self.pace(now, &leader, TokenId::NONE, queueing_ms);
+            self.spill.note_wait(now, &leader, queueing);
         } else if is_unexplained {
             self.end_pacing(&leader, now);
         }

@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 use rand::Rng;
 use wire::Addr;
 
-use super::{Call, Calls, call::Attempt, retry::SILENCE};
+use super::{Call, Calls, call::Attempt, doubt::Path, retry::SILENCE};
 use crate::Routes;
 
 /// With fewer nodes pacing it, a caller's trouble is with those nodes, and a pause gathers its calls well enough.
@@ -43,28 +43,21 @@ impl<T> Calls<T> {
     /// `node` has answered, and asked for this pause. Returns the pause to keep.
     pub(super) fn review_diversion(&mut self, now: Duration, node: &Addr, pause_ms: u16) -> u16 {
         let Gateway { diverted, current, .. } = &mut self.gateway;
+        self.spill.note_wait(now, node, Duration::from_millis(pause_ms.into()));
         if pause_ms > 0 && diverted.get(node).is_none_or(|until| *until <= now) {
             diverted.retain(|_, until| now < *until);
             let pacing = self.throttles.iter().filter(|(_, throttle)| throttle.is_paced()).map(|((node, _), _)| node);
             let mut others = Vec::from_iter(pacing.filter(|&other| other != node && !diverted.contains_key(other)));
             others.dedup();
-            let is_swamped = super::x('D') && 2 * Duration::from_millis(pause_ms.into()) >= SILENCE;
-            if is_swamped || 1 + others.len() + diverted.len() >= MIN_PACING_NODES {
-                diverted.insert(
-                    node.clone(),
-                    now + if is_swamped && super::x('S') {
-                        Duration::from_secs(4)
-                    } else {
-                        self.rng.random_range(DIVERSION)
-                    },
-                );
+            if 1 + others.len() + diverted.len() >= MIN_PACING_NODES {
+                diverted.insert(node.clone(), now + self.rng.random_range(DIVERSION));
             }
-        }
-        if super::x('S') && current.as_ref() == Some(node) && pause_ms > 0 {
-            diverted.values_mut().for_each(|until| *until = (*until).max(now + Duration::from_secs(4)));
         }
         if current.as_ref() != Some(node) {
             return pause_ms;
+        }
+        if pause_ms > 0 {
+            self.spill.renew(now);
         }
         if diverted.values().all(|until| *until <= now) {
             *current = None;
@@ -75,19 +68,18 @@ impl<T> Calls<T> {
 
     /// The gateway, if a call that is about to go to `leader` should go there instead.
     pub(super) fn diversion(&mut self, now: Duration, routes: &Routes, leader: &Addr, call: &Call<T>) -> Option<Addr> {
-        let is_diverted = self.gateway.diverted.get(leader).is_some_and(|until| now < *until);
-        if !is_diverted || call.was_sent || !call.may_relay || !call.op.is_routine() {
+        if call.was_sent || !call.may_relay || !call.op.is_routine() {
             return None;
         }
-        let route = routes.pick(self.gateway.pick.into())?;
-        let mut gateway = &route.leader()?.addr;
-        if super::x('D') && gateway == leader && self.gateway.diverted.len() < MIN_PACING_NODES {
-            let voters = &route.roster.voters;
-            gateway = &voters[usize::from(self.gateway.pick) % voters.len()].addr;
-            if gateway == leader {
-                return None;
-            }
-        }
+        let doubt = call.route_id().and_then(|which| self.doubts.get(&which));
+        let pick = self.gateway.pick.into();
+        let gateway = if self.gateway.diverted.get(leader).is_some_and(|until| now < *until) && doubt.is_none() {
+            &routes.pick(pick)?.leader()?.addr
+        } else if doubt.is_none_or(|doubt| doubt.path == Path::Direct) {
+            self.spill.relay(now, routes, call.route.as_ref()?, pick)?
+        } else {
+            return None;
+        };
         self.gateway.current = Some(gateway.clone());
         Some(gateway.clone())
     }
@@ -97,7 +89,6 @@ impl<T> Calls<T> {
         let Attempt { node, sent, .. } = call.attempt.as_ref().expect("a diverted call has an attempt");
         let contact = self.health.of(node);
         let patience = self.patience(now).max(2 * contact.round_trip);
-        let patience = if super::x('P') { patience.max(Duration::from_secs(4)) } else { patience };
         let (silent_at, lost_at) = (contact.heard.max(*sent) + patience, *sent + patience.max(4 * SILENCE));
         if silent_at <= now {
             self.leave_gateway(now, node);

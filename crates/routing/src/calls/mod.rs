@@ -5,24 +5,27 @@
 //!
 //! It holds because a call has one owner. It is in `open`, under its timer, or else a step has taken it out, and each
 //! step either ends it or hands it to `park`. `send` chooses a node, `retry` deals with all that is not an answer,
-//! `throttled` with an overloaded node, `gateway` with many of them, and `doubt` with a leader that may have failed.
+//! `throttled` and `spill` with an overloaded node, `gateway` with many of them, and `doubt` with a leader that may have
+//! failed.
 
 mod call;
 mod doubt;
 mod gateway;
 mod retry;
 mod send;
+mod spill;
 mod throttled;
 
 use std::{collections::BTreeMap, time::Duration};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use wire::{Addr, Answer, Op, Relay, Request, Response, RouteVersion, TokenId, Unavailable};
+use wire::{Addr, Answer, Op, Relay, Request, Response, TokenId, Unavailable};
 
 use self::{
     call::Call,
     doubt::{Doubt, RouteId},
     gateway::Gateway,
+    spill::Spill,
 };
 use crate::{
     Routes, Target,
@@ -30,11 +33,6 @@ use crate::{
     throttle::{Queue, Throttle, is_full},
     timer_queue::TimerQueue,
 };
-
-pub(crate) fn x(c: char) -> bool {
-    static X: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("X").unwrap_or_default());
-    X.contains(c)
-}
 
 /// What a call asks, and on which token's behalf.
 pub struct Work {
@@ -56,8 +54,10 @@ pub struct Calls<T> {
     health: PeerHealth,
     doubts: BTreeMap<RouteId, Doubt>,
     next_early_inquiry: Duration,
+    next_route_fetch: Duration,
     throttles: BTreeMap<(Addr, Queue), Throttle>,
     gateway: Gateway,
+    spill: Spill,
     seeds: Vec<Addr>,
     outgoing: Vec<(Addr, Request)>,
     last_id: u64,
@@ -74,11 +74,13 @@ impl<T> Calls<T> {
             health: PeerHealth::default(),
             doubts: BTreeMap::new(),
             next_early_inquiry: Duration::ZERO,
+            next_route_fetch: Duration::ZERO,
             throttles: BTreeMap::new(),
             seeds: Vec::new(),
             outgoing: Vec::new(),
             last_id,
             gateway: Gateway::new(last_id as u16),
+            spill: Spill::default(),
             rng,
         }
     }
@@ -157,14 +159,7 @@ impl<T> Calls<T> {
                 } else if let Some(which) = call.route_id().filter(|_| !self.doubts.is_empty() && call.is_for(from)) {
                     self.end_doubt(now, routes, which);
                 }
-                if x('R')
-                    && call.route.is_none()
-                    && let Some(key) = call.key
-                    && routes.get(key).is_none()
-                {
-                    let op = Op::WhoLeads { key, known: RouteVersion::NONE };
-                    self.outgoing.push((from.clone(), Request::new(0, false, op)));
-                }
+                self.fetch_route(now, routes, from, &call);
                 ended = Some((call.tag, answer));
             }
         }
@@ -179,6 +174,7 @@ impl<T> Calls<T> {
     pub fn unreachable(&mut self, now: Duration, routes: &Routes, node: &Addr) {
         self.end_pacing(node, now);
         self.leave_gateway(now, node);
+        self.doubts.values_mut().for_each(|doubt| doubt.forget_question(node));
         for id in self.find(|call| call.is_asking(node)) {
             let call = self.take(id);
             self.hung_up(now, routes, node, call);

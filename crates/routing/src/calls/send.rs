@@ -29,11 +29,7 @@ impl<T> Calls<T> {
                 return self.wait_for(now, node, Relay::No, call);
             }
         }
-        let is_clear = call
-            .route_id()
-            .and_then(|which| self.doubts.get(&which))
-            .is_none_or(|it| super::x('D') && it.path == Path::Direct);
-        if is_clear && let Some(gateway) = self.diversion(now, routes, &node, &call) {
+        if let Some(gateway) = self.diversion(now, routes, &node, &call) {
             return self.send_to(now, gateway, Relay::Gateway, call);
         }
         self.send_to(now, node, relay, call);
