@@ -8,7 +8,11 @@ use std::time::Duration;
 use ledger::{Handoff, Marker, Prefix};
 use wire::NodeCapacity;
 
-use crate::{ShardLoad, ShardView, View, merge, params::COPY_WAIT, split::SplitReason};
+use crate::{
+    ShardLoad, ShardView, View, merge,
+    params::{COPY_WAIT, IDLE_LEADER_LOAD},
+    split::SplitReason,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Reshard {
@@ -49,7 +53,9 @@ impl Constraints {
         receivers: &[NodeCapacity],
     ) -> Result<(), &'static str> {
         let is_busy = |node: &NodeCapacity| node.copies > self.max_copies;
-        let is_loaded = |node: &NodeCapacity| node.heat > self.max_heat || node.leader_load > self.max_leader_load;
+        // A node that is behind may not yet lead the groups that it has been given, so each of its copies counts as one.
+        let leader_load = |node: &NodeCapacity| node.leader_load.max(node.copies.saturating_mul(IDLE_LEADER_LOAD));
+        let is_loaded = |node: &NodeCapacity| node.heat > self.max_heat || leader_load(node) > self.max_leader_load;
         let is_full = |node: &NodeCapacity| node.accounts + accounts > node.accounts_that_fit;
         match reshard {
             _ if givers.any(is_busy) || receivers.iter().any(is_busy) => Err("its nodes are in other copies"),
