@@ -144,3 +144,34 @@ to a new leader at once. That node took them in one turn, at 210 µs each, and s
 
 The simulator put no bound on a turn. The server's was about 2,000 requests, which on that machine would still be 430 ms. A lower count would cost fast machines their batches, so the node now sets the limit by time
 (`flow/intake.rs`), and both drivers obey it. Placement is unchanged. All 60 seeds then committed everything, and the longest wait was 2.1 s.
+
+## Followers share a crowd's frames
+
+No change to how callers *wait* had brought the slow leader's recovery under 10 s, since it must serve 10,000 frames in each round. But its two followers were doing nothing but answer inquiries.
+The second design has them take two thirds of the frames, as gateways. Each row is one run of the same crowd, with switches from "Try several ways to calm a crowd at a congested leader, each behind a switch".
+
+| | fewest commits in a second | longest wait | normal again after |
+| --- | --- | --- | --- |
+| as it was | 1,651 | 23.7 s | not in 15 s |
+| a caller that was never redirected fetches the route (so too below) | 2,061 | 18.9 s | not in 15 s |
+| followers relay, and inquiries are as they were | 2,471 | 20.0 s | not in 15 s |
+| no relays; a node that owes an answer is asked ever less often, and the leader never | 3,242 | 8.7 s | 10 s |
+| both | 3,455 | 5.7 s | 4 s |
+| both, without fetching the route | 2,979 | 15.5 s | not in 15 s |
+| **both, but such a node is asked again after 1 s, the leader too, and relaying ends after 4 s** | 3,444 | 8.1 s | 5 s |
+
+No part is enough alone. We gave up the best row: a caller that reaches only the leader would never recover a lost request, and one that had been cut off would stay quiet for 4 s. It also went on relaying for up
+to a minute, at 11 ms against 3, which failed the existing test of recovery. With four leaders on four nodes there is no idle follower. Drafts cut the longest wait there from over 18 s to 14, and none was normal 14 s after the load fell.
+
+`thin-crowd.toml` on real processes, one run each, on 32 cores that others were using:
+
+| | load average | fewest commits in a second at full load | longest wait | normal again after |
+| --- | --- | --- | --- | --- |
+| as it was | 32 | 34,000 | 20 s | not in 9 s |
+| routes and fewer inquiries alone | 38 | 28,000 | 21 s | not in 9 s |
+| the best row above | 31 | 49,000 | 15 s | 4 s |
+| **as it is now** | 17 | 52,000 | 10 s | 3 s |
+
+**It exposed a test that passes by its seed.** `a_cluster_that_is_overloaded_everywhere_stops_splitting` allows 18 shards, and a draft made 21. Callers with few routes were relaying through nodes that led, so now only those
+that have every route do. But over 12 seeds the code before this change made 11 to 34, and over 18 in four. In the run that we traced, the slowest node was chosen for eight splits in a row, since it still reported that it led nothing.
+Each copy on a node now counts as at least an idle lead. The 12 seeds then made 15 to 21, and **four are still over 18**. The test's own seed makes exactly 18.
