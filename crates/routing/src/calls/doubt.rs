@@ -107,7 +107,7 @@ impl<T> Calls<T> {
         if now >= self.next_route_fetch {
             (self.next_route_fetch, self.last_id) = (now + SILENCE, self.last_id + 1);
             let op = Op::WhoLeads { key, known: RouteVersion::NONE };
-            self.outgoing.push((node.clone(), Request::new(self.last_id, false, op)));
+            self.route_fetch = Some((node.clone(), Request::new(self.last_id, false, op)));
         }
     }
 

@@ -60,6 +60,8 @@ pub struct Calls<T> {
     spill: Spill,
     seeds: Vec<Addr>,
     outgoing: Vec<(Addr, Request)>,
+    /// It goes after the rest, since no call waits for it.
+    route_fetch: Option<(Addr, Request)>,
     last_id: u64,
     rng: SmallRng,
 }
@@ -78,6 +80,7 @@ impl<T> Calls<T> {
             throttles: BTreeMap::new(),
             seeds: Vec::new(),
             outgoing: Vec::new(),
+            route_fetch: None,
             last_id,
             gateway: Gateway::new(last_id as u16),
             spill: Spill::default(),
@@ -211,7 +214,7 @@ impl<T> Calls<T> {
 
     /// The requests to send.
     pub fn drain(&mut self) -> impl Iterator<Item = (Addr, Request)> {
-        self.outgoing.drain(..)
+        self.outgoing.drain(..).chain(self.route_fetch.take())
     }
 
     /// The furthest that any leader has lately been said to run behind.
