@@ -15,7 +15,7 @@ from pathlib import Path
 
 import judge
 import record
-from faults import clocks, disasters, episodes, floods, hostility, mistakes, network, readiness, slowness, strain, tides, upkeep
+from faults import clocks, disasters, episodes, floods, hostility, mistakes, network, readiness, slowness, strain, tides, upgrade, upkeep
 from faults.cluster import SMALL, WIDE, local_cluster
 from judge.verdicts import DISASTERS, WALLET
 from recorder.meetings import MEETINGS, meet
@@ -35,15 +35,22 @@ SETS = {
     "backups": disasters.BACKUPS,
 }
 WHOLE = ["round", "upkeep", "strain"]
-ELSEWHERE = {"scales", "late", "clocks", "slow", "fair", "ready", "cashiers", "settles", *WALLET, *DISASTERS}  # what those do not try
-FAULTS = sorted({*SETS, *sum(SETS.values(), []), "sabotage", "kill_when_ready"})
+ELSEWHERE = {"scales", "late", "clocks", "slow", "fair", "ready", "cashiers", "settles", "upgrade", *WALLET, *DISASTERS}  # what those do not try
+FAULTS = sorted({*SETS, *sum(SETS.values(), []), "sabotage", "kill_when_ready", "upgrade"})
 SHIMS = {"sync.c": upkeep.SYNC_FAULTS + strain.SYNC_FAULTS, "slow.c": ["flood_with_slow_archive"], "clock.c": clocks.CLOCKS}
 ON = {"action": argparse.BooleanOptionalAction, "default": True}
 STILL = 40  # seconds without handoffs, in which it is known which shards a fault leaves a majority
 
 
 class Faults(
-    tides.Tides, mistakes.Mistakes, clocks.Clocks, slowness.Slowness, hostility.Hostility, readiness.Readiness, disasters.Backups
+    tides.Tides,
+    mistakes.Mistakes,
+    clocks.Clocks,
+    slowness.Slowness,
+    hostility.Hostility,
+    readiness.Readiness,
+    upgrade.Upgrade,
+    disasters.Backups,
 ):
     """Every fault, as a method of its name."""
 
@@ -55,6 +62,8 @@ def extras(args):
 async def run_locally(args):
     # The nodes run as other users, who may not be able to reach the build folder.
     binary = shutil.copy(args.binary, args.folder / "pennyrail")
+    if args.newer:
+        shutil.copy(args.newer, args.folder / upgrade.NEWER)
     with closing(record.Writer(args.folder, "faults", lines_at_once=1)) as writer:
         faults = [name for word in args.faults for name in SETS.get(word, [word])]
         shims = [shim for shim, users in SHIMS.items() if not set(faults).isdisjoint(users)]
@@ -110,6 +119,7 @@ def arguments():
         command.add_argument("--wallet", action="store_true", help="clients of terms, holds, freezes, periods and narrow tokens")
     local.add_argument("--wide", action="store_true", help="18 nodes and 16 to 32 shards, so that nodes forward receipts")
     local.add_argument("--binary", default=Path(__file__).resolve().parents[1] / "target/release/pennyrail")
+    local.add_argument("--newer", help="the program that the fault `upgrade` installs in place of --binary")
     local.add_argument("--faults", nargs="*", choices=FAULTS, default=WHOLE)
     local.add_argument("--tls", **ON, help="between the nodes, and for HTTP")
     which = remote.add_mutually_exclusive_group(required=True)

@@ -869,3 +869,4 @@ The same reader went through all that had changed since, up to `7b8e299`. **None
 | Not listed: the tests of `routing` follow `Relay`, and the process tests share `Bench::around` | Yes. Only their types changed. |
 
 The reader made three changes of its own, which nobody else has checked: the scope `open` for the two tokens above; 20,000 mutations; and a script's cluster of fewer than three nodes has that many replicas, which only the new `disks/slow-sole-voter` uses.
+| **Replaced, after it failed:** the file of a backup that is damaged is now one that the backup needs | It was any file in the backup's folder, and in seed 40 the damage was not refused. That file belonged to a copy that had been given up: without its 13 parts the folder had exactly the listed 109.1 MiB, and the backup was sound. Now every file is taken away in turn, and those that are missed must add up to the listed size, which is a new demand. One of those is damaged. Nobody else has checked this change yet |

@@ -145,8 +145,24 @@ class Disasters:
         place += ["--witness-dir", self.nodes[0].witnesses.parent]
         return command(self.binary, "init", *place, "--restore", name, "--from", self.archive, *flags)
 
+    async def parts_of(self, name):
+        """The files without which the backup is refused. Its folder may also hold the parts of a copy that was given up."""
+        parts, aside = [], self.folder / "aside"
+        for path in sorted((self.archive / "backups" / name).iterdir()):
+            path.rename(aside)
+            done = await command(self.binary, "backups", "check", name, "--from", self.archive)
+            aside.rename(path)
+            if done.returncode and name in done.stderr:
+                parts.append(path)
+        listing = (await command(self.binary, "backups", "list", "--from", self.archive)).stdout
+        size, unit = re.search(rf"{name} +complete, ([0-9.]+) ([KMG])iB", listing).groups()
+        needed = sum(path.stat().st_size for path in parts if path.name != "manifest") / 1024 ** " KMG".index(unit)
+        whole = abs(needed - float(size)) <= 0.1 and any(path.name == "manifest" for path in parts)
+        self.claim("backups", "a backup is refused by name if any of its stated size is missing", whole, [needed, size, unit])
+        return parts
+
     async def refuse_damage(self, name):
-        path = self.rng.choice(sorted(path for path in (self.archive / "backups" / name).iterdir() if path.stat().st_size))
+        path = self.rng.choice(await self.parts_of(name))
         whole = path.read_bytes()
         at = self.rng.randrange(len(whole))
         for harm, content in (("flipped", whole[:at] + bytes([whole[at] ^ 1]) + whole[at + 1 :]), ("cut", whole[:at])):

@@ -44,15 +44,18 @@ class Upkeep(Episodes):
             await sleep(0.3)
         self.claim("mends", "the status finds nothing wrong again", seen[1].get("health") == "ok", seen[1].get("findings"))
 
+    async def restart(self, node):
+        await self.await_health()
+        await self.aim()
+        with self.fault("terminate", "one", [node], gentle=True):
+            await self.stop(node)
+            await sleep(self.rng.choice((0, 1)))
+            await node.start()
+        await sleep(1.5)  # a status may be a second old
+
     async def restart_in_turn(self):
         for node in self.rng.sample(self.nodes, len(self.nodes)):
-            await self.await_health()
-            await self.aim()
-            with self.fault("terminate", "one", [node], gentle=True):
-                await self.stop(node)
-                await sleep(self.rng.choice((0, 1)))
-                await node.start()
-            await sleep(1.5)  # a status may be a second old
+            await self.restart(node)
         await sleep(REST)
 
     async def begin_drain(self, node):
