@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-/// Beats are half a commit apart, within these bounds. Only a machine that is short of CPU nears the longer one.
-const INTERVAL: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(6)];
+/// Beats are half a commit apart, within these bounds. Longer ones add to every wait, and did not shorten the tail.
+const INTERVAL: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(3)];
 /// One stall says little about the machine, so it counts for no more than this.
 const STALL: Duration = Duration::from_millis(12);
 

@@ -298,7 +298,7 @@ impl Node {
         if self.ticks.is_multiple_of(GOSSIP_TICKS) {
             let quorum = cx.env.cluster_config.map_or(usize::MAX, |cluster| usize::from(cluster.replicas) / 2 + 1);
             cx.peers.review(now, quorum);
-            cx.overlay.review(&cx.hints, &cx.peers, cx.batch_timer.interval(), &cx.env);
+            cx.overlay.review(&cx.hints, &cx.peers, &cx.env);
             self.joining.poll(&mut cx.env);
             if cx.env.cluster_config.is_some() {
                 cx.hints.introduce(&mut cx.env);

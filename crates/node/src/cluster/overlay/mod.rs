@@ -23,9 +23,8 @@ use self::{
 use super::gossip::Hints;
 use crate::env::Env;
 
-/// A round takes half of the node's interval between log entries for each neighbour, and at least this long. So a
-/// machine that is short of CPU sends fewer packets of both kinds.
-const MIN_ROUND_PER_NEIGHBOUR: Duration = Duration::from_micros(750);
+/// A round takes this long for each neighbour.
+const ROUND_PER_NEIGHBOUR: Duration = Duration::from_micros(750);
 /// A link may send this many packets in a round for payee checks, since payments wait for those.
 const URGENT_PACKETS_PER_ROUND: u32 = 4;
 /// A request with more receipts or accounts than this fills a packet by itself, so it goes at once, and straight there.
@@ -52,13 +51,13 @@ pub(crate) struct Overlay {
 
 impl Overlay {
     /// Follows changes in the routes. Nodes need not agree on them: a difference costs only extra hops.
-    pub fn review(&mut self, hints: &Hints, peers: &impl Peers, batch_interval: Duration, env: &Env) {
+    pub fn review(&mut self, hints: &Hints, peers: &impl Peers, env: &Env) {
         let own = &env.config.addr;
         let graph = Graph::new(hints.routes());
         let is_small = graph.len() <= env.config.limits.direct_nodes;
         let neighbours =
             if is_small { graph.len().min(hints.routes().spans().count()) } else { graph.neighbours(own).count() };
-        self.round = MIN_ROUND_PER_NEIGHBOUR.max(batch_interval / 2) * neighbours.max(1) as u32;
+        self.round = ROUND_PER_NEIGHBOUR * neighbours.max(1) as u32;
         self.graph = if is_small { Graph::default() } else { graph };
         self.paths = self.graph.paths(own, &[]);
         let is_slow = |node: &&Addr| peers.report(node).is_some_and(|report| report.condition.is_slow());
