@@ -61,3 +61,27 @@ connection has the HTTP API, where any node takes any request.
 
 The drill connects its clients beforehand, so neither design paid for new connections during a handoff. A real client that
 meets a new leader pays one handshake, which is not in these figures.
+
+## Round 2: gateways return, for callers that many nodes pace
+
+**The problem.** On 64 machines of 2 cores, in a climb from 1,280 clients, the p99 passed 100 ms at about 550,000 a second, and `224d617` did no worse. The node's process
+took 0.37 of a core then, and its machine sent 11,500 packets a second. Pacing could not help: each client sent one leader 7 payments a second, so a pause of 100 ms gathered less than one.
+
+The first verdict above rested on there being little to batch between nodes. [The overlay](overlay.md) changed that: a relayed payment now shares a packet with everybody else's, at any size.
+
+| one run each, in turn; the p99 of a second at so many thousand a second | 20 | 210 | 400 | 500 | 545 | 605 | packets a machine sends at 450 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `224d617` | 12 | 29 | 71 | 97 | 64 | 129 | 13,500 |
+| straight to the leaders, twice | 23, 28 | 34, 33 | 52, 54 | 74, 78 | 88, 111 | 136, 142 | 11,500 |
+| a prototype in which every call goes through a gateway, each way on a beat of 10 ms | 40 | 50 | 51 | 52 | 52 | 63 | 7,500 |
+
+A gateway costs about 20 ms at any load, and its latency hardly rises. So the shipped design (`54420ab`) goes direct until nodes ask for pauses.
+
+- **Only the nodes that pace are diverted, and only once four do.** Otherwise one slow machine would add 20 ms for everybody.
+- **Diversions end at random times.** If they ended together, the whole load would hit the leaders at once, every few seconds.
+- **The client needs no new timer.** A gateway's answers come on a beat, and the pace that callers already keep turns those into frames.
+
+In the simulator, with 16 leaders offered a quarter more than they can take one frame at a time, the p99 was 119 ms with pauses alone and 33 with gateways.
+
+**A mistake on the way.** At first every relay went through the overlay, and the leader counted those reads as load. `overload/retries-are-no-load` then split a shard for its retries.
+A request now says whether it is a gateway's first attempt or a detour (`4c5dac9`).

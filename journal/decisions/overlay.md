@@ -62,3 +62,17 @@ same phase. Each group now has its own, and the peaks were gone in all three run
 - A payee check now takes 20 to 30 ms at this size, where a direct one took about 10. A new cluster asks about each merchant two or three times, and in a run
   of 45 s that is over 1% of the payments: the p99 of the first ten seconds is about 44, and of the rest about 30.
 - Forwarding costs the node's process about 0.1 of a core at 2,500 transfers a second (0.32 before, 0.41 to 0.43 now, with other changes included). The machine as a whole is as busy as before.
+
+## A large merchant got a delivery for every receipt
+
+On [256 machines of one core](../measurements/many-small-machines.md#a-day-on-256-machines-of-one-core), the two ranges that held the largest merchants answered 0 to 76 payments a second, split
+down to 14 bits, and kept payers waiting for up to 89 s. The largest was owed 22,000 credits a second, about 90 from each shard, so with a round of 4.5 ms nearly each was a delivery of its own.
+That was the one cost that still grew with the cluster.
+
+Each sender now keeps to its share of 4,000 deliveries a second (`5270c0c`). We preferred that to having the receiver pace its senders: it needs no signal, and on those machines the queue may be
+in the tunnel, where the receiver cannot see it. In the simulator, 15,750 receipts for one merchant made 35,058 hops before and 10,282 after. The same run's longest wait fell to 9 s.
+
+## A longer beat did nothing for one core
+
+Those machines are 90% busy at 1,100 payments a second, and we guessed that the beat of 3 ms and the overlay's rounds sent too many packets. `226bbb3` let both stretch to twice as long. A machine
+then sent 2,420 packets a second against 2,490, the p50 was 82 ms as before, and `nodes/steep-dusk` failed. It is removed.

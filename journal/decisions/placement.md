@@ -135,3 +135,23 @@ Two races let herds through at first, and scripts found both:
   `nodes/memory` ended with a node over its limit. It is now invited at once, and routes are checked for learners.
 - Siblings start measuring when their split ends, so both found their nodes free at the same moment (`nodes/herd`). Each
   meter now starts at a random phase. Two leaders can still choose one node within a survey's round trip; that costs only time.
+
+On 256 machines it cost more than time: nine splits chose the last empty copyset within 70 ms, and two of their ranges stalled for 2 and 3 s. Each leader now chooses among
+its own random 16 copysets (`57b3a07`). The next run had no stall, but it is one run, and nothing stops a herd outright.
+
+## Splits that did not stop
+
+`long-night.toml` on 32 machines of 2 cores, with CPU taken from the night's six, ended its dusk with about 490 shards. Ranges stalled ten times, and a payment waited 48 s. A saturated
+shard could split onto any node that led a third less than *its own node* did. When every node is saturated and leads a dozen shards, chance always offers one.
+
+The simulator showed the same on 9 slow nodes: 111 shards, while the throughput fell from 24,000 a second to 12,000.
+
+| the other node must | shards in that test | |
+| --- | --- | --- |
+| lead a third less than this node | 111 | |
+| lead a third less than this shard (`953938a`) | 24, and rising | The nodes that lead least are the slowest ones. |
+| do that, and have a heat under 0.8 (`0f5ffec`) | 14 | It broke `nodes/swamped-in-a-full-cluster`, where a shard of four times the usual size must split onto a hot node. |
+| lead less than half of this shard (`d79a845`) | 15 | With the half it then leads less than the shard did, so each split lowers the larger load. |
+
+We chose the last. It bounds the runaway and does not make the count tight: over 12 seeds the test ends with 15 to 21 shards, and four of them are over its limit of 18.
+[The run on 32 machines](../measurements/many-small-machines.md#the-long-night-on-32-machines) was repeated on `0f5ffec` only.

@@ -72,3 +72,56 @@ At that size both help, so neither suspect is confirmed. The controls are still 
 
 Start a node with `--drill` on each server, and follow [the guide to drills on a running cluster](../../docs/reference/scenarios.md#on-a-running-cluster). `scenarios/late-retries.toml` has the same mix of payments.
 For the control, found one cluster on every eight servers, and give each its own machines of clients.
+
+## What is left of the tail on 64 machines
+
+Another set of 64, on `0f5ffec` with one suspect removed at a time. One run each.
+
+| | commit p50 / p99 | the median shard's p99 | settle p99 |
+| --- | --- | --- | --- |
+| as it is | 6.5 / 27.6 | 26 | 64 |
+| no payee checks | 6.4 / 26.8 | 23 | 48 |
+| payee checks sent direct | 7.0 / 26.2 | 23 | 57 |
+| at least 0.7 ms between passes | 7.7 / 30.3 | 25 | 70 |
+| no payee checks, and rounds four times as long | 5.6 / 19.9 | 16 | 65 |
+| the control: the median of 8 ledgers | 5.1 / 15.1 | 13 | 30 |
+| the control: all of its payments pooled | 17.7 | | |
+
+**The ratios are 1.8 and 2.1 on this set.** We expected the checks of a new cluster's merchants to be the tail, and they are not: removing them changed almost nothing. Deliveries are the larger part,
+and sending fewer of them is paid for in settling. Part of the ratio is the statistic, since a median of ledgers leaves out the machines whose host is busy. In the first row the script that ran it may have removed the archive's folder.
+
+## The long night on 32 machines
+
+`long-night.toml` with no `--capacity`, on `0f5ffec`. The two runs were at the same time, on separate machines. In the first, a real-time process took 3 ms of every 10 from both cores of the night's six nodes.
+
+| | commit p99 | longest | moving p99 | longest gap | over 300 ms | splits, merges | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| starved | 43 | 185 | 49 | 32 | 0 | 41, 41 | passed |
+| plain | 34 | 264 | 43 | 44 | 0 | 37, 36 | **failed**, as below |
+
+[An earlier starved run](../decisions/placement.md#splits-that-did-not-stop) had failed. Its notes do not say how the CPU was taken, so the two may differ in that as well as in the build.
+
+The plain run reported three operations out of real-time order, each by 100.1 to 100.4 ms, when we had told the judge that the clients' clocks were within 100 ms. Measured minutes later, they were 127 ms apart:
+they had drifted for 47 minutes. The histories were gone, so that run has no valid verdict on linearizability. Later runs set the clocks first, measured them afterwards (15 ms off at most), and allowed 50 ms.
+
+## A day on 256 machines of one core
+
+`million-a-second.toml` at a scale of 0.285: 11 million accounts, 285 clients, and 285,000 transfers a second at the peak, under the ledger's own policy. A node was killed or paused for 1 to 6 s about every 3 s,
+and about half of those held replicas. All 17.8 million commits of each run were checked, and no run gave a wrong answer or left a call unanswered.
+
+| build | `--capacity` | commit p50 / p99 | longest | moving p99 | longest gap | splits, merges | stalls of over 2 s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `54420ab` | 4,000 | 82 / 1,071 | 88,867 | 6,705 | 21,383 | 279, 262 | **35** |
+| `5270c0c`, with another seed and other faults | 2,000 | 63 / 510 | 5,173 | 1,280 | 3,302 | 443, 429 | **3** |
+| `57b3a07` and `226bbb3`, with the first run's seed and faults | 4,000 | 82 / 845 | 9,208 | **1,258** | 183 | 253, 243 | 0 |
+
+**The last run kept every promise, and misses the moving payer's 300 ms by four times.** It includes a longer beat that was then removed. The second run's seed has not been repeated.
+
+- The first run's stalls were [the largest merchants'](../decisions/overlay.md#a-large-merchant-got-a-delivery-for-every-receipt).
+- Two of the second's were [a herd of splits](../decisions/placement.md#herds). In the third, a leader had not heard a live follower for 10 s when the other was killed. **Its cause is not known.** Nodes now log
+  a connection that does not open in time, and in the next run nearly all of 529 such lines were to or from one machine. That points at the network, but no control has shown it.
+- At the peak the median machine was 69% busy and had 17% taken by its host. The node's process got 24%, and the tunnel and the kernel the rest. So 1,100 transfers a second leaves one such core no slack.
+- The p99 is worst in the climb. With a capacity of 4,000 a shard splits at 2,600 a second, and these machines slow down from about 1,500: with 2,000, the p99 of a second stayed near 70 ms until 45,000 a second, against 480.
+- On the plateau the p99 of a second was 200 to 280 ms.
+
+To repeat it, start each node with `--drill --capacity 4000`, and [state the faults](../../docs/reference/scenarios.md#on-a-running-cluster) to the judge. Loading takes 45 s, and judging 95 s on 8 cores.

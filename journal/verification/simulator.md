@@ -127,3 +127,7 @@ nothing. But it also missed, in a million runs, a [planted bug](../decisions/vou
 
 The scripts were tried on 15 planted bugs as well (`plant --tests "-p sim --test scripts"`). They caught all 15, but three
 scripts passed with the very bug that they describe, and were sharpened until they did not.
+
+## Half a million seeds, again
+
+On `57b3a07`, 502,400 fresh seeds passed and none failed: 1,570 for each core from 40,000,000 on, in blocks 20,000 apart. Later changes to callers under overload gave every seed another course.
