@@ -31,6 +31,8 @@ pub fn forgetful(nodes: usize) -> Bench {
         node.command.extend(["--retry-window".into(), "60ms".into()]);
         node.start().unwrap();
     }
+    // A command gives up at once on a node that is not listening yet.
+    bench.cluster.wait_until_serving(TEST_TIMEOUT).unwrap();
     bench
 }
 
