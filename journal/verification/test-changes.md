@@ -868,5 +868,48 @@ The same reader went through all that had changed since, up to `7b8e299`. **None
 | Not listed: a drill's holds may expire only on time, if no clock was disturbed; `ledger`'s random test compares sizes too | Stricter. |
 | Not listed: the tests of `routing` follow `Relay`, and the process tests share `Bench::around` | Yes. Only their types changed. |
 
-The reader made three changes of its own, which nobody else has checked: the scope `open` for the two tokens above; 20,000 mutations; and a script's cluster of fewer than three nodes has that many replicas, which only the new `disks/slow-sole-voter` uses.
-| **Replaced, after it failed:** the file of a backup that is damaged is now one that the backup needs | It was any file in the backup's folder, and in seed 40 the damage was not refused. That file belonged to a copy that had been given up: without its 13 parts the folder had exactly the listed 109.1 MiB, and the backup was sound. Now every file is taken away in turn, and those that are missed must add up to the listed size, which is a new demand. One of those is damaged. Nobody else has checked this change yet |
+The reader made three changes of its own, [checked later](#the-third-check-of-the-wallets-and-the-upgrades-test-changes): the scope `open` for the two tokens above; 20,000 mutations; and a script's cluster of fewer than three nodes has that many replicas, which only the new `disks/slow-sole-voter` uses.
+
+## The outside check damages a file that its backup needs
+
+| change | why |
+| --- | --- |
+| **Replaced, after it failed:** the file of a backup that is damaged is now one that the backup needs | It was any file in the backup's folder, and in seed 40 the damage was not refused. That file belonged to a copy that had been given up: without its 13 parts the folder had exactly the listed 109.1 MiB, and the backup was sound. Now every file is taken away in turn, and those that are missed must add up to the listed size, which is a new demand. One of those is damaged |
+
+## The third check of the wallet's and the upgrade's test changes
+
+Another reader, who wrote none of them, went through all that changed from `dc2c2e3` to `2313763`, and the last reader's own three changes. **None excuses a wrong answer, and no limit was raised.**
+No script, scenario, failed seed or planted bug changed in that range.
+
+| change | is it as strict? |
+| --- | --- |
+| The outside check damages only a file that its backup needs | Yes. The old test was wrong, since a copy that was given up is no part of a backup. Every file is now taken away, where one was tried. The sizes are compared to a tenth of the listed unit, so a part under about 100 KiB whose absence went unnoticed would escape both steps. |
+| The outside check's fault `upgrade`, and `restart` taken out of `restart_in_turn` | Stricter. The fault is new, and runs only by name. A restart has the same steps and draws, in the same order. |
+| `so_does_a_leader_that_is_a_third_as_fast` | Stricter. It is new. The other tests of `crowd.rs` have the same loads and limits, but their clients now fetch a missing route, as real ones do. |
+| `a_cluster_that_is_overloaded_everywhere_stops_splitting` | It is unchanged, but **it passes by its seed**: [4 of 12 seeds exceed its limit](../decisions/flow-control.md#followers-share-a-crowds-frames), as they did before. |
+| Two tokens in `signals.rs` have the scope `open` | Yes. Without it the request is refused before it could show a balance. The tokens still differ only in `read`. |
+| 20,000 mutations for each fuzz target | Stricter. The generator and its seed are the same, so the first 10,000 are the same inputs. |
+| A script's cluster of fewer than three nodes has that many replicas | Yes. Only `disks/slow-sole-voter` has so few. |
+
+The reader made one change of its own, which nobody else has checked. `a_backup_named_by_a_wrong_clock_lists_what_came_after_it_and_displaces_no_later_one` failed once with "connection refused".
+Its set-up restarted the node and ran `pennyrail backup` at once, and a command rightly gives up on an address where nothing listens. The set-up now waits until the cluster serves.
+With the node's start delayed by 0.3 s, the test failed at that command without the wait, and passed with it. No assertion or limit changed.
+
+## A run whose clients' clocks were further apart than stated
+
+A run of `long-night.toml` on 32 machines **failed**, with three violations of `linearizable` under `--clock-error 100ms`. Its clients' clocks had drifted for 47 minutes. Measured afterwards, they
+ranged from -41.9 to +84.7 ms, which is 127 ms apart. Those of a twin run that passed were 77 ms apart. **The change:** clocks are set before each run and measured after it, when none has been more than 15 ms off, and runs are judged with 50 ms.
+
+The same reader checked this from the run's report. The histories were not kept, so the run cannot be judged again, and it does not count as a pass.
+
+| violation | from one answer to the other's start | what else the report shows |
+| --- | --- | --- |
+| A debit at sequence 204 was answered before that at 203 was sent | 100.24 ms | The later balance already lacks the 553 of the payment that seems not to have been sent. No ledger could know that amount, so **this is the clocks**. The answers are 105.5 ms apart. |
+| A debit at sequence 186,447 was answered before that at 186,443 was sent | 100.07 ms | Their receipts are four apart too, in one stream, and the account's totals are right. The answers are 104.3 ms apart. |
+| A read missed a credit that was known to be settled | 100.09 ms | The answers are 105.7 ms apart. Taken alone, a stale read would look the same. |
+
+**All three fit two clocks that were about 105 ms apart**, which is within what was measured later. Each exceeds the allowance by less than a quarter of a millisecond, every other promise held, and the run had no
+fault. The first is proved to be the clocks. The other two are inferred, because the report does not say which machine made a call.
+
+**The replacement is stricter.** The old test was wrong, since the bound that it gave the judge was false. Clocks that are 15 ms off are at most 30 ms apart, so 50 ms is a true bound. A read that is stale by more than 80 ms
+is now always caught, where one of up to 227 ms could pass. The allowance for a stall shrinks by 50 ms too.

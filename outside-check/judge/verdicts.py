@@ -54,7 +54,7 @@ PROMISES = {
     "cashiers": "Cashiers: a top-up is paid once, by its payee's cashier, whatever is refilled",
     "ready": "Upkeep: /readyz is 200 only with a majority, and after a restart",
     "disk": "Upkeep: a failed sync stops its node",
-    "upgrade": "Upkeep: an upgrade can go back until it is finished, and is finished only once every node has it",
+    "upgrade": "27. An upgrade can go back until it is finished, and is finished only once every node has it",
     **WALLET,
     **DISASTERS,
 }
