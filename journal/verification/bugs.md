@@ -777,3 +777,8 @@ Each has a test that failed first.
 - **Found:** by seed 1482 of `--faults upgrade`, as that was first written.
 - **Cause:** any node took the order if all the nodes that it knew supported the format. The founder had been rolled back to a disk that knew none.
 - **Fix:** only the leader of the first key takes the order. See [upgrades.md](../decisions/upgrades.md#what-the-simulator-found).
+
+## A restarted leader's time was behind
+
+The outside check saw a hold of 5 s expire 0.3 s early, and an entry dated 1.5 s before it was sent, each on a leader that had just restarted. By reading, packets that had waited
+for the node carried old readings of their senders' clocks, and those made up its median. For 3 s after a start or a pause of over a second, a reading that the wait could explain now counts as agreeing with the node's own clock.

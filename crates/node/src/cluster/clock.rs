@@ -20,6 +20,8 @@ const TOLERANCE_MS: u64 = 1_000;
 const TRUST_FIRST_AFTER: Duration = Duration::from_secs(3);
 /// How long it must hold still to replace the trusted time.
 const TRUST_STEP_AFTER: Duration = Duration::from_secs(600);
+/// How long packets may have waited for a node that was starting, and how long any backlog of them takes to be read.
+const BACKLOG_SPAN: Duration = Duration::from_secs(3);
 
 pub(crate) struct ClusterClock {
     own: Timestamp,
@@ -27,6 +29,9 @@ pub(crate) struct ClusterClock {
     /// When the median last stepped, or too few clocks were heard to know it.
     steady_since: Duration,
     trust: Trust,
+    last_review: Duration,
+    /// The latest span in which the node read no packets: when it ended, and how long it was.
+    absence: (Duration, Duration),
 }
 
 /// The origins of a peer's wall clock and of its trusted time.
@@ -47,12 +52,30 @@ enum Trust {
 impl ClusterClock {
     pub fn new(now: Now) -> ClusterClock {
         let own = now.wall.minus(now.elapsed);
-        ClusterClock { own, median: own, steady_since: now.elapsed, trust: Trust::Undecided(own) }
+        let (trust, absence) = (Trust::Undecided(own), (now.elapsed, BACKLOG_SPAN));
+        ClusterClock { own, median: own, steady_since: now.elapsed, trust, last_review: now.elapsed, absence }
+    }
+
+    /// The origin of a peer's clock, from the time in its packet. A packet that waited while this node was starting or
+    /// paused makes that clock seem slow. If the wait could explain the difference, it counts as agreeing with this one.
+    pub fn origin_of(&mut self, reading: Timestamp, elapsed: Duration) -> Timestamp {
+        self.note_absence(elapsed);
+        let ((ended, length), origin) = (self.absence, reading.minus(elapsed));
+        let may_have_waited = elapsed < ended + BACKLOG_SPAN && (origin..=origin.plus(length)).contains(&self.own);
+        if may_have_waited { self.own } else { origin }
+    }
+
+    fn note_absence(&mut self, elapsed: Duration) {
+        let gap = elapsed.saturating_sub(self.last_review);
+        if gap > Duration::from_millis(TOLERANCE_MS) {
+            self.absence = (elapsed, gap);
+        }
     }
 
     /// Fewer than `quorum` clocks, with its own, decide nothing.
     pub fn review(&mut self, now: Now, peers: impl Iterator<Item = PeerClock> + Clone, quorum: usize) {
-        self.own = now.wall.minus(now.elapsed);
+        self.note_absence(now.elapsed);
+        (self.own, self.last_review) = (now.wall.minus(now.elapsed), now.elapsed);
         let mut origins = Vec::from_iter(peers.clone().map(|peer| peer.wall).chain([self.own]));
         if origins.len() < quorum {
             self.steady_since = now.elapsed;
@@ -147,6 +170,21 @@ mod tests {
         }
         let error = |time: Timestamp| time.minus(elapsed).0 as i64 - DAWN;
         [error(clock.time(elapsed)), error(clock.latest_time(elapsed)), clock.error_ms()]
+    }
+
+    #[test]
+    fn packets_that_waited_for_a_start_or_a_pause_do_not_set_the_time_back() {
+        let (dawn, second) = (Timestamp(DAWN as u64), Duration::from_secs(1));
+        let mut clock = ClusterClock::new(Now { elapsed: Duration::ZERO, wall: dawn });
+        // Both peers' packets are so many seconds old. Gives the error of the node's time.
+        let mut hear = |at: u32, age: u32| {
+            let now = Now { elapsed: at * second, wall: dawn.plus(at * second) };
+            let wall = clock.origin_of(now.wall.minus(age * second), now.elapsed);
+            clock.review(now, [PeerClock { wall, trusted: None }; 2].into_iter(), 2);
+            clock.time(now.elapsed).0 as i64 - now.wall.0 as i64
+        };
+        assert_eq!([hear(0, 2), hear(1, 60), hear(2, 0), hear(3, 2)], [0, -60_000, 0, -2_000]);
+        assert_eq!([hear(23, 19), hear(24, 30), hear(25, 0), hear(26, 19)], [0, -30_000, 0, -19_000]);
     }
 
     #[test]
