@@ -48,7 +48,7 @@ Older entries also use these words:
 - [flow-control.md](decisions/flow-control.md): why a node paces its callers, and what became of thirty rules.
 - [integrating.md](decisions/integrating.md): batches over HTTP, derived keys, and what Schemathesis found.
 - [packages.md](decisions/packages.md): libraries for Rust, Python and TypeScript, and what is generated.
-- [gateways.md](decisions/gateways.md): clients that ask every leader, against one node that forwards.
+- [gateways.md](decisions/gateways.md): clients that ask every leader, against one node that forwards, and why a paced caller now does both.
 - [audit.md](decisions/audit.md): adding up the money without stopping it.
 - [growth.md](decisions/growth.md): cursors, audits, gossip and tokens that grew with the square or with the past.
 - [holds-and-freezing.md](decisions/holds-and-freezing.md): reserving money and stopping a card, at no cost in memory to the accounts that do neither.

@@ -85,3 +85,21 @@ In the simulator, with 16 leaders offered a quarter more than they can take one 
 
 **A mistake on the way.** At first every relay went through the overlay, and the leader counted those reads as load. `overload/retries-are-no-load` then split a shard for its retries.
 A request now says whether it is a gateway's first attempt or a detour (`4c5dac9`).
+
+### The shipped design does not get the prototype's latency
+
+Another set of 64 machines, a climb to 1,280,000 a second, and so twice the clients. The three runs were in this order, and all kept every promise.
+
+| the p99 of a second, in ms, at so many thousand offered | 210 | 340 | 420 | 460 | 550 | 670 | 840 | 1,000 | 1,220 | committed at the end |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `d2021c3` | 60 | 116 | 191 | 4,604 | 5,071 | 2,699 | 346 | 413 | 4,669 | 1,194,000 |
+| `224d617` | 66 | 103 | 155 | 435 | 245 | 3,523 | 10,691 | 19,890 | 26,526 | 754,000 |
+| `d2021c3` | 63 | 105 | 2,640 | 1,912 | 923 | 1,492 | 21,250 | 17,777 | 8,221 | 1,110,000 |
+
+The cluster now commits a million a second where the old build stalls at about 600,000, though its clients were saturated too. **But it takes no more within 100 ms, and from 420,000 to 600,000 its p99 is several times the old build's.**
+We have not shown why. Two suspects are next, each with a control to run:
+
+- Diversion starts too late. A node paces only for a queue in its own sockets, and here the p99 is over 100 ms before that.
+- Once the overlay takes over 120 ms, gateways send their calls again directly, and after 480 ms so do callers. That may keep a slow spell going.
+
+A review found one more weakness by reading. A caller remembers one gateway, so if a different relay that paces it dies silently, its queued calls can wait up to 4 s.
