@@ -780,5 +780,8 @@ Each has a test that failed first.
 
 ## A restarted leader's time was behind
 
-The outside check saw a hold of 5 s expire 0.3 s early, and an entry dated 1.5 s before it was sent, each on a leader that had just restarted. By reading, packets that had waited
-for the node carried old readings of their senders' clocks, and those made up its median. For 3 s after a start or a pause of over a second, a reading that the wait could explain now counts as agreeing with the node's own clock.
+The outside check saw a hold of 5 s expire 0.3 s early, and an entry dated 1.5 s before it was sent, each on a leader that had just restarted. **Our first fix was for a guess:** that packets which had waited
+for the node carried old readings. `054a0ec` allowed for that, the same two seeds failed as before, and it is removed.
+
+The node read its wall clock before it replayed its log, and began its monotonic time afterwards. It kept that first reading until a review had heard a quorum, so it was behind by the length of its start.
+It now goes by its latest reading until then. The simulator missed this because a start takes no time there.

@@ -20,18 +20,14 @@ const TOLERANCE_MS: u64 = 1_000;
 const TRUST_FIRST_AFTER: Duration = Duration::from_secs(3);
 /// How long it must hold still to replace the trusted time.
 const TRUST_STEP_AFTER: Duration = Duration::from_secs(600);
-/// How long packets may have waited for a node that was starting, and how long any backlog of them takes to be read.
-const BACKLOG_SPAN: Duration = Duration::from_secs(3);
 
 pub(crate) struct ClusterClock {
     own: Timestamp,
-    median: Timestamp,
+    /// None until a quorum of clocks has been heard.
+    median: Option<Timestamp>,
     /// When the median last stepped, or too few clocks were heard to know it.
     steady_since: Duration,
     trust: Trust,
-    last_review: Duration,
-    /// The latest span in which the node read no packets: when it ended, and how long it was.
-    absence: (Duration, Duration),
 }
 
 /// The origins of a peer's wall clock and of its trusted time.
@@ -52,30 +48,12 @@ enum Trust {
 impl ClusterClock {
     pub fn new(now: Now) -> ClusterClock {
         let own = now.wall.minus(now.elapsed);
-        let (trust, absence) = (Trust::Undecided(own), (now.elapsed, BACKLOG_SPAN));
-        ClusterClock { own, median: own, steady_since: now.elapsed, trust, last_review: now.elapsed, absence }
-    }
-
-    /// The origin of a peer's clock, from the time in its packet. A packet that waited while this node was starting or
-    /// paused makes that clock seem slow. If the wait could explain the difference, it counts as agreeing with this one.
-    pub fn origin_of(&mut self, reading: Timestamp, elapsed: Duration) -> Timestamp {
-        self.note_absence(elapsed);
-        let ((ended, length), origin) = (self.absence, reading.minus(elapsed));
-        let may_have_waited = elapsed < ended + BACKLOG_SPAN && (origin..=origin.plus(length)).contains(&self.own);
-        if may_have_waited { self.own } else { origin }
-    }
-
-    fn note_absence(&mut self, elapsed: Duration) {
-        let gap = elapsed.saturating_sub(self.last_review);
-        if gap > Duration::from_millis(TOLERANCE_MS) {
-            self.absence = (elapsed, gap);
-        }
+        ClusterClock { own, median: None, steady_since: now.elapsed, trust: Trust::Undecided(own) }
     }
 
     /// Fewer than `quorum` clocks, with its own, decide nothing.
     pub fn review(&mut self, now: Now, peers: impl Iterator<Item = PeerClock> + Clone, quorum: usize) {
-        self.note_absence(now.elapsed);
-        (self.own, self.last_review) = (now.wall.minus(now.elapsed), now.elapsed);
+        self.own = now.wall.minus(now.elapsed);
         let mut origins = Vec::from_iter(peers.clone().map(|peer| peer.wall).chain([self.own]));
         if origins.len() < quorum {
             self.steady_since = now.elapsed;
@@ -87,10 +65,10 @@ impl ClusterClock {
             Trust::Trusted(trusted) if distance(later, trusted) < distance(earlier, trusted) => later,
             _ => earlier,
         };
-        if !agree(median, self.median) {
+        if !agree(median, self.median()) {
             self.steady_since = now.elapsed;
         }
-        self.median = median;
+        self.median = Some(median);
 
         let inherited = || upper_median(peers.clone().filter_map(|peer| peer.trusted).collect());
         let steady_for = now.elapsed - self.steady_since;
@@ -106,8 +84,14 @@ impl ClusterClock {
         };
     }
 
+    /// Until there is one, the node goes by its own clock as last read. A reading from before it replayed its log is
+    /// behind by as long as that took, since `elapsed` begins only afterwards.
+    fn median(&self) -> Timestamp {
+        self.median.unwrap_or(self.own)
+    }
+
     pub fn time(&self, elapsed: Duration) -> Timestamp {
-        self.median.plus(elapsed)
+        self.median().plus(elapsed)
     }
 
     pub fn trusted_time(&self, elapsed: Duration) -> Option<Timestamp> {
@@ -120,12 +104,12 @@ impl ClusterClock {
     /// The latest that the time might be. To refuse every fresh id is worse than to admit one that is early.
     pub fn latest_time(&self, elapsed: Duration) -> Timestamp {
         let (Trust::Undecided(other) | Trust::Trusted(other)) = self.trust;
-        self.median.max(other).plus(elapsed)
+        self.median().max(other).plus(elapsed)
     }
 
     /// How far this node's wall clock is ahead of the trusted time, or of the median if it trusts none.
     pub fn error_ms(&self) -> i64 {
-        let reference = if let Trust::Trusted(trusted) = self.trust { trusted } else { self.median };
+        let reference = if let Trust::Trusted(trusted) = self.trust { trusted } else { self.median() };
         self.own.0.wrapping_sub(reference.0) as i64
     }
 }
@@ -173,18 +157,12 @@ mod tests {
     }
 
     #[test]
-    fn packets_that_waited_for_a_start_or_a_pause_do_not_set_the_time_back() {
-        let (dawn, second) = (Timestamp(DAWN as u64), Duration::from_secs(1));
-        let mut clock = ClusterClock::new(Now { elapsed: Duration::ZERO, wall: dawn });
-        // Both peers' packets are so many seconds old. Gives the error of the node's time.
-        let mut hear = |at: u32, age: u32| {
-            let now = Now { elapsed: at * second, wall: dawn.plus(at * second) };
-            let wall = clock.origin_of(now.wall.minus(age * second), now.elapsed);
-            clock.review(now, [PeerClock { wall, trusted: None }; 2].into_iter(), 2);
-            clock.time(now.elapsed).0 as i64 - now.wall.0 as i64
-        };
-        assert_eq!([hear(0, 2), hear(1, 60), hear(2, 0), hear(3, 2)], [0, -60_000, 0, -2_000]);
-        assert_eq!([hear(23, 19), hear(24, 30), hear(25, 0), hear(26, 19)], [0, -30_000, 0, -19_000]);
+    fn the_time_that_a_start_took_does_not_set_the_time_back() {
+        let (opened, elapsed) = (Timestamp(DAWN as u64), Duration::ZERO);
+        let mut clock = ClusterClock::new(Now { elapsed, wall: opened });
+        let replayed = opened.plus(Duration::from_millis(700));
+        clock.review(Now { elapsed, wall: replayed }, [].into_iter(), 2);
+        assert_eq!(clock.time(elapsed), replayed);
     }
 
     #[test]

@@ -33,8 +33,7 @@ impl Peers {
     pub fn hear(&mut self, from: &Addr, packet: &Packet, now: Duration) {
         let &Packet { clock, leader_load, condition, health, queueing_ms, reaches_archive, .. } = packet;
         let report = PeerReport { heard: now, leader_load, condition, health, reaches_archive };
-        let wall = self.clock.origin_of(clock, now);
-        let clock = PeerClock { wall, trusted: packet.trusted_time.map(|time| time.minus(now)) };
+        let clock = PeerClock { wall: clock.minus(now), trusted: packet.trusted_time.map(|time| time.minus(now)) };
         self.nodes.insert(from.clone(), Peer { clock, report, queueing_ms });
     }
 
