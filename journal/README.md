@@ -89,6 +89,7 @@ Older entries also use these words:
 
 - [baseline.md](measurements/baseline.md): the first complete version, which later ones are measured against.
 - [earlier-builds.md](measurements/earlier-builds.md): every headline run of earlier builds, side by side.
+- [three-days.md](measurements/three-days.md): three full days, failovers, backups and a restore at full size, and a plain transfer before and after terms.
 - [small-machines.md](measurements/small-machines.md): the day on machines of 2 cores: 32 carry the rush, and miss two to four of the six aims for its waits.
 - [many-small-machines.md](measurements/many-small-machines.md): 64 and 120 machines against the same machines as ledgers of 8.
 - [scenarios.md](measurements/scenarios.md): every scenario at full size.

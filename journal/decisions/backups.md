@@ -78,7 +78,7 @@ a crowded machine, so these figures show only that nothing is stuck. The ledger 
 | `init --restore --replace`, with its 6 s of waiting for old nodes | 7 s |
 | from starting five nodes until status was content, which included a scheduled backup | 47 s |
 
-**Neither target has been measured:** that a backup raises the p99 at the rush by a quarter at most, and that 40 million accounts are restored in a few minutes. On a quiet machine:
+[At full size](../measurements/three-days.md#backups), 40 million accounts were restored in 149 s. **A backup raised the p99 at the rush by 59% to 88%, where the target is a quarter.** To repeat that:
 
 ```sh
 pennyrail drill scenarios/rush-backup.toml --keep run --report rush.json    # prints the p99 before and during three backups

@@ -112,7 +112,7 @@ We ran `peak-failover.toml` with a tenth of its load and accounts, all 10,000 cl
 The second process is in "Try a second process that frees a killed node's memory after its sockets have closed". It gave the fastest elections, and we removed it all the same. It does nothing when the kernel or a
 supervisor kills the whole group, it shows in `ps` as a second node of the same size, and it needs a bare `clone`. It should come back if a quiet run shows that memory alone takes 100 ms.
 
-The longest wait gains less than the election, since a caller hears nothing until its own socket's turn. **Neither target is shown at full size:** that needs a quiet machine. The others' p99 doubled in 3 of the 10 kills before, and in
+The longest wait gains less than the election, since a caller hears nothing until its own socket's turn. **[At full size](../measurements/three-days.md#failovers), on a busy host, both targets were missed.** The others' p99 doubled in 3 of the 10 kills before, and in
 1 of the 20 after, but it moved by more than that between faults.
 
 ## Two seeds in half a million
