@@ -79,6 +79,7 @@ Older entries also use these words:
 - [fuzzing.md](verification/fuzzing.md): what was fuzzed, what that found, and what is left out.
 - [independent-check.md](verification/independent-check.md): a second check, written from the documents alone.
 - [independent-check-round-2.md](verification/independent-check-round-2.md): the same check, with late keys, wrong clocks, slow nodes, hostile tokens, cashiers and 18 nodes.
+- [independent-check-wallet.md](verification/independent-check-wallet.md): the same check, with the wallet's operations, backups and an upgrade.
 - [attacks-replayed.md](verification/attacks-replayed.md): floods of colliding keys, wrong clocks and full nodes, tried again on real processes.
 - [real-machines.md](verification/real-machines.md): power cuts and partitions on twelve separate machines.
 - [operating.md](verification/operating.md): the operator's guide, followed on six machines while payments flowed.
