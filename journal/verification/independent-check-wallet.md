@@ -7,6 +7,9 @@
 There are 61 new unit tests, most of which show a new rule failing on a doctored record. The rules for the fence, rollback, damaged backups and upgrades are plain assertions, and have none.
 Two new rules [were changed after they failed](test-changes.md#the-outside-check-tries-the-wallets-operations-and-backups), and another reader has checked both.
 
+**After the last fix.** The author of `2e2f10e` repeated seeds 37, 41 and 51 unchanged on it, once each, and all three passed, with 995,738 attempts at a transfer. Nothing was changed for
+seed 51's 503, so its pass is chance. The other three seeds were not repeated.
+
 ## The runs on `054a0ec`
 
 Each ran once, on a release build with TLS and tokens, on one shared machine of 32 cores. Seeds 37 and 41 had failed before, and were repeated unchanged. The others were fresh.
