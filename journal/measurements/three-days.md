@@ -87,3 +87,8 @@ The p99 is raised in every second of a backup, to between 11 and 19, and not by 
 Over the whole run commits had a p99 of 15.6, and moving payers 42.9.
 
 `pennyrail up --restore` on 12 nodes served the last backup's 40,200,065 accounts after **149 s**, and its audit added up.
+
+## Failover on a quiet machine
+
+One more run of `peak-failover.toml`, on `312ebaf` and 32 idle cores of another machine. The longest waits were 125, 140 and 126 ms after kills, and 132, 133 and 142 after pauses.
+The others' p99 went from 5.6 to 8.0 ms at worst. It is one run, and both the machine and the build differ from those above.
