@@ -14,9 +14,10 @@ Older entries also use these words:
 | a wait; an aim to *reach* or to *go for* | latency; a target or a stretch goal |
 | core thread, porter, door | event loop, client thread, HTTP server |
 | lobby, stranger, seat, badge | unauthenticated connections, one of them, a file descriptor, a token's state |
-| beat, brake, hurry, patience | batch timer, backpressure, urgent, timeout |
+| brake, hurry, patience | backpressure, urgent, timeout |
 | courier, lane, archivist | receipt sender, delivery queue, archiving |
 | gathering, swamped | consolidation, saturated |
+| testimony, sequel | the state in a witness; a call's follow-up request |
 | charter, card, tally | cluster configuration, node record, counters |
 | a note; the calm | an event that a node reports; the end of a test, with every fault healed |
 | a twin | another replica of the same group on the same node |
@@ -27,9 +28,11 @@ Older entries also use these words:
 - [handoff.md](decisions/handoff.md): one protocol for split and merge, and what real systems taught.
 - [copy-cost.md](decisions/copy-cost.md): copying in packed runs and then in whole chunks, and one budget for all background work.
 - [slow-seconds.md](decisions/slow-seconds.md): a trace that names the cause of each spike, and what it found.
+- [beats.md](decisions/beats.md): busy nodes propose together, and half as often. Also where their memory went, and the day over HTTP.
 - [wake-ups.md](decisions/wake-ups.md): CPU goes on waking threads. What was avoided, and why `io_uring` and thrifty replication lost.
 - [receipts.md](decisions/receipts.md): crediting exactly once between shards that keep changing.
 - [overlay.md](decisions/overlay.md): why receipts ride on replication's packets, and not through hubs or a mesh.
+- [deliveries.md](decisions/deliveries.md): what deliveries cost a node in a large cluster, and what a large merchant does to its shard.
 - [idempotency.md](decisions/idempotency.md): at most once, for ever, in bounded memory.
 - [wrong-clocks.md](decisions/wrong-clocks.md): keeping keys from a wrong date apart, with no clock to say which date is wrong.
 - [reads.md](decisions/reads.md): why a read rides on a log entry.
@@ -37,6 +40,7 @@ Older entries also use these words:
 - [witnesses.md](decisions/witnesses.md): how nodes threw out good disks, and what a witness may say of a disk that has been away.
 - [rollback.md](decisions/rollback.md): how a shard notices that all of its folders are old copies.
 - [backups.md](decisions/backups.md): one cut with no pause, a chain of fences, and why one lost shard cannot be revived.
+- [backup-cost.md](decisions/backup-cost.md): why a backup raised the p99, and one pace for all of its copies.
 - [upgrades.md](decisions/upgrades.md): one format number that travels ahead of its bytes, and a rolling upgrade under load.
 - [hung-disks.md](decisions/hung-disks.md): telling one hung disk from three, and a flaky test that was right.
 - [store.md](decisions/store.md): how a shard keeps its records, so that no step grows with it.
@@ -67,6 +71,7 @@ Older entries also use these words:
 - [http-tier.md](decisions/http-tier.md): a drill over HTTP, and what a request costs the node.
 - [placement.md](decisions/placement.md): draining, gathering at night, how a node knows what it can carry, and the race at dusk.
 - [night.md](decisions/night.md): how machines are released, and how many small ones a load needs.
+- [new-connections.md](decisions/new-connections.md): what made every node connect to every other while shards split, and what else a rehearsal of 900 nodes found.
 - [copysets.md](decisions/copysets.md): two partners for each node, and even leads with no coordinator.
 - [slow-nodes.md](decisions/slow-nodes.md): finding a slow node by signals that leading does not cause.
 - [dependencies.md](decisions/dependencies.md): what we build on, and the traps in `raft`.
@@ -80,6 +85,7 @@ Older entries also use these words:
 - [independent-check.md](verification/independent-check.md): a second check, written from the documents alone.
 - [independent-check-round-2.md](verification/independent-check-round-2.md): the same check, with late keys, wrong clocks, slow nodes, hostile tokens, cashiers and 18 nodes.
 - [independent-check-wallet.md](verification/independent-check-wallet.md): the same check, with the wallet's operations, backups and an upgrade.
+- [independent-check-at-scale.md](verification/independent-check-at-scale.md): the same check, after the changes for a thousand nodes, with one open failure of two time promises.
 - [attacks-replayed.md](verification/attacks-replayed.md): floods of colliding keys, wrong clocks and full nodes, tried again on real processes.
 - [real-machines.md](verification/real-machines.md): power cuts and partitions on twelve separate machines.
 - [operating.md](verification/operating.md): the operator's guide, followed on six machines while payments flowed.
@@ -92,7 +98,7 @@ Older entries also use these words:
 - [earlier-builds.md](measurements/earlier-builds.md): every headline run of earlier builds, side by side.
 - [three-days.md](measurements/three-days.md): three full days, failovers, backups and a restore at full size, and a plain transfer before and after terms.
 - [small-machines.md](measurements/small-machines.md): the day on machines of 2 cores: 32 carry the rush, and miss two to four of the six aims for its waits.
-- [many-small-machines.md](measurements/many-small-machines.md): 64 and 120 machines against the same machines as ledgers of 8.
+- [many-small-machines.md](measurements/many-small-machines.md): 64 and 120 machines against the same machines as ledgers of 8, and a steep day on up to 860.
 - [scenarios.md](measurements/scenarios.md): every scenario at full size.
 - [long-run.md](measurements/long-run.md): half an hour, and what stayed flat.
 - [overload.md](measurements/overload.md): what happens under more load than a cluster can take.

@@ -15,7 +15,7 @@ from pathlib import Path
 
 import judge
 import record
-from faults import clocks, disasters, episodes, floods, hostility, mistakes, network, readiness, slowness, strain, tides, upgrade, upkeep
+from faults import clocks, disasters, episodes, floods, hostility, links, mistakes, network, readiness, slowness, strain, tides, upgrade, upkeep
 from faults.cluster import SMALL, WIDE, local_cluster
 from judge.verdicts import DISASTERS, WALLET
 from recorder.meetings import MEETINGS, meet
@@ -36,7 +36,7 @@ SETS = {
 }
 WHOLE = ["round", "upkeep", "strain"]
 ELSEWHERE = {"scales", "late", "clocks", "slow", "fair", "ready", "cashiers", "settles", "upgrade", *WALLET, *DISASTERS}  # what those do not try
-FAULTS = sorted({*SETS, *sum(SETS.values(), []), "sabotage", "kill_when_ready", "upgrade"})
+FAULTS = sorted({*SETS, *sum(SETS.values(), []), "sabotage", "kill_when_ready", "upgrade", "cut_between_leaders"})
 SHIMS = {"sync.c": upkeep.SYNC_FAULTS + strain.SYNC_FAULTS, "slow.c": ["flood_with_slow_archive"], "clock.c": clocks.CLOCKS}
 ON = {"action": argparse.BooleanOptionalAction, "default": True}
 STILL = 40  # seconds without handoffs, in which it is known which shards a fault leaves a majority
@@ -48,6 +48,7 @@ class Faults(
     clocks.Clocks,
     slowness.Slowness,
     hostility.Hostility,
+    links.Links,
     readiness.Readiness,
     upgrade.Upgrade,
     disasters.Backups,

@@ -66,6 +66,18 @@ What would change this is a log that is shipped to the archive before a payment 
 - Of nine planted bugs, one survived the 100 disaster seeds of `cargo test`: a restored giver that keeps the cursors of keys it has given away. It needs a cut between an activation
   and its release, and then a merge. `crates/ledger/tests/rules/backups.rs` now stages that. Seeds 100 to 5,099 of `--faults disaster` passed, with 59,453 faults.
 
+## The fence in the simulator
+
+`--faults fence` is a disaster in which nobody stops the old cluster. It is fenced under load and faults, while none, half or all of its nodes cannot reach the archive. A node that stops
+loses power at that moment half of the time, and is started again every 3 s. Each must stop once it can see the fence, and do nothing in any later run, even with the archive out of reach.
+The packets that the old nodes sent after the fence are then delivered to the new cluster's nodes at the same addresses, and the new cluster's history must still continue the backup's.
+
+Seeds 0 to 2,999 passed, and found nothing. The 30 seeds of `cargo test` catch four planted bugs: a fence that is taken for an outage, one that is not read back from the log, a stop
+before the sync, and a node that hears any cluster's packets.
+
+The simulator's archive is a model, so that a real one refuses a fenced or foreign writer is left to `crates/archive/tests/stores`. The packets of joining are not delivered, since an empty node
+joins whichever cluster welcomes it. Nor do the new cluster's packets reach the old.
+
 ## What was measured, and what was not
 
 The guide was followed once on one machine: nodes on five loopback addresses, with TLS and a real S3 server, and shell functions in place of systemd. It was an unoptimized build on
@@ -78,7 +90,7 @@ a crowded machine, so these figures show only that nothing is stuck. The ledger 
 | `init --restore --replace`, with its 6 s of waiting for old nodes | 7 s |
 | from starting five nodes until status was content, which included a scheduled backup | 47 s |
 
-[At full size](../measurements/three-days.md#backups), 40 million accounts were restored in 149 s. **A backup raised the p99 at the rush by 59% to 88%, where the target is a quarter.** To repeat that:
+[At full size](../measurements/three-days.md#backups), 40 million accounts were restored in 149 s. [backup-cost.md](backup-cost.md) has what a backup costs the payers. To repeat both:
 
 ```sh
 pennyrail drill scenarios/rush-backup.toml --keep run --report rush.json    # prints the p99 before and during three backups

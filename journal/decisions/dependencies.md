@@ -9,6 +9,7 @@ the project began, on the same kind of machine.
 | wire | length-prefixed `postcard` frames on `mio` | 4 to 5 µs a request, nearly all in the kernel, against 28 to 40 for unary gRPC†. Postcard has no field tags, so frames and files carry a version. |
 | HTTP | `axum` | About 11 µs a request†. It sits outside the node, as an ordinary client. |
 | account table | our own, one small table a bucket; `branches` for the prefetch instruction | One big table stalled 2 s when it grew†. Small ones of `hashbrown` cannot be prefetched, and a payment was half as dear again. See [store.md](store.md#narrow-accounts-and-one-cache-line-a-search). |
+| node addresses | `smol_str` | A short one is held inline, so forwarding a message allocates nothing for its two addresses. |
 | keyed hash | `ahash` | SipHash made a payment 30% dearer in the ledger. See [keyed-hashes.md](keyed-hashes.md). |
 | log | our own | `raft-engine` and `fjall` both kept half a log without a word when its middle was damaged†, and neither runs on a fake disk. See [log.md](log.md). |
 | gossip | our own, in one file | See below. |

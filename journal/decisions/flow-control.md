@@ -104,6 +104,20 @@ One run each at full size on `f36995d`, on 32 cores that ran nothing else. All p
 | `lossy-leader` | Its leads were gone in 1.5 s. A second's p99 was 3.2 to 4.0 ms before, and 3.0 to 5.0 after. Its replicas moved after 23 s. |
 | `equally-slow` | No node was called slow. Changes of leader were not counted. |
 
+### Is it the machine, when `starved-night` fails?
+
+Yes: it fails when the nodes do not get the CPU that the scenario means to leave them. They all wake in the same 20 ms of every 100, and must do about 48 s of work in those windows. That takes many free cores at once.
+These are one run each of `3ff8716`, on the same shared machine of 32 cores.
+
+| the drill and its nodes had | load average | the nodes' CPU time | longest wait | verdict |
+| --- | --- | --- | --- | --- |
+| all cores, at `nice -15` | 30 to 36 | 48 s | 0.59 s | passed |
+| all cores | 26 to 27 | 51 s | 9.3 s | passed |
+| six cores, beside 24 busy loops, at `nice -19` | 51 to 60 | 23 s | 40 s | **failed**: 18 stalls |
+| the same, at the loops' priority | 33 to 51 | 9 s | 47 s | **failed**: 7 stalls, and the drill's own clients were 30 s late |
+
+We expected the third run to pass. But a fifth of six cores is 1.2, and the peak needs about two. Both failures broke only the promise of no stall. So nodes that get a twentieth of a core each still stall, and nothing was changed for that.
+
 ## Why a crowd outlasts a leader of 3,000 frames a second
 
 We took the crowd of `crowd.rs` to one shard, with `Fault::SlowCpu` of 3 on every node. It offers 1,500 a second, then 9,000 for 10 s, then 1,500 for 20 s. We counted each second's messages

@@ -75,7 +75,7 @@ The first verdict above rested on there being little to batch between nodes. [Th
 | straight to the leaders, twice | 23, 28 | 34, 33 | 52, 54 | 74, 78 | 88, 111 | 136, 142 | 11,500 |
 | a prototype in which every call goes through a gateway, each way on a beat of 10 ms | 40 | 50 | 51 | 52 | 52 | 63 | 7,500 |
 
-A gateway costs about 20 ms at any load, and its latency hardly rises. So the shipped design (`54420ab`) goes direct until nodes ask for pauses.
+A gateway costs about 20 ms at any load, and its latency hardly rises. So the first design (`54420ab`) went direct until nodes asked for pauses.
 
 - **Only the nodes that pace are diverted, and only once four do.** Otherwise one slow machine would add 20 ms for everybody.
 - **Diversions end at random times.** If they ended together, the whole load would hit the leaders at once, every few seconds.
@@ -86,7 +86,7 @@ In the simulator, with 16 leaders offered a quarter more than they can take one 
 **A mistake on the way.** At first every relay went through the overlay, and the leader counted those reads as load. `overload/retries-are-no-load` then split a shard for its retries.
 A request now says whether it is a gateway's first attempt or a detour (`4c5dac9`).
 
-### The shipped design does not get the prototype's latency
+### That design did not get the prototype's latency
 
 Another set of 64 machines, a climb to 1,280,000 a second, and so twice the clients. The three runs were in this order, and all kept every promise.
 
@@ -103,3 +103,29 @@ We have not shown why. Two suspects are next, each with a control to run:
 - Once the overlay takes over 120 ms, gateways send their calls again directly, and after 480 ms so do callers. That may keep a slow spell going.
 
 A review found one more weakness by reading. A caller remembers one gateway, so if a different relay that paces it dies silently, its queued calls can wait up to 4 s.
+
+### The caller decides, and stays
+
+The first design was a feedback loop whose signal was the congestion that it cured. Callers left a node that paced them, and came back within a minute. So it settled where every machine was *just* congested,
+and a relayed payment crosses about eight machines. The prototype had no such equilibrium. That is our explanation; the runs below changed the signal, the return and the timeouts together, so they do not isolate it.
+
+`0167698` moves the decision to the caller, which sees the queue wherever it is, and switches all of its calls at once. It returns when its own rate has halved. That deleted the table of diverted nodes
+and the remembered gateway, and with it the hold of 4 s. A node's patience with the overlay now follows the overlay's median latency.
+
+Another set of 64 machines, a climb to 850,000 a second in 36 s from 1,700 clients. One run each, within 15 minutes, and all kept every promise.
+
+| the p99 of a second, in ms, at so many thousand offered | 90 | 180 | 275 | 370 | 460 | 555 | 645 | 740 | 790 | the run's p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `224d617` | 50 | 66 | 90 | 182 | 250 | 413 | 640 | 4,252 | 4,600 | 3,228 |
+| the new build, never through a gateway | 44 | 60 | 82 | 126 | 160 | 276 | 1,005 | 2,531 | 3,443 | 2,488 |
+| **as shipped** | 37 | 77 | 94 | 101 | 105 | 130 | 131 | 217 | 249 | **179** |
+| through a gateway as soon as a caller has 80 frames a second | 40 | 71 | 73 | 79 | 93 | 109 | 144 | 149 | 136 | 147 |
+| four rings, rounds half as long, answers every 12 ms | 45 | 82 | 88 | 93 | 101 | 126 | 123 | 235 | 174 | 154 |
+| as shipped, with no payee checks | 21 | 34 | 82 | 113 | 123 | 106 | 133 | 169 | 194 | 155 |
+
+The spells of seconds are gone. But a gateway's p99 is about 100 ms on this set at any load, so the rate *within 100 ms* gains little. Neither shorter paths nor dropping the checks moved that tail.
+Switching at once is a little better in a climb, and would double the latency of a busy caller on a cluster that has packets to spare.
+
+**It made one case worse.** In the simulator's `a_cluster_that_is_overloaded_everywhere_stops_splitting`, 2,000 callers make 9 calls a second each at nine swamped nodes. Over 24 seeds the longest wait was 10 to 24 s before, and is 18 to 27 s now.
+We think that such callers used to gather once they were paced, and now never have enough frames to. The new patience is not the cause: without it the run was the same. Letting any caller gather whose frames overlap in time
+gave 24 s for 28 on one seed. We did not keep that, since it could also send the evening rush's callers through gateways after one slow second.

@@ -4,7 +4,7 @@
 about 52,000 requests a second, and the node then showed as 22% busy. The aim is an evening rush within twice the p99 and CPU of the binary protocol.
 
 **Every figure here is from a 32-core machine at a load average of 60 to 150.** A starved thread makes larger batches, so CPU for each operation varied
-twofold between like runs. The latencies say nothing, and the comparison of p99 is still owed:
+twofold between like runs. The latencies say nothing, and [the comparison of p99](beats.md#the-day) came later, from these commands:
 
 ```sh
 pennyrail drill scenarios/evening-rush.toml --tls --report binary.json

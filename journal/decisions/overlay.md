@@ -59,6 +59,8 @@ same phase. Each group now has its own, and the peaks were gone in all three run
 
 ## What is left
 
+[The next page](deliveries.md) counts what deliveries cost a node, and what was done about it.
+
 - A payee check now takes 20 to 30 ms at this size, where a direct one took about 10. A new cluster asks about each merchant two or three times, and in a run
   of 45 s that is over 1% of the payments: the p99 of the first ten seconds is about 44, and of the rest about 30.
 - Forwarding costs the node's process about 0.1 of a core at 2,500 transfers a second (0.32 before, 0.41 to 0.43 now, with other changes included). The machine as a whole is as busy as before.

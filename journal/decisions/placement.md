@@ -153,5 +153,25 @@ The simulator showed the same on 9 slow nodes: 111 shards, while the throughput 
 | do that, and have a heat under 0.8 (`0f5ffec`) | 14 | It broke `nodes/swamped-in-a-full-cluster`, where a shard of four times the usual size must split onto a hot node. |
 | lead less than half of this shard (`d79a845`) | 15 | With the half it then leads less than the shard did, so each split lowers the larger load. |
 
-We chose the last. It bounds the runaway and does not make the count tight: over 12 seeds the test ends with 15 to 21 shards, and four of them are over its limit of 18.
-[The run on 32 machines](../measurements/many-small-machines.md#the-long-night-on-32-machines) was repeated on `0f5ffec` only.
+We chose the last. [The run on 32 machines](../measurements/many-small-machines.md#the-long-night-on-32-machines) was repeated on `0f5ffec` only.
+
+### A bound that needs no measurement
+
+That rule slowed the runaway and did not end it. Over 12 seeds the test ended with 14 to 32 shards, and four seeds were over its limit of 18.
+So we printed the receiver's answer at each split. Of the 40 splits of a sixteenth of the keys or less, 38 went to a node with a heat of 1.
+Typically it was one of the slowest, held four to eight replicas, and said that it led nothing. A node that is saturated by following gets few
+payments done, and leads move off it, so it goes on looking like the best place for another shard.
+
+In an overload every figure of load is what a node got done, and not what was asked of it. A shard's share of the keys has no such error. So a hot node
+is now accepted only for a shard that has more than one node's share of the keys, or that alone takes 1.5 times what the median leader does, as under a hot prefix.
+An even overload therefore ends with fewer than two shards a node. Nothing changes while there are fewer shards than nodes, nor where a node is cool.
+
+| a shard within one node's share may split onto | shards at the end | seeds over 18 |
+| --- | --- | --- |
+| any node that leads less than half of it, as before | 14 to 32 | 4 of 12 |
+| a cool node that leads less than this node would | 12 to 18 | 0 of 30 |
+| **a cool node that leads less than half of it** | 12 to 17 | 0 of 36 |
+
+The second was the rule for a steep rise, and here it was looser than the old one: a node with seven replicas looked cool for a moment, and took two shards.
+Throughput did not suffer. In the four seeds that had failed it stayed within 3% of what it was, over the last ten seconds.
+To try other seeds, change the two in `Crowd::with_depth`.

@@ -61,3 +61,20 @@ about 10. One run each. The run with loss came before the mend above.
 - 1,500 seeds of `--faults slow` passed. In the first 40, every seed had a handover for slowness, and seven moved a replica.
 
 The drill drops packets with a socket filter, so TCP's recovery is the real one. Nothing here has run on separate machines.
+
+## A probation in proportion
+
+The [outside check](../verification/independent-check-wallet.md#on-earlier-commits) twice saw a healthy node named slow on a crowded host, once just after a restart. That lasted 30 s, so the status was never `ok` in a calm.
+A spell of 30 s is the probation alone: the verdicts themselves were over almost at once. The node's log showed that it had waited for a core, so they were probably true.
+
+We could not make chance repeat it. With every verdict logged, [six runs](../verification/independent-check-wallet.md#the-open-findings) had none but for nodes that the check was stopping, even with 18 nodes on six shared cores,
+or at a load average of 900. So we do not know which of the three signals it was. We stopped one node of three for half of 0.6 s instead, and the status named it for 30.0 s.
+
+| option | verdict |
+| --- | --- |
+| Ignore the first seconds after a start | It does nothing for a crowded host, and lets a slow node lead. |
+| Demand more samples, or worse ones | Every slow leader would keep its leads for longer, and some crowd would still reach the new threshold. |
+| Keep a short spell out of the status | The node would lead nothing for 30 s, and nobody could see why. |
+| **A probation of ten times the trouble, and 30 s at most** | Leads leave as fast as before. It treats all three signals alike. |
+
+The same control now names the node for 4.8 s. Spells less than 30 s apart add up, so a node that flaps is soon kept out altogether. The price is that one which is slow for 0.4 s at a time may get its leads back up to seven times first.

@@ -1,4 +1,4 @@
-# Round 2 on 64 and 120 small machines
+# Round 2 on 64 to 860 small machines
 
 Servers are virtual machines of 2 cores, one node each. Clients run on machines of 4 cores, three for every eight servers, and the archive is one `s3s-fs`
 on 8 cores. There is no TLS, and every answer was checked. Traffic goes through tunnels that use the machines' own cores. **Each row is one run**, and the same run differs
@@ -125,3 +125,42 @@ and about half of those held replicas. All 17.8 million commits of each run were
 - On the plateau the p99 of a second was 200 to 280 ms.
 
 To repeat it, start each node with `--drill --capacity 4000`, and [state the faults](../../docs/reference/scenarios.md#on-a-running-cluster) to the judge. Loading takes 45 s, and judging 95 s on 8 cores.
+
+## The same day on 128 machines of one core, with the new gateways
+
+`0167698` with `--capacity 1700`, at a scale of 0.142: 5.7 million accounts and 142,000 transfers a second at the peak, which is the same load for each machine as above. There were 85 faults, 62 of them on nodes with replicas.
+One run. All 9.8 million operations were checked, and every promise held.
+
+| commit p50 / p99 | longest | moving p99 | longest gap | settle p99 | splits, merges | most shards |
+| --- | --- | --- | --- | --- | --- | --- |
+| 43 / 143 | 822 | **140** | 138 | 250 | 156, 151 | 159 |
+
+Until 35,000 a second the p99 of a second stayed under 75. At about 60,000 the median rose from 7 to 50, as callers [went through gateways](../decisions/gateways.md#the-caller-decides-and-stays), and on the plateau the p99 was 135 to 150.
+The size, the capacity and the build all differ from the runs on 256, so this does not say which change helped.
+
+## A million a second on 860 machines: run, and not checked
+
+**This run has no verdict.** It shows that the ledger splits to nearly a thousand shards and merges back under load. It does not show that it was right.
+
+`350bc7a` ran `million-a-second.toml` as written, with `--capacity 1700`, 40.2 million accounts and 1,000 clients. We had started 900 servers of one core. The provider took machines back all the while:
+37 before the load, which left 863, and 11 more from then on. Our own 86 kills and pauses came on top, 49 of them on nodes with replicas. The drill was patched to pass over nodes that it could not reach at the start.
+
+**One of the eight shards lost two replicas for good as the load began**, on `n108` and `n109`. So an eighth of the keys never answered, which is [the documented result](../../docs/concepts/guarantees.md) of losing a majority. Status named
+that shard and those two nodes. The rest of the ledger went on, with 5.8 million credits waiting for the dead shard at the end.
+
+| second | 30 | 60 | 90 | 105 | 120 | 130 | 135 to 170 | 180 | 195 | 210 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| offered, thousands a second | 10 | 42 | 167 | 333 | 667 | 1,000 | 1,000 to 500 | 190 | 43 | 4 |
+| shards | 16 | 55 | 215 | 438 | 848 | 903 | 915 to 970 | 740 | 401 | 240 |
+| p99 of what one of the 87 client processes had answered | 47 | 90 | 98 | 150 | 191 | 211 | 244 to 678 | 534 | 264 | 66 |
+
+- There were 983 splits by second 210, and 1,927 handoffs in all.
+- In a seventh of the recorded batches, **a moving payer's p99 was 244 ms** (153,531 payments; p50 61, p99.9 577, longest 6.9 s). That leaves out the dead range, which never moved. The median of all commits on the plateau was 83 to 95.
+- On the plateau the median server was 69% busy and sent 2,500 packets a second. On 128 machines those were 69% and 2,440. So **what a machine does did not grow with the cluster**, though an eighth of the load was missing here. The latency did grow.
+- The judge reads balances from the running cluster, slice by slice, and was waiting for the dead shard. We could pay for the machines no longer, and the 68.8 million recorded operations went with them.
+
+**Our mistakes.** The machines took 45 minutes to start, where we had allowed 15, and we went on paying for them. The drill gives up if one listed node is gone, which cost two starts. And we had never tried the judge on a cluster with a dead shard.
+Whoever repeats this should make `drill prepare` and `drill play` tolerate lost nodes first, and let the judge save the final balances, so that the machines can go before it begins.
+
+**A suspect in the design.** `n108` and `n109` shared a shard because [copysets](../decisions/copysets.md) are made in address order. Machines with neighbouring addresses may well share a host or a rack, and we had given each its own `--machine`.
+We do not know that these two did: neighbours were no commoner among the 48 lost machines than chance would make them. An order by hash would remove the doubt, and has not been built.

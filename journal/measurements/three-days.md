@@ -83,7 +83,7 @@ One run of `rush-backup.toml` at full size on `d2021c3`. The host's delay was at
 | 100 s | 16.2 | 2,215 | 4.0, 4.4 | 8.1, 14.7 | **81%** |
 | 130 s | 16.6 | 2,231 | 4.0, 4.5 | 7.9, 14.9 | **88%** |
 
-The p99 is raised in every second of a backup, to between 11 and 19, and not by one spike. We did not capture why. The archive was a folder on the disk that held all the nodes' logs.
+The p99 is raised in every second of a backup, to between 11 and 19, and not by one spike. [The cause](../decisions/backup-cost.md) was found later. The archive was a folder on the disk that held all the nodes' logs.
 Over the whole run commits had a p99 of 15.6, and moving payers 42.9.
 
 `pennyrail up --restore` on 12 nodes served the last backup's 40,200,065 accounts after **149 s**, and its audit added up.
@@ -92,3 +92,14 @@ Over the whole run commits had a p99 of 15.6, and moving payers 42.9.
 
 One more run of `peak-failover.toml`, on `312ebaf` and 32 idle cores of another machine. The longest waits were 125, 140 and 126 ms after kills, and 132, 133 and 142 after pauses.
 The others' p99 went from 5.6 to 8.0 ms at worst. It is one run, and both the machine and the build differ from those above.
+
+## Two days on `6dd6edd`
+
+These ran alone on the same kind of machine, after [the shared beats](../decisions/beats.md), and not in turn with any other build. Both passed. Latencies are in ms.
+
+| seed | commit p99 | moving p99 | worst 10 s | longest gap | nodes' CPU, s | memory, GiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 7411 | 8.9 | 33 | 52 | 75 | 1,822 | 12.4 |
+| 9023 | 8.7 | 50 | 44 | 88 | 1,736 | 12.4 |
+
+The commits' p99 and the memory meet their targets. **The moving payer's p99 has not fallen, and is now 3.7 and 5.7 times that of all.** The gap is three times as long as in the three days above. We have not traced either.

@@ -785,3 +785,32 @@ for the node carried old readings. `054a0ec` allowed for that, the same two seed
 
 The node read its wall clock before it replayed its log, and began its monotonic time afterwards. It kept that first reading until a review had heard a quorum, so it was behind by the length of its start.
 It now goes by its latest reading until then. The simulator missed this because a start takes no time there.
+
+## A node that could not dial another ignored that one's connection
+
+- **Symptom:** one node sent another nothing for as long as its own dials failed, though the other had connected to it. No answer was wrong.
+- **Found:** by reading, after [a leader had not heard a live follower for 10 s](../measurements/many-small-machines.md#a-day-on-256-machines-of-one-core). Nothing shows that it was that run's cause, but dials to one machine did fail in the next run.
+  In `a_node_that_cannot_be_dialled_is_reached_through_the_connection_that_it_opened`, none of 40 packets arrived without the fix.
+- **Cause:** when both dial at once, the lower address keeps its own connection. A node that dials again and again is nearly always dialling. The other never dialled again, since its connection was being read.
+- **Fix:** a node whose dial fails writes to the connection that the other opened.
+- **Also tried:** a connection that dies silently is replaced after TCP's user timeout of 2 s. That worked already, and now has a test.
+- **Left:** if neither can connect, Raft's messages do not go round through a third node. That would need a new message, and would help only if a second replica failed in the 10 s before the first is replaced.
+  Nor does a node notice a connection that a proxy acknowledges and does not forward.
+
+## A node that had been paused refused a malformed batch with a 503
+
+- **Symptom:** the caller was told to repeat a batch that could never succeed.
+- **Found:** by [the outside check](independent-check-wallet.md#b-a-malformed-batch-got-a-503), seed 51. `a_node_that_was_paused_validates_the_batches_that_waited_for_it` fails without the fix.
+- **Cause:** a thread that is a second late refuses batches, and did so unparsed. After a pause it is late with almost nothing to do.
+- **Fix:** a thread validates the batches that it refuses, up to a megabyte between two beats of its lag monitor.
+- **Why not all of them:** a full batch takes 0.7 ms to parse. For [the thread with a seventh of a core](#a-node-that-restarted-in-a-flood-took-in-more-batches-than-it-could-answer), that would add about 1.4 s to a wait of 6.3.
+
+## The overlay hid a cut link
+
+- **Symptom:** with the one link between two leaders cut, a backlog of 1,000 receipts had not settled after 10 s, and a merge had not been copied after 5 s. With no further payments the backlog settled in 162 ms. No answer was wrong.
+- **Found:** by reading, and then in the simulator, for every pair of leaders that was tried. The backlog stalled at `c61c1d0` too. No seed had caught it.
+  `a_backlog_of_receipts_goes_around_a_cut_link_that_the_overlay_hides` and the same test of a merge both fail without the fix.
+- **Cause:** large deliveries and parcels go direct. A caller looks for another path only when a node is silent, and this one went on answering small calls through the overlay. So each lost call was sent down the same link again.
+- **Fix:** a node sends its own lost call through another replica, which relays it. The backlog now settles in 240 to 490 ms, and the merge ends in 490 ms.
+- **Rejected:** sending large retries through the overlay, where they would hold up every payee check on their path. Shrinking deliveries after a timeout would do nothing for a handoff.
+- **Left:** each large delivery still tries the dead link first. And a merge that was asked for across a link that was already cut had not begun after 2 s. That refuses no payment, and we did not look for the cause.

@@ -7,8 +7,8 @@
 There are 61 new unit tests, most of which show a new rule failing on a doctored record. The rules for the fence, rollback, damaged backups and upgrades are plain assertions, and have none.
 Two new rules [were changed after they failed](test-changes.md#the-outside-check-tries-the-wallets-operations-and-backups), and another reader has checked both.
 
-**After the last fix.** The author of `2e2f10e` repeated seeds 37, 41 and 51 unchanged on it, once each, and all three passed, with 995,738 attempts at a transfer. Nothing was changed for
-seed 51's 503, so its pass is chance. The other three seeds were not repeated.
+**After the last fix.** The author of `2e2f10e` repeated seeds 37, 41 and 51 unchanged on it, once each, and all three passed, with 995,738 attempts at a transfer. Nothing had been changed for
+seed 51's 503, so its pass was chance. [Later work](#the-open-findings) took up B, C and D.
 
 ## The runs on `054a0ec`
 
@@ -25,7 +25,7 @@ Each ran once, on a release build with TLS and tokens, on one shared machine of 
 
 ## Each promise
 
-Numbered as in [guarantees.md](../../docs/concepts/guarantees.md). The brief's promises are among them: a payment is durable and made exactly once while shards split and merge (1 and 3), two shards never spend
+Numbered as in [guarantees.md](../../docs/concepts/guarantees.md). The project's first promises are among them: a payment is durable and made exactly once while shards split and merge (1 and 3), two shards never spend
 the same balance (6), and nothing confirmed is lost (1). That a fault may cost time and never a right answer is all of 1 to 6, 20, 21, 25 and 26. The counts are for those six runs. A flood is judged only in sum.
 
 | | how it was attacked and judged | verdict |
@@ -84,7 +84,7 @@ It is [the second round's failure I](independent-check-round-2.md#failures-on-a-
 ### On earlier commits
 
 Eleven runs made 2.9 million attempts through 3,127 handoffs and 203 faults, with no wrong answer about money. Four failed by A or by a rule that was wrong, and four by C or D.
-**Seeds 31, 33, 36 and 38 were not repeated**, and no fix for C or D is known. Seed 52 has the faults of seed 36, and passed on a machine a third as crowded.
+Seeds 31, 33, 36 and 38 were repeated only [later](#the-open-findings). Seed 52 has the faults of seed 36, and passed on a machine a third as crowded.
 
 | ledger | seed | faults | attempts | load average | broken |
 | --- | --- | --- | --- | --- | --- |
@@ -106,6 +106,26 @@ Seed 34 was stopped after some seconds, because an edit of the check was unfinis
 
 **D. Two reads took 2.3 and 3.3 s, and three revoked connections were seen to close after 2.1 to 2.3 s** (promises 8 and 19). The recorder was probably late itself: each time, the same process was as late at the other nodes,
 while the probes at the same node took 0.25 s at most. Those processes open many TLS connections, so slow handshakes at every node at once are not ruled out.
+
+## The open findings
+
+A developer of the ledger, and not the check's author, ran these with the check unchanged. The builds were optimised, without LTO, and also logged each verdict of slowness.
+The first three runs were to find causes, and came before the fixes for [B](bugs.md#a-node-that-had-been-paused-refused-a-malformed-batch-with-a-503) and [C](../decisions/slow-nodes.md#a-probation-in-proportion).
+
+| ledger | seed | attempts | load average | broken |
+| --- | --- | --- | --- | --- |
+| `b13360c` | 36, on six cores | 195,506 | 22 to 86 | nothing |
+| `b13360c` | 31, on six cores | 752,739 | 31 to 942 | **promise 8**: 35 probes took up to 2.4 s |
+| `b13360c` | 38 | 625,734 | 19 to 155 | nothing |
+| `3ff8716` | 51 | 533,794 | 25 to 56 | nothing. All 340 answers to malformed batches were 400 |
+| `3ff8716` | 33 | 447,392 | 10 to 27 | nothing |
+| `3ff8716` | 31 | 763,545 | 4 to 13 | nothing. The machine was quiet, so this does not answer the failure above |
+
+**D is very likely the recorder.** A timer in each of its processes noted when it ran late, with the kernel's count of the time spent waiting for a core. In seed 31 they were up to 3.4 s late, and nine tenths of that was such waiting.
+The four slowest hang-ups, of 1.3 to 2.0 s, and the slowest read, of 1.6 s, each overlapped at least as much lateness in its own process. None of those passed the limit of 2 s, so D itself did not recur, and nothing was changed for it.
+
+**Seed 31's late probes are not fully explained.** All were sent to one node in one second, at a load average of 850, while client processes on the same cores waited up to 3 s to run. The probes themselves were on time, and so was that node's
+event loop, to within 0.1 s. An HTTP thread that waited for a core would fit, but those threads are not traced.
 
 ## Repeating them
 

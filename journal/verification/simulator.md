@@ -8,10 +8,11 @@ cargo run --release -p sim -- seeds 0..100000   # totals, rare paths, longest wa
 cargo run --release -p sim -- seeds 0..3000 --faults single    # only those with one fault at a time, for their tail
 cargo run --release -p sim -- seeds 0..3000 --faults lasting   # one fault that is not healed
 cargo run --release -p sim -- seeds 0..3000 --faults disaster  # backups, and a new cluster from one of them
+cargo run --release -p sim -- seeds 0..3000 --faults fence     # the same, while the old cluster still runs
 cargo run --release -p sim -- seeds 0..3000 --faults upgrade   # a rolling upgrade, with nodes that go back
 cargo run --release -p sim -- seeds 0..3000 --faults volumes   # late mounts, and disks that move between machines
 cargo run --release -p sim -- trace 57          # one seed; --messages for every packet
-cargo run --release -p sim --bin plant          # every planted bug, about 15 minutes on 8 busy cores
+cargo run --release -p sim --bin plant          # every planted bug: about 6 CPU-hours, which --part K/N divides
 cargo test -p sim                               # 800 seeds, those that ever failed, and the scripts
 ```
 

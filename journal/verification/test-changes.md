@@ -19,6 +19,7 @@ again, and three had hidden a fault in the ledger, which was then mended (the [f
 | The seeds that once failed no longer replay those runs, and a copy of a disk from two boots ago is unvouched, not set aside | [the thirteenth](#the-thirteenth-check) |
 | `nodes/strain` failed, and now expects an uneven spread of replicas | [the last check](#the-check-of-the-last-changes) |
 | The seeds no longer catch `witness-ignores-run`. Only a test of `disk` does | [the last check](#the-check-of-the-last-changes) |
+| A node that is slow for a moment has a probation of 4 s, and not 30 | [the check for a thousand nodes](#the-check-of-the-changes-for-a-thousand-nodes) |
 
 Runs that failed on overloaded machines are [among the known limits](../../docs/concepts/guarantees.md#on-machines-with-no-time-to-spare).
 
@@ -886,14 +887,17 @@ No script, scenario, failed seed or planted bug changed in that range.
 | The outside check damages only a file that its backup needs | Yes. The old test was wrong, since a copy that was given up is no part of a backup. Every file is now taken away, where one was tried. The sizes are compared to a tenth of the listed unit, so a part under about 100 KiB whose absence went unnoticed would escape both steps. |
 | The outside check's fault `upgrade`, and `restart` taken out of `restart_in_turn` | Stricter. The fault is new, and runs only by name. A restart has the same steps and draws, in the same order. |
 | `so_does_a_leader_that_is_a_third_as_fast` | Stricter. It is new. The other tests of `crowd.rs` have the same loads and limits, but their clients now fetch a missing route, as real ones do. |
-| `a_cluster_that_is_overloaded_everywhere_stops_splitting` | It is unchanged, but **it passes by its seed**: [4 of 12 seeds exceed its limit](../decisions/flow-control.md#followers-share-a-crowds-frames), as they did before. |
+| `a_cluster_that_is_overloaded_everywhere_stops_splitting` | It is unchanged, but **it passes by its seed**: [4 of 12 seeds exceed its limit](../decisions/flow-control.md#followers-share-a-crowds-frames), as they did before. The policy has [since been mended](../decisions/placement.md#a-bound-that-needs-no-measurement), and 36 seeds pass. |
 | Two tokens in `signals.rs` have the scope `open` | Yes. Without it the request is refused before it could show a balance. The tokens still differ only in `read`. |
 | 20,000 mutations for each fuzz target | Stricter. The generator and its seed are the same, so the first 10,000 are the same inputs. |
 | A script's cluster of fewer than three nodes has that many replicas | Yes. Only `disks/slow-sole-voter` has so few. |
 
-The reader made one change of its own, which nobody else has checked. `a_backup_named_by_a_wrong_clock_lists_what_came_after_it_and_displaces_no_later_one` failed once with "connection refused".
+The reader made one change of its own, `5b99666`. `a_backup_named_by_a_wrong_clock_lists_what_came_after_it_and_displaces_no_later_one` failed once with "connection refused".
 Its set-up restarted the node and ran `pennyrail backup` at once, and a command rightly gives up on an address where nothing listens. The set-up now waits until the cluster serves.
 With the node's start delayed by 0.3 s, the test failed at that command without the wait, and passed with it. No assertion or limit changed.
+
+**A second reader finds it as strict.** The wait is in `forgetful`, which four tests share, and it restarts the nodes only to give them a flag. None of the four is about a node that is starting.
+The wait is bounded, and fails the test if the cluster does not serve. It comes before any payment, backup or fault. All that is lost is a chance meeting of a first call with a restart, which no assertion relied on.
 
 ## A run whose clients' clocks were further apart than stated
 
@@ -913,3 +917,95 @@ fault. The first is proved to be the clocks. The other two are inferred, because
 
 **The replacement is stricter.** The old test was wrong, since the bound that it gave the judge was false. Clocks that are 15 ms off are at most 30 ms apart, so 50 ms is a true bound. A read that is stale by more than 80 ms
 is now always caught, where one of up to 227 ms could pass. The allowance for a stall shrinks by 50 ms too.
+
+## Changed for a thousand nodes
+
+- `an_audit_moves_bytes_for_each_shard_and_open_receipt_and_not_for_each_pair_of_shards` now runs its 16 nodes with no forwarding. Audits had moved into the overlay,
+  where the test would have counted none of their bytes. Its limits and workload are as they were.
+- The judge was made faster in two places, with no rule changed. `Ranges::go_back_through` finds a range's writes by sorting, and no longer by reading all of them.
+  `Picture::lacking` skips a shard none of whose voters has any trouble.
+
+## A queue for a dead shard is counted sooner
+
+`overload/dead-shard-refuses-only-its-own` records how many transfers to a dead shard are taken with `outbox_receipts=160`. It was 162 and is 159, because a receipt is now counted
+in the turn in which it is written, and not at the next round. Its limits, timing and workload are the same.
+
+## One plain cluster for the simulator's tests, and no build beside a test
+
+Neither changes a limit, a timing, a workload or a seed.
+
+- `capacity`, `elections`, `growth`, `memory`, `release`, `slow_disks` and `upkeep` each spelled out a whole `Shape`. They now start from `Shape::plain`, and state only the values that differ.
+- `.ci/run` builds everything before it starts any test. It used to make the release build after the tests, where it kept few cores busy. Two tests also compiled a program while others ran: the S3 server, and the
+  library's example. On a crowded machine of 32 cores, from an empty target folder, the builds took 256 s side by side. One after another they had taken 362 s without those two programs.
+
+## Three scripts that need a hot node
+
+The simulator charges a node for each event, and [a busy node now makes half the entries](../decisions/beats.md). So the same load heats it less, and in three scripts of placement a node that was
+meant to be hot no longer split its shard. Each script's machines were made slower. Their loads, times and expected outputs are the same.
+
+| script | was | is | what else we tried |
+| --- | --- | --- | --- |
+| `nodes/level-heat` | `cost=40us` | 46 | 42 fails, and 44 to 50 pass |
+| `nodes/outlier` | `cost=30us` | 36 | 31 to 34 fail |
+| `nodes/swamped-in-a-full-cluster` | `slow_cpu all 21` | 23 | 22 to 25 pass |
+
+## A slow node's probation is proportional
+
+| change | why |
+| --- | --- |
+| `stalls_must_last_and_then_probation_must_pass` stalls for 3 s, and not 0.4, before it demands a probation of exactly 30 s | [The rule changed](../decisions/slow-nodes.md#a-probation-in-proportion). It still demands a verdict at the fourth sample and not the third. A new test pins the shorter probations, to the second |
+| The planted bug `no-probation` quotes the constant's new name | It is the same bug |
+
+No script changed, `slow/flapping` among them.
+
+## The check of the changes for a thousand nodes
+
+A reader who wrote none of them read every change to a test, script or judge from `c61c1d0` to `6763568`, and played the changed scripts on both commits under 10 or 20 seeds.
+
+**No change excuses a wrong answer. One test had stopped covering what a large cluster does, and that is covered again. One test is looser because its rule is.**
+
+| change | as strict? |
+| --- | --- |
+| The audit's bytes, with no forwarding | Not alone. The old test had become wrong, since it would have counted nothing. But the new one left a forwarded audit with no bound. That moves twice the bytes on 16 nodes, and `a_forwarded_audit_moves_those_bytes_a_few_times` now bounds it at three times the old limits. |
+| `Ranges::go_back_through` | Yes. Each range gets the same writes, in the order of their ends. Only those that end in the same microsecond may swap, and no silence lies between them. |
+| `Picture::lacking` | Yes. It only finds outages, which excuse stalls, so a shard that it wrongly skipped would be judged more harshly. |
+| `dead-shard-refuses-only-its-own`, 159 for 162 | Yes. The count was chance: 160 to 165 under 20 seeds before, and 159 to 164 now, with 159 in 16. The payment to the live shard must still settle. |
+| `stalls_must_last_and_then_probation_must_pass` | **No, and on purpose.** The old test was right for the old rule. A node that stalls for 0.4 s now gets its leads back after 4 s, and not 30, and may do so seven times. The guarantees say so. The new rule is pinned as exactly as the old, and `slow/flapping` is unchanged. |
+| `level-heat` and `outlier`, with slower machines | Yes. With their old costs they split under every seed before and under none now, and with the new costs under every seed on both commits. They were changed with the beats, in a commit that touches no placement. `outlier` must still stay whole while its load is level. |
+| `swamped-in-a-full-cluster`, with slower machines | Yes, but the reason given above hardly applies. The old script was wrong: it sat on the edge of saturation, and passed by its seed. See below. |
+| `Shape::plain` | Yes. All seven tests have the values that they had. |
+| Not listed: a node's stop is no failure in a fenced world | Yes. Only `--faults fence` makes one, and it is new. Anywhere else a stop still fails the run. |
+| Not listed: the simulator's tree of hosts, the drill's `loss_at`, placement's fixture, and renamings in two scripts and three planted bugs | Yes. They keep their values and rules. |
+| Not listed: `plant` runs each set of sound tests once, and goes on after a bug that it cannot judge | Yes. Such a bug still fails the run. |
+| Not listed: `million-a-second.toml` advises `--capacity 1700`, and not 4000 | It is a comment, and the load and limits are the same. Runs with the two values are not comparable, since the lower one splits earlier. |
+
+**The swamped shard's splits show no regression of the policy.** These are the seeds, of 20, under which it splits:
+
+| `slow_cpu all` | 20 | 21, the old script | 22 | 23, the new script |
+| --- | --- | --- | --- | --- |
+| `c61c1d0` | 3 | 10 | 17 | 20 |
+| `6763568` | 3 | 6 | 17 | 20 |
+
+The two differ only where the outcome is a toss of a coin. There, five seeds no longer split and one now does, and the longest wait is about 2 s on both commits. The fall to 3 that was seen in between came from the
+backoff of surveys, which a cluster of five nodes no longer has.
+
+## The outside check drains and floods 18 nodes
+
+Seed 112094 [failed](independent-check-at-scale.md#b-two-episodes-assumed-five-nodes) because two episodes assumed five nodes. Its faults and limits are unchanged.
+
+- `drain` still requires a third drain of five nodes to be refused. Of more nodes it must begin, and is then undone.
+- The set-up of a flood now merges the longest prefix under its stem, which can always merge. Where no prefix is longer than three bits, it asks for what it did before.
+
+`cut_between_leaders` is new, and replaces nothing.
+
+**A reader who wrote neither change checked both: the old episodes were wrong for 18 nodes, and the new ones are as strict.** The reader had the diff, the records of both runs of the seed, and the node's rule.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| `drain` | Yes. A drain is refused only if it leaves fewer machines than a shard has replicas. Fifteen were left, so the 202 was right. The episode never undid that drain, so the node's 503 from `/readyz` was right too. | Yes. Five nodes meet the same claims as before. More nodes must accept the third drain and its undoing. Only five nodes try the refusal, as was always so. |
+| `shape` | Yes. It asked 36 times to merge `0010` while `00110` and `00111` were shards, and each 409 was right. It looked only at the first shard of the stem's upper half, which is enough only down to three bits. | Stricter. It has the same 60 s and the same claim, and now requires the whole stem to have its shape. |
+
+The reader also played both versions of `shape` on a model of splits and merges, from every layout of a stem. Down to three bits, both reach the shape in all 32 cases. Down to five, the old one is stuck in 128 of 224 cases,
+and in 48 reports a shape that is not there. The new one reaches it in all, with seven handoffs at most.
+
+**This excuses only the first run's three failures.** With the new episodes the seed's flood met its split for the first time, and that run broke the time limits of promises 7 and 12. Nothing in these changes makes that failure the test's fault.

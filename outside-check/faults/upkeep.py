@@ -73,15 +73,19 @@ class Upkeep(Episodes):
         self.claim("drain", "a drain can be undone", seen[0] == 200, seen)
 
     async def drain(self):
-        """Two nodes in turn, which leaves three; so a third drain must be refused."""
+        """Two nodes in turn. Of five that leaves three, so a third drain must be refused. Of more, it must begin."""
         first = await self.aim()
         second, third = self.rng.sample([node for node in self.nodes if node is not first], 2)
         with self.fault("drain", "one", [], gentle=True):
             for node in (first, second):
                 await self.begin_drain(node)
                 await self.await_empty(node)
-            seen = await self.ask("POST", f"/v1/nodes/{third.name}/drain")
-            self.claim("drain", "a drain that leaves too few machines is refused", seen[0] == 409, seen)
+            if len(self.nodes) > 5:
+                await self.begin_drain(third)
+                await self.undo_drain(third)
+            else:
+                seen = await self.ask("POST", f"/v1/nodes/{third.name}/drain")
+                self.claim("drain", "a drain that leaves too few machines is refused", seen[0] == 409, seen)
             await sleep(REST)
             for node in (first, second):
                 seen = await self.listed(node)

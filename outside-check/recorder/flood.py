@@ -85,9 +85,9 @@ def dated(template, rng, age=0):
     return template.replace(b"?" * STEM, new_key(rng, age)[:STEM].encode())
 
 
-async def send(api, sink, body):
+async def send(api, sink, body, node=None):
     """The reply is counted and not parsed, to keep up."""
-    node, start = api.rng.choice(list(api.nodes)), time.time()
+    node, start = node or api.rng.choice(list(api.nodes)), time.time()
     status, reply, _ = await api.nodes[node].exchange("POST", batches.PATH, body, {}, PATIENCE)
     paid, put_off = map(reply.count, (b'"status":201', b'"outcome_unknown"'))
     heard = {"status": status, "paid": paid, "put_off": SIZE if status == 503 else put_off}

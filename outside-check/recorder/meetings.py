@@ -66,7 +66,9 @@ async def shape(steward, stem, halved):
         if status != 200 or any(handoff["stage"] not in ("released", "aborted") for handoff in seen["handoffs"]):
             continue
         await sleep(1.2)  # a status may be a second old
-        owner = steward.owner(stem + "1")["prefix"]
+        # The longest prefix under the stem can always merge, since its sibling cannot be split further.
+        under = [shard["prefix"] for shard in steward.shards if shard["prefix"].startswith(stem)]
+        owner = max(under, key=lambda prefix: (len(prefix), prefix), default=steward.owner(stem)["prefix"])
         if len(owner) == len(stem) + halved:
             return True
         await steward.ask("merge" if len(owner) > len(stem) else "split", owner)

@@ -12,7 +12,7 @@ use object_store::{ObjectMeta, ObjectStoreExt, path::Path};
 use serde::{Serialize, de::DeserializeOwned};
 use wire::{BackupName, Format, Formats, Manifest, PartId};
 
-use crate::{Archive, Error, compute};
+use crate::{Archive, Error, Location, compute, folder::create_in_pieces};
 
 const FOLDER: &str = "backups";
 
@@ -106,7 +106,13 @@ impl Archive {
     }
 
     async fn create_once(&self, name: BackupName, path: &Path, contents: Bytes) -> Result<(), Error> {
-        let is_ours = self.create(path, contents).await?;
+        let is_ours = match &self.location {
+            Location::Folder(folder) => {
+                let path = folder.join(path.as_ref());
+                compute(move || create_in_pieces(&path, &contents)).await?
+            }
+            Location::Bucket { .. } => self.create(path, contents).await?,
+        };
         is_ours.then_some(()).ok_or_else(|| Error::BadBackup(name, "has the name of another".into()))
     }
 }

@@ -83,9 +83,9 @@ impl<'a> Life<'a> {
     fn of(at: Moment<'a>, moments: &[Moment<'a>], run: &Run) -> Option<Life<'a>> {
         let fate = opening(at.by)?;
         let id = fate.payment.transfer.id;
-        let expires = match (fate.outcome(), run.dawn) {
-            (Some(Outcome::Held { expires }), Some(dawn)) => {
-                Time(expires.0.saturating_sub(dawn.0).saturating_mul(1000))
+        let expires = match (fate.outcome(), run.start_date) {
+            (Some(Outcome::Held { expires }), Some(start_date)) => {
+                Time(expires.0.saturating_sub(start_date.0).saturating_mul(1000))
             }
             _ => Time(0),
         };

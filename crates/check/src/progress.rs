@@ -62,10 +62,14 @@ impl<'a> Ranges<'a> {
     /// These payments must have ended before all that it has been given so far.
     pub fn go_back_through<'p>(&mut self, payments: impl Iterator<Item = &'p Payment>) {
         let mut writes: Vec<_> = payments.map(|payment| Write::of(payment, self.run, &self.outages)).collect();
-        spread::sort_by_key(&mut writes, |write| write.end);
+        spread::sort_by_key(&mut writes, |write| write.key);
         self.ranges = spread::map(&self.ranges, writes.len(), |range| {
             let (mut range, prefix) = (range.clone(), range.prefix);
-            for write in writes.iter().rev().filter(|write| prefix.contains(write.key)) {
+            let before = writes.partition_point(|write| write.key < prefix.first());
+            let own = writes[before..].iter().take_while(|write| prefix.contains(write.key));
+            let mut own = Vec::from_iter(own.map(|write| (write.end, write)));
+            own.sort_unstable_by_key(|&(end, _)| end);
+            for (_, write) in own.into_iter().rev() {
                 range.judge_silence(write.end, self.run, &self.outages);
                 let (first_due, first_end) =
                     (|| (write.due, write.payment.clone()), || (write.end, write.payment.clone()));

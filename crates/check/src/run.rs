@@ -14,7 +14,7 @@ pub struct Run<'a> {
     /// How far apart two clients' clocks may be. Zero on one machine.
     pub clock_error: Duration,
     /// The date at time zero, if no node's clock was ever ahead of that. Without it, a hold may expire at any time.
-    pub dawn: Option<Timestamp>,
+    pub start_date: Option<Timestamp>,
     /// When the clients stopped waiting.
     pub end: Time,
     /// The shards at the start.

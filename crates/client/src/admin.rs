@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// Between a split's seal and its activation only one half has a new route. This is how long to wait for the other.
-const SPLIT_NEWS: Duration = Duration::from_secs(1);
+const SPLIT_ROUTE_TIMEOUT: Duration = Duration::from_secs(1);
 const ASK_AGAIN: Duration = Duration::from_millis(20);
 /// How often a node is asked how its backup is going.
 const BACKUP_POLL: Duration = Duration::from_millis(100);
@@ -30,7 +30,8 @@ impl Client {
         loop {
             self.routes(None).await?;
             let map = self.driver.map(self.timeout).await?;
-            if map.is_complete() || map.covers_every_key() && started.elapsed() > SPLIT_NEWS.min(self.timeout) {
+            if map.is_complete() || map.covers_every_key() && started.elapsed() > SPLIT_ROUTE_TIMEOUT.min(self.timeout)
+            {
                 return Ok(map);
             }
             if started.elapsed() > self.timeout {

@@ -10,7 +10,7 @@ use std::{collections::HashMap, ops::Range, sync::Arc, thread, time::Duration};
 use tokio::task::JoinSet;
 use types::{AccountId, Amount, Currency, Prefix, ReceiptId, Stream, Transfer};
 
-use crate::{Ask, Client, Error, PayError, Reply, Wait, brake::Brake, client::ask_all, new_transfer_id};
+use crate::{Ask, Client, Error, PayError, Reply, Wait, backpressure::Backpressure, client::ask_all, new_transfer_id};
 
 /// Accounts in one chunk, and chunks under way for each client: enough calls to fill every node's batches.
 const CHUNK: u64 = 1024;
@@ -113,8 +113,9 @@ impl Client {
         let cluster_config = clients[0].status(None).await.ok().and_then(|status| status.cluster_config);
         let bucket_depth = cluster_config.map_or(64, |cluster_config| cluster_config.max_depth.min(64));
         let mut last_credits: HashMap<(Stream, Prefix), Credit> = HashMap::new();
-        let brake = Brake::new(self);
-        let fund = |client, chunk| fund_chunk(client, chunk, distributors.clone(), brake.clone(), balance.clone());
+        let backpressure = Backpressure::new(self);
+        let fund =
+            |client, chunk| fund_chunk(client, chunk, distributors.clone(), backpressure.clone(), balance.clone());
         in_window(&clients, unfunded.into_iter(), fund, |(funded, credits)| {
             for credit @ (payee, receipt) in credits {
                 let bucket = Prefix::of(payee.key(), bucket_depth);
@@ -230,10 +231,10 @@ async fn fund_chunk(
     client: Client,
     chunk: Chunk,
     distributors: Arc<Distributors>,
-    brake: Brake,
+    backpressure: Backpressure,
     balance: impl Fn(u64) -> Option<Amount>,
 ) -> Result<(u64, Vec<Credit>), BulkError> {
-    brake.released().await;
+    backpressure.wait_for_room().await;
     let payment = |(to, amount)| Payment { from: distributors.ids[Distributors::place(to)], to, amount };
     let payments = chunk.dues(balance).map(payment).collect();
     Ok((chunk.accounts, pay_all(&client, payments).await?))

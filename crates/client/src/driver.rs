@@ -30,7 +30,7 @@ use crate::{
 const MAX_OPEN_CALLS: usize = 50_000;
 
 /// The length of the driver's two queues. Their senders wait when they are full.
-const QUEUED: usize = 1024;
+const QUEUE_LENGTH: usize = 1024;
 
 /// A node that has refused the token is not asked again for this long. Its refusal answers every call to it.
 const REFUSAL_LASTS: Duration = Duration::from_secs(1);
@@ -112,8 +112,8 @@ struct Driver {
 }
 
 pub(crate) fn spawn(seeds: Vec<Addr>, credentials: Credentials, pin: Pin) -> Handle {
-    let (job_sender, jobs) = mpsc::channel(QUEUED);
-    let (heard_sender, heard) = mpsc::channel(QUEUED);
+    let (job_sender, jobs) = mpsc::channel(QUEUE_LENGTH);
+    let (heard_sender, heard) = mpsc::channel(QUEUE_LENGTH);
     let handle = Handle { jobs: job_sender, pin: pin.clone(), unanswered: Arc::default() };
     let driver = Driver {
         started: Instant::now(),

@@ -26,7 +26,7 @@
 #![warn(missing_docs)]
 
 mod admin;
-mod brake;
+mod backpressure;
 mod bulk;
 mod cashiers;
 mod client;

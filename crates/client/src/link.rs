@@ -30,7 +30,7 @@ const QUEUED_SENDS: usize = 1024;
 /// After a partition TCP may back off for minutes, so a connection is given up if an answer is this much later than
 /// any has lately been. To drop one that is only slow would lose the answers on their way, and add their calls
 /// to the load.
-const STALLED: Duration = Duration::from_secs(2);
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The id of a link's own question, which no call has.
 const WHICH_CLUSTER: u64 = u64::MAX;
@@ -92,18 +92,18 @@ impl Link {
     }
 
     pub fn send(&self, requests: Vec<Request>, feared_lag: Duration) {
-        _ = self.0.try_send(Outgoing { requests, timeout: STALLED + 2 * feared_lag });
+        _ = self.0.try_send(Outgoing { requests, timeout: STALL_TIMEOUT + 2 * feared_lag });
     }
 }
 
 pub(crate) async fn dial(node: &Addr, credentials: &Credentials) -> io::Result<(Reader, Writer)> {
-    let stream = timeout(STALLED, TcpStream::connect(node.as_str())).await??;
+    let stream = timeout(STALL_TIMEOUT, TcpStream::connect(node.as_str())).await??;
     stream.set_nodelay(true)?;
     let Some(tls) = credentials.tls() else {
         let (reader, writer) = stream.into_split();
         return Ok((Box::new(reader), Box::new(writer)));
     };
-    let stream = timeout(STALLED, TlsConnector::from(tls.clone()).connect(access::node_name(), stream)).await??;
+    let stream = timeout(STALL_TIMEOUT, TlsConnector::from(tls.clone()).connect(access::node_name(), stream)).await??;
     let (reader, writer) = tokio::io::split(stream);
     Ok((Box::new(reader), Box::new(writer)))
 }
@@ -142,7 +142,7 @@ async fn introduce(
     }
     wire::encode(&Hello::Client(token.clone()), &mut bytes);
     wire::encode(&[Request::new(WHICH_CLUSTER, false, Op::Cluster)][..], &mut bytes);
-    owed.set(Some(STALLED));
+    owed.set(Some(STALL_TIMEOUT));
     writer.write_all(&bytes).await?;
     writer.flush().await?;
     answered.notified().await;
@@ -184,7 +184,7 @@ async fn read(
     loop {
         bytes.reserve(4096);
         let limit = owed.get();
-        match timeout(limit.unwrap_or(STALLED), reader.read_buf(&mut bytes)).await {
+        match timeout(limit.unwrap_or(STALL_TIMEOUT), reader.read_buf(&mut bytes)).await {
             Err(stalled) if limit.is_some() => return Err(stalled.into()),
             Err(_idle) => continue,
             Ok(Ok(0)) => return Err(io::ErrorKind::UnexpectedEof.into()),

@@ -10,8 +10,8 @@ use crate::{
     client::{ask, ask_all},
 };
 
-/// A node that takes longer than this to speak of itself is taken for dead.
-const DEAD_AFTER: Duration = Duration::from_secs(1);
+/// A node that takes longer than this to give its status is taken for dead.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// One node of the cluster, as [`Client::nodes`] finds it.
 #[derive(Clone, Debug, PartialEq)]
@@ -107,7 +107,7 @@ impl Client {
     }
 
     async fn visit(&self, node_records: Vec<NodeRecord>) -> Result<Vec<Node>, Error> {
-        let hasty = self.with_timeout(DEAD_AFTER);
+        let hasty = self.with_timeout(STATUS_TIMEOUT);
         let asks = node_records.iter().filter(|it| it.intent.is_on()).map(|it| Ask::Status(Some(it.addr.clone())));
         let statuses: Vec<_> = ask_all!(hasty, asks, Reply::Status).map(|status| status.ok().map(|it| *it)).collect();
         let (routes, mut statuses) = (self.shards().await?, statuses.into_iter());

@@ -25,57 +25,57 @@ pub enum Wait {
 /// A call. Each names the [`Reply`] that ends it.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Ask {
-    /// `Paid`. With `Wait::Settled`, a commit is always followed by `Settled`, under the same tag and deadline.
+    /// Ends in [`Reply::Paid`]. With `Wait::Settled`, a commit is always followed by `Settled`, under the same tag and deadline.
     Pay(Transfer, Wait),
     /// `Pay`, for a transfer that has terms.
     PayWith(Box<Instruction>, Wait),
-    /// `Settled`.
+    /// Ends in [`Reply::Settled`].
     Settle {
         /// The account that is to be credited.
         payee: AccountId,
         /// The receipt from the transfer's [`Commit`].
         receipt: ReceiptId,
     },
-    /// `Read`.
+    /// Ends in [`Reply::Read`].
     Read(AccountId),
-    /// `Read`, of the account as the change left it.
+    /// Ends in [`Reply::Read`], of the account as the change left it.
     SetFrozen(SetFrozen),
-    /// `Held`.
+    /// Ends in [`Reply::Held`].
     Hold(Hold),
-    /// `Released`. The hold is read first, and released only if it is open. So however late a copy of either request
+    /// Ends in [`Reply::Released`]. The hold is read first, and released only if it is open. So however late a copy of either request
     /// arrives, it cannot close a hold that is opened after the reply.
     ReleaseHold(AccountId, TransferId),
-    /// `Statement` or `LookedUp`.
+    /// Ends in [`Reply::Statement`] or [`Reply::LookedUp`].
     Search(Query),
-    /// `Opened`.
+    /// Ends in [`Reply::Opened`].
     Open(AccountId, Currency),
-    /// `Opened`.
+    /// Ends in [`Reply::Opened`].
     Issue(Currency, Amount),
-    /// `Begun`.
+    /// Ends in [`Reply::Begun`].
     Split(Prefix),
-    /// `Begun`. The prefix is either sibling's.
+    /// Ends in [`Reply::Begun`]. The prefix is either sibling's.
     Merge(Prefix),
-    /// `Routes`, from that node or from any. The session learns them.
+    /// Ends in [`Reply::Routes`], from that node or from any. The session learns them.
     Routes(Option<Addr>),
-    /// `Status`, of that node or of any.
+    /// Ends in [`Reply::Status`], of that node or of any.
     Status(Option<Addr>),
-    /// `Done`.
+    /// Ends in [`Reply::Done`].
     SetPolicy(Policy),
-    /// `Done`.
+    /// Ends in [`Reply::Done`].
     Upgrade(Format),
-    /// `NodeRecords`.
+    /// Ends in [`Reply::NodeRecords`].
     NodeRecords,
-    /// `Done`.
+    /// Ends in [`Reply::Done`].
     Assign(Addr, Intent),
-    /// `Trusted`.
+    /// Ends in [`Reply::Trusted`].
     Trust(Addr, Prefix),
-    /// `Audited`.
+    /// Ends in [`Reply::Audited`].
     Audit,
-    /// `Backup`. The first ask with this number starts one at that node, and repeats ask after it.
+    /// Ends in [`Reply::Backup`]. The first ask with this number starts one at that node, and repeats ask after it.
     Backup(Addr, u64),
-    /// `Tokens`, from any node.
+    /// Ends in [`Reply::Tokens`], from any node.
     Tokens,
-    /// `TokenPut`.
+    /// Ends in [`Reply::TokenPut`].
     PutToken(Addr, Arc<Token>, NodesDigest),
 }
 
@@ -158,7 +158,7 @@ pub struct Session<T> {
     calls: Calls<Pending<T>>,
     replies: Vec<(T, Reply)>,
     /// The nodes of another cluster, or of another version of the wire format: which of those, and when it last showed.
-    strangers: BTreeMap<Addr, (Unknown, Duration)>,
+    incompatible: BTreeMap<Addr, (Unknown, Duration)>,
 }
 
 struct Pending<T> {
@@ -167,11 +167,11 @@ struct Pending<T> {
     started: Duration,
     /// The node that must answer, unless any may.
     node: Option<Addr>,
-    sequel: Option<Box<Sequel>>,
+    follow_up: Option<Box<FollowUp>>,
 }
 
 /// The further requests of a call that may take more than one.
-enum Sequel {
+enum FollowUp {
     Settling(Settling),
     /// It is sent, with this deadline, if the hold turns out to be open.
     Release(Work, Duration),
@@ -190,7 +190,7 @@ impl<T: Clone> Session<T> {
     pub fn new(entropy: u64, seeds: Vec<Addr>) -> Self {
         let mut calls = Calls::new(entropy);
         calls.set_seeds(seeds);
-        Session { routes: Routes::default(), calls, replies: Vec::new(), strangers: BTreeMap::new() }
+        Session { routes: Routes::default(), calls, replies: Vec::new(), incompatible: BTreeMap::new() }
     }
 
     /// Starts a call. Its [`Reply`] carries `tag`, and comes at `deadline` at the latest.
@@ -199,7 +199,7 @@ impl<T: Clone> Session<T> {
     }
 
     pub(crate) fn start_for(&mut self, token: TokenId, now: Duration, ask: Ask, deadline: Duration, tag: T) {
-        let mut sequel = None;
+        let mut follow_up = None;
         if let Some((transfer, terms, wait)) = ask.payment() {
             // The first check keeps out the opening of a hold, which has another kind of reply.
             if let Err(invalid) = transfer.validate().and_then(|()| terms.validate(transfer)) {
@@ -207,10 +207,11 @@ impl<T: Clone> Session<T> {
             }
             if wait == Wait::Settled {
                 let instruction = Instruction { transfer, terms: terms.clone() };
-                sequel = Some(Box::new(Sequel::Settling(Settling { instruction, deadline, left: Vec::new() })));
+                follow_up = Some(Box::new(FollowUp::Settling(Settling { instruction, deadline, left: Vec::new() })));
             }
         } else if let Ask::ReleaseHold(account, id) = ask {
-            sequel = Some(Box::new(Sequel::Release(Work { op: Op::ReleaseHold { account, id }, token }, deadline)));
+            follow_up =
+                Some(Box::new(FollowUp::Release(Work { op: Op::ReleaseHold { account, id }, token }, deadline)));
         }
         let (kind, (op, node)) = (ask.kind(), ask.into_call());
         let target = node.clone().map_or(Target::Owner, Target::Node);
@@ -220,22 +221,22 @@ impl<T: Clone> Session<T> {
             Work { op, token },
             target,
             deadline,
-            Pending { tag, kind, started: now, node, sequel },
+            Pending { tag, kind, started: now, node, follow_up },
         );
     }
 
     /// Takes in a response that arrived from the node `from`.
     pub fn handle(&mut self, now: Duration, from: &Addr, response: Response) {
         let Some((pending, answer)) = self.calls.handle(now, &mut self.routes, from, response) else { return };
-        let Pending { tag, kind, started, node, sequel } = pending;
-        let settling = match sequel.map(|sequel| *sequel) {
-            Some(Sequel::Release(work, deadline)) if answer == Answer::HoldIsOpen => {
-                let pending = Pending { tag, kind, started, node, sequel: None };
+        let Pending { tag, kind, started, node, follow_up } = pending;
+        let settling = match follow_up.map(|follow_up| *follow_up) {
+            Some(FollowUp::Release(work, deadline)) if answer == Answer::HoldIsOpen => {
+                let pending = Pending { tag, kind, started, node, follow_up: None };
                 self.calls.start(now, &self.routes, work, Target::Owner, deadline, pending);
                 return;
             }
-            Some(Sequel::Settling(settling)) => Some(settling),
-            Some(Sequel::Release(..)) | None => None,
+            Some(FollowUp::Settling(settling)) => Some(settling),
+            Some(FollowUp::Release(..)) | None => None,
         };
         let reply = kind.answered(answer);
         if let Reply::Routes(Ok(routes)) = &reply {
@@ -258,8 +259,8 @@ impl<T: Clone> Session<T> {
             return self.replies.push((tag, Reply::Settled(Ok(()))));
         };
         let (op, deadline) = (Op::AwaitCredit { payee, receipt }, settling.deadline);
-        let sequel = Some(Box::new(Sequel::Settling(settling)));
-        let pending = Pending { tag, kind: Kind::Settled, started: now, node: None, sequel };
+        let follow_up = Some(Box::new(FollowUp::Settling(settling)));
+        let pending = Pending { tag, kind: Kind::Settled, started: now, node: None, follow_up };
         self.calls.start(now, &self.routes, op, Target::Owner, deadline, pending);
     }
 
@@ -270,13 +271,13 @@ impl<T: Clone> Session<T> {
 
     /// `node` answered in another version of the wire format. Calls that then end in silence say so.
     pub fn other_version(&mut self, now: Duration, node: &Addr, version: u8) {
-        self.strangers.insert(node.clone(), (Unknown::Version(version), now));
+        self.incompatible.insert(node.clone(), (Unknown::Version(version), now));
         self.unreachable(now, node);
     }
 
     /// `node` belongs to another cluster. Calls that then end in silence say so.
     pub fn other_cluster(&mut self, now: Duration, node: &Addr) {
-        self.strangers.insert(node.clone(), (Unknown::Denied(Denial::OtherCluster), now));
+        self.incompatible.insert(node.clone(), (Unknown::Denied(Denial::OtherCluster), now));
         self.unreachable(now, node);
     }
 
@@ -288,10 +289,10 @@ impl<T: Clone> Session<T> {
     /// Retries the calls that are due, and ends those that are past their deadlines.
     pub fn tick(&mut self, now: Duration) {
         for (Pending { tag, kind, started, node, .. }, reason) in self.calls.tick(now, &self.routes) {
-            let stranger = self.strangers.iter().find_map(|(addr, &(why, at))| {
+            let incompatibility = self.incompatible.iter().find_map(|(addr, &(why, at))| {
                 (at >= started && node.as_ref().is_none_or(|node| node == addr)).then_some(why)
             });
-            let why = reason.map(Unknown::Unavailable).or(stranger).unwrap_or(Unknown::Silence);
+            let why = reason.map(Unknown::Unavailable).or(incompatibility).unwrap_or(Unknown::Silence);
             self.replies.push((tag, kind.failed(why.into())));
         }
     }

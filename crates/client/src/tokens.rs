@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// How long a dead node holds up a change.
-const CONFIRM_WITHIN: Duration = Duration::from_secs(2);
+const CONFIRM_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A change to a token, and how far it has got.
 #[derive(Clone, Debug)]
@@ -54,7 +54,7 @@ impl Client {
         let (mut unasked, mut unconfirmed, mut errors) = (Vec::from_iter(nodes.clone()), Vec::new(), Vec::new());
         while !unasked.is_empty() {
             let asks = unasked.iter().map(|node| Ask::PutToken(node.clone(), token.clone(), listed));
-            let answers = ask_all!(self.with_timeout(CONFIRM_WITHIN), asks, Reply::TokenPut);
+            let answers = ask_all!(self.with_timeout(CONFIRM_TIMEOUT), asks, Reply::TokenPut);
             for (node, answer) in std::mem::take(&mut unasked).into_iter().zip(answers) {
                 match answer {
                     // A newcomer takes tokens before all have heard of it, but the node that gave them to it has.

@@ -23,7 +23,7 @@ use crate::{
     replay::replay,
     segments::{Head, Segments},
     snapshots,
-    witness::{Run, Testimony},
+    witness::{Run, WitnessState},
 };
 
 const REJECTED: &str = "rejected-";
@@ -150,11 +150,11 @@ impl<F: Folder> Disk<F> {
         let head = Head::read(&self.folder)?;
         let tail = replay(&self.folder, &head, |write| reader.replay(write))?;
         let (mut standing, mut previous_boot) = (Standing::Unvouched, Some(tail.run.boot));
-        if let Some(testimony) = self.testimony()?
-            && testimony.vouches_for(&head, &tail)?
+        if let Some(witness_state) = self.witness_state()?
+            && witness_state.vouches_for(&head, &tail)?
         {
-            (run.boot, run.after, standing) = (tail.run.boot, testimony.nonce, Standing::Vouched);
-            previous_boot = testimony.previous_boot;
+            (run.boot, run.after, standing) = (tail.run.boot, witness_state.nonce, Standing::Vouched);
+            previous_boot = witness_state.previous_boot;
         }
         let needed = reader.snapshots();
         for &id in &needed {
@@ -168,8 +168,8 @@ impl<F: Folder> Disk<F> {
         Ok((admitted, node, standing))
     }
 
-    pub(crate) fn testimony(&self) -> io::Result<Option<Testimony>> {
-        self.witness.as_ref().map_or(Ok(None), Testimony::read)
+    pub(crate) fn witness_state(&self) -> io::Result<Option<WitnessState>> {
+        self.witness.as_ref().map_or(Ok(None), WitnessState::read)
     }
 
     fn begin(self, admitted: &Admitted, rng: SmallRng, first: Option<&[u8]>) -> io::Result<Log<F>> {

@@ -20,7 +20,7 @@ impl<F: Folder> Disk<F> {
 
     fn erase_unsynced(&self) -> Result<(), Fault> {
         let head = Head::read(&self.folder)?;
-        let Some(testimony) = self.testimony()?.filter(|it| it.disk == head.disk && head.has_stayed) else {
+        let Some(witness_state) = self.witness_state()?.filter(|it| it.disk == head.disk && head.has_stayed) else {
             return Ok(());
         };
         for number in head.segments().rev() {
@@ -28,7 +28,7 @@ impl<F: Folder> Disk<F> {
             let bytes = segment.file.read_up_to(0, segment.size)?;
             let mut reached_synced = false;
             for (offset, record) in Record::scan(segment.salt, &bytes) {
-                if record.number > testimony.synced {
+                if record.number > witness_state.synced {
                     segment.file.write(offset as u64, &vec![0; record.size()])?;
                 } else {
                     reached_synced = true;

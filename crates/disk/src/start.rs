@@ -8,8 +8,8 @@ use wire::{ClusterConfig, ClusterId, Manifest, Policy};
 
 use crate::{Disk, Error, Fault, Folder, Opened, Reader};
 
-/// Entries. A shorter backlog is applied on the thread that opens the disk.
-const WORTH_A_THREAD: usize = 256;
+/// A replica with fewer entries to replay is replayed on the thread that opens the disk.
+const MIN_ENTRIES_FOR_A_THREAD: usize = 256;
 
 impl<F: Folder> Disk<F> {
     /// Makes a folder that was never used into the first node of a new cluster.
@@ -98,7 +98,7 @@ impl Reader for Start<'_> {
 }
 
 fn apply_side_by_side(backlogs: Vec<Replay>) -> Result<Vec<CaughtUp>, Damaged> {
-    let (long, short): (Vec<_>, Vec<_>) = backlogs.into_iter().partition(|it| it.entries() >= WORTH_A_THREAD);
+    let (long, short): (Vec<_>, Vec<_>) = backlogs.into_iter().partition(|it| it.entries() >= MIN_ENTRIES_FOR_A_THREAD);
     thread::scope(|scope| {
         let threads = Vec::from_iter(long.into_iter().map(|backlog| scope.spawn(|| backlog.apply())));
         let long = threads.into_iter().map(|thread| thread.join().expect("another thread panicked"));

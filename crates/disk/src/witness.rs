@@ -39,7 +39,7 @@ impl Run {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Testimony {
+pub struct WitnessState {
     pub disk: DiskId,
     pub boot: Boot,
     /// The boot in which the disk's log ended when this boot began. None for a new disk.
@@ -49,14 +49,14 @@ pub struct Testimony {
     pub synced: u64,
 }
 
-impl Testimony {
+impl WitnessState {
     /// A witness that is empty or unreadable vouches for nothing, and accuses nothing.
-    pub fn read(witness: &impl File) -> io::Result<Option<Testimony>> {
+    pub fn read(witness: &impl File) -> io::Result<Option<WitnessState>> {
         match format::read_label(witness, "witness") {
             Ok([disk, nonce, synced, boot]) => {
                 let rest = witness.read_up_to(format::LABEL_BYTES as u64, size_of::<u64>() as u64)?;
                 let previous_boot = format::words(&rest).map(|[word]| Boot(word)).filter(|it| it.0 != boot);
-                Ok(Some(Testimony { disk: DiskId(disk), boot: Boot(boot), previous_boot, nonce, synced }))
+                Ok(Some(WitnessState { disk: DiskId(disk), boot: Boot(boot), previous_boot, nonce, synced }))
             }
             Err(Fault::Stop(crate::Error::Io(error))) => Err(error),
             Err(_) => Ok(None),

@@ -52,7 +52,7 @@ pub fn judge(
         opening: &book.opening(),
         supplies: vec![(book.currency, SUPPLY.get())],
         clock_error,
-        dawn: has_true_clocks.then(|| clock::date(start).plus(CLOCK_TOLERANCE)),
+        start_date: has_true_clocks.then(|| clock::date(start).plus(CLOCK_TOLERANCE)),
         end,
         shards: watched.markers.iter().map(|marker| marker.prefix).collect(),
         handoffs: picture.handoffs.iter().map(timed).collect(),

@@ -26,7 +26,7 @@ pub(crate) const MAX_BODY_BYTES: usize = MAX_TRANSFERS * MAX_TRANSFER_BYTES;
 const MAX_TRANSFER_BYTES: usize = 256;
 
 /// The unanswered calls that all tokens share. A token that is alone gets 32 full batches, and a batch beyond its
-/// token's share is refused unparsed. It is less than a client keeps open, so single requests never queue behind batches.
+/// token's share is refused. It is less than a client keeps open, so single requests never queue behind batches.
 const MAX_UNANSWERED: usize = 35 * MAX_TRANSFERS;
 
 #[derive(Serialize, ToSchema)]
@@ -83,17 +83,24 @@ pub(crate) async fn post_batch(
     body: Body,
 ) -> Result<Json<Outcomes>, Problem> {
     // Reading and parsing take time by the byte, so the size is paid for first, and the rest once it is known.
-    let prepaid = body.as_ref().map_or(MAX_BODY_BYTES, |body| body.len()).div_ceil(MAX_TRANSFER_BYTES).max(1);
+    let bytes = body.as_ref().map_or(MAX_BODY_BYTES, |body| body.len());
+    let prepaid = bytes.div_ceil(MAX_TRANSFER_BYTES).max(1);
     caller.spend(prepaid as u32)?;
-    let is_late = lag.is_some_and(|lag| lag.is_late());
+    let is_late = lag.as_ref().is_some_and(|lag| lag.is_late());
     let free = if is_late { 0 } else { MAX_UNANSWERED.saturating_sub(client.unanswered()) };
-    if !caller.unanswered_transfers.is_within(free) {
-        return Err(PayError::Unknown(Unknown::Unavailable(Unavailable::Overloaded)).into());
+    let has_room = caller.unanswered_transfers.is_within(free);
+    let overloaded = || Err(PayError::Unknown(Unknown::Unavailable(Unavailable::Overloaded)).into());
+    // A caller should not be told to repeat a batch that can never succeed. But in a flood, parsing would add to the overload.
+    if !has_room && !lag.is_some_and(|lag| lag.afford_validation(bytes)) {
+        return overloaded();
     }
     let (transfers, wait) = parse::batch(&body?)?;
     caller.spend_more(transfers.len().saturating_sub(prepaid) as u32);
-    let _claim = caller.unanswered_transfers.claim(transfers.len());
     transfers.iter().try_for_each(|transfer| caller.permit(&Op::pay(transfer.clone())))?;
+    if !has_room {
+        return overloaded();
+    }
+    let _claim = caller.unanswered_transfers.claim(transfers.len());
     let results = client.transfer_batch(&transfers, wait).await;
     let outcomes = transfers.into_iter().zip(results).map(|(transfer, result)| Outcome::new(transfer, wait, result));
     Ok(Json(Outcomes { outcomes: outcomes.collect() }))

@@ -32,28 +32,60 @@ pub(crate) struct NewAccount {
     currency: Value,
 }
 
-#[derive(Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct NewTransfer {
-    #[schema(value_type = schema::Payer)]
-    from: Value,
-    #[schema(value_type = schema::AccountId, example = "1002")]
-    to: Value,
-    #[schema(value_type = schema::Amount)]
-    amount: Value,
-    #[schema(value_type = Option<schema::Reference>)]
-    reference: Option<Value>,
-    /// Further payees. The payer is debited for `amount` and every fee, or for nothing.
-    #[schema(value_type = Option<Vec<NewFee>>, max_items = 7)]
-    fees: Option<Box<RawValue>>,
-    /// The key of the payment from `to` to `from` that this refunds. Each payment can be refunded once.
-    #[schema(value_type = Option<schema::IdempotencyKey>)]
-    refund_of: Option<Value>,
-    /// The key of the payer's open hold that this transfer captures.
-    #[schema(value_type = Option<schema::IdempotencyKey>)]
-    hold: Option<Value>,
-    #[schema(value_type = Option<schema::Wait>)]
-    wait: Option<Value>,
+/// Declares a body with a transfer's fields at the `..`. Serde cannot both flatten a struct and refuse unknown fields.
+macro_rules! with_transfer_fields {
+    ($visibility:vis struct $name:ident { $($before:tt)* } .. { $($after:tt)* }) => {
+        #[derive(Deserialize, ToSchema)]
+        #[serde(deny_unknown_fields)]
+        $visibility struct $name {
+            $($before)*
+            #[schema(value_type = schema::Payer)]
+            from: Value,
+            #[schema(value_type = schema::AccountId, example = "1002")]
+            to: Value,
+            #[schema(value_type = schema::Amount)]
+            amount: Value,
+            #[schema(value_type = Option<schema::Reference>)]
+            reference: Option<Value>,
+            /// Further payees. The payer is debited for `amount` and every fee, or for nothing.
+            #[schema(value_type = Option<Vec<NewFee>>, max_items = 7)]
+            fees: Option<Box<RawValue>>,
+            /// The key of the payment from `to` to `from` that this refunds. Each payment can be refunded once.
+            #[schema(value_type = Option<schema::IdempotencyKey>)]
+            refund_of: Option<Value>,
+            /// The key of the payer's open hold that this transfer captures.
+            #[schema(value_type = Option<schema::IdempotencyKey>)]
+            hold: Option<Value>,
+            $($after)*
+        }
+
+        impl $name {
+            fn instruction(&self, id: TransferId) -> Result<Instruction, Problem> {
+                let transfer = contents(id, &self.from, &self.to, &self.amount)?;
+                let terms = Terms {
+                    reference: optional_string("reference", &self.reference)?,
+                    fees: self.fees.as_deref().map_or(Ok(Vec::new()), fees)?,
+                    refund_of: optional_string("refund_of", &self.refund_of)?,
+                    hold: optional_string("hold", &self.hold)?.map(HoldTerm::Capture),
+                };
+                Ok(Instruction { transfer, terms })
+            }
+        }
+    };
+}
+
+with_transfer_fields! {
+    pub(crate) struct NewTransfer {} .. {
+        #[schema(value_type = Option<schema::Wait>)]
+        wait: Option<Value>,
+    }
+}
+
+with_transfer_fields! {
+    struct KeyedTransfer {
+        #[schema(value_type = schema::IdempotencyKey)]
+        id: Value,
+    } .. {}
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -73,31 +105,6 @@ pub(crate) struct NewBatch<'a> {
     transfers: Vec<&'a RawValue>,
     #[schema(value_type = Option<schema::Wait>)]
     wait: Option<Value>,
-}
-
-// It lists a transfer's fields again, because serde cannot both flatten a struct and refuse unknown fields.
-#[derive(Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-struct KeyedTransfer {
-    #[schema(value_type = schema::IdempotencyKey)]
-    id: Value,
-    #[schema(value_type = schema::Payer)]
-    from: Value,
-    #[schema(value_type = schema::AccountId, example = "1002")]
-    to: Value,
-    #[schema(value_type = schema::Amount)]
-    amount: Value,
-    #[schema(value_type = Option<schema::Reference>)]
-    reference: Option<Value>,
-    /// Further payees. The payer is debited for `amount` and every fee, or for nothing.
-    #[schema(value_type = Option<Vec<NewFee>>, max_items = 7)]
-    fees: Option<Box<RawValue>>,
-    /// The key of the payment from `to` to `from` that this refunds. Each payment can be refunded once.
-    #[schema(value_type = Option<schema::IdempotencyKey>)]
-    refund_of: Option<Value>,
-    /// The key of the payer's open hold that this transfer captures.
-    #[schema(value_type = Option<schema::IdempotencyKey>)]
-    hold: Option<Value>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -172,10 +179,9 @@ fn key(keys: &[&[u8]]) -> Result<TransferId, Problem> {
 fn keyed_transfer(keys: &[&[u8]], body: &[u8]) -> Result<(Instruction, Wait), Problem> {
     let id = key(keys)?;
     let fields: NewTransfer = object(body, r#"{"from": "1001", "to": "1002", "amount": 250}"#)?;
-    let transfer = contents(id, &fields.from, &fields.to, &fields.amount)?;
-    let terms = terms(fields.reference, fields.fees, fields.refund_of, fields.hold)?;
-    terms.validate(transfer).map_err(Problem::invalid)?;
-    Ok((Instruction { transfer, terms }, wait(fields.wait)?))
+    let instruction = fields.instruction(id)?;
+    instruction.terms.validate(instruction.transfer).map_err(Problem::invalid)?;
+    Ok((instruction, wait(fields.wait)?))
 }
 
 /// The body of `POST /v1/transfers/batch`.
@@ -183,9 +189,7 @@ pub fn batch(body: &[u8]) -> Result<(Vec<Instruction>, Wait), Problem> {
     let keyed = |json: &RawValue| {
         let fields: KeyedTransfer =
             object(json.get().as_bytes(), r#"{"id": KEY, "from": "1001", "to": "1002", "amount": 250}"#)?;
-        let id = text("id", fields.id.as_str().unwrap_or_default())?;
-        let transfer = contents(id, &fields.from, &fields.to, &fields.amount)?;
-        Ok(Instruction { transfer, terms: terms(fields.reference, fields.fees, fields.refund_of, fields.hold)? })
+        fields.instruction(text("id", fields.id.as_str().unwrap_or_default())?)
     };
     let fields: NewBatch = object(body, r#"{"transfers": [...]}"#).map_err(|problem| problem.of_batch("the body"))?;
     if fields.transfers.len() > MAX_TRANSFERS {
@@ -263,20 +267,6 @@ fn contents(id: TransferId, from: &Value, to: &Value, units: &Value) -> Result<T
     Ok(Transfer { id, from, to, amount: amount("amount", units)? })
 }
 
-fn terms(
-    reference: Option<Value>,
-    fee_list: Option<Box<RawValue>>,
-    refund_of: Option<Value>,
-    hold: Option<Value>,
-) -> Result<Terms, Problem> {
-    Ok(Terms {
-        reference: reference.map(|reference| string("reference", &reference)).transpose()?,
-        fees: fee_list.map_or(Ok(Vec::new()), |list| fees(&list))?,
-        refund_of: refund_of.map(|key| string("refund_of", &key)).transpose()?,
-        hold: hold.map(|key| string("hold", &key)).transpose()?.map(HoldTerm::Capture),
-    })
-}
-
 fn fees(list: &RawValue) -> Result<Vec<Fee>, Problem> {
     const EXAMPLE: &str = r#"{"to": "1003", "amount": 5}"#;
     let list: Vec<&RawValue> = serde_json::from_str(list.get())
@@ -294,6 +284,10 @@ fn fees(list: &RawValue) -> Result<Vec<Fee>, Problem> {
 
 fn string<T: FromStr<Err = Invalid>>(name: &str, value: &Value) -> Result<T, Problem> {
     text(name, value.as_str().ok_or_else(|| Problem::invalid(format!("{name}: write it as a string, in quotes")))?)
+}
+
+fn optional_string<T: FromStr<Err = Invalid>>(name: &str, value: &Option<Value>) -> Result<Option<T>, Problem> {
+    value.as_ref().map(|value| string(name, value)).transpose()
 }
 
 fn wait(value: Option<Value>) -> Result<Wait, Problem> {

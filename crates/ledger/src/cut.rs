@@ -16,10 +16,10 @@ use std::{
 
 use crate::{Cursors, Shard, Stream, Sums, Unacknowledged};
 
-/// Enough for a few audits at once. One that finds its cut gone starts again.
-const KEPT: usize = 4;
+/// How many cuts a shard keeps: enough for a few audits at once. An audit that finds its cut gone starts again.
+const KEPT_CUTS: usize = 4;
 
-/// A shard with a longer backlog keeps no cut, as copying that would hold up payments.
+/// A shard with more unacknowledged receipts keeps no cut, as copying that would hold up payments.
 const MAX_RECEIPTS: usize = 1 << 15;
 
 /// What one shard served. Frozen and staged records are left out, so a cut that catches a range between its seal and
@@ -69,7 +69,7 @@ impl Shard {
         let numbers = std::mem::replace(&mut self.cuts.number, number) + 1..=number;
         self.end_backups(&numbers);
         self.cuts.kept.extend(self.count().map(|cut| (numbers, cut)));
-        if self.cuts.kept.len() > KEPT {
+        if self.cuts.kept.len() > KEPT_CUTS {
             self.cuts.kept.pop_front();
         }
     }

@@ -8,7 +8,7 @@ use crate::{Applied, Refusal, SetFrozen, books::Books, store::Restrictions};
 impl Books<'_> {
     pub(crate) fn set_frozen(&mut self, change: SetFrozen) -> Result<Applied, Refusal> {
         let SetFrozen { account: id, frozen, version, nonce } = change;
-        self.own(id.key())?;
+        self.check_owner(id.key())?;
         let Some(account) = self.store.find(id) else { return Ok(Applied::Frozen(None)) };
         let current = self.store.restrictions(&account);
         let is_retry =

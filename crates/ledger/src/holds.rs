@@ -58,7 +58,7 @@ impl Books<'_> {
     }
 
     pub(crate) fn release_hold(&mut self, account: AccountId, id: TransferId) -> Result<Applied, Refusal> {
-        self.own(account.key())?;
+        self.check_owner(account.key())?;
         Ok(Applied::Released { was_open: self.close_holds(account, |hold| hold.id == id) })
     }
 

@@ -7,13 +7,13 @@ use std::collections::BTreeMap;
 
 use crate::{Receipt, Terms};
 
-/// Numbers on a page.
+/// How many receipt numbers one page covers.
 const PAGE: u64 = u64::BITS as u64;
 
 #[derive(Debug, Default)]
 pub struct Outbox {
     pub(crate) last: u64,
-    /// None is empty.
+    /// No page is empty.
     pages: BTreeMap<u64, Page>,
     len: usize,
     /// By number, for the receipts that have any.
@@ -64,7 +64,7 @@ impl Outbox {
         self.len
     }
 
-    /// Gives the one that had its number.
+    /// Returns the receipt that had this number before, if any.
     pub(crate) fn insert(&mut self, receipt: Receipt) -> Option<Receipt> {
         let page = self.pages.entry(receipt.number / PAGE).or_default();
         let (old, place, bit) = (page.get(receipt.number).copied(), page.place(receipt.number), bit(receipt.number));

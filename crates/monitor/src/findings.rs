@@ -313,7 +313,7 @@ fn clocks(status: &Status) -> Option<Finding> {
 fn slow(status: &Status) -> Option<Finding> {
     let summary = format!("Far more stalls or lost packets on {} than elsewhere.", nodes(status, |node| node.slow)?);
     let advice = "Check that machine's CPU steal, swap, disk and network. Its leads move to other nodes, and so do its \
-                  replicas if this lasts. This clears 30 s after it is well.";
+                  replicas if this lasts. This clears 4 to 30 s after it is well.";
     finding(Severity::Warning, "node_slow", summary, advice)
 }
 

@@ -47,7 +47,8 @@ pub struct Limits {
     pub delivery_receipts: usize,
     /// While no more nodes than this hold replicas, they reach each other directly. Beyond it they forward for each other.
     pub direct_nodes: usize,
-    /// Unacknowledged receipts on one shard, beyond which it refuses transfers to other shards.
+    /// Unacknowledged receipts that a shard may hold for one other shard, beyond which it refuses transfers to that one.
+    /// Those for all other shards together may be an eighth more.
     pub outbox_receipts: u64,
     /// The records in one parcel, or one slice of a snapshot. This bounds how long a copy blocks the event loop.
     pub slice_records: u32,
@@ -65,9 +66,9 @@ pub struct Limits {
     pub unarchived_records: u64,
     /// Rows in one file of the archive, roughly.
     pub file_rows: u64,
-    /// Accounts beyond which replicas do not gather on a node. A slow machine of 2 cores hands over half of these in
-    /// about 5 seconds, which is what a steep dusk allows.
-    pub gathered_accounts: u64,
+    /// Accounts beyond which replicas are not consolidated on a node. A slow machine of 2 cores hands over half of these
+    /// in about 5 seconds, which is as long as a steep rise in load allows.
+    pub consolidated_accounts: u64,
     /// Accounts on one node, at which no shard with a replica there opens another, or a hold. Here and in placement, holds
     /// and freezes [count as accounts](ledger::Shard::size). See [`max_accounts`](crate::max_accounts).
     pub max_accounts: u64,
@@ -98,7 +99,7 @@ impl Default for Limits {
             remembered_records: 4_000_000,
             unarchived_records: 8_000_000,
             file_rows: 1 << 18,
-            gathered_accounts: 24_000_000,
+            consolidated_accounts: 24_000_000,
             max_accounts: u64::MAX,
             capacity: None,
             cached_payees: 1 << 19,

@@ -55,7 +55,7 @@ pub(crate) struct Group {
     pub applied: Position,
     /// Commands applied since the group began.
     pub commands: u64,
-    /// When it stops being [doubted](Group::is_doubted). None from an unvouched start until it knows of a leader.
+    /// When the replica stops being [doubted](Group::is_doubted). None from an unvouched start until it knows a leader.
     pub doubted_until: Option<Duration>,
 }
 

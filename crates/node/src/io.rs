@@ -39,7 +39,7 @@ pub enum Event {
     Archive(ArchiveResult),
     /// The fraction of recent time for which the driver's thread was busy. It is sent about twice a second.
     Busy(f32),
-    /// It is only shown in the status. Moving shards would not relieve the HTTP server.
+    /// The load on the HTTP server. It is only shown in the status. Moving shards would not relieve it.
     HttpStatus(Box<wire::HttpStatus>),
     /// How long the oldest input of this turn has waited, in sockets and between threads. It is sent before every turn.
     Waited(Duration),
@@ -104,7 +104,7 @@ pub enum ArchiveTask {
     WriteManifest(Box<Manifest>),
     /// The newest complete backup that began no later than this.
     FindBackup(Timestamp),
-    /// Parts of files, for the search with this question.
+    /// Reads parts of files, for the search with this query.
     Read {
         query: Query,
         parts: Vec<(FileId, Wanted)>,
@@ -115,7 +115,7 @@ pub enum ArchiveTask {
 #[derive(Debug)]
 pub enum ArchiveResult {
     Checked(Result<(), String>),
-    /// It answers a check: a restore has replaced this cluster.
+    /// The other result of a check: a restore has replaced this cluster.
     Fenced,
     /// `Ok` only once the file is durable. After an error it may or may not exist.
     Written(FileId, Result<(), String>),
@@ -125,6 +125,6 @@ pub enum ArchiveResult {
     BackupFound(Result<Option<BackupName>, String>),
     /// An excerpt for each part, in order. None if any of them could not be read.
     Read(Query, Option<Vec<Excerpt>>),
-    /// It answers no task: these are the files that the driver now knows to be missing or damaged.
+    /// The files that the driver now knows to be missing or damaged. This is the result of no task.
     Lost(Vec<FileId>),
 }

@@ -38,6 +38,7 @@ mod testing;
 pub use cluster::tokens::Tokens;
 pub use config::{Config, Identity, Limits};
 pub use env::profile::Profile;
+pub use flow::batching::BEAT_CYCLE;
 pub use io::{ArchiveResult, ArchiveTask, ClientId, Effect, Event, LogWrite, Now, SnapshotId, SnapshotWrite};
 pub use node::Node;
 pub use placement::{HealthSample, node_load::max_accounts, params::HEALTH_PERIOD};

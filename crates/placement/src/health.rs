@@ -15,6 +15,10 @@
 //!
 //! A node judges the best of its own recent figures against the worst that its peers admit to. That bias keeps noise,
 //! and trouble that reaches all nodes at once, from singling one out.
+//!
+//! On a crowded host, or as it starts, a sound node may still be the worst for half a second. It gives up its leads then,
+//! since it cannot know that the trouble will pass. But its probation is in proportion to how long it has been slow, as
+//! in BGP's flap damping, so only trouble that lasts or recurs is held against it for long.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -27,7 +31,7 @@ use crate::{
     Peers, View,
     params::{
         CONTROL_PROBES, DEGRADED_AFTER, HEALTH_PERIOD, HEALTH_SAMPLES, LOSS_MARGIN, LOSS_WINDOW, LOSSY_PROBES,
-        MIN_LINK_PACKETS, MIN_LOSS, MIN_STALLED, SLOW_FACTOR, SLOW_PROBATION,
+        MAX_PROBATION, MIN_LINK_PACKETS, MIN_LOSS, MIN_STALLED, PROBATION_FACTOR, SLOW_FACTOR,
     },
 };
 
@@ -67,9 +71,13 @@ struct LossBounds {
     high: f32,
 }
 
-/// It lasts from a first verdict of "slow" until [`SLOW_PROBATION`] has passed without one.
+/// It lasts from a first verdict of "slow" until [`MAX_PROBATION`] has passed without one. So it may outlast a short
+/// probation, and a relapse then adds to it.
+#[derive(Default)]
 struct SlowSpell {
     last_verdict: Duration,
+    /// For how long it has been found slow in all.
+    total: Duration,
     /// For how long it has been found slow while it led nothing.
     as_follower: Duration,
 }
@@ -106,16 +114,16 @@ impl HealthMonitor {
         let stalls = self.stands_out(|it| Some(it.stalled), MIN_STALLED, fresh.iter().map(|it| it.stalled_percent));
         let loses = self.stands_out(|it| Some(it.loss?.low), MIN_LOSS, fresh.iter().map(|it| it.loss_percent));
         if stalls || loses {
-            let so_far = self.spell.as_ref().map_or(Duration::ZERO, |spell| spell.as_follower);
-            let as_follower = if leads { so_far } else { so_far + HEALTH_PERIOD };
-            self.spell = Some(SlowSpell { last_verdict: now, as_follower });
+            let spell = self.spell.get_or_insert_default();
+            spell.add_verdict(now);
+            spell.as_follower += if leads { Duration::ZERO } else { HEALTH_PERIOD };
         }
-        self.spell.take_if(|spell| now - spell.last_verdict > SLOW_PROBATION);
+        self.spell.take_if(|spell| now - spell.last_verdict > MAX_PROBATION);
     }
 
     /// The node's disk keeps holding up entries that other replicas have committed. That starts a probation, or extends one.
     pub fn note_slow_disk(&mut self, now: Duration) {
-        self.spell.get_or_insert(SlowSpell { last_verdict: now, as_follower: Duration::ZERO }).last_verdict = now;
+        self.spell.get_or_insert_default().add_verdict(now);
     }
 
     /// Takes a peer's count of what it has sent to this node.
@@ -143,8 +151,12 @@ impl HealthMonitor {
     /// None unless the node is slow, or on probation.
     pub(crate) fn condition(&self) -> Option<Condition> {
         let (spell, latest) = (self.spell.as_ref()?, self.recent.back()?);
-        let is_still_slow = latest.at.saturating_sub(spell.last_verdict) < LOSS_WINDOW;
-        Some(if is_still_slow && spell.as_follower >= DEGRADED_AFTER { Condition::Degraded } else { Condition::Slow })
+        let well_for = latest.at.saturating_sub(spell.last_verdict);
+        if well_for < LOSS_WINDOW && spell.as_follower >= DEGRADED_AFTER {
+            Some(Condition::Degraded)
+        } else {
+            (well_for <= spell.total * PROBATION_FACTOR).then_some(Condition::Slow)
+        }
     }
 
     /// None unless it is probing and two links have carried enough packets. The loss on one could be the other end's fault.
@@ -170,6 +182,14 @@ impl HealthMonitor {
         let Some(typical) = lower_median(peers_percent.flatten().map(|it| f32::from(it) / 100.0)) else { return false };
         let limit = min.max(typical * SLOW_FACTOR);
         self.recent.len() == HEALTH_SAMPLES && self.recent.iter().all(|it| signal(it).is_some_and(|own| own >= limit))
+    }
+}
+
+impl SlowSpell {
+    /// A verdict covers the last [`HEALTH_SAMPLES`], less what the one before it covered.
+    fn add_verdict(&mut self, now: Duration) {
+        self.total += (now - self.last_verdict).min(HEALTH_PERIOD * HEALTH_SAMPLES as u32);
+        self.last_verdict = now;
     }
 }
 
@@ -256,8 +276,22 @@ mod tests {
         let mut it = follower();
         assert_eq!(run(&mut it, 3 * HEALTH_PERIOD, stalled(0.8), HEALTHY), Condition::Fit);
         assert_eq!(run(&mut it, HEALTH_PERIOD, stalled(0.8), HEALTHY), Condition::Slow);
-        assert_eq!(run(&mut it, SLOW_PROBATION, stalled(0.0), HEALTHY), Condition::Slow);
+        assert_eq!(run(&mut it, 26 * HEALTH_PERIOD, stalled(0.8), HEALTHY), Condition::Slow);
+        assert_eq!(run(&mut it, MAX_PROBATION, stalled(0.0), HEALTHY), Condition::Slow);
         assert_eq!(run(&mut it, HEALTH_PERIOD, stalled(0.0), HEALTHY), Condition::Fit);
+    }
+
+    #[test]
+    fn brief_stalls_bring_a_short_probation_which_grows_if_they_soon_recur() {
+        let mut it = follower();
+        let mut probation_after = |well_for| {
+            run(&mut it, well_for, stalled(0.0), HEALTHY);
+            run(&mut it, 4 * HEALTH_PERIOD, stalled(0.3), HEALTHY);
+            let is_slow = |_: &u32| run(&mut it, HEALTH_PERIOD, stalled(0.0), HEALTHY) == Condition::Slow;
+            (HEALTH_PERIOD * (0..).take_while(is_slow).count() as u32).as_secs()
+        };
+        assert_eq!([Duration::ZERO; 9].map(&mut probation_after), [4, 8, 12, 16, 20, 24, 28, 30, 4]);
+        assert_eq!(probation_after(MAX_PROBATION), 4);
     }
 
     #[test]

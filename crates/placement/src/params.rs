@@ -59,9 +59,11 @@ pub const LOSS_MARGIN: f32 = 2.0;
 pub const LOSSY_PROBES: usize = 2;
 /// It also probes this many other nodes, to learn whether the loss is its own.
 pub const CONTROL_PROBES: usize = 2;
-/// A slow node leads nothing until it has been well for this long. So one that flaps moves each lead twice in this
-/// time at most.
-pub const SLOW_PROBATION: Duration = Duration::from_secs(30);
+/// A slow node leads nothing until it has been well for this many times as long as it was slow. The briefest trouble
+/// that counts then costs it 4 s, and one that flaps soon gets no lead back.
+pub const PROBATION_FACTOR: u32 = 10;
+/// A node that has been well for this long is on no probation, and its past trouble is forgotten.
+pub const MAX_PROBATION: Duration = Duration::from_secs(30);
 /// A node that has been slow for this long while leading nothing loses its replicas. A move copies whole shards, so
 /// this is twice the wait for a dead node.
 pub const DEGRADED_AFTER: Duration = Duration::from_secs(20);
@@ -135,6 +137,9 @@ pub const COOLDOWN_MERGE_AFTERS: u32 = 4;
 /// The random pause, in milliseconds, between looks for a replica to move. Leaders hear of a drain at the same
 /// moment, and must not all act at once.
 pub const MOVE_PAUSE_MS: Range<u64> = 100..900;
+/// Among more shards than this, only so many look after each pause, at random, unless a node must be vacated. At a peak or after
+/// one every shard has a reason to look, and each look may open a dozen connections.
+pub const MAX_LOOKING_SHARDS: u32 = 32;
 /// Consolidation fills a node up to this heat. The rest is for the load to grow while shards split again.
 pub const CONSOLIDATED_HEAT: f32 = 0.4;
 /// With fewer ops than this on all of a node's replicas, its heat is overhead that hardly grows with the load.
@@ -156,10 +161,12 @@ pub const SAMPLED_COPYSETS: usize = 16;
 pub const SURVEYED_COPYSETS: usize = 4;
 /// A repair or a move prefers this many of the nodes that hold nothing, in case some are switched off.
 pub const SURVEYED_SPARES: usize = 3;
-/// An operator's split waits this long for the new shard's home to answer. A first connection can be slow.
+/// A split waits this long for the new shard's home to answer. A first connection can be slow.
 pub const HOME_TIMEOUT: Duration = Duration::from_millis(200);
 /// If the nodes that have answered a survey will do, the rest are waited for this long. A slow node is a poor choice.
 pub const SURVEY_TIMEOUT: Duration = Duration::from_millis(30);
+/// The longest pause between the surveys of a shard that finds no room to split. In a large cluster each opens about twenty connections.
+pub const MAX_SURVEY_PAUSE: Duration = Duration::from_secs(4);
 /// A candidate's work is counted in replicas, and a copy counts as this many. It must not outweigh a busy leader,
 /// whose payments an import would delay.
 pub const REPLICAS_PER_COPY: u32 = 2;

@@ -16,7 +16,7 @@ use crate::{
     Need, ShardLoad, ShardView, View,
     consolidate::{self, Consolidation},
     node_load::combined_heat,
-    params::MOVE_PAUSE_MS,
+    params::{MAX_LOOKING_SHARDS, MOVE_PAUSE_MS},
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -90,6 +90,10 @@ impl Rebalancer {
         let voters = &shard.roster.voters;
         let unfit = voters.iter().find_map(|voter| Some((reason_to_vacate(voter, view)?, voter)));
         if view.load.copies > 0 || unfit.is_none() && !view.policy.autoscale {
+            return None;
+        }
+        let shards = view.rosters().count() as u32;
+        if unfit.is_none() && shards > MAX_LOOKING_SHARDS && !rng.random_ratio(MAX_LOOKING_SHARDS, shards) {
             return None;
         }
         // One replica leaves a node at a time, since that may be enough.

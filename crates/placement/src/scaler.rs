@@ -10,7 +10,7 @@ use wire::NodeCapacity;
 
 use crate::{
     ShardLoad, ShardView, View, merge,
-    params::{COPY_WAIT, IDLE_LEADER_LOAD},
+    params::{COPY_WAIT, IDLE_LEADER_LOAD, MAX_SURVEY_PAUSE},
     split::SplitReason,
 };
 
@@ -96,6 +96,8 @@ impl SiblingLoad {
 #[derive(Clone, Debug, PartialEq)]
 pub enum ScaleAction {
     Begin(ReshardPlan),
+    /// It still wants to split. The lead should stay, since a successor would begin the wait again.
+    Wait,
     /// Ask the sibling with this prefix for its load, and pass the outcome to [`Scaler::sibling_answered`].
     AskSibling(Prefix),
 }
@@ -108,6 +110,8 @@ pub struct Scaler {
     last_merge: Option<(Marker, u32)>,
     /// Since when it has wanted to split.
     hot_since: Option<Duration>,
+    /// When it may next look for nodes to split onto.
+    next_survey: Duration,
     /// Since when it has wanted to merge.
     cold_since: Option<Duration>,
 }
@@ -116,6 +120,7 @@ impl Scaler {
     /// Starts the wait for the next split or merge afresh, as when a handoff has begun.
     pub fn reset(&mut self) {
         self.hot_since = None;
+        self.next_survey = Duration::ZERO;
         self.cold_since = None;
     }
 
@@ -127,9 +132,15 @@ impl Scaler {
         };
         if let Some(reason) = SplitReason::find(load, shard, view) {
             let waited = view.now - *self.hot_since.get_or_insert(view.now);
+            let constraints = reason.constraints(waited, load, view)?;
+            if view.is_large() && view.now < self.next_survey {
+                return Some(ScaleAction::Wait);
+            }
+            // Once it has waited out a copy it backs off, since in a full cluster it may never find room.
+            self.next_survey = view.now + (waited.saturating_sub(COPY_WAIT) / 2).min(MAX_SURVEY_PAUSE);
             return Some(ScaleAction::Begin(ReshardPlan {
                 reshard: Reshard::Split,
-                constraints: reason.constraints(waited, load, view)?,
+                constraints,
                 reason: reason.explain(load, shard, view),
             }));
         }

@@ -150,6 +150,11 @@ impl ShardLoad {
         leader_load(self.ops)
     }
 
+    /// The share of all keys that lie under the shard's prefix.
+    pub(crate) fn key_share(&self) -> f32 {
+        0.5f32.powi(self.depth.into())
+    }
+
     /// Whether most of the recent samples pass.
     pub(crate) fn is_recently(&self, passes: impl Fn(&Sample) -> bool) -> bool {
         self.recent().filter(|sample| passes(sample)).count() > RECENT_SAMPLES / 2

@@ -4,8 +4,9 @@
 //! suits any size of machine.
 //!
 //! **Invariant:** splits for heat end, however slow the cluster is. Each needs a load or a queue of the shard's own,
-//! and a cool node that would lead less with the half than this one leads now. If this one is saturated, a hot node
-//! will do, if with the half it would lead less than this shard alone. Beyond that a split adds overhead and no capacity.
+//! and a cool node that would lead less with the half than this one leads now. A hot node will do only if this one is
+//! saturated, the shard is more than one node's share, and the other would lead less with the half than this shard
+//! alone. So an even overload ends with fewer than two shards a node. Beyond that a split adds overhead and no capacity.
 //!
 //! Keys are hashed, so shards of one depth all grow hot together. Each waits for its nodes to finish the copies that
 //! they are in, but accepts one more for every few seconds that it has waited. Only an urgent split does not wait.
@@ -42,6 +43,17 @@ fn saturates_node(load: &ShardLoad, view: &View) -> bool {
 
 fn is_among_hottest(load: &ShardLoad, view: &View) -> bool {
     load.ops() as f32 * UNEVEN_LOAD >= view.load.hottest_ops as f32
+}
+
+/// Whether the shard alone takes far more than most nodes lead.
+fn is_heavy(load: &ShardLoad, view: &View) -> bool {
+    load.is_recently(|sample| leader_load(sample.ops) as f32 > view.typical_leader_load() as f32 * UNEVEN_LOAD)
+}
+
+/// Whether the shard is more than one node's share of the keys, or of the load. If it is neither, leaders can be
+/// spread evenly without a split. In an overload, keys are the better measure: a node's load shows only what it gets done.
+fn exceeds_node_share(load: &ShardLoad, view: &View) -> bool {
+    load.key_share() * view.nodes.len() as f32 > 1.0 || is_heavy(load, view)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -90,15 +102,13 @@ impl SplitReason {
         let growth = load.growth();
         let is_to_blame = load.ops() >= view.ops_here(MIN_HOT_OPS) || saturates_node(load, view);
         let is_over = |limit| is_to_blame && load.is_recently(|sample| heat(sample) * growth > limit);
-        let is_heavy =
-            |sample: &Sample| leader_load(sample.ops) as f32 > view.typical_leader_load() as f32 * UNEVEN_LOAD;
 
         if is_over(HOT) && is_urgent(load, view) {
             Some(SplitReason::Urgent)
         } else if is_over(HOT) && is_among_hottest(load, view) {
             Some(SplitReason::Heat)
         } else {
-            (is_over(COOL) && load.has_risen() && load.is_recently(is_heavy)).then_some(SplitReason::Outlier)
+            (is_over(COOL) && load.has_risen() && is_heavy(load, view)).then_some(SplitReason::Outlier)
         }
     }
 
@@ -106,7 +116,11 @@ impl SplitReason {
     pub fn constraints(self, waited: Duration, load: &ShardLoad, view: &View) -> Option<Constraints> {
         let copies = |delay, wait_per_copy| Some(waited.checked_sub(delay)?.div_duration_f32(wait_per_copy) as u32);
         let max_leader_load = view.load.leader_load.saturating_sub(leader_load(load.ops() / 2));
-        let on_a_cool_node = |max_copies| Constraints { max_heat: COOL, max_leader_load, max_copies };
+        // By a stated capacity, a node that only follows two hot leaders is not cool. It is still a better place for half
+        // of this node's only load.
+        let is_only_load = view.limits.capacity.is_some() && view.load.ops == view.load.hottest_ops;
+        let max_heat = if is_only_load { COOL.max(view.load.heat) } else { COOL };
+        let on_a_cool_node = |max_copies| Constraints { max_heat, max_leader_load, max_copies };
         match self {
             SplitReason::Size | SplitReason::Threshold(_) => {
                 let is_hot = load.is_recently(|sample| sample.is_undisturbed && sample.node_heat > HOT);
@@ -117,7 +131,8 @@ impl SplitReason {
             // less done than it is asked, so this goes by the most that the shard has done.
             SplitReason::Urgent if saturates_node(load, view) => {
                 let demand = load.peak_ops(MIN_SAMPLE_HISTORY, view.now);
-                Some(Constraints { max_leader_load: demand / 2, ..Constraints::NONE })
+                let max_heat = if exceeds_node_share(load, view) { f32::INFINITY } else { COOL };
+                Some(Constraints { max_heat, max_leader_load: demand / 2, max_copies: u32::MAX })
             }
             SplitReason::Urgent => Some(on_a_cool_node(u32::MAX)),
             SplitReason::Heat | SplitReason::Outlier => {
@@ -151,7 +166,7 @@ impl SplitReason {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::Fixture;
+    use crate::testing::{Fixture, rng};
 
     fn reason(it: &Fixture) -> Option<SplitReason> {
         SplitReason::find(&it.load, &it.world.shard(), &it.view())
@@ -196,6 +211,24 @@ mod tests {
         assert_eq!(reason(&it), Some(SplitReason::Urgent));
         let constraints = SplitReason::Urgent.constraints(Duration::ZERO, &it.load, &it.view());
         assert_eq!(constraints.map(|it| it.max_copies), Some(u32::MAX));
+    }
+
+    #[test]
+    fn a_saturated_shard_takes_a_hot_node_only_while_it_is_more_than_one_nodes_share() {
+        let max_heat = |prefix, peer_load| {
+            let mut it = Fixture::new();
+            it.world.prefix = prefix;
+            it.world.peer("b").leader_load = peer_load;
+            it.load = ShardLoad::new(&it.world.shard(), Duration::ZERO, &mut rng());
+            it.is_overloaded = true;
+            it.run(5, 5_000, 1.0);
+            assert_eq!(reason(&it), Some(SplitReason::Urgent));
+            SplitReason::Urgent.constraints(Duration::ZERO, &it.load, &it.view()).unwrap().max_heat
+        };
+        // There are six nodes.
+        assert_eq!(max_heat("11", 6_000), f32::INFINITY);
+        assert_eq!(max_heat("111", 6_000), COOL);
+        assert_eq!(max_heat("111", 2_000), f32::INFINITY);
     }
 
     #[test]

@@ -3,7 +3,7 @@
 //!
 //! **Invariant:** no two chosen nodes share a machine with each other, or with a replica that the group keeps.
 
-use std::{cmp::Reverse, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeSet, sync::Arc};
 
 use ledger::Prefix;
 use rand::{
@@ -33,6 +33,9 @@ pub fn new_member(node: NodeCapacity, rng: &mut impl Rng) -> Member {
 pub struct NewGroup {
     /// The new shard's home, leader first. It is empty if there is none.
     home: Vec<Addr>,
+    /// Whether the home alone is asked, at first. That is for a cluster so large that every other candidate would take a
+    /// new connection, when the routes show that the node which is to lead leads nothing yet.
+    is_home_first: bool,
     /// The replicas that each node would hold if this round of splits were finished and spread evenly.
     fair_share: u32,
     /// The copysets to choose from if the home will not do.
@@ -50,16 +53,25 @@ impl NewGroup {
         let shards = (view.rosters().count() + 1).next_power_of_two();
 
         let mut emptiest: Vec<Vec<Addr>> = copysets.all().collect();
+        let home = copysets.home(half).unwrap_or_default();
+        let leaders = BTreeSet::from_iter(view.routes.spans().filter_map(|(_, route)| Some(&route.leader()?.addr)));
+        let is_home_first = view.is_large() && home.first().is_some_and(|node| !leaders.contains(node));
         // Leaders that split together would all find the same last empty copyset, so each looks at its own sample.
         emptiest.shuffle(rng);
         emptiest.truncate(SAMPLED_COPYSETS);
         emptiest.sort_by_cached_key(|set| set.iter().map(|node| held.get(node).copied()).min());
+        // In a large cluster each candidate takes a new connection, so one set stands for all whose nodes lead already.
+        if view.is_large() {
+            let is_full = |set: &Vec<Addr>| set.iter().all(|node| leaders.contains(node));
+            if emptiest.iter().all(is_full) { emptiest.truncate(1) } else { emptiest.retain(|set| !is_full(set)) }
+        }
         // The emptiest may have been switched off, so some are taken from those that have lately been heard.
         let rest = emptiest.split_off(SURVEYED_COPYSETS.min(emptiest.len()));
         let is_heard = |node: &Addr| node == view.addr || view.peers.report(node).is_some();
         let heard = rest.into_iter().filter(|set| set.iter().any(is_heard)).take(SURVEYED_COPYSETS / 2);
         NewGroup {
-            home: copysets.home(half).unwrap_or_default(),
+            is_home_first,
+            home,
             fair_share: (shards * replicas).div_ceil(copysets.nodes().max(1)) as u32,
             copysets: emptiest.into_iter().chain(heard).collect(),
             others: heard_nodes(view, rng),
@@ -69,7 +81,13 @@ impl NewGroup {
 
     /// The nodes to survey.
     pub fn candidates(&self) -> Vec<Addr> {
-        self.home.iter().chain(self.copysets.iter().flatten()).chain(&self.others).cloned().collect()
+        let others = self.copysets.iter().flatten().chain(&self.others).filter(|_| !self.is_home_first);
+        self.home.iter().chain(others).cloned().collect()
+    }
+
+    /// Adds the other candidates, once the home has been found wanting. Returns false if they were there already.
+    pub fn widen(&mut self) -> bool {
+        std::mem::take(&mut self.is_home_first)
     }
 
     pub fn has_home_answered(&self, answers: &[NodeCapacity]) -> bool {
@@ -87,17 +105,18 @@ impl NewGroup {
         is_acceptable: impl Fn(&[NodeCapacity]) -> bool,
     ) -> Result<Vec<NodeCapacity>, String> {
         let need = Need { accounts, avoid: Vec::new(), preferred: Vec::new() };
-        let emptiest = self.emptiest(&need, answers, &is_acceptable)?;
         let is_fit = |node: &NodeCapacity| node.condition == Condition::Fit && need.fits(node);
         let home: Vec<NodeCapacity> = answers_of(&self.home, answers).filter(is_fit).collect();
         // The machines of the home are known by hearsay, so they are checked against the nodes' own word.
-        let is_whole = need.fill(Vec::new(), self.replicas, &home).len() == self.replicas;
+        let is_whole = need.clone().fill(Vec::new(), self.replicas, &home).len() == self.replicas;
         let traffic =
             |nodes: &[NodeCapacity]| leader_load(nodes.iter().map(|node| node.ops).fold(0, u32::saturating_add)) as f32;
-        let goes_home = is_whole
-            && home[0].replicas < self.fair_share
-            && traffic(&home) <= traffic(&emptiest) * UNEVEN_LOAD
-            && is_acceptable(&home);
+        let has_room = is_whole && home[0].replicas < self.fair_share && is_acceptable(&home);
+        if self.is_home_first {
+            return if has_room { Ok(home) } else { Err("its home has no room".into()) };
+        }
+        let emptiest = self.emptiest(&need, answers, &is_acceptable)?;
+        let goes_home = has_room && traffic(&home) <= traffic(&emptiest) * UNEVEN_LOAD;
         Ok(if goes_home { home } else { emptiest })
     }
 

@@ -68,6 +68,7 @@ fn roster(nodes: &str) -> Roster {
 /// Everything that the views borrow.
 pub struct World {
     pub policy: Policy,
+    pub prefix: &'static str,
     pub accounts: u64,
     pub capacity: Option<u32>,
     pub node: NodeLoad,
@@ -121,7 +122,7 @@ impl World {
     }
 
     pub fn shard(&self) -> ShardView<'_> {
-        let marker = marker("1");
+        let marker = marker(self.prefix);
         let (served, epoch) = (Some(marker.prefix), marker.epoch);
         ShardView { marker: Some(marker), served, epoch, accounts: self.accounts, roster: &self.roster }
     }
@@ -171,6 +172,8 @@ pub struct Fixture {
     pub world: World,
     pub load: ShardLoad,
     pub has_one_payer: bool,
+    /// Whether payments are slow, and many are open.
+    pub is_overloaded: bool,
 }
 
 impl Fixture {
@@ -185,6 +188,7 @@ impl Fixture {
         };
         let mut world = World {
             policy: Policy { merge_after: MERGE_AFTER, min_nodes: 3, ..Policy::default() },
+            prefix: "1",
             accounts: 100,
             capacity: None,
             node: NodeLoad::default(),
@@ -201,7 +205,7 @@ impl Fixture {
         world.place("1", "abc");
         let load = ShardLoad::new(&world.shard(), Duration::ZERO, &mut rng());
         // The first sample has a random length, so it is taken here, with no load.
-        let mut fixture = Fixture { now: SAMPLE_PERIOD, world, load, has_one_payer: false };
+        let mut fixture = Fixture { now: SAMPLE_PERIOD, world, load, has_one_payer: false, is_overloaded: false };
         fixture.sample(0, 0.0);
         fixture
     }
@@ -218,9 +222,10 @@ impl Fixture {
             self.load.count_transfer(Key(if self.has_one_payer { 0 } else { rng.random() }), self.now);
         }
         self.world.node.recount([ReplicaLoad { led_ops: Some(ops), ..ReplicaLoad::default() }].into_iter());
-        self.world.node.record_payment(Duration::ZERO);
+        let (latency, open_requests) = if self.is_overloaded { (SAMPLE_PERIOD, 1_000) } else { (Duration::ZERO, 0) };
+        self.world.node.record_payment(latency);
         self.world.node.report(busy, self.world.capacity);
-        assert!(self.load.tick(0, &self.world.shard(), &self.world.view(self.now), &mut rng));
+        assert!(self.load.tick(open_requests, &self.world.shard(), &self.world.view(self.now), &mut rng));
     }
 
     pub fn run(&mut self, seconds: u32, ops: u32, busy: f32) {

@@ -9,7 +9,10 @@ use ledger::{Epoch, Marker, Prefix};
 use routing::Routes;
 use wire::{Addr, ClusterConfig, Condition, Health, Intent, NodeRecord, Policy, Roster};
 
-use crate::{NodeLoad, params::ASSUMED_CAPACITY};
+use crate::{
+    NodeLoad,
+    params::{ASSUMED_CAPACITY, SAMPLED_COPYSETS},
+};
 
 /// What the deciding node knows of itself and of the cluster.
 #[derive(Clone, Copy)]
@@ -78,6 +81,11 @@ pub struct ShardView<'a> {
 impl View<'_> {
     pub(crate) fn intent(&self, node: &Addr) -> Intent {
         self.records.get(node).map_or(Intent::Serve, |record| record.intent)
+    }
+
+    /// Whether there are more copysets than a split samples. Most nodes that a survey asks then take a new connection.
+    pub(crate) fn is_large(&self) -> bool {
+        self.nodes.len() / usize::from(self.cluster.replicas) > SAMPLED_COPYSETS
     }
 
     /// None if the node has not been heard lately.

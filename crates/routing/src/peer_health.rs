@@ -10,6 +10,9 @@ use wire::Addr;
 /// The worst lag that has been reported counts for half as much after this long.
 const HALF_LIFE: Duration = Duration::from_secs(8);
 
+/// The least step of the estimate of the median latency.
+const MIN_STEP: Duration = Duration::from_micros(100);
+
 #[derive(Default)]
 pub(crate) struct PeerHealth {
     nodes: FxHashMap<Addr, Contact>,
@@ -17,6 +20,8 @@ pub(crate) struct PeerHealth {
     served: FxHashMap<Addr, (Duration, Arc<[Addr]>)>,
     /// The worst lag that has been reported of any leader, and when.
     worst_lag: (Duration, Duration),
+    /// An estimate of the median latency of calls that may cross the overlay, and when it was last moved.
+    median_latency: (Duration, Duration),
 }
 
 #[derive(Clone, Copy, Default)]
@@ -30,10 +35,11 @@ pub(crate) struct Contact {
 }
 
 impl PeerHealth {
-    pub fn hear(&mut self, now: Duration, node: &Addr) {
+    /// Returns whether this is the first that `node` has said at this instant, and so began a frame.
+    pub fn hear(&mut self, now: Duration, node: &Addr) -> bool {
         match self.nodes.get_mut(node) {
-            Some(contact) => contact.heard = now,
-            None => _ = self.nodes.insert(node.clone(), Contact { heard: now, ..Contact::default() }),
+            Some(contact) => std::mem::replace(&mut contact.heard, now) != now,
+            None => self.nodes.insert(node.clone(), Contact { heard: now, ..Contact::default() }).is_none(),
         }
     }
 
@@ -52,6 +58,20 @@ impl PeerHealth {
             contact.answered = contact.answered.max(sent);
             contact.round_trip = round_trip.unwrap_or(contact.round_trip);
         }
+    }
+
+    /// Moves the estimate a small step towards `latency`, so that it comes to rest where half of the calls are slower.
+    pub fn note_latency(&mut self, now: Duration, latency: Duration) {
+        let median = self.usual_latency(now);
+        let step = (median / 32).max(MIN_STEP);
+        self.median_latency = (if latency > median { median + step } else { median.saturating_sub(step) }, now);
+    }
+
+    /// How long calls have lately taken. Far longer is usual across a large overlay than between neighbours, and a node
+    /// that took that for silence would add inquiries and copies to an overlay that is already slow.
+    pub fn usual_latency(&self, now: Duration) -> Duration {
+        let (median, at) = self.median_latency;
+        if now < at + HALF_LIFE { median } else { Duration::ZERO }
     }
 
     pub fn note_served(&mut self, now: Duration, node: &Addr, group: &Arc<[Addr]>) {

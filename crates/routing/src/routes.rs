@@ -51,7 +51,7 @@ impl Routes {
     }
 
     /// Disjoint prefixes in key order. A prefix is narrower than its route's where a later route hides a part.
-    pub fn spans(&self) -> impl Iterator<Item = (Prefix, &Arc<Route>)> {
+    pub fn spans(&self) -> impl ExactSizeIterator<Item = (Prefix, &Arc<Route>)> {
         self.spans.iter().map(|(span, route)| (*span, route))
     }
 

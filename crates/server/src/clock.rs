@@ -1,12 +1,18 @@
 //! The time that the node is told.
 
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use ledger::Timestamp;
 use node::Now;
 
 pub fn since_1970() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+/// The last moment at which the wall clock showed a whole multiple of `period`. The system slews the monotonic clock
+/// along with the wall clock, so machines that count from such moments stay in phase until a clock is stepped.
+pub fn last_multiple_of(period: Duration) -> Instant {
+    Instant::now() - Duration::from_nanos_u128(since_1970().as_nanos() % period.as_nanos())
 }
 
 pub fn now(elapsed: Duration, skew_ms: i64) -> Now {

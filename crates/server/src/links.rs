@@ -3,6 +3,7 @@
 //!
 //! Two nodes share one connection, so that TCP's acknowledgements ride on answers. Whoever first has a packet dials, and
 //! closes the connection when it is idle. Every connection is read, so nothing but that saving depends on their choosing alike.
+//! A node whose dial fails writes to a connection that the other opened, so a pair needs only one of them to get through.
 
 #![expect(clippy::disallowed_types, reason = "the keys are nodes' addresses, which no caller chooses")]
 
@@ -15,7 +16,7 @@ use std::{
 };
 
 use access::{Membership, Tls};
-use mio::Registry;
+use mio::{Events, Poll, Registry};
 use node::Event;
 use rustc_hash::FxHashMap;
 use slab::Slab;
@@ -24,6 +25,7 @@ use wire::{Addr, FrameError, Hello, Packet, PacketCounts};
 use crate::{
     inbox::{InboxSender, Message},
     net::peer_connection::{CONNECT_TIMEOUT, Origin, PeerConnection},
+    net::poller::Poller,
     net::source::Source,
 };
 
@@ -47,6 +49,8 @@ pub struct Links {
     membership: Membership,
     to_loop: InboxSender,
     registry: Registry,
+    /// Has the connections that carry only envelopes, in place of `registry`.
+    overlay: Poller,
     links: FxHashMap<Addr, Link>,
     connections: Slab<PeerConnection>,
     /// Beyond this many links, or dialled connections, the one that has been idle longest goes.
@@ -78,14 +82,15 @@ enum State {
 }
 
 impl Links {
-    pub fn new(own: Addr, membership: Membership, to_loop: InboxSender, registry: Registry) -> Links {
+    pub fn new(own: Addr, membership: Membership, to_loop: InboxSender, registry: Registry) -> io::Result<Links> {
         let (links, connections, ready, fed) = Default::default();
         let (max_links, buffer, next_sweep) = (crate::net::fd_budget::max_links(), vec![0; READ_BYTES], Instant::now());
-        Links {
+        Ok(Links {
             own,
             membership,
             to_loop,
             registry,
+            overlay: Poller::new(Poll::new()?),
             links,
             connections,
             max_links,
@@ -95,7 +100,7 @@ impl Links {
             buffer,
             lookups: 0,
             next_sweep,
-        }
+        })
     }
 
     /// Holds a packet until [`Links::flush`].
@@ -122,21 +127,38 @@ impl Links {
             self.next_sweep = now + BACKOFF / 2;
             self.sweep(now);
         }
+        // The last is sent first. Commits wait for Raft's packets, so the overlay's go after those.
+        self.fed.sort_by_key(|&slot| self.connections.get(slot).is_some_and(|it| !it.is_in_overlay()));
         while let Some(slot) = self.fed.pop() {
-            if let Some(Err(error)) = self.connections.get_mut(slot).map(PeerConnection::flush) {
+            let Some(connection) = self.connections.get_mut(slot) else { continue };
+            let registries = [&self.registry, self.overlay.registry()];
+            if let Err(error) = connection.flush().and_then(|()| connection.refile(now, registries, Source::Link(slot)))
+            {
                 self.close(now, slot, &error);
             }
         }
     }
 
-    pub fn wake(&mut self, slot: usize, event: &mio::event::Event) {
-        let Some(connection) = self.connections.get_mut(slot) else { return };
-        let was_ready = connection.has_input();
-        connection.wake(event);
-        if connection.has_input() && !was_ready {
-            self.ready.push(slot);
+    /// The sockets of connections that carry only the overlay's envelopes. Those are passed on at the node's next beat,
+    /// so the event loop need not wake for them before it.
+    pub fn overlay_poller(&self) -> &Poller {
+        &self.overlay
+    }
+
+    /// Takes note of the event loop's events, and of the overlay's.
+    pub fn wake(&mut self, events: &Events) -> io::Result<()> {
+        self.overlay.take_events()?;
+        for event in events.iter().chain(self.overlay.events()) {
+            let Source::Link(slot) = event.token().into() else { continue };
+            let Some(connection) = self.connections.get_mut(slot) else { continue };
+            let was_ready = connection.has_input();
+            connection.wake(event);
+            if connection.has_input() && !was_ready {
+                self.ready.push(slot);
+            }
+            self.fed.push(slot);
         }
-        self.fed.push(slot);
+        Ok(())
     }
 
     /// What has been sent to each node since the last call, and how much of it was lost.
@@ -276,6 +298,7 @@ impl Links {
     }
 
     fn close(&mut self, now: Instant, slot: usize, error: &io::Error) {
+        let was_open = self.connections[slot].is_open();
         let PeerConnection { to, .. } = self.connections.remove(slot);
         self.ready.retain(|&ready| ready != slot);
         let Some(link) = self.links.get_mut(&to).filter(|link| link.state == State::Through(slot)) else { return };
@@ -286,7 +309,17 @@ impl Links {
             }
         }
         link.fail(now);
+        // The other node has no reason to dial again while its own connection is read.
+        if !was_open && let Some(accepted) = self.accepted_from(&to) {
+            self.switch(now, &to, accepted);
+        }
         self.broken.push(to);
+    }
+
+    /// Of the connections that a node has opened to this one, the one that was last in use.
+    fn accepted_from(&self, node: &Addr) -> Option<usize> {
+        let accepted = self.connections.iter().filter(|(_, it)| it.to == *node && !it.is_dialled());
+        accepted.max_by_key(|(_, it)| it.last_used).map(|(slot, _)| slot)
     }
 
     fn sweep(&mut self, now: Instant) {
@@ -335,13 +368,16 @@ fn look_up(addr: Addr, to_loop: InboxSender) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use std::{io::Read, net::TcpListener};
+    use std::{
+        io::{Read, Write},
+        net::{TcpListener, TcpStream},
+    };
 
     use ledger::Timestamp;
-    use mio::{Events, Poll};
-    use wire::{MAX_FRAME_BYTES, PeerMessage, ReplicaId, SnapshotSlice};
+    use wire::{Envelope, MAX_FRAME_BYTES, Payload, PeerMessage, ReplicaId, SnapshotSlice};
 
     use super::*;
+    use crate::net::{fd_budget::FdBudget, loss::drop_incoming};
 
     const MB: u64 = 1 << 20;
 
@@ -368,12 +404,109 @@ mod tests {
         }
     }
 
+    /// A node's links, and a listener that stands for another node, whose address is the higher.
+    struct Pair {
+        links: Links,
+        poll: Poll,
+        listener: TcpListener,
+        peer: Addr,
+    }
+
+    impl Pair {
+        fn new() -> Pair {
+            let (poll, listener) = (Poll::new().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+            let (to_loop, _inbox) = InboxSender::new(poll.registry()).unwrap();
+            let links =
+                Links::new("0:1".into(), Membership::default(), to_loop, poll.registry().try_clone().unwrap()).unwrap();
+            listener.set_nonblocking(true).unwrap();
+            Pair { links, poll, peer: listener.local_addr().unwrap().to_string().as_str().into(), listener }
+        }
+
+        /// One pass of the event loop, in which a small packet is sent.
+        fn beat(&mut self, now: Instant) {
+            let mut events = Events::with_capacity(8);
+            self.poll.poll(&mut events, Some(Duration::from_millis(5))).unwrap();
+            self.links.wake(&events).unwrap();
+            self.links.receive(now, drop);
+            self.links.send(now, &self.peer, Packet { messages: Vec::new(), ..repeat(0) });
+            self.links.flush(now);
+        }
+
+        fn beat_until_dialled(&mut self) -> TcpStream {
+            let began = Instant::now();
+            loop {
+                assert!(began.elapsed() < Duration::from_secs(10), "no connection was opened");
+                self.beat(Instant::now());
+                if let Ok((socket, _)) = self.listener.accept() {
+                    return socket;
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_connection_wakes_the_event_loop_only_while_it_carries_more_than_envelopes() {
+        let (mut pair, mut events) = (Pair::new(), Events::with_capacity(8));
+        let (mut socket, mut name) = (pair.beat_until_dialled(), Vec::new());
+        wire::encode(&pair.peer, &mut name);
+        socket.write_all(&name).unwrap();
+        socket.set_nodelay(true).unwrap();
+        (0..2).for_each(|_| pair.beat(Instant::now()));
+        let later = Instant::now() + Duration::from_secs(1);
+        pair.beat(later);
+
+        let probe = PeerMessage::Forward(Envelope::new(pair.peer.clone(), pair.peer.clone(), Payload::Probe));
+        for (message, wakes) in [(probe.clone(), false), (PeerMessage::Join, false), (probe, true)] {
+            let (mut frame, mut heard) = (Vec::new(), 0);
+            pair.beat(later);
+            wire::encode(&Packet { messages: vec![message], ..repeat(0) }, &mut frame);
+            socket.write_all(&frame).unwrap();
+            pair.poll.poll(&mut events, Some(Duration::from_millis(if wakes { 10_000 } else { 100 }))).unwrap();
+            pair.links.wake(&events).unwrap();
+            pair.links.receive(later, |_| heard += 1);
+            pair.links.flush(later);
+            assert_eq!((!events.is_empty(), heard), (wakes, 1));
+        }
+    }
+
+    /// TCP alone would go on trying for a quarter of an hour.
+    #[test]
+    fn a_connection_that_dies_silently_is_replaced() {
+        let mut pair = Pair::new();
+        let first = pair.beat_until_dialled();
+        drop_incoming((&first).into(), 100).unwrap();
+        pair.beat_until_dialled();
+    }
+
+    #[test]
+    fn a_node_that_cannot_be_dialled_is_reached_through_the_connection_that_it_opened() {
+        let (mut pair, began) = (Pair::new(), Instant::now());
+        drop_incoming((&pair.listener).into(), 100).unwrap();
+        pair.beat(began);
+
+        let own_port = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut peers_end = TcpStream::connect(own_port.local_addr().unwrap()).unwrap();
+        let (socket, _) = own_port.accept().unwrap();
+        socket.set_nonblocking(true).unwrap();
+        let (socket, fd) = (mio::net::TcpStream::from_std(socket), FdBudget::new().take().unwrap());
+        pair.links.adopt(began, PeerConnection::accepted(pair.peer.clone(), socket, None, fd, Vec::new()));
+        (1..=40).for_each(|beat| pair.beat(began + BACKOFF * beat));
+
+        drop(pair);
+        let mut heard = Vec::new();
+        peers_end.read_to_end(&mut heard).unwrap();
+        let mut heard = &heard[..];
+        wire::decode::<Addr>(&mut heard, MAX_FRAME_BYTES).unwrap();
+        let packets = std::iter::from_fn(|| wire::decode::<Packet>(&mut heard, MAX_FRAME_BYTES).unwrap()).count();
+        assert!(packets >= 20, "{packets} of 40 packets came");
+    }
+
     #[test]
     fn a_link_that_is_sent_copies_faster_than_it_carries_them_loses_nothing_else_and_still_carries_copies() {
         let (mut poll, mut events) = (Poll::new().unwrap(), Events::with_capacity(8));
         let (to_loop, _inbox) = InboxSender::new(poll.registry()).unwrap();
         let mut links =
-            Links::new("here:1".into(), Membership::default(), to_loop, poll.registry().try_clone().unwrap());
+            Links::new("here:1".into(), Membership::default(), to_loop, poll.registry().try_clone().unwrap()).unwrap();
         let (listener, began) = (TcpListener::bind("127.0.0.1:0").unwrap(), Instant::now());
         let to = listener.local_addr().unwrap().to_string().as_str().into();
         links.send(began, &to, repeat(0));
@@ -386,10 +519,7 @@ mod tests {
             assert!(began.elapsed() < Duration::from_secs(60), "the copies have stopped");
             pass += 1;
             poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
-            for event in &events {
-                let Source::Link(slot) = event.token().into() else { continue };
-                links.wake(slot, event);
-            }
+            links.wake(&events).unwrap();
             let now = began + Duration::from_micros(pass);
             links.send(now, &to, repeat(pass));
             links.flush(now);

@@ -77,7 +77,7 @@ impl World {
         self.lift_restrictions(&accounts)?;
         self.check_all_can_pay(&accounts, healed)?;
         // No hold is open any more, so the date may jump.
-        let dawn = self.dawn();
+        let start_date = self.start_date();
         self.retry_early_keys()?;
         self.settle()?;
         let mut history = self.history();
@@ -87,7 +87,7 @@ impl World {
             opening: &|id| reserves.iter().copied().find(|reserve| reserve.id == id),
             supplies,
             clock_error: Duration::ZERO,
-            dawn,
+            start_date,
             end: self.now().into(),
             shards: vec![Prefix::ROOT],
             handoffs: self.handoffs().to_vec(),

@@ -36,6 +36,8 @@ pub enum Failure {
     EarlyCommand(Format),
     #[error("n{0} restarted in an earlier format than it had reached")]
     ForgottenFormat(usize),
+    #[error("n{0} went to work again, after it had stopped for the fence")]
+    ForgottenFence(usize),
     #[error("a senseless answer: {0}")]
     Senseless(String),
     #[error("stuck: {0}")]

@@ -3,30 +3,21 @@
 use std::time::Duration;
 
 use client::{Ask, Wait};
-use disk::Sizes;
 use ledger::{AccountId, Transfer, TransferId};
-use node::Limits;
 use sim::{Capacity, Fault, Shape, World};
-use wire::Policy;
 
 const MS: Duration = Duration::from_millis(1);
 
 /// One shard at rest, with a reserve and account 1.
 fn cluster(nodes: u8, capacity: Capacity) -> World {
     let shape = Shape {
-        nodes: nodes.into(),
-        machines: nodes.into(),
-        clients: 1,
         replicas: nodes,
         max_depth: 1,
-        policy: Policy { autoscale: false, ..Policy::default() },
-        memory_bytes: 1 << 30,
-        limits: Limits::default(),
-        sizes: Sizes::default(),
         network_latency: MS / 10,
         disk_latency: MS / 10,
         event_cost: Duration::from_micros(1),
         capacity,
+        ..Shape::plain(nodes.into())
     };
     let (mut world, currency) = (World::new(shape, 0, 0).unwrap(), "PNY".parse().unwrap());
     for ask in [Ask::Issue(currency, 1_000_000.try_into().unwrap()), Ask::Open(1.into(), currency)] {

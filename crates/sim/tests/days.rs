@@ -35,7 +35,7 @@ fn small_machines(nodes: usize, capacity: Option<u32>) -> Shape {
         policy: Policy { autoscale: false, merge_after: 8 * SECOND, ..Policy::default() },
         // As with 40 million accounts and 4 GiB, there are eight shards at least, and the night keeps six nodes.
         memory_bytes: ACCOUNTS as u64 * 107,
-        limits: Limits { capacity, gathered_accounts: ACCOUNTS as u64 * 6 / 10, ..Limits::default() },
+        limits: Limits { capacity, consolidated_accounts: ACCOUNTS as u64 * 6 / 10, ..Limits::default() },
         sizes: Sizes::default(),
         network_latency: MS / 2,
         disk_latency: MS / 2,

@@ -6,13 +6,11 @@
 use std::time::Duration;
 
 use client::Ask;
-use disk::Sizes;
 use ledger::AccountId;
-use node::Limits;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rayon::prelude::*;
-use sim::{Capacity, Fault, Shape, World};
-use wire::{Note, Policy};
+use sim::{Fault, Shape, World};
+use wire::Note;
 
 const MS: Duration = Duration::from_millis(1);
 const FAILOVERS_A_SEED: usize = 25;
@@ -20,19 +18,12 @@ const FAILOVERS_A_SEED: usize = 25;
 /// Strikes the leader of one shard again and again, and returns how long each successor took.
 fn failovers(replicas: u8, fault: fn(usize) -> Fault, seed: u64) -> Vec<Duration> {
     let shape = Shape {
-        nodes: replicas.into(),
-        machines: replicas.into(),
-        clients: 1,
         replicas,
         max_depth: 1,
-        policy: Policy { autoscale: false, ..Policy::default() },
-        memory_bytes: 1 << 30,
-        limits: Limits::default(),
-        sizes: Sizes::default(),
         network_latency: MS,
         disk_latency: MS / 10,
         event_cost: MS / 100,
-        capacity: Capacity::default(),
+        ..Shape::plain(replicas.into())
     };
     let (mut world, mut rng) = (World::new(shape, seed, 0).unwrap(), SmallRng::seed_from_u64(seed));
     let failover = |_| {

@@ -6,11 +6,10 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use client::{Ask, Reply, Wait};
-use disk::Sizes;
 use ledger::{AccountId, Currency, Instruction, Key, Prefix, Terms, Transfer, TransferId};
 use node::Limits;
-use sim::{Capacity, Fault, Shape, World};
-use wire::{Note, Policy, Stage};
+use sim::{Capacity, Fault, Parties, Shape, World};
+use wire::{Note, Stage};
 
 const MS: Duration = Duration::from_millis(1);
 /// At a peak, each shard pays into this many shards, or into all of them if there are fewer.
@@ -33,20 +32,17 @@ struct Cluster {
 
 impl Cluster {
     fn new(nodes: usize) -> Cluster {
+        Cluster::with_limits(nodes, Limits::default())
+    }
+
+    fn with_limits(nodes: usize, limits: Limits) -> Cluster {
         let shape = Shape {
-            nodes,
-            machines: nodes,
-            clients: 1,
-            replicas: 3,
             max_depth: peak_depth(),
-            policy: Policy { autoscale: false, ..Policy::default() },
-            memory_bytes: 1 << 30,
-            limits: Limits::default(),
-            sizes: Sizes::default(),
+            limits,
             network_latency: MS / 10,
-            disk_latency: MS / 2,
             event_cost: Duration::from_micros(1),
             capacity: Capacity { link_bandwidth: Some(125_000_000), ..Capacity::default() },
+            ..Shape::plain(nodes)
         };
         let under = |prefix: Prefix| (1..).map(AccountId::from).find(|id| prefix.contains(id.key())).unwrap();
         let accounts: Vec<_> = prefixes(peak_depth()).map(under).collect();
@@ -106,10 +102,25 @@ impl Cluster {
         self.run([]);
     }
 
+    /// A cut of the link between the leaders of two accounts' shards, and of no other.
+    fn cut_between(&self, accounts: [AccountId; 2]) -> Fault {
+        let [from, to] = accounts.map(|account| {
+            let mut groups = self.world.groups().values();
+            let owner = groups.find(|group| group.serving.is_some_and(|it| it.prefix.contains(account.key())));
+            Parties::node(owner.unwrap().leader.unwrap().1)
+        });
+        Fault::Cut { from, to, both_ways: true }
+    }
+
     /// The bytes of these kinds that all nodes have sent since `count_traffic`.
     fn bytes(&self, kinds: &[&str]) -> u64 {
         let traffic = self.world.nodes().map(|node| self.world.traffic(node).unwrap());
         traffic.flat_map(|sent| kinds.iter().filter_map(|kind| sent.get(*kind))).map(|sent| sent.bytes).sum()
+    }
+
+    /// Whether a handoff has reached this stage since the notes were last taken.
+    fn has_reached(&mut self, wanted: Stage) -> bool {
+        self.world.take_notes().iter().any(|(_, note)| matches!(note, Note::Handoff { stage, .. } if *stage == wanted))
     }
 
     /// Splits a shard. Returns how long its upper half was sealed, and the bytes that were sent meanwhile.
@@ -120,8 +131,7 @@ impl Cluster {
         self.world.ask(0, Ask::Split(prefix.parse().unwrap())).unwrap();
         let deadline = self.world.now() + 10_000 * MS;
         let [sealed, activated] = [Stage::Sealed, Stage::Activated].map(|wanted| {
-            let is_wanted = |(_, note): &(_, Note)| matches!(note, Note::Handoff { stage, .. } if *stage == wanted);
-            while !self.world.take_notes().iter().any(is_wanted) {
+            while !self.has_reached(wanted) {
                 assert!(self.world.step(deadline).unwrap(), "the split never reached {wanted}");
             }
             self.world.now()
@@ -137,7 +147,8 @@ impl Cluster {
         self.run([]);
         let Some((_, Reply::Audited(Ok(totals)))) = &self.world.calls()[call].reply else { panic!("no audit") };
         assert_eq!(totals[0].excess(), 0);
-        (self.bytes(&["request.cut", "response.cut", "request.cursors", "response.cursors"]), totals[0].in_flight)
+        let direct = self.bytes(&["request.cut", "response.cut", "request.cursors", "response.cursors"]);
+        (direct + self.bytes(&["forward.cut", "forward.cursors"]), totals[0].in_flight)
     }
 }
 
@@ -159,7 +170,8 @@ fn the_seal_after_a_peak_is_as_short_as_the_first() {
 
 #[test]
 fn an_audit_moves_bytes_for_each_shard_and_open_receipt_and_not_for_each_pair_of_shards() {
-    let mut cluster = Cluster::new(16);
+    // With no forwarding, each message is counted once.
+    let mut cluster = Cluster::with_limits(16, Limits { direct_nodes: 16, ..Limits::default() });
     cluster.peak();
     let (at_rest, _) = cluster.audit();
     cluster.start_round(1);
@@ -167,6 +179,20 @@ fn an_audit_moves_bytes_for_each_shard_and_open_receipt_and_not_for_each_pair_of
     let shards = cluster.accounts.len() as u64;
     println!("an audit of {shards} shards: {at_rest} bytes at rest, {under_load} with {in_flight} receipts in flight");
     assert!(at_rest < 150 * shards && under_load < 300 * shards && in_flight > 0);
+}
+
+/// Every hop is counted, with its envelope. So this allows the bytes of the test above three times over.
+#[test]
+fn a_forwarded_audit_moves_those_bytes_a_few_times() {
+    let mut cluster = Cluster::new(16);
+    cluster.peak();
+    let (at_rest, _) = cluster.audit();
+    cluster.start_round(1);
+    let (under_load, in_flight) = cluster.audit();
+    let shards = cluster.accounts.len() as u64;
+    println!("forwarded: {at_rest} bytes at rest, {under_load} with {in_flight} receipts in flight");
+    assert!(cluster.bytes(&["forward.cut"]) > 0);
+    assert!(at_rest < 3 * 150 * shards && under_load < 3 * 300 * shards && in_flight > 0);
 }
 
 #[test]
@@ -234,6 +260,39 @@ fn under_load_a_node_replicates_delivers_and_checks_payees_with_a_few_neighbours
 }
 
 #[test]
+fn splits_a_failover_and_an_audit_do_not_make_every_leader_connect_to_one_node() {
+    let mut cluster = Cluster::new(96);
+    cluster.reshard(peak_depth() - 2);
+    cluster.world.run_for(3_000 * MS).unwrap();
+    cluster.world.count_traffic();
+    let mut splits = prefixes(peak_depth() - 2).chain(prefixes(peak_depth() - 1));
+    for round in 0..600 {
+        cluster.start_round(1 + round % 60);
+        match round {
+            500 => _ = cluster.world.inject(Fault::Pause { node: 0, suspended: false }).unwrap(),
+            590 => _ = cluster.world.ask(0, Ask::Audit).unwrap(),
+            _ if round % 10 == 0 => {
+                splits.next().into_iter().for_each(|it| _ = cluster.world.ask(0, Ask::Split(it)).unwrap())
+            }
+            _ => {}
+        }
+        cluster.world.run_for(5 * MS).unwrap();
+    }
+
+    let kinds = ["forward", "request.deliver", "request.currency_of", "request.who_leads", "request.cut"];
+    let mut callers = vec![BTreeSet::new(); cluster.world.shape().nodes];
+    for node in cluster.world.nodes() {
+        let traffic = cluster.world.traffic(node).unwrap();
+        let peers = kinds.iter().filter_map(|kind| traffic.get(*kind)).flat_map(|sent| &sent.peers);
+        peers.for_each(|&peer| _ = callers[peer].insert(node));
+    }
+    let most = callers.iter().map(BTreeSet::len).max().unwrap();
+    println!("while 16 shards became {}, each node heard from {most} others at most", cluster.world.groups().len());
+    assert!(most <= 24);
+    cluster.world.finish(Vec::new()).unwrap();
+}
+
+#[test]
 fn a_merchant_whom_every_shard_pays_gets_a_few_thousand_deliveries_a_second() {
     let mut cluster = Cluster::new(64);
     cluster.reshard(peak_depth());
@@ -274,4 +333,53 @@ fn receipts_go_around_a_node_that_stops_forwarding() {
     assert!(slowest[10..].iter().all(|&took| took < 100 * MS));
     cluster.world.heal(fault).unwrap();
     cluster.world.finish(Vec::new()).unwrap();
+}
+
+/// Large deliveries go direct. The small ones behind them cross the overlay and are answered, so the leader is never silent.
+#[test]
+fn a_backlog_of_receipts_goes_around_a_cut_link_that_the_overlay_hides() {
+    for payee in [9, 18, 27, 36] {
+        let mut cluster = Cluster::new(16);
+        cluster.reshard(3);
+        cluster.world.run_for(3_000 * MS).unwrap();
+        let (from, to) = (cluster.accounts[0], cluster.accounts[payee]);
+        let cut = cluster.world.inject(cluster.cut_between([from, to])).unwrap();
+        (0..1_000).for_each(|_| cluster.pay(from, to, 1));
+        let last = cluster.world.calls().len();
+        cluster.pay_and(Wait::Settled, from, to, 1);
+        for _ in 0..100 {
+            cluster.pay(from, to, 1);
+            cluster.world.run_for(10 * MS).unwrap();
+        }
+        assert!(cluster.world.calls()[last].settled.is_some(), "a second has not been enough for payee {payee}");
+        cluster.world.heal(cut).unwrap();
+        cluster.world.finish(Vec::new()).unwrap();
+    }
+}
+
+/// Parcels go direct. The giver's payee checks cross the overlay and are answered, so the receiver is never silent.
+#[test]
+fn a_merge_goes_around_a_cut_link_that_the_overlay_hides() {
+    for giver in [8, 24, 40, 56] {
+        let mut cluster = Cluster::new(16);
+        cluster.reshard(3);
+        cluster.world.run_for(3_000 * MS).unwrap();
+        let (from, to) = (cluster.accounts[giver], cluster.accounts[giver - 8]);
+        let cut = cluster.cut_between([from, to]);
+        cluster.world.take_notes();
+        cluster.world.ask(0, Ask::Merge(Prefix::of(from.key(), 3))).unwrap();
+        let deadline = cluster.world.now() + 1_000 * MS;
+        while !cluster.has_reached(Stage::Copying) {
+            assert!(cluster.world.step(deadline).unwrap(), "the merge never began");
+        }
+        let cut = cluster.world.inject(cut).unwrap();
+        let unknown = (1_000_000..).map(AccountId::from).filter(|id| Prefix::of(to.key(), 3).contains(id.key()));
+        for payee in unknown.take(100) {
+            cluster.pay(from, payee, 1);
+            cluster.world.run_for(10 * MS).unwrap();
+        }
+        assert!(cluster.has_reached(Stage::Released), "a second has not been enough for giver {giver}");
+        cluster.world.heal(cut).unwrap();
+        cluster.world.finish(Vec::new()).unwrap();
+    }
 }

@@ -3,11 +3,9 @@
 use std::time::Duration;
 
 use client::{Ask, Wait};
-use disk::Sizes;
 use ledger::{AccountId, Fee, Hold, Instruction, Lifetime, Outcome, Terms, Transfer, TransferId};
 use node::Limits;
 use sim::{Capacity, Shape, World};
-use wire::Policy;
 
 const MS: Duration = Duration::from_millis(1);
 const RIDERS: u128 = 10;
@@ -15,19 +13,13 @@ const RIDERS: u128 = 10;
 /// One shard, whose riders have money.
 fn cluster(limits: Limits, capacity: Capacity) -> World {
     let shape = Shape {
-        nodes: 3,
-        machines: 3,
-        clients: 1,
-        replicas: 3,
         max_depth: 1,
-        policy: Policy { autoscale: false, ..Policy::default() },
-        memory_bytes: 1 << 30,
         limits,
-        sizes: Sizes::default(),
         network_latency: MS / 10,
         disk_latency: MS / 10,
         event_cost: Duration::from_micros(1),
         capacity,
+        ..Shape::plain(3)
     };
     let (mut world, currency) = (World::new(shape, 0, 0).unwrap(), "PNY".parse().unwrap());
     world.ask(0, Ask::Issue(currency, 1_000_000.try_into().unwrap())).and_then(|_| world.settle()).unwrap();

@@ -3,33 +3,16 @@
 use std::time::Duration;
 
 use client::{Ask, Reply};
-use disk::Sizes;
 use ledger::Prefix;
-use node::Limits;
-use sim::{Capacity, Fault, FaultId, Party, Shape, World};
-use wire::{Intent, Policy};
+use sim::{Fault, FaultId, Party, Shape, World};
+use wire::Intent;
 
 const MS: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
 
 /// One shard, on three of the nodes.
 fn cluster(nodes: usize, seed: u64) -> World {
-    let shape = Shape {
-        nodes,
-        machines: nodes,
-        clients: 1,
-        replicas: 3,
-        max_depth: 4,
-        policy: Policy { autoscale: false, ..Policy::default() },
-        memory_bytes: 1 << 30,
-        limits: Limits::default(),
-        sizes: Sizes::default(),
-        network_latency: MS / 2,
-        disk_latency: MS / 2,
-        event_cost: Duration::from_micros(2),
-        capacity: Capacity::default(),
-    };
-    let mut world = World::new(shape, seed, 0).unwrap();
+    let mut world = World::new(Shape::plain(nodes), seed, 0).unwrap();
     world.run_for(3 * SECOND).unwrap();
     world
 }

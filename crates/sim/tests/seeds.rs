@@ -60,6 +60,14 @@ fn backups_are_taken_and_restored_under_faults() {
 }
 
 #[test]
+fn a_fence_stops_the_old_cluster_for_good() {
+    (0..30).into_par_iter().for_each(|seed| {
+        let hint = "to see why: cargo run --release -p sim -- trace --faults fence";
+        seeded::run(Faults::Fence, seed, 0).unwrap_or_else(|failure| panic!("seed {seed}: {failure}\n{hint} {seed}"));
+    });
+}
+
+#[test]
 fn a_cluster_is_upgraded_under_faults() {
     let run = |seed| {
         let hint = "to see why: cargo run --release -p sim -- trace --faults upgrade";

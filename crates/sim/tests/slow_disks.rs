@@ -7,13 +7,11 @@
 use std::time::Duration;
 
 use client::Ask;
-use disk::Sizes;
 use ledger::AccountId;
-use node::Limits;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rayon::prelude::*;
-use sim::{Capacity, Fault, Shape, World};
-use wire::{Note, Policy};
+use sim::{Fault, Shape, World};
+use wire::Note;
 
 const MS: Duration = Duration::from_millis(1);
 
@@ -33,21 +31,8 @@ struct Run {
 
 /// Four shards on three nodes serve reads, each of which is a log entry, for five seconds of the fault.
 fn run(slow: Slow, delay: Duration, seed: u64) -> Run {
-    let shape = Shape {
-        nodes: 3,
-        machines: 3,
-        clients: 1,
-        replicas: 3,
-        max_depth: 2,
-        policy: Policy { autoscale: false, ..Policy::default() },
-        memory_bytes: 1 << 30,
-        limits: Limits::default(),
-        sizes: Sizes::default(),
-        network_latency: MS,
-        disk_latency: MS / 10,
-        event_cost: MS / 100,
-        capacity: Capacity::default(),
-    };
+    let shape =
+        Shape { max_depth: 2, network_latency: MS, disk_latency: MS / 10, event_cost: MS / 100, ..Shape::plain(3) };
     let (mut world, mut rng) = (World::new(shape, seed, 0).unwrap(), SmallRng::seed_from_u64(seed));
     for prefix in ["", "0", "1"] {
         world.ask(0, Ask::Split(prefix.parse().unwrap())).and_then(|_| world.settle()).unwrap();

@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use client::{Ask, Reply};
-use disk::Sizes;
-use node::Limits;
-use sim::{Capacity, Damage, Fault, Parties, Party, Shape, World};
+use sim::{Damage, Fault, Parties, Party, Shape, World};
 use wire::{Intent, NodeStatus, Policy};
 
 const MS: Duration = Duration::from_millis(1);
@@ -13,22 +11,7 @@ const SECOND: Duration = Duration::from_secs(1);
 
 /// One shard, on three of five nodes.
 fn cluster(seed: u64) -> World {
-    let shape = Shape {
-        nodes: 5,
-        machines: 5,
-        clients: 1,
-        replicas: 3,
-        max_depth: 4,
-        policy: Policy { autoscale: false, ..Policy::default() },
-        memory_bytes: 1 << 30,
-        limits: Limits::default(),
-        sizes: Sizes::default(),
-        network_latency: MS / 2,
-        disk_latency: MS / 2,
-        event_cost: Duration::from_micros(2),
-        capacity: Capacity::default(),
-    };
-    let mut world = World::new(shape, seed, 0).unwrap();
+    let mut world = World::new(Shape::plain(5), seed, 0).unwrap();
     world.run_for(3 * SECOND).unwrap();
     world
 }

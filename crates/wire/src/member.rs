@@ -3,11 +3,12 @@
 use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
 use types::Marker;
 
-/// Where a node listens, as `host:port`.
+/// Where a node listens, as `host:port`. A short one is held inline, since every forwarded message has two.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Addr(Arc<str>);
+pub struct Addr(SmolStr);
 
 impl Addr {
     pub fn as_str(&self) -> &str {

@@ -45,9 +45,9 @@ pub struct Policy {
     pub split_above: Option<u32>,
     /// The same, on two siblings together. With none, they are cold when one node would hardly notice both.
     pub merge_below: Option<u32>,
-    /// How long two siblings must stay cold, and how long the load must stay low before replicas gather.
+    /// How long two siblings must stay cold, and how long the load must stay low before replicas are consolidated.
     pub merge_after: Duration,
-    /// Replicas do not gather on fewer nodes than this.
+    /// Replicas are not consolidated on fewer nodes than this.
     pub min_nodes: u32,
     /// A backup is taken whenever the newest is this old.
     pub backup_every: Option<Duration>,

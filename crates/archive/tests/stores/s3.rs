@@ -54,6 +54,12 @@ impl Drop for Server {
     }
 }
 
+#[test]
+#[ignore = "`.ci/run` builds the server this way beforehand, so that no other test runs beside that build"]
+fn build_the_server() {
+    assert!(install().exists());
+}
+
 fn install() -> PathBuf {
     let root = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("s3s-fs-{VERSION}"));
     let program = root.join("bin/s3s-fs");

@@ -72,7 +72,7 @@ pub fn run(opening: &(dyn Fn(AccountId) -> Option<Account> + Sync)) -> Run<'_> {
         opening,
         supplies: Vec::new(),
         clock_error: Duration::ZERO,
-        dawn: Some(ledger::Timestamp(0)),
+        start_date: Some(ledger::Timestamp(0)),
         end: Duration::from_secs(1_000).into(),
         shards: vec![Prefix::ROOT],
         handoffs: Vec::new(),

@@ -10,7 +10,7 @@ use check::{Outage, Time};
 use ledger::{GroupId, Prefix};
 use wire::{Addr, Member};
 
-use super::{Ailment, Entry, Picture};
+use super::{Ailment, Entry, Picture, picture::Node};
 
 /// Replays `entries`, which are in order of time, and leaves `picture` as it was after the last.
 pub fn outages(picture: &mut Picture, entries: &[Entry]) -> Vec<Outage> {
@@ -35,7 +35,13 @@ pub fn outages(picture: &mut Picture, entries: &[Entry]) -> Vec<Outage> {
 impl Picture {
     /// The ranges without a majority now, and whether each lacks even one replica that can answer.
     fn lacking(&self) -> BTreeSet<(Prefix, bool)> {
-        let shards = self.shards.iter().filter(|(_, group)| !self.has_majority(**group));
+        // This runs for every entry, and of a thousand shards only the few with a troubled voter can lack anything.
+        let is_troubled =
+            |node: &Node| !node.ailments.is_empty() || node.is_absent || node.has_lost_a_disk || node.vouched.is_some();
+        let troubled =
+            BTreeSet::from_iter(self.nodes.iter().filter(|(_, node)| is_troubled(node)).map(|(addr, _)| addr));
+        let is_at_risk = |group| self.voters(group).iter().any(|voter| troubled.contains(&voter.addr));
+        let shards = self.shards.iter().filter(|(_, group)| is_at_risk(**group) && !self.has_majority(**group));
         let mut lacking: BTreeSet<_> = shards.map(|(prefix, group)| (*prefix, !self.can_answer(*group))).collect();
         for handoff in self.open_handoffs().map(|progress| progress.handoff) {
             let (giver, receiver) = (handoff.giver.group, handoff.receiving_group());

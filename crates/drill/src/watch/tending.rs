@@ -10,7 +10,7 @@ use anyhow::Result;
 use server::drill::{Faults, Nodes, Noted, Remote};
 use wire::{Addr, Failpoint, NodeStatus, Note};
 
-use super::{Ailment, Entry, Fact, State, Watch};
+use super::{Ailment, Entry, Fact, State, Watch, picture::Node};
 
 const STATUS_EVERY: Duration = Duration::from_millis(100);
 
@@ -54,11 +54,12 @@ impl State {
         }
         [faults.mute_to, faults.deaf_to] = [mute, deaf].map(|nodes| Nodes::These(nodes.into_iter().collect()));
         // A node can drop only what it receives, so both ends of a link drop for either's fault.
-        let loss_at = |node: &Addr| {
-            let ailments = self.picture.nodes[node].ailments.iter();
+        let loss_at = |node: &Node| {
+            let ailments = node.ailments.iter();
             ailments.filter_map(|it| if let Ailment::Lossy { percent } = it { Some(*percent) } else { None }).max()
         };
-        let links = self.picture.nodes.keys().filter_map(|peer| Some((loss_at(node).max(loss_at(peer))?, peer)));
+        let own_loss = loss_at(&self.picture.nodes[node]);
+        let links = self.picture.nodes.iter().filter_map(|(addr, peer)| Some((own_loss.max(loss_at(peer))?, addr)));
         faults.loss_percent = links.map(|(percent, peer)| (peer.clone(), percent)).collect();
         Controls { faults, holds: self.holds.clone() }
     }

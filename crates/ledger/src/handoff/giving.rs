@@ -34,7 +34,7 @@ impl Giving {
         self.handoff
     }
 
-    /// As given to `Begin`.
+    /// Where the receiver is, as given to `Begin`.
     pub fn address(&self) -> &Bytes {
         &self.address
     }
@@ -48,7 +48,7 @@ impl Giving {
         self.copier.as_ref().is_none_or(Copier::has_walked_all)
     }
 
-    /// Those packed, and not yet known to be imported.
+    /// The parcels that are packed, and not yet known to be imported.
     pub fn parcels(&self) -> &VecDeque<Parcel> {
         &self.parcels
     }

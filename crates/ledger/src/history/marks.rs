@@ -1,7 +1,7 @@
 //! Marks, by which a shard can tell that it has been put back to an older state than its archive has seen.
 //!
 //! Every key has a number, which moves with the key in handoffs. Before a file is written, the numbers of its shard's
-//! keys are raised through the log, and a [`ArchiveMark`] that says so is stored in the archive.
+//! keys are raised through the log, and an [`ArchiveMark`] that says so is stored in the archive.
 //!
 //! **Invariant:** a mark is stored only after it is committed, and it is committed after every record of its file. So
 //! a state that lacks any record of the archive is behind one of its marks, and a shard's latest state is behind none,

@@ -69,7 +69,7 @@ impl Books<'_> {
         }
         for &span in spans {
             let header = self.store.header(span.key);
-            if span.start != header.archived || !self.holds(span) {
+            if span.start != header.archived || !self.has_records(span) {
                 continue;
             }
             let (mut accounts, mut dates) = (Vec::with_capacity(span.len()), Vec::with_capacity(span.len()));
@@ -99,7 +99,7 @@ impl Books<'_> {
     pub(crate) fn forget(&mut self, spans: &[Span]) -> Result<Applied, Refusal> {
         for &span in spans {
             let mut header = self.store.header(span.key);
-            if span.start != header.forgotten || span.end > header.archived || !self.holds(span) {
+            if span.start != header.forgotten || span.end > header.archived || !self.has_records(span) {
                 continue;
             }
             header.forgotten = span.end;
@@ -125,7 +125,7 @@ impl Books<'_> {
         Ok(Applied::Done)
     }
 
-    fn holds(&self, span: Span) -> bool {
+    fn has_records(&self, span: Span) -> bool {
         let held = self.store.bucket(span.key).map_or(0, |bucket| bucket.history.positions().end);
         self.served.contains(span.key) && span.start < span.end && span.end <= held
     }

@@ -152,7 +152,7 @@ impl Shard {
 }
 
 impl Search {
-    /// The question, put so that what the search finds can never change.
+    /// The query, restated so that what the search finds can never change.
     pub fn query(&self) -> Query {
         self.query
     }

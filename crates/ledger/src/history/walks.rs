@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// Listing this many accounts takes about as long as collecting one record.
-const ACCOUNTS_A_RECORD: u64 = 32;
+const ACCOUNTS_PER_RECORD: u64 = 32;
 
 /// One archive file, as it is collected. All its records are of one day, so that a reader of that day needs no other file.
 #[derive(Default)]
@@ -60,7 +60,7 @@ impl Collecting {
                 self.contents.forks.insert(key, fork.to_vec());
                 if fork[0].level + 1 >= MIN_LISTED_LEVEL {
                     self.contents.active.push(bucket.active_since(fork[0].start));
-                    left = left.saturating_sub(bucket.account_count() / ACCOUNTS_A_RECORD);
+                    left = left.saturating_sub(bucket.account_count() / ACCOUNTS_PER_RECORD);
                 }
                 step.folds.push(fold);
             }

@@ -1,7 +1,7 @@
 //! Buckets that are no longer needed, freed a little at a time by the thread that used them.
 //!
 //! Freeing millions of records at once would stall that thread. So would freeing them on another: the allocator only
-//! lists a block that a stranger frees, and the thread that owns it later walks all such lists in one go.
+//! lists a block that another thread frees, and the thread that owns it later walks all such lists in one go.
 
 use super::Bucket;
 

@@ -52,7 +52,7 @@ impl Hints {
             _ if self.is_released => None,
             _ if replicas > 0 || self.is_member(&own) => Some(format!("{name} has replicas, or is being given one")),
             Intent::Drain => Some(format!("{name} is drained, and may be stopped as it is")),
-            _ => self.why_not_do_without(node_record, env),
+            _ => self.why_still_needed(node_record, env),
         };
         if let Some(objection) = objection {
             return Answer::Conflict(objection);
@@ -79,7 +79,7 @@ impl Hints {
                 Some(format!("{} has been released; start it again to bring it back", node_record.name))
             }
             Intent::Serve => None,
-            Intent::Drain => self.why_not_do_without(&node_record, env),
+            Intent::Drain => self.why_still_needed(&node_record, env),
         };
         objection.map_or_else(
             || {
@@ -93,7 +93,7 @@ impl Hints {
         )
     }
 
-    fn why_not_do_without(&self, node_record: &NodeRecord, env: &Env) -> Option<String> {
+    fn why_still_needed(&self, node_record: &NodeRecord, env: &Env) -> Option<String> {
         let others = self
             .node_records()
             .values()

@@ -24,8 +24,8 @@ use crate::env::Env;
 const MIN_SILENCE_TICKS: usize = 11;
 /// A silence must also be this many times the longest recent gap.
 const GAP_MULTIPLE: usize = 3;
-/// The longest gap shrinks by this fraction at each tick, which halves it in about 350 ticks.
-const FADE: u32 = 512;
+/// The longest gap decays exponentially with this time constant, which halves it in about 350 ticks.
+const GAP_DECAY_TICKS: u32 = 512;
 
 pub(super) struct Detector {
     /// The longest recent time between two messages from a leader.
@@ -79,7 +79,8 @@ impl Consensus {
     /// Sees each message before Raft does.
     pub(super) fn observe(&mut self, message: &Message, env: &Env) {
         match message.msg_type {
-            // A deposed leader's count too, so that one needless election prevents the next. A longer gap was a failure.
+            // Gaps in a deposed leader's messages count too, so that one needless election prevents the next.
+            // A gap beyond `max_silence` was a real failure, and is left out.
             MessageType::MsgAppend | MessageType::MsgHeartbeat => {
                 let gap = self.heard.get(&ReplicaId(message.from)).map(|heard| env.now - heard.at);
                 let gap = gap.filter(|&gap| gap < max_silence(env)).unwrap_or_default();
@@ -97,7 +98,7 @@ impl Consensus {
     /// Returns whether this replica began a campaign.
     pub(super) fn tick_detector(&mut self, is_slow: bool, env: &Env) -> bool {
         self.detector.is_slow = is_slow;
-        self.detector.longest_gap -= self.detector.longest_gap / FADE;
+        self.detector.longest_gap -= self.detector.longest_gap / GAP_DECAY_TICKS;
         if let Some((ticks, _)) = &mut self.detector.countdown {
             *ticks = ticks.saturating_sub(1);
         }

@@ -12,7 +12,7 @@ use super::{Consensus, codec};
 use crate::env::Env;
 
 /// A voter that lacks this many committed entries is reported as missing. It is about a second's worth under load.
-const FAR_BEHIND: u64 = 512;
+const MAX_ENTRIES_BEHIND: u64 = 512;
 
 /// Where a member's latest message came from and when, and how many entries that member had yet to apply.
 pub(super) struct Heard {
@@ -98,7 +98,7 @@ impl Consensus {
     pub fn misses(&self, voter: ReplicaId, env: &Env) -> bool {
         let is_behind = || {
             let Progress { has_started, entries_behind, needs_snapshot, .. } = self.progress(voter);
-            needs_snapshot || has_started && entries_behind > FAR_BEHIND
+            needs_snapshot || has_started && entries_behind > MAX_ENTRIES_BEHIND
         };
         let wait = self.silence(voter, env).max(self.stall(voter, env));
         self.leads() && (wait.as_secs() >= 1 || voter != self.id() && is_behind())

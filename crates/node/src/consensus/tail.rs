@@ -101,7 +101,7 @@ impl Storage for Tail {
         Ok(self.last())
     }
 
-    /// Snapshots are streamed beside Raft, not through it: see `crate::snapshot`.
+    /// Snapshots are streamed beside Raft, not through it: see `replica::snapshot`.
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
         Err(StorageError::SnapshotTemporarilyUnavailable.into())
     }

@@ -48,7 +48,7 @@ fn limits(config: &Config) -> Limits {
     Limits {
         accounts_that_fit: accounts_that_fit(config.memory_bytes),
         max_accounts: config.limits.max_accounts,
-        consolidated_accounts: config.limits.gathered_accounts,
+        consolidated_accounts: config.limits.consolidated_accounts,
         capacity: config.limits.capacity,
         unarchived_records: config.limits.unarchived_records,
         replace_after: config.limits.replace_after,

@@ -40,6 +40,10 @@ pub(crate) struct Env {
     pub failpoints: Vec<Failpoint>,
     /// The earliest time at which any part of the node has asked to be run again.
     pub next_turn: Duration,
+    /// The same, for work that also waits for a beat.
+    pub next_turn_on_beat: Duration,
+    /// Whether this turn is one in which leaders may propose.
+    pub is_on_beat: bool,
 }
 
 impl Env {
@@ -65,6 +69,8 @@ impl Env {
             profiler: Profiler::default(),
             failpoints: Vec::new(),
             next_turn: now,
+            next_turn_on_beat: Duration::MAX,
+            is_on_beat: true,
         }
     }
 
@@ -86,8 +92,22 @@ impl Env {
         time <= self.now
     }
 
+    /// Makes sure that there is a turn at `time`, or on the next beat if that is later.
+    pub fn wake_on_beat(&mut self, time: Duration) {
+        self.next_turn_on_beat = self.next_turn_on_beat.min(time);
+    }
+
+    /// Like [`is_due`](Env::is_due), but it also waits for a beat. A busy node has a turn and sends packets then anyway.
+    pub fn is_due_on_beat(&mut self, time: Duration) -> bool {
+        let is_due = self.is_on_beat && time <= self.now;
+        if !is_due {
+            self.wake_on_beat(time);
+        }
+        is_due
+    }
+
     /// Whether a failpoint stops this handoff at this stage.
-    pub fn is_held(&self, handoff: Handoff, stage: Stage) -> bool {
+    pub fn is_at_failpoint(&self, handoff: Handoff, stage: Stage) -> bool {
         self.failpoints.iter().any(|failpoint| failpoint.stage == stage && handoff.touches(failpoint.prefix))
     }
 

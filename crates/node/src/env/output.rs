@@ -44,6 +44,10 @@ impl Output {
         }
     }
 
+    pub fn send_all(&mut self, to: &Addr, messages: impl Iterator<Item = PeerMessage>) {
+        self.messages.entry(to.clone()).or_default().extend(messages);
+    }
+
     pub fn answer(&mut self, caller: Caller, answer: Answer) {
         match caller {
             Caller::Client(client, token, id) => {

@@ -67,8 +67,9 @@ impl Job {
         env.is_due(self.next_step)
     }
 
+    /// It takes no step before this time, nor before its slot.
     pub fn rest(&mut self, until: Duration) {
-        self.next_step = until;
+        self.next_step = self.next_step.max(until);
     }
 }
 

@@ -29,10 +29,10 @@ use crate::{
 const WINDOW: usize = 4;
 /// `inflow` is a decaying maximum, with a time constant of this many steps. A burst's records still need archiving
 /// after it.
-const INFLOW_FADES: u64 = 128;
+const INFLOW_DECAY_STEPS: u64 = 128;
 /// In each retry window, a shard writes at least this many files and makes at least this many passes to forget records.
-const FILES_A_WINDOW: u32 = 6;
-const PASSES_A_WINDOW: u32 = 30;
+const FILES_PER_RETRY_WINDOW: u32 = 6;
+const PASSES_PER_RETRY_WINDOW: u32 = 30;
 
 pub(super) struct Archiving {
     state: State,
@@ -40,8 +40,8 @@ pub(super) struct Archiving {
     collecting: Collecting,
     forgetting: Option<Forgetting>,
     /// `Archived` and `Forget` commands not yet applied.
-    marks: usize,
-    forgets: usize,
+    archived_in_flight: usize,
+    forgets_in_flight: usize,
     /// The shard's running count of records, at the last step.
     appended: u64,
     /// The most records that have lately been added between two steps.
@@ -56,11 +56,11 @@ pub(super) struct Archiving {
 enum State {
     Resting,
     Collecting,
-    /// The file is ready, and waits for its mark to be committed.
-    Announcing(ArchiveMark, FileId, Contents, Vec<Collected>),
+    /// The file is ready, and waits for its [`ArchiveMark`] to be committed.
+    AwaitingMark(ArchiveMark, FileId, Contents, Vec<Collected>),
     Writing(FileId, Vec<Collected>),
-    /// The file is durable, and its records are being marked as archived through the log.
-    Marking(FileId, VecDeque<Collected>),
+    /// The file is durable, and the `Archived` commands that name it are going through the log.
+    Committing(FileId, VecDeque<Collected>),
 }
 
 /// The start of the group's next period. Each group has its own phase, or shards that began together would all write
@@ -76,8 +76,8 @@ impl Archiving {
             state: State::Resting,
             collecting: Collecting::default(),
             forgetting: None,
-            marks: 0,
-            forgets: 0,
+            archived_in_flight: 0,
+            forgets_in_flight: 0,
             appended: 0,
             inflow: 0,
             backpressure: Backpressure::default(),
@@ -93,7 +93,7 @@ impl Archiving {
             return;
         }
         let appended = group.shard.appended() - std::mem::replace(&mut self.appended, group.shard.appended());
-        self.inflow = appended.max(self.inflow - self.inflow.div_ceil(INFLOW_FADES));
+        self.inflow = appended.max(self.inflow - self.inflow.div_ceil(INFLOW_DECAY_STEPS));
         let has_worked =
             [self.archive(proposals, rollback, group, cx), self.forget(proposals, group, cx)].contains(&true);
         if has_worked {
@@ -112,8 +112,8 @@ impl Archiving {
     }
 
     /// Writes the file whose mark has just been applied. If a seal came first, its records are collected again.
-    pub fn announce(&mut self, rollback: &mut RollbackCheck, shard: &Shard, env: &mut Env) {
-        if let State::Announcing(mark, file, contents, steps) = std::mem::replace(&mut self.state, State::Resting)
+    pub fn write_marked_file(&mut self, rollback: &mut RollbackCheck, shard: &Shard, env: &mut Env) {
+        if let State::AwaitingMark(mark, file, contents, steps) = std::mem::replace(&mut self.state, State::Resting)
             && shard.has_committed(mark)
         {
             env.use_archive(ArchiveTask::Write { file, contents, mark, redundant: rollback.supersede(mark) });
@@ -126,13 +126,13 @@ impl Archiving {
             && *file == written
         {
             self.state =
-                if is_durable { State::Marking(written, std::mem::take(steps).into()) } else { State::Resting };
+                if is_durable { State::Committing(written, std::mem::take(steps).into()) } else { State::Resting };
         }
     }
 
     pub fn applied(&mut self, waiter: &Waiter) {
-        self.marks -= usize::from(matches!(waiter, Waiter::Archived));
-        self.forgets -= usize::from(matches!(waiter, Waiter::Forget));
+        self.archived_in_flight -= usize::from(matches!(waiter, Waiter::Archived));
+        self.forgets_in_flight -= usize::from(matches!(waiter, Waiter::Forget));
     }
 
     fn archive(
@@ -148,11 +148,11 @@ impl Archiving {
             State::Resting => {
                 let is_due = cx.env.now >= self.next_file
                     || shard.unarchived() >= limits.file_rows.min(limits.unarchived_records / 4);
-                if !is_due || shard.unarchived() == 0 || self.marks > 0 || !is_archive_shared(group, cx) {
+                if !is_due || shard.unarchived() == 0 || self.archived_in_flight > 0 || !is_archive_shared(group, cx) {
                     return false;
                 }
                 self.state = State::Collecting;
-                self.next_file = next_slot(cx.env.now, limits.retry_window / FILES_A_WINDOW, group.id);
+                self.next_file = next_slot(cx.env.now, limits.retry_window / FILES_PER_RETRY_WINDOW, group.id);
             }
             State::Collecting => {
                 let has_more = self.collecting.step(shard, step_size(shard.unarchived(), self.inflow, &cx.env));
@@ -160,12 +160,12 @@ impl Archiving {
                     self.close_file(proposals, group, &mut cx.env);
                 }
             }
-            State::Announcing(..) | State::Writing(..) => return false,
-            State::Marking(..) if self.marks >= WINDOW => return false,
-            State::Marking(file, steps) => match steps.pop_front() {
+            State::AwaitingMark(..) | State::Writing(..) => return false,
+            State::Committing(..) if self.archived_in_flight >= WINDOW => return false,
+            State::Committing(file, steps) => match steps.pop_front() {
                 Some(step) => {
                     proposals.push(Command::Archived(*file, step), Waiter::Archived);
-                    self.marks += 1;
+                    self.archived_in_flight += 1;
                 }
                 None => self.state = State::Resting,
             },
@@ -183,7 +183,7 @@ impl Archiving {
         if let Some((day, mark)) = day.zip(group.shard.next_mark()) {
             let file = FileId::new(day, env.rng.random());
             proposals.push(Command::Mark(mark), Waiter::Mark);
-            self.state = State::Announcing(mark, file, contents, steps);
+            self.state = State::AwaitingMark(mark, file, contents, steps);
         }
     }
 
@@ -191,16 +191,18 @@ impl Archiving {
         let (shard, limits) = (&group.shard, &cx.env.config.limits);
         let excess = shard.records().saturating_sub(limits.remembered_records);
         let is_due = cx.env.now >= self.next_pass || excess >= limits.file_rows;
-        if self.forgetting.is_none() && is_due && self.forgets == 0 && shard.records() > shard.unarchived() {
+        if self.forgetting.is_none() && is_due && self.forgets_in_flight == 0 && shard.records() > shard.unarchived() {
             self.forgetting = Some(Forgetting::new(shard, limits.retry_window, limits.remembered_records));
-            self.next_pass = cx.env.now + limits.retry_window / PASSES_A_WINDOW;
+            self.next_pass = cx.env.now + limits.retry_window / PASSES_PER_RETRY_WINDOW;
         }
-        let Some(forgetting) = self.forgetting.as_mut().filter(|_| self.forgets < WINDOW) else { return false };
+        let Some(forgetting) = self.forgetting.as_mut().filter(|_| self.forgets_in_flight < WINDOW) else {
+            return false;
+        };
         match forgetting.step(shard, cx.peers.time(cx.env.now), step_size(excess, self.inflow, &cx.env)) {
             Some(spans) if spans.is_empty() => {}
             Some(spans) => {
                 proposals.push(Command::Forget(spans), Waiter::Forget);
-                self.forgets += 1;
+                self.forgets_in_flight += 1;
             }
             None => self.forgetting = None,
         }

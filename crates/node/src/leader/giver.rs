@@ -171,7 +171,7 @@ impl Giver {
             self.sent = self.imported;
         }
         for parcel in giving.parcels() {
-            if parcel.number >= self.sent && !(parcel.closes && cx.env.is_held(self.handoff, Stage::Sealed)) {
+            if parcel.number >= self.sent && !(parcel.closes && cx.env.is_at_failpoint(self.handoff, Stage::Sealed)) {
                 self.sent = parcel.number + 1;
                 let (handoff, is_sealed) = (self.handoff.into(), giving.is_sealed());
                 self.call(PeerOp::Import { handoff, parcel: parcel.clone().into(), is_sealed }, giving, group, cx);
@@ -214,8 +214,10 @@ impl Giver {
         let (giving, handoff) = (group.shard.giving()?, self.handoff);
         if self.stage == Stage::Activated {
             // A giver that was merged away is dropped whole, with no entry.
-            let ending =
-                cx.hints.ending(handoff).filter(|_| handoff.is_split() && !cx.env.is_held(handoff, Stage::Activated));
+            let ending = cx
+                .hints
+                .ending(handoff)
+                .filter(|_| handoff.is_split() && !cx.env.is_at_failpoint(handoff, Stage::Activated));
             return ending.map(|route| Step::Release(route.marker));
         }
         if let Some(reason) = self.reason_to_abort(giving, &cx.env) {
@@ -235,8 +237,8 @@ impl Giver {
         if !giving.is_packed() {
             return self.pack(proposals, group, cx);
         }
-        let is_held = cx.env.is_held(handoff, Stage::Copying);
-        if !is_held {
+        let is_paused = cx.env.is_at_failpoint(handoff, Stage::Copying);
+        if !is_paused {
             self.packed_at.get_or_insert(cx.env.now);
         }
         if giving.is_sealed() || self.oldest_parcel(giving) < giving.next_parcel() {
@@ -249,11 +251,11 @@ impl Giver {
             (backlog <= limits.slice_records.into(), backlog <= 2 * Bounds::uncopied(limits).soft());
         let is_fresh = self.imported > 0 && cx.env.now - self.heard_at < IDLE_INTERVAL;
         let has_waited = self.rounds >= MAX_ROUNDS || !self.is_about_to_seal(&cx.env);
-        if !is_held && is_fresh && (ready && is_small || has_waited && is_bounded) {
+        if !is_paused && is_fresh && (ready && is_small || has_waited && is_bounded) {
             return Some(Step::Seal(handoff));
         }
         let round = self.pack(proposals, group, cx)?;
-        if is_held {
+        if is_paused {
             self.copy.job.rest(cx.env.now + IDLE_INTERVAL);
         } else {
             self.rounds += 1;
@@ -274,10 +276,10 @@ impl Giver {
         // A split is what relieves a congested node, so it does not yield as other jobs do.
         let is_relief = self.handoff.is_split() && cx.delay.is_congested();
         let priority = if is_relief { Priority::Urgent } else { self.priority };
-        // A busy receiver or a lagging voter is waited for, except in a race: on a slow network a voter always lags.
-        let is_race = giving.is_sealed() || priority == Priority::Urgent;
+        // A busy receiver or a lagging voter is waited for, unless the copy is urgent: on a slow network a voter always lags.
+        let is_urgent = giving.is_sealed() || priority == Priority::Urgent;
         let has_room = *ready && !self.is_receiver_booked && group.keeps_up(&cx.env);
-        let window = if is_race || has_room { WINDOW } else { 1 };
+        let window = if is_urgent || has_room { WINDOW } else { 1 };
         if giving.next_parcel() + proposals.own_steps() >= imported + window {
             return None;
         }

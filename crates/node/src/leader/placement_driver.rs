@@ -87,7 +87,7 @@ impl Leader {
         }
 
         let Placement { load, scaler, .. } = &mut self.placement;
-        // By Little's law, so many more are on their way.
+        // Requests that wait in callers' pauses and in sockets are open too. Little's law gives their number.
         let open_requests = self.proposals.len() + (load.ops() as f32 * cx.callers_wait().as_secs_f32()) as usize;
         let (view, rng) = cx.placement_view();
         if let Some(giver) = self.giver.as_mut().filter(|_| placement::is_split_urgent(load, &view)) {
@@ -106,6 +106,7 @@ impl Leader {
         }
         match scaler.review(load, &shard_view(group), &view) {
             Some(ScaleAction::Begin(plan)) => return self.planner.plan(plan, group, cx),
+            Some(ScaleAction::Wait) => return,
             Some(ScaleAction::AskSibling(sibling)) => {
                 group.call(PeerOp::Load(sibling.first()), Target::Owner, LeaderRpc::SiblingLoad, cx);
             }

@@ -153,20 +153,28 @@ impl Planner {
     ) -> Option<Step> {
         let plan = self.plan.as_mut()?;
         let outcome = match &mut plan.state {
-            &mut State::Placing { reshard, constraints, ref new_group, ref survey } => {
+            &mut State::Placing { reshard, constraints, ref mut new_group, ref mut survey } => {
                 let answers = survey.answers(&mut cx.env)?;
-                // An operator's split is in no hurry, and a round of them comes out even only if each goes home.
+                // A round of splits spreads evenly only if each new shard is placed at its home (see `placement::copysets`).
+                // Those nodes may answer last, since they need new connections.
                 let awaits_home = new_group.as_ref().is_some_and(|it| !it.has_home_answered(answers));
-                if awaits_home && !self.operators.is_empty() && !survey.has_waited(HOME_TIMEOUT, &mut cx.env) {
+                if awaits_home && !survey.has_waited(HOME_TIMEOUT, &mut cx.env) {
                     return None;
                 }
                 let (givers, accounts) = (answers.iter().filter(|node| is_member(node, group)), group.shard.size());
                 let check =
                     |receivers: &[NodeCapacity]| constraints.check(reshard, accounts, givers.clone(), receivers);
-                let receivers = survey.conclude(match new_group {
+                let choice = match new_group {
                     Some(new_group) => new_group.choose(accounts / 2, answers, |nodes| check(nodes).is_ok()),
                     None => Ok(answers.iter().filter(|node| !is_member(node, group)).cloned().collect()),
-                })?;
+                };
+                if let Some(new_group) = new_group.as_mut().filter(|_| choice.is_err())
+                    && new_group.widen()
+                {
+                    *survey = Survey::of(new_group.candidates(), group, cx);
+                    return None;
+                }
+                let receivers = survey.conclude(choice)?;
                 let checked = receivers.and_then(|nodes| check(&nodes).map(|()| nodes).map_err(String::from));
                 match checked {
                     Ok(receivers) => {

@@ -18,7 +18,7 @@ use crate::{
 /// The depth of the pipeline: how many entries may be proposed and not yet applied.
 const MAX_IN_FLIGHT: usize = 32;
 
-/// What a payment adds to the changes that a handoff must copy. A credit adds about half as many.
+/// The changes that one payment adds to those that a handoff must copy. A credit adds about half as many.
 const CHANGES_PER_COMMAND: u64 = 6;
 
 /// Who is told the result of a command.
@@ -76,6 +76,13 @@ impl Proposals {
         let queue = if matches!(command, Command::Handoff(_)) { &mut self.steps } else { &mut self.commands };
         queue.push_back((command, waiter));
         self.len += 1;
+    }
+
+    /// Makes the next entry due now, if it would otherwise wait and any of its commands has become urgent.
+    pub fn hasten_if(&mut self, is_urgent: impl Fn(&Command) -> bool) {
+        if self.due > Some(Duration::ZERO) && self.commands.iter().any(|(command, _)| is_urgent(command)) {
+            self.due = Some(Duration::ZERO);
+        }
     }
 
     pub fn read(&mut self, account: AccountId, request: PendingRequest) {

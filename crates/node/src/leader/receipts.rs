@@ -9,17 +9,21 @@
 //! that would leave a gap, and after any failure the queue is sent again from its front.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
 
-use ledger::{Command, Delivery, Key, Outbox, Prefix, Stream};
+use ledger::{Command, Delivery, Key, Marker, Outbox, Prefix, Shard, Stream};
 use routing::Target;
 use wire::{Answer, Format, PeerOp};
 
-use super::proposals::{Proposals, Waiter};
+use super::{
+    delivery_rate::DeliveryRate,
+    proposals::{Proposals, Waiter},
+};
 use crate::{
+    cluster::gossip::Hints,
     context::{Context, LeaderRpc},
     env::Env,
     flow::backpressure::{Backpressure, Bounds},
@@ -28,11 +32,6 @@ use crate::{
 
 /// Deliveries in flight for one queue: about a round trip through the overlay, at one delivery a round.
 const MAX_IN_FLIGHT: usize = 8;
-/// A shard is sent at most this many deliveries a second, however large the cluster: each sender keeps to its share.
-/// Otherwise a large merchant's shard would get one for every receipt, and a delivery costs many times what a credit does.
-const MAX_DELIVERY_RATE: u32 = 4_000;
-/// A queue may run this many deliveries ahead of its share, so that an ordinary receipt seldom waits.
-const DELIVERY_BURST: u32 = 3;
 /// Nobody waits for credited receipts to be dropped, so that may wait this long for an entry that goes anyway.
 const ACKNOWLEDGE_WITHIN: Duration = Duration::from_millis(200);
 /// Receipts sorted in one turn, so that a long backlog cannot hold the thread.
@@ -40,14 +39,13 @@ const SORTED_PER_TURN: usize = 16_384;
 
 #[derive(Default)]
 pub(super) struct ReceiptSender {
-    /// The layout of the hints that `prefixes` was taken from.
-    layout: u64,
+    /// The layout of the hints that `prefixes` was taken from, and the marker of the shard that `streams` was.
+    layout: (u64, Option<Marker>),
     prefixes: Vec<Prefix>,
     streams: BTreeMap<Stream, StreamQueues>,
     /// Credited, and still to be dropped from the outbox.
     credited: BTreeMap<Stream, Vec<u64>>,
-    /// Whether receipts are left to sort, which does not wait for the next round.
-    has_backlog: bool,
+    next_acknowledgement: Duration,
     /// For each of `prefixes`.
     backpressure: BTreeMap<Prefix, Backpressure>,
 }
@@ -57,6 +55,8 @@ struct StreamQueues {
     /// Every receipt up to this number is in its queue, or credited.
     sorted: u64,
     by_prefix: BTreeMap<Prefix, DeliveryQueue>,
+    /// The queues that may have something to send. Among a thousand shards, nearly all of the others are empty.
+    pending: BTreeSet<Prefix>,
 }
 
 #[derive(Default)]
@@ -66,8 +66,7 @@ struct DeliveryQueue {
     filled: u64,
     /// In the order sent.
     in_flight: Vec<Sent>,
-    /// When it will have kept to its share of deliveries, as in the generic cell rate algorithm.
-    within_rate_at: Duration,
+    rate: DeliveryRate,
 }
 
 /// The range of numbers in one delivery.
@@ -79,48 +78,60 @@ struct Sent {
 
 impl ReceiptSender {
     pub fn advance(&mut self, proposals: &mut Proposals, group: &Group, cx: &mut Context) {
-        if group.shard.receipts() == 0 || !(self.has_backlog || cx.env.is_due(cx.overlay.next_round())) {
+        if group.shard.receipts() == 0 {
             return;
         }
-        if self.layout != cx.hints.layout() {
-            self.layout = cx.hints.layout();
-            self.prefixes = cx.hints.routes().spans().map(|(prefix, _)| prefix).collect();
-            self.backpressure.retain(|&prefix, _| is_among(prefix, &self.prefixes));
-            self.streams.retain(|&stream, _| group.shard.outboxes().any(|(held, _)| held == stream));
-            self.streams.values_mut().for_each(|queues| queues.divide(&self.prefixes));
+        if !self.credited.is_empty() && cx.env.is_due_on_beat(self.next_acknowledgement) {
+            self.next_acknowledgement = cx.env.now + cx.overlay.round();
+            self.acknowledge(proposals, &cx.env);
         }
+        self.follow_layout(&group.shard, &cx.hints);
+
+        let (round, shards) = (cx.overlay.round(), self.prefixes.len());
+        let own = Stream(group.shard.anchor().0);
+        self.streams.retain(|&stream, queues| {
+            let Some(outbox) = group.shard.outbox(stream) else { return stream == own };
+            if queues.sort(outbox, &self.prefixes) {
+                cx.env.wake_by(cx.env.now);
+            }
+            queues.pending.retain(|&prefix| {
+                let Some(queue) = queues.by_prefix.get_mut(&prefix) else { return false };
+                while queue.has_unsent() && queue.rate.is_due(shards, &mut cx.env) {
+                    let limit = queue.rate.max_receipts(&cx.env.config.limits);
+                    let Some(delivery) = queue.next_delivery(stream, prefix, outbox, limit) else { return false };
+                    queue.rate.delivered(round, shards, cx.env.now);
+                    let delivery = Arc::new(delivery);
+                    group.call(PeerOp::Deliver(delivery.clone()), Target::Owner, LeaderRpc::Deliver(delivery), cx);
+                }
+                queue.has_unsent()
+            });
+            // A shard keeps the empty outbox of every stream that a merge has retired.
+            stream == own || outbox.after(0).next().is_some()
+        });
+    }
+
+    fn acknowledge(&mut self, proposals: &mut Proposals, env: &Env) {
         for (stream, numbers) in std::mem::take(&mut self.credited) {
-            let command = if cx.env.format >= Format::ACKNOWLEDGED_GAPS {
+            let command = if env.format >= Format::ACKNOWLEDGED_GAPS {
                 Command::acknowledge_gaps(stream, numbers)
             } else {
                 Command::Acknowledge { stream, numbers }
             };
-            proposals.push_by(cx.env.now + ACKNOWLEDGE_WITHIN, command, Waiter::Nobody);
+            proposals.push_by(env.now + ACKNOWLEDGE_WITHIN, command, Waiter::Nobody);
         }
+    }
 
-        let limit = cx.env.config.limits.delivery_receipts;
-        let interval = Duration::from_secs(self.prefixes.len() as u64) / MAX_DELIVERY_RATE;
-        self.has_backlog = false;
-        for (stream, outbox) in group.shard.outboxes() {
-            if outbox.after(0).next().is_none() {
-                // A shard keeps the empty outbox of every stream that a merge has retired.
-                self.streams.remove(&stream);
-                continue;
-            }
-            let queues = self.streams.entry(stream).or_default();
-            if queues.sort(outbox, &self.prefixes) {
-                self.has_backlog = true;
-                cx.env.wake_by(cx.env.now);
-            }
-            for (&prefix, queue) in queues.by_prefix.iter_mut().filter(|(_, queue)| !queue.numbers.is_empty()) {
-                if cx.env.is_due(queue.within_rate_at.saturating_sub(interval * DELIVERY_BURST))
-                    && let Some(delivery) = queue.next_delivery(stream, prefix, outbox, limit)
-                {
-                    queue.within_rate_at = queue.within_rate_at.max(cx.env.now) + interval;
-                    let delivery = Arc::new(delivery);
-                    group.call(PeerOp::Deliver(delivery.clone()), Target::Owner, LeaderRpc::Deliver(delivery), cx);
-                }
-            }
+    /// Keeps a queue for each shard that the hints name, in each stream that this shard holds. Only a handoff changes
+    /// those streams, and it changes the marker too.
+    fn follow_layout(&mut self, shard: &Shard, hints: &Hints) {
+        let layout = (hints.layout(), shard.marker());
+        if std::mem::replace(&mut self.layout, layout) == layout {
+            return;
+        }
+        self.prefixes = hints.routes().spans().map(|(prefix, _)| prefix).collect();
+        self.backpressure.retain(|&prefix, _| is_among(prefix, &self.prefixes));
+        for stream in shard.outboxes().map(|(stream, _)| stream).chain([Stream(shard.anchor().0)]) {
+            self.streams.entry(stream).or_default().divide(&self.prefixes);
         }
     }
 
@@ -138,9 +149,12 @@ impl ReceiptSender {
         let receipts =
             delivery.receipts.iter().filter(|receipt| part.is_some_and(|part| part.contains(receipt.to.key())));
         let credited: Vec<u64> = receipts.map(|receipt| receipt.number).collect();
-        let queues = self.streams.get_mut(&delivery.stream);
-        if let Some(queue) = queues.and_then(|queues| queues.by_prefix.get_mut(&delivery.prefix)) {
+        if let Some(StreamQueues { by_prefix, pending, .. }) = self.streams.get_mut(&delivery.stream)
+            && let Some(queue) = by_prefix.get_mut(&delivery.prefix)
+        {
             queue.answered(delivery, &credited);
+            queue.rate.answered(delivery.receipts.len(), &answer);
+            pending.extend(queue.has_unsent().then_some(delivery.prefix));
             self.backpressure.entry(delivery.prefix).or_default().drained(credited.len() as u64, env.now);
         }
         if !credited.is_empty() {
@@ -159,6 +173,9 @@ impl StreamQueues {
 
     /// Returns whether more are left. A receipt for a key with no route yet is picked up with the next layout.
     fn sort(&mut self, outbox: &Outbox, prefixes: &[Prefix]) -> bool {
+        if self.sorted == outbox.last() {
+            return false;
+        }
         let mut receipts = outbox.after(self.sorted);
         for receipt in receipts.by_ref().take(SORTED_PER_TURN) {
             self.sorted = receipt.number;
@@ -167,6 +184,8 @@ impl StreamQueues {
                 if receipt.number > queue.filled {
                     queue.filled = receipt.number;
                     queue.numbers.push_back(receipt.number);
+                    queue.rate.count(receipt.to);
+                    self.pending.insert(prefix);
                 }
             }
         }
@@ -183,6 +202,10 @@ fn is_among(prefix: Prefix, prefixes: &[Prefix]) -> bool {
 }
 
 impl DeliveryQueue {
+    fn has_unsent(&self) -> bool {
+        self.numbers.back().copied() > self.in_flight.last().map(|delivery| delivery.through)
+    }
+
     fn next_delivery(&mut self, stream: Stream, prefix: Prefix, outbox: &Outbox, limit: usize) -> Option<Delivery> {
         if self.in_flight.len() == MAX_IN_FLIGHT {
             return None;

@@ -71,7 +71,7 @@ impl Leader {
             &Op::AwaitCredit { payee, receipt } if shard.is_credited(payee, receipt) => Err(Answer::Done),
             Op::AwaitCredit { .. } => return self.awaiting_credit.push(request),
             Op::Split(_) | Op::Merge(_) => return self.planner.request(request, group, cx),
-            Op::Peer(PeerOp::Deliver(delivery)) => Ok(Command::Deliver(delivery.clone())),
+            Op::Peer(PeerOp::Deliver(_)) => return self.incoming.push(request),
             Op::Peer(PeerOp::Expect(handoff)) => Ok(Step::Expect(**handoff).into()),
             Op::Peer(PeerOp::Import { handoff, parcel, .. }) => {
                 let handoff = **handoff;
@@ -112,7 +112,7 @@ impl Leader {
         }
     }
 
-    /// Why a transfer must be tried again later. A repeat adds nothing to a lane or to the history.
+    /// Why a transfer must be tried again later. A repeat never must: it adds no receipt and no history.
     fn reason_to_defer(
         &mut self,
         transfer: Transfer,
@@ -143,12 +143,13 @@ impl Leader {
         assert_eq!(proposal.waiters.len(), results.len());
         for (waiter, result) in proposal.waiters.into_iter().zip(results) {
             match waiter {
-                Waiter::Mark => self.archiving.announce(&mut self.rollback, &group.shard, &mut cx.env),
+                Waiter::Mark => self.archiving.write_marked_file(&mut self.rollback, &group.shard, &mut cx.env),
                 Waiter::Expiry => self.expiry.applied(),
                 Waiter::Compare => self.rollback.compared(),
                 _ => self.archiving.applied(&waiter),
             }
             if let Waiter::Caller(request) = waiter {
+                self.incoming.applied(&request);
                 if let (Some((transfer, _)), Ok(Applied::Paid { replayed: false, .. })) =
                     (request.op.payment(), &result)
                 {

@@ -2,8 +2,8 @@
 //!
 //! **Invariant:** a copy is reported as stored for a cut only once every part up to that cut's ending is durable.
 //!
-//! A copy is a low-priority job of the node's budget, like a checkpoint's. It is lost with the leadership, and the next
-//! leader starts another.
+//! A copy is a low-priority job of the node's budget, like a checkpoint's, but all of a backup's copies keep one pace. It
+//! is lost with the leadership, and the next leader starts another.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -31,8 +31,9 @@ const PART_BYTES_PER_RECORD: usize = 1600;
 const WINDOW: usize = 2;
 /// A copy with this many parts in memory is dropped: the archive is slower than the shard changes.
 const MAX_WAITING_PARTS: usize = 64;
-/// Between the steps of a copy that only follows changes. Each costs a slot of the budget, however little has changed.
-const FOLLOW_INTERVAL: Duration = Duration::from_millis(20);
+/// The least time between two steps of a copy. A backup ends with its slowest copy, so one that took every free slot of
+/// its node's budget would only add to a burst of writes, and then follow changes for longer.
+const STEP_INTERVAL: Duration = Duration::from_millis(10);
 /// How many of the latest cuts a copy can be asked for. Audits take cuts too.
 const KEPT_CUTS: usize = 64;
 
@@ -113,9 +114,7 @@ impl Upload {
         if let Some(records) = cx.next_step(&mut self.job, Priority::Low, group.inflow()) {
             let is_walking = self.waiting.len() < WINDOW && !group.shard.is_ready_for_cut(self.copy);
             group.shard.step_backup(self.copy, if is_walking { records } else { 0 });
-            if !is_walking {
-                self.job.job.rest(cx.env.now + FOLLOW_INTERVAL);
-            }
+            self.job.job.rest(cx.env.now + STEP_INTERVAL);
         }
         self.gather(&mut group.shard, &mut cx.env);
     }

@@ -5,19 +5,19 @@
 
 use crate::{Effect, Node, env::wal::Record};
 
-const FAREWELL: &str = "stopping for good, because a restore has replaced this cluster: its archive is fenced. The \
+const STOP_REASON: &str = "stopping for good, because a restore has replaced this cluster: its archive is fenced. The \
                         files are untouched. To use this machine in the new cluster, give it an empty folder";
 
 impl Node {
     pub(super) fn fence(&mut self) {
         self.is_fenced = true;
         self.cx.env.wal.append(&Record::Fenced);
-        self.cx.env.wal.after_sync(Effect::Stop(FAREWELL.into()));
+        self.cx.env.wal.after_sync(Effect::Stop(STOP_REASON.into()));
     }
 
     /// For a node that finds the fence in its log. Nothing that it does in its first turn is carried out.
     pub(super) fn stay_fenced(&mut self) {
         self.is_fenced = true;
-        self.cx.env.output.effects.insert(0, Effect::Stop(FAREWELL.into()));
+        self.cx.env.output.effects.insert(0, Effect::Stop(STOP_REASON.into()));
     }
 }

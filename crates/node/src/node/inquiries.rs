@@ -21,11 +21,11 @@ pub(crate) struct Inquiry {
 impl Node {
     pub(crate) fn take_inquiry(&mut self, caller: Caller, key: Key, known: RouteVersion) {
         let now = self.cx.env.now;
-        if let Some(answer) = self.testify(key, known, now) {
+        if let Some(answer) = self.answer_from_evidence(key, known, now) {
             return self.cx.env.output.answer(caller, answer);
         }
         if self.inquiries.len() >= self.cx.env.config.limits.open_requests {
-            let answer = self.testify(key, known, now.saturating_sub(HOLD_TIMEOUT));
+            let answer = self.answer_from_evidence(key, known, now.saturating_sub(HOLD_TIMEOUT));
             return self.cx.env.output.answer(caller, answer.unwrap_or(Answer::Retry(Unavailable::Crowded)));
         }
         // A node with no replica of the shard gets no heartbeats, so it asks the leader for a sign of life.
@@ -42,7 +42,7 @@ impl Node {
     pub(crate) fn answer_inquiries(&mut self) {
         for inquiry in std::mem::take(&mut self.inquiries) {
             let has_expired = self.cx.env.now >= inquiry.arrival + HOLD_TIMEOUT;
-            let answer = self.testify(inquiry.key, inquiry.known, inquiry.arrival);
+            let answer = self.answer_from_evidence(inquiry.key, inquiry.known, inquiry.arrival);
             match answer.or(has_expired.then_some(Answer::Retry(Unavailable::NoOwner))) {
                 Some(answer) => self.cx.env.output.answer(inquiry.caller, answer),
                 None => self.inquiries.push(inquiry),
@@ -51,7 +51,7 @@ impl Node {
     }
 
     /// What this node can say of the leader that `known` names, by what it has heard after `since`.
-    fn testify(&self, key: Key, known: RouteVersion, since: Duration) -> Option<Answer> {
+    fn answer_from_evidence(&self, key: Key, known: RouteVersion, since: Duration) -> Option<Answer> {
         let route = self.cx.hints.routes().get(key).filter(|route| route.version() >= known)?;
         if route.version() > known {
             return Some(Answer::Redirect(route.clone()));

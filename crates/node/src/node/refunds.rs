@@ -21,16 +21,16 @@ use crate::{
 /// The most refunds whose progress is kept, which takes under 1 MB. One that is dropped only has to search again.
 const MAX_REMEMBERED: usize = 4096;
 
-/// A refund's payer and id, and its payment's.
-type Name = [(AccountId, TransferId); 2];
+/// A refund's payer and id, and those of the payment that it names.
+type RefundId = [(AccountId, TransferId); 2];
 
 #[derive(Default)]
 pub(crate) struct Refunds {
-    /// Those that wait for another shard's answer.
+    /// How many refunds wait for another shard's answer.
     asked: usize,
-    progress: BTreeMap<Name, Progress>,
-    /// The oldest first.
-    names: VecDeque<Name>,
+    progress: BTreeMap<RefundId, Progress>,
+    /// The keys of `progress`, the oldest first.
+    by_age: VecDeque<RefundId>,
 }
 
 struct Progress {
@@ -48,8 +48,8 @@ impl Refunds {
     #[inline]
     pub fn share_progress(&mut self, request: &mut PendingRequest) {
         let Some((refund, payment)) = request.refund() else { return };
-        if self.names.len() > MAX_REMEMBERED
-            && let Some(oldest) = self.names.pop_front()
+        if self.by_age.len() > MAX_REMEMBERED
+            && let Some(oldest) = self.by_age.pop_front()
         {
             self.progress.remove(&oldest);
         }
@@ -57,7 +57,7 @@ impl Refunds {
         let paid = findings.original.filter(|original| matches!(original, Original::Paid(_)));
         match self.progress.entry([(refund.from, refund.id), (refund.to, payment)]) {
             Entry::Vacant(entry) => {
-                self.names.push_back(*entry.key());
+                self.by_age.push_back(*entry.key());
                 entry.insert(Progress { absence: request.absence, paid, mark: findings.mark });
             }
             Entry::Occupied(entry) => {

@@ -55,7 +55,7 @@ impl Node {
         let (anchor, epoch) = replica.group.shard.anchor();
         let others = self.replicas.values().filter(|other| other.group.id != replica.group.id);
         replica.leader.is_none()
-            && !replica.is_held(&self.cx.env)
+            && !replica.is_at_failpoint(&self.cx.env)
             && others.map(|other| other.group.shard.anchor()).any(|(theirs, later)| theirs == anchor && later > epoch)
     }
 }
@@ -71,14 +71,14 @@ impl Replica {
             if route.marker.group == *id {
                 self.is_removed_by(&route.roster)
             } else {
-                shard.is_superseded_by(route.marker) && !self.is_held(&cx.env)
+                shard.is_superseded_by(route.marker) && !self.is_at_failpoint(&cx.env)
             }
         })
     }
 
     /// Whether this is the giver of a merge that a failpoint keeps from being released.
-    fn is_held(&self, env: &Env) -> bool {
-        self.group.shard.giving().is_some_and(|giving| env.is_held(giving.handoff(), Stage::Activated))
+    fn is_at_failpoint(&self, env: &Env) -> bool {
+        self.group.shard.giving().is_some_and(|giving| env.is_at_failpoint(giving.handoff(), Stage::Activated))
     }
 
     fn is_removed_by(&self, roster: &Roster) -> bool {

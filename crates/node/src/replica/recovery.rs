@@ -155,7 +155,7 @@ impl Recovery {
 fn check(record: &Record) -> Result<(), Damaged> {
     match record {
         Record::Joined(cluster_config) if cluster_config.max_depth > MAX_DEPTH => {
-            Err(Damaged("the charter makes no sense".into()))
+            Err(Damaged("the cluster's configuration makes no sense".into()))
         }
         Record::Created(origin) if !is_possible(origin) => Err(Damaged("the birth of a replica makes no sense".into())),
         Record::Saved { snapshot, .. } if !snapshot.end.roster.is_well_formed() => {

@@ -144,6 +144,29 @@ fn a_batch_is_paid_for_before_it_is_parsed() {
     assert_eq!(web.send("POST /v1/transfers/batch", &batch(1)).unwrap().0, 429);
 }
 
+/// On waking its HTTP threads are late, so it refuses batches. It has time enough to say which are malformed.
+#[test]
+fn a_node_that_was_paused_validates_the_batches_that_waited_for_it() {
+    let bench = Bench::start(1);
+    let mut webs = Vec::from_iter((0..64).map(|_| bench.web(0, &bench.cluster.admin)));
+    webs.iter_mut().for_each(|web| assert_eq!(web.send("GET /v1/shards", "").unwrap().0, 200));
+    bench.cluster.nodes[0].pause().unwrap();
+    thread::scope(|scope| {
+        for (place, mut web) in webs.into_iter().enumerate() {
+            let (body, allowed) = match place % 3 {
+                0 => (batch(3).replace("]}", ",7]}"), [400, 400]),
+                _ => (batch(3), [200, 503]),
+            };
+            scope.spawn(move || {
+                let (status, answer) = web.send("POST /v1/transfers/batch", &body).unwrap();
+                assert!(allowed.contains(&status), "{answer}");
+            });
+        }
+        thread::sleep(Duration::from_millis(1200));
+        bench.cluster.nodes[0].resume().unwrap();
+    });
+}
+
 #[test]
 fn one_tokens_unanswered_batches_leave_room_for_anothers() {
     let mut bench = Bench::start(3);

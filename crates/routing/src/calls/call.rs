@@ -103,8 +103,18 @@ impl<T> Call<T> {
         self.attempt.as_ref().is_some_and(|attempt| attempt.relay == Relay::Gateway)
     }
 
+    /// Whether its first attempt may go through a gateway.
+    pub fn may_gather(&self) -> bool {
+        self.may_relay && self.op.is_routine()
+    }
+
     pub fn suits_any_replica(&self) -> bool {
         matches!(self.op, Op::Peer(PeerOp::CurrencyOf(_) | PeerOp::CurrenciesOf(_)))
+    }
+
+    /// Whether this refusal goes to the caller. A delivery's sender makes a smaller one, where a retry would be as large.
+    pub fn ends_with(&self, reason: Unavailable) -> bool {
+        reason == Unavailable::Crowded && matches!(self.op, Op::Peer(PeerOp::Deliver(_)))
     }
 
     pub fn queue_at(&self, node: &Addr) -> Queue {

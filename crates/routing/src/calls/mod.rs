@@ -5,12 +5,12 @@
 //!
 //! It holds because a call has one owner. It is in `open`, under its timer, or else a step has taken it out, and each
 //! step either ends it or hands it to `park`. `send` chooses a node, `retry` deals with all that is not an answer,
-//! `throttled` and `spill` with an overloaded node, `gateway` with many of them, and `doubt` with a leader that may have
-//! failed.
+//! `throttled` with an overloaded node, `gateway` with a way round it, and `doubt` with a leader that may have failed.
 
 mod call;
 mod doubt;
 mod gateway;
+mod gathering;
 mod retry;
 mod send;
 mod spill;
@@ -19,12 +19,13 @@ mod throttled;
 use std::{collections::BTreeMap, time::Duration};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
+use types::Key;
 use wire::{Addr, Answer, Op, Relay, Request, Response, TokenId, Unavailable};
 
 use self::{
     call::Call,
     doubt::{Doubt, RouteId},
-    gateway::Gateway,
+    gathering::Gathering,
     spill::Spill,
 };
 use crate::{
@@ -56,7 +57,9 @@ pub struct Calls<T> {
     next_early_inquiry: Duration,
     next_route_fetch: Duration,
     throttles: BTreeMap<(Addr, Queue), Throttle>,
-    gateway: Gateway,
+    /// Chosen at random. The leader that owns it is the gateway.
+    gateway_key: Key,
+    gathering: Gathering,
     spill: Spill,
     seeds: Vec<Addr>,
     outgoing: Vec<(Addr, Request)>,
@@ -82,7 +85,8 @@ impl<T> Calls<T> {
             outgoing: Vec::new(),
             route_fetch: None,
             last_id,
-            gateway: Gateway::new(last_id as u16),
+            gateway_key: Key(last_id.rotate_left(1)),
+            gathering: Gathering::new(),
             spill: Spill::default(),
             rng,
         }
@@ -105,6 +109,9 @@ impl<T> Calls<T> {
     ) -> u64 {
         let call = self.new_call(work.into(), target, deadline, tag);
         let id = call.id;
+        if call.may_gather() {
+            self.review_gathering(now, routes);
+        }
         self.send(now, routes, call);
         id
     }
@@ -126,7 +133,7 @@ impl<T> Calls<T> {
         id
     }
 
-    /// Returns the call that this response ends, if any. The answer is never `Redirect` or `Retry`.
+    /// Returns the call that this response ends, if any. The answer is never `Redirect`, and `Retry` only for a delivery.
     pub fn handle(
         &mut self,
         now: Duration,
@@ -134,7 +141,7 @@ impl<T> Calls<T> {
         from: &Addr,
         response: Response,
     ) -> Option<(T, Answer)> {
-        self.health.hear(now, from);
+        let is_new_frame = self.health.hear(now, from);
         if let Answer::Redirect(route) = &response.answer {
             routes.learn(route.clone());
         }
@@ -146,16 +153,28 @@ impl<T> Calls<T> {
         if let Some(attempt) = call.attempt.as_ref().filter(|attempt| attempt.node == *from) {
             // After a retry, an answer does not say which attempt it is for.
             let is_telling = call.is_prompt() && call.timeouts == 0 && attempt.relay != Relay::Detour;
-            self.health.note_answer(from, attempt.sent, is_telling.then(|| now.saturating_sub(attempt.sent)));
+            let round_trip = is_telling.then(|| now.saturating_sub(attempt.sent));
+            self.health.note_answer(from, attempt.sent, round_trip);
+            if let Some(round_trip) =
+                round_trip.filter(|_| !matches!(response.answer, Answer::Redirect(_) | Answer::Retry(_)))
+            {
+                // A gateway's calls and a node's own may cross the overlay.
+                if attempt.relay == Relay::Gateway || !call.may_gather() {
+                    self.health.note_latency(now, round_trip);
+                } else if call.op.payment().is_some() {
+                    let pause = Duration::from_millis(response.pause_ms.into());
+                    self.gathering.count_answer(round_trip + pause, is_new_frame);
+                }
+            }
         }
-        let pause_ms = self.review_diversion(now, from, response.pause_ms);
+        let pause_ms = self.review_pause(now, from, &call, response.pause_ms);
         self.pace(now, from, call.token, pause_ms);
         let queue = call.queue_at(from);
         let has_room = !matches!(response.answer, Answer::Retry(reason) if is_full(reason));
         let mut ended = None;
         match response.answer {
             Answer::Redirect(_) => self.redirected(now, routes, from, call),
-            Answer::Retry(reason) => self.refused(now, routes, from, reason, call),
+            Answer::Retry(reason) if !call.ends_with(reason) => self.refused(now, routes, from, reason, call),
             answer => {
                 if let Target::Group(members) = &call.target {
                     self.health.note_served(now, from, members);
@@ -175,8 +194,7 @@ impl<T> Calls<T> {
 
     /// The connection to `node` broke, or could not be made.
     pub fn unreachable(&mut self, now: Duration, routes: &Routes, node: &Addr) {
-        self.end_pacing(node, now);
-        self.leave_gateway(now, node);
+        self.leave_gateway(now, routes, node);
         self.doubts.values_mut().for_each(|doubt| doubt.forget_question(node));
         for id in self.find(|call| call.is_asking(node)) {
             let call = self.take(id);

@@ -18,6 +18,9 @@ use crate::{
 impl<T> Calls<T> {
     pub(super) fn send(&mut self, now: Duration, routes: &Routes, mut call: Box<Call<T>>) {
         call.follow(routes);
+        if let Some(gateway) = self.gateway(now, routes, &call) {
+            return self.send_to(now, gateway, Relay::Gateway, call);
+        }
         let Some((node, relay)) = self.destination(routes, &call) else { return self.pause(now, BACKOFF, call) };
         if let Some((&which, doubt)) = call.route_id().and_then(|which| self.doubts.get_key_value(&which)) {
             let is_stranded = doubt.path == Path::Broken && call.is_for(&node);
@@ -28,9 +31,6 @@ impl<T> Calls<T> {
             if is_stranded {
                 return self.wait_for(now, node, Relay::No, call);
             }
-        }
-        if let Some(gateway) = self.diversion(now, routes, &node, &call) {
-            return self.send_to(now, gateway, Relay::Gateway, call);
         }
         self.send_to(now, node, relay, call);
     }

@@ -1,7 +1,7 @@
 //! One connection that somebody opened: bytes in, requests out, and responses back. A node's becomes a `PeerConnection`.
 //!
 //! **Invariant:** nothing reaches the node from a caller that has not shown who it is. Only a node's connection becomes a
-//! connection, and a client's yields only the requests that its token allows at that moment.
+//! link, and a client's yields only the requests that its token allows at that moment.
 
 use std::{
     collections::VecDeque,

@@ -29,7 +29,7 @@ const MAX_THREADS: usize = 8;
 
 /// How many HTTP threads suit a node with so many cores. The rest are for the event loop, the log and the binary port.
 pub fn http_threads(cores: usize) -> usize {
-    (cores / 2).clamp(1, MAX_THREADS)
+    cores.div_ceil(2).clamp(1, MAX_THREADS)
 }
 
 pub struct HttpThread {

@@ -70,7 +70,7 @@ impl Layout {
         let port = |i: u16| self.base_port + 2 * (i - 1);
         let addr = |i| format!("127.0.0.1:{}", port(i));
         let memory = crate::memory_bytes() / u64::from(self.nodes);
-        let http_threads = crate::http_threads(crate::cores() / usize::from(self.nodes));
+        let http_threads = crate::http_threads(crate::cores().div_ceil(self.nodes.into()));
         let process = |i: u16| {
             let (name, http) = (format!("n{i}"), format!("127.0.0.1:{}", port(i) + 1));
             let data = dir.join(&name);

@@ -6,11 +6,12 @@
 use std::{
     io::{self, ErrorKind},
     net::SocketAddr,
+    os::fd::AsRawFd,
     time::{Duration, Instant},
 };
 
 use access::Tls;
-use mio::{Interest, Registry, net::TcpStream};
+use mio::{Interest, Registry, net::TcpStream, unix::SourceFd};
 use node::Event;
 use wire::{Addr, Answer, FrameError, MAX_FRAME_BYTES, Packet, PacketCounts, PeerMessage, Response};
 
@@ -28,6 +29,8 @@ const NAME_BYTES: usize = 1 << 10;
 
 pub const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
 const SEND_TIMEOUT: Duration = Duration::from_secs(2);
+/// A connection belongs to the overlay once it has carried nothing else for this long, which is several heartbeats.
+const OVERLAY_AFTER: Duration = Duration::from_millis(200);
 
 pub struct PeerConnection {
     /// The address that was dialled, or else the caller's name.
@@ -52,6 +55,10 @@ pub struct PeerConnection {
     /// Whether anything has been queued since then. An idle connection costs no system call.
     has_sent: bool,
     injected_loss_percent: u8,
+    /// When it last carried anything but envelopes and gossip, in either direction.
+    last_direct: Instant,
+    /// Whether its socket is registered with the overlay's poller.
+    is_in_overlay: bool,
 }
 
 pub enum Origin {
@@ -95,6 +102,8 @@ impl PeerConnection {
             counted: PacketCounts::default(),
             has_sent: false,
             injected_loss_percent: 0,
+            last_direct: Instant::now(),
+            is_in_overlay: false,
         }
     }
 
@@ -103,8 +112,29 @@ impl PeerConnection {
         registry.register(&mut self.socket, source.into(), Interest::READABLE | Interest::WRITABLE)
     }
 
+    /// Moves its socket from the event loop's own registry to the overlay's, or back, to suit what it has lately carried.
+    pub fn refile(&mut self, now: Instant, [own, overlay]: [&Registry; 2], source: Source) -> io::Result<()> {
+        let is_in_overlay = now >= self.last_direct + OVERLAY_AFTER && self.frames.len() == 0;
+        if std::mem::replace(&mut self.is_in_overlay, is_in_overlay) == is_in_overlay {
+            return Ok(());
+        }
+        let (from, to) = if is_in_overlay { (own, overlay) } else { (overlay, own) };
+        // A `TcpStream` may be registered only with one poller in its life, so this goes by its descriptor.
+        let socket = &mut SourceFd(&self.socket.as_raw_fd());
+        from.deregister(socket)?;
+        to.register(socket, source.into(), Interest::READABLE | Interest::WRITABLE)
+    }
+
+    pub fn is_in_overlay(&self) -> bool {
+        self.is_in_overlay
+    }
+
     pub fn is_dialled(&self) -> bool {
         matches!(self.origin, Origin::Dialled(_))
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.opening.is_none()
     }
 
     pub fn is_overdue(&self, now: Instant) -> bool {
@@ -155,6 +185,9 @@ impl PeerConnection {
         while let Some(sender) = &self.sender
             && let Some(packet) = wire::decode(&mut bytes, MAX_FRAME_BYTES).map_err(io::Error::other)?
         {
+            if is_direct(&packet) {
+                self.last_direct = now;
+            }
             deliver(Event::Packet(sender.clone(), packet));
         }
         if bytes.len() < self.partial.len() {
@@ -166,6 +199,9 @@ impl PeerConnection {
     /// Holds a packet until [`PeerConnection::flush`], less its copies if too many wait already.
     pub fn queue(&mut self, pass: Instant, mut packet: Packet) {
         self.has_sent = true;
+        if is_direct(&packet) {
+            self.last_direct = pass;
+        }
         if !self.bulk.have_room(self.frames.place().start, pass) {
             packet.messages.retain(|message| !message.can_wait());
         }
@@ -200,6 +236,10 @@ impl PeerConnection {
         }
         Ok(())
     }
+}
+
+fn is_direct(packet: &Packet) -> bool {
+    !packet.messages.iter().all(|message| matches!(message, PeerMessage::Forward(_) | PeerMessage::Gossip(_)))
 }
 
 /// A node that was dialled first says its name, or else why it refuses the link.

@@ -113,6 +113,13 @@ pub fn give_up_after(socket: socket2::SockRef, timeout: Duration) -> io::Result<
     socket.set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(timeout))
 }
 
+/// Gives the connection its own random time between keepalive probes. A thousand clients that connected together would
+/// otherwise be probed in the same instant, every minute. It also keeps the path to a machine of many idle clients from going cold.
+pub fn jitter_keepalive(socket: socket2::SockRef) {
+    let _ = socket
+        .set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(Duration::from_secs(rand::random_range(20..100))));
+}
+
 /// Some systems default to BBR, which spends a timer and a model of the path on every packet. Ours are a few bytes
 /// that must go at once. Where the system refuses, its default is only slower.
 pub fn send_unpaced(socket: socket2::SockRef) {

@@ -12,7 +12,13 @@ use ledger::{Outcome, Prefix, Restored};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 use wire::{BackupName, BackupProgress, Policy};
 
-use super::{ARCHIVED_WITHIN, Adversary, Report, conclude, contend, load::Load, nemesis::Nemesis, pick, shape, span};
+use super::{
+    ARCHIVED_WITHIN, Adversary, Faults, Report, conclude, contend,
+    fence::{self, Strays},
+    load::Load,
+    nemesis::Nemesis,
+    pick, shape, span,
+};
 use crate::{Call, Failure, Party, Shape, World};
 
 /// In the calm, a backup is owed within this time.
@@ -21,7 +27,7 @@ const POLL: Duration = Duration::from_millis(50);
 /// No more payments are sent again while this many calls are open.
 const MAX_OPEN_CALLS: usize = 16;
 
-pub fn simulate(rng: &mut SmallRng, verbosity: u8) -> Result<Report, Failure> {
+pub fn simulate(faults: Faults, rng: &mut SmallRng, verbosity: u8) -> Result<Report, Failure> {
     let shape = shape::any(rng);
     let backup_every = rng.random_ratio(1, 3).then_some(Duration::from_secs(2));
     let shape = Shape { policy: Policy { backup_every, ..shape.policy }, ..shape };
@@ -44,6 +50,10 @@ pub fn simulate(rng: &mut SmallRng, verbosity: u8) -> Result<Report, Failure> {
         check_backup(&old, name, began(name), &old.read_backup(name, rng)?)?;
     }
     let name = old.backups().choose(rng).expect("a backup was reported and has no manifest");
+    let mut strays = match faults {
+        Faults::Fence => fence::replace(&mut old, &mut load, rng)?,
+        _ => Strays::default(),
+    };
     let nodes = usize::from(shape.replicas) + pick(rng, &[0, 1, 3]);
     let mut new = World::restore(&old, name, Shape { nodes, machines: nodes, ..shape }, rng)?;
     new.trace(|| format!("a new cluster starts from backup {name}"));
@@ -52,7 +62,7 @@ pub fn simulate(rng: &mut SmallRng, verbosity: u8) -> Result<Report, Failure> {
     let unsent = old.calls().iter().filter(|call| call.ask.payment().is_some()).rev().collect();
     let mut retries = Retries { unsent, sent: Vec::new() };
     new.back_up(0);
-    let mut foes = (Nemesis::new(&new, SmallRng::from_rng(rng)), &mut retries);
+    let mut foes = ((Nemesis::new(&new, SmallRng::from_rng(rng)), &mut retries), &mut strays);
     contend(&mut new, &mut load, &mut foes, Duration::from_secs(rng.random_range(3..=8)))?;
     new.settle()?;
     while !retries.unsent.is_empty() {

@@ -25,7 +25,7 @@ pub fn any(rng: &mut SmallRng) -> Shape {
             slice_records: pick(rng, &[2, 8, 32, 4096]),
             remembered_records: pick(rng, &[4, 64, 1 << 20]),
             unarchived_records: pick(rng, &[16, 1 << 20, 1 << 20]),
-            gathered_accounts: pick(rng, &[32, 1 << 20]),
+            consolidated_accounts: pick(rng, &[32, 1 << 20]),
             file_rows: pick(rng, &[2, 16, 1 << 20]),
             cached_payees: pick(rng, &[2, 1024]),
             replace_after: Duration::from_millis(pick(rng, &[1000, 2000, 4000])),

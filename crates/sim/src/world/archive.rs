@@ -103,6 +103,9 @@ impl World {
         if result.is_ok() && matches!(&task, ArchiveTask::Read { parts, .. } if part + 1 < parts.len()) {
             return self.start_archive_request(node, ArchiveRequest { task, part: part + 1 });
         }
+        if let Some(refusal) = refusal(&task).filter(|_| result.is_ok() && self.fence.is_some()) {
+            return self.hosts[node].tell(self.now, Event::Archive(refusal));
+        }
         let result = match task {
             ArchiveTask::Check => ArchiveResult::Checked(result),
             ArchiveTask::Write { file, contents, mark, redundant } => {
@@ -180,4 +183,17 @@ impl World {
             _ => None,
         })
     }
+}
+
+/// What a fenced archive answers, unless the task only reads history.
+fn refusal(task: &ArchiveTask) -> Option<ArchiveResult> {
+    let fenced = || "the archive is fenced".to_string();
+    Some(match *task {
+        ArchiveTask::Check => ArchiveResult::Fenced,
+        ArchiveTask::Write { file, .. } => ArchiveResult::Written(file, Err(fenced())),
+        ArchiveTask::WritePart(part, _) => ArchiveResult::PartWritten(part, Err(fenced())),
+        ArchiveTask::WriteManifest(_) => ArchiveResult::ManifestWritten(Err(fenced())),
+        ArchiveTask::FindBackup(_) => ArchiveResult::BackupFound(Err(fenced())),
+        ArchiveTask::ReadMarks(_) | ArchiveTask::Read { .. } => return None,
+    })
 }

@@ -8,6 +8,10 @@ pub struct Capacity {
     pub packet_cost: Duration,
     /// The time that it spends on each frame from a client. With this set, frames wait in their sockets to be read.
     pub frame_cost: Duration,
+    /// The time that it spends on each record that a replica adds to its history.
+    pub record_cost: Duration,
+    /// The time that it takes each of two nodes to connect, if they have not spoken for 30 s. A node makes one connection at a time.
+    pub connect_cost: Duration,
     /// Bytes a second, from each node or client to each other.
     pub link_bandwidth: Option<u64>,
     /// Bytes a second, shared by the reads and writes of all nodes.

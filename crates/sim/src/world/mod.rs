@@ -5,9 +5,11 @@ mod capacity;
 mod clients;
 mod clock;
 mod fault;
+mod fence;
 mod formats;
 mod harm;
 mod host;
+mod hosts;
 mod invariants;
 mod network;
 mod overhearing;
@@ -34,6 +36,7 @@ use wire::{
     Addr, ClusterConfig, ClusterId, Condition, Formats, Note, PeerMessage, Policy, ReplicaStatus, Request, TokenId,
 };
 
+pub(crate) use self::fence::Stray;
 pub use self::{
     capacity::Capacity,
     clients::Call,
@@ -46,7 +49,7 @@ use self::{
     capacity::Pipe,
     clients::Client,
     harm::Harm,
-    host::Host,
+    hosts::Hosts,
     invariants::Invariants,
     network::{Envelope, Message, Network},
 };
@@ -75,6 +78,27 @@ pub struct Shape {
     pub capacity: Capacity,
 }
 
+impl Shape {
+    /// A cluster for a test to adjust: one node on each machine, the shipped limits, and no automatic scaling.
+    pub fn plain(nodes: usize) -> Shape {
+        Shape {
+            nodes,
+            machines: nodes,
+            clients: 1,
+            replicas: 3,
+            max_depth: 4,
+            policy: Policy { autoscale: false, ..Policy::default() },
+            memory_bytes: 1 << 30,
+            limits: Limits::default(),
+            sizes: Sizes::default(),
+            network_latency: Duration::from_micros(500),
+            disk_latency: Duration::from_micros(500),
+            event_cost: Duration::from_micros(2),
+            capacity: Capacity::default(),
+        }
+    }
+}
+
 pub struct World {
     now: Duration,
     /// How far the true date has been moved on, beyond the time that was simulated.
@@ -84,7 +108,7 @@ pub struct World {
     addrs: Vec<Addr>,
     /// What a node is given to join through when it starts.
     seeds: Vec<Addr>,
-    hosts: Vec<Host>,
+    hosts: Hosts,
     clients: Vec<Client>,
     /// When each client must next be ticked, by client and in order of time.
     client_ticks: (Vec<Duration>, BTreeSet<(Duration, usize)>),
@@ -94,6 +118,8 @@ pub struct World {
     backups: archive::Backups,
     /// None unless it was restored from another world's backup.
     inheritance: Option<restore::Inheritance>,
+    /// None unless a restore has replaced this cluster.
+    fence: Option<fence::Fence>,
     archive_pipe: Pipe,
     /// Of each node, once it is being counted.
     traffic: Option<Vec<Traffic>>,
@@ -134,19 +160,20 @@ impl World {
         World {
             now: Duration::ZERO,
             skipped: Duration::ZERO,
-            hosts: (0..shape.nodes).map(|_| Host::new()).collect(),
+            hosts: Hosts::new(shape.nodes),
             clients: (0..shape.clients).map(|_| Session::new(rng.random(), addrs.clone())).collect(),
             client_ticks: (
                 vec![Duration::MAX; shape.clients],
                 (0..shape.clients).map(|it| (Duration::MAX, it)).collect(),
             ),
-            network: Network::new(shape.network_latency, shape.capacity.link_bandwidth, SmallRng::from_rng(&mut rng)),
+            network: Network::new(shape.network_latency, shape.capacity, SmallRng::from_rng(&mut rng)),
             seeds: addrs.clone(),
             addrs,
             archive: archive::Files::new(),
             marks: BTreeSet::new(),
             backups: archive::Backups::default(),
             inheritance: None,
+            fence: None,
             archive_pipe: Pipe::default(),
             traffic: None,
             look_ups: archive::LookUps::default(),
@@ -177,8 +204,7 @@ impl World {
     /// Does the next thing that is due by `until`, and says whether there was one. If not, it is then `until`.
     pub fn step(&mut self, until: Duration) -> Result<bool, Failure> {
         let arrival = self.network.next_arrival();
-        let threads = self.hosts.iter().map(|host| host.next(self.now)).enumerate();
-        let (node, (work, thread)) = threads.min_by_key(|(_, (due, _))| *due).expect("there are nodes");
+        let (work, node, thread) = self.hosts.next(self.now);
         let &(tick, client) = self.client_ticks.1.first().expect("there are clients");
 
         let next = arrival.min(work).min(tick);
@@ -325,7 +351,7 @@ impl World {
 
     fn send_at(&mut self, departure: Duration, from: Party, to: Party, message: Message) {
         if let (Party::Node(from), Party::Node(to), Message::Packet(packet)) = (from, to, &message) {
-            self.count_packet(from, to, packet);
+            self.count_packet(from, to, packet, self.network.is_cold(departure, from, to));
             if packet.messages.iter().any(|it| matches!(it, PeerMessage::Raft(raft) if raft.run.is_some())) {
                 self.last_ballot = Some([from, to]);
             }
@@ -355,6 +381,9 @@ impl World {
             }
             (Party::Client(_), _, Message::Reset) => {}
             (Party::Node(from), Party::Node(to), Message::Packet(packet)) => {
+                if let Some(fence) = &mut self.fence {
+                    fence.overhear(self.now, from, to, &packet);
+                }
                 self.hosts[to].tell(self.now, Event::Packet(self.addrs[from].clone(), packet));
             }
             (Party::Client(client), Party::Node(node), Message::Request(request)) => {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use node::Effect;
 use wire::{Envelope, Op, Packet, Payload, PeerMessage, PeerOp, Request};
 
 use super::World;
@@ -11,6 +12,8 @@ use super::World;
 pub struct Sent {
     /// Those that held at least one such message.
     pub packets: u64,
+    /// Those that had to open a connection first, if [that has a cost](super::Capacity::connect_cost).
+    pub cold_packets: u64,
     pub messages: u64,
     /// Of those messages, encoded.
     pub bytes: u64,
@@ -18,7 +21,7 @@ pub struct Sent {
 }
 
 /// By kind. Each message counts under `all`, under its own name, such as `request`, and for some under a closer one, such
-/// as `request.import`.
+/// as `request.import`. The node's turns are the messages of the kind `turn`, and its writes to the log those of `log`.
 pub type Traffic = BTreeMap<String, Sent>;
 
 impl World {
@@ -32,7 +35,18 @@ impl World {
         self.traffic.as_ref().map(|nodes| &nodes[node])
     }
 
-    pub(super) fn count_packet(&mut self, from: usize, to: usize, packet: &Packet) {
+    pub(super) fn count_turn(&mut self, node: usize, effects: &[Effect]) {
+        let Some(nodes) = &mut self.traffic else { return };
+        nodes[node].entry("turn".into()).or_default().messages += 1;
+        for effect in effects {
+            let Effect::Log(write) = effect else { continue };
+            let log = nodes[node].entry("log".into()).or_default();
+            log.messages += 1;
+            log.bytes += write.bytes.len() as u64;
+        }
+    }
+
+    pub(super) fn count_packet(&mut self, from: usize, to: usize, packet: &Packet, is_cold: bool) {
         let Some(nodes) = &mut self.traffic else { return };
         let mut messages = BTreeMap::<String, (u64, u64)>::new();
         for message in &packet.messages {
@@ -47,6 +61,7 @@ impl World {
         for (kind, (count, bytes)) in messages {
             let sent = nodes[from].entry(kind).or_default();
             sent.packets += 1;
+            sent.cold_packets += u64::from(is_cold);
             sent.messages += count;
             sent.bytes += bytes;
             sent.peers.insert(to);
@@ -66,6 +81,7 @@ fn kinds(message: &PeerMessage) -> impl Iterator<Item = String> + use<> {
         PeerMessage::Forward(Envelope { payload: Payload::Request(Request { op: Op::Peer(op), .. }), .. }) => {
             Some(op.into())
         }
+        PeerMessage::Forward(Envelope { payload: Payload::Response(response), .. }) => Some((&response.answer).into()),
         PeerMessage::Response(response) => Some((&response.answer).into()),
         _ => None,
     };

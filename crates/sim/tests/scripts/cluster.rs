@@ -21,7 +21,7 @@ pub fn shape(command: &Command) -> Result<Shape> {
         retry_window,
         split_above,
         accounts,
-        gathered_accounts,
+        consolidated_accounts,
         cost,
         packet_cost,
         link_bandwidth,
@@ -55,7 +55,7 @@ pub fn shape(command: &Command) -> Result<Shape> {
             outbox_receipts: outbox_receipts.unwrap_or(usual.outbox_receipts),
             delivery_receipts: delivery_receipts.unwrap_or(usual.delivery_receipts),
             unarchived_records: unarchived_records.unwrap_or(usual.unarchived_records),
-            gathered_accounts: gathered_accounts.unwrap_or(usual.gathered_accounts),
+            consolidated_accounts: consolidated_accounts.unwrap_or(usual.consolidated_accounts),
             retry_window: retry_window.map_or(usual.retry_window, Duration::from),
             ..usual
         },

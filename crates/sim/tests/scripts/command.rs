@@ -33,7 +33,7 @@ pub enum Command {
         #[arg(key)]
         accounts: Option<u64>,
         #[arg(key)]
-        gathered_accounts: Option<u64>,
+        consolidated_accounts: Option<u64>,
         /// The time that a node spends on each message.
         #[arg(key)]
         cost: Option<Duration>,

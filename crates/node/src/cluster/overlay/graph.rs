@@ -4,10 +4,16 @@
 //! those exchange a packet every few milliseconds anyway, so what rides along costs no packet. Those links alone may leave
 //! islands, so the nodes also form rings, each in the order of a different hash. That makes the graph an expander: paths
 //! are about log n hops long, and a node that comes or goes changes only its own neighbours' links.
+//!
+//! A node that has just been given its first shard is in no other node's graph until gossip arrives. It puts itself in its own,
+//! and the others reach it through the node that follows it on the first ring. So they do not all connect to it at once.
 
-use std::collections::{BTreeMap, VecDeque};
+#![expect(clippy::disallowed_types, reason = "the keys are nodes' addresses, which no caller chooses")]
+
+use std::collections::VecDeque;
 
 use routing::Routes;
+use rustc_hash::FxHashMap;
 use wire::Addr;
 
 /// Each ring gives a node two more neighbours, which shortens paths and costs packets.
@@ -15,9 +21,14 @@ const RINGS: u32 = 2;
 
 #[derive(Default)]
 pub(super) struct Graph {
-    /// In address order. Everything else names a node by its place here.
+    /// Everything else names a node by its place here.
     nodes: Vec<Addr>,
+    places: FxHashMap<Addr, usize>,
     neighbours: Vec<Vec<usize>>,
+    /// Each node's position on the first ring, in that order.
+    first_ring: Vec<(u64, usize)>,
+    /// How many of the nodes hold replicas.
+    holders: usize,
 }
 
 /// A shortest path from one node to every other that can be reached.
@@ -32,23 +43,36 @@ struct Step {
 }
 
 impl Graph {
-    pub fn new(routes: &Routes) -> Graph {
-        let voters = routes.spans().flat_map(|(_, route)| &route.roster.voters);
-        let mut places = BTreeMap::from_iter(voters.map(|voter| (&voter.addr, 0)));
-        places.values_mut().enumerate().for_each(|(place, value)| *value = place);
-        let nodes = Vec::from_iter(places.keys().map(|&node| node.clone()));
-        let mut graph = Graph { neighbours: vec![Vec::new(); nodes.len()], nodes };
-
+    pub fn new(routes: &Routes, own: &Addr) -> Graph {
+        let mut graph = Graph::default();
         for (_, route) in routes.spans() {
-            let Some(&leader) = route.leader().and_then(|leader| places.get(&leader.addr)) else { continue };
-            route.roster.voters.iter().for_each(|voter| graph.connect(leader, places[&voter.addr]));
+            let leader = route.roster.voters.iter().find(|voter| voter.replica == route.leader);
+            let leader = leader.map(|leader| graph.add(&leader.addr));
+            for voter in &route.roster.voters {
+                let voter = graph.add(&voter.addr);
+                graph.connect(leader.unwrap_or(voter), voter);
+            }
         }
+        graph.holders = graph.nodes.len();
+        graph.add(own);
         for ring in 0..RINGS {
-            let mut order = Vec::from_iter(0..graph.nodes.len());
-            order.sort_by_cached_key(|&place| ring_position(ring, &graph.nodes[place]));
-            order.iter().zip(order.iter().cycle().skip(1)).for_each(|(&one, &next)| graph.connect(one, next));
+            let mut order = Vec::from_iter(graph.nodes.iter().map(|node| ring_position(ring, node)).zip(0..));
+            order.sort_unstable();
+            order.iter().zip(order.iter().cycle().skip(1)).for_each(|(one, next)| graph.connect(one.1, next.1));
+            if ring == 0 {
+                graph.first_ring = order;
+            }
         }
         graph
+    }
+
+    /// Returns its place.
+    fn add(&mut self, node: &Addr) -> usize {
+        *self.places.entry(node.clone()).or_insert_with(|| {
+            self.nodes.push(node.clone());
+            self.neighbours.push(Vec::with_capacity(4 + 2 * RINGS as usize));
+            self.nodes.len() - 1
+        })
     }
 
     fn connect(&mut self, one: usize, other: usize) {
@@ -58,19 +82,23 @@ impl Graph {
         }
     }
 
-    pub fn len(&self) -> usize {
-        self.nodes.len()
+    pub fn holders(&self) -> usize {
+        self.holders
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.nodes.is_empty()
     }
 
     pub fn neighbours(&self, node: &Addr) -> impl Iterator<Item = &Addr> {
-        let places = self.nodes.binary_search(node).map_or(&[][..], |place| &self.neighbours[place]);
+        let places = self.places.get(node).map_or(&[][..], |&place| &self.neighbours[place]);
         places.iter().map(|&place| &self.nodes[place])
     }
 
     /// A breadth-first search from `own`, which passes through no node that it must `avoid`.
     pub fn paths(&self, own: &Addr, avoid: &[Addr]) -> Paths {
         let mut steps = vec![None; self.nodes.len()];
-        let Ok(own) = self.nodes.binary_search(own) else { return Paths(steps) };
+        let Some(&own) = self.places.get(own) else { return Paths(steps) };
         let mut frontier = VecDeque::from([own]);
         while let Some(previous) = frontier.pop_front() {
             for &node in &self.neighbours[previous] {
@@ -85,14 +113,22 @@ impl Graph {
     }
 
     pub fn first_hop(&self, paths: &Paths, to: &Addr) -> Option<&Addr> {
-        let step = paths.0[self.nodes.binary_search(to).ok()?]?;
+        let step = paths.0[*self.places.get(to)?]?;
         Some(&self.nodes[step.first_hop])
     }
 
-    /// The nodes on the way, from `to` back to the first hop. Empty if there is no way.
+    /// The nodes on the way to `to`, from the last before it back to the first hop. Empty if there are none, or no way.
     pub fn path_back_from(&self, paths: &Paths, to: &Addr) -> Vec<Addr> {
-        let back = std::iter::successors(self.nodes.binary_search(to).ok(), |&node| Some(paths.0[node]?.previous));
-        back.filter(|&node| paths.0[node].is_some()).map(|node| self.nodes[node].clone()).collect()
+        let previous = |&node: &usize| Some(paths.0[node]?.previous);
+        let last = match self.places.get(to) {
+            Some(place) => previous(place),
+            None => {
+                let next = self.first_ring.partition_point(|&(position, _)| position < ring_position(0, to));
+                self.first_ring.get(next).or(self.first_ring.first()).map(|&(_, place)| place)
+            }
+        };
+        let back = std::iter::successors(last, previous).filter(|&node| paths.0[node].is_some());
+        back.map(|node| self.nodes[node].clone()).collect()
     }
 }
 

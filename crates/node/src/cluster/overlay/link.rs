@@ -4,6 +4,10 @@ use std::time::Duration;
 
 use wire::Envelope;
 
+use crate::env::Env;
+
+/// A link may send this many packets in a round for payee checks, since payments wait for those.
+const URGENT_PACKETS_PER_ROUND: u32 = 4;
 /// While a neighbour is used to forward, it is sent a probe this often, which it must forward back.
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 /// A neighbour that returns no probe for this long is routed around, until it returns one.
@@ -21,6 +25,12 @@ pub(super) struct Link {
 }
 
 impl Link {
+    /// Whether it may send a packet of its own. A payee check goes in any turn, but does not wake a busy node before its beat.
+    pub fn is_due(&self, round: Duration, env: &mut Env) -> bool {
+        let due = self.last_packet + if self.is_urgent { round / URGENT_PACKETS_PER_ROUND } else { round };
+        self.is_urgent && due <= env.now || env.is_due_on_beat(due)
+    }
+
     /// Whether a probe is due. If so, it is counted as sent.
     pub fn take_probe(&mut self, now: Duration) -> bool {
         let is_due = now >= self.next_probe;

@@ -1,12 +1,13 @@
-//! Carries deliveries, payee checks and relayed payments between nodes, so that a node exchanges packets with a few neighbours however
+//! Carries deliveries, payee checks, audits and relayed payments between nodes, so that a node exchanges packets with a few neighbours however
 //! large the cluster is. The neighbours forward them, gathered with everybody else's. `docs/internals/receipts.md` has more.
 //!
 //! **Invariant:** the overlay is only more network. It stores nothing, and may lose, delay or reorder what it carries, as
-//! any packet may be. Only a call's first attempt goes this way, so a retry depends on no third node. A node forwards in its
-//! own packets, which carry its own number of the audit's cut, so that number reaches a shard no later than the message.
+//! any packet may be. Retries go direct to a node from which it has brought no answer for a while, so no call depends on a
+//! third node for long. A node forwards in its own packets, which carry its own number of the audit's cut, so that number reaches a shard no later than the message.
 //!
 //! An envelope leaves with the next packet that goes to that neighbour anyway. Failing that, a link sends once a round, and
-//! a round is longer the more neighbours a node has, so that its rate of packets is bounded.
+//! a round is longer the more neighbours a node has, so that its rate of packets is bounded. It sends on a beat, when a busy
+//! node is awake and sending anyway.
 
 mod graph;
 mod link;
@@ -14,7 +15,7 @@ mod link;
 use std::{collections::BTreeMap, time::Duration};
 
 use placement::Peers;
-use wire::{Addr, Answer, Envelope, Op, Payload, PeerMessage, PeerOp, Request, Response};
+use wire::{Addr, Answer, Envelope, Op, Payload, PeerMessage, PeerOp, Relay, Request, Response};
 
 use self::{
     graph::{Graph, Paths},
@@ -25,10 +26,13 @@ use crate::env::Env;
 
 /// A round takes this long for each neighbour.
 const ROUND_PER_NEIGHBOUR: Duration = Duration::from_micros(750);
-/// A link may send this many packets in a round for payee checks, since payments wait for those.
-const URGENT_PACKETS_PER_ROUND: u32 = 4;
 /// A request with more receipts or accounts than this fills a packet by itself, so it goes at once, and straight there.
 const MAX_GATHERED_ITEMS: usize = 256;
+/// The same, for the receipts in a shard's answer to an audit. The packets of one node bring it a thousand such answers.
+const MAX_GATHERED_AUDIT_RECEIPTS: usize = 1024;
+/// Retries go direct to a node that has left a request unanswered for this long. That is longer than a failover or a seal, each
+/// of which makes every leader retry: a thousand new connections would swamp the shard's new leader.
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
 /// Nodes whose routes differ can pass an envelope in a circle. After this many hops it goes straight to its destination.
 const MAX_HOPS: u8 = 16;
 
@@ -42,21 +46,23 @@ pub(crate) struct Overlay {
     detours: Paths,
     links: BTreeMap<Addr, Link>,
     round: Duration,
-    next_round: Duration,
     /// The id of the latest call. Ids rise, so a request with no higher id is a retry.
     latest_call: u64,
     /// The ids of the calls that this node has begun in this turn as a client's gateway or for a refund, in order.
     relayed: Vec<u64>,
+    /// For each node, when it was sent its first request this way since the last answer that came this way.
+    #[expect(clippy::disallowed_types, reason = "the keys are nodes' addresses, which no caller chooses")]
+    unanswered_since: rustc_hash::FxHashMap<Addr, Duration>,
 }
 
 impl Overlay {
     /// Follows changes in the routes. Nodes need not agree on them: a difference costs only extra hops.
-    pub fn review(&mut self, hints: &Hints, peers: &impl Peers, env: &Env) {
+    pub fn review(&mut self, hints: &Hints, peers: &impl Peers, holds_replicas: bool, env: &Env) {
         let own = &env.config.addr;
-        let graph = Graph::new(hints.routes());
-        let is_small = graph.len() <= env.config.limits.direct_nodes;
+        let graph = Graph::new(hints.routes(), own);
+        let is_small = graph.holders() <= env.config.limits.direct_nodes;
         let neighbours =
-            if is_small { graph.len().min(hints.routes().spans().count()) } else { graph.neighbours(own).count() };
+            if is_small { graph.holders().min(hints.routes().spans().count()) } else { graph.neighbours(own).count() };
         self.round = ROUND_PER_NEIGHBOUR * neighbours.max(1) as u32;
         self.graph = if is_small { Graph::default() } else { graph };
         self.paths = self.graph.paths(own, &[]);
@@ -64,11 +70,17 @@ impl Overlay {
         self.avoided = self.graph.neighbours(own).filter(is_slow).cloned().collect();
         self.detours = self.graph.paths(own, &self.avoided);
         self.links.retain(|node, link| !link.is_idle(env.now) && hints.nodes().contains(node));
+        self.unanswered_since.retain(|node, _| hints.nodes().contains(node));
+        // A new shard's first payments all check their payees, so its connections are opened while it is being copied.
+        let unheard = self.graph.neighbours(own).filter(|node| holds_replicas && peers.report(node).is_none());
+        for neighbour in Vec::from_iter(unheard.cloned()) {
+            self.forwards(&neighbour, env);
+        }
     }
 
-    /// When leaders may next make deliveries. Making them once a round lets each hold more receipts.
-    pub fn next_round(&self) -> Duration {
-        self.next_round
+    /// How often a link sends a packet of its own, at most.
+    pub fn round(&self) -> Duration {
+        self.round
     }
 
     /// Marks a call that this node makes as a client's gateway or for a refund, so that its first attempt goes through the overlay.
@@ -76,16 +88,27 @@ impl Overlay {
         self.relayed.push(call);
     }
 
-    /// Sends one of this node's own requests, through the overlay if it is a first attempt that can be gathered.
+    /// Sends one of this node's own requests, through the overlay if it can be gathered.
     pub fn send_request(&mut self, to: Addr, request: Request, env: &mut Env) {
         let is_first_attempt = request.id > self.latest_call;
         self.latest_call = self.latest_call.max(request.id);
-        let items = match &request.op {
-            Op::Peer(PeerOp::Deliver(delivery)) => Some(delivery.receipts.len()),
-            Op::Peer(PeerOp::CurrenciesOf(accounts)) => Some(accounts.len()),
-            _ => self.relayed.binary_search(&request.id).ok().map(|_| 1),
+        let is_large = !self.graph.is_empty();
+        let can_be_gathered = match &request.op {
+            Op::Peer(PeerOp::Deliver(delivery)) => delivery.receipts.len() <= MAX_GATHERED_ITEMS,
+            Op::Peer(PeerOp::CurrenciesOf(accounts)) => accounts.len() <= MAX_GATHERED_ITEMS,
+            Op::Peer(PeerOp::CurrencyOf(_) | PeerOp::Cut { .. } | PeerOp::Cursors { .. }) | Op::WhoLeads { .. } => {
+                is_large
+            }
+            _ if is_first_attempt => self.relayed.binary_search(&request.id).is_ok(),
+            op => op.is_routine(),
         };
-        if is_first_attempt && items.is_some_and(|items| items <= MAX_GATHERED_ITEMS) && to != env.config.addr {
+        let answers = || self.unanswered_since.get(&to).is_none_or(|&sent| env.now < sent + ANSWER_TIMEOUT);
+        if can_be_gathered && (is_first_attempt || is_large && answers()) && to != env.config.addr {
+            self.unanswered_since.entry(to.clone()).or_insert(env.now);
+            // A former leader passes a payment on in one hop. A redirect would cost it another trip through the overlay.
+            let relay =
+                if is_large && is_first_attempt && request.op.is_routine() { Relay::Detour } else { request.relay };
+            let request = Request { relay, ..request };
             self.enqueue(Envelope::new(env.config.addr.clone(), to, Payload::Request(request)), env);
         } else {
             env.output.send(&to, PeerMessage::Request(request));
@@ -98,10 +121,10 @@ impl Overlay {
             self.enqueue(Envelope { hops: envelope.hops.saturating_add(1), ..envelope }, env);
             return None;
         }
-        if envelope.payload == Payload::Probe
-            && let Some(link) = self.links.get_mut(neighbour)
-        {
-            link.probe_returned();
+        match envelope.payload {
+            Payload::Probe => self.links.get_mut(neighbour).into_iter().for_each(Link::probe_returned),
+            Payload::Response(_) => _ = self.unanswered_since.remove(&envelope.from),
+            Payload::Request(_) => {}
         }
         Some(envelope)
     }
@@ -110,15 +133,16 @@ impl Overlay {
     pub fn flush(&mut self, env: &mut Env) {
         self.relayed.clear();
         for (to, response) in env.output.take_overlay_responses() {
-            self.enqueue(Envelope::new(env.config.addr.clone(), to, Payload::Response(response)), env);
-        }
-        if env.now >= self.next_round && self.links.values().any(|link| !link.queue.is_empty()) {
-            self.next_round = env.now + self.round;
+            if matches!(&response.answer, Answer::Cut { sums: Some(sums), .. } if sums.receipts.len() > MAX_GATHERED_AUDIT_RECEIPTS)
+            {
+                env.output.send(&to, PeerMessage::Response(response));
+            } else {
+                self.enqueue(Envelope::new(env.config.addr.clone(), to, Payload::Response(response)), env);
+            }
         }
         for (node, link) in self.links.iter_mut().filter(|(_, link)| !link.queue.is_empty()) {
-            let interval = if link.is_urgent { self.round / URGENT_PACKETS_PER_ROUND } else { self.round };
-            if env.output.has_messages_for(node) || env.is_due(link.last_packet + interval) {
-                link.queue.drain(..).for_each(|envelope| env.output.send(node, PeerMessage::Forward(envelope)));
+            if env.output.has_messages_for(node) || link.is_due(self.round, env) {
+                env.output.send_all(node, link.queue.drain(..).map(PeerMessage::Forward));
                 link.is_urgent = false;
                 link.last_packet = env.now;
             }
@@ -141,15 +165,15 @@ impl Overlay {
         if envelope.hops >= MAX_HOPS || envelope.payload == Payload::Probe {
             return None;
         }
-        let mut hop = envelope.detour.pop().or_else(|| self.graph.first_hop(&self.paths, &envelope.to).cloned())?;
+        let known = envelope.detour.pop().or_else(|| self.graph.first_hop(&self.paths, &envelope.to).cloned());
+        let mut hop = known.unwrap_or_else(|| follow(self.graph.path_back_from(&self.paths, &envelope.to), envelope));
         // Other nodes may not know of the failure, so the envelope carries the whole way round it (source routing).
         while hop != envelope.to && !self.forwards(&hop, env) {
             if !self.avoided.contains(&hop) {
                 self.avoided.push(hop);
                 self.detours = self.graph.paths(&env.config.addr, &self.avoided);
             }
-            envelope.detour = self.graph.path_back_from(&self.detours, &envelope.to);
-            hop = envelope.detour.pop()?;
+            hop = follow(self.graph.path_back_from(&self.detours, &envelope.to), envelope);
         }
         Some(hop)
     }
@@ -162,4 +186,11 @@ impl Overlay {
         }
         link.forwards(env.now) && !self.avoided.contains(neighbour)
     }
+}
+
+/// Writes a path into the envelope, and returns its first hop. `path_back` has the nodes between, the last first.
+fn follow(mut path_back: Vec<Addr>, envelope: &mut Envelope) -> Addr {
+    path_back.insert(0, envelope.to.clone());
+    envelope.detour = path_back;
+    envelope.detour.pop().expect("a path has its destination")
 }

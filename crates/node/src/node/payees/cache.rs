@@ -4,7 +4,8 @@ use std::hint::black_box;
 
 use ledger::{AccountId, Currency, HashSecret};
 
-/// With one, a third as many merchants as slots would keep a sixth of them out.
+/// The cache is set-associative, with this many slots in a set. With only one, collisions would keep out a sixth of
+/// the merchants even while two thirds of the slots were free.
 const WAYS: usize = 4;
 const PAGE_SETS: usize = 32;
 type Page = [[Option<(AccountId, Currency)>; WAYS]; PAGE_SETS];

@@ -91,14 +91,14 @@ impl Node {
         }
     }
 
-    /// Answers another node's question. An account that is asked about twice counts as popular.
+    /// Answers another node's question. An account that is asked about repeatedly counts as popular.
     pub(crate) fn answer_payee_check(&mut self, asker: &Caller, accounts: &[AccountId]) -> Answer {
         let held = self.currencies_held_here(accounts);
         let Payees { cache, popular, .. } = &mut self.payees;
         cache.prefetch(accounts.iter().copied());
         for (&account, currency) in accounts.iter().zip(&held).filter_map(|(id, held)| Some((id, (*held)?))) {
             if !cache.insert(account, currency) {
-                popular.add(account, currency);
+                popular.asked_again(account, currency, self.cx.hints.nodes().len());
             }
         }
         let popular = match asker {

@@ -8,15 +8,21 @@ use std::collections::{HashMap, HashSet, VecDeque};
 use ledger::{AccountId, Currency, HashSecret};
 use wire::Addr;
 
-/// What rides with one answer: a few KB.
+/// The most popular payees that are sent with one answer, which is a few KB.
 const TOLD_AT_ONCE: usize = 256;
+/// Telling so many nodes of an account costs more than a question does, so it takes one more question to be listed.
+/// Among millions of riders, hundreds of thousands are paid twice by chance, and would push the merchants out of every cache.
+const NODES_PER_REPEAT: usize = 500;
 
 pub(super) struct Popular {
     capacity: usize,
-    /// The oldest first. So many have gone before it.
+    /// The oldest first.
     list: VecDeque<(AccountId, Currency)>,
+    /// How many have left the front of `list`.
     dropped: usize,
     listed: HashSet<AccountId, HashSecret>,
+    /// How often each account that is not listed yet has been asked about again.
+    repeats: HashMap<AccountId, usize, HashSecret>,
     /// How far each node has been told. One that missed it only asks more.
     told: HashMap<Addr, usize, HashSecret>,
 }
@@ -28,11 +34,25 @@ impl Popular {
             list: VecDeque::new(),
             dropped: 0,
             listed: HashSet::with_hasher(secret),
+            repeats: HashMap::with_hasher(secret),
             told: HashMap::with_hasher(secret),
         }
     }
 
-    pub fn add(&mut self, account: AccountId, currency: Currency) {
+    /// Takes note of a second or later question about an account, in a cluster of so many nodes.
+    pub fn asked_again(&mut self, account: AccountId, currency: Currency, nodes: usize) {
+        if self.repeats.len() == self.capacity {
+            self.repeats.clear();
+        }
+        let repeats = self.repeats.remove(&account).unwrap_or(0) + 1;
+        if repeats > nodes / NODES_PER_REPEAT {
+            self.add(account, currency);
+        } else {
+            self.repeats.insert(account, repeats);
+        }
+    }
+
+    fn add(&mut self, account: AccountId, currency: Currency) {
         if self.listed.insert(account) {
             self.list.push_back((account, currency));
         }
@@ -56,6 +76,16 @@ impl Popular {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_large_cluster_is_not_told_of_an_account_that_was_asked_about_only_twice() {
+        for (nodes, told) in [(64, vec![1, 2]), (900, vec![2])] {
+            let (mut popular, currency) = (Popular::new(400, HashSecret::new(1)), "PNY".parse().unwrap());
+            [1u128, 2, 2].into_iter().for_each(|id| popular.asked_again(id.into(), currency, nodes));
+            let news = popular.news_for(&"asker".into());
+            assert_eq!(Vec::from_iter(news.into_iter().map(|(account, _)| u128::from(account))), told);
+        }
+    }
 
     #[test]
     fn each_node_is_told_once_of_all_that_is_still_listed() {

@@ -21,7 +21,7 @@ pub(crate) struct Receiving {
     sender: (ReplicaId, Addr),
     term: u64,
     /// The random id that the sender gave this copy.
-    name: u64,
+    nonce: u64,
     heard_at: Duration,
     file: File,
     state: State,
@@ -45,7 +45,7 @@ impl Receiving {
     fn acknowledge(&self, env: &mut Env) {
         let ((to, addr), is_whole) = (&self.sender, matches!(self.state, State::Syncing(..)));
         let next = self.file.written.min(self.file.appended - u64::from(is_whole));
-        env.output.send(addr, PeerMessage::SnapshotAck { to: *to, copy: self.name, next });
+        env.output.send(addr, PeerMessage::SnapshotAck { to: *to, copy: self.nonce, next });
     }
 
     pub(super) fn abandon(self, env: &mut Env) {
@@ -63,13 +63,13 @@ impl Replica {
         if consensus.leader() != Some(slice.from) || consensus.term() != slice.term {
             return;
         }
-        if slice.number == 0 && self.receiving.as_ref().is_none_or(|receiving| receiving.name != slice.copy) {
+        if slice.number == 0 && self.receiving.as_ref().is_none_or(|receiving| receiving.nonce != slice.copy) {
             let state = State::Copying(Box::new(Restore::new(env.cluster_config().max_depth, env.config.hash_secret)));
             let sender = (slice.from, from.clone());
             let fresh = Receiving {
                 sender,
                 term: slice.term,
-                name: slice.copy,
+                nonce: slice.copy,
                 heard_at: env.now,
                 file: File::new(env),
                 state,
@@ -78,7 +78,7 @@ impl Replica {
                 old.abandon(env);
             }
         }
-        let Some(receiving) = self.receiving.as_mut().filter(|receiving| receiving.name == slice.copy) else {
+        let Some(receiving) = self.receiving.as_mut().filter(|receiving| receiving.nonce == slice.copy) else {
             return env.output.send(from, PeerMessage::SnapshotAck { to: slice.from, copy: slice.copy, next: 0 });
         };
         receiving.heard_at = env.now;

@@ -29,7 +29,7 @@ pub(crate) struct Sending {
     /// The log index that the snapshot stands for. It is known once the last slice is taken.
     index: Option<u64>,
     /// A random id, by which the member tells this copy's slices from an earlier copy's.
-    name: u64,
+    nonce: u64,
     taken: u64,
     unacknowledged: VecDeque<SnapshotSlice>,
     job: CopyJob,
@@ -68,7 +68,7 @@ impl Sending {
             term: group.consensus.term(),
             copy: group.shard.start_copy(),
             index: None,
-            name: env.rng.random(),
+            nonce: env.rng.random(),
             taken: 0,
             unacknowledged: VecDeque::new(),
             job: CopyJob::new(group.inflow()),
@@ -95,7 +95,7 @@ impl Sending {
                 from: group.consensus.id(),
                 to: self.to.replica,
                 term: self.term,
-                copy: self.name,
+                copy: self.nonce,
                 number: self.taken,
                 contents: slice.contents,
                 end: slice.last.then(|| group.snapshot_end()),
@@ -110,9 +110,9 @@ impl Sending {
         env.output.send(&self.to.addr, PeerMessage::Snapshot(Box::new(slice.clone())));
     }
 
-    pub fn acknowledged(&mut self, name: u64, next: u64, env: &Env) {
-        self.is_lost |= name == self.name && next == 0 && self.unacknowledged.len() < self.taken as usize;
-        while self.unacknowledged.pop_front_if(|slice| name == self.name && slice.number < next).is_some() {
+    pub fn acknowledged(&mut self, nonce: u64, next: u64, env: &Env) {
+        self.is_lost |= nonce == self.nonce && next == 0 && self.unacknowledged.len() < self.taken as usize;
+        while self.unacknowledged.pop_front_if(|slice| nonce == self.nonce && slice.number < next).is_some() {
             self.progress_at = env.now;
             self.resend_at = resend_time(env);
         }

@@ -3,6 +3,7 @@
 mod list;
 
 use std::{
+    collections::BTreeSet,
     fs,
     path::{Path, PathBuf},
     process::{Command, ExitCode, Output},
@@ -28,6 +29,19 @@ struct Options {
     /// Default: one for each core
     #[arg(long)]
     threads: Option<usize>,
+    /// Takes every Nth bug, starting with the Kth, so that N machines can share the list
+    #[arg(long, value_name = "K/N", value_parser = parse_part, default_value = "1/1")]
+    part: (usize, usize),
+    /// Only checks that the tree compiles with each bug, and runs no test
+    #[arg(long)]
+    check: bool,
+}
+
+fn parse_part(text: &str) -> Result<(usize, usize)> {
+    let (part, parts) = text.split_once('/').context("expected K/N, as in 3/8")?;
+    let (part, parts) = (part.parse()?, parts.parse()?);
+    ensure!((1..=parts).contains(&part), "K must be from 1 to N");
+    Ok((part, parts))
 }
 
 /// The copy of the tree in which bugs are planted.
@@ -45,24 +59,46 @@ fn main() -> Result<ExitCode> {
         ensure!(bugs.iter().any(|(known, _)| known == name), "no bug in planted-bugs.toml is called {name}");
     }
     bugs.retain(|(name, _)| options.names.is_empty() || options.names.contains(name));
+    let (part, parts) = options.part;
+    let bugs = Vec::from_iter(bugs.into_iter().skip(part - 1).step_by(parts));
 
     let plot = Plot::new(options.threads.unwrap_or(std::thread::available_parallelism()?.get()))?;
+    if options.check {
+        return Ok(check(&plot, &bugs));
+    }
     let sound = plot.tree.path().join("sound-sim");
     fs::copy(plot.build_sim()?, &sound)?;
-    let mut survivors = 0;
+    let (mut caught, mut passing) = (0, BTreeSet::new());
     for (name, bug) in &bugs {
         let start = Instant::now();
         let evidence = match options.tests.as_ref().or(bug.tests.as_ref()) {
-            Some(arguments) => plot.catch_by_tests(bug, arguments),
+            Some(arguments) => plot.catch_by_tests(bug, arguments, &mut passing),
             None => plot.catch_by_seeds(bug, options.seeds, &sound),
         };
-        let evidence = evidence.with_context(|| format!("planting {name}"))?;
-        let verdict = if evidence.is_some() { "caught" } else { "SURVIVED" };
-        println!("{verdict} in {:.0?}: {name}. {}.", start.elapsed(), bug.what);
-        survivors += usize::from(evidence.inspect(|evidence| println!("    {evidence:.150}")).is_none());
+        let (time, what) = (start.elapsed(), &bug.what);
+        match evidence {
+            Ok(Some(evidence)) => {
+                println!("caught in {time:.0?}: {name}. {what}.\n    {evidence:.150}");
+                caught += 1;
+            }
+            Ok(None) => println!("SURVIVED in {time:.0?}: {name}. {what}."),
+            Err(error) => println!("NO VERDICT in {time:.0?}: {name}. {error:#}"),
+        }
     }
-    println!("{} of {} bugs were caught", bugs.len() - survivors, bugs.len());
-    Ok(if survivors == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    println!("{caught} of {} bugs were caught", bugs.len());
+    Ok(if caught == bugs.len() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn check(plot: &Plot, bugs: &[(String, Bug)]) -> ExitCode {
+    let mut broken = 0;
+    for (name, bug) in bugs {
+        if let Err(error) = plot.with(bug, || succeed(plot.cargo("check").args(["--workspace", "--quiet"]))) {
+            println!("DOES NOT COMPILE: {name}. {error:#}");
+            broken += 1;
+        }
+    }
+    println!("{} of {} bugs compile", bugs.len() - broken, bugs.len());
+    if broken == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
 impl Plot {
@@ -94,13 +130,17 @@ impl Plot {
         Ok(Some(line.into()))
     }
 
-    fn catch_by_tests(&self, bug: &Bug, arguments: &str) -> Result<Option<String>> {
+    /// The tests count only if they pass without the bug. `passing` has the arguments of those that already have.
+    fn catch_by_tests(&self, bug: &Bug, arguments: &str, passing: &mut BTreeSet<String>) -> Result<Option<String>> {
         let test = || {
             let mut cargo = self.cargo("test");
             cargo.args(arguments.split_whitespace());
             cargo
         };
-        succeed(&mut test()).context("the tests fail even without the bug")?;
+        if !passing.contains(arguments) {
+            succeed(&mut test()).context("the tests fail even without the bug")?;
+            passing.insert(arguments.into());
+        }
         let run = self.with(bug, || succeed(test().arg("--no-run")).and_then(|_| Ok(test().output()?)))?;
         let printed = String::from_utf8_lossy(&run.stdout);
         let failed = printed.lines().filter_map(|line| line.strip_prefix("test ")?.strip_suffix(" ... FAILED"));

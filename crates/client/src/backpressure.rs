@@ -10,22 +10,23 @@ use wire::{NodeStatus, Role};
 
 use crate::Client;
 
-/// Bulk work waits while a shard has used this share of its budget.
-const SHARE: u64 = 8;
+/// Bulk work waits while any shard has used more than its archive budget divided by this.
+const BUDGET_DIVISOR: u64 = 8;
+/// The pause between two surveys of the nodes, and what each node adds to it.
 const PAUSE: Duration = Duration::from_millis(200);
 const PAUSE_PER_NODE: Duration = Duration::from_millis(2);
 /// How long a node has to answer.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
 /// The longest that one chunk waits for a backlog to shrink.
-const LONGEST_WAIT: Duration = Duration::from_secs(10);
+const MAX_WAIT: Duration = Duration::from_secs(10);
 
 /// It watches the cluster until its last clone is dropped.
 #[derive(Clone)]
-pub(crate) struct Brake(watch::Receiver<bool>);
+pub(crate) struct Backpressure(watch::Receiver<bool>);
 
-impl Brake {
-    pub fn new(client: &Client) -> Brake {
-        let (client, (is_on, brake)) = (client.with_timeout(SURVEY_TIMEOUT), watch::channel(false));
+impl Backpressure {
+    pub fn new(client: &Client) -> Backpressure {
+        let (client, (is_on, backpressure)) = (client.with_timeout(SURVEY_TIMEOUT), watch::channel(false));
         tokio::spawn(async move {
             loop {
                 let nodes = client.statuses().await.unwrap_or_default();
@@ -35,14 +36,16 @@ impl Brake {
                 sleep(PAUSE + PAUSE_PER_NODE * nodes.len() as u32).await;
             }
         });
-        Brake(brake)
+        Backpressure(backpressure)
     }
 
-    pub async fn released(mut self) {
-        let _ = tokio::time::timeout(LONGEST_WAIT, self.0.wait_for(|is_on| !is_on)).await;
+    pub async fn wait_for_room(mut self) {
+        let _ = tokio::time::timeout(MAX_WAIT, self.0.wait_for(|is_on| !is_on)).await;
     }
 }
 
 fn is_behind(node: &NodeStatus) -> bool {
-    node.replicas.iter().any(|replica| replica.role == Role::Leader && replica.unarchived > node.archive_budget / SHARE)
+    node.replicas
+        .iter()
+        .any(|replica| replica.role == Role::Leader && replica.unarchived > node.archive_budget / BUDGET_DIVISOR)
 }

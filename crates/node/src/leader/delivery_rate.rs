@@ -1,0 +1,89 @@
+//! How often one stream makes a delivery to one shard, and how large. Only speed depends on this.
+//!
+//! A delivery costs its receiver many times what a credit does, and a large merchant's shard would get one for every
+//! receipt. So each sender keeps to its share of a rate that is the same at any size of cluster. That merchant's
+//! receipts use the share up. The shard's other payees have a second share, so that they do not wait behind it.
+//!
+//! A shard that cannot keep up refuses deliveries. Its senders then limit their size, as TCP does its congestion window,
+//! so that what they offer it stays near what it can take while their backlogs grow.
+
+use std::time::Duration;
+
+use ledger::AccountId;
+use wire::{Answer, Unavailable};
+
+use crate::{config::Limits, env::Env};
+
+/// The deliveries a second that all senders together may make to a shard, from each of their two shares.
+const MAX_RATE: u32 = 4_000;
+/// A sender may run this many deliveries ahead of a share, so that an ordinary receipt seldom waits.
+const BURST: u32 = 3;
+/// The most that a merchant can lead by in the vote, so that one who has closed for the day soon loses it.
+const MAX_LEAD: u8 = 16;
+/// Refusals shrink deliveries to no fewer receipts than this. The overhead of smaller ones would outweigh their credits.
+const MIN_RECEIPTS: usize = 8;
+
+#[derive(Default)]
+pub(super) struct DeliveryRate {
+    /// A round after the last delivery. An earlier one would only wait for the same packet as a later one.
+    next_round: Duration,
+    /// When each share will have been kept to, as in the generic cell rate algorithm.
+    common_share: Duration,
+    others_share: Duration,
+    /// The payee of most receipts, if there is one, and its lead, by the Boyer-Moore majority vote.
+    largest: Option<(AccountId, u8)>,
+    /// Whether a receipt for any other payee waits.
+    has_others: bool,
+    /// The most receipts in a delivery. None if none has been refused.
+    window: Option<usize>,
+}
+
+impl DeliveryRate {
+    /// Takes note of a new receipt.
+    pub fn count(&mut self, payee: AccountId) {
+        self.has_others |= self.largest.is_none_or(|(largest, _)| largest != payee);
+        self.largest = match self.largest {
+            Some((largest, lead)) if largest == payee => Some((largest, MAX_LEAD.min(lead + 1))),
+            Some((largest, lead @ 1..)) => Some((largest, lead - 1)),
+            _ => Some((payee, 0)),
+        };
+    }
+
+    /// Whether a delivery may be made now, in a cluster of so many shards. If not, there will be a turn when it may.
+    pub fn is_due(&mut self, shards: usize, env: &mut Env) -> bool {
+        let due = self.share().saturating_sub(interval(shards) * BURST).max(self.next_round);
+        if due > env.now {
+            env.wake_on_beat(due);
+        }
+        due <= env.now
+    }
+
+    pub fn delivered(&mut self, round: Duration, shards: usize, now: Duration) {
+        let share = self.share();
+        *share = now.max(*share) + interval(shards);
+        (self.next_round, self.has_others) = (now + round, false);
+    }
+
+    pub fn max_receipts(&self, limits: &Limits) -> usize {
+        limits.delivery_receipts.min(self.window.unwrap_or(usize::MAX))
+    }
+
+    /// Takes the answer to a delivery of so many receipts.
+    pub fn answered(&mut self, receipts: usize, answer: &Answer) {
+        match answer {
+            Answer::Retry(Unavailable::Crowded) => self.window = Some(MIN_RECEIPTS.max(receipts / 2)),
+            Answer::Delivered(_) => self.window = self.window.map(|window| window.max(receipts + receipts / 4)),
+            _ => {}
+        }
+    }
+
+    /// The one that the next delivery is taken from.
+    fn share(&mut self) -> &mut Duration {
+        let may_choose = self.has_others && self.others_share < self.common_share;
+        if may_choose { &mut self.others_share } else { &mut self.common_share }
+    }
+}
+
+fn interval(shards: usize) -> Duration {
+    Duration::from_secs(shards as u64) / MAX_RATE
+}

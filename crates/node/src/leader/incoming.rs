@@ -1,0 +1,70 @@
+//! Lets other shards' deliveries into the log no faster than this shard applies them.
+//!
+//! **Invariant:** a payment waits behind a bounded number of credits, however many the cluster owes this shard. A delivery
+//! that finds no room in time is refused. That loses nothing, since its receipts stay in their outbox, and its sender
+//! then makes smaller ones.
+//!
+//! A delivery rides in the next payment's entry. It gets an entry of its own at once only if a caller waits to settle.
+
+use std::{collections::VecDeque, time::Duration};
+
+use ledger::Command;
+use wire::{Answer, Op, PeerOp, Unavailable};
+
+use super::proposals::{Proposals, Waiter};
+use crate::{context::PendingRequest, env::Env};
+
+/// The credits that may be on their way through the log, in full entries. With two, one is applied while the next is synced.
+const MAX_ENTRIES: usize = 2;
+/// How long a delivery that no caller waits for may wait for an entry that goes anyway.
+const CREDIT_WITHIN: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+pub(super) struct IncomingDeliveries {
+    waiting: VecDeque<PendingRequest>,
+    /// The receipts of the deliveries that have been passed on, and not applied yet.
+    unapplied: usize,
+}
+
+impl IncomingDeliveries {
+    pub fn push(&mut self, request: PendingRequest) {
+        self.waiting.push_back(request);
+    }
+
+    pub fn len(&self) -> usize {
+        self.waiting.len()
+    }
+
+    /// `awaiting` has the requests that wait for a credit.
+    pub fn advance(&mut self, proposals: &mut Proposals, awaiting: &[PendingRequest], env: &mut Env) {
+        // A shard that takes many payments is owed as many credits, which must keep up with them.
+        let limit = MAX_ENTRIES * env.config.limits.batch_commands + proposals.len();
+        while let Some(request) = self.waiting.pop_front_if(|_| self.unapplied < limit) {
+            let Op::Peer(PeerOp::Deliver(delivery)) = &request.op else { unreachable!("it is not a delivery") };
+            self.unapplied += delivery.receipts.len();
+            proposals.push_by(env.now + CREDIT_WITHIN, Command::Deliver(delivery.clone()), Waiter::Caller(request));
+        }
+        let is_awaited = |stream| {
+            awaiting
+                .iter()
+                .any(|request| matches!(request.op, Op::AwaitCredit { receipt, .. } if receipt.stream == stream))
+        };
+        proposals.hasten_if(|command| {
+            matches!(command, Command::Deliver(delivery) if self.unapplied >= limit || is_awaited(delivery.stream))
+        });
+        while let Some(request) = self.waiting.pop_front_if(|request| request.deadline <= env.now) {
+            env.output.answer(request.caller, Answer::Retry(Unavailable::Crowded));
+        }
+    }
+
+    /// Takes note of any request whose command has been applied.
+    pub fn applied(&mut self, request: &PendingRequest) {
+        if let Op::Peer(PeerOp::Deliver(delivery)) = &request.op {
+            self.unapplied -= delivery.receipts.len();
+        }
+    }
+
+    pub fn into_requests(self) -> impl Iterator<Item = PendingRequest> {
+        self.waiting.into_iter()
+    }
+}

@@ -1,0 +1,152 @@
+//! Decides when a caller sends all of its calls through one [gateway](super::gateway).
+//!
+//! A caller that spreads its calls over a hundred leaders needs a packet for each, and on small machines packets are what
+//! runs out. Through one node its calls fill a frame, and then share the overlay's packets. That adds about 20 ms, so it
+//! pays once most calls queue for nearly as long. Only the caller can tell: the queue may be anywhere on the way.
+//!
+//! The queues vanish when callers gather, so their absence is no reason to stop. Callers that came back for that would
+//! hold every machine at the edge of congestion, where a path through several is slowest. A caller stops when its own
+//! load has fallen.
+
+use std::{ops::Range, time::Duration};
+
+use rand::{Rng, rngs::SmallRng};
+
+/// Calls are counted over windows of this length.
+const WINDOW: Duration = Duration::from_millis(500);
+
+/// So many windows in a row must be congested. A stall of the caller's own machine is shorter.
+const CONGESTED_WINDOWS: u8 = 2;
+
+/// A call has queued if it took this much longer than the fastest.
+const MAX_QUEUEING: Duration = Duration::from_millis(10);
+
+/// A gateway needs about this many frames in a window, so a caller that uses fewer has nothing to save.
+const MIN_FRAMES: u32 = 40;
+
+/// Nor has one whose frames hold this many calls already.
+const FULL_FRAME: u32 = 4;
+
+/// With fewer shards, the pauses that leaders ask for gather calls well enough.
+const MIN_SHARDS: usize = 8;
+
+/// The longest that a caller gathers before it tries the leaders again, in case the cause has passed.
+const LASTS: Range<Duration> = Duration::from_mins(5)..Duration::from_mins(10);
+
+enum State {
+    Direct { congested_windows: u8 },
+    Gathering { first_rate: f32, until: Duration },
+}
+
+#[derive(Default)]
+struct Window {
+    began: Duration,
+    calls: u32,
+    /// Of calls that went straight to their leaders: the answers, their frames, and those that had queued.
+    answers: u32,
+    frames: u32,
+    queued: u32,
+}
+
+pub(super) struct Gathering {
+    state: State,
+    window: Window,
+    fastest: Duration,
+}
+
+impl Gathering {
+    pub fn new() -> Gathering {
+        Gathering { state: State::Direct { congested_windows: 0 }, window: Window::default(), fastest: Duration::MAX }
+    }
+
+    pub fn is_on(&self) -> bool {
+        matches!(self.state, State::Gathering { .. })
+    }
+
+    /// A leader has answered. `latency` includes the pause that it asked for.
+    pub fn count_answer(&mut self, latency: Duration, is_new_frame: bool) {
+        self.fastest = self.fastest.min(latency);
+        self.window.answers += 1;
+        self.window.frames += u32::from(is_new_frame);
+        self.window.queued += u32::from(latency >= self.fastest + MAX_QUEUEING);
+    }
+
+    /// Returns whether this call has begun a window in which the caller gathers.
+    pub fn count_call(&mut self, now: Duration, shards: usize, rng: &mut SmallRng) -> bool {
+        self.window.calls += 1;
+        if now < self.window.began + WINDOW {
+            return false;
+        }
+        let window = std::mem::replace(&mut self.window, Window { began: now, ..Window::default() });
+        let rate = window.calls as f32 / (now - window.began).as_secs_f32();
+        self.state = match self.state {
+            State::Gathering { first_rate, until } if now < until && 2.0 * rate > first_rate => return true,
+            State::Direct { congested_windows } if window.is_congested() && shards >= MIN_SHARDS => {
+                match congested_windows + 1 {
+                    CONGESTED_WINDOWS => State::Gathering { first_rate: rate, until: now + rng.random_range(LASTS) },
+                    congested_windows => State::Direct { congested_windows },
+                }
+            }
+            _ => State::Direct { congested_windows: 0 },
+        };
+        self.is_on()
+    }
+}
+
+impl Window {
+    /// Most calls must have queued, so that one slow machine does not add to everybody's latency.
+    fn is_congested(&self) -> bool {
+        2 * self.queued > self.answers && self.frames >= MIN_FRAMES && self.answers < FULL_FRAME * self.frames
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    struct Caller {
+        gathering: Gathering,
+        now: Duration,
+    }
+
+    impl Caller {
+        /// It has seen an answer in 3 ms.
+        fn new() -> Caller {
+            let mut gathering = Gathering::new();
+            gathering.count_answer(3 * MS, true);
+            Caller { gathering, now: Duration::ZERO }
+        }
+
+        /// Makes `rate` calls a second, of which `slow_percent` queue. Returns whether it gathers afterwards.
+        fn call(&mut self, millis: u32, rate: u32, slow_percent: u32, calls_a_frame: u32) -> bool {
+            let rng = &mut SmallRng::seed_from_u64(1);
+            for call in 0..millis * rate / 1_000 {
+                self.now += 1_000 * MS / rate;
+                self.gathering.count_call(self.now, MIN_SHARDS, rng);
+                let latency = if call * 37 % 100 < slow_percent { 30 * MS } else { 5 * MS };
+                self.gathering.count_answer(latency, call % calls_a_frame == 0);
+            }
+            self.gathering.is_on()
+        }
+    }
+
+    #[test]
+    fn a_caller_gathers_until_its_own_load_falls() {
+        let mut caller = Caller::new();
+        assert!(caller.call(2_000, 400, 80, 1));
+        assert!(caller.call(60_000, 300, 0, 1));
+        assert!(!caller.call(2_000, 150, 0, 1));
+    }
+
+    #[test]
+    fn a_caller_with_nothing_to_gain_stays_direct() {
+        assert!(!Caller::new().call(600, 400, 100, 1), "a short stall");
+        assert!(!Caller::new().call(5_000, 400, 25, 1), "a few slow leaders");
+        assert!(!Caller::new().call(5_000, 20, 100, 1), "few calls");
+        assert!(!Caller::new().call(5_000, 4_000, 100, 8), "full frames");
+    }
+}

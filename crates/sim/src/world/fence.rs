@@ -1,0 +1,102 @@
+//! A cluster that a restore has replaced while its nodes still run.
+//!
+//! **Invariant:** a node that has stopped for the fence does nothing in any later run but stop again, unless its disk has
+//! been harmed. That holds whether or not it can reach the archive.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use node::{ArchiveTask, Effect, Event};
+use rand::Rng;
+use wire::{Packet, PeerMessage};
+
+use super::{Party, World};
+use crate::Failure;
+
+pub struct Fence {
+    since: Duration,
+    /// The nodes that have stopped for it, on the disk that they have now.
+    stopped: BTreeSet<usize>,
+    strays: Vec<Stray>,
+}
+
+/// A packet between two nodes of a replaced cluster. A node of the new one may have taken over the receiver's address.
+pub struct Stray {
+    /// How long after the fence it arrived.
+    pub after: Duration,
+    from: usize,
+    to: usize,
+    packet: Packet,
+}
+
+impl Fence {
+    pub fn forget(&mut self, node: usize) {
+        self.stopped.remove(&node);
+    }
+
+    /// A node with an empty folder joins whichever cluster welcomes it. Only its operator can prevent that, so the packets
+    /// of joining are left out.
+    pub fn overhear(&mut self, now: Duration, from: usize, to: usize, packet: &Packet) {
+        if !packet.messages.iter().any(|message| matches!(message, PeerMessage::Join | PeerMessage::Welcome(_))) {
+            self.strays.push(Stray { after: now - self.since, from, to, packet: packet.clone() });
+        }
+    }
+}
+
+impl World {
+    /// From now on the archive takes nothing, and a check of it finds the fence.
+    pub(crate) fn fence(&mut self) {
+        self.trace(|| "the archive is fenced".into());
+        self.fence = Some(Fence { since: self.now, stopped: BTreeSet::new(), strays: Vec::new() });
+    }
+
+    /// Does what the server and its supervisor do on a timer: checks the archive if the node runs, and starts it if it
+    /// has stopped by itself.
+    pub(crate) fn supervise(&mut self, node: usize) -> Result<(), Failure> {
+        if self.is_in_cluster(node) {
+            self.start_archive_task(node, ArchiveTask::Check);
+        }
+        self.hosts[node].has_failed = false;
+        self.obey_faults()
+    }
+
+    /// One that has lost its disk may find nobody to join. It then holds nothing, and knows of no archive.
+    fn is_in_cluster(&self, node: usize) -> bool {
+        self.hosts[node].process.as_ref().is_some_and(|process| process.node.cluster().is_some())
+    }
+
+    /// A node that still runs in the cluster, and has never stopped for the fence.
+    pub(crate) fn survivor(&self) -> Option<usize> {
+        let stopped = &self.fence.as_ref()?.stopped;
+        self.nodes().find(|node| self.is_in_cluster(*node) && !stopped.contains(node))
+    }
+
+    /// In order of time.
+    pub(crate) fn take_strays(&mut self) -> Vec<Stray> {
+        self.fence.as_mut().map(|fence| std::mem::take(&mut fence.strays)).unwrap_or_default()
+    }
+
+    pub(crate) fn deliver_stray(&mut self, Stray { from, to, packet, .. }: Stray) {
+        if to < self.hosts.len() {
+            self.hosts[to].tell(self.now, Event::Packet(Party::Node(from).addr(), packet));
+        }
+    }
+
+    pub(super) fn check_stays_stopped(&self, node: usize, effects: &[Effect]) -> Result<(), Failure> {
+        let has_stopped = self.fence.as_ref().is_some_and(|fence| fence.stopped.contains(&node));
+        if has_stopped && !matches!(effects.first(), Some(Effect::Stop(_))) {
+            return Err(Failure::ForgottenFence(node));
+        }
+        Ok(())
+    }
+
+    /// A node may stop itself only for the fence. Its machine may be switched off at that very moment.
+    pub(super) fn stop(&mut self, node: usize, why: &str) -> Result<(), Failure> {
+        let fence = self.fence.as_mut().ok_or_else(|| Failure::Stopped(format!("n{node}: {why}")))?;
+        fence.stopped.insert(node);
+        self.trace(|| format!("n{node} stops: {why}"));
+        let loses_power = self.rng.random();
+        self.crash(node, loses_power, None);
+        self.hosts[node].has_failed = true;
+        Ok(())
+    }
+}

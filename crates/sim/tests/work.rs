@@ -1,0 +1,210 @@
+//! What a node does for a payment must not grow with the cluster, and a large merchant must keep nobody else waiting.
+//!
+//! Each test prints what it measured. To count a node's work at another size or load:
+//! `NODES=128 SHARDS=128 RATE=2500 cargo test --release -p sim --test work among_many -- --nocapture`
+
+use std::time::Duration;
+
+use client::{Ask, Wait};
+use ledger::{AccountId, Currency, Prefix, Transfer, TransferId};
+use node::Limits;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use sim::{Capacity, Sent, Shape, World};
+
+const MS: Duration = Duration::from_millis(1);
+const MICROSECOND: Duration = Duration::from_micros(1);
+/// For each node.
+const PAYERS: usize = 16;
+const MERCHANTS: usize = 16;
+/// One transfer in this many goes to an account that has never been paid, and waits to settle.
+const FRIEND_EVERY: usize = 10;
+
+fn setting(name: &str, default: usize) -> usize {
+    std::env::var(name).map_or(default, |text| text.parse().expect("a setting is a number"))
+}
+
+/// Small machines, on which a commit takes about 4 ms.
+fn small_machines(nodes: usize, shards: usize) -> Shape {
+    Shape {
+        max_depth: shards.ilog2() as u8,
+        network_latency: MS / 2,
+        disk_latency: MS,
+        event_cost: 20 * MICROSECOND,
+        capacity: Capacity { packet_cost: 40 * MICROSECOND, ..Capacity::default() },
+        ..Shape::plain(nodes)
+    }
+}
+
+/// It has as many shards as its shape allows.
+struct Cluster {
+    world: World,
+    rng: SmallRng,
+    payers: Vec<AccountId>,
+    merchants: Vec<AccountId>,
+    friends: Vec<AccountId>,
+}
+
+impl Cluster {
+    fn new(shape: Shape, friends: usize) -> Cluster {
+        let (nodes, depth) = (shape.nodes, shape.max_depth);
+        let mut ids = (1..).map(AccountId::from);
+        let [payers, merchants, friends] =
+            [PAYERS * nodes, MERCHANTS * nodes, friends].map(|count| Vec::from_iter(ids.by_ref().take(count)));
+        let accounts = [&payers[..], &merchants, &friends].concat();
+        let (world, rng) = (World::new(shape, 0, 0).unwrap(), SmallRng::seed_from_u64(0));
+        let mut cluster = Cluster { world, rng, payers, merchants, friends };
+
+        let currency: Currency = "PNY".parse().unwrap();
+        cluster.run([Ask::Issue(currency, 1_000_000_000_000.try_into().unwrap())]);
+        accounts.chunks(1_000).for_each(|some| cluster.run(some.iter().map(|&id| Ask::Open(id, currency))));
+        for payer in cluster.payers.clone() {
+            cluster.pay(AccountId::reserve(currency), payer, 1_000_000, Wait::Committed);
+        }
+        cluster.run([]);
+        loop {
+            let prefixes = cluster.world.groups().values().filter_map(|group| Some(group.serving?.prefix));
+            let splits = Vec::from_iter(prefixes.filter(|prefix| prefix.depth() < depth).map(Ask::Split));
+            if splits.is_empty() {
+                break;
+            }
+            cluster.run(splits);
+        }
+        cluster.world.run_for(5_000 * MS).unwrap();
+        cluster
+    }
+
+    fn run(&mut self, asks: impl IntoIterator<Item = Ask>) {
+        asks.into_iter().for_each(|ask| _ = self.world.ask(0, ask).unwrap());
+        self.world.settle().unwrap();
+    }
+
+    fn pay(&mut self, from: AccountId, to: AccountId, amount: u64, wait: Wait) {
+        let id = TransferId::new(self.world.date(), self.world.calls().len() as u128);
+        self.world.ask(0, Ask::Pay(Transfer { id, from, to, amount: amount.try_into().unwrap() }, wait)).unwrap();
+    }
+
+    /// Their shares follow Zipf's law, with an exponent of 0.9. The largest of 32,000 gets a twentieth of the payments.
+    fn merchant(&mut self) -> AccountId {
+        let rank =
+            self.rng.random_range(0.5f64.powf(0.1)..(500.0 * self.world.shape().nodes as f64).powf(0.1)).powi(10);
+        self.merchants[rank.round() as usize % self.merchants.len()]
+    }
+
+    /// Makes this many transfers, at this rate a second.
+    fn load(&mut self, transfers: usize, rate: usize) {
+        for number in 0..transfers {
+            let payer = self.payers[self.rng.random_range(0..self.payers.len())];
+            let (payee, wait) = match number % FRIEND_EVERY {
+                0 => (self.friends.pop().unwrap(), Wait::Settled),
+                _ => (self.merchant(), Wait::Committed),
+            };
+            self.pay(payer, payee, 1, wait);
+            self.world.run_for(Duration::from_secs(1) / rate as u32).unwrap();
+        }
+    }
+
+    /// What an average node has done of one kind since `count_traffic`.
+    fn mean(&self, kind: &str, of: fn(&Sent) -> u64) -> u64 {
+        let counts = self.world.nodes().filter_map(|node| self.world.traffic(node)?.get(kind));
+        counts.map(of).sum::<u64>() / self.world.shape().nodes as u64
+    }
+
+    /// The median and the p99 of the transfers from `first` on that waited for this.
+    fn latency(&self, first: usize, wait: Wait) -> [Duration; 2] {
+        let calls = self.world.calls()[first..].iter().filter(|call| call.ask.payment().unwrap().2 == wait);
+        let mut times =
+            Vec::from_iter(calls.map(|call| call.settled.unwrap_or(call.reply.as_ref().unwrap().0) - call.start));
+        times.sort();
+        [times[times.len() / 2], times[times.len() * 99 / 100]]
+    }
+}
+
+/// An average node's turns, writes to the log and packets in a second, at a level load.
+fn work(nodes: usize, shards: usize) -> [u64; 3] {
+    let (rate, parts_of_a_second) = (nodes * setting("RATE", 1_000), 4);
+    let transfers = rate / parts_of_a_second;
+    let mut cluster = Cluster::new(small_machines(nodes, shards), 2 * transfers.div_ceil(FRIEND_EVERY));
+    cluster.load(transfers, rate);
+    let first = cluster.world.calls().len();
+    cluster.world.count_traffic();
+    cluster.load(transfers, rate);
+    let each_second = |kind, of| cluster.mean(kind, of) * parts_of_a_second as u64;
+    let [turns, writes, envelopes] = ["turn", "log", "forward"].map(|kind| each_second(kind, |it| it.messages));
+    let (packets, bytes) = (each_second("all", |it| it.packets), each_second("all", |it| it.bytes));
+    cluster.run([]);
+    let [commit, settle] = [Wait::Committed, Wait::Settled].map(|wait| cluster.latency(first, wait));
+    println!(
+        "{nodes} nodes, each in a second: {turns} turns, {writes} writes, {packets} packets, {envelopes} envelopes, \
+         {bytes} bytes; p50 and p99 of {commit:.1?} to commit and {settle:.1?} to settle"
+    );
+    [turns, writes, packets]
+}
+
+#[test]
+fn a_node_among_many_wakes_writes_and_sends_about_as_often_as_one_among_eight() {
+    let nodes = setting("NODES", 32);
+    let (small, large) = (work(8, 8), work(nodes, setting("SHARDS", nodes)));
+    assert!(small.iter().zip(large).all(|(small, large)| large < small + small / 8));
+}
+
+#[test]
+fn a_shard_that_is_owed_more_credits_than_it_can_apply_keeps_no_payer_waiting() {
+    let mut shape = small_machines(16, 16);
+    shape.capacity.record_cost = 100 * MICROSECOND;
+    shape.limits = Limits { batch_commands: 256, delivery_receipts: 256, ..shape.limits };
+    let mut cluster = Cluster::new(shape, 0);
+    let (first, transfers) = (cluster.world.calls().len(), 48_000);
+    cluster.world.count_traffic();
+    for payer in cluster.payers.clone().into_iter().cycle().take(transfers) {
+        cluster.pay(payer, cluster.merchants[0], 1, Wait::Committed);
+        cluster.world.run_for(MS / 16).unwrap();
+    }
+    cluster.run([]);
+    let [_, p99] = cluster.latency(first, Wait::Committed);
+    let bytes = cluster.mean("forward.deliver", |it| it.bytes) + cluster.mean("request.deliver", |it| it.bytes);
+    let bytes = bytes * 16 / transfers as u64;
+    println!("a payer's p99 is {p99:?}, and deliveries move {bytes} bytes for each receipt");
+    // A sixteenth of the payers are on the merchant's shard. A receipt that is sent once moves about 50 bytes.
+    assert!(p99 < 300 * MS && bytes < 100);
+    cluster.world.finish(Vec::new()).unwrap();
+}
+
+#[test]
+fn a_transfer_does_not_wait_to_settle_behind_the_receipts_of_a_large_merchant() {
+    let mut cluster = Cluster::new(small_machines(16, 256), 4_096);
+    let (merchant, shard) = (cluster.merchants[0], Prefix::of(cluster.merchants[0].key(), 8));
+    let neighbours = Vec::from_iter(cluster.friends.iter().copied().filter(|friend| shard.contains(friend.key())));
+    let mut first = 0;
+    for (number, payer) in cluster.payers.clone().into_iter().take(16).cycle().take(2_000).enumerate() {
+        match number {
+            1_000 => first = cluster.world.calls().len(),
+            _ if number % 17 == 0 => cluster.pay(payer, neighbours[number % neighbours.len()], 1, Wait::Settled),
+            _ => cluster.pay(payer, merchant, 1, Wait::Committed),
+        }
+        cluster.world.run_for(MS).unwrap();
+    }
+    cluster.run([]);
+    let [_, p99] = cluster.latency(first, Wait::Settled);
+    println!("the slowest took {p99:?} to settle");
+    // The merchant's deliveries are 64 ms apart.
+    assert!(p99 < 40 * MS);
+}
+
+#[test]
+fn a_delivery_gets_an_entry_of_its_own_only_if_a_caller_waits_for_it() {
+    let mut cluster = Cluster::new(small_machines(8, 8), 0);
+    let (payer, shard) = (cluster.payers[0], Prefix::of(cluster.payers[0].key(), 3));
+    let merchant = *cluster.merchants.iter().find(|merchant| !shard.contains(merchant.key())).unwrap();
+    let [alone, awaited] = [Wait::Committed, Wait::Settled].map(|wait| {
+        let first = cluster.world.calls().len();
+        cluster.world.count_traffic();
+        for _ in 0..200 {
+            cluster.pay(payer, merchant, 1, wait);
+            cluster.world.run_for(6 * MS).unwrap();
+        }
+        cluster.run([]);
+        (cluster.mean("raft.entries", |it| it.messages), cluster.latency(first, wait)[1])
+    });
+    println!("appends and p99: {alone:?} if nobody waits, and {awaited:?} if everybody does");
+    assert!(alone.0 < awaited.0 - awaited.0 / 8 && awaited.1 < alone.1 + 10 * MS);
+}
