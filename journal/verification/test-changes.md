@@ -1009,3 +1009,8 @@ The reader also played both versions of `shape` on a model of splits and merges,
 and in 48 reports a shape that is not there. The new one reaches it in all, with seven handoffs at most.
 
 **This excuses only the first run's three failures.** With the new episodes the seed's flood met its split for the first time, and that run broke the time limits of promises 7 and 12. Nothing in these changes makes that failure the test's fault.
+
+## The upgrade scripts follow the formats
+
+This build no longer writes format 1. So every format that `nodes/upgrade` and `disks/old-founder-takes-no-upgrade` name is one higher, and
+three fixtures that named format 1 name the newest. Nothing else in them changed.

@@ -11,7 +11,7 @@ pub const CLUSTER: ClusterConfig = ClusterConfig::new(ClusterId(1), 3, 8);
 /// From a healthy and idle node of [`CLUSTER`].
 pub fn packet(messages: Vec<PeerMessage>) -> Packet {
     Packet {
-        format: wire::Format::FIRST,
+        format: wire::Formats::OF_THIS_BUILD.newest,
         cluster: Some(CLUSTER.cluster),
         clock: Now::default().wall,
         leader_load: 0,

@@ -389,7 +389,7 @@ mod tests {
             vec![PeerMessage::SnapshotAck { to, copy: 2, next: number }, PeerMessage::Snapshot(slice.into())];
         let (clock, condition, tokens) = (Timestamp(0), <_>::default(), <_>::default());
         Packet {
-            format: wire::Format::FIRST,
+            format: wire::Formats::OF_THIS_BUILD.newest,
             cluster: None,
             clock,
             leader_load: 0,

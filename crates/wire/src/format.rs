@@ -15,6 +15,8 @@ impl Format {
     pub const FIRST: Format = Format(1);
     /// A shard logs the receipts that have been credited by the gaps between their numbers.
     pub const ACKNOWLEDGED_GAPS: Format = Format(2);
+    /// The commands, records and messages that the fixes in `journal/bugs` need.
+    pub const REPAIRS: Format = Format(3);
 }
 
 impl fmt::Display for Format {
@@ -31,7 +33,7 @@ pub struct Formats {
 }
 
 impl Formats {
-    pub const OF_THIS_BUILD: Formats = Formats { oldest: Format::FIRST, newest: Format::ACKNOWLEDGED_GAPS };
+    pub const OF_THIS_BUILD: Formats = Formats { oldest: Format::ACKNOWLEDGED_GAPS, newest: Format::REPAIRS };
 
     pub fn check(self, found: Format) -> Result<(), Unsupported> {
         (self.oldest..=self.newest).contains(&found).then_some(()).ok_or(Unsupported { found, supported: self })

@@ -16,7 +16,7 @@ use std::{
 
 use ledger::{Command, Delivery, Key, Marker, Outbox, Prefix, Shard, Stream};
 use routing::Target;
-use wire::{Answer, Format, PeerOp};
+use wire::{Answer, PeerOp};
 
 use super::{
     delivery_rate::DeliveryRate,
@@ -112,11 +112,7 @@ impl ReceiptSender {
 
     fn acknowledge(&mut self, proposals: &mut Proposals, env: &Env) {
         for (stream, numbers) in std::mem::take(&mut self.credited) {
-            let command = if env.format >= Format::ACKNOWLEDGED_GAPS {
-                Command::acknowledge_gaps(stream, numbers)
-            } else {
-                Command::Acknowledge { stream, numbers }
-            };
+            let command = Command::acknowledge_gaps(stream, numbers);
             proposals.push_by(env.now + ACKNOWLEDGE_WITHIN, command, Waiter::Nobody);
         }
     }

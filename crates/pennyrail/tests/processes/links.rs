@@ -60,7 +60,7 @@ impl Peer {
 pub fn packet(cluster: Option<wire::ClusterId>, message: PeerMessage) -> Packet {
     let (clock, condition, tokens) = (Timestamp(0), <_>::default(), <_>::default());
     Packet {
-        format: wire::Format::FIRST,
+        format: wire::Formats::OF_THIS_BUILD.newest,
         cluster,
         clock,
         leader_load: 0,
