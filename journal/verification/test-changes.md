@@ -1014,3 +1014,7 @@ and in 48 reports a shape that is not there. The new one reaches it in all, with
 
 This build no longer writes format 1. So every format that `nodes/upgrade` and `disks/old-founder-takes-no-upgrade` name is one higher, and
 three fixtures that named format 1 name the newest. Nothing else in them changed.
+## The number of a mark after a merge
+
+`a_merge_hides_no_old_half_behind_its_siblings_higher_number` expected the next mark to be 5, one more than the higher sibling's. Since [bug 2](../bugs/02-a-marks-number-is-used-again.md) each
+epoch's numbers begin afresh, above all earlier ones. The test still expects one exact number, and now also that it is above each of the sibling's. Its other claims are unchanged.

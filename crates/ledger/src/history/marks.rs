@@ -6,6 +6,10 @@
 //! **Invariant:** a mark is stored only after it is committed, and it is committed after every record of its file. So
 //! a state that lacks any record of the archive is behind one of its marks, and a shard's latest state is behind none,
 //! whether or not the file was ever written or named.
+//!
+//! An old copy's log may end in a mark that was never committed, and that the copy commits when it is put back. So a
+//! number must not merely be higher than those committed: it is also higher than any that it overwrote. Whoever overwrote
+//! an entry led in a later term of the same epoch, or in a later epoch, and [`Shard::next_mark`] grows with both.
 
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +17,10 @@ use crate::{Applied, Key, Prefix, Refusal, Shard, Stream};
 
 /// The numbers are kept as this stream's cursor. No shard has this as its lowest key, so it carries no receipts.
 pub(crate) const MARKS: Stream = Stream(Key(u64::MAX));
+
+/// Each epoch's numbers begin at the epoch, shifted by this many bits. That leaves room for 16 million epochs, and in each
+/// for ten million files at a term of 100,000.
+const EPOCH_SHIFT: u32 = 40;
 
 /// "Every key under this prefix has reached this number."
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -22,10 +30,10 @@ pub struct ArchiveMark {
 }
 
 impl Shard {
-    /// The mark to commit before its next file. None unless it serves.
-    pub fn next_mark(&self) -> Option<ArchiveMark> {
-        let prefix = self.served()?;
-        Some(ArchiveMark { prefix, number: self.cursors.highest(MARKS, prefix) + 1 })
+    /// The mark that the leader of a Raft term commits before its next file. None unless the shard serves.
+    pub fn next_mark(&self, term: u64) -> Option<ArchiveMark> {
+        let (prefix, epoch) = (self.served()?, self.marker()?.epoch);
+        Some(ArchiveMark { prefix, number: self.cursors.highest(MARKS, prefix).max(epoch.0 << EPOCH_SHIFT) + term })
     }
 
     /// Whether it serves all of the mark's keys, and all have reached it.

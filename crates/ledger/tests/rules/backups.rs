@@ -30,7 +30,7 @@ fn a_cut_between_a_seal_and_its_activation_is_refused() {
 fn a_giver_that_was_not_released_is_restored_without_what_it_gave() {
     let mut giver = funded(&[under("0", 0), under("1", 0)]);
     // This gives every key a cursor, which two shards must not both have when they merge.
-    let mark = giver.next_mark().unwrap();
+    let mark = giver.next_mark(1).unwrap();
     giver.run(Command::Mark(mark)).unwrap();
     let (_, mut receiver) = begin_split(&mut giver, 2);
     finish(&mut giver, &mut receiver);

@@ -5,7 +5,7 @@ use ledger::*;
 use crate::support::*;
 
 fn mark(shard: &mut Shard) -> ArchiveMark {
-    let mark = shard.next_mark().unwrap();
+    let mark = shard.next_mark(1).unwrap();
     shard.run(Command::Mark(mark)).unwrap();
     mark
 }
@@ -31,18 +31,36 @@ fn a_merge_hides_no_old_half_behind_its_siblings_higher_number() {
     let mut lower = funded(&[]);
     let first = mark(&mut lower);
     let upper = split(&mut lower, 2);
-    let lost = upper.next_mark().unwrap();
+    let lost = upper.next_mark(1).unwrap();
     let kept = [(); 3].map(|()| mark(&mut lower));
     merge(upper, &mut lower);
     assert!(lower.is_behind(lost));
     assert!(kept.into_iter().chain([first]).all(|mark| lower.has_committed(mark)));
-    assert_eq!(lower.next_mark(), Some(ArchiveMark { prefix: Prefix::ROOT, number: 5 }));
+    let next = lower.next_mark(1).unwrap();
+    assert_eq!(next, ArchiveMark { prefix: Prefix::ROOT, number: (lower.marker().unwrap().epoch.0 << 40) + 1 });
+    assert!(kept.iter().all(|mark| mark.number < next.number));
+}
+
+#[test]
+fn a_mark_that_a_later_leader_overwrote_is_behind_that_leaders_own() {
+    let (mut old, mut live) = (funded(&[]), funded(&[]));
+    old.run(Command::Mark(old.next_mark(3).unwrap())).unwrap();
+    let stored = live.next_mark(4).unwrap();
+    live.run(Command::Mark(stored)).unwrap();
+    assert!(old.is_behind(stored));
+}
+
+#[test]
+fn an_overwritten_mark_is_behind_that_of_a_new_group_whose_terms_have_begun_again() {
+    let (mut old, mut live) = (funded(&[]), funded(&[]));
+    old.run(Command::Mark(old.next_mark(1000).unwrap())).unwrap();
+    assert!(old.is_behind(mark(&mut split(&mut live, 2))));
 }
 
 #[test]
 fn a_mark_that_meets_a_seal_is_not_committed() {
     let mut shard = funded(&[]);
-    let late = shard.next_mark().unwrap();
+    let late = shard.next_mark(1).unwrap();
     split(&mut shard, 2);
     assert_eq!(shard.run(Command::Mark(late)), Err(Refusal::NotOwner));
     mark(&mut shard);

@@ -180,7 +180,7 @@ impl Archiving {
         }
         let Collecting { contents, steps, day, .. } = std::mem::replace(&mut self.collecting, next);
         self.state = State::Resting;
-        if let Some((day, mark)) = day.zip(group.shard.next_mark()) {
+        if let Some((day, mark)) = day.zip(group.shard.next_mark(group.consensus.term())) {
             let file = FileId::new(day, env.rng.random());
             proposals.push(Command::Mark(mark), Waiter::Mark);
             self.state = State::AwaitingMark(mark, file, contents, steps);
