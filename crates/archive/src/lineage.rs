@@ -32,9 +32,17 @@ impl Archive {
             return Err(Error::NoArchive(location));
         }
         let unowned = Archive::with_variables(location.clone(), 0, variables.to_vec())?;
-        let owner = read_text(&*unowned.store, OWNER).await?.unwrap_or_default();
+        match unowned.owner().await {
+            Err(Error::NotShared(_)) => Err(Error::NoArchive(location)),
+            cluster => Archive::with_variables(location, cluster?, variables.to_vec()),
+        }
+    }
+
+    /// The cluster that has claimed this place, whether or not it has been fenced since.
+    pub async fn owner(&self) -> Result<u64, Error> {
+        let owner = read_text(&*self.store, OWNER).await?.unwrap_or_default();
         let cluster = owner.lines().next().and_then(|id| u64::from_str_radix(id, 16).ok());
-        Archive::with_variables(location.clone(), cluster.ok_or(Error::NoArchive(location))?, variables.to_vec())
+        cluster.ok_or_else(|| Error::NotShared(self.location.clone()))
     }
 
     /// Lets this archive read the history of that one, and of its ancestors. It writes nothing there.

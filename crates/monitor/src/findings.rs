@@ -48,7 +48,7 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
     let Some(cluster_config) = survey.cluster_config() else {
         let summary = "The node that answered has not joined a cluster yet.";
         let advice = "Ask another. If this lasts, check that its --join names a node that is up, and that both have \
-                      the same credentials. Only if there has never been a cluster, found one with `pennyrail init`.";
+                      the same credentials and reach the same archive. Only if there has never been a cluster, found one with `pennyrail init`.";
         return Vec::from_iter(finding(Severity::Critical, "not_joined", summary, advice));
     };
     let findings = [

@@ -90,6 +90,9 @@ pub enum SnapshotWrite {
 pub enum ArchiveTask {
     /// Checks that the archive can be reached, and that it is the one that the cluster was founded with.
     Check,
+    /// Asks which cluster the archive belongs to, for a node that has joined none. The effect names the cluster that has
+    /// welcomed the node.
+    FindOwner,
     /// Stores the mark, and only then the file. Once the mark is durable, the `redundant` ones may be deleted.
     Write {
         file: FileId,
@@ -115,8 +118,12 @@ pub enum ArchiveTask {
 #[derive(Debug)]
 pub enum ArchiveResult {
     Checked(Result<(), String>),
-    /// The other result of a check: a restore has replaced this cluster.
+    /// Another result of a check: a restore has replaced this cluster.
     Fenced,
+    /// Another result of a check: this node has been given the archive of another cluster.
+    Foreign(String),
+    /// None if the archive could not be read, or belongs to nobody.
+    Owner(Option<ClusterId>),
     /// `Ok` only once the file is durable. After an error it may or may not exist.
     Written(FileId, Result<(), String>),
     Marks(GroupId, Result<Vec<ArchiveMark>, String>),

@@ -3,7 +3,7 @@
 use ledger::HashSecret;
 use wire::{Boot, ClusterConfig, ClusterId, Condition, DiskId, Packet, PeerMessage};
 
-use crate::{Config, Damaged, Identity, Limits, Node, Now, Recovery, Replay};
+use crate::{ArchiveResult, Config, Damaged, Event, Identity, Limits, Node, Now, Recovery, Replay};
 
 pub const IDENTITY: Identity = Identity { disk: DiskId(0), boot: Boot(0) };
 pub const CLUSTER: ClusterConfig = ClusterConfig::new(ClusterId(1), 3, 8);
@@ -44,4 +44,10 @@ pub fn config(name: &str) -> Config {
 pub fn start(config: Config, recovery: Recovery) -> Result<Node, Damaged> {
     let in_turn = |replays: Vec<_>| replays.into_iter().map(Replay::apply).collect();
     Node::start(config, IDENTITY, recovery, Now::default(), in_turn)
+}
+
+/// Makes an empty node join [`CLUSTER`] through this seed.
+pub fn join(node: &mut Node, seed: &str) {
+    node.handle(Now::default(), Event::Archive(ArchiveResult::Owner(Some(CLUSTER.cluster))));
+    node.handle(Now::default(), Event::Packet(seed.into(), packet(vec![PeerMessage::Welcome(CLUSTER)])));
 }

@@ -51,7 +51,7 @@ pub enum Condition {
     Slow,
     /// It has stayed slow while it led nothing. Its replicas move away.
     Degraded,
-    /// It is drained, released or about to stop, and takes no lead and no replica.
+    /// It is drained, released or about to stop, or has another cluster's archive. It takes no lead and no replica.
     Leaving,
 }
 

@@ -219,7 +219,7 @@ mod tests {
         let (mut disk, config) = (Recovery::default(), Config { seeds: vec!["n2".into()], ..testing::config("n1") });
         let mut node = testing::start(config.clone(), Recovery::default()).unwrap();
         let packet = |message| testing::packet(vec![message]);
-        node.handle(Now::default(), Event::Packet("n2".into(), packet(PeerMessage::Welcome(testing::CLUSTER))));
+        testing::join(&mut node, "n2");
         turn(&mut node, &mut disk);
 
         node.handle(

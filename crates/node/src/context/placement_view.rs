@@ -10,6 +10,9 @@ use crate::{Config, env::Env};
 impl Context {
     /// What this node tells others of itself.
     pub fn condition(&self) -> Condition {
+        if self.archive.is_foreign() {
+            return Condition::Leaving;
+        }
         let config = &self.env.config;
         self.load.condition(self.hints.intent(&config.addr), &limits(config))
     }

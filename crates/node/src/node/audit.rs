@@ -188,8 +188,7 @@ mod tests {
     fn a_forwarded_message_leaves_with_the_cut_that_it_came_with() {
         let config = Config { seeds: vec!["n1".into()], ..testing::config("n2") };
         let mut node = testing::start(config, Recovery::default()).unwrap();
-        let welcome = testing::packet(vec![PeerMessage::Welcome(testing::CLUSTER)]);
-        node.handle(Now::default(), Event::Packet("n1".into(), welcome));
+        testing::join(&mut node, "n1");
         node.turn(Now::default());
 
         let envelope = Envelope::new("n1".into(), "n3".into(), Payload::Response(Response::new(1, Answer::Done)));

@@ -1,10 +1,71 @@
-//! Machines that were each given a folder of their own for the archive.
+//! Machines that were given another archive than their cluster's.
 
-use std::{fs, thread, time::Duration};
+use std::{fs, path::Path, thread, time::Duration};
 
+use ledger::Prefix;
+use server::local::Process;
 use wire::{NodeStatus, Role};
 
-use crate::harness::{Bench, eventually, wallet};
+use crate::{
+    backups::archive,
+    harness::{Bench, TEST_TIMEOUT, eventually, wallet},
+};
+
+fn set_folder(node: &mut Process, flag: &str, folder: &Path) {
+    let at = node.command.iter().position(|word| word == flag).unwrap();
+    node.command[at + 1] = folder.display().to_string();
+}
+
+/// A rehearsal's machines get the live ledger's kit, which has its credentials and its addresses.
+#[test]
+fn an_empty_node_joins_only_the_cluster_that_its_archive_belongs_to() {
+    let (live, mut rehearsal) = (Bench::start(1), Bench::start(1));
+    let (own_archive, unclaimed) = (archive(&rehearsal), rehearsal.dir.path().join("unclaimed"));
+    let node = &mut rehearsal.cluster.nodes[0];
+    node.wipe().unwrap();
+    set_folder(node, "--credentials", &live.cluster.authority.node());
+    let at = node.command.iter().position(|word| word == "--cluster").unwrap();
+    node.command.splice(at..at + 2, ["--join".into(), live.cluster.nodes[0].addr.to_string()]);
+    let has_joined = || live.cluster.statuses()[0].known_nodes > 1;
+
+    // It is started before the restore has claimed its archive.
+    set_folder(node, "--archive", &unclaimed);
+    node.start().unwrap();
+    let log = node.log.clone();
+    eventually(|| fs::read_to_string(&log).unwrap().contains("a folder that all the machines share").then_some(()));
+    assert!(!has_joined(), "a node has joined though its archive belongs to nobody");
+
+    fs::copy(own_archive.join("cluster"), unclaimed.join("staged")).unwrap();
+    fs::rename(unclaimed.join("staged"), unclaimed.join("cluster")).unwrap();
+    let death = eventually(|| {
+        assert!(!has_joined(), "a node has joined though its archive is another cluster's");
+        node.died()
+    });
+    assert!(death.contains("this node's archive belongs to another cluster"), "{death}");
+
+    set_folder(node, "--archive", &archive(&live));
+    node.start().unwrap();
+    eventually(|| has_joined().then_some(()));
+}
+
+#[test]
+fn a_member_that_is_given_another_clusters_archive_takes_no_replica() {
+    let (mut bench, other) = (Bench::start(3), Bench::start(1));
+    let restart = |bench: &mut Bench, archive: &Path| {
+        bench.cluster.nodes[2].kill();
+        set_folder(&mut bench.cluster.nodes[2], "--archive", archive);
+        bench.cluster.nodes[2].start().unwrap();
+    };
+    restart(&mut bench, &archive(&other));
+    eventually(|| bench.cluster.nodes[2].remote().status().ok()?.archive_trouble);
+    bench.pay(1);
+    let split = bench.runtime.block_on(bench.client.with_timeout(Duration::from_secs(3)).split(Prefix::ROOT));
+    assert_eq!(bench.cluster.nodes[2].remote().status().unwrap().replicas.len(), 1, "{split:?}");
+
+    let own = archive(&bench);
+    restart(&mut bench, &own);
+    bench.cluster.split_to(2, TEST_TIMEOUT).unwrap();
+}
 
 #[test]
 fn nodes_that_do_not_share_the_archive_say_so_and_nothing_is_forgotten() {

@@ -55,7 +55,10 @@ impl Gate {
             Event::Archive(result) if self.faults.without_archive => {
                 let cut = Err("a drill has cut this node off from the archive".to_string());
                 Some(Event::Archive(match result {
-                    ArchiveResult::Checked(_) | ArchiveResult::Fenced => ArchiveResult::Checked(cut),
+                    ArchiveResult::Checked(_) | ArchiveResult::Fenced | ArchiveResult::Foreign(_) => {
+                        ArchiveResult::Checked(cut)
+                    }
+                    ArchiveResult::Owner(_) => ArchiveResult::Owner(None),
                     ArchiveResult::Written(file, _) => ArchiveResult::Written(file, cut),
                     ArchiveResult::Read(query, _) => ArchiveResult::Read(query, None),
                     ArchiveResult::Marks(group, _) => ArchiveResult::Marks(group, cut.map(|()| Vec::new())),

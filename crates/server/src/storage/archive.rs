@@ -103,11 +103,13 @@ impl Archiver {
     }
 
     pub fn start(&self, cluster: ClusterId, task: ArchiveTask) {
-        // A node's first task comes as soon as it knows its cluster.
-        self.watching.call_once(|| {
-            self.writing.runtime.spawn(self.writing.store.clone().watch(cluster));
-            self.searching.runtime.spawn(self.searching.store.clone().watch_lost_files(cluster));
-        });
+        // A node's first task of any other kind comes as soon as it has joined its cluster.
+        if !matches!(task, ArchiveTask::FindOwner) {
+            self.watching.call_once(|| {
+                self.writing.runtime.spawn(self.writing.store.clone().watch(cluster));
+                self.searching.runtime.spawn(self.searching.store.clone().watch_lost_files(cluster));
+            });
+        }
         let pool = if matches!(task, ArchiveTask::Read { .. }) { &self.searching } else { &self.writing };
         pool.start(cluster, task);
     }
@@ -141,7 +143,7 @@ impl Store {
     async fn watch(self: Arc<Store>, cluster: ClusterId) {
         loop {
             sleep(WATCH_INTERVAL).await;
-            if let failed @ (ArchiveResult::Checked(Err(_)) | ArchiveResult::Fenced) =
+            if let failed @ (ArchiveResult::Checked(Err(_)) | ArchiveResult::Fenced | ArchiveResult::Foreign(_)) =
                 self.run(cluster, ArchiveTask::Check).await
             {
                 self.to_loop.post(Message::Event(Event::Archive(failed)));
@@ -192,6 +194,11 @@ impl Store {
     async fn run(&self, cluster: ClusterId, task: ArchiveTask) -> ArchiveResult {
         match task {
             ArchiveTask::Check => self.check(cluster).await,
+            ArchiveTask::FindOwner => {
+                // The connection is not kept, since the node may join another cluster than this one.
+                let find = async { self.place.connect(cluster)?.owner().await };
+                ArchiveResult::Owner(self.within(CHECK_TIMEOUT, find).await.ok().map(ClusterId))
+            }
             ArchiveTask::Write { file, contents, mark, redundant } => {
                 self.probe_from().get_or_insert(Instant::now() + CHECK_TIMEOUT);
                 let write = async {
@@ -236,6 +243,11 @@ impl Store {
         };
         match timeout(CHECK_TIMEOUT, check).await.unwrap_or(Err(archive::Error::TimedOut(CHECK_TIMEOUT))) {
             Err(archive::Error::Fenced(_)) => ArchiveResult::Fenced,
+            Err(error @ archive::Error::Foreign(_)) => {
+                let reason = error.summary().into();
+                _ = self.report::<()>(Err(error));
+                ArchiveResult::Foreign(reason)
+            }
             result if must_write => ArchiveResult::Checked(self.note_write(self.report(result))),
             result => ArchiveResult::Checked(self.report(result)),
         }

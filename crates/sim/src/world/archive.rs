@@ -108,6 +108,7 @@ impl World {
         }
         let result = match task {
             ArchiveTask::Check => ArchiveResult::Checked(result),
+            ArchiveTask::FindOwner => ArchiveResult::Owner(result.is_ok().then_some(self.cluster)),
             ArchiveTask::Write { file, contents, mark, redundant } => {
                 self.coverage.count(if result.is_ok() { Path::FileWritten } else { Path::FileNotWritten });
                 let stray = contents.rows().find(|row| Day::of(row.record.at) != file.day());
@@ -166,6 +167,7 @@ impl World {
     fn rows_moved(&self, ArchiveRequest { task, part }: &ArchiveRequest) -> usize {
         match task {
             ArchiveTask::Check
+            | ArchiveTask::FindOwner
             | ArchiveTask::ReadMarks(_)
             | ArchiveTask::WriteManifest(_)
             | ArchiveTask::FindBackup(_) => 0,
@@ -194,6 +196,6 @@ fn refusal(task: &ArchiveTask) -> Option<ArchiveResult> {
         ArchiveTask::WritePart(part, _) => ArchiveResult::PartWritten(part, Err(fenced())),
         ArchiveTask::WriteManifest(_) => ArchiveResult::ManifestWritten(Err(fenced())),
         ArchiveTask::FindBackup(_) => ArchiveResult::BackupFound(Err(fenced())),
-        ArchiveTask::ReadMarks(_) | ArchiveTask::Read { .. } => return None,
+        ArchiveTask::FindOwner | ArchiveTask::ReadMarks(_) | ArchiveTask::Read { .. } => return None,
     })
 }

@@ -33,8 +33,8 @@ impl Fence {
         self.stopped.remove(&node);
     }
 
-    /// A node with an empty folder joins whichever cluster welcomes it. Only its operator can prevent that, so the packets
-    /// of joining are left out.
+    /// A node stops if only another cluster welcomes it, and leaves the mistake to its operator. So the packets of joining
+    /// are left out.
     pub fn overhear(&mut self, now: Duration, from: usize, to: usize, packet: &Packet) {
         if !packet.messages.iter().any(|message| matches!(message, PeerMessage::Join | PeerMessage::Welcome(_))) {
             self.strays.push(Stray { after: now - self.since, from, to, packet: packet.clone() });

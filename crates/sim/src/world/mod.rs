@@ -113,6 +113,8 @@ pub struct World {
     /// When each client must next be ticked, by client and in order of time.
     client_ticks: (Vec<Duration>, BTreeSet<(Duration, usize)>),
     network: Network,
+    /// The one that the archive belongs to.
+    cluster: ClusterId,
     archive: archive::Files,
     marks: BTreeSet<ArchiveMark>,
     backups: archive::Backups,
@@ -149,7 +151,7 @@ impl World {
         let mut world = World::unfounded(shape, seed, verbosity);
         world.hosts.iter_mut().for_each(|host| host.formats = formats);
         let Shape { replicas, max_depth, policy, .. } = world.shape;
-        let (config, cluster_config) = (world.config(0), ClusterConfig::new(ClusterId(seed), replicas, max_depth));
+        let (config, cluster_config) = (world.config(0), ClusterConfig::new(world.cluster, replicas, max_depth));
         world.disk(0).found(&config, cluster_config, policy).map_err(|error| Failure::Stopped(error.to_string()))?;
         world.start_founded()
     }
@@ -169,6 +171,7 @@ impl World {
             network: Network::new(shape.network_latency, shape.capacity, SmallRng::from_rng(&mut rng)),
             seeds: addrs.clone(),
             addrs,
+            cluster: ClusterId(seed),
             archive: archive::Files::new(),
             marks: BTreeSet::new(),
             backups: archive::Backups::default(),

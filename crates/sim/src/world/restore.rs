@@ -39,11 +39,9 @@ impl World {
             records: records_before(old, &old.read_backup(name, rng)?),
         });
         let manifest = &old.backups.manifests[&name];
-        let cluster_config = ClusterConfig {
-            cluster: ClusterId(rng.random()),
-            origin: Origin::Replacement(name),
-            ..manifest.cluster_config
-        };
+        world.cluster = ClusterId(rng.random());
+        let cluster_config =
+            ClusterConfig { cluster: world.cluster, origin: Origin::Replacement(name), ..manifest.cluster_config };
 
         for fails_after in [Some(rng.random_range(0..40)), None] {
             let config = world.config(0);
