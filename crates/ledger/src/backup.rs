@@ -6,12 +6,13 @@
 //!
 //! **Invariant:** a copy's slices, up to the ending of a cut, give the shard exactly as it was when it took that cut.
 
-use std::ops::RangeInclusive;
+use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use bytes::Bytes;
 
 use crate::{
-    AccountId, CopyId, GroupId, Invalid, Marker, Prefix, Shard, Tally, Total, handoff::HandoffRole, shard::ShardState,
+    AccountId, CopyId, GroupId, Invalid, Marker, Prefix, Shard, Tally, Total, TransferId, handoff::HandoffRole,
+    shard::ShardState,
 };
 
 /// A slice of a snapshot, which [`Restore::at_cut`](crate::Restore::at_cut) reads.
@@ -113,6 +114,18 @@ impl Restored {
     pub fn has_entry(&self, id: AccountId, sequence: u64) -> bool {
         let owner = &self.shards[self.shards.partition_point(|shard| shard.anchor().0 <= id.key()) - 1];
         matches!(owner.account(id), Ok(Some(account)) if account.sequence >= sequence)
+    }
+
+    /// Every account, with the sequence number of its last entry before the cut.
+    pub fn sequences(&self) -> impl Iterator<Item = (AccountId, u64)> {
+        self.shards.iter().flat_map(|shard| shard.store.buckets(Prefix::ROOT)).flat_map(|bucket| bucket.sequences())
+    }
+
+    /// The payer and the id of each payment that still has a receipt. Of the payments from before the cut, only these can
+    /// have been credited after it.
+    pub fn unacknowledged(&self) -> BTreeSet<(AccountId, TransferId)> {
+        let receipts = self.shards.iter().flat_map(Shard::outboxes).flat_map(|(_, outbox)| outbox.after(0));
+        receipts.map(|receipt| (receipt.from, receipt.transfer)).collect()
     }
 }
 

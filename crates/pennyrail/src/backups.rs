@@ -1,15 +1,16 @@
 //! `pennyrail backups`. It reads the archive itself, so it works when no node does.
 
 use std::{
-    collections::BTreeMap,
-    io::{Write, stdout},
+    collections::{BTreeMap, BTreeSet},
+    io::{BufWriter, Write, stdout},
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use anyhow::Result;
 use archive::{Archive, Error, Location};
 use bytesize::ByteSize;
-use ledger::{Fact, Record, Timestamp};
+use ledger::{Fact, Record, Timestamp, Transfer};
+use uuid::Uuid;
 use wire::BackupName;
 
 use crate::restore;
@@ -43,6 +44,8 @@ enum Command {
     },
     /// List, as CSV, the archived payments that came after a backup, and that restoring it would lose
     Lost { name: BackupName },
+    /// List, as CSV, each account's last sequence number in a backup. Restoring it loses the entries beyond that
+    Cut { name: BackupName },
 }
 
 impl Args {
@@ -57,6 +60,7 @@ impl Args {
                 }
                 Command::Prune { keep } => prune(&archive, keep).await,
                 Command::Lost { name } => lost(&archive, name).await,
+                Command::Cut { name } => cut(&archive, name).await,
             }
         })
     }
@@ -106,36 +110,50 @@ async fn prune(archive: &Archive, keep: u32) -> Result<()> {
 }
 
 /// A payment is lost if its debit's sequence number is beyond its payer's in the backup. No clock decides that.
+///
+/// Shards archive on their own schedules, so only its credits may be there. A credit that is beyond its payee's sequence
+/// number is of a lost payment, unless the backup has that payment's receipt.
 async fn lost(archive: &Archive, name: BackupName) -> Result<()> {
     let ledger = restore::read(archive, name).await?.ledger;
+    let unacknowledged = ledger.unacknowledged();
     // A record can be in several files.
-    let mut lost = BTreeMap::new();
+    let (mut rows, mut debited) = (BTreeMap::new(), BTreeSet::new());
     // The cluster's clocks may have been ahead, and a copy of an archive is dated when it was copied.
     let began = name.0.min(archive.first_written(name).await?);
     for file in archive.files_since(began.minus(CLOCK_ERROR)).await? {
         for record in archive.records(file).await? {
             let Record { at, transfer, fact, .. } = record;
-            if let Fact::Debited(entry, _) = fact
-                && !ledger.has_entry(transfer.from, entry.sequence)
-            {
-                lost.insert(
-                    (at, transfer.from, entry.sequence),
-                    (transfer, -record.signed_amount() as u64 - transfer.amount.get(), entry.currency),
-                );
+            let (entry, fees) = match fact {
+                Fact::Debited(entry, _) => (entry, Some(-record.signed_amount() as u64 - transfer.amount.get())),
+                Fact::Credited(entry) if !unacknowledged.contains(&(transfer.from, transfer.id)) => (entry, None),
+                _ => continue,
+            };
+            if !ledger.has_entry(record.account(), entry.sequence) {
+                rows.insert((at, record.account(), entry.sequence), (transfer, fees, entry.currency));
+                debited.extend(fees.map(|_| (transfer.from, transfer.id)));
             }
         }
     }
-    let mut out = std::io::BufWriter::new(stdout());
+    let mut out = BufWriter::new(stdout());
     writeln!(out, "time,key,from,to,amount,fees,currency,sequence")?;
-    for ((at, from, sequence), (transfer, fees, currency)) in lost {
+    for ((at, _, sequence), (Transfer { id, from, to, amount }, fees, currency)) in rows {
         let time = humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(at.0));
-        writeln!(
-            out,
-            "{time},{},{from},{},{},{fees},{currency},{sequence}",
-            transfer.id,
-            transfer.to,
-            transfer.amount.get()
-        )?;
+        match fees {
+            Some(fees) => writeln!(out, "{time},{id},{from},{to},{},{fees},{currency},{sequence}", amount.get())?,
+            None if debited.contains(&(from, id)) => {}
+            None => writeln!(out, "{time},{id},{from},{to},{},,{currency},", amount.get())?,
+        }
+    }
+    Ok(out.flush()?)
+}
+
+/// Accounts are written as UUIDs, as in the archive's files.
+async fn cut(archive: &Archive, name: BackupName) -> Result<()> {
+    let ledger = restore::read(archive, name).await?.ledger;
+    let mut out = BufWriter::new(stdout());
+    writeln!(out, "account,sequence")?;
+    for (account, sequence) in ledger.sequences() {
+        writeln!(out, "{},{sequence}", Uuid::from_u128(account.into()))?;
     }
     Ok(out.flush()?)
 }

@@ -44,6 +44,10 @@ enum Goal {
     Entries(Draft, FileId),
     /// A page, while it looks for the next entry of its period.
     Period(Draft, Box<Seek>),
+    /// A page, while it reads the entry that its cursor leads to, in a file that may be no part of this ledger.
+    Cursor(Draft, FileId),
+    /// A page, while it looks in the catalogue for an entry with that one's time and this sequence number.
+    CursorsEntry(Draft, u64, Box<Seek>),
     Outcome(LookUp),
 }
 
@@ -63,6 +67,7 @@ struct Draft {
 }
 
 const BROKEN: Invalid = Invalid("the cursor is not one that this account's statement gave, or the archive is damaged");
+const LOST: Invalid = Invalid("the cursor is from after the backup that this ledger was restored from; start again");
 
 impl Shard {
     /// Answers as of now, as far as the shard alone can. A look-up reads none of the files that `known` covers.
@@ -157,6 +162,19 @@ impl Search {
         self.query
     }
 
+    /// For a statement that starts from a caller's cursor, in a ledger that was restored. The cursor may name a file that
+    /// the earlier cluster wrote after the cut, whose entries were lost. So the page starts from the file in which the
+    /// bucket's own catalogue has that entry, and fails if there is none.
+    pub fn doubting_cursor(self) -> Search {
+        match (self.query, self.goal) {
+            (
+                Query::Statement { from: Some(Bookmark { place: Place::Archive(_), .. }), .. },
+                Goal::Entries(draft, file),
+            ) => Search { goal: Goal::Cursor(draft, file), ..self },
+            (_, goal) => Search { goal, ..self },
+        }
+    }
+
     /// What it needs next. The parts may be read in any order, or all at once.
     pub fn wants(&self) -> Vec<(FileId, Wanted)> {
         let (rows, fork) = (|which| Wanted::Rows(self.query.account(), which), Wanted::Fork(self.bucket));
@@ -168,14 +186,15 @@ impl Search {
                 });
                 look_up.round().map(|link| (link.file, if link.level == 0 { outcome } else { fork })).collect()
             }
-            Goal::Period(draft, seek) => {
+            Goal::Period(Draft { sequence, .. }, seek) | Goal::CursorsEntry(_, sequence, seek) => {
                 let part = |level| match level {
-                    0 => rows(Rows::Newest(draft.period, draft.sequence)),
+                    0 => rows(Rows::Newest(seek.period, *sequence)),
                     catalogue::MIN_LISTED_LEVEL.. => Wanted::ForkWith(self.bucket, self.query.account()),
                     _ => fork,
                 };
                 seek.round().iter().map(|link| (link.file, part(link.level))).collect()
             }
+            Goal::Cursor(draft, file) => vec![(*file, rows(Rows::Entries(draft.sequence, draft.sequence + 1)))],
             Goal::Position(_, _, link) => vec![(link.file, fork)],
             // The entry after the next is asked for too: it may be all that the file has, and it names the file before.
             Goal::Entries(Draft { found, sequence, limit, .. }, file) => {
@@ -199,6 +218,16 @@ impl Search {
                 seek.absorb(&draft.catalogue, excerpts).map_err(|BrokenLink| BROKEN)?;
                 Goal::Period(draft, seek)
             }
+            (Goal::Cursor(draft, _), [Excerpt::Rows(rows)]) => {
+                let record = &rows.first().ok_or(BROKEN)?.record;
+                let moment = Period { since: record.at, until: Timestamp(record.at.0.saturating_add(1)) };
+                let seek = Seek::new(&draft.catalogue, moment, Start::Position(u64::MAX));
+                seek_cursors_entry(draft, record.sequence().ok_or(BROKEN)?, seek.into())?
+            }
+            (Goal::CursorsEntry(draft, sequence, mut seek), _) => {
+                seek.absorb(&draft.catalogue, excerpts).map_err(|BrokenLink| BROKEN)?;
+                seek_cursors_entry(draft, sequence, seek)?
+            }
             (Goal::Position(draft, position, _), [Excerpt::Fork(fork)]) => draft.towards(position, fork)?,
             (Goal::Entries(mut draft, file), [Excerpt::Rows(rows)]) => {
                 let (previous, next) = (rows.first().ok_or(BROKEN)?.previous, draft.sequence);
@@ -220,6 +249,14 @@ impl Search {
             _ => return Err(BROKEN),
         };
         Ok(pursue(query, bucket, goal))
+    }
+}
+
+fn seek_cursors_entry(draft: Draft, sequence: u64, seek: Box<Seek>) -> Result<Goal, Invalid> {
+    match seek.found {
+        _ if !seek.round().is_empty() => Ok(Goal::CursorsEntry(draft, sequence, seek)),
+        Some((file, found)) if found == sequence => Ok(Goal::Entries(draft, file)),
+        _ => Err(LOST),
     }
 }
 

@@ -24,7 +24,7 @@ pub(super) enum Start {
 
 #[derive(Debug)]
 pub(super) struct Seek {
-    period: Period,
+    pub period: Period,
     start: Start,
     /// The links that it has yet to follow, the newest last. All are newer than `found`.
     pending: Vec<Link>,

@@ -74,6 +74,11 @@ impl Bucket {
         self.accounts.len() as u64
     }
 
+    /// Each account, with its sequence number.
+    pub fn sequences(&self) -> impl Iterator<Item = (AccountId, u64)> {
+        self.accounts.iter().map(|account| (account.id, account.sequence))
+    }
+
     /// The keys of the accounts that have an entry at this position or after it. An account keeps only the low bits of
     /// its newest entry's position, so one that has been idle for 2^32 records may be listed too.
     pub fn active_since(&self, position: u64) -> Vec<Key> {

@@ -114,7 +114,7 @@ async fn an_analyst_reads_one_day_and_opens_no_other() {
 }
 
 /// What the document's query with this number prints, a row to a line.
-fn run_query(number: usize, archive: &Path) -> String {
+pub fn run_query(number: usize, archive: &Path) -> String {
     let sql = DOCUMENT.split("```sql").nth(1 + number).and_then(|rest| rest.split_once("```")).unwrap().0;
     let script = "import duckdb, sys\nfor row in duckdb.execute(sys.argv[1]).fetchall(): print(*row)";
     let mut python = python_with("duckdb", DUCKDB);

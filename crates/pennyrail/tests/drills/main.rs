@@ -3,6 +3,10 @@
 mod analyst;
 #[path = "../clients/python.rs"]
 mod python;
+mod restored;
+#[path = "../../../ledger/tests/rules/support.rs"]
+#[expect(dead_code, reason = "the ledger's own tests use the rest")]
+mod shards;
 
 use std::{
     fs,
