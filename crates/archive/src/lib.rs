@@ -25,6 +25,7 @@ use bytes::Bytes;
 use chrono::DateTime;
 use ledger::{Contents, Excerpt, FileId, Wanted};
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, path::Path};
+use tokio::sync::OnceCell;
 
 pub use crate::{error::Error, folder::make_folder, location::Location};
 use crate::{
@@ -44,6 +45,7 @@ pub struct Archive {
     cluster: u64,
     owner: Bytes,
     reader: Reader,
+    inherited_days: OnceCell<String>,
 }
 
 impl Archive {
@@ -61,7 +63,7 @@ impl Archive {
         let variables = Vec::from_iter(variables);
         let (store, owner) = (location.connect(variables.clone())?, format!("{cluster:016x}\n").into());
         let reader = Reader::new(store.clone(), Ancestors::new(variables.clone()));
-        Ok(Archive { reader, store, location, variables, cluster, owner })
+        Ok(Archive { reader, store, location, variables, cluster, owner, inherited_days: OnceCell::new() })
     }
 
     /// The id of the cluster that it belongs to.
@@ -103,7 +105,8 @@ impl Archive {
         let size = contents.len() as u64;
         // A shared folder that was unmounted since the start looks just like an empty one.
         self.verify().await?;
-        self.create(&path(id), contents).await?.then_some(size).ok_or(Error::Taken(id))
+        let is_ours = !self.inherits(id).await? && self.create(&path(id), contents).await?;
+        is_ours.then_some(size).ok_or(Error::Taken(id))
     }
 
     /// However big the file, this fetches only its index, a filter and a row group or two, unless they are cached.

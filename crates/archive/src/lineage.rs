@@ -3,20 +3,23 @@
 //! | object | in the archive of | says |
 //! | --- | --- | --- |
 //! | `ancestors` | the restored cluster | where the files from before its backup are, one location on each line |
+//! | `inherited-days` | the restored cluster | the days of which those archives have files, one folder's name on each line |
 //! | `fence` | a cluster that has been replaced | the id of the cluster that replaced it, and where that one's archive is |
 //!
 //! **Invariant:** of a cluster and all that have replaced it, one at most is not fenced. A fence is created only once, so
 //! the fences form one chain, and a replacement is founded only after it has fenced the end of that chain.
+//! And a file's name means one file: an archive's own files are read first, so none takes the name of one that it inherited.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
+use ledger::FileId;
 use object_store::{ObjectStore, ObjectStoreExt};
-use tokio::sync::OnceCell;
 
-use crate::{Archive, Error, Location, OWNER, environment};
+use crate::{Archive, Error, Location, OWNER, environment, path};
 
 const ANCESTORS: &str = "ancestors";
+const INHERITED_DAYS: &str = "inherited-days";
 const FENCE: &str = "fence";
 /// Follows the owner's id in a fenced archive, so that the one read by which a node checks its archive shows the fence.
 pub(crate) const REPLACED_BY: &str = "replaced by ";
@@ -53,6 +56,50 @@ impl Archive {
         is_ours.then_some(()).ok_or_else(|| Error::Foreign(self.location.clone()))
     }
 
+    /// Whether an ancestor has a file of this name. They are asked only about the days that they have files of, so after the
+    /// day of the restore this cluster archives without them.
+    pub(crate) async fn inherits(&self, file: FileId) -> Result<bool, Error> {
+        let (path, days) = (path(file), self.inherited_days.get_or_try_init(|| self.find_inherited_days()).await?);
+        if path.parts().any(|folder| days.lines().any(|day| day == folder.as_ref())) {
+            for store in self.ancestor_stores().await? {
+                match store.head(&path).await {
+                    Err(object_store::Error::NotFound { .. }) => {}
+                    found => return Ok(found.map(|_| true)?),
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// The first node that needs them lists them. Any list will do, since every file that the backup names is older.
+    async fn find_inherited_days(&self) -> Result<String, Error> {
+        if let Some(days) = read_text(&*self.store, INHERITED_DAYS).await? {
+            return Ok(days);
+        }
+        let (stores, mut days) = (self.ancestor_stores().await?, String::new());
+        for store in &stores {
+            let folders = store.list_with_delimiter(Some(&"history".into())).await?.common_prefixes;
+            days.extend(folders.iter().filter_map(|folder| Some(format!("{}\n", folder.filename()?))));
+        }
+        // A folder that has been unmounted seems to have no ancestors.
+        self.verify().await?;
+        if !stores.is_empty() {
+            self.create(&INHERITED_DAYS.into(), days.clone().into()).await?;
+        }
+        Ok(days)
+    }
+
+    /// It fails if any is not an archive, since a folder that is not mounted seems to have no files.
+    async fn ancestor_stores(&self) -> Result<Vec<Arc<dyn ObjectStore>>, Error> {
+        let mut stores = Vec::new();
+        for location in Ancestors::list(&*self.store).await? {
+            let store = self.reader.ancestors.store(&location)?;
+            read_text(&*store, OWNER).await?.ok_or(Error::NoArchive(location))?;
+            stores.push(store);
+        }
+        Ok(stores)
+    }
+
     /// The archive of the cluster that holds this ledger now: this one, or the last that has replaced it.
     /// It also completes any fence on the way that was left half made.
     pub async fn current(&self) -> Result<Archive, Error> {
@@ -85,45 +132,35 @@ impl Archive {
     }
 }
 
-/// The stores of an archive's ancestors. They are looked up when a file is first missed.
+/// Connections to an archive's ancestors.
 #[derive(Default)]
 pub(crate) struct Ancestors {
     variables: Vec<(String, String)>,
-    locations: OnceCell<Vec<Ancestor>>,
-}
-
-struct Ancestor {
-    location: Location,
-    store: OnceCell<Arc<dyn ObjectStore>>,
+    stores: Mutex<Vec<(Location, Arc<dyn ObjectStore>)>>,
 }
 
 impl Ancestors {
     pub fn new(variables: Vec<(String, String)>) -> Ancestors {
-        Ancestors { variables, locations: OnceCell::new() }
+        Ancestors { variables, stores: Mutex::default() }
     }
 
-    /// The parent's store at 0, and then older ones. None beyond the oldest.
-    pub async fn get(&self, own: &dyn ObjectStore, generation: usize) -> Result<Option<Arc<dyn ObjectStore>>, Error> {
-        let list = || async {
-            // An absent list is not remembered: the archive's own folder may be unmounted just now.
-            let lines = read_text(own, ANCESTORS).await.map_err(Some)?.ok_or(None)?;
-            Ok(lines
-                .lines()
-                .filter_map(|line| Some(Ancestor { location: line.parse().ok()?, store: OnceCell::new() }))
-                .collect())
-        };
-        let locations = match self.locations.get_or_try_init(list).await {
-            Ok(locations) => locations,
-            Err(error) => return Option::map_or(error, Ok(None), Err),
-        };
-        let Some(Ancestor { location, store }) = locations.get(generation) else { return Ok(None) };
-        let connect = || async {
-            match location {
-                Location::Folder(folder) if !folder.is_dir() => Err(Error::NoArchive(location.clone())),
-                _ => location.connect(self.variables.clone()),
-            }
-        };
-        store.get_or_try_init(connect).await.cloned().map(Some)
+    /// The parent first. The list is never remembered, since an operator who moves an archive edits it.
+    pub async fn list(own: &dyn ObjectStore) -> Result<Vec<Location>, Error> {
+        let lines = read_text(own, ANCESTORS).await?.unwrap_or_default();
+        Ok(lines.lines().filter_map(|line| line.parse().ok()).collect())
+    }
+
+    pub fn store(&self, location: &Location) -> Result<Arc<dyn ObjectStore>, Error> {
+        let stores = || self.stores.lock().expect("a thread panicked while it held this lock");
+        if let Some((_, store)) = stores().iter().find(|(known, _)| known == location) {
+            return Ok(store.clone());
+        }
+        if matches!(location, Location::Folder(folder) if !folder.is_dir()) {
+            return Err(Error::NoArchive(location.clone()));
+        }
+        let store = location.connect(self.variables.clone())?;
+        stores().push((location.clone(), store.clone()));
+        Ok(store)
     }
 }
 

@@ -42,7 +42,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Reader {
     store: Arc<dyn ObjectStore>,
-    ancestors: Ancestors,
+    pub ancestors: Ancestors,
     /// By file and offset. No part starts at 0, so that stands for the index.
     cache: Cache<(FileId, u64), Cached, ByMemory>,
     requests: Semaphore,
@@ -209,15 +209,19 @@ impl Reader {
         // Its time starts with its turn, or under a long queue every request would be given up half done.
         let _turn = self.requests.acquire().await;
         let search = async {
-            let (mut store, mut generation) = (self.store.clone(), 0);
-            loop {
-                match send(store).await {
-                    Err(object_store::Error::NotFound { .. }) => {}
-                    result => return Ok(result?),
-                }
-                store = self.ancestors.get(&*self.store, generation).await?.ok_or(Error::Missing(file))?;
-                generation += 1;
+            let found = |result| match result {
+                Err(object_store::Error::NotFound { .. }) => None,
+                result => Some(result.map_err(Error::from)),
+            };
+            if let Some(result) = found(send(self.store.clone()).await) {
+                return result;
             }
+            for location in Ancestors::list(&*self.store).await? {
+                if let Some(result) = found(send(self.ancestors.store(&location)?).await) {
+                    return result;
+                }
+            }
+            Err(Error::Missing(file))
         };
         timeout(REQUEST_TIMEOUT, search).await.unwrap_or(Err(Error::TimedOut(REQUEST_TIMEOUT)))
     }
