@@ -32,7 +32,7 @@ impl Archive {
         self.create_once(manifest.name, &path, seal(&path, manifest)).await
     }
 
-    /// Every backup, complete or not, oldest first.
+    /// Every backup, complete or not, in the order of their names.
     pub async fn backups(&self) -> Result<Vec<BackupName>, Error> {
         let folders = self.store.list_with_delimiter(Some(&FOLDER.into())).await?.common_prefixes;
         let names = BTreeSet::from_iter(folders.iter().filter_map(|folder| folder.filename()?.parse().ok()));
@@ -44,7 +44,8 @@ impl Archive {
         self.verify().await?;
         for name in self.backups().await?.into_iter().rev().filter(|name| name.0 <= until) {
             match self.manifest(name).await {
-                Err(Error::BadBackup(..)) => {}
+                // A crash during its first part leaves a folder with no object.
+                Err(Error::BadBackup(..) | Error::NoBackup(..)) => {}
                 result => return result.map(|_| Some(name)),
             }
         }

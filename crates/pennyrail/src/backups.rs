@@ -66,47 +66,79 @@ impl Args {
     }
 }
 
-/// A backup's size and its number of shards, or else what is wrong with it. Only `check` reads its parts.
-async fn inspect(archive: &Archive, name: BackupName) -> Result<Result<(u64, usize), String>> {
-    let inspect = async {
-        let manifest = archive.manifest(name).await?;
-        Ok((archive.size_of_parts(&manifest).await?, manifest.shards.len()))
-    };
-    match inspect.await {
-        Err(Error::BadBackup(_, problem)) => Ok(Err(problem)),
-        Err(Error::NoBackup(..)) => Ok(Err("is empty".into())),
-        result => Ok(Ok(result?)),
+/// What a complete backup holds. Only `check` reads its parts.
+struct Complete {
+    bytes: u64,
+    shards: usize,
+    /// Each backup draws a greater cut than all before it, whatever the clocks that name them say.
+    cut: u64,
+}
+
+/// Each backup, or else what is wrong with it. The complete ones are in the order in which they were taken.
+async fn inspect_all(archive: &Archive) -> Result<Vec<(BackupName, Result<Complete, String>)>> {
+    let mut backups = Vec::new();
+    for name in archive.backups().await? {
+        let inspect = async {
+            let manifest = archive.manifest(name).await?;
+            Ok(Complete {
+                bytes: archive.size_of_parts(&manifest).await?,
+                shards: manifest.shards.len(),
+                cut: manifest.cut,
+            })
+        };
+        let state = match inspect.await {
+            Err(Error::BadBackup(_, problem)) => Err(problem),
+            Err(Error::NoBackup(..)) => Err("is empty".into()),
+            result => Ok(result?),
+        };
+        backups.push((name, state));
     }
+    // One that has no cut stays behind the one that is before it by name.
+    let (mut cut, mut cuts) = (0, BTreeMap::new());
+    for (name, state) in &backups {
+        cut = state.as_ref().map_or(cut, |complete| complete.cut);
+        cuts.insert(*name, cut);
+    }
+    backups.sort_by_key(|(name, _)| cuts[name]);
+    Ok(backups)
 }
 
 async fn list(archive: &Archive) -> Result<()> {
     let is_fenced = matches!(archive.verify().await, Err(Error::Fenced(_)));
     let fenced = if is_fenced { ", which has been replaced" } else { "" };
     writeln!(stdout(), "The backups of cluster {:016x}{fenced}:", archive.cluster())?;
-    for name in archive.backups().await? {
-        match inspect(archive, name).await? {
-            Ok((bytes, shards)) => writeln!(stdout(), "{name}  complete, {}, shards: {shards}", ByteSize(bytes))?,
+    for (name, state) in inspect_all(archive).await? {
+        match state {
+            Ok(Complete { bytes, shards, .. }) => {
+                writeln!(stdout(), "{name}  complete, {}, shards: {shards}", ByteSize(bytes))?
+            }
             Err(problem) => writeln!(stdout(), "{name}  {problem}")?,
         }
     }
     Ok(())
 }
 
+/// A backup is deleted only if `keep` complete ones have later cuts, and were not written before it. Its name may come from a
+/// wrong clock, and is no reason to delete it. Cuts alone would do, but for a cluster that has gone on from old folders.
 async fn prune(archive: &Archive, keep: u32) -> Result<()> {
     let now = Timestamp(SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64);
-    let mut kept = 0;
-    // One that a wrong clock has dated in the future may be the oldest of all, so it must displace no other.
-    for name in archive.backups().await?.into_iter().rev().filter(|name| name.0 <= now) {
+    // When each of the complete backups that are kept was written.
+    let mut kept: Vec<Timestamp> = Vec::new();
+    // One that is dated in the future shows that some clock is wrong, and is left for the operator to judge.
+    for (name, state) in inspect_all(archive).await?.into_iter().rev().filter(|(name, _)| name.0 <= now) {
+        let written = match archive.first_written(name).await {
+            Err(Error::NoBackup(..)) => continue,
+            written => written?,
+        };
         // Only what is older than the backups that are kept is ever deleted: a bad one may be all that there is.
-        let is_complete = inspect(archive, name).await?.is_ok();
-        if kept < keep {
-            kept += u32::from(is_complete);
-        } else if is_complete || name.0 < now.minus(ABANDONED_AFTER) {
+        if kept.iter().filter(|later| **later >= written).count() < keep as usize {
+            kept.extend(state.is_ok().then_some(written));
+        } else if state.is_ok() || name.0.max(written) < now.minus(ABANDONED_AFTER) {
             archive.delete_backup(name).await?;
             writeln!(stdout(), "deleted {name}")?;
         }
     }
-    Ok(writeln!(stdout(), "Complete backups kept: {kept}.")?)
+    Ok(writeln!(stdout(), "Complete backups kept: {}.", kept.len())?)
 }
 
 /// A payment is lost if its debit's sequence number is beyond its payer's in the backup. No clock decides that.

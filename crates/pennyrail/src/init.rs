@@ -10,13 +10,15 @@ use crate::{
     serve::{Whereabouts, cluster_id},
 };
 
+const REPLICAS: u8 = 3;
+
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     node: Whereabouts,
-    /// Copies of each shard. The cluster serves once it has nodes on this many machines
-    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=9))]
-    replicas: u8,
+    /// Copies of each shard. The cluster serves once it has nodes on this many machines [default: 3, or the backup's]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=9))]
+    replicas: Option<u8>,
     /// Split and merge only when told to
     #[arg(long)]
     no_autoscale: bool,
@@ -40,7 +42,7 @@ impl Args {
             tokio::runtime::Runtime::new()?.block_on(self.restore(successor, name, from))?;
         } else {
             let policy = Policy { autoscale: !self.no_autoscale, ..Policy::default() };
-            server::found(folder, &config, archive, cluster, replicas, policy)?;
+            server::found(folder, &config, archive, cluster, replicas.unwrap_or(REPLICAS), policy)?;
         }
         println!("Founded cluster {:016x}.", cluster.0);
         println!(
@@ -55,6 +57,8 @@ impl Args {
         let mut backup = restore::read(&source, name).await?;
         println!("{}", restore::summary(&backup));
         backup.manifest.policy.autoscale &= !self.no_autoscale;
+        let replicas = self.replicas.unwrap_or(backup.manifest.cluster_config.replicas);
+        println!("Copies of each shard: {replicas}. The cluster serves once it has nodes on that many machines.");
         let bar = restore::progress_bar();
         let founded = successor.found(&source, backup, &restore::show(&bar)).await;
         bar.finish_and_clear();

@@ -35,7 +35,8 @@ pub struct Successor<'a> {
     pub config: &'a Config,
     pub archive: &'a ArchivePlace,
     pub cluster: ClusterId,
-    pub replicas: u8,
+    /// With none, as many as the backup's cluster had.
+    pub replicas: Option<u8>,
     /// The cluster that holds the ledger now, and is to stop. With none, this is a rehearsal.
     pub replaces: Option<ClusterId>,
 }
@@ -102,8 +103,8 @@ impl Successor<'_> {
         // A rehearsal has nothing that is worth a schedule of backups.
         manifest.policy.backup_every.take_if(|_| replaced.is_none());
 
-        let cluster_config =
-            ClusterConfig { cluster: self.cluster, replicas: self.replicas, origin, ..manifest.cluster_config };
+        let replicas = self.replicas.unwrap_or(manifest.cluster_config.replicas);
+        let cluster_config = ClusterConfig { cluster: self.cluster, replicas, origin, ..manifest.cluster_config };
         let (mut saved, shards) = (0, manifest.shards.len() as u64);
         let count = || {
             saved += 1;

@@ -112,6 +112,14 @@ impl Backups {
         }
     }
 
+    /// The archive could not say. If it works otherwise, then what it holds may fail every search, as a long row of
+    /// incomplete backups does. So the schedule goes by what this node knows, and at worst takes a backup too many.
+    pub fn not_found(&mut self, cx: &mut Context) {
+        if cx.archive.is_reached() {
+            self.found(self.newest, cx);
+        }
+    }
+
     pub fn answered(&mut self, answer: Answer, tokens: &Tokens, cx: &mut Context) {
         let backup = self.running.as_mut().expect("a backup's call was answered while no backup was running");
         if let Err(reason) = backup.answered(answer, tokens, cx) {
