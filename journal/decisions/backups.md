@@ -21,7 +21,7 @@ for its last slice, and a cut comes when it comes. Only the last option was buil
 The last treats the store as opaque slices. Holds, freezes, fees and refunds arrived while it was being written, and needed no line of it.
 
 Its weakness is a very large cluster in which some shard is always new. A backup gives up after 64 setbacks, and the schedule tries again. If that is ever seen, the
-receiver of a split could start its copy while it is still importing.
+receiver of a split could start its copy while it is still importing. (It was seen later, and [mended another way](../bugs/22-backups-are-starved.md).)
 
 ## Restoring onto one node first
 

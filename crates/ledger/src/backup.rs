@@ -2,7 +2,7 @@
 //!
 //! A snapshot stands for the moment of its last slice, and a shard cannot choose when it takes a cut. So a backup's
 //! copy does not end when it has walked the store. It follows the changes, and writes an ending at every cut that the
-//! shard takes from then on. Which of those cuts every shard has is decided afterwards.
+//! shard takes from then on, or at those of them that a backup can ask for. Which of those cuts every shard has is decided afterwards.
 //!
 //! **Invariant:** a copy's slices, up to the ending of a cut, give the shard exactly as it was when it took that cut.
 
@@ -14,6 +14,17 @@ use crate::{
     AccountId, CopyId, GroupId, Invalid, Marker, Prefix, Shard, Tally, Total, TransferId, handoff::HandoffRole,
     shard::ShardState,
 };
+
+/// A backup draws only cuts whose numbers are multiples of this. Audits draw the next number, so that only one in this
+/// many of theirs adds an ending to a copy, however often readers ask for them.
+pub const BACKUP_CUT_STRIDE: u64 = 1 << 12;
+
+/// What a shard keeps for a backup's copy, beside its copier.
+pub(crate) struct BackupCopy {
+    /// It has an ending only for the cuts whose numbers are multiples of this.
+    stride: u64,
+    slices: Vec<BackupSlice>,
+}
 
 /// A slice of a snapshot, which [`Restore::at_cut`](crate::Restore::at_cut) reads.
 #[derive(Clone, Debug)]
@@ -32,9 +43,10 @@ pub struct BackupCut {
 
 impl Shard {
     /// Its slices pile up until they are taken, and it never ends by itself: see [`cancel_copy`](Shard::cancel_copy).
-    pub fn start_backup(&mut self) -> CopyId {
+    /// It will have the cuts whose numbers are multiples of `stride`.
+    pub fn start_backup(&mut self, stride: u64) -> CopyId {
         let copy = self.start_copy();
-        self.copies.backups.insert(copy, Vec::new());
+        self.copies.backups.insert(copy, BackupCopy { stride, slices: Vec::new() });
         copy
     }
 
@@ -42,12 +54,16 @@ impl Shard {
     pub fn step_backup(&mut self, copy: CopyId, records: u32) {
         let batch = self.copies.running.get_mut(&copy).expect("a backup has been cancelled").step(&self.store, records);
         let contents = self.encode_slice(batch, false);
-        self.copies.backups.entry(copy).or_default().push(BackupSlice { contents, ends: None });
+        self.add_backup_slice(copy, BackupSlice { contents, ends: None });
+    }
+
+    fn add_backup_slice(&mut self, copy: CopyId, slice: BackupSlice) {
+        self.copies.backups.get_mut(&copy).expect("a backup has been cancelled").slices.push(slice);
     }
 
     /// The slices that steps and cuts have made since the last call, in order.
     pub fn take_backup_slices(&mut self, copy: CopyId) -> Vec<BackupSlice> {
-        self.copies.backups.get_mut(&copy).map(std::mem::take).unwrap_or_default()
+        self.copies.backups.get_mut(&copy).map(|backup| std::mem::take(&mut backup.slices)).unwrap_or_default()
     }
 
     /// Whether the copy has walked the whole store, and so will have the next cut.
@@ -58,13 +74,15 @@ impl Shard {
     /// Gives each backup that is ready an ending for the cut that has just been taken.
     pub(crate) fn end_backups(&mut self, numbers: &RangeInclusive<u64>) {
         let Some(marker) = self.served().and(self.marker()) else { return };
-        for copy in Vec::from_iter(self.copies.backups.keys().copied().filter(|&copy| self.is_ready_for_cut(copy))) {
+        let wanting =
+            self.copies.backups.iter().filter(|(_, it)| numbers.end() / it.stride * it.stride >= *numbers.start());
+        for copy in Vec::from_iter(wanting.map(|(&copy, _)| copy).filter(|&copy| self.is_ready_for_cut(copy))) {
             while self.copies.running[&copy].is_behind() {
                 self.step_backup(copy, 0);
             }
             let batch = self.copies.running.get_mut(&copy).expect("a backup has no copier").step(&self.store, 0);
             let (contents, cut) = (self.encode_slice(batch, true), BackupCut { numbers: numbers.clone(), marker });
-            self.copies.backups.entry(copy).or_default().push(BackupSlice { contents, ends: Some(cut) });
+            self.add_backup_slice(copy, BackupSlice { contents, ends: Some(cut) });
         }
     }
 }

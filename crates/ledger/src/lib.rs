@@ -19,7 +19,7 @@ mod shard;
 mod snapshot;
 mod store;
 
-pub use backup::{BackupCut, BackupSlice, Restored};
+pub use backup::{BACKUP_CUT_STRIDE, BackupCut, BackupSlice, Restored};
 pub use command::{Applied, Command, Findings, Payee, Refusal, Step};
 pub use cut::Cut;
 pub use handoff::{Giving, Taking};

@@ -9,7 +9,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BackupSlice, Cursors, HashSecret, Invalid, Prefix, Shard,
+    Cursors, HashSecret, Invalid, Prefix, Shard,
+    backup::BackupCopy,
     cut::Cuts,
     shard::ShardState,
     store::{Batch, Copier, Garbage, Store},
@@ -45,7 +46,7 @@ pub(crate) struct Copies {
     started: u64,
     pub running: BTreeMap<CopyId, Copier>,
     /// Those of them that are backups, each with the slices that have not been taken yet.
-    pub backups: BTreeMap<CopyId, Vec<BackupSlice>>,
+    pub backups: BTreeMap<CopyId, BackupCopy>,
 }
 
 impl Copies {

@@ -7,7 +7,7 @@ use crate::support::*;
 /// Backs the shards up at cut 1, and restores them.
 fn restore<const N: usize>(shards: [&mut Shard; N]) -> Result<Restored, Invalid> {
     let rebuild = |shard: &mut Shard| {
-        let copy = shard.start_backup();
+        let copy = shard.start_backup(1);
         shard.step_backup(copy, u32::MAX);
         shard.run(Command::Cut(1)).unwrap();
         let mut restore = Restore::at_cut(1, DEPTH, SECRET);
@@ -43,4 +43,19 @@ fn a_giver_that_was_not_released_is_restored_without_what_it_gave() {
     merge(upper, &mut lower);
     assert!(lower.has_committed(mark));
     assert_eq!(lower.balance(under("1", 0)), 100);
+}
+
+#[test]
+fn audits_add_nothing_to_a_copy() {
+    let mut shard = funded(&[under("0", 0)]);
+    let copy = shard.start_backup(BACKUP_CUT_STRIDE);
+    shard.step_backup(copy, u32::MAX);
+    shard.take_backup_slices(copy);
+    (1..1000).for_each(|number| _ = shard.run(Command::Cut(number)).unwrap());
+    assert!(shard.take_backup_slices(copy).is_empty());
+
+    // An audit's number has overtaken the backup's on its way here.
+    shard.run(Command::Cut(BACKUP_CUT_STRIDE + 1)).unwrap();
+    let endings = Vec::from_iter(shard.take_backup_slices(copy).into_iter().filter_map(|slice| slice.ends));
+    assert!(matches!(&endings[..], [cut] if cut.numbers.contains(&BACKUP_CUT_STRIDE)), "{endings:?}");
 }

@@ -142,12 +142,13 @@ impl Planner {
         self.plan = Some(Plan { giver, reason, state });
     }
 
-    /// Returns the `Begin` step once it is ready and no other step is in flight. After that, `consent` says whether the
-    /// receiver has agreed.
+    /// Returns the `Begin` step once it is ready and no other step is in flight, unless it `must_wait`. After that, `consent`
+    /// says whether the receiver has agreed.
     pub fn advance(
         &mut self,
         consent: Option<Result<(), &str>>,
         has_step: bool,
+        must_wait: bool,
         group: &Group,
         cx: &mut Context,
     ) -> Option<Step> {
@@ -186,6 +187,7 @@ impl Planner {
                 }
             }
             _ if has_step && consent.is_none() => return None,
+            State::Decided { .. } if must_wait => return None,
             State::Decided { receiver, address } => {
                 let (handoff, address) = (Handoff { giver: plan.giver, receiver: *receiver }, address.clone());
                 let action = if handoff.is_split() { "split" } else { "merge" };

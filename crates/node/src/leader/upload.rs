@@ -11,9 +11,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use ledger::{BackupCut, BackupSlice, CopyId, Shard};
+use ledger::{BACKUP_CUT_STRIDE, BackupCut, BackupSlice, CopyId, Shard};
 use rand::Rng;
-use wire::{BackupName, CopyProgress, PartId, ShardCopy};
+use wire::{BackupName, CopyProgress, Format, PartId, ShardCopy};
 
 use crate::{
     ArchiveTask,
@@ -34,8 +34,8 @@ const MAX_WAITING_PARTS: usize = 64;
 /// The least time between two steps of a copy. A backup ends with its slowest copy, so one that took every free slot of
 /// its node's budget would only add to a burst of writes, and then follow changes for longer.
 const STEP_INTERVAL: Duration = Duration::from_millis(10);
-/// How many of the latest cuts a copy can be asked for. Audits take cuts too.
-const KEPT_CUTS: usize = 64;
+/// A backup may lose this many cuts before handoffs wait for it. Most lose none, so they hold up no split.
+const MAX_LOST_CUTS: u32 = 8;
 
 #[derive(Default)]
 pub(super) struct Uploads(BTreeMap<BackupName, Upload>);
@@ -49,9 +49,13 @@ struct Upload {
     waiting: VecDeque<Vec<Bytes>>,
     open: Vec<Bytes>,
     open_bytes: usize,
-    /// Each with the number of the part that holds its ending.
-    cuts: VecDeque<(BackupCut, u32)>,
+    /// Each with the number of the part that holds its ending. None is ever dropped, since the backup may be about to ask
+    /// for it. A run of cuts that end in one part is kept as one.
+    cuts: Vec<(BackupCut, u32)>,
     asked: Duration,
+    /// The latest cut that was asked for, and how many were before it.
+    wanted: u64,
+    lost_cuts: u32,
     failure: Option<String>,
 }
 
@@ -60,10 +64,18 @@ impl Uploads {
     pub fn ask(&mut self, backup: BackupName, cut: u64, group: &mut Group, env: &mut Env) -> CopyProgress {
         let upload = self.0.entry(backup).or_insert_with(|| Upload::new(backup, group, env));
         upload.asked = env.now;
+        upload.lost_cuts += u32::from(0 < upload.wanted && upload.wanted < cut);
+        upload.wanted = upload.wanted.max(cut);
         upload.gather(&mut group.shard, env);
         let Some(reason) = upload.failure.take() else { return upload.progress(cut, &group.shard, env) };
         self.end(backup, &mut group.shard);
         CopyProgress::Failed(reason)
+    }
+
+    /// Whether a backup keeps losing its cut. Each handoff makes a shard with no copy, or keys with no owner, so among
+    /// enough shards it would never find one unless they began none for a moment.
+    pub fn need_a_lull(&self) -> bool {
+        self.0.values().any(|upload| upload.lost_cuts >= MAX_LOST_CUTS)
     }
 
     pub fn end(&mut self, backup: BackupName, shard: &mut Shard) {
@@ -97,15 +109,19 @@ impl Uploads {
 
 impl Upload {
     fn new(backup: BackupName, group: &mut Group, env: &mut Env) -> Upload {
+        // A node of an earlier release draws any number for a backup's cut.
+        let stride = if env.format >= Format::REPAIRS { BACKUP_CUT_STRIDE } else { 1 };
         Upload {
-            copy: group.shard.start_backup(),
+            copy: group.shard.start_backup(stride),
             job: CopyJob::new(group.inflow()),
             next: PartId { backup, copy: env.rng.random(), number: 0 },
             waiting: VecDeque::new(),
             open: Vec::new(),
             open_bytes: 0,
-            cuts: VecDeque::new(),
+            cuts: Vec::new(),
             asked: env.now,
+            wanted: 0,
+            lost_cuts: 0,
             failure: None,
         }
     }
@@ -122,9 +138,8 @@ impl Upload {
     /// Puts the shard's new slices into parts.
     fn gather(&mut self, shard: &mut Shard, env: &mut Env) {
         for BackupSlice { contents, ends } in shard.take_backup_slices(self.copy) {
-            self.cuts.extend(ends.map(|cut| (cut, self.open_part())));
-            if self.cuts.len() > KEPT_CUTS {
-                self.cuts.pop_front();
+            if let Some(cut) = ends {
+                self.note_cut(cut);
             }
             self.open_bytes += contents.len();
             self.open.push(contents);
@@ -134,6 +149,18 @@ impl Upload {
         }
         if self.waiting.len() > MAX_WAITING_PARTS {
             self.failure = Some("the archive is slower than a shard changes".into());
+        }
+    }
+
+    fn note_cut(&mut self, cut: BackupCut) {
+        let open = self.open_part();
+        match self.cuts.last_mut() {
+            Some((run, part))
+                if (*part, run.marker, run.numbers.end() + 1) == (open, cut.marker, *cut.numbers.start()) =>
+            {
+                run.numbers = *run.numbers.start()..=*cut.numbers.end();
+            }
+            _ => self.cuts.push((cut, open)),
         }
     }
 

@@ -7,14 +7,14 @@
 //! A backup goes in rounds, and each asks the owner of every key how its copy stands. Once all are ready, the node draws
 //! a new cut, and asks for that until all have stored it. A cut can miss some keys: they were sealed, or a split or an
 //! election has given them a leader whose copy is not ready. The other copies then go on following their shards' changes
-//! until the next cut.
+//! until the next cut. A leader that has seen several cuts lost begins no handoff until the backup ends.
 
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
 };
 
-use ledger::{GroupId, Prefix};
+use ledger::{BACKUP_CUT_STRIDE, GroupId, Prefix};
 use routing::Target;
 use wire::{Answer, BackupName, BackupProgress, BackupStatus, CopyProgress, Manifest, Note, PeerOp, ShardCopy};
 
@@ -219,7 +219,7 @@ impl Backup {
             self.stored.clear();
             if copying == 0 && trouble.is_none() {
                 // Every answer has brought this node's number up to its shard's, so the next is new to all.
-                cx.cut += 1;
+                cx.cut = (cx.cut + 1).next_multiple_of(BACKUP_CUT_STRIDE);
                 self.cut = cx.cut;
                 self.start_round(cx);
             }

@@ -39,9 +39,9 @@ async fn write_history(shard: &mut Shard, archive: &Archive) {
 }
 
 async fn back_up(shards: [&mut Shard; 2], archive: &Archive) {
-    let (cut, mut copies) = (1 << 32, Vec::new());
+    let (cut, mut copies) = (1, Vec::new());
     for (id, shard) in (0..).zip(shards) {
-        let copy = shard.start_backup();
+        let copy = shard.start_backup(1);
         shard.step_backup(copy, u32::MAX);
         shard.run(Command::Cut(cut)).unwrap();
         let slices = shard.take_backup_slices(copy).into_iter().map(|slice| slice.contents).collect();

@@ -1,0 +1,78 @@
+//! Backups of a cluster that has no fault, and is never left alone.
+
+use std::time::Duration;
+
+use client::{Ask, Reply};
+use ledger::{Key, Prefix};
+use sim::{Fault, Parties, Party, Shape, World};
+use wire::{BackupProgress, Formats};
+
+const MS: Duration = Duration::from_millis(1);
+const SECOND: Duration = Duration::from_secs(1);
+
+/// With `2 ^ depth` shards, and a store that takes up to `delay` over each request.
+fn cluster(formats: Formats, seed: u64, depth: u8, hop: Duration, delay: Duration) -> World {
+    let shape = Shape { max_depth: 8, network_latency: hop, ..Shape::plain(6) };
+    let mut world = World::of_build(formats, shape, seed, 0).unwrap();
+    world.run_for(3 * SECOND).unwrap();
+    for depth in 0..depth {
+        prefixes(depth).for_each(|prefix| _ = world.ask(0, Ask::Split(prefix)).unwrap());
+        world.settle().unwrap();
+        world.run_for(SECOND).unwrap();
+    }
+    world.inject(Fault::Archive { nodes: Parties::NODES, delay, failing: 0.0 }).unwrap();
+    world
+}
+
+fn prefixes(depth: u8) -> impl Iterator<Item = Prefix> {
+    (0..1u64 << depth).map(move |number| Prefix::of(Key(number.unbounded_shl(64 - u32::from(depth))), depth))
+}
+
+/// Takes a backup, and calls `disturb` every 2 ms until it is complete.
+#[track_caller]
+fn back_up(world: &mut World, within: Duration, mut disturb: impl FnMut(&mut World)) {
+    let (ask, deadline) = (Ask::Backup(Party::Node(0).addr(), 1), world.now() + within);
+    let mut call = world.ask(0, ask.clone()).unwrap();
+    loop {
+        assert!(world.now() < deadline, "no backup was completed in {within:?}");
+        for _ in 0..50 {
+            disturb(world);
+            world.run_for(2 * MS).unwrap();
+        }
+        match &world.calls()[call].reply {
+            None => {}
+            Some((_, Reply::Backup(Ok(BackupProgress::Done(_))))) => return,
+            Some((_, Reply::Backup(Ok(BackupProgress::Copying { .. })))) => call = world.ask(0, ask.clone()).unwrap(),
+            Some((_, other)) => panic!("no backup was completed: {other:?}"),
+        }
+    }
+}
+
+#[test]
+fn a_backup_is_completed_among_500_audits_a_second() {
+    let before_the_upgrade = Formats { newest: Formats::OF_THIS_BUILD.oldest, ..Formats::OF_THIS_BUILD };
+    for formats in [before_the_upgrade, Formats::OF_THIS_BUILD] {
+        let mut world = cluster(formats, 1, 2, MS / 10, 2 * SECOND);
+        back_up(&mut world, 10 * SECOND, |world| _ = world.ask(0, Ask::Audit).unwrap());
+    }
+}
+
+#[test]
+fn a_backup_is_completed_while_shards_split_and_merge_without_a_pause() {
+    const DEPTH: u8 = 5;
+    // A handoff begins every so many steps, from 20 to 50 times a second.
+    for (seed, every) in (1..).zip([25, 20, 15, 10]) {
+        let mut world = cluster(Formats::OF_THIS_BUILD, seed, DEPTH, 10 * MS, 100 * MS);
+        let merges = prefixes(DEPTH).map(|prefix| Ask::Merge(prefix.halves().unwrap()[1]));
+        let mut handoffs = Vec::from_iter(prefixes(DEPTH).map(Ask::Split).chain(merges)).into_iter().cycle();
+        let mut steps = 0;
+        back_up(&mut world, 10 * SECOND, |world| {
+            steps += 1;
+            if steps % every == 0 {
+                world.ask(0, handoffs.next().unwrap()).unwrap();
+            }
+        });
+        // Every handoff that had to wait is answered.
+        world.settle().unwrap();
+    }
+}
