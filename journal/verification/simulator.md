@@ -11,6 +11,8 @@ cargo run --release -p sim -- seeds 0..3000 --faults disaster  # backups, and a 
 cargo run --release -p sim -- seeds 0..3000 --faults fence     # the same, while the old cluster still runs
 cargo run --release -p sim -- seeds 0..3000 --faults upgrade   # a rolling upgrade, with nodes that go back
 cargo run --release -p sim -- seeds 0..3000 --faults volumes   # late mounts, and disks that move between machines
+cargo run --release -p sim -- seeds 0..3000 --faults sleepers  # a node is long away, and its old peers' disks are harmed
+cargo run --release -p sim -- seeds 0..3000 --faults trust     # the same, and an operator trusts the disks around it
 cargo run --release -p sim -- trace 57          # one seed; --messages for every packet
 cargo run --release -p sim --bin plant          # every planted bug: about 6 CPU-hours, which --part K/N divides
 cargo test -p sim                               # 800 seeds, those that ever failed, and the scripts

@@ -1018,3 +1018,12 @@ three fixtures that named format 1 name the newest. Nothing else in them changed
 
 `a_merge_hides_no_old_half_behind_its_siblings_higher_number` expected the next mark to be 5, one more than the higher sibling's. Since [bug 2](../bugs/02-a-marks-number-is-used-again.md) each
 epoch's numbers begin afresh, above all earlier ones. The test still expects one exact number, and now also that it is above each of the sibling's. Its other claims are unchanged.
+
+## A split that is refused is given up at once
+
+The fix for [bug 1](../bugs/01-retired-shard-comes-back.md) touched two tests. **Nobody else has checked these changes yet.**
+
+- `a_node_that_is_chosen_as_it_is_released_either_refuses_or_stays_empty`, in `crates/sim/tests/release.rs`, shows that it has met its race by finding the released node in a roster.
+  It looked once, after 200 ms, and such a split is now gone by then. It looks at every step of those 200 ms instead. Its seeds, timing and claims are the same.
+- The three tests in `crates/node/src/node/trust.rs` staged their replicas with a `Create` for an earlier boot, which is the bug. They now start from a log that holds the same replicas,
+  each with one entry. Their rosters and claims are the same.

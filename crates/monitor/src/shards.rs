@@ -108,7 +108,9 @@ impl Shard {
             );
 
         // Unvouched replicas elect a leader only if all of a full roster agree.
-        let can_be_unanimous = missing.is_empty() && voters.len() >= wanted;
+        // A node on an old copy of its folder may have the disk and lack the replica, which is never made again.
+        let lacking = if unvouched > 0 { found.saturating_sub(replicas.iter().filter(votes).count()) } else { 0 };
+        let can_be_unanimous = missing.is_empty() && lacking == 0 && voters.len() >= wanted;
 
         let state = match leader {
             _ if replicas.iter().any(|replica| replica.outdated) => ShardState::Outdated,
@@ -117,7 +119,9 @@ impl Shard {
             Some(_) if found < wanted => ShardState::Short,
             Some(_) => ShardState::Serving,
             None if 2 * found <= voters.len() => ShardState::NoMajority,
-            None if !can_be_unanimous && 2 * found.saturating_sub(unvouched) <= voters.len() => ShardState::Stranded,
+            None if !can_be_unanimous && 2 * found.saturating_sub(unvouched + lacking) <= voters.len() => {
+                ShardState::Stranded
+            }
             None => ShardState::Leaderless,
         };
         let latest = leader.or(replicas.iter().max_by_key(|replica| replica.applied));

@@ -1,6 +1,6 @@
 //! Nodes that agree to be switched off, are stopped, and come back.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use client::{Ask, Reply};
 use ledger::Prefix;
@@ -57,13 +57,17 @@ fn a_node_that_is_chosen_as_it_is_released_either_refuses_or_stays_empty() {
         world.run_for(MS / 2 * (seed as u32 / 3)).unwrap();
         let asked = idle(&world).into_iter().take(1 + seed as usize % 3);
         let calls = Vec::from_iter(asked.map(|node| (node, assign(&mut world, node, Intent::Released))));
-        world.run_for(200 * MS).unwrap();
+        // A split that a released node refuses is given up at once, so its roster is not there for long.
+        let (deadline, mut chosen) = (world.now() + 200 * MS, BTreeSet::new());
+        while world.step(deadline).unwrap() {
+            for replica in world.nodes().flat_map(|other| world.replicas(other)) {
+                chosen.extend(replica.roster.members().map(|member| Party::node_at(&member.addr)));
+            }
+        }
         for (node, call) in calls {
             if is_done(&world, call) {
                 assert_eq!(world.replicas(node), [], "seed {seed}: n{node} agreed to be stopped");
-                let held = Vec::from_iter(world.nodes().flat_map(|other| world.replicas(other)));
-                let mut members = held.iter().flat_map(|replica| replica.roster.members());
-                agreed_too_late += usize::from(members.any(|member| Party::node_at(&member.addr) == node));
+                agreed_too_late += usize::from(chosen.contains(&node));
                 power_off(&mut world, node);
             } else {
                 refused += 1;

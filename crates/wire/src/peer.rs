@@ -40,7 +40,8 @@ pub struct Packet {
 #[strum(serialize_all = "snake_case")]
 pub enum PeerMessage {
     Raft(RaftMessage),
-    /// To a leader: this replica is unvouched or gone. It will not follow, and must be replaced.
+    /// To a leader: this replica is unvouched or gone. It will not follow, and must be replaced. The giver of a split is
+    /// no member, so a refusal of its `Create` names the refused replica twice.
     Unvouched {
         from: ReplicaId,
         to: ReplicaId,

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use ledger::Invalid;
 use raft::eraftpb::{ConfChange, ConfChangeV2};
-use wire::{Addr, ReplicaId, Roster};
+use wire::{Addr, Member, ReplicaId, Roster};
 
-use super::{Consensus, codec};
+use super::{Consensus, GENESIS, codec};
 use crate::env::Env;
 
 /// A voter that lacks this many committed entries is reported as missing. It is about a second's worth under load.
@@ -73,6 +73,12 @@ impl Consensus {
             next: progress.next_idx,
             needs_snapshot: progress.next_idx < raft.raft_log.first_index(),
         }
+    }
+
+    /// Whether every voter has acknowledged an entry to this leader, and so remembers something.
+    pub fn have_all_started(&self) -> bool {
+        let matched = |voter: &Member| self.raw.raft.prs().get(voter.replica.0).map_or(0, |progress| progress.matched);
+        self.roster.voters.iter().all(|voter| matched(voter) > GENESIS.index)
     }
 
     /// Notes which voters have entries to sync. A voter whose disk hangs still answers heartbeats, so only this shows it.

@@ -12,6 +12,12 @@
 //! hold nobody who remembers what a longer one committed. So a short roster is never unanimous: after a power cut
 //! in those first moments, the operator must say whom to trust.
 //!
+//! It also needs every voter to have been there all along. A node that has slept through a merge or a move keeps a
+//! roster that its group has left behind, and the fault model no longer bounds the harm to those disks. So **a replica
+//! that remembers nothing never votes**: no node makes a replica for an earlier boot, and one that starts unvouched
+//! with no entry is deleted. A roster that has been left behind thus never gets a leader, and without a leader it has no
+//! route and no mark with which to displace, condemn or delete the live group.
+//!
 //! Messages from before the reboot may still be in flight, so each step names a *run* of a replica:
 //! - A vote counts only for the run that asked for it.
 //! - An unvouched candidate gets votes only in a term that is new to the voter. It may have led the voter's

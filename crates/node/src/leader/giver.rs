@@ -11,7 +11,7 @@ use std::{sync::Arc, time::Duration};
 
 use ledger::{Giving, Handoff, Receiver, Step};
 use routing::{Routes, Target};
-use wire::{Addr, Answer, Birth, Create, Note, PeerMessage, PeerOp, Roster, Stage};
+use wire::{Addr, Answer, Birth, Create, Note, PeerMessage, PeerOp, ReplicaId, Roster, Stage};
 
 use super::proposals::Proposals;
 use crate::{
@@ -133,6 +133,15 @@ impl Giver {
     /// Aborts the handoff, unless it is sealed by then.
     pub fn withdraw(&mut self, reason: &'static str) {
         self.withdrawn = Some(reason);
+    }
+
+    /// Gives up a split whose new group has yet to agree, and never will, because this member cannot be made.
+    pub fn first_member_refused(&mut self, member: ReplicaId, group: &Group) {
+        let is_waiting = self.handoff.is_split() && matches!(self.receiver, ReceiverState::Unasked);
+        let giving = group.shard.giving().filter(|giving| is_waiting && giving.handoff() == self.handoff);
+        if giving.is_some_and(|giving| first_roster(giving).member(member).is_some()) {
+            self.withdraw("a node of the new shard has been rebooted, wiped or released; try again");
+        }
     }
 
     /// Makes the copy go at full speed, if this is a split. A merge is never urgent.

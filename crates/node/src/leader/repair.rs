@@ -200,7 +200,7 @@ fn without(roster: &Roster, member: &Member) -> Roster {
 }
 
 /// Sends `Create` to the members that do not answer, in case they do not exist yet. A node that cannot hold the
-/// replica, because it has another disk or a tombstone, answers `Unvouched`.
+/// replica, because it has another disk, another boot or a tombstone, answers `Unvouched`.
 pub(crate) fn invite(group: &Group, env: &mut Env) {
     let (roster, (anchor, epoch)) = (group.consensus.roster(), group.shard.anchor());
     for member in roster.members() {

@@ -72,6 +72,11 @@ impl Leader {
             Op::AwaitCredit { .. } => return self.awaiting_credit.push(request),
             Op::Split(_) | Op::Merge(_) => return self.planner.request(request, group, cx),
             Op::Peer(PeerOp::Deliver(_)) => return self.incoming.push(request),
+            // A member that has not been made by its node's next reboot never is, and an election after a power cut needs
+            // every member. So a new group agrees to its split, and is sent a parcel, only once they all exist.
+            Op::Peer(PeerOp::Expect(_)) if shard.marker().is_none() && !group.consensus.have_all_started() => {
+                return self.awaiting_members.push(request);
+            }
             Op::Peer(PeerOp::Expect(handoff)) => Ok(Step::Expect(**handoff).into()),
             Op::Peer(PeerOp::Import { handoff, parcel, .. }) => {
                 let handoff = **handoff;

@@ -1,10 +1,10 @@
 //! Garbage collection of replicas: when a node may delete one.
 //!
 //! **Invariant:** a replica is deleted only when a committed fact shows that it will never be needed again: another
-//! group owns its anchor in a later epoch, or a roster of its own group no longer lists it. A tombstone keeps it from
-//! being created again.
+//! group owns its anchor in a later epoch, or a roster of its own group no longer lists it. The only other is one that
+//! remembers nothing, and so may never vote. A tombstone keeps it from being created again.
 
-use wire::{Note, Roster, Stage};
+use wire::{Note, ReplicaId, Roster, Stage};
 
 use crate::{
     Effect, Node, SnapshotWrite,
@@ -22,7 +22,17 @@ impl Node {
             .replicas
             .iter()
             .filter(|(_, it)| it.has_ended(&self.cx) || self.is_replaced(it) || self.is_outlived(it));
-        for id in Vec::from_iter(ended.map(|(id, _)| *id)) {
+        self.drop_replicas(ended.map(|(id, _)| *id).collect());
+    }
+
+    /// It is called before any message is taken, so that such a replica gives no vote, and cannot be trusted.
+    pub(crate) fn drop_replicas_that_remember_nothing(&mut self) {
+        let empty = self.replicas.iter().filter(|(_, it)| it.group.consensus.remembers_nothing());
+        self.drop_replicas(empty.map(|(id, _)| *id).collect());
+    }
+
+    fn drop_replicas(&mut self, ids: Vec<ReplicaId>) {
+        for id in ids {
             let replica = self.replicas.remove(id).expect("a replica vanished while it was being looked at");
             self.cx.env.wal.append(&Record::Dropped(id));
             self.tombstones.insert(id);

@@ -38,11 +38,15 @@ impl Node {
 mod tests {
     use std::time::Duration;
 
-    use ledger::{Epoch, GroupId, Key};
-    use wire::{Birth, Boot, ClusterConfig, ClusterId, Create, Member, ReplicaId, Roster};
+    use ledger::{Epoch, GroupId, Handoff, Key, Marker, Receiver};
+    use wire::{Birth, Boot, ClusterConfig, ClusterId, Create, Member, RaftEntry, ReplicaId, Roster};
 
     use super::*;
-    use crate::{Recovery, testing};
+    use crate::{
+        Recovery,
+        env::wal::{HardState, Record, encode},
+        testing,
+    };
 
     /// In an earlier boot, so that it starts unvouched.
     fn member(replica: u64) -> Member {
@@ -58,16 +62,25 @@ mod tests {
 
     /// The replica is the roster's first voter. A group is born in the epoch with its own number.
     fn replica(group: u64, roster: Roster) -> Create {
-        let birth = Birth::Blank { anchor: Key(0), epoch: Epoch(group) };
+        let giver = Marker { prefix: Prefix::ROOT, epoch: Epoch(group - 1), group: GroupId(0) };
+        let birth = Birth::Split(Handoff { giver, receiver: Receiver::New(GroupId(group)) });
         Create { member: roster.voters[0].clone(), group: GroupId(group), roster, birth }
+    }
+
+    fn start(log: impl IntoIterator<Item = Record>) -> Node {
+        let mut recovery = Recovery::default();
+        let joined = Record::Joined(ClusterConfig::new(ClusterId(1), 3, 1));
+        [joined].into_iter().chain(log).for_each(|record| recovery.replay(&encode(&record)).unwrap());
+        testing::start(testing::config("n"), recovery).unwrap()
     }
 
     /// The replicas that are left on a node with no leader in sight, and whether `trust` has vouched for each.
     fn after_trust(replicas: [Create; 2]) -> Vec<(u64, bool)> {
-        let cluster_config = Some(ClusterConfig::new(ClusterId(1), 3, 1));
-        let mut node =
-            testing::start(testing::config("n"), Recovery { cluster_config, ..Recovery::default() }).unwrap();
-        replicas.into_iter().for_each(|create| node.create(&"n2".into(), create));
+        let mut node = start(replicas.into_iter().flat_map(|create| {
+            let (replica, hard_state) = (create.member.replica, HardState { term: 2, vote: 0, commit: 0 });
+            let entries = vec![RaftEntry { term: 2, index: 2, data: Default::default(), changes_roster: false }];
+            [Record::Created(create), Record::Appended { replica, hard_state, entries }]
+        }));
         let wal = &mut node.cx.env.wal;
         wal.flush(false, &mut Vec::new());
         wal.synced(wal.latest());
@@ -75,6 +88,20 @@ mod tests {
         node.drop_ended_replicas();
         node.trust(Prefix::ROOT);
         node.replicas.iter().map(|(id, replica)| (id.0, replica.group.consensus.is_vouched())).collect()
+    }
+
+    /// Earlier releases made such replicas for an earlier boot, so a folder may hold one that is no old copy.
+    #[test]
+    fn a_replica_that_remembers_nothing_is_gone_before_it_can_vote_or_be_trusted() {
+        let born = replica(1, roster(1, [1, 2, 3], None));
+        for birth in [born.birth, Birth::Blank { anchor: Key(0), epoch: Epoch(1) }] {
+            let create = Create { birth, ..born.clone() };
+            let mut node = start([Record::Created(create.clone())]);
+            assert_eq!(node.status().replicas, []);
+            node.create(&"n2".into(), create);
+            node.cx.env.now += Duration::from_secs(2);
+            assert_eq!(node.trust(Prefix::ROOT), 0);
+        }
     }
 
     #[test]

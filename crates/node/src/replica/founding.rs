@@ -5,9 +5,9 @@ use ledger::GroupId;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use wire::{Birth, ClusterConfig, Create, Manifest, Member, Policy, ReplicaId, Roster, SnapshotEnd};
 
-use super::GENESIS;
 use crate::{
     Config, Identity, SnapshotId,
+    consensus::GENESIS,
     env::wal::{Record, Saved, encode},
 };
 

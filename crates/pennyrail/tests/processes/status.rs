@@ -149,6 +149,40 @@ fn it_asks_for_trust_after_a_power_cut_and_trust_helps() {
 }
 
 #[test]
+fn it_asks_for_trust_when_a_folder_is_older_than_its_replica_which_is_not_made_again() {
+    let mut bench = Bench::start(4);
+    let nodes = expect(&bench, &[])["nodes"].as_array().unwrap().clone();
+    let idle = nodes.iter().position(|node| node["state"] == "idle").unwrap();
+    let node = &mut bench.cluster.nodes[idle];
+    let (addr, old) = (node.addr.clone(), node.data.with_extension("old"));
+    node.kill();
+    assert!(Command::new("cp").arg("-a").arg(&node.data).arg(&old).status().unwrap().success());
+    node.start().unwrap();
+    let drained = format!("n{}", (idle + 1) % 4 + 1);
+    eventually(|| bench.run(["drain", &drained]).status.success().then_some(()));
+    let has_moved =
+        |it: &wire::ReplicaStatus| !it.roster.is_changing() && it.roster.voters.iter().any(|it| it.addr == addr);
+    eventually(|| {
+        let replicas = Vec::from_iter(bench.cluster.statuses().into_iter().flat_map(|node| node.replicas));
+        (replicas.len() == 3 && replicas.iter().all(has_moved)).then_some(())
+    });
+
+    bench.cluster.nodes.iter_mut().for_each(|node| node.kill());
+    bench.cluster.nodes.iter_mut().for_each(|node| node.lose_power().unwrap());
+    bench.cluster.nodes[idle].wipe().unwrap();
+    fs::rename(old, &bench.cluster.nodes[idle].data).unwrap();
+    bench.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+    // The others invite it with each campaign, of which there are several in this time.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    eventually(|| status(&bench, &[]).1.contains("`pennyrail trust`").then_some(()));
+    assert!(bench.cluster.statuses().iter().all(|node| node.addr != addr || node.replicas.is_empty()));
+    eventually(|| {
+        bench.run(["trust"]);
+        bench.is_readable().then_some(())
+    });
+}
+
+#[test]
 fn it_asks_for_trust_when_the_founder_has_rebooted_before_others_joined() {
     let mut bench = Bench::start(1);
     let node = &mut bench.cluster.nodes[0];

@@ -15,7 +15,6 @@ const VOTERS: usize = 3;
 /// With a learner, which keeps changing places with a voter.
 const REPLICAS: usize = VOTERS + 1;
 const STEPS: usize = 300;
-const GENESIS: Position = Position { index: 1, term: 1 };
 
 /// All that a replica has synced.
 #[derive(Clone)]
