@@ -20,6 +20,8 @@ cluster remembers dead nodes until they are removed. "A majority of some shard's
 The price is that a node which hears no other goes on accepting a revoked token. A lease would bound that, but it would
 make a lone node refuse its own operator, at the moment when one is needed.
 
+That rule for success turned out too weak for a revocation, and a node that starts now [enrols](../bugs/18-revoked-token-works.md) before it takes any token.
+
 ## What a payment pays
 
 A connection shows its token once. After that a request costs an atomic load, a match on its kind and, if the token has a

@@ -32,7 +32,7 @@ pub struct Keyring {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Refusal {
     Denied(Denial),
-    /// The token is unknown, but this node has only just started, and may not have heard of it.
+    /// This node may have missed the making of the token, or its revocation.
     CannotTell,
 }
 
@@ -46,7 +46,7 @@ impl Keyring {
         }
     }
 
-    /// `is_current`: these are all the tokens that the cluster has, as far as this node can tell.
+    /// `is_current`: the node knows that it has missed no revocation, other than those that named it as unconfirmed.
     pub fn learn<'a>(&self, tokens: impl Iterator<Item = &'a Token>, is_current: bool) {
         let mut states = self.states.write().expect("a thread panicked while it held this lock");
         for token in tokens {
@@ -62,6 +62,17 @@ impl Keyring {
         self.is_current.store(is_current, SeqCst);
     }
 
+    /// As [`learn`](Self::learn) was last told.
+    pub fn is_current(&self) -> bool {
+        self.is_current.load(SeqCst)
+    }
+
+    /// Whether the token may have been revoked without this node's knowledge. It is then good only for
+    /// [recovery](Op::is_for_recovery). Ask this before asking whether it is revoked, since the doubt ends last.
+    pub fn doubts(&self, token: &TokenState) -> bool {
+        token.id != TokenId::NONE && !self.is_current()
+    }
+
     /// Whether it is the secret that the nodes share.
     pub fn is_nodes_secret(&self, secret: &Secret) -> bool {
         self.nodes.is_none_or(|nodes| nodes == fingerprint(secret))
@@ -74,7 +85,7 @@ impl Keyring {
             Some(state) => state,
             None if self.is_nodes_secret(secret) => &self.unlimited,
             None if secret.reveal().is_empty() => return Err(Refusal::Denied(Denial::NoToken)),
-            None if self.is_current.load(SeqCst) => return Err(Refusal::Denied(Denial::UnknownToken)),
+            None if self.is_current() => return Err(Refusal::Denied(Denial::UnknownToken)),
             None => return Err(Refusal::CannotTell),
         };
         let permit = ConnectionPermit { token: state.clone(), _claim: state.connections.claim(1) };

@@ -21,5 +21,5 @@ pub use authority::Authority;
 pub use credentials::{Credentials, Stream};
 pub use keyring::{ConnectionPermit, Keyring, Refusal, TokenState};
 pub use membership::{Membership, ServerConfigs};
-pub use secret::{fingerprint, new_secret};
+pub use secret::{fingerprint, keyed_hash, new_secret};
 pub use tls::{Tls, node_name};

@@ -1,6 +1,9 @@
 //! Making secrets, and hashing them.
 
-use aws_lc_rs::digest::{SHA256, digest};
+use aws_lc_rs::{
+    digest::{SHA256, digest},
+    hmac,
+};
 use wire::{Fingerprint, Secret};
 
 /// 256 random bits, behind a prefix that a scanner for leaked secrets can look for.
@@ -14,4 +17,10 @@ pub fn new_secret() -> Secret {
 /// compared, the time that a comparison takes says nothing about the secret.
 pub fn fingerprint(secret: &Secret) -> Fingerprint {
     Fingerprint(digest(&SHA256, secret.reveal().as_bytes()).as_ref().try_into().expect("a SHA-256 is not 32 bytes"))
+}
+
+/// The first 64 bits of an HMAC under the secret. Without the secret, nobody can choose bytes for their hash.
+pub fn keyed_hash(secret: &Secret) -> impl Fn(&[u8]) -> u64 + Send + use<> {
+    let key = hmac::Key::new(hmac::HMAC_SHA256, secret.reveal().as_bytes());
+    move |bytes| u64::from_be_bytes(*hmac::sign(&key, bytes).as_ref().first_chunk().expect("an HMAC is too short"))
 }

@@ -17,6 +17,7 @@ mod lineage;
 mod location;
 mod marks;
 mod reader;
+mod revocations;
 mod scan;
 
 use std::{ffi::OsString, sync::Arc};

@@ -104,17 +104,23 @@ impl Archive {
     /// It also completes any fence on the way that was left half made.
     pub async fn current(&self) -> Result<Archive, Error> {
         let mut archive = Archive::open_with(self.location.clone(), &self.variables).await?;
-        while let Some(fence) = read_text(&*archive.store, FENCE).await? {
-            let unreadable = || Error::BadLineage(archive.location.clone(), FENCE);
-            let (id, location) = fence.trim_end().split_once('\n').ok_or_else(unreadable)?;
-            let next = Archive::open_with(location.parse().map_err(|_| unreadable())?, &self.variables).await?;
-            if id != format!("{:016x}", next.cluster) {
-                return Err(Error::Foreign(next.location));
-            }
+        while let Some(next) = archive.successor().await? {
             archive.disown(next.cluster).await?;
             archive = next;
         }
         Ok(archive)
+    }
+
+    /// The archive of the cluster that has replaced this one's, if any has.
+    pub(crate) async fn successor(&self) -> Result<Option<Archive>, Error> {
+        let Some(fence) = read_text(&*self.store, FENCE).await? else { return Ok(None) };
+        let unreadable = || Error::BadLineage(self.location.clone(), FENCE);
+        let (id, location) = fence.trim_end().split_once('\n').ok_or_else(unreadable)?;
+        let next = Archive::open_with(location.parse().map_err(|_| unreadable())?, &self.variables).await?;
+        if id != format!("{:016x}", next.cluster) {
+            return Err(Error::Foreign(next.location));
+        }
+        Ok(Some(next))
     }
 
     /// Tells this archive's cluster to stop for good. It fails if any other has replaced that cluster.

@@ -42,8 +42,7 @@ pub enum Reply {
     Backup(Result<BackupProgress, Error>),
     /// The tokens that one node knows.
     Tokens(Result<Vec<Arc<Token>>, Error>),
-    /// The node has the token on disk. It lists every node that it knows, which includes all that got their tokens from
-    /// it.
+    /// The node has the token on disk. It lists every node that it knows, which includes all that have enrolled with it.
     TokenPut(Result<Vec<Addr>, Error>),
 }
 
@@ -128,9 +127,11 @@ impl PayError {
             Error::Unknown(why) => PayError::Unknown(why),
             Error::Denied(denial) => PayError::Unknown(Unknown::Denied(denial)),
             // Only an outcome may be taken as a rejection.
-            Error::Conflict(_) | Error::OtherVersion(_) | Error::UnknownCurrency | Error::Unaudited(_) => {
-                PayError::Unknown(Unknown::Misunderstood)
-            }
+            Error::Conflict(_)
+            | Error::OtherVersion(_)
+            | Error::UnknownCurrency
+            | Error::Unaudited(_)
+            | Error::Unconfirmed(_) => PayError::Unknown(Unknown::Misunderstood),
         }
     }
 
@@ -165,6 +166,13 @@ pub enum Error {
     /// The audit could not count these shards.
     #[error("the shards {0:?} could not be reached, or are behind with their credits; audit again once they serve")]
     Unaudited(Vec<Prefix>),
+    /// A revocation is in force on every node that answered, but these did not, and some shard has no majority without them.
+    #[error(
+        "the token is revoked on every node that answered, but some shard has no majority without {}. Those nodes, and \
+         any that start among them, may still take it; revoke it again when they are back",
+        .0.iter().map(Addr::as_str).collect::<Vec<_>>().join(", ")
+    )]
+    Unconfirmed(Vec<Addr>),
     /// It may have taken effect. It is safe to ask again.
     #[error("there is no answer, because {0}; it is safe to try again")]
     Unknown(#[from] Unknown),

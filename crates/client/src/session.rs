@@ -9,7 +9,9 @@ use routing::{Calls, Routes, Target, Work};
 use types::{
     AccountId, Amount, Currency, Hold, Instruction, Prefix, Query, ReceiptId, SetFrozen, Terms, Transfer, TransferId,
 };
-use wire::{Addr, Answer, Denial, Format, Intent, NodesDigest, Op, Policy, Request, Response, Token, TokenId};
+use wire::{
+    Addr, Answer, Denial, Fingerprint, Format, Intent, NodesDigest, Op, Policy, Request, Response, Token, TokenId,
+};
 
 use crate::{Commit, Error, Reply, Unknown, reply::Kind};
 
@@ -73,8 +75,14 @@ pub enum Ask {
     Audit,
     /// Ends in [`Reply::Backup`]. The first ask with this number starts one at that node, and repeats ask after it.
     Backup(Addr, u64),
-    /// Ends in [`Reply::Tokens`], from any node.
-    Tokens,
+    /// Ends in [`Reply::Tokens`]: all of them at once, from that node or from any.
+    Tokens(Option<Addr>),
+    /// Ends in [`Reply::Tokens`]: a page of them, from any node.
+    TokensAfter(Option<Fingerprint>),
+    /// Ends in [`Reply::Tokens`]: the one with this id, if that node knows it.
+    TokenAt(Addr, u64),
+    /// Ends in [`Reply::TokenPut`], which no other node can give in that one's place.
+    PutTokenAt(Addr, Arc<Token>, NodesDigest),
     /// Ends in [`Reply::TokenPut`].
     PutToken(Addr, Arc<Token>, NodesDigest),
 }
@@ -115,8 +123,8 @@ impl Ask {
             Ask::Trust(..) => Kind::Trusted,
             Ask::Audit => Kind::Audited,
             Ask::Backup(..) => Kind::Backup,
-            Ask::Tokens => Kind::Tokens,
-            Ask::PutToken(..) => Kind::TokenPut,
+            Ask::Tokens(_) | Ask::TokensAfter(_) | Ask::TokenAt(..) => Kind::Tokens,
+            Ask::PutToken(..) | Ask::PutTokenAt(..) => Kind::TokenPut,
         }
     }
 
@@ -145,7 +153,10 @@ impl Ask {
             Ask::Trust(node, prefix) => (Op::Trust(prefix), Some(node)),
             Ask::Audit => (Op::Audit, None),
             Ask::Backup(node, request) => (Op::Backup(request), Some(node)),
-            Ask::Tokens => (Op::Tokens, None),
+            Ask::Tokens(node) => (Op::Tokens, node),
+            Ask::TokensAfter(after) => (Op::TokensAfter(after), None),
+            Ask::TokenAt(node, id) => (Op::TokenAt(node.clone(), id), Some(node)),
+            Ask::PutTokenAt(node, token, nodes) => (Op::PutTokenAt(node.clone(), token, nodes), Some(node)),
             Ask::PutToken(node, token, nodes) => (Op::PutToken(token, nodes), Some(node)),
         }
     }

@@ -68,6 +68,11 @@ fn need(method: &Method, path: &str) -> Need {
     }
 }
 
+/// Whether a token may use the path at a node that could have missed its revocation, as for [`Op::is_for_recovery`].
+fn is_for_recovery(path: &str) -> bool {
+    matches!(path, "/v1/status" | "/v1/nodes" | "/v1/shards" | "/metrics") || path.starts_with("/drill/")
+}
+
 /// How many requests it counts as, against its token's rate.
 fn weight(need: &Need, path: Option<&str>) -> u32 {
     match (need, path) {
@@ -164,7 +169,7 @@ pub(crate) async fn authorize(
     let need = route.map_or(Need::Nothing, |route| need(method, route));
     let token = match need {
         Need::Nothing => connection.token(),
-        Need::Token | Need::Scope(_) => Some(connection.admit(bearer(headers)).await?),
+        Need::Token | Need::Scope(_) => Some(connection.admit(bearer(headers), route).await?),
     };
     let Some(token) = token else { return Ok(None) };
     token.spend(weight(&need, route))?;
@@ -201,21 +206,27 @@ impl ConnectionAuth {
         self.permit().as_ref().is_some_and(|(_, permit)| permit.token().is_revoked())
     }
 
+    /// Whether the node knows which tokens are valid.
+    pub(crate) fn takes_tokens(&self) -> bool {
+        self.keyring.is_current()
+    }
+
     fn token(&self) -> Option<Arc<TokenState>> {
         self.permit().as_ref().map(|(_, permit)| permit.token().clone())
     }
 
-    async fn admit(&self, secret: Secret) -> Result<Arc<TokenState>, Problem> {
+    async fn admit(&self, secret: Secret, route: Option<&str>) -> Result<Arc<TokenState>, Problem> {
         let began = Instant::now();
         loop {
-            match self.show(&secret) {
-                Ok(token) => return Ok(token),
+            let shown = self.show(&secret);
+            let is_doubted = shown.as_ref().is_ok_and(|token| self.keyring.doubts(token));
+            match shown {
+                Ok(token) if token.is_revoked() => return Err(Denial::Revoked.into()),
+                Ok(token) if !is_doubted => return Ok(token),
                 Err(Refusal::Denied(denial)) => return Err(denial.into()),
-                Err(Refusal::CannotTell) if began.elapsed() < TOKENS_TIMEOUT => tokio::time::sleep(TOKENS_POLL).await,
-                Err(Refusal::CannotTell) => {
-                    let detail = "this node has not heard from the others yet; ask another, or check its --join";
-                    return Err(Problem::unavailable(detail));
-                }
+                _ if began.elapsed() < TOKENS_TIMEOUT => tokio::time::sleep(TOKENS_POLL).await,
+                Ok(token) if route.is_some_and(is_for_recovery) => return Ok(token),
+                Ok(_) | Err(Refusal::CannotTell) => return Err(Problem::not_enrolled()),
             }
         }
     }

@@ -98,6 +98,13 @@ impl Problem {
         Problem::new(Code::Unavailable, detail)
     }
 
+    pub(crate) fn not_enrolled() -> Problem {
+        Problem::unavailable(
+            "this node has not heard from the others, and cannot tell which tokens are valid. It needs a majority of some \
+             shard, and must not be released; ask another, check its --join, or see `pennyrail status`",
+        )
+    }
+
     pub(crate) fn no_such_token() -> Problem {
         let detail = "there is no such token; give its id from the list of tokens, not its secret";
         Problem::new(Code::TokenNotFound, detail)
@@ -179,7 +186,7 @@ impl From<Error> for Problem {
             Error::Unknown(Unknown::Unavailable(reason @ Unavailable::OutOfMemory)) => {
                 Problem::new(Code::OutOfMemory, reason)
             }
-            Error::Unknown(_) | Error::Unaudited(_) => Problem::unavailable(error),
+            Error::Unknown(_) | Error::Unaudited(_) | Error::Unconfirmed(_) => Problem::unavailable(error),
         }
     }
 }

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use std::sync::Arc;
+
 use axum::{
     Extension, Json,
     extract::State,
@@ -12,7 +14,7 @@ use client::Client;
 use monitor::{Fleet, METRICS_MEDIA_TYPE, Monitor, Readiness, Status};
 use wire::Unavailable;
 
-use crate::{Problem, problem::MEDIA_TYPE, view};
+use crate::{ConnectionAuth, Problem, problem::MEDIA_TYPE, view};
 
 /// A node that takes longer than this to speak of itself is not healthy.
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(1);
@@ -85,8 +87,10 @@ pub async fn health(State(client): State<Client>) -> Result<Json<view::Health>, 
 pub async fn ready(
     State(client): State<Client>,
     readiness: Extension<Readiness>,
+    connection: Extension<Arc<ConnectionAuth>>,
 ) -> Result<Json<view::Ready>, Problem> {
     readiness.get(&client).await.map_err(Problem::unavailable)?;
+    connection.takes_tokens().then_some(()).ok_or_else(Problem::not_enrolled)?;
     Ok(Json(view::Ready { status: "ready" }))
 }
 

@@ -141,7 +141,8 @@ pub(crate) async fn post_token(
     let new = parse::object(&body?, r#"{"name": "gate-17", "scopes": ["pay"]}"#)?;
     // The body may have been held back until after a revocation.
     caller.permit(&Op::Tokens)?;
-    Ok((StatusCode::CREATED, Json(make(&client, new).await?)))
+    // On the caller's behalf, so that the nodes which know that its token is revoked refuse.
+    Ok((StatusCode::CREATED, Json(make(&client.on_behalf_of(&caller), new).await?)))
 }
 
 /// List the tokens

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use ledger::{ArchiveMark, Contents, Excerpt, FileId, GroupId, Query, Timestamp, Wanted};
 use placement::HealthSample;
 use serde::{Deserialize, Serialize};
-use wire::{Addr, BackupName, ClusterId, Failpoint, Manifest, Note, Packet, PartId, Request, Response};
+use wire::{Addr, BackupName, ClusterId, Failpoint, Fingerprint, Manifest, Note, Packet, PartId, Request, Response};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Now {
@@ -107,6 +107,8 @@ pub enum ArchiveTask {
     WriteManifest(Box<Manifest>),
     /// The newest complete backup that began no later than this.
     FindBackup(Timestamp),
+    /// Notes that the tokens with these fingerprints are revoked.
+    WriteRevocations(Vec<Fingerprint>),
     /// Reads parts of files, for the search with this query.
     Read {
         query: Query,
@@ -130,6 +132,7 @@ pub enum ArchiveResult {
     PartWritten(PartId, Result<(), String>),
     ManifestWritten(Result<(), String>),
     BackupFound(Result<Option<BackupName>, String>),
+    RevocationsWritten(Result<(), String>),
     /// An excerpt for each part, in order. None if any of them could not be read.
     Read(Query, Option<Vec<Excerpt>>),
     /// The files that the driver now knows to be missing or damaged. This is the result of no task.

@@ -35,7 +35,7 @@ mod replica;
 #[cfg(test)]
 mod testing;
 
-pub use cluster::tokens::Tokens;
+pub use cluster::tokens::{KeyedHash, Tokens};
 pub use config::{Config, Identity, Limits};
 pub use env::profile::Profile;
 pub use flow::batching::BEAT_CYCLE;

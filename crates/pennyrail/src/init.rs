@@ -68,7 +68,7 @@ impl Args {
             None => println!("This is a rehearsal: the live ledger is untouched, and the money here is only a copy."),
         }
         println!(
-            "Payments, holds, freezes and revocations after the backup's cut are lost here, and a retry of such a key is \
+            "Payments, holds, freezes and tokens made after the backup's cut are lost here, and a retry of such a key is \
              judged afresh.\nTo list the archived ones: pennyrail backups lost {name} --from {from}\n\
              Keep that archive: the older history is read from it."
         );

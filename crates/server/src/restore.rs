@@ -4,7 +4,11 @@
 //! can start only once the cluster that it replaces has been fenced. A rehearsal only reads the archive that it comes from.
 
 use std::{
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Instant,
 };
 
@@ -13,7 +17,7 @@ use archive::{Archive, Error};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ledger::{GroupId, HashSecret, Restore, Restored, Shard};
 use node::Config;
-use wire::{BackupName, ClusterConfig, ClusterId, Manifest, Origin, ShardCopy};
+use wire::{BackupName, ClusterConfig, ClusterId, Fingerprint, Grant, Manifest, Origin, ShardCopy, Token};
 
 use crate::{ArchivePlace, DataFolder, storage::archive::WATCH_INTERVAL};
 
@@ -100,6 +104,8 @@ impl Successor<'_> {
             origin = Origin::Replacement(manifest.name);
         }
         let fenced = Instant::now();
+        // It is read after the fence, from which on the replaced cluster adds nothing.
+        revoke(&mut manifest.tokens, source.revocations().await?);
         // A rehearsal has nothing that is worth a schedule of backups.
         manifest.policy.backup_every.take_if(|_| replaced.is_none());
 
@@ -118,6 +124,15 @@ impl Successor<'_> {
         }
         Ok(())
     }
+}
+
+/// A revoked token that the backup lacks is added, since new credentials would bring it back if it was their first.
+fn revoke(tokens: &mut Vec<Arc<Token>>, mut revoked: BTreeSet<Fingerprint>) {
+    for token in tokens.iter_mut().filter(|token| revoked.remove(&token.fingerprint)) {
+        Arc::make_mut(token).revoked = true;
+    }
+    let later = |fingerprint| Token { fingerprint, grant: Grant::unlimited("made-after-the-backup"), revoked: true };
+    tokens.extend(revoked.into_iter().map(later).map(Arc::new));
 }
 
 /// The archive to fence, if `cluster` is the one that holds the backup's ledger now.

@@ -64,7 +64,7 @@ pub enum PeerMessage {
     LinkProbe(PacketCounts),
     /// "Which tokens do you know, beyond this version?"
     WhichTokens(TokensVersion),
-    /// With those of version `since`, these are all that the sender knows.
+    /// With those of version `since`, these are all that the sender knows, unless they would be too many for a frame.
     Tokens {
         since: TokensVersion,
         tokens: Vec<Arc<Token>>,

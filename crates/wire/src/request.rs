@@ -9,8 +9,8 @@ use types::{
 };
 
 use crate::{
-    Addr, BackupName, BackupProgress, Boot, ClusterId, Condition, CopyProgress, Denial, DiskId, Format, Intent,
-    NodeRecord, NodeStatus, NodesDigest, Policy, Route, RouteVersion, Token, TokenId,
+    Addr, BackupName, BackupProgress, Boot, ClusterId, Condition, CopyProgress, Denial, DiskId, Fingerprint, Format,
+    Intent, NodeRecord, NodeStatus, NodesDigest, Policy, Route, RouteVersion, Token, TokenId,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -115,6 +115,13 @@ pub enum Op {
     /// `Done` like `SetPolicy`: the cluster writes this format or a later one. `Conflict` if a node does not support it.
     /// It goes to the leader of the first key.
     Upgrade(Format),
+    /// `Tokens`: a page of those that this node knows, in order of their fingerprints. The last page is empty.
+    /// This and the next two are sent only once the cluster's format has reached [`Format::REPAIRS`].
+    TokensAfter(Option<Fingerprint>),
+    /// `Tokens`: one with this id, or none. Only the node at this address answers it.
+    TokenAt(Addr, u64),
+    /// `PutToken`, which only the node at this address answers.
+    PutTokenAt(Addr, Arc<Token>, NodesDigest),
 }
 
 // A payment is moved a dozen times, and no rarer operation may make it larger.
@@ -209,6 +216,7 @@ impl Op {
                 None
             }
             Op::SetPolicy(_) | Op::Assign(..) | Op::Trust(_) | Op::PutToken(..) | Op::Backup(_) => None,
+            Op::TokensAfter(_) | Op::TokenAt(..) | Op::PutTokenAt(..) => None,
             Op::Peer(PeerOp::Expect(_) | PeerOp::Import { .. } | PeerOp::Capacity | PeerOp::Keep(_)) => None,
         }
     }

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, fmt, sync::Arc};
 use serde::{Deserialize, Serialize};
 use types::{AccountId, Amount, Outcome, Query, QueryResult, Record, Terms, Transfer};
 
-use crate::{Addr, Answer, Op};
+use crate::{Addr, Answer, Intent, Op};
 
 /// What a caller shows to get in. It cannot be printed by accident.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -197,6 +197,7 @@ impl Grant {
                 self.has(Scope::Admin)
             }
             Op::Assign(..) | Op::Backup(_) | Op::Tokens | Op::PutToken(..) => self.has(Scope::Admin),
+            Op::TokensAfter(_) | Op::TokenAt(..) | Op::PutTokenAt(..) => self.has(Scope::Admin),
             Op::Peer(_) | Op::Search(Query::RefundMark { .. }) => false,
         }
     }
@@ -220,6 +221,15 @@ impl Answer {
 impl Op {
     /// How much of a token's rate goes on a request whose answer can be long.
     pub const HEAVY: u32 = 20;
+
+    /// Whether a node lets it in even though the token may have been revoked without its knowledge. An operator needs these
+    /// to see and to revive a cluster that has no majority. None of them moves money, or shows a balance or a token.
+    pub fn is_for_recovery(&self) -> bool {
+        matches!(
+            self,
+            Op::Cluster | Op::Routes | Op::NodeRecords | Op::Status | Op::Trust(_) | Op::Assign(_, Intent::Released)
+        )
+    }
 
     /// How many requests it counts as.
     pub fn weight(&self) -> u32 {

@@ -3,42 +3,58 @@
 //! **Invariant:** a token only moves forward, from unknown to valid to revoked. So what two nodes know can be merged
 //! in any order, and neither an old disk nor a late packet can bring a revoked token back.
 //!
-//! Every packet carries its sender's version, and a node that hears a greater one than its own asks for the sender's
+//! Every packet carries its sender's version, and a node that hears one that it has never had asks for the sender's
 //! tokens. So a change travels with any traffic at all, and needs no leader and no majority. If the sender has had the
 //! asker's version itself, it sends only the changes since then.
 //!
-//! A node sends its tokens only to nodes whose addresses it has synced to disk, and it returns all of those addresses
-//! to a caller who changes a token. By repeating the change at each node named, the caller reaches every node that may
-//! have the token, or learns which one does not answer. The list is left out if the caller already has the same one.
-//! Released nodes are the exception: they are sent tokens, and are not named, since they are expected to be off.
+//! A node returns the addresses of all the nodes that it knows to a caller who changes a token. By repeating the change
+//! at each node named, the caller reaches every node that accepts tokens, or learns which one does not answer: see
+//! `node::enrolment`. The list is left out if the caller already has the same one.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::Bound, sync::Arc, time::Duration};
 
-use wire::{Addr, Answer, Fingerprint, NodesDigest, PeerMessage, Response, Token, TokensVersion, Unavailable};
+use rand::Rng;
+use wire::{Addr, Answer, Fingerprint, Format, NodesDigest, PeerMessage, Response, Token, TokenId, TokensVersion};
 
 use super::gossip::Hints;
 use crate::{
-    Effect,
+    ArchiveTask, Effect,
     env::{Env, output::Caller, wal::Record},
 };
 
 /// The most tokens that a cluster can ever make. Revoked tokens count, since they must be remembered for ever.
 const MAX_TOKENS: usize = 10_000;
+/// The tokens in one page of the list. The largest token takes about 2 KiB.
+const PAGE_TOKENS: usize = 256;
 /// The least time between two requests for another node's tokens.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(100);
+/// The pause after an attempt to write revocations to the archive has failed.
+const ARCHIVE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A cryptographic hash, under a key that every node has and no client has.
+pub type KeyedHash = Box<dyn Fn(&[u8]) -> u64 + Send>;
 
 #[derive(Default)]
 pub struct Tokens {
     known: BTreeMap<Fingerprint, Arc<Token>>,
+    /// For each short id that some token has, how many such tokens are valid.
+    valid: BTreeMap<TokenId, u32>,
     version: TokensVersion,
+    /// The hash that the version's digest is made with. An admin chooses fingerprints, and without a key could give two
+    /// nodes different tokens under one version. None until the cluster's format allows it.
+    hash: Option<KeyedHash>,
+    /// The hash, until then.
+    coming_hash: Option<KeyedHash>,
     /// Each change in the order that this run learned it, with the version before it.
     changes: Vec<(TokensVersion, Arc<Token>)>,
-    /// Whether, since it started, this node has at some point known all the tokens that a peer knew.
-    has_caught_up: bool,
     next_request: Duration,
     /// Nodes that wait for the tokens. Each has its version, and the log write that holds its address, which must be
     /// synced first.
     requesters: BTreeMap<Addr, (TokensVersion, u64)>,
+    /// How many revocations the archive is known to have, and how many are being written to it.
+    archived: usize,
+    archiving: Option<usize>,
+    next_archiving: Duration,
 }
 
 impl Tokens {
@@ -50,7 +66,17 @@ impl Tokens {
         self.version
     }
 
-    fn with_id(&self, id: u64) -> impl Iterator<Item = &Arc<Token>> {
+    pub(crate) fn page(&self, after: Option<Fingerprint>) -> Vec<Arc<Token>> {
+        let later = self.known.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        later.take(PAGE_TOKENS).map(|(_, token)| token.clone()).collect()
+    }
+
+    /// Whether this node knows tokens with that short id, and every one of them is revoked.
+    pub(crate) fn is_revoked(&self, id: TokenId) -> bool {
+        self.valid.get(&id) == Some(&0)
+    }
+
+    pub(crate) fn with_id(&self, id: u64) -> impl Iterator<Item = &Arc<Token>> {
         let mut lowest = Fingerprint([0; 32]);
         lowest.0[..8].copy_from_slice(&id.to_be_bytes());
         self.known.range(lowest..).map(|(_, token)| token).take_while(move |token| token.fingerprint.id() == id)
@@ -58,16 +84,37 @@ impl Tokens {
 
     /// Merges one token into the set. Returns whether that changed anything.
     pub(crate) fn merge(&mut self, token: &Arc<Token>) -> bool {
-        let stage = |token: &Arc<Token>| 1 + u32::from(token.revoked);
-        let (old, new) = (self.known.get(&token.fingerprint).map_or(0, stage), stage(token));
-        if new > old {
-            let digest = |stage: u32| if stage == 0 { 0 } else { token.fingerprint.id().rotate_left(stage) };
-            self.changes.push((self.version, token.clone()));
-            self.version.changes += new - old;
-            self.version.digest ^= digest(old) ^ digest(new);
-            self.known.insert(token.fingerprint, token.clone());
+        let old = self.known.get(&token.fingerprint);
+        if old.is_some_and(|old| old.revoked || !token.revoked) {
+            return false;
         }
-        new > old
+        self.changes.push((self.version, token.clone()));
+        self.version.changes += u32::from(old.is_none()) + u32::from(token.revoked);
+        self.version.digest ^= old.map_or(0, |old| self.digest(old)) ^ self.digest(token);
+        let valid = self.valid.entry(token.fingerprint.into()).or_default();
+        *valid = *valid + u32::from(!token.revoked) - u32::from(old.is_some());
+        self.known.insert(token.fingerprint, token.clone());
+        true
+    }
+
+    /// What a revoked token once allowed does not count, since nodes may differ on that for ever.
+    fn digest(&self, Token { fingerprint, grant, revoked }: &Token) -> u64 {
+        let Some(hash) = &self.hash else { return fingerprint.id().rotate_left(1 + u32::from(*revoked)) };
+        hash(&postcard::to_stdvec(&(fingerprint, (!revoked).then_some(grant))).expect("a token could not be encoded"))
+    }
+
+    pub(crate) fn offer_hash(&mut self, hash: KeyedHash) {
+        self.coming_hash = Some(hash);
+    }
+
+    /// Computes the versions anew with the keyed hash, once the cluster's format has reached it.
+    pub(crate) fn follow_format(&mut self, format: Format) {
+        if let Some(hash) = self.coming_hash.take_if(|_| format >= Format::REPAIRS) {
+            (self.hash, self.version) = (Some(hash), TokensVersion::default());
+            self.known.clear();
+            self.valid.clear();
+            std::mem::take(&mut self.changes).iter().for_each(|(_, token)| _ = self.merge(token));
+        }
     }
 
     /// The changes since this node had that version. None if it never did.
@@ -76,19 +123,20 @@ impl Tokens {
         (later.first().map_or(self.version, |(before, _)| *before) == version).then_some(later)
     }
 
-    /// False until this node has caught up with a peer. Until then, an unknown token may be valid and a known one
-    /// revoked.
-    pub(crate) fn are_current(&self, hints: &Hints, env: &Env) -> bool {
-        self.has_caught_up || env.cluster_config.is_some() && hints.nodes().len() == 1
+    /// Whether this node has had that version, and so knows all that it stands for.
+    pub(crate) fn includes(&self, version: TokensVersion) -> bool {
+        version == self.version || self.changes_since(version).is_some()
     }
 
     /// Merges and logs a token. All tokens with the same short id are revoked together. People revoke by id, and an
     /// admin can make up a fingerprint, so a stolen token could otherwise hide behind a decoy with the same id.
+    /// A token that has been given two grants is revoked too, or nodes would never agree on what it allows.
     pub(crate) fn learn(&mut self, token: Arc<Token>, env: &mut Env) {
         let id = token.fingerprint.id();
         let was_revoked = self.with_id(id).next().is_some_and(|known| known.revoked);
+        let is_disputed = self.known.get(&token.fingerprint).is_some_and(|known| known.grant != token.grant);
         let revoke = |token: &Arc<Token>| Arc::new(Token { revoked: true, ..Token::clone(token) });
-        if token.revoked && !was_revoked {
+        if (token.revoked || is_disputed) && !was_revoked {
             Vec::from_iter(self.with_id(id).map(revoke)).into_iter().for_each(|other| self.keep(other, env));
         }
         self.keep(if was_revoked { revoke(&token) } else { token }, env);
@@ -100,10 +148,9 @@ impl Tokens {
         }
     }
 
+    /// A lesser version may have a revocation too. Otherwise a thief could keep it out by making tokens here.
     pub(crate) fn compare(&mut self, with: &Addr, theirs: TokensVersion, env: &mut Env) {
-        if theirs <= self.version {
-            self.has_caught_up = true;
-        } else if env.now >= self.next_request {
+        if !self.includes(theirs) && env.now >= self.next_request {
             self.next_request = env.now + REQUEST_INTERVAL;
             env.output.send(with, PeerMessage::WhichTokens(self.version));
         }
@@ -121,29 +168,27 @@ impl Tokens {
     pub(crate) fn tell(&mut self, env: &mut Env) {
         let ready = Vec::from_iter(self.requesters.extract_if(.., |_, (_, write)| env.wal.is_synced(*write)));
         for (requester, (theirs, _)) in ready {
-            let (since, tokens) = match self.changes_since(theirs) {
+            let (since, mut tokens): (_, Vec<_>) = match self.changes_since(theirs) {
                 Some(changes) => (theirs, changes.iter().map(|(_, token)| token.clone()).collect()),
                 None => (TokensVersion::default(), self.known.values().cloned().collect()),
             };
+            // Nodes that take tokens at the same moment can have more between them than a frame holds. The requester
+            // asks until it has them all.
+            if tokens.len() > MAX_TOKENS {
+                let first = env.rng.random_range(0..tokens.len());
+                tokens.rotate_left(first);
+                tokens.truncate(MAX_TOKENS);
+            }
             env.output.send(&requester, PeerMessage::Tokens { since, tokens });
         }
     }
 
-    pub(crate) fn hear(&mut self, since: TokensVersion, tokens: Vec<Arc<Token>>, env: &mut Env) {
-        tokens.into_iter().for_each(|token| self.learn(token, env));
-        // The answer may have been meant for an earlier run, which knew more than this one does.
-        self.has_caught_up |= self.changes_since(since).is_some();
-    }
-
-    /// Creates or revokes a token, and answers once that is synced. A node that may have missed a revocation creates no
-    /// token, or the holder of a revoked one could use it there to make another.
+    /// Creates or revokes a token, and answers once that is synced.
     pub(crate) fn put(&mut self, caller: Caller, token: Arc<Token>, nodes: NodesDigest, hints: &Hints, env: &mut Env) {
-        let is_new = !self.known.contains_key(&token.fingerprint) && !token.revoked;
         let refusal = match (token.grant.validate(), &caller) {
             (Err(problem), _) => Answer::Invalid(problem.into()),
             (_, Caller::Node(..) | Caller::Overlay(..)) => Answer::Invalid("a token cannot be relayed".into()),
-            _ if is_new && !self.are_current(hints, env) => Answer::Retry(Unavailable::NoOwner),
-            _ if is_new && self.known.len() >= MAX_TOKENS => {
+            _ if self.known.len() >= MAX_TOKENS && !self.known.contains_key(&token.fingerprint) => {
                 Answer::Conflict(format!("a cluster can make {MAX_TOKENS} tokens in its life, and this one has"))
             }
             (_, &Caller::Client(client, _, id)) => {
@@ -154,6 +199,23 @@ impl Tokens {
             }
         };
         env.output.answer(caller, refusal);
+    }
+
+    /// Writes the revocations to the archive, unless it has them all. A restore from an earlier backup finds them there.
+    pub(crate) fn archive(&mut self, env: &mut Env) {
+        let revocations = self.version.changes as usize - self.known.len();
+        if revocations > self.archived && self.archiving.is_none() && env.now >= self.next_archiving {
+            self.archiving = Some(revocations);
+            let revoked = self.all().filter(|token| token.revoked).map(|token| token.fingerprint);
+            env.use_archive(ArchiveTask::WriteRevocations(revoked.collect()));
+        }
+    }
+
+    pub(crate) fn archived(&mut self, is_written: bool, env: &Env) {
+        match self.archiving.take().filter(|_| is_written) {
+            Some(revocations) => self.archived = revocations,
+            None => self.next_archiving = env.now + ARCHIVE_RETRY_INTERVAL,
+        }
     }
 }
 
@@ -197,9 +259,90 @@ mod tests {
         for known in [1, 2] {
             let mut asker = Tokens::default();
             changes[..known].iter().for_each(|&(byte, revoked)| asker.learn(token(byte, revoked).into(), env));
-            asker.hear(version_after(&changes[..2]), vec![token(1, true).into()], env);
-            assert_eq!(asker.has_caught_up, known == 2);
+            asker.learn(token(1, true).into(), env);
+            assert_eq!(asker.includes(tokens.version()), known == 2);
         }
+    }
+
+    fn with_credentials(recovery: Recovery) -> Node {
+        let mut node = testing::start(testing::config("n1"), recovery).unwrap();
+        node.require_tokens(token(9, false), Box::new(|bytes| ledger::digest(&bytes)));
+        node
+    }
+
+    fn joined() -> Recovery {
+        Recovery { cluster_config: Some(testing::CLUSTER), format: Some(Format::REPAIRS), ..Recovery::default() }
+    }
+
+    /// The messages of the node's next two turns.
+    fn sent(node: &mut Node) -> Vec<PeerMessage> {
+        let effects = (0..2).flat_map(|_| turn(node, &mut Recovery::default()));
+        effects.flat_map(|effect| if let Effect::Send(_, it) = effect { it.messages } else { Vec::new() }).collect()
+    }
+
+    #[test]
+    fn a_node_that_restarts_half_way_through_joining_does_not_take_the_first_token() {
+        let mut node = with_credentials(joined());
+        sent(&mut node);
+        assert!(node.tokens().all().next().is_none() && !node.is_enrolled());
+    }
+
+    #[test]
+    fn tokens_made_at_one_node_do_not_keep_it_from_asking_for_a_revocation() {
+        let mut node = testing::start(testing::config("n1"), joined()).unwrap();
+        (1..=5).for_each(|byte| node.tokens.learn(token(byte, false).into(), &mut node.cx.env));
+        let packet = wire::Packet { tokens: version_after(&[(1, true)]), ..testing::packet(Vec::new()) };
+        node.handle(Now::default(), Event::Packet("n2".into(), packet));
+        assert!(sent(&mut node).iter().any(|message| matches!(message, PeerMessage::WhichTokens(_))));
+    }
+
+    #[test]
+    fn nodes_with_different_tokens_have_different_versions_though_the_ids_were_chosen_to_match() {
+        let version = |tokens: Vec<Token>| {
+            let mut node = with_credentials(joined());
+            tokens.into_iter().for_each(|token| node.tokens.learn(token.into(), &mut node.cx.env));
+            sent(&mut node);
+            node.tokens.version()
+        };
+        let valid = |bytes: [u8; 2]| bytes.map(|byte| token(byte, false)).to_vec();
+        assert_ne!(version(valid([1, 2])), version(valid([4, 7])));
+
+        let (admin, reader) = (token(1, false), Grant { scopes: [wire::Scope::Read].into(), ..token(1, false).grant });
+        let reader = Token { grant: reader, ..admin.clone() };
+        assert_ne!(version(vec![admin.clone()]), version(vec![reader.clone()]));
+        assert_eq!(version(vec![admin.clone(), reader.clone()]), version(vec![token(1, true)]));
+        assert_eq!(version(vec![reader, admin]), version(vec![token(1, true)]));
+    }
+
+    #[test]
+    fn a_list_of_any_length_reaches_a_newcomer_in_messages_of_a_bounded_length() {
+        let [mut node, mut newcomer] = ["n1", "n2"].map(|it| testing::start(testing::config(it), joined()).unwrap());
+        for number in 0..MAX_TOKENS as u64 + 2_000 {
+            let mut token = token(0, true);
+            token.fingerprint.0[..8].copy_from_slice(&number.to_be_bytes());
+            node.tokens.merge(&token.into());
+        }
+        for _ in 0..20 {
+            let question = testing::packet(vec![PeerMessage::WhichTokens(newcomer.tokens.version())]);
+            node.handle(Now::default(), Event::Packet("n2".into(), question));
+            for message in sent(&mut node) {
+                assert!(!matches!(&message, PeerMessage::Tokens { tokens, .. } if tokens.len() > MAX_TOKENS));
+                newcomer.handle(Now::default(), Event::Packet("n1".into(), testing::packet(vec![message])));
+            }
+        }
+        assert_eq!(newcomer.tokens.version(), node.tokens.version());
+    }
+
+    #[test]
+    fn a_request_that_another_node_let_in_is_refused_if_its_token_is_known_here_to_be_revoked() {
+        let mut node = testing::start(testing::config("n1"), joined()).unwrap();
+        node.tokens.learn(token(1, true).into(), &mut node.cx.env);
+        let put = Request::new(1, false, Op::PutToken(token(2, false).into(), NodesDigest::default()));
+        let request = Request { token: token(1, true).fingerprint.into(), ..put };
+        node.handle(Now::default(), Event::Request(ClientId(1), request));
+        let denial = Response::new(1, Answer::Denied(wire::Denial::Revoked));
+        assert!(node.turn(Now::default()).any(|effect| matches!(effect, Effect::Respond(_, it) if it == denial)));
+        assert_eq!(node.tokens.all().count(), 1);
     }
 
     /// One turn, whose write is then synced to `disk`.
@@ -252,7 +395,9 @@ mod tests {
         let limits = Limits { log_bytes: 0, ..Limits::default() };
         let config = Config { seeds: vec!["n2".into()], limits, ..testing::config("n1") };
         let mut node = testing::start(config, Recovery::default()).unwrap();
-        [token(1, false), token(2, false), token(1, true)].into_iter().for_each(|token| node.learn_token(token));
+        [token(1, false), token(2, false), token(1, true)]
+            .into_iter()
+            .for_each(|token| node.tokens.learn(token.into(), &mut node.cx.env));
 
         let mut recovery = Recovery::default();
         for effect in [(); 2].iter().flat_map(|()| Vec::from_iter(node.turn(Now::default()))) {

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use ledger::{Absence, AccountId, Delivery, Findings, Handoff, Original, Payee, Transfer, TransferId};
-use wire::{Claim, Op, Relay, ReplicaId, TokenId};
+use wire::{Addr, Claim, Op, Relay, ReplicaId, TokenId};
 
 use crate::env::output::Caller;
 
@@ -84,6 +84,8 @@ pub(crate) enum RpcTag {
     Nobody,
     /// A copy of the operator's order with this id.
     Order(u64),
+    /// A question to the voter at this address, with which the node is enrolling.
+    Enrolment(Addr),
     /// A confirmed read of one account, from its owner.
     Check(Box<Check>),
     /// A lookup of several accounts, which any replica may answer.

@@ -101,6 +101,9 @@ impl Leader {
             | Op::Backup(_)
             | Op::Tokens
             | Op::PutToken(..)
+            | Op::TokensAfter(_)
+            | Op::TokenAt(..)
+            | Op::PutTokenAt(..)
             | Op::Status
             | Op::SetPolicy(_)
             | Op::Upgrade(_)

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use wire::{Answer, Op, PeerOp, Request, Unavailable};
+use wire::{Answer, Denial, Intent, Op, PeerOp, Request, Unavailable};
 
 use crate::{Node, env::output::Caller};
 
@@ -45,6 +45,8 @@ impl Node {
         };
         let answer = match (invalid, &op) {
             (Some(problem), _) => Answer::Invalid(problem.into()),
+            // The node that let it in, at its HTTP port, may be one that a revocation did not reach.
+            _ if self.tokens.is_revoked(token) => Answer::Denied(Denial::Revoked),
             (_, Op::Status) => Answer::Status(Box::new(self.status())),
             (_, Op::Routes) => Answer::Routes(self.cx.hints.routes().spans().map(|(_, route)| route.clone()).collect()),
             (_, Op::Cluster) => Answer::Cluster(self.cluster()),
@@ -54,10 +56,25 @@ impl Node {
             _ if self.cx.env.cluster_config.is_none() => Answer::Retry(Unavailable::NoOwner),
             (_, &Op::WhoLeads { key, known }) => return self.take_inquiry(caller, key, known),
             (_, &Op::SetPolicy(policy)) => return self.set_policy(caller, policy),
+            // A node that is not enrolled lets a release in only so that a retry can learn of its success.
+            (_, Op::Assign(_, Intent::Released)) if !self.is_enrolled() && !self.cx.hints.is_released => {
+                Answer::Retry(Unavailable::NoOwner)
+            }
             (_, Op::Assign(node, intent)) => return self.assign(caller, node, *intent),
             (_, Op::Peer(PeerOp::Keep(order))) => return self.keep_order(caller, (**order).clone()),
+            (_, Op::Tokens | Op::TokensAfter(_) | Op::TokenAt(..) | Op::PutToken(..) | Op::PutTokenAt(..))
+                if !self.is_enrolled() =>
+            {
+                Answer::Retry(Unavailable::NoOwner)
+            }
+            // All nodes have one certificate, so the network can pass one off as another.
+            (_, Op::TokenAt(node, _) | Op::PutTokenAt(node, ..)) if *node != self.cx.env.config.addr => {
+                Answer::Retry(Unavailable::NoOwner)
+            }
+            (_, &Op::TokensAfter(after)) => Answer::Tokens(self.tokens.page(after)),
+            (_, &Op::TokenAt(_, id)) => Answer::Tokens(self.tokens.with_id(id).take(1).cloned().collect()),
             (_, Op::Tokens) => Answer::Tokens(self.tokens.all().cloned().collect()),
-            (_, Op::PutToken(token, nodes)) => {
+            (_, Op::PutToken(token, nodes) | Op::PutTokenAt(_, token, nodes)) => {
                 return self.tokens.put(caller, token.clone(), *nodes, &self.cx.hints, &mut self.cx.env);
             }
             (_, &Op::Backup(request)) => Answer::Backup(self.backups.request(request, &mut self.cx)),

@@ -17,6 +17,7 @@ mod narrow_tokens;
 mod nodes;
 mod overload;
 mod releases;
+mod revocation;
 mod rollback;
 mod samples;
 mod schema;

@@ -203,7 +203,7 @@ fn trust_fails_if_the_token_does_not_allow_it() {
 
 /// Waits until every node gives each token the same answer.
 #[track_caller]
-fn expect(bench: &Bench, tokens: &[(&Credentials, u16)]) {
+pub fn expect(bench: &Bench, tokens: &[(&Credentials, u16)]) {
     for node in 0..bench.cluster.nodes.len() {
         eventually(|| bench.cluster.nodes[node].remote().status().ok());
         for (credentials, status) in tokens {

@@ -31,9 +31,7 @@ impl Auth {
         if let Some(cluster) = node.cluster() {
             self.cluster.get_or_init(|| cluster);
         }
-        let (tokens, has_caught_up) = node.tokens();
-        // A cluster has its first token at least. A node that knows none has only met another newcomer.
-        let are_current = has_caught_up && tokens.all().next().is_some();
+        let (tokens, are_current) = (node.tokens(), node.is_enrolled());
         let latest = Some((tokens.version(), are_current));
         if self.told != latest {
             self.told = latest;

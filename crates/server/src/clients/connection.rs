@@ -158,12 +158,16 @@ impl Connection {
             return Ok(());
         }
         let size_in_requests = taken.max(std::mem::take(&mut self.uncounted_bytes) / BYTES_PER_REQUEST);
+        let is_doubted = auth.keyring.doubts(permit.token());
         for request in self.backlog.drain(..taken) {
             let id = request.id;
             // A client must learn which cluster it has reached even when its token's rate is spent, so the first question is free.
             let is_free = matches!(request.op, Op::Cluster) && !std::mem::replace(&mut self.has_asked_cluster, true);
             let spend = |()| if is_free { Ok(()) } else { permit.token().spend(request.op.weight()) };
             match permit.token().permit(&request.op).and_then(spend) {
+                Ok(()) if is_doubted && !request.op.is_for_recovery() => {
+                    self.responses.push(Response::new(id, Answer::Retry(Unavailable::NoOwner)))
+                }
                 Ok(()) => {
                     deliver(Event::Request(self.id, Request { token: permit.token().owner_of(&request), ..request }))
                 }

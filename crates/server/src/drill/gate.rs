@@ -65,6 +65,7 @@ impl Gate {
                     ArchiveResult::PartWritten(part, _) => ArchiveResult::PartWritten(part, cut),
                     ArchiveResult::ManifestWritten(_) => ArchiveResult::ManifestWritten(cut),
                     ArchiveResult::BackupFound(_) => ArchiveResult::BackupFound(cut.map(|()| None)),
+                    ArchiveResult::RevocationsWritten(_) => ArchiveResult::RevocationsWritten(cut),
                     lost @ ArchiveResult::Lost(_) => lost,
                 }))
             }

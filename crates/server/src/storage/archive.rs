@@ -224,6 +224,10 @@ impl Store {
                 let write = async { self.archive(cluster)?.write_manifest(&manifest).await };
                 ArchiveResult::ManifestWritten(self.within(WRITE_TIMEOUT, write).await)
             }
+            ArchiveTask::WriteRevocations(revoked) => {
+                let write = async { self.archive(cluster)?.write_revocations(&revoked).await };
+                ArchiveResult::RevocationsWritten(self.within(WRITE_TIMEOUT, write).await)
+            }
             ArchiveTask::FindBackup(until) => {
                 let find = async { self.archive(cluster)?.newest_backup(until).await };
                 ArchiveResult::BackupFound(self.within(CHECK_TIMEOUT, find).await)

@@ -142,6 +142,8 @@ impl World {
                 }
                 ArchiveResult::ManifestWritten(result)
             }
+            // The simulated nodes have no credentials, so there is no token to keep.
+            ArchiveTask::WriteRevocations(_) => ArchiveResult::RevocationsWritten(result),
             ArchiveTask::FindBackup(until) => {
                 let newest = self.backups.manifests.range(..=BackupName(until)).next_back();
                 ArchiveResult::BackupFound(result.map(|()| newest.map(|(&name, _)| name)))
@@ -170,6 +172,7 @@ impl World {
             | ArchiveTask::FindOwner
             | ArchiveTask::ReadMarks(_)
             | ArchiveTask::WriteManifest(_)
+            | ArchiveTask::WriteRevocations(_)
             | ArchiveTask::FindBackup(_) => 0,
             ArchiveTask::WritePart(_, slices) => slices.iter().map(Bytes::len).sum::<usize>() / ROW_BYTES as usize,
             ArchiveTask::Write { contents, .. } => contents.rows().count(),
@@ -195,6 +198,7 @@ fn refusal(task: &ArchiveTask) -> Option<ArchiveResult> {
         ArchiveTask::Write { file, .. } => ArchiveResult::Written(file, Err(fenced())),
         ArchiveTask::WritePart(part, _) => ArchiveResult::PartWritten(part, Err(fenced())),
         ArchiveTask::WriteManifest(_) => ArchiveResult::ManifestWritten(Err(fenced())),
+        ArchiveTask::WriteRevocations(_) => ArchiveResult::RevocationsWritten(Err(fenced())),
         ArchiveTask::FindBackup(_) => ArchiveResult::BackupFound(Err(fenced())),
         ArchiveTask::FindOwner | ArchiveTask::ReadMarks(_) | ArchiveTask::Read { .. } => return None,
     })

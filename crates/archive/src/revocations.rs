@@ -1,0 +1,45 @@
+//! The revoked tokens: empty objects under `revoked/`, each named for a token's fingerprint. A backup has the tokens as they
+//! were at its cut, and these keep a restore from bringing back one that was revoked later.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use futures_util::TryStreamExt;
+use hex::FromHex;
+use wire::Fingerprint;
+
+use crate::{Archive, Error};
+
+const FOLDER: &str = "revoked";
+
+impl Archive {
+    /// Stores those that the archive does not have yet.
+    pub async fn write_revocations(&self, revoked: &[Fingerprint]) -> Result<(), Error> {
+        self.verify().await?;
+        let stored = self.own_revocations().await?;
+        for fingerprint in revoked.iter().filter(|fingerprint| !stored.contains(fingerprint)) {
+            self.create(&format!("{FOLDER}/{}", hex::encode(fingerprint.0)).into(), Bytes::new()).await?;
+        }
+        Ok(())
+    }
+
+    /// What this archive's cluster has revoked, and what every cluster that has replaced it has, unless that one's
+    /// archive is gone. It writes nothing.
+    pub async fn revocations(&self) -> Result<BTreeSet<Fingerprint>, Error> {
+        let (mut revoked, mut next) = (self.own_revocations().await?, self.successor().await);
+        loop {
+            let archive = match next {
+                Ok(Some(archive)) => archive,
+                Ok(None) | Err(Error::NoArchive(_)) => return Ok(revoked),
+                Err(error) => return Err(error),
+            };
+            revoked.extend(archive.own_revocations().await?);
+            next = archive.successor().await;
+        }
+    }
+
+    async fn own_revocations(&self) -> Result<BTreeSet<Fingerprint>, Error> {
+        let objects: Vec<_> = self.store.list(Some(&FOLDER.into())).try_collect().await?;
+        Ok(objects.iter().filter_map(|it| FromHex::from_hex(it.location.filename()?).ok()).map(Fingerprint).collect())
+    }
+}

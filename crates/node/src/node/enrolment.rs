@@ -1,0 +1,142 @@
+//! How a node comes to know that it has missed no revocation.
+//!
+//! **Invariant:** a node accepts tokens only while it is *enrolled*, and an enrolled node either has every confirmed
+//! revocation, or was named as unconfirmed in that revocation's answer.
+//!
+//! Every run starts unenrolled, whatever its folder says. It enrols with a quorum of any one shard's voters. Each of them
+//! first syncs the node's record, and only then shows which nodes and tokens it knows, and the node takes all of those.
+//! A revocation is confirmed by a quorum of every shard's voters, so one voter is in both quorums. Either that voter had
+//! the revocation first, and has passed it on, or it had the record first, and has told the revoker to ask this node.
+//!
+//! Only a vouched replica counts, since any other may be on an old copy of its folder. So nodes that are as stale as each
+//! other never enrol each other. The calls have ids that are random for each run, so no answer to an earlier run counts.
+//! Revokers pass over a node that is released or removed, so its enrolment ends there.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rand::{Rng, seq::IteratorRandom};
+use routing::Target;
+use wire::{Addr, Answer, NodeRecord, Op, Order, PeerOp, ReplicaStatus, TokensVersion};
+
+use crate::{
+    Node,
+    context::{Context, RPC_TIMEOUT, RpcTag},
+};
+
+/// The least and the most time between two rounds of questions. The first rounds are quick, since callers may be waiting.
+const ROUND_INTERVAL: [Duration; 2] = [Duration::from_millis(20), Duration::from_millis(200)];
+
+pub(crate) enum Enrolment {
+    /// The node has no credentials, and asks nobody for a token.
+    Needless,
+    Asking(Asking),
+    Done,
+}
+
+#[derive(Default)]
+pub(crate) struct Asking {
+    rounds: u32,
+    next_round: Duration,
+    voters: BTreeMap<Addr, Voter>,
+}
+
+#[derive(Default)]
+struct Voter {
+    /// The record of this node that it is being asked to keep, while a call to it is open.
+    offered: Option<NodeRecord>,
+    /// That of its latest packet.
+    heard: TokensVersion,
+    /// Its tokens and its vouched replicas, as they were at some time after it had synced the record.
+    shown: Option<(TokensVersion, Vec<ReplicaStatus>)>,
+}
+
+impl Enrolment {
+    /// Call it for each packet, before the packet's messages.
+    pub fn hear(&mut self, from: &Addr, version: TokensVersion) {
+        if let Enrolment::Asking(asking) = self
+            && let Some(voter) = asking.voters.get_mut(from)
+        {
+            voter.heard = version;
+        }
+    }
+}
+
+impl Node {
+    /// Whether this node may go by the tokens that it knows.
+    pub fn is_enrolled(&self) -> bool {
+        !matches!(self.enrolment, Enrolment::Asking(_))
+    }
+
+    /// It must run before the node puts its record back in service.
+    pub(super) fn end_lapsed_enrolment(&mut self) {
+        if !matches!(self.enrolment, Enrolment::Needless) && !self.cx.hints.intent(&self.cx.env.config.addr).is_on() {
+            self.enrolment = Enrolment::Asking(Asking::default());
+        }
+    }
+
+    pub(super) fn enrol(&mut self) {
+        let (Enrolment::Asking(asking), cx) = (&mut self.enrolment, &mut self.cx) else { return };
+        if cx.hints.is_released || cx.env.cluster_config.is_none() {
+            return;
+        }
+        let shown = asking.voters.values().filter_map(|voter| voter.shown.as_ref());
+        let replicas = shown.filter(|(version, _)| self.tokens.includes(*version)).flat_map(|(_, replicas)| replicas);
+        if has_quorum(replicas) {
+            self.enrolment = Enrolment::Done;
+        } else if cx.env.now >= asking.next_round {
+            asking.rounds = asking.rounds.saturating_add(1);
+            asking.next_round = cx.env.now + ROUND_INTERVAL[0].saturating_mul(asking.rounds).min(ROUND_INTERVAL[1]);
+            cx.hints.introduce(&mut cx.env);
+            let record = cx.hints.node_records()[&cx.env.config.addr].clone();
+
+            // A shard that this node leads has a quorum, and must not wait for a lucky draw among those that have none.
+            let leads = self.replicas.values().any(|replica| replica.leader.is_some());
+            let own = self.replicas.values().filter(|replica| replica.leader.is_some() == leads);
+            let own = own.choose(&mut cx.env.rng).map(|replica| replica.group.consensus.roster());
+            let any = cx.hints.routes().get(ledger::Key(cx.env.rng.random())).map(|route| &route.roster);
+            let voters = own.into_iter().chain(any).flat_map(|roster| &roster.voters);
+            for addr in Vec::from_iter(voters.map(|voter| voter.addr.clone())) {
+                let voter = asking.voters.entry(addr.clone()).or_default();
+                if voter.offered.is_none() {
+                    voter.offered = Some(record.clone());
+                    ask(addr, Op::Peer(PeerOp::Keep(Box::new(Order::Node(record.clone())))), cx);
+                }
+            }
+        }
+    }
+
+    /// Each voter is asked three things in turn: to keep this node's record, for its records, and for its status.
+    pub(super) fn heard_from_voter(&mut self, addr: Addr, answer: Answer) {
+        let (Enrolment::Asking(asking), cx) = (&mut self.enrolment, &mut self.cx) else { return };
+        let Some(voter) = asking.voters.get_mut(&addr) else { return };
+        match answer {
+            Answer::Done => return ask(addr, Op::NodeRecords, cx),
+            Answer::NodeRecords(records) => {
+                // It may have a later record, which says that this node is off.
+                let is_kept = voter.offered.as_ref().is_some_and(|offered| records.contains(offered));
+                records.into_iter().for_each(|record| cx.hints.adopt_node_record(record, &mut cx.env));
+                if is_kept {
+                    return ask(addr, Op::Status, cx);
+                }
+            }
+            Answer::Status(status) => {
+                let version = if addr == cx.env.config.addr { self.tokens.version() } else { voter.heard };
+                let counts = |replica: &ReplicaStatus| replica.vouched && replica.marker.is_some();
+                voter.shown = Some((version, status.replicas.into_iter().filter(counts).collect()));
+            }
+            _ => {}
+        }
+        voter.offered = None;
+    }
+}
+
+fn ask(voter: Addr, op: Op, cx: &mut Context) {
+    let (now, tag) = (cx.env.now, RpcTag::Enrolment(voter.clone()));
+    cx.calls.start_direct(now, cx.hints.routes(), op, Target::Node(voter), now + RPC_TIMEOUT, tag);
+}
+
+/// Whether some of these replicas are a quorum of a roster that they all have.
+fn has_quorum<'a>(replicas: impl Iterator<Item = &'a ReplicaStatus>) -> bool {
+    let replicas = BTreeMap::from_iter(replicas.map(|replica| (replica.replica, &replica.roster)));
+    replicas.values().any(|roster| roster.is_quorum(|voter| replicas.get(&voter) == Some(roster)))
+}

@@ -1,0 +1,260 @@
+//! A revoked token is dead on every node that its revocation did not name, whatever that node has been through.
+
+use std::{
+    fs,
+    io::{self, Read, Write},
+    net::{Shutdown, TcpListener, TcpStream},
+    process::Command,
+    thread,
+};
+
+use client::Credentials;
+use ledger::AccountId;
+use serde_json::{Value, json};
+use server::{
+    drill::{Faults, Nodes},
+    local::ask,
+};
+use wire::{Answer, Fingerprint, Grant, Hello, MAX_FRAME_BYTES, Op, Request, Response, Token};
+
+use crate::{
+    backups::{archive, back_up, rehearse, said},
+    harness::{Bench, TEST_TIMEOUT, eventually},
+    tokens::{expect, grant},
+};
+
+/// An admin's token that every node takes, and its id.
+fn stolen_token(bench: &Bench) -> (Credentials, u64) {
+    let (stolen, id) = bench.token(grant(&["admin"], None));
+    expect(bench, &[(&stolen, 200)]);
+    (stolen, id)
+}
+
+fn revoke(bench: &Bench, node: usize, id: u64) -> (u16, Value) {
+    bench.http(node, &bench.cluster.admin, &format!("DELETE /v1/tokens/{id:016x}"), "")
+}
+
+/// Revokes until exactly these nodes are unconfirmed, since a busy machine can make any other late.
+fn revoke_without(bench: &Bench, node: usize, id: u64, unconfirmed: &[usize]) {
+    let addresses = json!(Vec::from_iter(unconfirmed.iter().map(|&node| &bench.cluster.nodes[node].addr)));
+    eventually(|| (revoke(bench, node, id).1["unconfirmed"] == addresses).then_some(()));
+}
+
+#[track_caller]
+fn assert_refused(bench: &Bench, node: usize, stolen: &Credentials) {
+    eventually(|| bench.cluster.nodes[node].remote().status().ok()?.cluster_config);
+    let answer = ask(&bench.cluster.nodes[node].addr, stolen, Op::Tokens);
+    assert!(matches!(answer, Ok(Answer::Retry(_) | Answer::Denied(_)) | Err(_)), "{answer:?}");
+    for (request, body) in [("GET /v1/tokens", ""), ("POST /v1/tokens", r#"{"name": "thief", "scopes": ["admin"]}"#)] {
+        let answer = bench.web(node, stolen).send(request, body);
+        assert!(matches!(answer, None | Some((401 | 503, _))), "{request} got {answer:?}");
+    }
+}
+
+/// The nodes that hold replicas, and those that hold none.
+fn busy_and_idle(bench: &mut Bench) -> (Vec<usize>, Vec<usize>) {
+    let roster = bench.cluster.wait_until_serving(TEST_TIMEOUT).unwrap().remove(0).roster;
+    let nodes = &bench.cluster.nodes;
+    (0..nodes.len()).partition(|&node| roster.members().any(|member| member.addr == nodes[node].addr))
+}
+
+/// Makes those nodes drop the packets of these, and send them none.
+fn shun(bench: &Bench, those: &[usize], these: &[usize]) {
+    let far = Nodes::These(these.iter().map(|&node| bench.cluster.nodes[node].addr.clone()).collect());
+    let faults = Faults { mute_to: far.clone(), deaf_to: far, ..Faults::default() };
+    those.iter().for_each(|&node| bench.cluster.nodes[node].remote().set_faults(&faults).unwrap());
+}
+
+#[test]
+fn released_nodes_take_no_token_that_was_revoked_meanwhile_and_do_not_convince_each_other() {
+    let mut bench = Bench::start(5);
+    let ((stolen, id), (busy, idle)) = (stolen_token(&bench), busy_and_idle(&mut bench));
+    for node in &idle {
+        let release = format!("POST /v1/nodes/n{}/release", node + 1);
+        eventually(|| (bench.http(busy[0], &bench.cluster.admin, &release, "").0 == 200).then_some(()));
+    }
+    shun(&bench, &busy, &idle);
+    revoke_without(&bench, busy[0], id, &[]);
+    assert_refused(&bench, idle[0], &stolen);
+
+    for (node, other) in [(idle[0], idle[1]), (idle[1], idle[0])] {
+        let other = bench.cluster.nodes[other].addr.to_string();
+        let node = &mut bench.cluster.nodes[node];
+        node.kill();
+        node.command.extend(["--join".into(), other]);
+        node.start().unwrap();
+    }
+    idle.iter().for_each(|&node| assert_refused(&bench, node, &stolen));
+    assert_eq!(bench.http(idle[0], &stolen, "GET /readyz", "").0, 503);
+
+    shun(&bench, &busy, &[]);
+    expect(&bench, &[(&stolen, 401)]);
+    eventually(|| (bench.http(idle[0], &bench.cluster.admin, "GET /v1/tokens", "").0 == 200).then_some(()));
+}
+
+#[test]
+fn an_old_folder_and_a_node_that_missed_the_revocation_are_no_majority() {
+    let mut bench = Bench::start(3);
+    let (stolen, id) = stolen_token(&bench);
+    let (data, old) = (bench.cluster.nodes[2].data.clone(), bench.dir.path().join("old"));
+    bench.cluster.nodes[2].kill();
+    assert!(Command::new("cp").arg("-a").args([&data, &old]).status().unwrap().success());
+    bench.cluster.nodes[2].start().unwrap();
+    bench.cluster.wait_until_serving(TEST_TIMEOUT).unwrap();
+    bench.cluster.nodes[1].kill();
+    revoke_without(&bench, 0, id, &[1]);
+
+    bench.cluster.nodes[0].kill();
+    bench.cluster.nodes[2].lose_power().unwrap();
+    fs::remove_dir_all(&data).and_then(|()| fs::rename(&old, &data)).unwrap();
+    bench.cluster.nodes[1..].iter_mut().for_each(|node| node.start().unwrap());
+    [1, 2].into_iter().for_each(|node| assert_refused(&bench, node, &stolen));
+
+    bench.cluster.nodes[0].start().unwrap();
+    expect(&bench, &[(&stolen, 401)]);
+    bench.pay(1);
+}
+
+#[test]
+fn a_node_that_joins_through_an_unconfirmed_one_takes_no_token() {
+    let mut bench = Bench::start(5);
+    let ((stolen, id), (busy, idle)) = (stolen_token(&bench), busy_and_idle(&mut bench));
+    let (sponsor, newcomer) = (idle[0], idle[1]);
+    bench.cluster.nodes[newcomer].wipe().unwrap();
+    let remove = format!("DELETE /v1/nodes/n{}", newcomer + 1);
+    eventually(|| matches!(bench.http(busy[0], &bench.cluster.admin, &remove, "").0, 204 | 404).then_some(()));
+    eventually(|| bench.cluster.statuses().iter().all(|status| status.known_nodes == 4).then_some(()));
+
+    shun(&bench, &busy, &idle);
+    let seed = bench.cluster.nodes[sponsor].addr.to_string();
+    bench.cluster.nodes[newcomer].command.extend(["--join".into(), seed]);
+    bench.cluster.nodes[newcomer].start().unwrap();
+    let log = &bench.cluster.nodes[newcomer].log;
+    eventually(|| (fs::read_to_string(log).unwrap().matches(&format!("{id:016x}")).count() == 2).then_some(()));
+    bench.cluster.nodes[sponsor].kill();
+    revoke_without(&bench, busy[0], id, &[sponsor]);
+    assert_refused(&bench, newcomer, &stolen);
+}
+
+/// A node could start among the silent ones, and enrol with them.
+#[test]
+fn a_revocation_takes_effect_but_is_not_confirmed_while_any_shard_lacks_its_majority() {
+    let mut bench = Bench::start(6);
+    let (stolen, id) = stolen_token(&bench);
+    bench.cluster.split_to(2, TEST_TIMEOUT).unwrap();
+    let lost = eventually(|| {
+        let shards = bench.cluster.wait_until_serving(TEST_TIMEOUT).unwrap();
+        let holds = |shard: usize, node: usize| {
+            shards[shard].roster.members().any(|member| member.addr == bench.cluster.nodes[node].addr)
+        };
+        let mut holders = Vec::from_iter((0..6).filter(|&node| holds(0, node)));
+        holders.sort_by_key(|&node| holds(1, node));
+        (!holds(1, holders[0])).then(|| [holders[0], holders[1]])
+    });
+    lost.iter().for_each(|&node| bench.cluster.nodes[node].kill());
+    let asked = (0..6).find(|node| !lost.contains(node)).unwrap();
+    eventually(|| {
+        let (status, problem) = revoke(&bench, asked, id);
+        assert_eq!(status, 503, "{problem}");
+        problem["detail"].as_str().unwrap().contains(bench.cluster.nodes[lost[0]].addr.as_str()).then_some(())
+    });
+    eventually(|| (bench.http(asked, &stolen, "GET /v1/tokens", "").0 == 401).then_some(()));
+
+    lost.iter().for_each(|&node| bench.cluster.nodes[node].start().unwrap());
+    revoke_without(&bench, asked, id, &[]);
+}
+
+#[test]
+fn after_a_power_cut_a_token_shows_status_and_runs_trust_and_does_nothing_else_until_then() {
+    let mut bench = Bench::start(3);
+    bench.cluster.nodes.iter_mut().for_each(|node| node.lose_power().unwrap());
+    bench.cluster.nodes[..2].iter_mut().for_each(|node| node.start().unwrap());
+    eventually(|| String::from_utf8(bench.run(["status"]).stdout).ok().filter(|said| said.contains("pennyrail trust")));
+    assert_eq!(bench.http(0, &bench.cluster.admin, "GET /v1/status", "").0, 200);
+    assert_refused(&bench, 0, &bench.cluster.admin);
+
+    eventually(|| (bench.run(["trust"]).status.success() && bench.is_readable()).then_some(()));
+    said(bench.run(["token", "list", "--timeout", "60s"]));
+}
+
+#[test]
+fn a_restore_does_not_bring_back_a_token_that_was_revoked_after_its_backup() {
+    let old = Bench::start(1);
+    let (stolen, id) = stolen_token(&old);
+    let name = back_up(&old);
+    revoke_without(&old, 0, id, &[]);
+    let is_noted = |file: io::Result<fs::DirEntry>| file.unwrap().file_name().len() == 64;
+    eventually(|| fs::read_dir(archive(&old).join("revoked")).ok()?.any(is_noted).then_some(()));
+
+    let new = rehearse(&old, &name, 1);
+    assert_eq!(new.http(0, &stolen, "GET /v1/tokens", "").0, 401);
+    eventually(|| (new.http(0, &old.cluster.admin, "GET /v1/tokens", "").0 == 200).then_some(()));
+}
+
+#[test]
+fn a_node_that_is_passed_off_as_another_does_not_confirm_for_it() {
+    let mut bench = Bench::start_with(3, true);
+    let (_, id) = stolen_token(&bench);
+    bench.cluster.nodes[2].kill();
+    let relay = TcpListener::bind(bench.cluster.nodes[2].addr.as_str()).unwrap();
+    let stand_in = bench.cluster.nodes[1].addr.clone();
+    thread::spawn(move || {
+        for caller in relay.incoming().map_while(Result::ok) {
+            let Ok(callee) = TcpStream::connect(stand_in.as_str()) else { return };
+            for (mut from, mut to) in [(caller.try_clone().unwrap(), callee.try_clone().unwrap()), (callee, caller)] {
+                thread::spawn(move || (io::copy(&mut from, &mut to), to.shutdown(Shutdown::Both)));
+            }
+        }
+    });
+    let (_, answer) = eventually(|| Some(revoke(&bench, 0, id)).filter(|(status, _)| *status == 200));
+    assert_eq!(answer["unconfirmed"], json!([bench.cluster.nodes[2].addr]));
+}
+
+#[test]
+fn only_a_majority_can_say_that_there_is_no_such_token() {
+    let mut bench = Bench::start(3);
+    eventually(|| (revoke(&bench, 0, 7).0 == 404).then_some(()));
+
+    // The third node misses the making of a token, and is then the only one left.
+    let deaf = Faults { mute_to: Nodes::All, deaf_to: Nodes::All, deaf_to_clients: true, ..Faults::default() };
+    expect(&bench, &[(&bench.cluster.admin, 200)]);
+    bench.cluster.nodes[2].remote().set_faults(&deaf).unwrap();
+    let (_, id) = bench.token(grant(&["pay"], None));
+    bench.cluster.nodes[..2].iter_mut().for_each(|node| node.kill());
+    bench.cluster.nodes[2].remote().set_faults(&Faults::default()).unwrap();
+    assert_eq!(revoke(&bench, 2, id).0, 503);
+}
+
+#[test]
+fn a_thief_cannot_make_the_list_of_tokens_too_long_for_its_own_revocation() {
+    const FRAMES: u64 = 30;
+    const DECOYS_PER_FRAME: u64 = 400;
+    let bench = Bench::start(1);
+    let (stolen, id) = stolen_token(&bench);
+    let payees = (0..Grant::MAX_ACCOUNTS as u128).map(|payee| AccountId::from(u128::MAX / 3 + payee));
+    let wide = Grant { payees: Some(payees.collect()), ..grant(&["pay"], None) };
+    let (mut socket, mut bytes) = (TcpStream::connect(bench.cluster.nodes[0].addr.as_str()).unwrap(), Vec::new());
+    wire::encode(&Hello::Client(stolen.secret().clone()), &mut bytes);
+    for _ in 0..FRAMES {
+        let decoy = |id| {
+            let token = Token { fingerprint: Fingerprint(rand::random()), grant: wide.clone(), revoked: true };
+            Request::new(id, false, Op::PutToken(token.into(), Default::default()))
+        };
+        wire::encode(&Vec::from_iter((1..=DECOYS_PER_FRAME).map(decoy)), &mut bytes);
+        socket.write_all(&std::mem::take(&mut bytes)).unwrap();
+        let (mut answered, mut unread, mut buffer) = (0, Vec::new(), [0; 1 << 16]);
+        while answered < DECOYS_PER_FRAME {
+            let count = socket.read(&mut buffer).unwrap();
+            assert!(count > 0, "the node closed the connection");
+            unread.extend_from_slice(&buffer[..count]);
+            let mut rest = &unread[..];
+            while let Some(frame) = wire::decode::<Vec<Response>>(&mut rest, MAX_FRAME_BYTES).unwrap() {
+                answered += frame.len() as u64;
+            }
+            unread = rest.to_vec();
+        }
+    }
+    revoke_without(&bench, 0, id, &[]);
+    assert_eq!(bench.http(0, &stolen, "GET /v1/tokens", "").0, 401);
+    assert_eq!(bench.runtime.block_on(bench.client.tokens()).unwrap().len(), 10_000);
+}

@@ -1,0 +1,30 @@
+# 18. A revoked token worked, and made a new one
+
+**How it showed.** An admin's token was revoked with no node unconfirmed. A released node was switched on, and on 9 mornings of 10 the thief made a new admin's token
+there and paid from the reserve. The token also worked on an old copy of a folder, at a node that had joined through an unconfirmed one, and after a restore. The revoked
+first token worked at a newcomer that had restarted half way through joining.
+
+**The cause.** A node doubted only tokens that it did not know, and stopped doubting on hearing any peer, however stale. The first token was added wherever a folder named
+a cluster. A backup has the tokens of its cut, and nothing else recorded a revocation.
+
+**The fix.** `crates/node/src/node/enrolment.rs` has one rule: a node takes no token until a quorum of one shard's vouched voters have synced its record, and it has their
+tokens. A revocation is confirmed only with a quorum of every shard, so the two quorums meet. It uses only messages that format 2 has, so it holds before the upgrade too.
+Revocations are copied to the archive, and a restore applies them. A leader also refuses a request that another node's HTTP port let in, if it knows the token to be revoked.
+
+| option | why not |
+| --- | --- |
+| Believe any peer that has itself caught up | An unconfirmed node has caught up, and is stale |
+| A quorum of some shard on both sides | Two shards' quorums need not meet |
+| The first key's shard on both sides | While that shard is down, a node that restarts could serve nobody |
+| A lease | It would make safety rest on a clock |
+
+**The tests.** `crates/pennyrail/tests/processes/revocation.rs` has the released nodes, the old folder, the newcomer, the shard without a majority, the power cut and the restore.
+The half-joined node and the refusal at another node are in `crates/node/src/cluster/tokens.rs`.
+
+**What it cost.** A node that starts waits for three round trips and a sync before it takes a token, and for as long as no shard has a majority. A released node that is left running
+takes none. While any shard lacks its majority, a revocation takes effect on the nodes that answer but is not confirmed. Every node with a replica lists `revoked/` once for each revocation, and once when it starts.
+
+**What was tried to break it.** The tests set two released nodes to join through each other, and put an old folder beside a vouched node that had missed the revocation.
+
+**What is left.** A node that is not enrolled shows status and runs `trust` for a token whose revocation it has not heard of, since it cannot tell that one from its operator's. A running
+node that is cut off from the rest takes the token: the answer names it, unless an operator has removed it. No rule without a clock can stop that node.

@@ -1,0 +1,24 @@
+# 19. A revocation was confirmed by the wrong node, denied that its token existed, or could not be made at all
+
+| how it showed | the cause | the fix |
+| --- | --- | --- |
+| A relay with no key passed one node's connections to another, and the answer named nobody | All nodes have one certificate, and neither the request nor its answer named a node | `Op::PutTokenAt` names the node, and no other answers it |
+| A node that was cut off gave 404 for a valid token | The client believed one node's list | It asks every node by id, and says so only if a quorum of every shard agrees |
+| With 21 MB of tokens, every revocation failed | It fetched the whole list as one answer, and revoked tokens did not count against the limit | `Op::TokenAt` finds one token, `Op::TokensAfter` gives the list in pages, and every token counts |
+
+Five suspicions were looked into with it.
+
+| suspicion | finding |
+| --- | --- |
+| Decoys keep a node from asking for a revocation | Real: it asked only peers with a greater version. It now asks any whose version it has never had |
+| An admin can give nodes different tokens under one version | Real: the digest was an XOR of ids, and left out the grants. In format 3 each token's part is an HMAC under the nodes' secret, and a token with two grants is revoked |
+| `POST /v1/tokens` at a stale node has the others make the token | Real. A node that is not enrolled refuses, and the others are told whose request it is |
+| A list of over 64 MiB cannot reach a newcomer | Real, once nodes had taken tokens beyond the limit. A message now has 10,000 at most, and the newcomer asks until it has all |
+| A list over HTTP comes from any one node | True, and harmless now that nodes with one version have one list. Only an enrolled node gives it |
+
+**The tests.** The last three of `crates/pennyrail/tests/processes/revocation.rs`, and those in `crates/node/src/cluster/tokens.rs`.
+
+**What it cost.** Three new requests and a new digest, all from format 3 on, so the first and the third part are mended only once a cluster has been upgraded. A revocation asks every node twice. Nodes that
+learn tokens in different orders exchange whole lists in both directions, where it was one.
+
+**What was tried to break it.** The tests put 12,000 revoked decoys of 100 payees each, and choose ids whose XORs match.
