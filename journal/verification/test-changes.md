@@ -1027,3 +1027,12 @@ The fix for [bug 1](../bugs/01-retired-shard-comes-back.md) touched two tests. *
   It looked once, after 200 ms, and such a split is now gone by then. It looks at every step of those 200 ms instead. Its seeds, timing and claims are the same.
 - The three tests in `crates/node/src/node/trust.rs` staged their replicas with a `Create` for an earlier boot, which is the bug. They now start from a log that holds the same replicas,
   each with one entry. Their rosters and claims are the same.
+
+## A refund may name any UUID
+
+`a_bad_term_is_named` in `crates/http/src/parse.rs` required a 400 for a `refund_of` of version 4. That was [bug 23](../bugs/23-keys-that-are-not-uuidv7.md): such a payment could exist, and could not be refunded.
+The row now sends text that is no UUID, and still requires a 400 that names the field.
+
+## A node has caught up once it has had the peer's version
+
+`only_the_changes_are_sent_and_only_a_node_that_had_the_rest_has_then_caught_up` read a flag that [enrolment](../bugs/18-revoked-token-works.md) has replaced. It has the same cases, and now asks `Tokens::includes`.

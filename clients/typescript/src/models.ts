@@ -176,9 +176,9 @@ export interface components {
             /** @description Further payees. The payer is debited for `amount` and every fee, or for nothing. */
             fees?: components["schemas"]["NewFee"][] | null;
             from: components["schemas"]["Payer"];
-            hold?: null | components["schemas"]["IdempotencyKey"];
+            hold?: null | components["schemas"]["UsedKey"];
             reference?: null | components["schemas"]["Reference"];
-            refund_of?: null | components["schemas"]["IdempotencyKey"];
+            refund_of?: null | components["schemas"]["UsedKey"];
             to: components["schemas"]["AccountId"];
             wait?: null | components["schemas"]["Wait"];
         };
@@ -293,6 +293,11 @@ export interface components {
          */
         TransferStatus: "committed" | "settled";
         /**
+         * @description The idempotency key of an earlier transfer or hold. One that an earlier release took may be a UUID of any version.
+         * @example 019b76da-a800-7c3e-9d41-5be0a6f2c917
+         */
+        UsedKey: string;
+        /**
          * @description `committed` answers once the payer is debited. `settled`, the default, waits up to 1 s more for the credit.
          * @enum {string}
          */
@@ -338,6 +343,7 @@ export type TokenChange = components['schemas']['TokenChange'];
 export type Tokens = components['schemas']['Tokens'];
 export type Transfer = components['schemas']['Transfer'];
 export type TransferStatus = components['schemas']['TransferStatus'];
+export type UsedKey = components['schemas']['UsedKey'];
 export type Wait = components['schemas']['Wait'];
 export type $defs = Record<string, never>;
 export type operations = Record<string, never>;

@@ -4,7 +4,7 @@ use axum::{
     Json,
     extract::{Path, RawQuery, rejection::PathRejection},
 };
-use ledger::Query;
+use ledger::{Query, UsedKey};
 use wire::{Denial, Op};
 
 use crate::{
@@ -51,7 +51,7 @@ pub async fn get_entries(
     get, path = "/v1/accounts/{id}/transfers/{key}",
     params(
         ("id" = schema::AccountId, Path, description = "The paying account"),
-        ("key" = schema::IdempotencyKey, Path),
+        ("key" = schema::UsedKey, Path),
     ),
     responses(
         (status = 200, description = "It was committed or rejected", body = view::PastTransfer),
@@ -65,7 +65,7 @@ pub async fn get_transfer(
     segments: Result<Path<(String, String)>, PathRejection>,
 ) -> Result<Json<view::PastTransfer>, Problem> {
     let Path((payer, id)) = segments?;
-    let (payer, id) = (parse::text("id", &payer)?, parse::text("key", &id)?);
+    let (payer, UsedKey(id)) = (parse::text("id", &payer)?, parse::text("key", &id)?);
     caller.permit(&Op::Search(Query::Outcome { payer, id }))?;
     let past = client.look_up(payer, id).await?.ok_or_else(|| Problem::no_such_transfer(payer, id))?;
     if !caller.grant.may_see(&past.record) {

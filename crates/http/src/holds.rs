@@ -7,6 +7,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use client::{Held, PayError};
+use ledger::UsedKey;
 use wire::Op;
 
 use crate::{
@@ -58,7 +59,7 @@ pub async fn post_hold(
 /// It may be repeated. A 204 does not say whether the hold was captured first.
 #[utoipa::path(
     delete, path = "/v1/accounts/{id}/holds/{key}",
-    params(("id" = schema::AccountId, Path), ("key" = schema::IdempotencyKey, Path)),
+    params(("id" = schema::AccountId, Path), ("key" = schema::UsedKey, Path)),
     responses(
         (status = 204, description = "It is not open, and never will be again"),
         (status = 404, description = "The key has opened no hold so far", body = Problem, content_type = MEDIA_TYPE),
@@ -71,7 +72,7 @@ pub async fn delete_hold(
     segments: Result<Path<(String, String)>, PathRejection>,
 ) -> Result<StatusCode, Problem> {
     let Path((account, id)) = segments?;
-    let (account, id) = (parse::text("id", &account)?, parse::text("key", &id)?);
+    let (account, UsedKey(id)) = (parse::text("id", &account)?, parse::text("key", &id)?);
     caller.permit(&Op::ReleaseHold { account, id })?;
     let is_closed = client.release_hold(account, id).await?;
     is_closed.then_some(StatusCode::NO_CONTENT).ok_or_else(|| Problem::no_such_hold(account, id))

@@ -8,7 +8,7 @@ use chrono::DateTime;
 use client::Wait;
 use ledger::{
     AccountId, Amount, Bookmark, Currency, Fee, Hold, HoldTerm, Instruction, Invalid, Lifetime, Period, Prefix, Query,
-    Terms, Timestamp, Transfer, TransferId,
+    Terms, Timestamp, Transfer, TransferId, UsedKey,
 };
 use percent_encoding::percent_decode_str;
 use serde::Deserialize;
@@ -51,10 +51,10 @@ macro_rules! with_transfer_fields {
             #[schema(value_type = Option<Vec<NewFee>>, max_items = 7)]
             fees: Option<Box<RawValue>>,
             /// The key of the payment from `to` to `from` that this refunds. Each payment can be refunded once.
-            #[schema(value_type = Option<schema::IdempotencyKey>)]
+            #[schema(value_type = Option<schema::UsedKey>)]
             refund_of: Option<Value>,
             /// The key of the payer's open hold that this transfer captures.
-            #[schema(value_type = Option<schema::IdempotencyKey>)]
+            #[schema(value_type = Option<schema::UsedKey>)]
             hold: Option<Value>,
             $($after)*
         }
@@ -65,8 +65,8 @@ macro_rules! with_transfer_fields {
                 let terms = Terms {
                     reference: optional_string("reference", &self.reference)?,
                     fees: self.fees.as_deref().map_or(Ok(Vec::new()), fees)?,
-                    refund_of: optional_string("refund_of", &self.refund_of)?,
-                    hold: optional_string("hold", &self.hold)?.map(HoldTerm::Capture),
+                    refund_of: optional_string("refund_of", &self.refund_of)?.map(|UsedKey(id)| id),
+                    hold: optional_string("hold", &self.hold)?.map(|UsedKey(id)| HoldTerm::Capture(id)),
                 };
                 Ok(Instruction { transfer, terms })
             }
@@ -353,7 +353,7 @@ mod tests {
         for (term, hint) in [
             (&*format!(r#""reference": "{}""#, "é".repeat(33)), "reference: a reference is text of at most 64 bytes"),
             (r#""reference": 7"#, "reference: write it as a string"),
-            (r#""refund_of": "6f1d2c3e-7b10-4c3e-9d41-5be0a6f2c917""#, "refund_of: a key must be a UUIDv7"),
+            (r#""refund_of": "order-17""#, "refund_of: give the key that was used, which is a UUID"),
             (r#""fees": {"to": "3", "amount": 1}"#, "fees: send an array"),
             (r#""fees": [["3", 1]]"#, "fees[0]: send a JSON object"),
             (r#""fees": [{"to": "3", "amount": 1}, {"to": "3", "amount": 0}]"#, "fees[1]: amount: "),

@@ -26,6 +26,14 @@ pub struct Payer(pub String);
 )]
 pub struct IdempotencyKey(pub String);
 
+/// The idempotency key of an earlier transfer or hold. One that an earlier release took may be a UUID of any version.
+#[derive(ToSchema)]
+#[schema(
+    pattern = "^[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12}$",
+    example = "019b76da-a800-7c3e-9d41-5be0a6f2c917"
+)]
+pub struct UsedKey(pub String);
+
 /// A schema can bound only the characters, and the ledger counts bytes.
 pub struct Reference;
 

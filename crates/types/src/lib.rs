@@ -30,7 +30,7 @@ pub use receipt::{Delivery, Receipt, ReceiptId, Stream, Watermark};
 pub use record::{Entry, Fact, Record};
 pub use terms::{Fee, Instruction, Reference, Terms};
 pub use totals::{Sums, Tally, Total, Unacknowledged};
-pub use transfer::{Amount, Outcome, Rejection, Timestamp, Transfer, TransferId};
+pub use transfer::{Amount, Outcome, Rejection, Timestamp, Transfer, TransferId, UsedKey};
 
 /// Input that could never be valid. The text says what is wanted instead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

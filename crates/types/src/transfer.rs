@@ -53,6 +53,11 @@ impl TryFrom<u64> for Amount {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct TransferId(u64, u64);
 
+const NOT_A_KEY: Invalid = Invalid(
+    "a key must be a UUIDv7, and no other kind of UUID or text: it starts with its date, by which the ledger tells a new \
+     payment from an old retry for ever. `pennyrail key` makes one for a new payment",
+);
+
 impl TransferId {
     /// The UUIDv7 of this date and 74 of these bits.
     pub fn new(date: Timestamp, random: u128) -> TransferId {
@@ -61,6 +66,12 @@ impl TransferId {
 
     pub fn date(self) -> Timestamp {
         Timestamp(self.0 >> 16)
+    }
+
+    /// Whether a new transfer or hold may have this key.
+    pub fn validate(self) -> Result<(), Invalid> {
+        let uuid = Uuid::from_u64_pair(self.0, self.1);
+        (uuid.get_version_num() == 7 && uuid.get_variant() == Variant::RFC4122).then_some(()).ok_or(NOT_A_KEY)
     }
 }
 
@@ -94,11 +105,21 @@ impl FromStr for TransferId {
     type Err = Invalid;
 
     fn from_str(text: &str) -> Result<Self, Invalid> {
-        let is_v7 = |uuid: &Uuid| uuid.get_version_num() == 7 && uuid.get_variant() == Variant::RFC4122;
-        Uuid::try_parse(text).ok().filter(is_v7).map(|uuid| uuid.as_u128().into()).ok_or(Invalid(
-            "a key must be a UUIDv7, and no other kind of UUID or text: it starts with its date, by which the ledger \
-             tells a new payment from an old retry for ever. `pennyrail key` makes one for a new payment",
-        ))
+        let UsedKey(id) = text.parse().map_err(|_| NOT_A_KEY)?;
+        id.validate().map(|()| id)
+    }
+}
+
+/// The key of an earlier transfer or hold, as text names it. It may be any UUID, since earlier releases took any 128 bits in frames.
+#[derive(Clone, Copy, Debug)]
+pub struct UsedKey(pub TransferId);
+
+impl FromStr for UsedKey {
+    type Err = Invalid;
+
+    fn from_str(text: &str) -> Result<Self, Invalid> {
+        let uuid = Uuid::try_parse(text).map_err(|_| Invalid("give the key that was used, which is a UUID"))?;
+        Ok(UsedKey(uuid.as_u128().into()))
     }
 }
 

@@ -331,6 +331,12 @@ TransferStatus: TypeAlias = Literal["committed", "settled"]
 """
 
 
+UsedKey: TypeAlias = str
+"""
+The idempotency key of an earlier transfer or hold. One that an earlier release took may be a UUID of any version.
+"""
+
+
 Wait: TypeAlias = Literal["committed", "settled"]
 """
 `committed` answers once the payer is debited. `settled`, the default, waits up to 1 s more for the credit.
@@ -395,9 +401,9 @@ NewTransfer = TypedDict(
         "amount": Amount,
         "fees": NotRequired[list[NewFee] | None],
         "from": Payer,
-        "hold": NotRequired[IdempotencyKey | None],
+        "hold": NotRequired[UsedKey | None],
         "reference": NotRequired[Reference | None],
-        "refund_of": NotRequired[IdempotencyKey | None],
+        "refund_of": NotRequired[UsedKey | None],
         "to": AccountId,
         "wait": NotRequired[Wait | None],
     },

@@ -29,6 +29,13 @@ impl Leader {
             _ if group.consensus.roster().voters.len() < cx.env.cluster_config().replicas.into() => {
                 Err(Answer::Retry(Unavailable::TooFewNodes))
             }
+            // A key that an earlier release took still gets its first outcome.
+            op if let Some((Transfer { id, from, .. }, _)) = op.payment()
+                && let Err(invalid) = id.validate()
+                && shard.is_new(from, id, request.absence) =>
+            {
+                Err(Answer::Invalid(invalid.to_string()))
+            }
             &Op::Pay(transfer) => match self.reason_to_defer(transfer, Terms::NONE, request.absence, group, cx) {
                 Some(reason) => Err(Answer::Retry(reason)),
                 None => Ok(Command::Pay {

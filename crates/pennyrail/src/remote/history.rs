@@ -3,7 +3,7 @@
 use clap::Args;
 use client::Client;
 use http::{Problem, parse, view};
-use ledger::{AccountId, Bookmark, Query, TransferId};
+use ledger::{AccountId, Bookmark, Query, UsedKey};
 
 use super::{Action, Report, money::account};
 
@@ -50,13 +50,13 @@ pub struct LookUp {
     #[arg(value_parser = account)]
     from: AccountId,
     /// The transfer's idempotency key
-    key: TransferId,
+    key: UsedKey,
 }
 
 impl Action for LookUp {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
-        let past = client.look_up(self.from, self.key).await?;
-        let view = view::PastTransfer::from(past.ok_or_else(|| Problem::no_such_transfer(self.from, self.key))?);
+        let past = client.look_up(self.from, self.key.0).await?;
+        let view = view::PastTransfer::from(past.ok_or_else(|| Problem::no_such_transfer(self.from, self.key.0))?);
         let view::PastTransfer { amount, from, to, status, time, code, terms, .. } = &view;
         let reason = code.map_or(String::new(), |code| format!(" ({code})"));
         let terms = describe(terms);

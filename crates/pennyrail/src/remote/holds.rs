@@ -3,7 +3,7 @@
 use clap::Args;
 use client::{Client, new_transfer_id};
 use http::{Problem, view};
-use ledger::{AccountId, Amount, Hold, Lifetime, TransferId};
+use ledger::{AccountId, Amount, Hold, Lifetime, TransferId, UsedKey};
 use serde_json::json;
 
 use super::{
@@ -44,14 +44,14 @@ pub struct Release {
     #[arg(value_parser = account)]
     account: AccountId,
     /// The key with which the hold was opened
-    key: TransferId,
+    key: UsedKey,
 }
 
 impl Action for Release {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
-        let is_closed = client.release_hold(self.account, self.key).await?;
-        let report = Report::new(format!("hold {} is no longer open", self.key), json!({}));
-        is_closed.then_some(report).ok_or_else(|| Problem::no_such_hold(self.account, self.key))
+        let is_closed = client.release_hold(self.account, self.key.0).await?;
+        let report = Report::new(format!("hold {} is no longer open", self.key.0), json!({}));
+        is_closed.then_some(report).ok_or_else(|| Problem::no_such_hold(self.account, self.key.0))
     }
 }
 

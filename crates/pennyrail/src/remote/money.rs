@@ -4,7 +4,7 @@ use clap::Args;
 use client::{Client, PayError, Wait, new_transfer_id};
 use http::{Problem, cashiers, view};
 use ledger::{
-    AccountId, Amount, Currency, Fee, HoldTerm, Instruction, Invalid, Reference, Terms, Transfer, TransferId,
+    AccountId, Amount, Currency, Fee, HoldTerm, Instruction, Invalid, Reference, Terms, Transfer, TransferId, UsedKey,
 };
 
 use super::{Action, Report, history::describe};
@@ -64,10 +64,10 @@ pub struct Pay {
     fees: Vec<Fee>,
     /// Refund the payment that TO made to FROM with this key
     #[arg(long, value_name = "KEY")]
-    refund_of: Option<TransferId>,
+    refund_of: Option<UsedKey>,
     /// Capture the payer's open hold with this key, and free the rest of it
     #[arg(long, value_name = "KEY")]
-    hold: Option<TransferId>,
+    hold: Option<UsedKey>,
     /// Return once the payer is debited, without waiting to see the credit
     #[arg(long)]
     no_settle: bool,
@@ -82,6 +82,7 @@ enum Payer {
 impl Action for Pay {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
         let Pay { from, to, amount, key, reference, fees, refund_of, hold, no_settle } = self;
+        let [refund_of, hold] = [refund_of, hold].map(|key| key.map(|UsedKey(id)| id));
         let from = match from {
             Payer::Account(account) => account,
             Payer::Cashier(currency) => AccountId::cashier(currency, to),

@@ -10,6 +10,7 @@ mod disks;
 mod fairness;
 mod faulty_disk;
 mod harness;
+mod keys;
 mod limits;
 mod links;
 mod logs;

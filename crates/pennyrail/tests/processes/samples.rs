@@ -137,7 +137,7 @@ fn do_everything(bench: &mut Bench) {
 }
 
 /// Starts a cluster from the only backup in an archive, which it leaves untouched.
-fn restore(archive: &Path) -> Bench {
+pub fn restore(archive: &Path) -> Bench {
     let backup = fs::read_dir(archive.join("backups")).unwrap().next().unwrap().unwrap().file_name();
     let restore = Some((backup.to_str().unwrap().parse().unwrap(), Location::Folder(archive.into())));
     let dir = tempfile::tempdir().unwrap();
