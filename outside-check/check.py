@@ -15,6 +15,8 @@ from pathlib import Path
 
 import judge
 import record
+import scenes
+import whole
 from faults import clocks, disasters, episodes, floods, hostility, links, mistakes, network, readiness, slowness, strain, tides, upgrade, upkeep
 from faults.cluster import SMALL, WIDE, local_cluster
 from judge.verdicts import DISASTERS, WALLET
@@ -38,6 +40,7 @@ WHOLE = ["round", "upkeep", "strain"]
 ELSEWHERE = {"scales", "late", "clocks", "slow", "fair", "ready", "cashiers", "settles", "upgrade", *WALLET, *DISASTERS}  # what those do not try
 FAULTS = sorted({*SETS, *sum(SETS.values(), []), "sabotage", "kill_when_ready", "upgrade", "cut_between_leaders"})
 SHIMS = {"sync.c": upkeep.SYNC_FAULTS + strain.SYNC_FAULTS, "slow.c": ["flood_with_slow_archive"], "clock.c": clocks.CLOCKS}
+ROOT = Path(__file__).resolve().parents[1]
 ON = {"action": argparse.BooleanOptionalAction, "default": True}
 STILL = 40  # seconds without handoffs, in which it is known which shards a fault leaves a majority
 
@@ -109,7 +112,9 @@ def arguments():
     local = commands.add_parser("run", help="start a cluster here, break it, record and judge (needs root)")
     remote = commands.add_parser("record", help="only record, on a cluster that is already running")
     judging = commands.add_parser("judge", help="only judge a record")
-    for command in (local, remote, judging):
+    scene = commands.add_parser("scene", help="play one staged fault on a cluster of its own, record and judge (needs root)")
+    everything = commands.add_parser("all", help="every run and every scene, and a verdict on each listed promise (needs root)")
+    for command in (local, remote, judging, scene, everything):
         command.add_argument("folder", type=lambda path: Path(path).resolve(), help="where the record is")
     judging.add_argument("--all", action="store_true", help="list every breach, and not only ten of each promise")
     for command in (local, remote):
@@ -119,7 +124,16 @@ def arguments():
         command.add_argument("--specialists", action="store_true", help="clients of late keys, credits, cashiers and /readyz")
         command.add_argument("--wallet", action="store_true", help="clients of terms, holds, freezes, periods and narrow tokens")
     local.add_argument("--wide", action="store_true", help="18 nodes and 16 to 32 shards, so that nodes forward receipts")
-    local.add_argument("--binary", default=Path(__file__).resolve().parents[1] / "target/release/pennyrail")
+    for command in (local, scene, everything):
+        command.add_argument("--binary", default=ROOT / "target/release/pennyrail")
+    for command in (scene, everything):
+        command.add_argument("--clients", type=Path, default=ROOT / "clients", help="the source of the Python and TypeScript packages")
+    scene.add_argument("name", choices=scenes.SCENES)
+    scene.add_argument("--seed", type=int, default=1)
+    everything.add_argument("--older", help="a program of the format before, to upgrade from")
+    everything.add_argument("--only", nargs="+", help="the names of some runs and scenes; or `runs`, or `scenes`")
+    everything.add_argument("--keep", action="store_true", help="the records and disks of those that held, too")
+    everything.add_argument("--crowding", type=int, default=1, help="how many of them share each core")
     local.add_argument("--newer", help="the program that the fault `upgrade` installs in place of --binary")
     local.add_argument("--faults", nargs="*", choices=FAULTS, default=WHOLE)
     local.add_argument("--tls", **ON, help="between the nodes, and for HTTP")
@@ -138,14 +152,27 @@ def main():
         args.folder.mkdir(parents=True)
         asyncio.run(record_remotely(args))
         return 0
+    if args.command == "all":
+        return whole.check(args)
+    if args.command == "scene":
+        if not network.is_inside():
+            args.folder.mkdir(parents=True)
+            if install := scenes.INSTALLS.get(args.name):
+                install(args.clients, args.folder)
+        network.enter_namespace()
+        asyncio.run(scenes.play(args.name, args.binary, args.folder, args.seed))
     if args.command == "run":
         network.enter_namespace()
         args.folder.mkdir(parents=True)
         asyncio.run(run_locally(args))
-    verdicts = judge.judge(record.read(args.folder))
-    print(verdicts.report(most=None if args.command == "judge" and args.all else 10))
-    whole = args.command == "run" and args.faults == WHOLE and args.guests
-    return 1 if verdicts.broken() or whole and verdicts.untested() - ELSEWHERE else 0
+    lines = record.read(args.folder)
+    verdicts = judge.judge_scene(lines) if lines["scene"] else judge.judge(lines)
+    print(verdicts.report(most=None if args.command == "judge" and args.all else 10, untested=not lines["scene"]))
+    whole.save(verdicts, args.folder)
+    is_default = args.command == "run" and args.faults == WHOLE and args.guests
+    if verdicts.broken() or is_default and verdicts.untested() - ELSEWHERE:
+        return 1
+    return 2 if lines["unstaged"] else 0
 
 
 if __name__ == "__main__":

@@ -47,10 +47,14 @@ class Writer:
         self.writes.append(self.thread.submit(self.file.write, "".join(self.lines)))
         self.lines = []
 
-    def close(self):
+    def drain(self):
+        """Returns once every line so far can be read from the file."""
         self.flush()
         for write in self.writes:
             write.result()
+
+    def close(self):
+        self.drain()
         self.thread.shutdown()
         self.file.close()
 

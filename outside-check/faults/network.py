@@ -7,9 +7,13 @@ import sys
 INSIDE = "OUTSIDE_CHECK_NAMESPACE"
 
 
+def is_inside():
+    return INSIDE in os.environ
+
+
 def enter_namespace():
     """Starts this program again where its ports and its rules can touch nobody else."""
-    if not os.environ.get(INSIDE):
+    if not is_inside():
         os.execvpe("unshare", ["unshare", "--net", sys.executable, *sys.argv], {**os.environ, INSIDE: "1"})
     # The rule that delivers loopback traffic comes first by default. Ours must precede it.
     ip(["link set lo up", "rule add pref 100 lookup local", "rule del pref 0"])

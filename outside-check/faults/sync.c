@@ -1,4 +1,5 @@
-// Preloaded into a node. Its syncs fail while $SYNC_FAULT.fail exists, and wait while $SYNC_FAULT.hang does.
+// Preloaded into a node. Its syncs fail while $SYNC_FAULT.fail exists, wait while $SYNC_FAULT.hang does,
+// and take 40 ms while $SYNC_FAULT.drag does.
 // It leaves $SYNC_FAULT.hit, which shows that the fault landed.
 #define _GNU_SOURCE
 #include <errno.h>
@@ -20,6 +21,7 @@ static int ordered(const char *fault) {
 
 static int faulty(long call, int fd) {
     while (ordered("hang")) usleep(20000);
+    if (ordered("drag")) usleep(40000);
     if (ordered("fail")) return errno = EIO, -1;
     return syscall(call, fd);
 }

@@ -18,3 +18,14 @@ def judge(lines):
     for part in MONEY + WALLET + SERVICE + OPERATING:
         part.judge(history, verdicts)
     return verdicts
+
+
+def judge_scene(lines):
+    """A scene makes its own claims about time. Its money is judged as a run's is, unless its books could not be read."""
+    history = History(lines)
+    verdicts = Verdicts(lines)
+    for part in (upkeep, *(MONEY + WALLET + (backups,) if lines["closed"] else ())):
+        part.judge(history, verdicts)
+    for line in lines["died"]:
+        verdicts.expect("input", False, "a node stopped by itself", line)
+    return verdicts

@@ -1,15 +1,14 @@
 """What a read shows as held is the sum of holds that can be open. No debit spends it, and a hold is closed once."""
 
-from judge.lifetimes import find, seconds
+from judge.lifetimes import ROUNDING, find, seconds, skews_most_clocks
 from judge.outcomes import CONFLICT
 from judge.stalls import wake
 
 MOST = 8  # open holds of one account
-ROUNDING = 0.05  # seconds by which the cluster's time may differ from the recorder's
 
 
 def judge(history, verdicts):
-    skews = [fault for fault in history.lines["fault"] if len(fault.get("skewed", ())) > 1]
+    skews = [fault for fault in history.lines["fault"] if skews_most_clocks(fault)]
     for account in history.accounts.values():
         holds = list(account.holds.values())
         for line in account.reads:

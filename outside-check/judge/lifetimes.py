@@ -7,6 +7,7 @@ from math import inf
 from judge.stalls import POWER, wake
 
 EXPIRY = 2.0  # seconds. The documents say "soon", and "usually within a few tens of milliseconds"
+ROUNDING = 0.05  # seconds by which the cluster's time may differ from the recorder's
 
 
 @dataclass(slots=True, eq=False)
@@ -56,13 +57,19 @@ def find(history, account, key):
     return history.accounts[account].holds.get(key) if account in history.accounts else None
 
 
+def skews_most_clocks(fault):
+    """A minority of wrong clocks excuses nothing, whether it is one node's or one machine's."""
+    return len(fault.get("skewed", ())) > 1 and not fault.get("minority")
+
+
 def expiry(opening, faults):
-    """The earliest and the latest that it may expire. One wrong clock excuses nothing, since the cluster goes by the median."""
-    earliest = due = seconds(opening.commit["reply"]["expires_at"])
+    """The earliest and the latest that it may expire. It lasts as long as was asked, even if its answer says less."""
+    due = seconds(opening.commit["reply"]["expires_at"])
+    earliest = max(due, opening.sent + opening.terms["expires_in_s"] - ROUNDING)
     latest = max(due, opening.commit["end"]) + EXPIRY
     for fault in faults:
-        if len(fault.get("skewed", ())) > 1 and opening.sent < fault["until"] + POWER:
-            earliest = min(earliest, fault["at"])
+        if skews_most_clocks(fault) and opening.sent < fault["until"] + POWER:
+            earliest = min(earliest, due, fault["at"])
         if fault["at"] < latest:
             latest = max(latest, wake(fault) + EXPIRY)
     return earliest, latest

@@ -83,7 +83,7 @@ class Verdicts:
     def untested(self):
         return {promise for promise in PROMISES if not self.checks[promise]}
 
-    def report(self, most=10):
+    def report(self, most=10, untested=True):
         faults = Counter(f["do"] if f.get("landed", True) else f"{f['do']} (missed)" for f in self.lines["fault"])
         faults.update(f"{blow} (in a storm)" for fault in self.lines["fault"] for blow in fault.get("blows", ()))
         loads = [line["load"] for line in self.lines["machine"]] or [0]
@@ -96,7 +96,9 @@ class Verdicts:
             "faults: " + listed(faults),
             f"load average: {min(loads):.0f} to {max(loads):.0f}\n",
         ]
-        for promise, text in PROMISES.items():
+        for promise, text in (PROMISES | {claimed: claimed for claimed in self.checks if claimed not in PROMISES}).items():
+            if not (untested or self.checks[promise]):
+                continue
             breaches = self.breaches.get(promise, [])
             word = f"BROKEN x{len(breaches)}" if breaches else "held" if self.checks[promise] else "not tested"
             longest = f", longest {self.longest[promise]:.2f} s" if promise in self.longest else ""

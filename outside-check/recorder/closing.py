@@ -9,6 +9,13 @@ SAMPLE = 20_000
 
 
 async def close_books(api, lines):
+    await read_books(api, lines)
+    await count_copies(api)
+    await check_nothing_is_stuck(api)
+    await count_copies(api)
+
+
+async def read_books(api, lines):
     attempts = lines["transfer"] + lines["hold"]
     sent = {record.contents(line): line for line in attempts}
     known = {record.contents(line) for line in attempts if line["status"] in record.FINAL}
@@ -28,9 +35,6 @@ async def close_books(api, lines):
     await each(sample, lambda transfer: resend(transfer, again=True))
     await each(sorted(accounts), lambda account: read_whole_statement(api, account))
     await each(sample[:3000], lambda t: insist(lambda: api.look_up(t[1], t[0], last=True), (200, 404)))
-    await count_copies(api)
-    await check_nothing_is_stuck(api)
-    await count_copies(api)
 
 
 async def await_credits(api):

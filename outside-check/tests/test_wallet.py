@@ -2,6 +2,7 @@
 
 from datetime import UTC, datetime
 
+from judge import judge
 from tests.honest import ANN, BOB, RESERVE, SUPPLY, refusal
 from tests.test_judge import Case
 from tests.test_operating import Knocking
@@ -202,6 +203,24 @@ class Holds(Wallet):
     def test_one_with_another_lifetime(self):
         self.hold()["reply"]["expires_at"] = stamp(50)
         self.breaks("holds")
+
+    def test_a_hold_lasts_from_its_request_whatever_its_answer_says(self):
+        self.hold()["reply"]["expires_at"] = stamp(0)
+        self.capture("a", 1, "hold_not_open"), self.release()
+        self.assertIn("a hold that was open could not be captured", judge(self.ledger.close()).report())
+
+    def expire_early_under_wrong_clocks(self, **about):
+        self.hold()
+        self.ledger.fault("one", [], 1, skewed=["n1", "n2"], **about)
+        self.shown["held"] = 0
+        self.capture("a", 1, "hold_not_open")
+        return judge(self.ledger.close()).broken()
+
+    def test_most_clocks_may_expire_a_hold_early(self):
+        self.assertNotIn("holds", self.expire_early_under_wrong_clocks())
+
+    def test_but_not_those_of_one_machine(self):
+        self.assertIn("holds", self.expire_early_under_wrong_clocks(minority=True))
 
     def test_a_ninth(self):
         for key in range(9):

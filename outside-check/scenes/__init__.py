@@ -1,0 +1,42 @@
+"""Faults that take several steps in a fixed order, which random episodes would hardly ever meet. Each has a cluster of its own."""
+
+import asyncio
+import random
+import resource
+import shutil
+import tempfile
+from contextlib import closing
+from pathlib import Path
+
+import record
+from faults.cluster import search_for_tokens
+from scenes import costs, holds, operators, outages, packages, restores, revivals, revocations, rollbacks, tools
+from scenes.stage import Stage, Unstaged
+
+KINDS = (revivals, rollbacks, holds, tools, restores, packages, revocations, costs, outages, operators)
+SCENES = {scene.__name__: scene for kind in KINDS for scene in kind.SCENES}
+INSTALLS = {  # what must come from a registry, before the network is left
+    "python_package": packages.install_python,
+    "typescript_package": packages.install_typescript,
+    "disaster_under_load": restores.install_duckdb,
+}
+
+
+async def play(name, binary, folder, seed):
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    binary = shutil.copy(binary, folder / "pennyrail")  # the nodes run as other users, who may not reach the build folder
+    with closing(record.Writer(folder, "scene")) as writer, tempfile.TemporaryDirectory(dir="/dev/shm", prefix="outside-check-") as witnesses:
+        Path(witnesses).chmod(0o777)
+        writer.write("scene", name=name)
+        stage = Stage(binary, folder, Path(witnesses), writer, random.Random(f"{seed} {name}"))
+        try:
+            await SCENES[name](stage)
+            if not stage.is_closed:
+                await stage.close_books()
+        except Unstaged as why:
+            print("the scene could not be staged:", why)
+            writer.write("unstaged", why=str(why))
+        finally:
+            await asyncio.gather(*(node.gone() for node in stage.made))
+        search_for_tokens([node for node in stage.made if Path(node.log).exists()], writer)

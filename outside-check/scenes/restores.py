@@ -1,0 +1,100 @@
+"""Restores on secured nodes, done as docs/guides/backup.md says."""
+
+import asyncio
+import json
+import re
+import shutil
+import subprocess
+import sys
+import time
+from asyncio import sleep
+
+from recorder.restored import read_restored
+from scenes.stage import within
+
+ENTRIES = """SELECT DISTINCT ON (account, sequence) account, amount, transfer FROM read_parquet('history/*/*.parquet')
+WHERE kind IN ('issue', 'debit', 'credit')"""  # the view in docs/guides/analytics.md
+
+
+def install_duckdb(_, folder):
+    subprocess.run([sys.executable, "-m", "pip", "install", "--quiet", "--target", folder / "packages", "duckdb"], check=True)
+
+
+async def archived_entries(stage, archive):
+    program = "import duckdb, json, sys; print(json.dumps(duckdb.sql(sys.argv[1]).fetchall(), default=str))"
+    options = {"cwd": archive, "env": {"PYTHONPATH": stage.folder / "packages"}, "stdout": subprocess.PIPE, "check": True}
+    return json.loads((await asyncio.to_thread(subprocess.run, [sys.executable, "-c", program, ENTRIES], **options)).stdout)
+
+
+async def back_up(stage):
+    start = time.time()
+    name = (await stage.must("backup", "--timeout", "60s")).split()[-1]
+    return {"name": name, "calm": True, "start": start, "end": time.time()}
+
+
+async def rehearsal_beside_the_live_ledger(stage):
+    """The rehearsal's machines have the live ledger's kit, whose JOIN names the live nodes. They are then thrown away."""
+    live = await stage.found(3)
+    async with stage.load():
+        name = (await back_up(stage))["name"]
+        rehearsal = stage.make_nodes(4, place="rehearsal", join=live)
+        await stage.must("init", *rehearsal[0].where, "--restore", name, "--from", stage.archive)
+        await stage.start(*rehearsal)
+        await sleep(5)
+        await stage.split_to(2)
+        strangers = sorted((await stage.listing("nodes")).keys() - {node.name for node in live})
+        stage.claim("B18 G23", "no machine of a rehearsal joins the live ledger", not strangers, strangers)
+        for node in rehearsal:
+            node.process.kill()  # it may have stopped by itself, which is a fair way to refuse
+            await node.reap()
+            node.wipe()
+        await sleep(2)
+
+
+async def disaster_under_load(stage):
+    """Every machine is lost under load, some time after a backup. The old cluster runs once more, only so that its books can be read."""
+    old = await stage.found(5, init=["--replicas", "5"])
+    stolen = await stage.make_token("admin")
+    await stage.split_to(2)
+    async with stage.load(), stage.load():
+        await sleep(3)
+        stage.writer.write("backup", **(backup := await back_up(stage)))
+        await stage.order("DELETE", f"/v1/tokens/{stolen['id']}")
+        await sleep(10)
+        slow = (await stage.holders("00"))[0].flag("slow")  # so that some credits are archived, and their debits are not
+        slow.touch()
+        await sleep(5)
+        await stage.kill(*old)
+    slow.unlink()
+    left = shutil.copytree(stage.archive, stage.folder / "left/archive")
+    await stage.close_books()
+    await stage.await_archive()
+    lines, entries = stage.lines(), await archived_entries(stage, stage.archive)
+    for line in (line for line in lines["read"] if line.get("last") and line["status"] == 200):
+        amounts = [amount for account, amount, _ in entries if account == line["account"]]
+        same = (sum(amounts), len(amounts)) == (line["reply"]["balance"], line["reply"]["sequence"])
+        stage.claim("D18", "the documented query gives each entry once", same, [line["reply"], sum(amounts), len(amounts)])
+    await stage.kill(*old)
+
+    stage.nodes = stage.make_nodes(5, place="successor")
+    stage.api = stage.api_for(stage.nodes)
+    cluster = re.search(r"cluster (\w+)", await stage.must("backups", "list", "--from", left))[1]
+    await stage.must("init", *stage.nodes[0].where, "--restore", backup["name"], "--from", left, "--replace", cluster)
+    await stage.start(*stage.nodes)
+    await stage.order("GET", "/v1/audit")
+    await stage.await_nodes(5)
+    await read_restored(stage.api, backup["name"], lines)
+
+    async def has_five_copies():
+        return all(len(shard["replicas"]) == 5 for shard in (await stage.listing("shards")).values())
+
+    stage.claim("D26", "a restored ledger keeps its number of replicas", await within(20, has_five_copies), await stage.listing("shards"))
+    status, _ = await stage.api_for(stage.nodes, stolen["token"]).call("scene", "GET", "/v1/tokens")
+    stage.claim("G19", "a revocation outlasts a restore", status == 401, status)
+    kept = {entry[1] for line in stage.lines()["restored"] for entry in line["entries"]}
+    lost = await stage.must("backups", "lost", backup["name"], "--from", left)
+    for key in {key for _, _, key in await archived_entries(stage, left) if key} - kept:
+        stage.claim("D26", "`backups lost` lists each archived payment that the restore lacks", key in lost, key)
+
+
+SCENES = [rehearsal_beside_the_live_ledger, disaster_under_load]

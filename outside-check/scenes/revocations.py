@@ -1,0 +1,114 @@
+"""A revoked admin's token is tried at nodes that the revocation's answer did not name: released, rolled back, and joining."""
+
+from asyncio import sleep
+from contextlib import closing
+
+from faults import network
+from scenes.stage import until, within
+
+
+async def revoke(stage, token, at):
+    return (await stage.order("DELETE", f"/v1/tokens/{token['id']}", at=at))["unconfirmed"]
+
+
+async def knock(stage, token, node, unconfirmed, seconds=2):
+    """The thief lists the tokens, and asks for one of its own."""
+
+    async def attempt():
+        for method, body in (("GET", None), ("POST", {"name": "thief", "scopes": ["admin"]})):
+            status, _ = await thief.call("scene", method, "/v1/tokens", body, patience=2, asked="/v1/tokens", stolen=True)
+            if status and node.addr not in unconfirmed:
+                stage.claim("G19", "a revoked token is let in by no node that the answer did not name", status >= 400, [node.name, method, status])
+
+    with closing(thief := stage.api_for([node], token["token"])):
+        async with stage.repeating(attempt, 20):
+            if not node.process:
+                await node.start()
+            await sleep(seconds)
+
+
+async def knock_as_it_starts(stage, token, node, unconfirmed):
+    """For its first seconds the node hears no other."""
+    with stage.cutting(network.between([node], stage.nodes)):
+        await knock(stage, token, node, unconfirmed)
+    await knock(stage, token, node, unconfirmed)
+
+
+async def found_with_a_spare(stage, count=4):
+    nodes = await stage.found(count, first=3)
+    await stage.start(nodes[3])
+    await stage.await_nodes(4)
+    return nodes
+
+
+async def revocation_and_a_released_node(stage):
+    *others, spare = await found_with_a_spare(stage)
+    async with stage.load(others):
+        for _ in range(2):
+            stolen = await stage.make_token("admin")
+            await stage.order("POST", f"/v1/nodes/{spare.name}/release", at=others[0])
+            await stage.split_to(1)
+            listed = (await stage.listing("nodes", at=others[0]))[spare.name]
+            stage.claim("D22", "a released node holds nothing, and takes nothing", (listed["state"], listed["replicas"]) == ("released", 0), listed)
+            await stage.merge("1")
+            await spare.terminate()
+            await knock_as_it_starts(stage, stolen, spare, await revoke(stage, stolen, others[0]))
+
+            async def is_back():
+                return (await stage.listing("nodes", at=others[0])).get(spare.name, {}).get("state") in ("idle", "serving")
+
+            stage.claim("D22", "a released node serves again when it is next started", await within(30, is_back), spare.name)
+
+
+async def revocation_and_an_old_folder(stage):
+    *others, spare = await found_with_a_spare(stage)
+    async with stage.load(others):
+        stolen = await stage.make_token("admin")
+        await stage.kill(spare)
+        spare.back_up()
+        await stage.start(spare)
+        await stage.order("GET", "/readyz", at=spare)
+        unconfirmed = await revoke(stage, stolen, others[0])
+        await stage.kill(spare, reboot=True)
+        spare.roll_back()
+        await knock_as_it_starts(stage, stolen, spare, unconfirmed)
+
+
+async def revocation_and_a_joining_node(stage):
+    """A newcomer joins through a node that is cut off. The answer can name only that one, which the operator stops."""
+    *others, spare, newcomer = await found_with_a_spare(stage, 5)
+    stolen = await stage.make_token("admin")
+    async with stage.load(others):
+        with stage.cutting(network.between([spare, newcomer], others)):
+            await stage.start(newcomer)
+            await sleep(5)
+            await stage.kill(spare)
+            await knock(stage, stolen, newcomer, await revoke(stage, stolen, others[0]), seconds=4)
+
+
+async def revocation_and_a_newcomers_crash(stage):
+    """The first token, which every node's credentials name, is revoked. A newcomer dies just as it has joined, and starts again."""
+    *others, newcomer = await stage.found(4, first=3)
+    first = {"token": stage.token, "id": (await stage.order("GET", "/v1/tokens"))["tokens"][0]["id"]}
+    stage.token = (await stage.make_token("admin"))["token"]
+    stage.api = stage.api_for(stage.nodes)
+    unconfirmed = await revoke(stage, first, others[0])
+    newcomer.flag("drag").touch()
+
+    async def has_joined():
+        for _ in range(200):
+            if (await stage.ask("GET", "/healthz", at=newcomer, headers={"Authorization": ""}))[0] == 200:
+                return True
+
+    for seconds in (0, 0.02, 0.04, 0.08):
+        await stage.start(newcomer)
+        await until("the newcomer joined", has_joined)
+        await sleep(seconds)
+        await stage.kill(newcomer)
+        await knock_as_it_starts(stage, first, newcomer, unconfirmed)
+        await stage.kill(newcomer, reboot=True)
+        newcomer.wipe()
+    newcomer.flag("drag").unlink()
+
+
+SCENES = [revocation_and_a_released_node, revocation_and_an_old_folder, revocation_and_a_joining_node, revocation_and_a_newcomers_crash]
