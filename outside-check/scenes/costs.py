@@ -50,7 +50,7 @@ async def audits_during_a_backup(stage):
 
 
 async def refunds_all_at_once(stage):
-    nodes, each = await stage.found(3), 30_000
+    nodes, each = await stage.found(3), 50_000
     await open_shop(stage)
     till = await stage.make_token("pay", rate=10**6)
     refunding = create_task(stage.crowd(crowds.sell_and_refund, nodes, till["token"], "1", "2", each, time.time() + 25, 45))

@@ -69,13 +69,16 @@ async def requests_that_waited(stage):
     for node in nodes:
         payer, payee = stage.rng.sample(stage.world.wallets, 2)
         bad = {**batches.body([(new_key(stage.rng), payer, payee, 1)]), "memo": 1}
-        await asyncio.gather(*(stage.api.read(payer, node=node.name) for _ in range(20)))
+        honest = batches.Batches(stage.api_for([node]), stage.world)
+        await asyncio.gather(*(api.read(payer, node=node.name) for api in (stage.api, honest.api) for _ in range(100)))
 
         async def send():
+            if stage.rng.random() < 0.5:  # a token that has no batch unanswered is never refused
+                return await honest.send_batch([honest.draft()])
             answer = await stage.ask("POST", batches.PATH, bad, at=node, kind="bad_batch")
             stage.claim("G13 D6", "a malformed batch gets a 400 outside a flood", answer[0] == 400, answer)
 
-        async with stage.repeating(send, 20):
+        async with stage.repeating(send, 60):
             with stage.pausing(node):
                 await sleep(2.5)
             await sleep(0.5)
