@@ -86,6 +86,8 @@ Older entries also use these words:
 - [independent-check-round-2.md](verification/independent-check-round-2.md): the same check, with late keys, wrong clocks, slow nodes, hostile tokens, cashiers and 18 nodes.
 - [independent-check-wallet.md](verification/independent-check-wallet.md): the same check, with the wallet's operations, backups and an upgrade.
 - [independent-check-at-scale.md](verification/independent-check-at-scale.md): the same check, after the changes for a thousand nodes, with one open failure of two time promises.
+- [promises.md](verification/promises.md): everything that the brief and the documents promised at `c61c1d0`, as a fixed list.
+- [independent-check-of-the-list.md](verification/independent-check-of-the-list.md): the same check, with the faults behind the known bugs, and a verdict on each promise of that list.
 - [attacks-replayed.md](verification/attacks-replayed.md): floods of colliding keys, wrong clocks and full nodes, tried again on real processes.
 - [real-machines.md](verification/real-machines.md): power cuts and partitions on twelve separate machines.
 - [operating.md](verification/operating.md): the operator's guide, followed on six machines while payments flowed.

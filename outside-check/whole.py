@@ -13,7 +13,7 @@ from typing import NamedTuple
 import promises
 import scenes
 
-LIMIT = 15 * 60  # seconds, after which a run or a scene is stopped and has no verdict
+LIMIT = 20 * 60  # seconds, after which a run or a scene is stopped and has no verdict
 RUNS = {  # cores, and arguments. The longest come first
     "round": (4, "--seed 2701 --wallet --specialists --rate 800 --faults round"),
     "wide": (6, "--seed 2702 --wide --wallet --rate 400 --faults kill pause pause isolate cut_partly wipe roll_back power_cut one_clock_ahead cut_between_leaders"),

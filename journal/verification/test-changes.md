@@ -1036,3 +1036,8 @@ The row now sends text that is no UUID, and still requires a 400 that names the 
 ## A node has caught up once it has had the peer's version
 
 `only_the_changes_are_sent_and_only_a_node_that_had_the_rest_has_then_caught_up` read a flag that [enrolment](../bugs/18-revoked-token-works.md) has replaced. It has the same cases, and now asks `Tokens::includes`.
+
+## The outside check counts a hold from its request
+
+The judge took a hold's end from the `expires_at` in its answer, and excused early expiry whenever two nodes' clocks were wrong. Now a hold must last as long as was asked, from its first request, and the wrong clocks of a minority of machines excuse nothing.
+No record that failed before passes now. Nobody but their author has checked these two changes.

@@ -135,5 +135,24 @@ async def repair_under_changing_leaders(stage):
         stage.claim("G11", "a silent node is replaced in 15 s", await within(died + 15 - time.time(), is_replaced), await stage.listing("shards"))
 
 
+async def power_cut_without_archive(stage):
+    """Every folder is the latest. From outside this is `rolled_back_without_archive` with other disks, and the list promises both."""
+    nodes = await stage.found(3)
+    await stage.kill(*nodes, reboot=True)
+    with stage.without_archive():
+        await stage.start(*nodes)
+        await sleep(5)
+        for account in stage.world.wallets[:3]:
+            answer = await stage.api.read(account, patience=HANDOFF)
+            stage.claim("G10 D17", "a shard serves after a power cut, though its archive is away", answer[0] == 200, answer)
+
+
 UNDER_RETRIES = [dead_shards_payers_retry, dead_shards_payees_are_paid]
-SCENES = [*UNDER_RETRIES, what_a_dead_shard_leaves, cuts_at_the_seal, receiver_lost_before_the_seal, repair_under_changing_leaders]
+SCENES = [
+    *UNDER_RETRIES,
+    what_a_dead_shard_leaves,
+    cuts_at_the_seal,
+    receiver_lost_before_the_seal,
+    repair_under_changing_leaders,
+    power_cut_without_archive,
+]

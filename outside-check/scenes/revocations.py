@@ -74,6 +74,25 @@ async def revocation_and_an_old_folder(stage):
         await knock_as_it_starts(stage, stolen, spare, unconfirmed)
 
 
+async def revocation_and_recovery(stage):
+    """What a node serves before it has heard from any other is as closed to a revoked token as the rest."""
+    *others, spare = await found_with_a_spare(stage)
+    stolen = await stage.make_token("admin")
+    await stage.order("POST", f"/v1/nodes/{spare.name}/release", at=others[0])
+    await sleep(1)
+    await spare.terminate()
+    unconfirmed = await revoke(stage, stolen, others[0])
+    with stage.cutting(network.between([spare], others)):
+        await stage.start(spare)
+        status, _ = await stage.api_for([spare], stolen["token"]).call("scene", "GET", "/metrics", stolen=True)
+        admin, stage.token = stage.token, stolen["token"]
+        code, said = await stage.command("trust", nodes=[spare])
+        stage.token = admin
+    if spare.addr not in unconfirmed:
+        stage.claim("G19", "a revoked token reads no metrics at a node that the answer did not name", status != 200, status)
+        stage.claim("G19", "a revoked token runs no `trust` at a node that the answer did not name", code, said)
+
+
 async def revocation_and_a_joining_node(stage):
     """A newcomer joins through a node that is cut off. The answer can name only that one, which the operator stops."""
     *others, spare, newcomer = await found_with_a_spare(stage, 5)
@@ -111,4 +130,10 @@ async def revocation_and_a_newcomers_crash(stage):
     newcomer.flag("drag").unlink()
 
 
-SCENES = [revocation_and_a_released_node, revocation_and_an_old_folder, revocation_and_a_joining_node, revocation_and_a_newcomers_crash]
+SCENES = [
+    revocation_and_a_released_node,
+    revocation_and_an_old_folder,
+    revocation_and_recovery,
+    revocation_and_a_joining_node,
+    revocation_and_a_newcomers_crash,
+]
