@@ -2,7 +2,7 @@
  * Sends a request to one node after another, until one of them answers it.
  *
  * Invariant: every attempt has the same key and the same bytes, and only what has the ledger's own form counts as an
- * answer. So a proxy's error page is never taken for a rejection.
+ * answer. So a proxy's error page is never taken for a rejection, and neither is the outcome of another key.
  */
 
 import { setTimeout as sleep } from "node:timers/promises";
@@ -58,7 +58,8 @@ export class Transport {
   async send<T>(method: string, path: string, body?: object, key?: string): Promise<Answer<T>> {
     const headers = new Headers({ Authorization: `Bearer ${this.#token}`, "Content-Type": "application/json" });
     if (key !== undefined) headers.set("Idempotency-Key", key);
-    const request: RequestInit = { method, headers, body: JSON.stringify(body), redirect: "error" };
+    // With `redirect: "error"`, Node.js 20 may collect what joins the signal to the answer's body, which then has no timeout.
+    const request: RequestInit = { method, headers, body: JSON.stringify(body), redirect: "manual" };
 
     const deadline = performance.now() + this.#timeoutMs;
     let attemptTimeoutMs = this.#attemptTimeoutMs;
@@ -103,16 +104,27 @@ async function attempt<T>(url: string, request: RequestInit, key?: string): Prom
   }
 
   const replayed = response.headers.get("Idempotent-Replayed") === "true";
-  if (isObject(body) && response.ok && (key === undefined || body.id === key.toLowerCase())) {
+  if (isObject(body) && response.ok && isAbout(key, body.id)) {
     return { body: body as T, replayed };
   }
-  if (response.ok || !isProblem(body, response.status)) {
+  // The nodes of earlier releases name no key in a rejection.
+  const named = response.headers.get("Idempotency-Key") ?? key;
+  if (response.ok || !isProblem(body, response.status) || !isAbout(key, named)) {
     return { reason: `a ${response.status} that is not the ledger's`, retryAfterMs: 0 };
   }
   if (TRANSIENT.includes(response.status)) {
     return { reason: body.detail, retryAfterMs: 1_000 * (Number(response.headers.get("Retry-After")) || 0) };
   }
   return new Refused(body, replayed);
+}
+
+function isAbout(key: string | undefined, named: unknown): boolean {
+  return key === undefined || (typeof named === "string" && digits(named) === digits(key));
+}
+
+/** A node takes a key in any of the ways to write a UUID, and names it in one. */
+function digits(key: string): string {
+  return key.toLowerCase().replace(/urn:uuid:|[-{}\s]/g, "");
 }
 
 function isObject(body: unknown): body is Record<string, unknown> {

@@ -12,6 +12,9 @@ import { Client, NoAnswer, type Outcome, Refused, keyFor, newKey } from "pennyra
 const settings = JSON.parse(process.argv[2]);
 const client = new Client(settings.nodes, settings.token, { timeoutMs: settings.timeout_ms });
 
+// A timeout must outlive a collection of garbage, which a busy program has often.
+setInterval(() => globalThis.gc?.(), 500).unref();
+
 function describeError(error: NoAnswer | Refused): string {
   return error instanceof Refused ? error.code : "no_answer";
 }

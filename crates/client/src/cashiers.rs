@@ -4,8 +4,9 @@
 //! run beside another can leave a cashier with too much or too little, which the next puts right, but pays no customer.
 
 use types::{AccountId, Amount, Currency, Rejection, Transfer};
+use wire::Unavailable;
 
-use crate::{Ask, Client, Error, PayError, Reply, Wait, client::ask_all, new_transfer_id};
+use crate::{Ask, Client, Error, PayError, Reply, Unknown, Wait, client::ask_all, new_transfer_id};
 
 /// What a refill found, and what it did.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,7 +48,8 @@ impl Client {
     async fn move_funds(&self, transfers: &[Transfer]) -> Result<u64, Error> {
         let outcomes = self.with_settle_timeout(self.timeout).transfer_batch(transfers, Wait::Settled).await;
         let moved = outcomes.into_iter().zip(transfers).map(|(outcome, Transfer { from, amount, .. })| match outcome {
-            Ok(_) => Ok(amount.get()),
+            Ok(commit) if commit.settled => Ok(amount.get()),
+            Ok(_) => Err(Unknown::Unavailable(Unavailable::NotCredited).into()),
             Err(PayError::Unknown(reason)) => Err(reason.into()),
             Err(PayError::Rejected { reason: Rejection::InsufficientFunds { .. }, .. }) if from.is_reserve() => {
                 Err(Error::Conflict("the reserve ran out; refill the cashiers again with a smaller balance".into()))

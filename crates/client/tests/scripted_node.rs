@@ -1,7 +1,7 @@
 //! The client on real sockets, against a node that says what each test needs and a real one seldom would.
 
 use std::{
-    collections::HashSet,
+    collections::{HashMap, HashSet},
     sync::{
         Arc, Mutex,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -14,7 +14,10 @@ use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
 };
-use types::{Account, Amount, Key, Outcome, ReceiptId, Rejection, Stream, Transfer};
+use types::{
+    Account, AccountId, Amount, Entry, Fact, Key, Outcome, Query, QueryResult, ReceiptId, Record, Rejection, Stream,
+    Timestamp, Transfer, TransferId,
+};
 use wire::{Addr, Answer, Hello, Op, Request, Response, Unavailable};
 
 /// Starts a node that answers by `script`, last request first. It hangs up when the script has no answer.
@@ -185,6 +188,7 @@ async fn a_load_funds_each_new_account_once() {
                 funded.lock().unwrap().insert((u128::from(to), id));
                 committed(0, None)
             }
+            Op::Search(_) => Some(Answer::Found(QueryResult::Outcome(None))),
             _ => Some(Answer::Done),
         }
     });
@@ -195,4 +199,131 @@ async fn a_load_funds_each_new_account_once() {
     let mut funded: Vec<u128> = funded.lock().unwrap().iter().map(|(account, _)| *account).collect();
     funded.sort();
     assert_eq!((done, funded), (3000, (100..3000).collect()));
+}
+
+#[tokio::test]
+async fn a_refill_whose_credits_do_not_arrive_is_no_success() {
+    let node = node(|op| match op {
+        Op::Read(id) => Some(Answer::Account(Some(Account::new(id, "PNY".parse().unwrap(), 10, 1)))),
+        Op::Pay(_) => committed(0, Some(1)),
+        _ => Some(Answer::Retry(Unavailable::NotCredited)),
+    });
+    let client = Client::new(vec![node.await], Credentials::default()).with_timeout(Duration::from_secs(2));
+    let refill = client.refill_cashiers("PNY".parse().unwrap(), 1000).await;
+    assert!(matches!(refill, Err(pennyrail_client::Error::Unknown(_))), "{refill:?}");
+}
+
+/// A ledger that is as slow as it may be: a credit arrives only once somebody waits for it.
+#[derive(Default)]
+struct SlowLedger {
+    accounts: HashMap<AccountId, Account>,
+    records: HashMap<(AccountId, TransferId), Record>,
+    /// By the number of the receipt. Those that have arrived are `None`.
+    credits: Vec<Option<Transfer>>,
+    /// Payments that were sent, and are held up in the network.
+    delayed: Vec<Transfer>,
+}
+
+impl SlowLedger {
+    fn answer(&mut self, op: Op) -> Answer {
+        match op {
+            Op::Open { account, currency } => {
+                let created = !self.accounts.contains_key(&account);
+                self.accounts.entry(account).or_insert(Account::new(account, currency, 0, 0));
+                Answer::Opened { created }
+            }
+            Op::Read(id) => Answer::Account(self.accounts.get(&id).copied()),
+            Op::Search(Query::Outcome { payer, id }) => {
+                Answer::Found(QueryResult::Outcome(self.records.get(&(payer, id)).cloned().map(Box::new)))
+            }
+            Op::Pay(transfer) => self.pay(transfer),
+            Op::AwaitCredit { receipt, .. } => {
+                self.credit(receipt.number as usize);
+                Answer::Done
+            }
+            _ => Answer::Done,
+        }
+    }
+
+    fn pay(&mut self, transfer: Transfer) -> Answer {
+        let replayed = self.records.contains_key(&(transfer.from, transfer.id));
+        let record = self.records.entry((transfer.from, transfer.id)).or_insert_with(|| {
+            let payer = self.accounts.get_mut(&transfer.from).unwrap();
+            let Account { currency, sequence, balance, .. } = *payer;
+            let Some(balance) = balance.checked_sub(transfer.amount.get()) else {
+                let rejection = Rejection::InsufficientFunds { sequence, balance };
+                return Record::new(Timestamp(0), transfer, Fact::Rejected(rejection));
+            };
+            (payer.balance, payer.sequence) = (balance, sequence + 1);
+            let receipt = ReceiptId { stream: Stream(transfer.from.key()), number: self.credits.len() as u64 };
+            self.credits.push(Some(transfer));
+            let entry = Entry { currency, sequence: sequence + 1, balance };
+            Record::new(Timestamp(0), transfer, Fact::Debited(entry, Some(receipt)))
+        });
+        let outcome = match record.fact {
+            _ if record.transfer != transfer => Outcome::Rejected(Rejection::IdempotencyConflict),
+            Fact::Debited(Entry { sequence, balance, .. }, receipt) => {
+                Outcome::Committed { sequence, balance, receipt }
+            }
+            Fact::Rejected(rejection) => Outcome::Rejected(rejection),
+            other => unreachable!("a payer's record is {other:?}"),
+        };
+        Answer::Paid { outcome, replayed }
+    }
+
+    fn credit(&mut self, number: usize) {
+        if let Some(Transfer { to, amount, .. }) = self.credits[number].take() {
+            let payee = self.accounts.get_mut(&to).unwrap();
+            (payee.balance, payee.sequence) = (payee.balance + amount.get(), payee.sequence + 1);
+        }
+    }
+
+    fn end_delays(&mut self) {
+        std::mem::take(&mut self.delayed).into_iter().for_each(|transfer| _ = self.pay(transfer));
+    }
+}
+
+/// The first run gets no answer from its `cut`th payment on, and those payments arrive just before the second run's `late`th.
+/// Gives the accounts that hold money, once everything has arrived.
+async fn load_twice(cut: usize, late: usize, first_again: u64) -> HashMap<AccountId, u64> {
+    let currency = "PNY".parse().unwrap();
+    let reserve = Account::new(AccountId::reserve(currency), currency, 100, 1);
+    let ledger = Arc::new(Mutex::new(SlowLedger { accounts: [(reserve.id, reserve)].into(), ..Default::default() }));
+    for (is_first, accounts) in [(true, 1..5), (false, first_again..5)] {
+        let (ledger, mut payments) = (ledger.clone(), 0);
+        let node = node(move |op| {
+            let mut ledger = ledger.lock().unwrap();
+            if let Op::Pay(transfer) = op {
+                payments += 1;
+                if is_first && payments >= cut {
+                    ledger.delayed.push(transfer);
+                    return Some(Answer::Invalid("interrupted".into()));
+                } else if !is_first && payments == late {
+                    ledger.end_delays();
+                }
+            }
+            Some(ledger.answer(op))
+        });
+        let bulk = Bulk { accounts, currency, balance: Amount::try_from(7).ok() };
+        let loaded = Client::new(vec![node.await], Credentials::default()).load(bulk, |_| {}).await;
+        assert!(is_first || loaded.is_ok(), "{loaded:?}");
+    }
+    let mut ledger = ledger.lock().unwrap();
+    ledger.end_delays();
+    (0..ledger.credits.len()).for_each(|number| ledger.credit(number));
+    ledger.accounts.values().filter(|it| it.balance > 0).map(|it| (it.id, it.balance)).collect()
+}
+
+/// A whole run makes 9 payments. The second run may also name more accounts than the first.
+#[tokio::test]
+async fn a_load_that_is_run_again_funds_each_account_once_however_late_its_first_payments_arrive() {
+    for first_again in [1, 0] {
+        let mut expected = HashMap::from_iter((first_again..5).map(|number| (u128::from(number).into(), 7)));
+        expected.insert(AccountId::reserve("PNY".parse().unwrap()), 100 - 7 * (5 - first_again));
+        for cut in 1..=10 {
+            for late in 1..=16 {
+                assert_eq!(load_twice(cut, late, first_again).await, expected, "cut at {cut}, late at {late}");
+            }
+        }
+    }
 }

@@ -13,7 +13,7 @@ use wire::Op;
 use crate::{
     Body, Problem,
     guard::{Caller, CallersClient},
-    money::{REPLAYED, idempotency_keys},
+    money::{REPLAYED, idempotency_keys, naming},
     parse,
     problem::MEDIA_TYPE,
     schema, view,
@@ -50,7 +50,7 @@ pub async fn post_hold(
     let mark = is_replayed.then_some(REPLAYED);
     Ok(match outcome {
         Ok(held) => (StatusCode::CREATED, mark, Json(view::Hold::new(hold, held))).into_response(),
-        Err(error) => (mark, Problem::from(error)).into_response(),
+        Err(error) => (mark, naming(hold.id), Problem::from(error)).into_response(),
     })
 }
 

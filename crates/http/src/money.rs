@@ -7,7 +7,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use client::{Client, Commit, Opened, PayError};
-use ledger::AccountId;
+use ledger::{AccountId, TransferId};
 use wire::Op;
 
 use crate::{
@@ -135,8 +135,13 @@ pub(crate) async fn pay(
     let mark = is_replayed(&outcome).then_some(REPLAYED);
     Ok(match outcome {
         Ok(commit) => (StatusCode::CREATED, mark, Json(view::Transfer::new(transfer, wait, commit))).into_response(),
-        Err(error) => (mark, Problem::from(error)).into_response(),
+        Err(error) => (mark, naming(transfer.transfer.id), Problem::from(error)).into_response(),
     })
+}
+
+/// A success has its key in its body. With this header a caller can tell that a rejection is its own too.
+pub(crate) fn naming(key: TransferId) -> [(&'static str, String); 1] {
+    [("idempotency-key", key.to_string())]
 }
 
 pub(crate) fn idempotency_keys(headers: &HeaderMap) -> Vec<&[u8]> {

@@ -1,19 +1,18 @@
 """Sends a request to one node after another, until one of them answers it.
 
 Invariant: every attempt has the same key and the same bytes, and only what has the ledger's own form counts as an
-answer. So a proxy's error page is never taken for a rejection.
+answer. So a proxy's error page is never taken for a rejection, and neither is the outcome of another key.
 """
 
 import json
 import random
-import ssl
+import re
 import time
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeGuard
 
-import httpx
-
+from ._connections import ERRORS, Connections
 from .errors import NoAnswer, Refused
 from .models import Problem
 
@@ -47,14 +46,11 @@ class Transport:
         self._timeout = timeout
         self._attempt_timeout = attempt_timeout
         self._preferred = 0
-        self._http = httpx.Client(
-            headers={"Authorization": f"Bearer {token.strip()}", "Content-Type": "application/json"},
-            verify=ssl.create_default_context(cafile=ca),
-            trust_env=False,
-        )
+        self._headers = {"Authorization": f"Bearer {token.strip()}", "Content-Type": "application/json"}
+        self._connections = Connections(ca)
 
     def close(self) -> None:
-        self._http.close()
+        self._connections.close()
 
     def send(self, method: str, path: str, body: Mapping[str, object] | None = None, key: str | None = None) -> Answer:
         """Returns a success, or raises `Refused` or `NoAnswer`."""
@@ -87,23 +83,34 @@ class Transport:
     def _attempt(
         self, method: str, url: str, content: bytes | None, key: str | None, timeout: float
     ) -> Answer | Refused | _Failure:
-        headers = {} if key is None else {"Idempotency-Key": key}
+        headers = self._headers if key is None else self._headers | {"Idempotency-Key": key}
         try:
-            response = self._http.request(method, url, content=content, headers=headers, timeout=timeout)
-            body = {} if response.status_code == 204 else response.json()
-        except (httpx.RequestError, ValueError) as error:
+            response = self._connections.request(method, url, headers, content, timeout)
+            body = {} if response.status == 204 else json.loads(response.content)
+        except (*ERRORS, ValueError) as error:
             return _Failure(repr(error))
 
-        status = response.status_code
-        replayed = response.headers.get("Idempotent-Replayed") == "true"
-        if isinstance(body, dict) and response.is_success and (key is None or body.get("id") == key.lower()):
+        status, is_success = response.status, 200 <= response.status < 300
+        fields = {name.decode("latin-1").lower(): value.decode("latin-1") for name, value in response.headers}
+        replayed = fields.get("idempotent-replayed") == "true"
+        if isinstance(body, dict) and is_success and _is_about(key, body.get("id")):
             return Answer(body, replayed)
-        if response.is_success or not _is_problem(body, status):
+        # The nodes of earlier releases name no key in a rejection.
+        if is_success or not _is_problem(body, status) or not _is_about(key, fields.get("idempotency-key", key)):
             return _Failure(f"a {status} that is not the ledger's")
         if status in _TRANSIENT:
-            retry_after = response.headers.get("Retry-After", "")
+            retry_after = fields.get("retry-after", "")
             return _Failure(body["detail"], int(retry_after) if retry_after.isdecimal() else 0)
         return Refused(body, replayed)
+
+
+def _is_about(key: str | None, named: object) -> bool:
+    return key is None or isinstance(named, str) and _digits(named) == _digits(key)
+
+
+def _digits(key: str) -> str:
+    """A node takes a key in any of the ways to write a UUID, and names it in one."""
+    return re.sub(r"urn:uuid:|[-{}\s]", "", key.lower())
 
 
 def _is_problem(body: Any, status: int) -> TypeGuard[Problem]:

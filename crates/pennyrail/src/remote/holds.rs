@@ -1,14 +1,14 @@
 //! `pennyrail hold` and `release-hold`. `pay --hold` captures one.
 
 use clap::Args;
-use client::{Client, new_transfer_id};
+use client::Client;
 use http::{Problem, view};
 use ledger::{AccountId, Amount, Hold, Lifetime, TransferId, UsedKey};
 use serde_json::json;
 
 use super::{
     Action, Report,
-    money::{account, amount, with_next_step},
+    money::{account, amount, given_or_new, with_next_step},
 };
 
 #[derive(Args)]
@@ -30,7 +30,7 @@ pub struct Open {
 impl Action for Open {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
         let Open { account, amount, expires_in, key } = self;
-        let hold = Hold { id: key.unwrap_or_else(new_transfer_id), account, amount, expires_in };
+        let hold = Hold { id: given_or_new(key), account, amount, expires_in };
         let held = client.hold(hold).await.map_err(|error| with_next_step(error, account, hold.id))?;
         let (view, state) = (view::Hold::new(hold, held), if held.replayed { "already held" } else { "held" });
         let text = format!("{state} {} of {account}, until {} (key {})", view.amount, view.expires_at, view.id);

@@ -34,7 +34,9 @@ impl Action for Load {
         loaded.map_err(|error| {
             let detail = error.to_string();
             let mut problem = match error {
-                BulkError::Open(_, cause) | BulkError::Settle(cause) => Problem::from(cause),
+                BulkError::Open(_, cause) | BulkError::LookUp(_, cause) | BulkError::Settle(cause) => {
+                    Problem::from(cause)
+                }
                 BulkError::Fund(_, cause) => Problem::from(cause),
                 BulkError::ReserveEmpty(_) => Problem::from(Error::Conflict(detail.clone())),
             };

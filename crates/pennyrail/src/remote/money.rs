@@ -87,7 +87,7 @@ impl Action for Pay {
             Payer::Account(account) => account,
             Payer::Cashier(currency) => AccountId::cashier(currency, to),
         };
-        let transfer = Transfer { id: key.unwrap_or_else(new_transfer_id), from, to, amount };
+        let transfer = Transfer { id: given_or_new(key), from, to, amount };
         let wait = if no_settle { Wait::Committed } else { Wait::Settled };
         let instruction =
             Instruction { transfer, terms: Terms { reference, fees, refund_of, hold: hold.map(HoldTerm::Capture) } };
@@ -141,6 +141,15 @@ impl Action for Balance {
         let frozen = if account.frozen { ", frozen" } else { "" };
         Ok(Report::new(format!("{} {}{held}{frozen}", account.balance, account.currency), view::Account::from(account)))
     }
+}
+
+/// A new key is printed before it is sent, since the command may be ended before it can print anything else.
+pub fn given_or_new(key: Option<TransferId>) -> TransferId {
+    key.unwrap_or_else(|| {
+        let key = new_transfer_id();
+        eprintln!("if this is interrupted, run it again with --key {key}");
+        key
+    })
 }
 
 /// Ends the error's advice with what to type.

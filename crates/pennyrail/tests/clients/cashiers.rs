@@ -17,7 +17,9 @@ fn a_top_up_is_paid_once_through_splits_and_though_its_cashier_runs_dry() {
     let (paid, dry) = (new_key(), new_key());
     let first = top_up(&paid);
     assert_eq!((first.status, &first.body["balance"]), (201, &json!(40)));
-    top_up(&dry).assert_problem(422, "insufficient_funds");
+    let rejected = top_up(&dry);
+    rejected.assert_problem(422, "insufficient_funds");
+    assert_eq!(rejected.headers["idempotency-key"], dry);
 
     up.reshape("split", "", &["0", "1"]);
     up.reshape("split", "1", &["0", "10", "11"]);

@@ -1,6 +1,6 @@
 //! The command line.
 
-use std::{process::Output, time::Duration};
+use std::{fs::File, process::Output, time::Duration};
 
 use serde_json::Value;
 
@@ -70,4 +70,28 @@ fn a_load_that_was_killed_can_be_finished_with_not_a_penny_to_spare() {
     up.says(&load);
     assert_eq!(up.says("balance reserve:PNY"), "0 PNY\n");
     assert!((1..=ACCOUNTS).step_by(997).all(|account| up.balance(account) == 3));
+}
+
+#[test]
+fn loads_that_overlap_and_run_at_once_fund_each_account_once() {
+    let up = Up::start(2);
+    up.says("currency PNY 1000000");
+    let load = |first| up.command(&format!("load 4000 PNY --balance 7 --first {first}")).spawn().unwrap();
+    for mut load in [1, 1, 2001].map(load) {
+        assert!(load.wait().unwrap().success());
+    }
+    assert_eq!(up.says("balance reserve:PNY"), format!("{} PNY\n", 1_000_000 - 6000 * 7));
+    assert!((1..=6000).step_by(31).all(|account| up.balance(account) == 7));
+}
+
+#[test]
+fn a_payment_or_a_hold_whose_result_is_never_printed_has_printed_its_key() {
+    let up = Up::with_accounts(1, 2);
+    for (command, repeated) in [("pay 1 2 10", "already paid"), ("hold 1 10 --expires-in 1h", "already held")] {
+        let command = format!("{command} --timeout 60s");
+        let failed = up.command(&command).stdout(File::create("/dev/full").unwrap()).output().unwrap();
+        let said = String::from_utf8(failed.stderr).unwrap();
+        let (_, key) = said.lines().next().unwrap().split_once("--key ").expect("no key was printed");
+        assert!(up.says(&format!("{command} --key {key}")).starts_with(repeated));
+    }
 }

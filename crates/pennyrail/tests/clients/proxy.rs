@@ -5,6 +5,7 @@ use std::{
     net::{TcpListener, TcpStream},
     sync::{Arc, Mutex},
     thread,
+    time::Duration,
 };
 
 /// What the caller gets, after the node has acted on its request.
@@ -17,6 +18,12 @@ pub enum Reply {
     Withheld,
     /// The node's own answer, without its last byte.
     Truncated,
+    /// The node's own answer, without its last byte, on a connection that stays open.
+    Stalled,
+    /// The node's own answer, a byte at a time, with pauses that are shorter than any timeout.
+    Trickled,
+    /// A rejection that names another key.
+    Crossed,
     /// This status and body.
     Forged(u16, &'static str),
 }
@@ -59,6 +66,16 @@ fn serve(mut caller: TcpStream, node: &str, choose: impl FnOnce(Option<&str>) ->
         Reply::Lost => Ok(()),
         Reply::Withheld => caller.read_to_end(&mut Vec::new()).map(drop),
         Reply::Truncated => caller.write_all(&answer[..answer.len() - 1]),
+        Reply::Stalled => caller.write_all(&answer[..answer.len() - 1]).and(caller.read_to_end(&mut answer).map(drop)),
+        Reply::Trickled => answer.chunks(1).try_for_each(|byte| {
+            thread::sleep(Duration::from_millis(100));
+            caller.write_all(byte)
+        }),
+        Reply::Crossed => {
+            let body = r#"{"status": 422, "code": "insufficient_funds", "detail": "another's"}"#;
+            let (key, length) = (client::new_transfer_id(), body.len());
+            write!(caller, "HTTP/1.1 422 Crossed\r\nIdempotency-Key: {key}\r\nContent-Length: {length}\r\n\r\n{body}")
+        }
         Reply::Forged(status, body) => {
             let length = body.len();
             write!(caller, "HTTP/1.1 {status} Forged\r\nConnection: close\r\nContent-Length: {length}\r\n\r\n{body}")

@@ -45,7 +45,7 @@ impl Driver {
             Language::Python => python("clients/python/tests/driver.py"),
             Language::TypeScript => {
                 let mut node = Command::new("node");
-                node.arg(format!("{}/node/driver.mjs", *INSTALLED));
+                node.arg("--expose-gc").arg(format!("{}/node/driver.mjs", *INSTALLED));
                 node
             }
         };

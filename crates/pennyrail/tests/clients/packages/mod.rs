@@ -2,7 +2,10 @@
 
 pub mod driver;
 
-use std::{process::Command, time::Duration};
+use std::{
+    process::Command,
+    time::{Duration, Instant},
+};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -41,8 +44,18 @@ in_each_language![
     every_call_reaches_the_ledger,
     every_wallet_operation_survives_a_lost_answer,
     spoiled_answers_are_never_taken_for_rejections,
+    an_answer_that_stalls_or_trickles_is_given_up,
+    a_key_has_its_outcome_however_it_is_written,
     the_books_balance_when_the_node_in_use_dies,
 ];
+
+#[test]
+#[ignore = "needs Python and Node.js"]
+fn forks_of_one_python_client_each_get_their_own_answers() {
+    let up = Up::with_accounts(1, 2);
+    let mut forks = driver::python("clients/python/tests/forks.py");
+    assert!(forks.args([up.url(0), &up.token]).status().unwrap().success());
+}
 
 #[test]
 #[ignore = "needs Python, Node.js and jq"]
@@ -167,6 +180,7 @@ fn spoiled_answers_are_never_taken_for_rejections(language: Language) {
         Reply::Lost,
         Reply::Withheld,
         Reply::Truncated,
+        Reply::Crossed,
         UNAVAILABLE,
         Reply::Forged(429, r#"{"status": 429, "code": "over_limit", "detail": "too fast"}"#),
         Reply::Forged(502, "<h1>Bad Gateway</h1>"),
@@ -195,6 +209,30 @@ fn spoiled_answers_are_never_taken_for_rejections(language: Language) {
     let mut misled = Driver::start(language, &[&proxy(up.url(0), |_| MALFORMED)], &up.token, LONG);
     assert_eq!(misled.call(pay(&new_key(), 1, 2, 1)), unknown("invalid_request"));
     assert_eq!(up.balance(1), balance - 1);
+}
+
+/// The first node's answer would take over 20 s, or for ever. The second node's tells that the first was given up.
+fn an_answer_that_stalls_or_trickles_is_given_up(language: Language) {
+    let up = Up::with_accounts(1, 2);
+    driver::wait_for_build();
+    for reply in [Reply::Stalled, Reply::Trickled] {
+        let (slow, began) = (proxy(up.url(0), move |_| reply), Instant::now());
+        let outcome = Driver::start(language, &[&slow, up.url(1)], &up.token, LONG).call(pay(&new_key(), 1, 2, 1));
+        assert_eq!((&outcome["kind"], &outcome["replayed"]), (&json!("committed"), &json!(true)));
+        assert!(began.elapsed() < LONG);
+    }
+}
+
+fn a_key_has_its_outcome_however_it_is_written(language: Language) {
+    let up = Up::with_accounts(1, 2);
+    let mut package = Driver::start(language, &all_nodes(&up), &up.token, LONG);
+    for amount in [1, 1000] {
+        let key = new_key();
+        for written in [key.replace('-', ""), format!("{{{key}}}"), format!("urn:uuid:{key}")] {
+            let outcome = package.call(pay(&written, 1, 2, amount));
+            assert_eq!(outcome["kind"], if amount == 1 { "committed" } else { "rejected" });
+        }
+    }
 }
 
 fn the_books_balance_when_the_node_in_use_dies(language: Language) {

@@ -1,0 +1,106 @@
+//! The idempotency keys of a load. They follow from the payer and the payee alone, so every run of every load has the
+//! same ones, and the ledger itself tells a later run what an earlier one did.
+//!
+//! **Invariant:** the payments from one account to another take their keys in order, and a key is sent only once the one
+//! before it is known to have an outcome. So one key at most is in doubt, however many runs have been interrupted, and
+//! whoever sends that key shuts out every delayed packet.
+
+use std::time::{Duration, SystemTime};
+
+use types::{AccountId, Amount, Fact, Query, ReceiptId, Rejection, Transfer, TransferId};
+
+use super::{BulkError, CHUNK, WINDOW};
+use crate::{Ask, Client, PayError, Reply, Wait, client::ask_all, transfer_id_for};
+
+/// A payee, and the receipt that is on its way there.
+pub type Credit = (AccountId, ReceiptId);
+
+/// The payments from one account to another.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Series {
+    pub from: AccountId,
+    pub to: AccountId,
+    /// How many of its keys are known to have an outcome.
+    pub used: u32,
+}
+
+/// What is known of one payment.
+#[derive(Clone, Copy)]
+pub enum Payment {
+    /// With the credit, unless that was part of the debit.
+    Committed(Option<Credit>),
+    /// It was rejected, or never sent, or another run took its key.
+    NotMade,
+}
+
+impl Payment {
+    pub fn credit(self) -> Option<Credit> {
+        if let Payment::Committed(credit) = self { credit } else { None }
+    }
+}
+
+impl Series {
+    pub fn new(from: AccountId, to: AccountId) -> Series {
+        Series { from, to, used: 0 }
+    }
+
+    /// No clock can date a key that every run must agree on, so the payee's id does, as a time before 2005. A load funds
+    /// its accounts in the order of their ids, so its keys are later than those that a shard has forgotten.
+    fn key(self, place: u32) -> TransferId {
+        let to = u128::from(self.to);
+        let date = SystemTime::UNIX_EPOCH + Duration::from_millis(to as u64 % (1 << 40));
+        transfer_id_for([&b"load"[..], &to.to_be_bytes(), &place.to_be_bytes()].concat(), date)
+    }
+}
+
+/// Brings each series up to its first unused key, by exponential search. Gives the last payment that it passed in each.
+pub async fn catch_up(client: &Client, series: &mut [Series]) -> Result<Vec<Payment>, BulkError> {
+    let mut last = vec![Payment::NotMade; series.len()];
+    let mut searches = Vec::from_iter((0..series.len()).map(|index| (index, 1)));
+    while !searches.is_empty() {
+        let ask = |&(index, step): &(usize, u32)| {
+            let series = series[index];
+            Ask::Search(Query::Outcome { payer: series.from, id: series.key(series.used + step - 1) })
+        };
+        let asks = Vec::from_iter(searches.iter().map(ask));
+        for ((index, step), found) in searches.iter_mut().zip(ask_all!(client, asks, Reply::LookedUp)) {
+            let Series { to, used, .. } = &mut series[*index];
+            let Some(record) = found.map_err(|error| BulkError::LookUp(*to, error))? else {
+                *step /= 2;
+                continue;
+            };
+            (*used, *step) = (*used + *step, *step * 2);
+            last[*index] = match record.fact {
+                Fact::Debited(_, receipt) => Payment::Committed(receipt.map(|receipt| (*to, receipt))),
+                _ => Payment::NotMade,
+            };
+        }
+        searches.retain(|&(_, step)| step > 0);
+    }
+    Ok(last)
+}
+
+/// Pays each amount under the next key of its series. Another run may take the money or the key, which is no error.
+pub async fn pay_all(client: &Client, payments: &[(Series, Amount)]) -> Result<Vec<Payment>, BulkError> {
+    let transfer = |&(series @ Series { from, to, used }, amount)| Transfer { id: series.key(used), from, to, amount };
+    let transfers = Vec::from_iter(payments.iter().map(transfer));
+    let outcomes = client.transfer_batch(&transfers, Wait::Committed).await.into_iter().zip(transfers);
+    let payment = |(outcome, Transfer { to, .. })| match outcome {
+        Ok(crate::Commit { receipt, .. }) => Ok(Payment::Committed(receipt.map(|receipt| (to, receipt)))),
+        Err(
+            PayError::Conflict
+            | PayError::Rejected { reason: Rejection::InsufficientFunds { .. }, .. }
+            | PayError::Rejected { replayed: true, .. },
+        ) => Ok(Payment::NotMade),
+        Err(error) => Err(BulkError::Fund(to, error)),
+    };
+    outcomes.map(payment).collect()
+}
+
+pub async fn await_credits(client: &Client, credits: Vec<Credit>) -> Result<(), BulkError> {
+    for credits in credits.chunks(CHUNK as usize * WINDOW) {
+        let asks = credits.iter().map(|&(payee, receipt)| Ask::Settle { payee, receipt });
+        ask_all!(client, asks, Reply::Settled).collect::<Result<(), _>>().map_err(BulkError::Settle)?;
+    }
+    Ok(())
+}
