@@ -2,7 +2,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeSet, HashSet},
+    collections::{BTreeSet, HashMap, HashSet},
 };
 
 use serde::Serialize;
@@ -62,6 +62,7 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         left_behind(status),
         dead(status, survey),
         short(status, survey),
+        shared_machines(status, survey),
         stuck_handoffs(status),
         archive(status),
         lost_files(survey),
@@ -222,6 +223,20 @@ fn short(status: &Status, survey: &Survey) -> Option<Finding> {
         format!("New copies are made by themselves. If this lasts, check the network to {missing}, or add a machine.")
     };
     finding(Severity::Warning, "short_of_replicas", format!("Too few copies of {short}."), advice)
+}
+
+fn shared_machines(status: &Status, survey: &Survey) -> Option<Finding> {
+    let machines: HashMap<&str, &str> = survey.up().map(|node| (&*node.name, &*node.machine)).collect();
+    let shares = |shard: &Shard| {
+        // A replica and its replacement may be on one node.
+        let nodes = BTreeSet::from_iter(shard.replicas.iter().map(String::as_str));
+        let mut seen = HashSet::new();
+        nodes.into_iter().filter_map(|name| machines.get(name)).any(|machine| !seen.insert(machine))
+    };
+    let summary = format!("Nodes with the same --machine hold two copies of {}.", shards(status, shares)?);
+    let advice =
+        "One copy moves by itself to a machine that has none. If this lasts, add a machine, or mend the labels.";
+    finding(Severity::Warning, "shared_machine", summary, advice)
 }
 
 fn stuck_handoffs(status: &Status) -> Option<Finding> {

@@ -47,7 +47,8 @@ impl<'a> Copysets<'a> {
         routes.sort_by_key(|(span, _)| number(*span));
         for (_, route) in routes {
             let voters = route.roster.voters.iter().filter(|voter| Some(voter.replica) != route.roster.leaving);
-            let set: Vec<Node> = voters.map(|voter| Node { addr: &voter.addr, machine: &voter.machine }).collect();
+            let set: Vec<Node> =
+                voters.map(|voter| Node { addr: &voter.addr, machine: voter.present_machine(view.records) }).collect();
             if set.len() == replicas && set.iter().all(|node| free.contains(node.addr)) {
                 set.iter().for_each(|node| _ = free.remove(node.addr));
                 sets.push(set);

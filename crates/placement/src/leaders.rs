@@ -113,7 +113,7 @@ pub fn balance(
     if view.now < view.load.next_handover || group.is_handing_over || group.has_pending_change || rng.random_bool(0.5) {
         return None;
     }
-    // A successor would count a lost voter's silence from zero, and so replace it late.
+    // Before format 3 a successor would count a lost voter's silence from zero, and so replace it late.
     let is_being_timed = |voter: &VoterView| !voter.is_responsive && voter.silence < 2 * view.limits.replace_after;
     if group.voters.iter().any(is_being_timed) {
         return None;

@@ -2,7 +2,7 @@
 //!
 //! A replica leaves a node that is drained, degraded, strained or short of headroom, or that a low load can do without
 //! (`consolidate`). A move copies a whole shard, so it waits until the two nodes that do the work are in no other
-//! copy. A move off a drained or degraded node is made even with autoscaling off, and any other gives way to a handoff.
+//! copy. A move off a drained or degraded node, or off another voter's machine, is made even with autoscaling off, and any other gives way to a handoff.
 //!
 //! A move is decided in two steps. [`Rebalancer::look`] proposes a replica, the node surveys the candidates, and
 //! [`MoveProposal::target`] picks one from their answers.
@@ -23,6 +23,7 @@ use crate::{
 enum MoveReason {
     Drain,
     Degraded,
+    SharedMachine,
     Strain,
     Headroom,
     Consolidate(Consolidation),
@@ -44,7 +45,7 @@ impl MoveProposal {
         let need = &self.need;
         let (source, others): (Vec<_>, Vec<_>) = answers.iter().cloned().partition(|it| it.addr == self.from.addr);
         match self.reason {
-            MoveReason::Drain => need.choose(&others).cloned(),
+            MoveReason::Drain | MoveReason::SharedMachine => need.choose(&others).cloned(),
             MoveReason::Degraded => need.choose(&others).cloned().filter(|it| it.condition == Condition::Fit),
             MoveReason::Strain => relief_target(source.first()?, need, others),
             MoveReason::Headroom => consolidate::headroom_target(source.first()?, need, others, view),
@@ -58,6 +59,7 @@ impl MoveProposal {
         match self.reason {
             MoveReason::Drain => format!("{name} is being drained"),
             MoveReason::Degraded => format!("{name} has stayed slow"),
+            MoveReason::SharedMachine => format!("{name} is on the same machine as another voter"),
             MoveReason::Strain => format!("{name} has too much to carry"),
             MoveReason::Headroom => format!("{name} holds too many accounts to follow a rush"),
             MoveReason::Consolidate(_) => format!("the load is low, and {name} can be done without"),
@@ -89,6 +91,7 @@ impl Rebalancer {
 
         let voters = &shard.roster.voters;
         let unfit = voters.iter().find_map(|voter| Some((reason_to_vacate(voter, view)?, voter)));
+        let unfit = unfit.or_else(|| Some((MoveReason::SharedMachine, sharing_a_machine(voters, view)?)));
         if view.load.copies > 0 || unfit.is_none() && !view.policy.autoscale {
             return None;
         }
@@ -131,7 +134,7 @@ impl Rebalancer {
     /// Whether the move that it began should be given up. `is_giving` says that the shard has begun a handoff.
     pub fn should_abort(&self, is_giving: bool, load: &ShardLoad, view: &View) -> bool {
         match self.begun {
-            None | Some(MoveReason::Drain | MoveReason::Degraded) => false,
+            None | Some(MoveReason::Drain | MoveReason::Degraded | MoveReason::SharedMachine) => false,
             Some(_) if is_giving || !view.policy.autoscale => true,
             Some(MoveReason::Strain | MoveReason::Headroom) => false,
             Some(MoveReason::Consolidate(consolidation)) => consolidation.is_outgrown(load),
@@ -144,6 +147,13 @@ fn reason_to_vacate(voter: &Member, view: &View) -> Option<MoveReason> {
         return Some(MoveReason::Drain);
     }
     (view.condition_of(&voter.addr) == Some(Condition::Degraded)).then_some(MoveReason::Degraded)
+}
+
+/// A follower on another voter's machine, which it can be once a node has started with another label.
+fn sharing_a_machine<'a>(voters: &'a [Member], view: &View) -> Option<&'a Member> {
+    let machine = |voter: &'a Member| voter.present_machine(view.records).clone();
+    let shares = |voter: &&'a Member| voters.iter().any(|other| other != *voter && machine(other) == machine(voter));
+    voters.iter().filter(|voter| voter.addr != *view.addr).find(shares)
 }
 
 /// A leader would take its heat with it from node to node, so its own replica leaves only for want of memory.

@@ -168,7 +168,7 @@ impl Need {
     /// prefers, in this order: its own copyset; a spare node that another of them has chosen already; the spare nodes,
     /// in address order from their own; and one other copyset, whose members share the load.
     pub fn replacement(staying: &[&Member], accounts: u64, view: &View) -> Need {
-        let avoid = staying.iter().map(|voter| voter.machine.clone()).collect();
+        let avoid = staying.iter().map(|voter| voter.present_machine(view.records).clone()).collect();
         let Some(anchor) = staying.iter().map(|voter| &voter.addr).min() else {
             return Need { accounts, avoid, preferred: Vec::new() };
         };

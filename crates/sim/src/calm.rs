@@ -8,7 +8,7 @@ use ledger::{Account, AccountId, GroupId, Handoff, Marker, Prefix};
 use rustc_hash::FxHashMap;
 use wire::{Member, ReplicaId, ReplicaStatus, Role};
 
-use crate::{Failure, World};
+use crate::{Failure, Party, World};
 
 /// For all that is left to do: to elect, replace, deliver, release and drop.
 const BOUND: Duration = Duration::from_secs(30);
@@ -173,7 +173,8 @@ impl World {
     fn weakness(&self, marker: Marker, leader: Option<&ReplicaStatus>, census: &Census) -> Option<String> {
         let Some(leader) = leader else { return Some(format!("{marker:?} has no leader")) };
         let roster = &leader.roster;
-        let machines: BTreeSet<_> = roster.voters.iter().map(|voter| &voter.machine).collect();
+        let machines: BTreeSet<_> =
+            roster.voters.iter().map(|voter| self.machine(Party::node_at(&voter.addr))).collect();
         if [machines.len(), roster.members().count()] != [usize::from(self.shape().replicas); 2] {
             return Some(format!("{marker:?} is not at its strength: {roster:?}"));
         }

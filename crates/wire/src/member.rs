@@ -1,10 +1,16 @@
 //! Names for nodes and replicas, and the route to a shard.
 
-use std::{collections::BTreeSet, fmt, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use types::Marker;
+
+use crate::NodeRecord;
 
 /// Where a node listens, as `host:port`. A short one is held inline, since every forwarded message has two.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -67,6 +73,13 @@ pub struct Member {
     pub machine: Arc<str>,
     pub disk: DiskId,
     pub boot: Boot,
+}
+
+impl Member {
+    /// The machine that its node names now. `machine` is the one that it named when the replica was made.
+    pub fn present_machine<'a>(&'a self, records: &'a BTreeMap<Addr, NodeRecord>) -> &'a Arc<str> {
+        records.get(&self.addr).map_or(&self.machine, |record| &record.machine)
+    }
 }
 
 impl fmt::Debug for Member {

@@ -1,6 +1,6 @@
 //! What nodes send each other. Any packet may be lost, delayed, repeated or overtaken.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -70,6 +70,12 @@ pub enum PeerMessage {
         tokens: Vec<Arc<Token>>,
     },
     Forward(Envelope),
+    /// Between a leader and its voters, since format 3: that member has answered no leader for so long.
+    Absent {
+        to: ReplicaId,
+        member: ReplicaId,
+        silence: Duration,
+    },
 }
 
 /// A message on its way through the overlay, in which nodes forward for each other.

@@ -7,9 +7,9 @@
 //! Only a node itself agrees to its **release**, and only while it holds nothing. From then until its process ends it
 //! creates no replica, whatever any record says. So stopping a released node never takes a vote from any group.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
-use wire::{Addr, Answer, Intent, NodeRecord, Unavailable};
+use wire::{Addr, Answer, Intent, Member, NodeRecord, Unavailable};
 
 use super::gossip::Hints;
 use crate::env::Env;
@@ -17,6 +17,10 @@ use crate::env::Env;
 impl Hints {
     pub fn intent(&self, node: &Addr) -> Intent {
         self.node_records().get(node).map_or(Intent::Serve, |node_record| node_record.intent)
+    }
+
+    pub fn machine_of<'a>(&'a self, member: &'a Member) -> &'a Arc<str> {
+        member.present_machine(self.node_records())
     }
 
     pub fn current_node_records(&self) -> impl Iterator<Item = &NodeRecord> {

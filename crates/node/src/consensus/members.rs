@@ -21,9 +21,9 @@ pub(super) struct Heard {
     pub unapplied: u64,
 }
 
-/// A voter that lacks some of the leader's entries: how far its synced log reaches, and since when it has not grown.
+/// A member that lacks some of the leader's entries: how far its synced log reaches, and since when it has not grown.
 pub(super) struct Lagging {
-    voter: ReplicaId,
+    member: ReplicaId,
     matched: u64,
     since: Duration,
 }
@@ -32,6 +32,8 @@ pub(super) struct Lagging {
 pub(crate) struct Progress {
     /// Whether it has acknowledged anything to this leader.
     pub has_started: bool,
+    /// The index of the last entry that it has acknowledged.
+    pub matched: u64,
     /// Committed entries that the member does not have.
     pub entries_behind: u64,
     /// Committed entries that the member has, and has not applied yet.
@@ -68,6 +70,7 @@ impl Consensus {
         let progress = raft.prs().get(replica.0).expect("Raft does not track a member of the roster");
         Progress {
             has_started: progress.matched > 0,
+            matched: progress.matched,
             entries_behind: raft.raft_log.committed.saturating_sub(progress.matched),
             entries_unapplied: self.heard.get(&replica).map_or(0, |heard| heard.unapplied),
             next: progress.next_idx,
@@ -81,21 +84,23 @@ impl Consensus {
         self.roster.voters.iter().all(|voter| matched(voter) > GENESIS.index)
     }
 
-    /// Notes which voters have entries to sync. A voter whose disk hangs still answers heartbeats, so only this shows it.
-    pub(super) fn watch_voters(&mut self, env: &Env) {
+    /// Notes which members have entries to sync. One whose disk hangs still answers heartbeats, so only this shows it.
+    pub(super) fn watch_members(&mut self, env: &Env) {
         let (raft, earlier) = (&self.raw.raft, std::mem::take(&mut self.lagging));
-        let lagging = self.roster.voters.iter().filter_map(|member| {
-            let (voter, matched) = (member.replica, raft.prs().get(member.replica.0)?.matched);
-            let unchanged = earlier.iter().find(|it| (it.voter, it.matched) == (voter, matched));
+        let lagging = self.roster.members().map(|member| member.replica).filter_map(|member| {
+            let &raft::Progress { matched, next_idx, .. } = raft.prs().get(member.0)?;
+            let unchanged = earlier.iter().find(|it| (it.member, it.matched) == (member, matched));
             let since = unchanged.map_or(env.now, |it| it.since);
-            (matched < raft.raft_log.last_index()).then_some(Lagging { voter, matched, since })
+            let awaits_entries = matched < raft.raft_log.last_index() && next_idx >= raft.raft_log.first_index();
+            awaits_entries.then_some(Lagging { member, matched, since })
         });
         self.lagging = lagging.collect();
     }
 
-    /// How long a voter has had entries to sync, and has synced none. The count restarts when this replica wins an election.
-    fn stall(&self, voter: ReplicaId, env: &Env) -> Duration {
-        let lagging = self.lagging.iter().find(|it| it.voter == voter);
+    /// How long a member has had entries to sync, and has synced none. The count restarts when this replica wins an
+    /// election, and does not run while the member needs a snapshot.
+    pub fn stall(&self, member: ReplicaId, env: &Env) -> Duration {
+        let lagging = self.lagging.iter().find(|it| it.member == member);
         lagging.map_or(Duration::ZERO, |it| env.now - it.since.max(self.since))
     }
 

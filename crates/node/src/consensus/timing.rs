@@ -52,9 +52,10 @@ impl Consensus {
     /// Advances Raft's timers by one tick. Returns whether this replica began a campaign.
     pub fn tick(&mut self, is_slow: bool, env: &mut Env) -> bool {
         if self.leads() {
-            self.watch_voters(env);
+            self.watch_members(env);
             self.check_quorum(env);
         }
+        self.report_absences(env);
         self.watch_disk(env);
         let may_campaign = self.vouching.may_campaign(&self.raw.raft) && !self.would_lead_unsynced();
         let raft = &mut self.raw.raft;

@@ -21,8 +21,10 @@ const TICKS_TO_SUSPECT: u32 = 10;
 const OUTRUN_TICKS_TO_HAND_OVER: u32 = 20;
 /// Long enough after `OUTRUN_TICKS_TO_HAND_OVER` for the leadership transfers to finish.
 const OUTRUN_TICKS_TO_SILENCE: u32 = 70;
-/// The timeout for a node that is never outrun because it is sent no new entries, as when it only receives a snapshot.
+/// The timeout for a node that is never outrun because it is sent no new entries.
 const TICKS_TO_SILENCE: u32 = 500;
+/// The timeout for a write to a snapshot, whose last one waits for a sync of the whole file.
+const TICKS_TO_END_COPIES: u32 = 1000;
 
 #[derive(Default)]
 pub(crate) struct DiskStall {
@@ -33,6 +35,8 @@ pub(crate) struct DiskStall {
     outrun_ticks: u32,
     /// One bit for each recent tick, whichever sync it fell in: whether the node was outrun.
     outrun_history: u64,
+    /// The ticks for which a snapshot that is being received has waited, with no write to any snapshot finishing.
+    snapshot_ticks: u32,
 }
 
 impl DiskStall {
@@ -46,6 +50,19 @@ impl DiskStall {
             self.ticks = self.ticks.saturating_add(1);
             self.outrun_ticks = self.outrun_ticks.saturating_add(is_outrun.into());
         }
+    }
+
+    /// A replica that is being sent its shard writes nothing to the log, so its writes are watched by themselves.
+    pub fn tick_snapshots(&mut self, is_waiting: bool) {
+        self.snapshot_ticks = if is_waiting { self.snapshot_ticks.saturating_add(1) } else { 0 };
+    }
+
+    pub fn snapshot_written(&mut self) {
+        self.snapshot_ticks = 0;
+    }
+
+    pub fn have_snapshots_hung(&self) -> bool {
+        self.snapshot_ticks >= TICKS_TO_END_COPIES
     }
 
     pub fn is_suspected(&self) -> bool {

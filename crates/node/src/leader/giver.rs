@@ -5,16 +5,19 @@
 //! here decides ownership: a wrong step is refused when it is applied, and a slow one only costs time.
 //!
 //! The range is unserved from the seal to the activation: two commits and one hop. To keep it so, the giver seals
-//! only straight after a full round trip through both logs, with little left to send.
+//! only straight after a full round trip through both logs, with little left to send. If its leader then loses its links to the
+//! receiver, other nodes pass the closing parcel on, and gossip brings the news of the activation.
 
 use std::{sync::Arc, time::Duration};
 
 use ledger::{Giving, Handoff, Receiver, Step};
+use rand::seq::IteratorRandom;
 use routing::{Routes, Target};
-use wire::{Addr, Answer, Birth, Create, Note, PeerMessage, PeerOp, ReplicaId, Roster, Stage};
+use wire::{Addr, Answer, Birth, Create, Note, Op, PeerMessage, PeerOp, ReplicaId, Roster, Stage};
 
 use super::proposals::Proposals;
 use crate::{
+    cluster::overlay::Overlay,
     context::{Context, LeaderRpc},
     env::Env,
     flow::{
@@ -35,6 +38,8 @@ const CONVERGE_TIMEOUT: Duration = Duration::from_secs(2);
 const WINDOW: u64 = 8;
 /// The size of a sealed range's parcels. A window of these keeps both groups busy, and leaves time for heartbeats.
 const SEALED_PARCEL_SLICES: u32 = 8;
+/// How long a closing parcel goes unanswered before it is sent through another node, and then through the next.
+const DETOUR_AFTER: Duration = Duration::from_millis(150);
 
 pub(crate) fn stage(giving: &Giving) -> Stage {
     match giving {
@@ -63,6 +68,9 @@ pub(super) struct Giver {
     is_receiver_booked: bool,
     heard_at: Duration,
     next_call: Duration,
+    /// When the closing parcel was first sent or last took a detour, and how many it has taken.
+    closed_at: Option<Duration>,
+    detours: usize,
 }
 
 /// What the receiver last said.
@@ -116,6 +124,8 @@ impl Giver {
             is_receiver_booked: false,
             heard_at: now,
             next_call: now,
+            closed_at: None,
+            detours: 0,
         }
     }
 
@@ -185,6 +195,28 @@ impl Giver {
                 let (handoff, is_sealed) = (self.handoff.into(), giving.is_sealed());
                 self.call(PeerOp::Import { handoff, parcel: parcel.clone().into(), is_sealed }, giving, group, cx);
             }
+        }
+        self.send_detour(giving, group, cx);
+    }
+
+    /// Sends the closing parcel to each of the receiver's voters, through each follower in turn and then through some outsider.
+    fn send_detour(&mut self, giving: &Giving, group: &Group, cx: &mut Context) {
+        let closing = giving.parcels().back().filter(|parcel| parcel.closes && parcel.number < self.sent);
+        let Some(parcel) = closing else { return };
+        if !cx.env.is_due(*self.closed_at.get_or_insert(cx.env.now) + DETOUR_AFTER) {
+            return;
+        }
+        self.closed_at = Some(cx.env.now);
+        let (members, voters) = (receiver_members(giving, cx.hints.routes()), &group.consensus.roster().voters);
+        let is_outsider = |node: &&Addr| !members.contains(node) && voters.iter().all(|voter| voter.addr != **node);
+        let outsider = cx.hints.nodes().iter().filter(is_outsider).choose(&mut cx.env.rng);
+        let followers = voters.iter().map(|voter| &voter.addr).filter(|node| **node != cx.env.config.addr);
+        let ways = Vec::from_iter(followers.chain(outsider));
+        let Some(via) = self.detours.checked_rem(ways.len()).map(|turn| ways[turn]) else { return };
+        self.detours += 1;
+        for member in members.iter() {
+            let op = PeerOp::Import { handoff: self.handoff.into(), parcel: parcel.clone().into(), is_sealed: true };
+            Overlay::send_through(via, member.clone(), Op::Peer(op), &mut cx.env);
         }
     }
 

@@ -15,7 +15,11 @@ use routing::Target;
 use rustc_hash::FxBuildHasher;
 use wire::{Answer, Op, PeerOp};
 
-use super::{Leader, repair::Move, survey::Survey};
+use super::{
+    Leader,
+    repair::{Move, Shunned},
+    survey::Survey,
+};
 use crate::{
     context::{Context, LeaderRpc, PendingRequest},
     env::{Env, output::Caller},
@@ -60,7 +64,7 @@ impl Placement {
     }
 
     /// Proposes a move, surveys the nodes that might take it, and returns it once it may begin.
-    fn next_move(&mut self, group: &Group, cx: &mut Context) -> Option<Move> {
+    fn next_move(&mut self, shunned: &mut Shunned, group: &Group, cx: &mut Context) -> Option<Move> {
         let shard = shard_view(group);
         let Some((proposal, survey)) = &self.proposed_move else {
             let (view, rng) = cx.placement_view();
@@ -71,7 +75,7 @@ impl Placement {
         };
         let answers = survey.answers(&mut cx.env)?;
         let (view, rng) = cx.placement_view();
-        let target = survey.conclude(proposal.target(answers, &view).ok_or(()))?;
+        let target = survey.conclude(shunned.choose(answers, |answers| proposal.target(answers, &view)).ok_or(()))?;
         let (proposal, _) = self.proposed_move.take()?;
         let target = target.ok().filter(|target| self.rebalancer.try_begin(&proposal, target, &view))?;
         Some(Move { from: proposal.from.replica, to: new_member(target, rng), reason: proposal.explain() })
@@ -144,7 +148,7 @@ impl Leader {
         if !self.planner.is_idle(group) || !self.repair.is_idle(group, &cx.env) {
             // A survey would go stale while the group does something else.
             self.placement.proposed_move = None;
-        } else if let Some(wanted) = self.placement.next_move(group, cx) {
+        } else if let Some(wanted) = self.placement.next_move(&mut self.repair.shunned, group, cx) {
             self.repair.begin_move(wanted, group, cx);
         }
     }

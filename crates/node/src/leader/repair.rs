@@ -7,19 +7,22 @@
 //!
 //! A move takes the same steps, but only while every voter answers. It gives way to a repair, and a new leader, who
 //! knows nothing of it, removes its learner.
+//!
+//! A learner whose copy has failed would start from nothing again, so it is given up, and another node is tried first.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use placement::{Need, targets::new_member};
-use wire::{Birth, Create, Member, PeerMessage, ReplicaId, Roster};
+use wire::{Addr, Birth, Create, Member, NodeCapacity, PeerMessage, ReplicaId, Roster};
 
 use super::{placement_driver::abdicate, survey::Survey};
 use crate::{context::Context, env::Env, group::Group};
 
 /// The pause between `Create` messages to silent members, and between attempts to place a replacement.
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
-/// A learner may be promoted once it lacks no more than this many committed entries.
-const CAUGHT_UP_ENTRIES: u64 = 16;
+/// A learner may be promoted once it has needed no longer than this for all that was committed. A count of entries would
+/// shut out one that is only far away.
+const MAX_LEARNER_LAG: Duration = Duration::from_millis(500);
 
 /// A sound voter, and the replica that is to take its place.
 pub(super) struct Move {
@@ -28,8 +31,36 @@ pub(super) struct Move {
     pub reason: String,
 }
 
+/// One round of a learner's catching up, as in section 4.2.1 of Ongaro's dissertation on Raft.
+struct Round {
+    learner: ReplicaId,
+    /// The commit index when the round began.
+    goal: u64,
+    began: Duration,
+}
+
+/// The nodes of the learners that have been given up since the last promotion.
+#[derive(Default)]
+pub(super) struct Shunned(Vec<Addr>);
+
+impl Shunned {
+    /// Makes a choice among the other nodes. If there is none, every node gets another chance.
+    pub fn choose(
+        &mut self,
+        answers: &[NodeCapacity],
+        choose: impl Fn(&[NodeCapacity]) -> Option<NodeCapacity>,
+    ) -> Option<NodeCapacity> {
+        let others = Vec::from_iter(answers.iter().filter(|node| !self.0.contains(&node.addr)).cloned());
+        choose(&others).or_else(|| choose(answers).inspect(|_| self.0.clear()))
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Repair {
+    round: Option<Round>,
+    /// The learner whose copy has failed.
+    failed: Option<ReplicaId>,
+    pub shunned: Shunned,
     /// When each member last said that it will not follow.
     refusals: BTreeMap<ReplicaId, Duration>,
     survey: Option<(Survey, Need)>,
@@ -76,6 +107,12 @@ impl Repair {
         self.refusals.insert(member, env.now);
     }
 
+    pub fn copy_failed(&mut self, member: ReplicaId, group: &Group) {
+        if group.consensus.roster().learners.iter().any(|learner| learner.replica == member) {
+            self.failed = Some(member);
+        }
+    }
+
     pub fn tick(&mut self, group: &mut Group, cx: &mut Context) {
         self.refusals.retain(|&member, _| group.consensus.roster().member(member).is_some());
         // A learner is invited at once: until it exists, its node tells others that it has room.
@@ -107,7 +144,27 @@ impl Repair {
     fn is_lost(&self, member: &Member, group: &Group, env: &Env) -> bool {
         let silence = group.consensus.silence(member.replica, env);
         let has_refused = self.refusals.get(&member.replica).is_some_and(|&at| env.now - at < silence);
-        silence > env.config.limits.replace_after || has_refused && !group.is_responsive(member, env)
+        let is_absent = group.consensus.absence(member.replica, env) > env.config.limits.replace_after;
+        (is_absent || has_refused) && !group.is_responsive(member, env)
+    }
+
+    /// Whether the learner answers, and yet gets nowhere, as when its disk is full or hangs.
+    fn is_stuck(&self, learner: &Member, group: &Group, env: &Env) -> bool {
+        self.failed == Some(learner.replica)
+            || group.consensus.stall(learner.replica, env) > env.config.limits.replace_after
+    }
+
+    /// Whether the learner has just ended a short round.
+    fn has_caught_up(&mut self, learner: &Member, group: &Group, env: &Env) -> bool {
+        let progress = group.consensus.progress(learner.replica);
+        if !progress.has_started || progress.needs_snapshot {
+            return false;
+        }
+        let ended = self.round.take_if(|it| it.learner != learner.replica || it.goal <= progress.matched);
+        let goal = progress.matched + progress.entries_behind;
+        self.round.get_or_insert(Round { learner: learner.replica, goal, began: env.now });
+        progress.entries_behind == 0
+            || ended.is_some_and(|it| it.learner == learner.replica && env.now - it.began <= MAX_LEARNER_LAG)
     }
 
     fn next_roster(&mut self, may_place: bool, group: &Group, cx: &mut Context) -> Option<(Roster, String)> {
@@ -134,27 +191,28 @@ impl Repair {
         if let Some(learner) = roster.learners.first() {
             let moved = self.moving.as_ref().map(|it| it.from).filter(|_| !is_short);
             let mut staying = kept().filter(|voter| Some(voter.replica) != moved);
-            let is_needless = !is_short && moved.is_none() || staying.any(|voter| voter.machine == learner.machine);
-            if is_needless || self.is_lost(learner, group, &cx.env) {
-                return Some((
-                    without(roster, learner),
-                    format!("remove the learner on {}: it is lost, replaced or not needed", learner.name),
-                ));
+            let shares_machine = |voter: &Member| cx.hints.machine_of(voter) == cx.hints.machine_of(learner);
+            if !is_short && moved.is_none() || staying.any(shares_machine) {
+                let reason = format!("remove the learner on {}: it is replaced or not needed", learner.name);
+                return Some((without(roster, learner), reason));
             }
-            let progress = consensus.progress(learner.replica);
-            if !progress.has_started
-                || progress.needs_snapshot
-                || progress.entries_behind > CAUGHT_UP_ENTRIES
+            if self.is_lost(learner, group, &cx.env) || self.is_stuck(learner, group, &cx.env) {
+                self.shunned.0.push(learner.addr.clone());
+                let reason = format!("remove the learner on {}: it is lost, or makes no progress", learner.name);
+                return Some((without(roster, learner), reason));
+            }
+            if !self.has_caught_up(learner, group, &cx.env)
                 || !group.is_responsive(learner, &cx.env)
                 || moved.is_some() && !all_answer(group, &cx.env)
             {
                 return None;
             }
+            self.shunned.0.clear();
             let mut promoted = without(roster, learner);
             promoted.voters.push(learner.clone());
             // Of several lost voters, one on the learner's machine must go first.
             let lost = roster.voters.iter().filter(|voter| self.is_lost(voter, group, &cx.env));
-            let replaced = lost.max_by_key(|voter| voter.machine == learner.machine);
+            let replaced = lost.max_by_key(|voter| shares_machine(voter));
             promoted.leaving = replaced.filter(|_| roster.voters.len() >= wanted).map(|voter| voter.replica).or(moved);
             return Some((promoted, format!("promote the learner on {}: it has caught up", learner.name)));
         }
@@ -168,7 +226,8 @@ impl Repair {
             self.survey = Some((Survey::of(need.candidates(&view, rng), group, cx), need));
         }
         let (survey, need) = self.survey.as_ref()?;
-        let chosen = survey.conclude(need.choose(survey.answers(&mut cx.env)?).cloned().ok_or(()))?;
+        let chosen = self.shunned.choose(survey.answers(&mut cx.env)?, |answers| need.choose(answers).cloned());
+        let chosen = survey.conclude(chosen.ok_or(()))?;
         self.survey = None;
         let learners = vec![new_member(chosen.ok()?, &mut cx.env.rng)];
         let reason = format!("add a learner on {}: {}", learners[0].name, self.shortfall(group, &cx.env));
@@ -181,7 +240,7 @@ impl Repair {
         let Some(lost) = voters.iter().find(|voter| self.is_lost(voter, group, env)) else {
             return format!("it has {} of {} voters", voters.len(), env.cluster_config().replicas);
         };
-        match group.consensus.silence(lost.replica, env) {
+        match group.consensus.absence(lost.replica, env) {
             silence if silence > env.config.limits.replace_after => {
                 format!("{} has been silent for {silence:.1?}", lost.name)
             }

@@ -272,6 +272,15 @@ impl World {
         self.hosts[node].formats = formats;
     }
 
+    /// From its next start, the node names this machine.
+    pub fn relabel(&mut self, node: usize, machine: usize) {
+        self.hosts[node].label = Some(machine);
+    }
+
+    pub fn machine(&self, node: usize) -> usize {
+        self.hosts[node].label.unwrap_or(node % self.shape.machines)
+    }
+
     pub fn shape(&self) -> &Shape {
         &self.shape
     }

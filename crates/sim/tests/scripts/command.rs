@@ -156,6 +156,8 @@ pub enum Command {
     Remove(String),
     /// From their next start, these nodes play a build with such formats.
     Install(String, Formats),
+    /// From their next start, the first nodes name the machine of the second.
+    Relabel(String, String),
     /// Orders the cluster to write this format.
     Upgrade(u8),
     /// Prints the formats that the running nodes write.

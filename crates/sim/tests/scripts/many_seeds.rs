@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rayon::prelude::*;
 
 use crate::Runner;
@@ -31,5 +32,58 @@ fn a_swamped_cluster_commits_everything_and_keeps_nobody_waiting_five_seconds() 
         let world = runner.theatre.unwrap().world;
         let longest = world.calls().iter().filter_map(|call| Some(call.reply.as_ref()?.0 - call.start)).max().unwrap();
         assert!(longest < Duration::from_secs(5), "with seed {seed}, a call waited {longest:?}");
+    });
+}
+
+/// Who wins the election is chance: the follower, which was told of the silence, or the restarted leader, which is told anew.
+#[test]
+fn a_repair_outlasts_a_change_of_leader_whoever_wins() {
+    let script = include_str!("../../scripts/nodes/repair-outlasts-a-change-of-leader");
+    (0..20).into_par_iter().for_each(|seed| {
+        assert_eq!(goldenscript::generate(&mut Runner::new(seed), script).unwrap(), script, "with seed {seed}");
+    });
+}
+
+/// Its node is never silent for long, as when it stops at a full disk and is started again.
+#[test]
+fn a_learner_that_stops_in_every_copy_gives_way_to_another_spare() {
+    let restarts = "run 80ms\nkill stuck\nheal kill\n".repeat(200);
+    let script = format!(
+        "cluster nodes=5 slice_records=2\nopen riders under=root balance=100 count=2000\nname lost follower root\n\
+         name stuck outsider root\nname spare outsider root\npause spare\ndestroy lost\nawait_roster\nheal pause\n\
+         {restarts}show spare\n---\n"
+    );
+    let output = goldenscript::generate(&mut Runner::new(0), &script).unwrap();
+    assert!(output.ends_with("spare: root in epoch 1\n"), "{}", output.rsplit("---").next().unwrap());
+}
+
+/// Short handoff (promise 7). At the seal, each link between the giver's and the receiver's nodes is cut by chance, in each
+/// direction. One link towards the receiver is left, which may be a follower's, or none if the idle node can pass things on.
+#[test]
+fn a_sealed_range_is_served_within_two_seconds_whichever_links_between_the_groups_are_cut() {
+    (0..120).into_par_iter().for_each(|seed| {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let (has_outsider, is_merge) = (seed % 2 == 0, seed % 3 == 0);
+        let mut script = format!("cluster nodes={}\n", 6 + u8::from(has_outsider));
+        script += "open rider under=1 balance=100\nopen shop under=1\n";
+        script += if is_merge {
+            "split root\nhold sealed\nmerge 1 until=sealed\n"
+        } else {
+            "hold sealed\nsplit root until=sealed\n"
+        };
+        script += "name g0 leader 1\nname g1 follower 1\nname g2 follower 1\n";
+        script += "name r0 receiver 1\nname r1 newcomer 1\nname r2 newcomer 1\n";
+        let left = (!has_outsider).then(|| (rng.random_range(0..3), rng.random_range(0..3)));
+        for link @ (giver, receiver) in (0..9).map(|link| (link / 3, link % 3)) {
+            if Some(link) != left && rng.random_bool(0.9) {
+                script += &format!("cut g{giver} r{receiver}\n");
+            }
+            if rng.random_bool(0.6) {
+                script += &format!("cut r{receiver} g{giver}\n");
+            }
+        }
+        script += "heal hold\npay fare rider shop 1 wait=2s\n---\n";
+        let output = goldenscript::generate(&mut Runner::new(seed), &script).unwrap();
+        assert!(output.contains("fare: committed"), "with seed {seed}: {output}");
     });
 }

@@ -109,6 +109,10 @@ impl Theatre {
             Command::Install(name, formats) => {
                 self.cast.nodes(name)?.into_iter().for_each(|node| self.world.install(node, *formats))
             }
+            Command::Relabel(name, like) => {
+                let machine = self.world.machine(self.cast.nodes(like)?[0]);
+                self.cast.nodes(name)?.into_iter().for_each(|node| self.world.relabel(node, machine))
+            }
             &Command::Upgrade(format) => self.call("upgrade".into(), 0, Ask::Upgrade(Format(format)), SECOND)?,
             Command::Formats => {
                 let statuses = self.world.nodes().filter_map(|node| self.world.status(node));

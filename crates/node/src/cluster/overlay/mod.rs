@@ -115,6 +115,13 @@ impl Overlay {
         }
     }
 
+    /// Sends a request by way of a given node, whatever the graph is. No call waits for its answer.
+    pub fn send_through(via: &Addr, to: Addr, op: Op, env: &mut Env) {
+        let payload = Payload::Request(Request::new(0, true, op));
+        let envelope = Envelope { detour: vec![to.clone()], ..Envelope::new(env.config.addr.clone(), to, payload) };
+        env.output.send(via, PeerMessage::Forward(envelope));
+    }
+
     /// Takes an envelope from a neighbour. Returns it if it is for this node, and forwards it if not.
     pub fn receive(&mut self, neighbour: &Addr, envelope: Envelope, env: &Env) -> Option<Envelope> {
         if envelope.to != env.config.addr {

@@ -17,6 +17,9 @@ use crate::{
     replica::Replica,
 };
 
+/// The copies that one node receives at once. They share one queue to its disk, and the others wait for their turn.
+const MAX_COPIES: usize = 32;
+
 pub(crate) struct Receiving {
     sender: (ReplicaId, Addr),
     term: u64,
@@ -58,12 +61,18 @@ impl Receiving {
 }
 
 impl Replica {
-    pub(crate) fn receive_slice(&mut self, from: &Addr, slice: SnapshotSlice, env: &mut Env) {
+    pub(crate) fn awaits_snapshot_write(&self) -> bool {
+        let awaits = |it: &Receiving| it.file.written < it.file.appended || matches!(it.state, State::Syncing(..));
+        self.receiving.as_ref().is_some_and(awaits)
+    }
+
+    /// The node is receiving so many copies already. One that must wait is told that no slice is written yet.
+    pub(crate) fn receive_slice(&mut self, from: &Addr, slice: SnapshotSlice, under_way: usize, env: &mut Env) {
         let consensus = &self.group.consensus;
         if consensus.leader() != Some(slice.from) || consensus.term() != slice.term {
             return;
         }
-        if slice.number == 0 && self.receiving.as_ref().is_none_or(|receiving| receiving.nonce != slice.copy) {
+        if slice.number == 0 && self.receiving.as_ref().map_or(under_way < MAX_COPIES, |it| it.nonce != slice.copy) {
             let state = State::Copying(Box::new(Restore::new(env.cluster_config().max_depth, env.config.hash_secret)));
             let sender = (slice.from, from.clone());
             let fresh = Receiving {

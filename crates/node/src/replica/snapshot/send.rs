@@ -1,4 +1,7 @@
 //! Streams a leader's shard to one member, with a sliding window and go-back-N retransmission.
+//!
+//! A copy goes on for as long as the member answers its slices, however slow its disk or long its queue. Starting again
+//! would only add to that queue.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -34,7 +37,8 @@ pub(crate) struct Sending {
     unacknowledged: VecDeque<SnapshotSlice>,
     job: CopyJob,
     resend_at: Duration,
-    progress_at: Duration,
+    /// When the member last answered, or last had nothing to answer.
+    heard_at: Duration,
     /// Whether the member has lost slices that it had acknowledged.
     is_lost: bool,
 }
@@ -53,7 +57,12 @@ impl Replica {
         let is_over =
             |it: &mut Sending| it.term != term || !lagging.contains(&it.to) || it.has_stalled(env) || has_arrived(it);
         let over: Vec<Sending> = self.sending.extract_if(.., is_over).collect();
-        over.into_iter().for_each(|sending| sending.end(group));
+        for sending in over {
+            if let Some(leader) = self.leader.as_mut().filter(|_| sending.term == term && sending.has_stalled(env)) {
+                leader.copy_failed(sending.to.replica, group);
+            }
+            sending.end(group);
+        }
         lagging.retain(|member| {
             group.is_responsive(member, env) && self.sending.iter().all(|sending| sending.to != *member)
         });
@@ -73,7 +82,7 @@ impl Sending {
             unacknowledged: VecDeque::new(),
             job: CopyJob::new(group.inflow()),
             resend_at: resend_time(env),
-            progress_at: env.now,
+            heard_at: env.now,
             is_lost: false,
         }
     }
@@ -85,8 +94,13 @@ impl Sending {
         }
         // During a move the group still has all its voters.
         let priority = if is_move { Priority::Low } else { Priority::High };
+        if self.unacknowledged.is_empty() {
+            self.heard_at = cx.env.now;
+        }
+        // The window opens once the member has made room for this copy.
+        let window = if self.has_begun() { WINDOW } else { 1 };
         if self.index.is_none()
-            && (self.unacknowledged.len() as u64) < WINDOW
+            && (self.unacknowledged.len() as u64) < window
             && let Some(records) = cx.next_step(&mut self.job, priority, group.inflow())
         {
             let slice = group.shard.next_slice(self.copy, records);
@@ -111,16 +125,24 @@ impl Sending {
     }
 
     pub fn acknowledged(&mut self, nonce: u64, next: u64, env: &Env) {
-        self.is_lost |= nonce == self.nonce && next == 0 && self.unacknowledged.len() < self.taken as usize;
-        while self.unacknowledged.pop_front_if(|slice| nonce == self.nonce && slice.number < next).is_some() {
-            self.progress_at = env.now;
+        if nonce != self.nonce {
+            return;
+        }
+        self.heard_at = env.now;
+        self.is_lost |= next == 0 && self.has_begun();
+        while self.unacknowledged.pop_front_if(|slice| slice.number < next).is_some() {
             self.resend_at = resend_time(env);
         }
     }
 
+    /// Whether the member has written any slice.
+    fn has_begun(&self) -> bool {
+        (self.unacknowledged.len() as u64) < self.taken
+    }
+
     /// Whether to abandon this copy and start another. While a copy is stalled, its unsent changes pile up in memory.
     fn has_stalled(&self, env: &Env) -> bool {
-        self.is_lost || env.now - self.progress_at > env.config.limits.abort_after
+        self.is_lost || !self.unacknowledged.is_empty() && env.now - self.heard_at > env.config.limits.abort_after
     }
 
     pub(super) fn end(self, group: &mut Group) {
