@@ -1041,3 +1041,8 @@ The row now sends text that is no UUID, and still requires a 400 that names the 
 
 The judge took a hold's end from the `expires_at` in its answer, and excused early expiry whenever two nodes' clocks were wrong. Now a hold must last as long as was asked, from its first request, and the wrong clocks of a minority of machines excuse nothing.
 No record that failed before passes now. Nobody but their author has checked these two changes.
+## A load looks its keys up, and a node's label can change
+
+- The scripted node of `a_load_funds_each_new_account_once` now answers a look-up, with "no outcome". Its assertions are the same.
+- `spoiled_answers_are_never_taken_for_rejections` has one more kind of spoiled answer, and the TypeScript driver collects garbage twice a second.
+- The calm counts a shard's machines by the nodes' present labels, not by the roster's. They differ only after the new command `relabel`.

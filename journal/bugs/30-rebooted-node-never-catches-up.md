@@ -1,0 +1,12 @@
+# 30. A rebooted node with many shards never caught up
+
+**How it showed.** With 256 shards and 40 ms a sync, 197 shards still lacked their copy after two minutes.
+
+**Cause.** Every shard sent its snapshot at once, into one queue to the disk. A sender started again after 5 s with no slice written, and what it had queued was still written. So the queue only grew.
+
+**Fix.** A copy goes on for as long as the member answers its slices at all. A node receives 32 copies at once, and tells the others that nothing is written yet.
+A waiting copy holds one slice. A node stops answering slices once no write to any snapshot has finished for 10 s, which is how a hung disk ends a copy.
+
+**Test.** `a_node_with_many_shards_and_a_slow_disk_catches_up` in `crates/sim/tests/reboot.rs`, which fails without the fix.
+
+**Cost.** Each copy takes one more round trip before its window opens. A small shard can wait behind 32 large ones.
