@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use disk::{File, Folder, Memory};
 use ledger::{
-    AccountId, Fee, Hold, HoldTerm, Instruction, Period, Prefix, Query, SetFrozen, Terms, Transfer, TransferId,
+    AccountId, Fee, Hold, HoldTerm, Instruction, Period, Prefix, Query, ReceiptId, SetFrozen, Stream, Terms, Transfer,
+    TransferId,
 };
 use node::{Effect, SnapshotId, SnapshotWrite};
 use serde::Serialize;
-use wire::{Formats, Hello, Op, Policy, Request};
+use wire::{Formats, Hello, MAX_REQUEST_BYTES, Op, PeerOp, Policy, Request, RouteVersion};
 
 use crate::{
     SEPARATOR,
@@ -30,10 +31,13 @@ pub struct Seeds {
 impl Seeds {
     pub fn gather() -> Seeds {
         let mut seeds = Seeds::default();
-        [plain_script(), wallet_script()].into_iter().for_each(|script| seeds.play(script));
+        [plain_script(), wallet_script(), costly_script()].into_iter().for_each(|script| seeds.play(script));
         seeds
             .frames
             .extend([frame(&Hello::Client("pny_0".into())), frame(&Hello::Node("n1:7100".into(), "pny_1".into()))]);
+        // Only a node may send the first, and the second is a little too long.
+        let forbidden = [Op::Peer(PeerOp::CurrenciesOf(vec![1.into(); 100])), with_fees(MAX_REQUEST_BYTES / 3)];
+        seeds.frames.extend(forbidden.map(|op| frame(&[Op::Cluster, op].map(|op| Request::new(1, false, op))[..])));
         let transfer =
             br#"{"from": "1001", "to": "01a2f0c8-7b10-7c3e-9d41-5be0a6f2c917", "amount": 2, "wait": "settled"}"#;
         let with_terms =
@@ -141,6 +145,33 @@ fn wallet_script() -> Vec<Op> {
         Op::Backup(1),
         Op::Upgrade(Formats::OF_THIS_BUILD.newest),
     ]
+}
+
+/// The most expensive valid form of each request whose cost a caller chooses.
+fn costly_script() -> Vec<Op> {
+    let (currency, account) = ("PNY".parse().unwrap(), AccountId::from(1));
+    let statement = |period| Op::Search(Query::Statement { account, period, limit: u16::MAX, from: None });
+    vec![
+        Op::Issue { currency, supply: 2000.try_into().unwrap() },
+        Op::Open { account, currency },
+        Op::Split(Prefix::ROOT),
+        with_fees(Terms::MAX_FEES),
+        statement(Period::ALL),
+        statement(Period { until: EPOCH, ..Period::ALL }),
+        Op::AwaitCredit {
+            payee: account,
+            receipt: ReceiptId { stream: Stream(Prefix::ROOT.first()), number: u64::MAX },
+        },
+        Op::WhoLeads { key: account.key(), known: RouteVersion::NONE },
+        Op::NodeRecords,
+    ]
+}
+
+fn with_fees(fees: usize) -> Op {
+    let (from, to, amount) = (AccountId::reserve("PNY".parse().unwrap()), 1.into(), 1.try_into().unwrap());
+    let terms =
+        Terms { reference: "x".repeat(64).parse().ok(), fees: vec![Fee { to, amount }; fees], ..Terms::default() };
+    Op::pay(Instruction { transfer: Transfer { id: TransferId::new(EPOCH, 0), from, to, amount }, terms })
 }
 
 fn frame(message: &(impl Serialize + ?Sized)) -> Vec<u8> {

@@ -7,7 +7,7 @@ use http::parse;
 use ledger::{AccountId, Currency, Restore};
 use node::Now;
 use serde::{Serialize, de::DeserializeOwned};
-use wire::{Hello, MAX_FRAME_BYTES, Packet, Request, Response};
+use wire::{Hello, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, Op, Packet, Request, RequestDecoder, Response};
 
 use crate::{
     parts,
@@ -16,7 +16,22 @@ use crate::{
 
 /// The decoder, for each kind of frame.
 pub fn frames(input: &[u8]) -> bool {
+    clients_frame(input);
     frame::<Hello>(input) | frame::<Vec<Request>>(input) | frame::<Vec<Response>>(input) | frame::<Packet>(input)
+}
+
+/// A node decodes a client's requests one at a time. None may be long or a node's, and a frame must read as it does whole.
+fn clients_frame(input: &[u8]) {
+    let (mut decoder, mut rest, mut requests) = (RequestDecoder::default(), input, Vec::new());
+    while let Ok(Some(request)) = decoder.next(&mut rest) {
+        assert!(
+            !matches!(request.op, Op::Peer(_)) && postcard::to_stdvec(&request).unwrap().len() <= MAX_REQUEST_BYTES
+        );
+        requests.push(format!("{request:?}"));
+    }
+    if let Ok(Some(whole)) = wire::decode::<Vec<Request>>(&mut &input[..], MAX_FRAME_BYTES) {
+        assert!(whole.iter().zip(&requests).all(|(one, other)| format!("{one:?}") == *other));
+    }
 }
 
 /// What decodes must print, and must survive being passed on.

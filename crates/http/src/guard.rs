@@ -11,6 +11,7 @@ use std::{
 use access::{ConnectionPermit, Keyring, Refusal, TokenState};
 use axum::{
     Extension, Router,
+    body::HttpBody,
     extract::{FromRequestParts, MatchedPath, Request},
     http::{HeaderMap, Method, StatusCode, header::AUTHORIZATION, request::Parts},
     middleware::{self, Next},
@@ -31,6 +32,10 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 /// A node that has just started hears of the cluster's tokens within moments, so a request waits that long for them.
 const TOKENS_TIMEOUT: Duration = Duration::from_millis(500);
 const TOKENS_POLL: Duration = Duration::from_millis(10);
+
+/// An answer to a read counts against its token's rate as one request for each of these, if that is more than its weight.
+/// At the default rate that is 40 MB of JSON a second, or about a tenth of a core.
+const ANSWER_BYTES_PER_REQUEST: u64 = 4 << 10;
 
 /// The token that a request came with.
 pub(crate) type Caller = Extension<Arc<TokenState>>;
@@ -132,7 +137,13 @@ async fn guard(mut request: Request, next: Next) -> Response {
             if let Some(caller) = caller {
                 request.extensions_mut().insert(caller);
             }
-            in_time(next.run(request)).await.into_response()
+            let is_read = matches!(*request.method(), Method::GET | Method::HEAD);
+            let response = in_time(next.run(request)).await.into_response();
+            if let Some(token) = connection.token().filter(|_| is_read) {
+                let requests = response.body().size_hint().lower() / ANSWER_BYTES_PER_REQUEST;
+                token.spend_more((requests as u32).saturating_sub(Op::HEAVY));
+            }
+            response
         }
     };
     charge_refusal(&connection, response).await

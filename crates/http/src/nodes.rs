@@ -6,7 +6,7 @@ use serde::Serialize;
 use utoipa::ToSchema;
 use wire::{Intent, Role};
 
-use crate::{Problem, Segment, problem::MEDIA_TYPE};
+use crate::{Problem, Segment, guard::CallersClient, problem::MEDIA_TYPE};
 
 #[derive(Debug, Serialize, ToSchema)]
 pub struct Nodes {
@@ -72,7 +72,7 @@ pub async fn assign(client: &Client, name: &str, intent: Intent) -> Result<Node,
         (status = "default", description = "An error", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
-pub(crate) async fn list(State(client): State<Client>) -> Result<Json<Nodes>, Problem> {
+pub(crate) async fn list(CallersClient(client): CallersClient) -> Result<Json<Nodes>, Problem> {
     Ok(Json(Nodes { nodes: client.nodes().await?.into_iter().map(Node::from).collect() }))
 }
 

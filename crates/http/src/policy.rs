@@ -7,7 +7,7 @@ use client::Client;
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Body, Problem, parse, problem::MEDIA_TYPE};
+use crate::{Body, Problem, guard::CallersClient, parse, problem::MEDIA_TYPE};
 
 #[derive(Debug, Serialize, ToSchema)]
 pub struct Policy {
@@ -105,7 +105,7 @@ impl PolicyChange {
         (status = "default", description = "An error", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
-pub(crate) async fn get_policy(State(client): State<Client>) -> Result<Json<Policy>, Problem> {
+pub(crate) async fn get_policy(CallersClient(client): CallersClient) -> Result<Json<Policy>, Problem> {
     Ok(Json(client.status(None).await?.policy.into()))
 }
 

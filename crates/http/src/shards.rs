@@ -3,7 +3,7 @@
 use axum::{Json, extract::State, http::StatusCode};
 use client::Client;
 
-use crate::{Body, Problem, parse, problem::MEDIA_TYPE, view};
+use crate::{Body, Problem, guard::CallersClient, parse, problem::MEDIA_TYPE, view};
 
 /// List the shards
 ///
@@ -15,7 +15,7 @@ use crate::{Body, Problem, parse, problem::MEDIA_TYPE, view};
         (status = "default", description = "An error", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
-pub async fn list(State(client): State<Client>) -> Result<Json<view::Shards>, Problem> {
+pub async fn list(CallersClient(client): CallersClient) -> Result<Json<view::Shards>, Problem> {
     Ok(Json((&client.shards().await?).into()))
 }
 

@@ -14,7 +14,7 @@ use client::Client;
 use monitor::{Fleet, METRICS_MEDIA_TYPE, Monitor, Readiness, Status};
 use wire::Unavailable;
 
-use crate::{ConnectionAuth, Problem, problem::MEDIA_TYPE, view};
+use crate::{ConnectionAuth, Problem, guard::CallersClient, problem::MEDIA_TYPE, view};
 
 /// A node that takes longer than this to speak of itself is not healthy.
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(1);
@@ -102,7 +102,7 @@ pub async fn ready(
         (status = "default", description = "An error", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
-pub async fn metrics(State(client): State<Client>) -> Result<Response, Problem> {
+pub async fn metrics(CallersClient(client): CallersClient) -> Result<Response, Problem> {
     let node = client.status(client.seeds().first().cloned()).await?;
     Ok(([(CONTENT_TYPE, METRICS_MEDIA_TYPE)], monitor::metrics(node)).into_response())
 }

@@ -365,7 +365,7 @@ pub enum Unavailable {
     Crowded,
     #[error("{}", Denial::TooFast)]
     TooFast,
-    #[error("the node has as many searches of the archive under way as it can take")]
+    #[error("the node has as many statements, lists or searches of the archive under way as it can take")]
     SearchesFull,
     #[error(
         "a node of the account's shard has no memory for more accounts or holds; add machines, or raise its --memory"

@@ -18,6 +18,8 @@ use crate::{
 const MAX_READS: u32 = 64;
 /// Entries outside its period that a page may pass over in memory, which takes the shard's thread about a millisecond.
 const MAX_SKIPPED: u32 = 4096;
+/// An entry of a page costs as much as this many that are passed over, since it is also copied, encoded and sent.
+const ENTRY_COST: u32 = 4;
 
 #[derive(Debug)]
 pub enum Progress {
@@ -72,11 +74,22 @@ const LOST: Invalid = Invalid("the cursor is from after the backup that this led
 impl Shard {
     /// Answers as of now, as far as the shard alone can. A look-up reads none of the files that `known` covers.
     pub fn search(&self, query: Query, known: Absence) -> Result<Result<Progress, Invalid>, Refusal> {
+        self.search_at_cost(query, known, &mut 0)
+    }
+
+    /// Like [`search`](Shard::search), and adds a statement's work to `cost`, in records walked. One that goes on in the
+    /// archive is counted for a full page.
+    pub fn search_at_cost(
+        &self,
+        query: Query,
+        known: Absence,
+        cost: &mut u32,
+    ) -> Result<Result<Progress, Invalid>, Refusal> {
         if !self.serves(query.account().key()) {
             return Err(Refusal::NotOwner);
         }
         Ok(match query {
-            Query::Statement { account, period, limit, from } => self.statement(account, period, limit, from),
+            Query::Statement { account, period, limit, from } => self.statement(account, period, limit, from, cost),
             Query::Outcome { payer, id } => Ok(self.look_up(query, self.store.outcome(payer, id), id, known)),
             Query::RefundMark { refunder, payer, id } => {
                 Ok(self.look_up(query, self.store.refund_mark(refunder, payer, id), id, known))
@@ -90,6 +103,7 @@ impl Shard {
         period: Period,
         limit: u16,
         from: Option<Bookmark>,
+        cost: &mut u32,
     ) -> Result<Progress, Invalid> {
         let (Some(account), Some(bucket)) = (self.store.account(id), self.store.bucket(id.key())) else {
             return Ok(Progress::Found(QueryResult::Statement(None)));
@@ -126,6 +140,8 @@ impl Shard {
             skipped += u32::from(draft.outside.is_some());
             place = Place::Bucket(position);
         }
+        *cost += skipped + ENTRY_COST * draft.found.len() as u32;
+        let unfilled = draft.limit - draft.found.len();
         let goal = match place {
             _ if draft.is_done() => return Ok(draft.finish(place)),
             // The catalogue does not lead to the entries that come next, so the next page goes on in memory.
@@ -139,6 +155,7 @@ impl Shard {
             }
             Place::Bucket(_) => Goal::Entries(draft, account.file.ok_or(BROKEN)?),
         };
+        *cost += ENTRY_COST * unfilled as u32;
         let query = Query::Statement { account: id, period, limit, from: Some(first) };
         Ok(pursue(query, self.store.prefix_of(id.key()).first(), goal))
     }

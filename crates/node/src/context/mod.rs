@@ -9,10 +9,10 @@ use std::time::Duration;
 use ledger::{Absence, GroupId, Mark, Query, Shard};
 use placement::NodeLoad;
 use routing::{Calls, Target};
-use wire::{Note, Op, PeerOp};
+use wire::{Note, Op, PeerOp, TokenId};
 
 use self::archive::Archive;
-pub(crate) use self::pending::{Check, HOLD_TIMEOUT, LeaderRpc, PendingRequest, RPC_TIMEOUT, RpcTag};
+pub(crate) use self::pending::{Check, HOLD_TIMEOUT, LeaderRpc, LongRead, PendingRequest, RPC_TIMEOUT, RpcTag, View};
 use crate::{
     cluster::{gossip::Hints, overlay::Overlay, peers::Peers},
     env::Env,
@@ -22,6 +22,7 @@ use crate::{
         delay::QueueingDelay,
         intake::Intake,
         pacing::Pacing,
+        readers::Readers,
     },
 };
 
@@ -39,6 +40,7 @@ pub(crate) struct Context {
     pub intake: Intake,
     pub budget: Budget,
     pub pacing: Pacing,
+    pub readers: Readers<LongRead>,
     /// The highest audit cut that this node has heard of. It spreads like a Lamport clock: see `node::audit`.
     pub cut: u64,
     /// Requests that a replica could not answer after all. They are dispatched again at the end of the turn.
@@ -60,15 +62,27 @@ impl Context {
     /// Answers a query, or looks up a transfer's id or a refund's mark, reading the archive if need be.
     /// For a query, `shard` must be up to date.
     pub fn search(&mut self, query: Query, request: PendingRequest, shard: &Shard) {
+        self.search_at_cost(query, request, shard);
+    }
+
+    /// The same, and returns the cost of a statement, in records.
+    pub fn search_at_cost(&mut self, query: Query, request: PendingRequest, shard: &Shard) -> u32 {
         let known = match (query, request.findings().mark) {
             (Query::RefundMark { .. }, Mark::Absent(absence)) => absence,
             (Query::RefundMark { .. }, Mark::Found) => Absence::default(),
             _ => request.absence,
         };
-        match shard.search(query, known) {
+        let mut cost = 0;
+        match shard.search_at_cost(query, known, &mut cost) {
             Ok(progress) => self.archive.search(query, progress, request, &mut self.env),
             Err(_not_owner) => self.returned.push(request),
         }
+        cost
+    }
+
+    /// Queues a read until the node has time for it. It is refused if its token's other reads keep it waiting too long.
+    pub fn read_in_turn(&mut self, token: TokenId, read: LongRead) {
+        self.readers.push(token, self.env.now + HOLD_TIMEOUT, read);
     }
 
     /// The number of records in a copy's next step, if its turn has come. `inflow` is its group's.

@@ -2,8 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use ledger::{Absence, AccountId, Delivery, Findings, Handoff, Original, Payee, Transfer, TransferId};
-use wire::{Addr, Claim, Op, Relay, ReplicaId, TokenId};
+use ledger::{Absence, AccountId, Delivery, Findings, GroupId, Handoff, Original, Payee, Transfer, TransferId};
+use wire::{Addr, Claim, Fingerprint, Op, Relay, ReplicaId, TokenId};
 
 use crate::env::output::Caller;
 
@@ -64,6 +64,22 @@ impl PendingRequest {
             _ => self.checked = Some(payee),
         }
     }
+}
+
+/// A read whose answer can be long, or take long to find.
+pub(crate) enum LongRead {
+    /// The leader of this group has applied an entry that it proposed after the request arrived.
+    Statement(GroupId, Box<PendingRequest>),
+    View(Caller, View),
+}
+
+/// What a node can show from its own memory. Each grows with the cluster.
+pub(crate) enum View {
+    Status,
+    Routes,
+    NodeRecords,
+    Tokens,
+    TokensAfter(Option<Fingerprint>),
 }
 
 /// A request, and the account that must be looked up before it can be proposed.

@@ -24,6 +24,8 @@ pub(crate) enum Work {
     Snapshot,
     /// Freeing the records of a range that has left.
     Free,
+    /// Statements, and lists of shards, nodes or replicas.
+    Readers,
 }
 
 /// What has been measured since the driver last asked.

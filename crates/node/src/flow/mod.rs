@@ -12,6 +12,7 @@
 //! | [`budget`] | when background work may take a step |
 //! | [`backpressure`] | how much may be added to a backlog of receipts, uncopied changes or unarchived records |
 //! | [`intake`] | how many requests one turn may take, so that heartbeats keep their time |
+//! | [`readers`] | how many records one turn may walk for statements and lists, and whose come first |
 //! | [`shares`] | how much of a bounded queue one token may hold |
 //! | [`batching`] | how often to propose an entry |
 
@@ -21,4 +22,5 @@ pub(crate) mod budget;
 pub(crate) mod delay;
 pub(crate) mod intake;
 pub(crate) mod pacing;
+pub(crate) mod readers;
 pub(crate) mod shares;

@@ -11,7 +11,7 @@ use wire::{Answer, Note, Op, PeerOp, Stage, Unavailable};
 
 use super::{Leader, proposals::Waiter};
 use crate::{
-    context::{Context, PendingRequest},
+    context::{Context, LongRead, PendingRequest},
     group::Group,
 };
 
@@ -184,6 +184,9 @@ impl Leader {
         }
         for (account, request) in proposal.reads {
             match group.shard.account(account) {
+                Ok(_) if let Op::Search(Query::Statement { .. }) = request.op => {
+                    cx.read_in_turn(request.token, LongRead::Statement(group.id, Box::new(request)))
+                }
                 Ok(_) if let Op::Search(query) = request.op => cx.search(query, request, &group.shard),
                 Ok(_) if let Op::ReadHold { id, .. } = request.op => {
                     let is_open = group.shard.has_open_hold(account, id);

@@ -6,7 +6,11 @@ use std::time::Duration;
 
 use wire::{Answer, Denial, Intent, Op, PeerOp, Request, Unavailable};
 
-use crate::{Node, env::output::Caller};
+use crate::{
+    Node,
+    context::{LongRead, View},
+    env::output::Caller,
+};
 
 /// A node counts as overloaded for this long after it has had to refuse a request.
 const OVERLOAD_DURATION: Duration = Duration::from_secs(2);
@@ -47,10 +51,10 @@ impl Node {
             (Some(problem), _) => Answer::Invalid(problem.into()),
             // The node that let it in, at its HTTP port, may be one that a revocation did not reach.
             _ if self.tokens.is_revoked(token) => Answer::Denied(Denial::Revoked),
-            (_, Op::Status) => Answer::Status(Box::new(self.status())),
-            (_, Op::Routes) => Answer::Routes(self.cx.hints.routes().spans().map(|(_, route)| route.clone()).collect()),
+            (_, Op::Status) => return self.cx.read_in_turn(token, LongRead::View(caller, View::Status)),
+            (_, Op::Routes) => return self.cx.read_in_turn(token, LongRead::View(caller, View::Routes)),
             (_, Op::Cluster) => Answer::Cluster(self.cluster()),
-            (_, Op::NodeRecords) => Answer::NodeRecords(self.cx.hints.current_node_records().cloned().collect()),
+            (_, Op::NodeRecords) => return self.cx.read_in_turn(token, LongRead::View(caller, View::NodeRecords)),
             (_, &Op::Trust(prefix)) => Answer::Trusted(self.trust(prefix)),
             (_, Op::Peer(PeerOp::Capacity)) => Answer::Capacity(Box::new(self.capacity())),
             _ if self.cx.env.cluster_config.is_none() => Answer::Retry(Unavailable::NoOwner),
@@ -71,9 +75,11 @@ impl Node {
             (_, Op::TokenAt(node, _) | Op::PutTokenAt(node, ..)) if *node != self.cx.env.config.addr => {
                 Answer::Retry(Unavailable::NoOwner)
             }
-            (_, &Op::TokensAfter(after)) => Answer::Tokens(self.tokens.page(after)),
+            (_, &Op::TokensAfter(after)) => {
+                return self.cx.read_in_turn(token, LongRead::View(caller, View::TokensAfter(after)));
+            }
             (_, &Op::TokenAt(_, id)) => Answer::Tokens(self.tokens.with_id(id).take(1).cloned().collect()),
-            (_, Op::Tokens) => Answer::Tokens(self.tokens.all().cloned().collect()),
+            (_, Op::Tokens) => return self.cx.read_in_turn(token, LongRead::View(caller, View::Tokens)),
             (_, Op::PutToken(token, nodes) | Op::PutTokenAt(_, token, nodes)) => {
                 return self.tokens.put(caller, token.clone(), *nodes, &self.cx.hints, &mut self.cx.env);
             }

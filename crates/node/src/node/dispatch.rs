@@ -190,7 +190,8 @@ impl Node {
         let leaders = self.replicas.values().filter_map(|replica| replica.leader.as_ref());
         let with_leaders: usize = leaders.map(|leader| leader.open_requests()).sum();
         let with_payees = self.payees.open_requests() + self.refunds.open_requests();
-        self.waiting.open = with_leaders + with_payees + self.waiting.requests.len() + self.waiting.relayed;
+        self.waiting.open =
+            with_leaders + self.cx.readers.len() + with_payees + self.waiting.requests.len() + self.waiting.relayed;
     }
 
     pub(crate) fn expire_waiting(&mut self) {

@@ -10,10 +10,10 @@ use std::{
 };
 
 use client::{Credentials, Error, Unknown, Wait};
-use ledger::{Query, Transfer};
+use ledger::{Delivery, Fee, Instruction, Prefix, Query, Stream, Terms, Transfer};
 use serde_json::json;
 use server::local::ask;
-use wire::{Answer, Grant, Hello, MAX_FRAME_BYTES, Op, Request, Response, TokenId, Unavailable};
+use wire::{Answer, Grant, Hello, MAX_FRAME_BYTES, Op, PeerOp, Request, Response, TokenId, Unavailable};
 
 use crate::{
     faulty_disk::Disk,
@@ -132,6 +132,59 @@ fn refused_frames_are_not_free() {
         let sockets = Vec::from_iter((0..100).map(|_| connect(&bench, false)));
         assert_flood_is_cheap(&bench, sockets, &hello(&token), &repeated);
     }
+}
+
+fn with_fees(count: usize) -> Op {
+    let fees = vec![Fee { to: 8.into(), amount: 1.try_into().unwrap() }; count];
+    Op::pay(Instruction { transfer: top_up(), terms: Terms { fees, ..Terms::default() } })
+}
+
+/// The token has the default rate, and may make the small requests and the payments.
+#[test]
+fn long_requests_are_not_free_whether_allowed_or_hidden_among_allowed_ones() {
+    let bench = Bench::start(1);
+    let (token, _) = bench.token(Grant { rate: Some(10_000), ..grant(&["reserve"], None) });
+    let terms = (1 << 14..).take(140_000).map(|number| (number, Terms::default())).collect();
+    let (stream, prefix) = (Stream(Prefix::ROOT.first()), Prefix::ROOT);
+    let delivery = Delivery { stream, prefix, after: 0, through: 0, receipts: Vec::new(), terms };
+    let padded = frame(vec![Op::Cluster; 200].into_iter().chain([Op::Peer(PeerOp::Deliver(delivery.into()))]));
+    for repeated in [padded, frame((0..250).map(|_| with_fees(1300)))] {
+        let sockets = Vec::from_iter((0..50).map(|_| connect(&bench, false)));
+        assert_flood_is_cheap(&bench, sockets, &hello(&token), &repeated);
+    }
+}
+
+#[test]
+fn frames_that_end_together_take_little_more_memory_than_their_bytes() {
+    const FRAMES: usize = 64;
+    let bench = Bench::start(1);
+    let peak_mib = || {
+        let status = fs::read_to_string(format!("/proc/{}/status", bench.cluster.nodes[0].pid().unwrap())).unwrap();
+        status.split_whitespace().skip_while(|word| *word != "VmHWM:").nth(1).unwrap().parse::<usize>().unwrap() >> 10
+    };
+    let (before, large) = (peak_mib(), [hello(&bench.cluster.admin), frame([with_fees(340_000)].into_iter())].concat());
+    let (most, last) = large.split_at(large.len() - 1);
+    let sockets = Vec::from_iter((0..FRAMES).map(|_| connect(&bench, false)));
+    sockets.iter().for_each(|mut socket| socket.write_all(most).unwrap());
+    thread::sleep(Duration::from_secs(1));
+    bench.cluster.nodes[0].pause().unwrap();
+    sockets.iter().for_each(|mut socket| _ = socket.write_all(last));
+    bench.cluster.nodes[0].resume().unwrap();
+    sockets.iter().for_each(|mut socket| _ = socket.read(&mut [0]));
+    let grown = peak_mib() - before;
+    assert!(grown < 4 * FRAMES, "{FRAMES} frames of 1 MiB took {grown} MiB");
+}
+
+/// A second of its rate would pay for all five pages at a statement's usual weight, but each counts for twice that or more.
+#[test]
+fn a_long_page_counts_against_the_rate_by_its_size() {
+    let bench = Bench::start(1);
+    bench.pay(1000);
+    let (token, _) = bench.token(Grant { rate: Some(5 * Op::HEAVY), ..grant(&["read"], None) });
+    let (mut web, began) = (bench.web(0, &token), Instant::now());
+    let mut read = || web.send("GET /v1/accounts/1001/entries?limit=1000", "").unwrap();
+    (0..5).for_each(|_| eventually(|| (read().0 == 200).then_some(())));
+    assert!(began.elapsed() >= Duration::from_millis(600));
 }
 
 #[test]

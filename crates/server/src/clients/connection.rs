@@ -1,17 +1,18 @@
 //! One connection that somebody opened: bytes in, requests out, and responses back. A node's becomes a `PeerConnection`.
 //!
 //! **Invariant:** nothing reaches the node from a caller that has not shown who it is. Only a node's connection becomes a
-//! link, and a client's yields only the requests that its token allows at that moment.
+//! link, and a client's yields only the requests that its token allows at that moment. A pass decodes a bounded
+//! number of a connection's bytes, and its token pays for each of them, whether the request is allowed or not.
 
-use std::{
-    collections::VecDeque,
-    io::{self, ErrorKind},
-};
+use std::io::{self, ErrorKind};
 
 use access::{ConnectionPermit, Refusal, Tls, TokenState};
 use mio::{Interest, Registry, net::TcpStream};
 use node::{ClientId, Event};
-use wire::{Addr, Answer, Claim, ClusterId, Denial, FrameError, Hello, Op, Request, Response, Scope, Unavailable};
+use wire::{
+    Addr, Answer, Claim, ClusterId, Denial, FrameError, Hello, Op, Request, RequestDecoder, Response, Scope,
+    Unavailable,
+};
 
 use crate::{
     clients::auth::Auth,
@@ -22,15 +23,18 @@ use crate::{
 };
 
 const HELLO_BYTES: usize = 1 << 10;
-const CLIENT_FRAME_BYTES: usize = 1 << 20;
 const RESPONSES_PER_FRAME: usize = 4096;
 
 /// What one connection may bring to one pass, so that a flood on it cannot starve the others.
 pub const SHARE_BYTES: usize = 64 << 10;
 const SHARE_REQUESTS: usize = 4096;
 
-/// A refused frame counts as one request for each of these, if that is more than the requests that it held.
-const BYTES_PER_REQUEST: usize = 64;
+/// No valid payment is longer than this. A request counts as one more for every [`EXCESS_BYTES_PER_REQUEST`] beyond it,
+/// so that a token at the default rate can have a node decode only a few long ones a second.
+const USUAL_REQUEST_BYTES: usize = 512;
+const EXCESS_BYTES_PER_REQUEST: usize = 8;
+/// A refused request counts as one refusal for each of these, which is about the size of a plain payment.
+const BYTES_PER_REFUSAL: usize = 32;
 
 /// A client has this many reviews, a second apart, to finish a frame that it has begun.
 const REVIEWS_PER_FRAME: u8 = 10;
@@ -51,13 +55,12 @@ pub struct Connection {
     tls: Option<Tls>,
     fd: FdPermit,
     unread: Unread,
-    /// The start of a frame, and the reviews that have found it unfinished.
+    /// Read and not yet decoded, and the reviews that have found a frame in it unfinished.
     partial: Vec<u8>,
     reviews: u8,
-    /// Read, but beyond this connection's share of a pass.
-    backlog: VecDeque<Request>,
-    /// Bytes read since a request was last passed on or refused.
-    uncounted_bytes: usize,
+    decoder: RequestDecoder,
+    /// Whether its last share of a pass ended before `partial` did. Nothing more is read until that is decoded.
+    has_backlog: bool,
     pub responses: Vec<Response>,
     unsent: Unsent,
     /// What [`Connection::held_bytes`] last came to, as a part of its token's share.
@@ -65,11 +68,20 @@ pub struct Connection {
 }
 
 /// Why a connection must close, as its caller is told.
-struct CloseReason(Answer);
+struct CloseReason(Response);
+
+impl From<Answer> for CloseReason {
+    fn from(answer: Answer) -> CloseReason {
+        CloseReason(Response::new(0, answer))
+    }
+}
 
 impl From<FrameError> for CloseReason {
     fn from(error: FrameError) -> CloseReason {
-        CloseReason(Answer::Invalid(error.to_string()))
+        match error {
+            FrameError::OnlyForNodes { id } => CloseReason(Response::new(id, Answer::Denied(Denial::Forbidden))),
+            _ => Answer::Invalid(error.to_string()).into(),
+        }
     }
 }
 
@@ -87,10 +99,10 @@ impl Connection {
             unread: Unread::default(),
             partial: Vec::new(),
             reviews: 0,
-            backlog: VecDeque::new(),
+            decoder: RequestDecoder::default(),
+            has_backlog: false,
             responses: Vec::new(),
             unsent: Unsent::default(),
-            uncounted_bytes: 0,
             buffer_claim: None,
         })
     }
@@ -111,7 +123,7 @@ impl Connection {
     }
 
     pub fn has_input(&self) -> bool {
-        self.unread.may_exist() || !self.backlog.is_empty()
+        self.unread.may_exist() || self.has_backlog
     }
 
     pub fn unsent_bytes(&self) -> usize {
@@ -119,7 +131,7 @@ impl Connection {
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.unsent.len() + self.partial.len() + self.backlog.len() * size_of::<Request>()
+        self.unsent.len() + self.partial.len()
     }
 
     pub fn token(&self) -> Option<&TokenState> {
@@ -137,53 +149,53 @@ impl Connection {
 
     /// Once a second. Returns whether it must be closed: it is too slow to send a frame, or its token has been revoked.
     pub fn review(&mut self) -> bool {
-        self.reviews = self.reviews.saturating_add(u8::from(!self.partial.is_empty()));
+        self.reviews = self.reviews.saturating_add(u8::from(!self.partial.is_empty() && !self.has_backlog));
         self.reviews > REVIEWS_PER_FRAME || self.token().is_some_and(TokenState::is_revoked)
     }
 
-    /// Delivers this connection's share of a pass. After an error it must be closed.
-    pub fn receive(&mut self, auth: &Auth, buffer: &mut [u8], deliver: &mut impl FnMut(Event)) -> io::Result<()> {
-        if self.backlog.is_empty() {
-            let bytes = self.unread.read(&self.socket, buffer)?;
-            self.uncounted_bytes += bytes.len();
-            let bytes = self.decrypt(bytes)?;
-            if let Err(CloseReason(answer)) = self.absorb(auth, bytes) {
-                self.responses.push(Response::new(0, answer));
-                return self.send(&mut Vec::new()).and(Err(ErrorKind::InvalidData.into()));
+    /// Delivers this connection's share of a pass, and returns how many bytes it decoded. After an error it must be closed.
+    pub fn receive(&mut self, auth: &Auth, buffer: &mut [u8], deliver: &mut impl FnMut(Event)) -> io::Result<usize> {
+        let mut bytes = &[][..];
+        if !self.has_backlog {
+            bytes = self.unread.read(&self.socket, buffer)?;
+            bytes = self.decrypt(bytes)?;
+        }
+        let mut requests = Vec::new();
+        if let Err(CloseReason(response)) = self.absorb(auth, bytes, &mut requests) {
+            if let Some(token) = self.token() {
+                let decoded = requests.iter().map(|(_, bytes)| bytes).sum::<usize>() + wire::MAX_REQUEST_BYTES;
+                token.count_refusal((decoded / BYTES_PER_REFUSAL) as u32);
             }
+            self.responses.push(response);
+            return self.send(&mut Vec::new()).and(Err(ErrorKind::InvalidData.into()));
         }
-        let Caller::Client(permit) = &self.caller else { return Ok(()) };
-        let (answered, taken) = (self.responses.len(), self.backlog.len().min(SHARE_REQUESTS));
-        if taken == 0 {
-            return Ok(());
-        }
-        let size_in_requests = taken.max(std::mem::take(&mut self.uncounted_bytes) / BYTES_PER_REQUEST);
-        let is_doubted = auth.keyring.doubts(permit.token());
-        for request in self.backlog.drain(..taken) {
-            let id = request.id;
+        let Caller::Client(permit) = &self.caller else { return Ok(0) };
+        let (token, mut decoded, mut refusals) = (permit.token(), 0, 0);
+        let is_doubted = !requests.is_empty() && auth.keyring.doubts(token);
+        for (request, bytes) in requests {
+            decoded += bytes;
             // A client must learn which cluster it has reached even when its token's rate is spent, so the first question is free.
             let is_free = matches!(request.op, Op::Cluster) && !std::mem::replace(&mut self.has_asked_cluster, true);
-            let spend = |()| if is_free { Ok(()) } else { permit.token().spend(request.op.weight()) };
-            match permit.token().permit(&request.op).and_then(spend) {
-                Ok(()) if is_doubted && !request.op.is_for_recovery() => {
-                    self.responses.push(Response::new(id, Answer::Retry(Unavailable::NoOwner)))
-                }
-                Ok(()) => {
-                    deliver(Event::Request(self.id, Request { token: permit.token().owner_of(&request), ..request }))
-                }
-                Err(Denial::TooFast) => self.responses.push(Response::new(id, Answer::Retry(Unavailable::TooFast))),
-                Err(denial) => self.responses.push(Response::new(id, Answer::Denied(denial))),
-            }
+            let excess = bytes.saturating_sub(USUAL_REQUEST_BYTES) / EXCESS_BYTES_PER_REQUEST;
+            let weight = request.op.weight() + excess as u32;
+            let answer =
+                match token.permit(&request.op).and_then(|()| if is_free { Ok(()) } else { token.spend(weight) }) {
+                    Ok(()) if is_doubted && !request.op.is_for_recovery() => Answer::Retry(Unavailable::NoOwner),
+                    Ok(()) => {
+                        deliver(Event::Request(self.id, Request { token: token.owner_of(&request), ..request }));
+                        continue;
+                    }
+                    Err(Denial::TooFast) => Answer::Retry(Unavailable::TooFast),
+                    Err(denial) => Answer::Denied(denial),
+                };
+            self.responses.push(Response::new(request.id, answer));
+            refusals += (bytes / BYTES_PER_REFUSAL).max(1) + excess;
         }
-        if self.backlog.is_empty() {
-            self.backlog = VecDeque::new();
+        if refusals > 0 {
+            token.count_refusal(refusals as u32);
+            self.send(&mut Vec::new())?;
         }
-        let refused = self.responses.len() - answered;
-        if refused == 0 {
-            return Ok(());
-        }
-        permit.token().count_refusal((refused * size_in_requests / taken) as u32);
-        self.send(&mut Vec::new())
+        Ok(decoded)
     }
 
     /// Writes all of a pass's responses at once.
@@ -216,14 +228,15 @@ impl Connection {
         opened.map(|()| &[][..])
     }
 
-    /// Takes whole frames straight from the shared buffer, and keeps only what is left over.
-    fn absorb(&mut self, auth: &Auth, bytes: &[u8]) -> Result<(), CloseReason> {
+    /// Takes whole frames straight from the shared buffer, and keeps only what is left over. Adds each request to
+    /// `requests`, with its size in bytes.
+    fn absorb(&mut self, auth: &Auth, bytes: &[u8], requests: &mut Vec<(Request, usize)>) -> Result<(), CloseReason> {
         if self.partial.is_empty() {
-            self.partial = self.take_frames(auth, bytes)?.to_vec();
+            self.partial = self.take_share(auth, bytes, requests)?.to_vec();
         } else {
             let mut joined = std::mem::take(&mut self.partial);
             joined.extend_from_slice(bytes);
-            let rest = self.take_frames(auth, &joined)?;
+            let rest = self.take_share(auth, &joined, requests)?;
             (self.partial, self.reviews) =
                 if rest.len() == joined.len() { (joined, self.reviews) } else { (rest.to_vec(), 0) };
         }
@@ -232,33 +245,38 @@ impl Connection {
 
     fn check_cluster(&self, auth: &Auth) -> Result<(), CloseReason> {
         match self.cluster.zip(auth.cluster.get()) {
-            Some((wanted, &ours)) if wanted != ours => Err(CloseReason(Answer::Denied(Denial::OtherCluster))),
+            Some((wanted, &ours)) if wanted != ours => Err(Answer::Denied(Denial::OtherCluster).into()),
             _ => Ok(()),
         }
     }
 
-    fn take_frames<'a>(&mut self, auth: &Auth, mut bytes: &'a [u8]) -> Result<&'a [u8], CloseReason> {
+    /// Returns the bytes that it has left.
+    fn take_share<'a>(
+        &mut self,
+        auth: &Auth,
+        mut bytes: &'a [u8],
+        requests: &mut Vec<(Request, usize)>,
+    ) -> Result<&'a [u8], CloseReason> {
         // The node may have joined a cluster since the hello.
         self.check_cluster(auth)?;
+        let offered = bytes.len();
         loop {
+            let before = bytes.len();
             match &self.caller {
                 Caller::Unknown => match wire::decode(&mut bytes, HELLO_BYTES)? {
                     Some(hello) => {
                         self.cluster = if let Hello::ClientOf(cluster, _) = hello { Some(cluster) } else { None };
                         self.check_cluster(auth)?;
-                        self.caller = identify(hello, auth, self.tls.as_ref()).map_err(CloseReason)?;
+                        self.caller = identify(hello, auth, self.tls.as_ref())?;
                     }
                     None => return Ok(bytes),
                 },
-                Caller::Client(_) => match wire::decode::<Vec<Request>>(&mut bytes, CLIENT_FRAME_BYTES)? {
-                    // It would cost its token nothing.
-                    Some(requests) if requests.is_empty() => {
-                        return Err(CloseReason(Answer::Invalid("a frame must hold at least one request".into())));
-                    }
-                    Some(requests) if self.backlog.is_empty() => self.backlog = requests.into(),
-                    Some(requests) => self.backlog.extend(requests),
-                    None => return Ok(bytes),
-                },
+                Caller::Client(_) => {
+                    self.has_backlog = requests.len() == SHARE_REQUESTS || offered - before >= SHARE_BYTES;
+                    let request = if self.has_backlog { None } else { self.decoder.next(&mut bytes)? };
+                    let Some(request) = request else { return Ok(bytes) };
+                    requests.push((request, before - bytes.len()));
+                }
                 Caller::Node(_) => return Ok(bytes),
             }
         }

@@ -1,0 +1,81 @@
+//! Answers the reads that wait in [`Readers`](crate::flow::readers::Readers), as far as each turn has time for them.
+//!
+//! **Invariant:** a statement is queued only once an entry that was proposed after its arrival has been applied, and is
+//! answered only from a leader's shard that still serves the account. That shard holds all that was committed before the
+//! statement arrived, and nothing that is not committed, so the wait leaves it linearizable.
+
+use std::sync::Arc;
+
+use ledger::GroupId;
+use wire::{Answer, Op, Token, Unavailable};
+
+use crate::{
+    Node,
+    context::{LongRead, PendingRequest, View},
+};
+
+/// What any read counts as besides its contents, in records.
+const READ_RECORDS: u32 = 8;
+/// A node's status holds its counters, and a roster for each replica.
+const STATUS_RECORDS: u32 = 64;
+const REPLICA_RECORDS: u32 = 4;
+/// A token may name 100 accounts.
+const TOKEN_RECORDS: u32 = 8;
+
+impl Node {
+    pub(crate) fn serve_readers(&mut self) {
+        while let Some((token, read)) = self.cx.readers.next(&mut self.cx.env) {
+            let records = match read {
+                LongRead::Statement(group, request) => self.read_statement(group, *request),
+                LongRead::View(caller, view) => {
+                    let (records, answer) = self.show(view);
+                    self.cx.env.output.answer(caller, answer);
+                    records
+                }
+            };
+            self.cx.readers.charge(token, READ_RECORDS + records, self.cx.env.now);
+        }
+        for read in self.cx.readers.expire(self.cx.env.now) {
+            let caller = match read {
+                LongRead::Statement(_, request) => request.caller,
+                LongRead::View(caller, _) => caller,
+            };
+            self.cx.env.output.answer(caller, Answer::Retry(Unavailable::SearchesFull));
+        }
+    }
+
+    /// Returns its cost in records.
+    fn read_statement(&mut self, group: GroupId, request: PendingRequest) -> u32 {
+        match (self.replicas.leader_mut(group), &request.op) {
+            (Some(replica), &Op::Search(query)) => self.cx.search_at_cost(query, request, &replica.group.shard),
+            _ => {
+                self.cx.returned.push(request);
+                0
+            }
+        }
+    }
+
+    /// Returns the answer, after its cost in records.
+    fn show(&self, view: View) -> (u32, Answer) {
+        match view {
+            View::Status => {
+                let status = Box::new(self.status());
+                (STATUS_RECORDS + REPLICA_RECORDS * status.replicas.len() as u32, Answer::Status(status))
+            }
+            View::Routes => {
+                let routes = Vec::from_iter(self.cx.hints.routes().spans().map(|(_, route)| route.clone()));
+                (REPLICA_RECORDS * routes.len() as u32, Answer::Routes(routes))
+            }
+            View::NodeRecords => {
+                let records = Vec::from_iter(self.cx.hints.current_node_records().cloned());
+                (records.len() as u32, Answer::NodeRecords(records))
+            }
+            View::Tokens => list_of(self.tokens.all().cloned().collect()),
+            View::TokensAfter(after) => list_of(self.tokens.page(after)),
+        }
+    }
+}
+
+fn list_of(tokens: Vec<Arc<Token>>) -> (u32, Answer) {
+    (TOKEN_RECORDS * tokens.len() as u32, Answer::Tokens(tokens))
+}
