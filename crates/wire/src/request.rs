@@ -1,6 +1,6 @@
 //! Requests and their answers. Every request is safe to send again, to any node.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use types::{
@@ -49,6 +49,9 @@ pub struct Response {
 }
 
 impl Response {
+    /// The longest pause that a node asks for, or a caller keeps: what 10,000 callers need at 5,000 frames a second.
+    pub const MAX_PAUSE: Duration = Duration::from_secs(2);
+
     pub fn new(id: u64, answer: Answer) -> Response {
         Response { id, answer, pause_ms: 0 }
     }

@@ -11,7 +11,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use wire::TokenId;
+use wire::{Response, TokenId};
 
 use super::delay::{QueueingDelay, TARGET};
 use crate::env::output::ClientResponse;
@@ -21,9 +21,6 @@ const FULL_FRAME: usize = 32;
 
 /// A token is among the busiest if it is sent this share of the answers that the busiest is.
 const BUSY_SHARE: f32 = 0.25;
-
-/// The longest pause: what 10,000 callers need at 5,000 frames a second.
-const MAX_PAUSE: Duration = Duration::from_secs(2);
 
 /// How often the spacing is set.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
@@ -124,7 +121,7 @@ impl Schedule {
     fn widen(&mut self, queue: Duration, now: Duration) {
         let factor = WIDENING[0] + queue.div_duration_f32(self.pause(now) + REACTION_TIME);
         self.spacing = self.span.mul_f32(factor.min(WIDENING[1]) / self.frames);
-        self.max_pause = self.max_pause.max(queue).min(MAX_PAUSE);
+        self.max_pause = self.max_pause.max(queue).min(Response::MAX_PAUSE);
     }
 
     fn narrow(&mut self, elapsed: Duration, now: Duration) {

@@ -12,7 +12,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use types::{Key, Prefix};
-use wire::{Addr, Answer, Op, Request, Route, RouteVersion, TokenId};
+use wire::{Addr, Answer, Op, Request, Response, Route, RouteVersion, TokenId};
 
 use super::{Call, Calls, retry::SILENCE, throttled::is_paced};
 use crate::{Routes, target::Contacts};
@@ -142,7 +142,9 @@ impl<T> Calls<T> {
         }
         let &Answer::StillLeads { queueing_ms, jitter_ms } = answer else { return };
         let [queueing, jitter] = [queueing_ms, jitter_ms].map(|ms| Duration::from_millis(ms.into()));
-        self.health.note_lag(now, queueing);
+        // A node that has been stopped reports all that time as its queue, which it then works off in moments.
+        let pause = queueing.min(Response::MAX_PAUSE);
+        self.health.note_lag(now, pause);
         let Some((which, _)) = inquiry else { return };
         let doubt = &self.doubts[&which];
         let (leader, is_broken) = (doubt.leader().clone(), doubt.path == Path::Broken);
@@ -150,7 +152,7 @@ impl<T> Calls<T> {
         let is_unexplained = quiet_since.is_some_and(|since| now >= since + SILENCE + 2 * queueing.max(jitter));
         if 2 * queueing >= SILENCE {
             // The leader's own request for a pause is stuck behind its queue.
-            self.pace(now, &leader, TokenId::NONE, queueing_ms);
+            self.pace(now, &leader, TokenId::NONE, pause.as_millis() as u16);
             self.spill.note_wait(now, &leader, queueing);
         } else if is_unexplained {
             self.end_pacing(&leader, now);
@@ -174,6 +176,10 @@ impl<T> Calls<T> {
         let old_hop = doubt.next_hop().clone();
         let (old, new) = (std::mem::replace(&mut doubt.path, path.clone()), path);
         doubt.quiet_since = None;
+        if matches!((&old, &new), (Path::Via(_), Path::Via(_) | Path::Direct)) {
+            // Calls that wait for the old relay's next frame would not learn of the new path until then.
+            self.end_pacing(&old_hop, now);
+        }
         if !matches!((old, &new), (Path::Via(_), Path::Direct)) {
             let can_move = |call: &Call<T>| call.may_relay || new == Path::Direct;
             for id in self.find(|call| call.route_id() == Some(which) && call.is_asking(&old_hop) && can_move(call)) {

@@ -55,6 +55,8 @@ pub struct Calls<T> {
     health: PeerHealth,
     doubts: BTreeMap<RouteId, Doubt>,
     next_early_inquiry: Duration,
+    /// The leader that the last early inquiry was about.
+    slow_leader: Option<Addr>,
     next_route_fetch: Duration,
     throttles: BTreeMap<(Addr, Queue), Throttle>,
     /// Chosen at random. The leader that owns it is the gateway.
@@ -79,6 +81,7 @@ impl<T> Calls<T> {
             health: PeerHealth::default(),
             doubts: BTreeMap::new(),
             next_early_inquiry: Duration::ZERO,
+            slow_leader: None,
             next_route_fetch: Duration::ZERO,
             throttles: BTreeMap::new(),
             seeds: Vec::new(),
@@ -158,6 +161,7 @@ impl<T> Calls<T> {
             if let Some(round_trip) =
                 round_trip.filter(|_| !matches!(response.answer, Answer::Redirect(_) | Answer::Retry(_)))
             {
+                self.note_recovery(now, from, round_trip, response.pause_ms);
                 // A gateway's calls and a node's own may cross the overlay.
                 if attempt.relay == Relay::Gateway || !call.may_gather() {
                     self.health.note_latency(now, round_trip);

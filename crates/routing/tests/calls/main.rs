@@ -5,7 +5,7 @@ mod storm;
 mod world;
 
 use routing::{Routes, Target};
-use wire::{Answer, Op, Relay, Unavailable};
+use wire::{Answer, Op, Relay, Request, Unavailable};
 use world::{Mood, World, addr, route};
 
 /// Each story is played by a busy caller and by a sparse one, with several draws of the jitter.
@@ -290,5 +290,83 @@ fn a_caller_that_was_paced_by_a_leader_does_not_wait_for_it_once_it_is_cut_off()
         }
         let longest = world.max_latency();
         assert!(longest <= 400, "{longest}");
+    }
+}
+
+/// The leader reports the whole time for which it was stopped as its queue.
+#[test]
+fn a_caller_that_hears_of_an_endless_queue_pauses_for_two_seconds_at_most() {
+    for (mut world, _) in callers() {
+        (world.round_trip, world.queueing, world.pauses) = (200, 20_000, [10; 5]);
+        world.call(Target::Owner);
+        world.run(400);
+        (world.round_trip, world.queueing) = (1, 0);
+        world.load(5000, 5000);
+        assert!(world.max_latency() <= 2000);
+    }
+}
+
+/// A caller that an overload has made patient inquires early, and in vain. The overload ends, the caller makes so many
+/// calls, and the leader fails. Returns how long the next call waits.
+fn failover_after_a_vain_inquiry(calls_between: u64) -> u64 {
+    let mut world = World::new(0);
+    (world.round_trip, world.queueing) = (2000, 2000);
+    world.load(5000, 5000);
+    (world.round_trip, world.queueing) = (700, 0);
+    world.load(1, 1);
+    world.round_trip = 1;
+    world.run(800);
+    assert!(matches!(world.sent.last(), Some((_, Request { op: Op::WhoLeads { .. }, .. }))));
+    world.load(100 * calls_between, 100);
+    world.latencies.clear();
+
+    world.moods[0] = Mood::Paused;
+    world.load(400, 400);
+    world.truth = route(2, [1, 2, 0]);
+    world.max_latency()
+}
+
+#[test]
+fn a_caller_that_has_seen_an_overload_end_leaves_a_paused_leader_within_a_second() {
+    let waited = failover_after_a_vain_inquiry(1);
+    assert!(waited <= 800, "it waited {waited} ms");
+}
+
+#[test]
+#[should_panic(expected = "it waited")]
+fn known_bug_34_a_caller_that_has_not_seen_an_overload_end_leaves_a_paused_leader_within_a_second() {
+    let waited = failover_after_a_vain_inquiry(0);
+    assert!(waited <= 1000, "it waited {waited} ms");
+}
+
+/// Stops the follower that has lately relayed the calls, and paced them. Returns the longest wait from then on,
+/// which should be one pause and one silence.
+fn longest_wait_behind_a_dead_relay(mut world: World, relay: Relay) -> Option<u64> {
+    world.load(6000, 10);
+    let &(node, _) = world.sent.iter().rfind(|(_, request)| request.relay == relay)?;
+    (world.moods[node], world.pauses) = (Mood::Paused, [0; 5]);
+    world.latencies.clear();
+    world.load(6000, 10);
+    Some(world.max_latency())
+}
+
+#[test]
+fn calls_that_wait_for_a_gateways_next_frame_leave_when_it_falls_silent() {
+    let waits = (0..10).filter_map(|entropy| {
+        let mut world = World::new(entropy);
+        world.pauses = [1500; 5];
+        longest_wait_behind_a_dead_relay(world, Relay::Gateway)
+    });
+    let longest = waits.max().expect("some caller spills over to a follower");
+    assert!(longest <= 1500 + 400, "{longest}");
+}
+
+#[test]
+fn so_do_calls_that_wait_for_a_follower_on_their_way_round_a_cut() {
+    for entropy in 0..10 {
+        let mut world = World::new(entropy);
+        (world.moods[0], world.pauses) = (Mood::CutOffFromCaller, [1500; 5]);
+        let longest = longest_wait_behind_a_dead_relay(world, Relay::Detour).unwrap();
+        assert!(longest <= 1500 + 400, "{longest}");
     }
 }

@@ -29,6 +29,8 @@ pub struct World {
     pub round_trip: u64,
     /// The part of that for which the leader's input queues, as it tells the other nodes.
     pub queueing: u16,
+    /// The pause that each node asks for with its answers.
+    pub pauses: [u16; 5],
     pub calls: Calls<u64>,
     pub routes: Routes,
     pub truth: Arc<Route>,
@@ -73,6 +75,7 @@ impl World {
             now: 0,
             round_trip: 1,
             queueing: 0,
+            pauses: [0; 5],
             calls: Calls::new(entropy),
             routes: Routes::default(),
             truth: route(1, [0, 1, 2]),
@@ -184,6 +187,7 @@ impl World {
     }
 
     fn answer(&mut self, node: usize, id: u64, answer: Answer) {
-        self.arriving.entry(self.now + self.round_trip).or_default().push((node, Some(Response::new(id, answer))));
+        let response = Response { pause_ms: self.pauses[node], ..Response::new(id, answer) };
+        self.arriving.entry(self.now + self.round_trip).or_default().push((node, Some(response)));
     }
 }
