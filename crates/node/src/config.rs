@@ -53,7 +53,7 @@ pub struct Limits {
     /// The records in one parcel, or one slice of a snapshot. This bounds how long a copy blocks the event loop.
     pub slice_records: u32,
     /// The bytes of applied entries that a replica keeps in memory for members that lag. A member further behind needs
-    /// a snapshot.
+    /// a snapshot. All replicas together keep no more than an eighth of the node's memory, or about this if that is more.
     pub tail_bytes: usize,
     /// A checkpoint starts when the log outgrows both this and the snapshots.
     pub log_bytes: u64,

@@ -1,11 +1,11 @@
-//! Holds and terms take memory, so they count against the limits on accounts and on history.
+//! Memory is bounded: holds and terms count against the limits on accounts and on history, and no outage lifts a limit.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use client::{Ask, Wait};
-use ledger::{AccountId, Fee, Hold, Instruction, Lifetime, Outcome, Terms, Transfer, TransferId};
+use ledger::{AccountId, Fee, Hold, Instruction, Lifetime, Outcome, Prefix, Terms, Transfer, TransferId};
 use node::Limits;
-use sim::{Capacity, Shape, World};
+use sim::{Capacity, Fault, Parties, Shape, World};
 
 const MS: Duration = Duration::from_millis(1);
 const RIDERS: u128 = 10;
@@ -79,4 +79,62 @@ fn without_the_archive_a_shard_takes_fewer_transfers_the_more_terms_they_have() 
     let fees = Terms { fees: vec![Fee { to: 2.into(), amount: 1.try_into().unwrap() }], ..Terms::default() };
     // The top-ups and the issue have left room for 120 records.
     assert_eq!([Terms::default(), reference, fees].map(taken), [60, 15, 20]);
+}
+
+/// Eight shards on three nodes, and a payer with money on each. The payers are in the order of their shards.
+fn eight_shards(memory_bytes: u64, limits: Limits) -> (World, Vec<AccountId>) {
+    let shape = Shape { memory_bytes, limits, ..Shape::plain(3) };
+    let (mut world, currency) = (World::new(shape, 0, 0).unwrap(), "PNY".parse().unwrap());
+    let mut run = |ask| world.ask(0, ask).and_then(|_| world.settle()).unwrap();
+    run(Ask::Issue(currency, 1_000_000.try_into().unwrap()));
+    let by_shard = BTreeMap::from_iter((1..100).map(AccountId::from).map(|id| (Prefix::of(id.key(), 3).first(), id)));
+    let payers = Vec::from_iter(by_shard.into_values());
+    payers.iter().for_each(|&payer| run(Ask::Open(payer, currency)));
+    ["", "0", "1", "00", "01", "10", "11"].into_iter().for_each(|prefix| run(Ask::Split(prefix.parse().unwrap())));
+    for &payer in &payers {
+        transfer(&mut world, AccountId::reserve(currency), payer, 10_000);
+    }
+    world.settle().unwrap();
+    (world, payers)
+}
+
+fn transfer(world: &mut World, from: AccountId, to: AccountId, amount: u64) -> usize {
+    let (id, amount) = (TransferId::new(world.date(), world.calls().len() as _), amount.try_into().unwrap());
+    world.ask(0, Ask::Pay(Transfer { id, from, to, amount }, Wait::Committed)).unwrap()
+}
+
+/// Each replica alone may keep a tenth of the node's memory, and is sent more than that.
+#[test]
+fn the_log_that_is_kept_for_a_dead_node_is_an_eighth_of_the_memory_however_many_shards_there_are() {
+    const MEMORY: usize = 1 << 20;
+    let (mut world, payers) = eight_shards(MEMORY as u64, Limits { tail_bytes: MEMORY / 10, ..Limits::default() });
+    world.inject(Fault::Stop(2)).unwrap();
+    world.run_for(1000 * MS).unwrap();
+    let mut most = 0;
+    for _ in 0..600 {
+        (0..8).for_each(|shard| _ = transfer(&mut world, payers[shard], payers[(shard + 1) % 8], 1));
+        world.run_for(25 * MS).unwrap();
+        most = most.max(world.log_bytes(0)).max(world.log_bytes(1));
+    }
+    // Entries that are not applied yet are outside the budget.
+    assert!((MEMORY / 10..MEMORY / 8 + 8192).contains(&most), "a node kept {most} bytes of log");
+    assert!(world.log_bytes(0) + world.log_bytes(1) < 16_384, "the log is of no more use to the dead node");
+    world.finish(Vec::new()).unwrap();
+}
+
+#[test]
+fn without_the_archive_credits_wait_at_their_senders_once_a_shard_holds_twice_its_budget() {
+    const BUDGET: u64 = 400;
+    let (mut world, payers) = eight_shards(1 << 30, Limits { unarchived_records: BUDGET, ..Limits::default() });
+    world.inject(Fault::Archive { nodes: Parties::NODES, delay: MS, failing: 1.0 }).unwrap();
+    for _ in 0..BUDGET * 3 / 4 {
+        let calls = Vec::from_iter(payers[1..].iter().map(|&payer| transfer(&mut world, payer, payers[0], 1)));
+        world.run_for(10 * MS).unwrap();
+        assert!(calls.into_iter().all(|call| world.calls()[call].paid().is_some()));
+    }
+    world.run_for(2000 * MS).unwrap();
+    let most = world.replicas(0).iter().map(|replica| replica.unarchived).max().unwrap();
+    assert!((2 * BUDGET..2 * BUDGET + 8).contains(&most), "a shard holds {most} unarchived records");
+    // Every credit arrives once the archive is back.
+    world.finish(Vec::new()).unwrap();
 }

@@ -1,4 +1,7 @@
 //! Raft's `Storage`: the latest entries of one replica's log, in memory. The disk is read only at start-up.
+//!
+//! **Invariant:** the applied entries that all of a node's replicas keep for lagging members fit in one budget, however
+//! long a member is away. Replicas divide it by the rule of [`Share`]. A member that is further behind gets a snapshot.
 
 use std::collections::VecDeque;
 
@@ -6,6 +9,13 @@ use raft::{
     GetEntriesContext, RaftState, Storage, StorageError,
     eraftpb::{Entry, Snapshot},
 };
+
+use wire::{Claim, Share};
+
+use crate::env::Env;
+
+/// The budget is one part in this many of the node's memory, or what one replica may keep if that is more.
+const MEMORY_PER_BUDGET: u64 = 8;
 
 /// A place in a group's log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -20,11 +30,13 @@ pub(super) struct Tail {
     trimmed: Position,
     entries: VecDeque<Entry>,
     bytes: usize,
+    /// Its part of the node's budget.
+    claim: Option<Claim>,
 }
 
 impl Tail {
     pub fn new(initial: RaftState, trimmed: Position) -> Tail {
-        Tail { initial, trimmed, entries: VecDeque::new(), bytes: 0 }
+        Tail { initial, trimmed, entries: VecDeque::new(), bytes: 0, claim: None }
     }
 
     /// Appends an entry, first truncating any entries at or after its index.
@@ -37,8 +49,12 @@ impl Tail {
         self.entries.push_back(entry);
     }
 
-    /// Drops applied entries from the front: those that every member has, and then any that exceed the budget.
-    pub fn trim(&mut self, applied: u64, replicated: u64, budget_bytes: usize) {
+    /// Drops applied entries from the front: those that every member has, and then any that exceed its share of the budget.
+    pub fn trim(&mut self, applied: u64, replicated: u64, env: &Env) {
+        self.claim = None;
+        let (most, memory) = (env.config.limits.tail_bytes, env.config.memory_bytes);
+        let capacity = Share::capacity_for(most).max((memory / MEMORY_PER_BUDGET) as usize);
+        let budget_bytes = most.min(Share::max_alone(capacity.saturating_sub(env.kept_log.held())));
         while let Some(entry) = self
             .entries
             .pop_front_if(|first| first.index <= applied && (first.index <= replicated || self.bytes > budget_bytes))
@@ -46,6 +62,11 @@ impl Tail {
             self.bytes -= size(&entry);
             self.trimmed = Position { index: entry.index, term: entry.term };
         }
+        self.claim = (self.trimmed.index < applied).then(|| env.kept_log.claim(self.bytes));
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
     }
 
     pub fn after(&self, index: u64) -> impl Iterator<Item = &Entry> {

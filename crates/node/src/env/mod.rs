@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use ledger::{Garbage, Handoff};
 use rand::{SeedableRng, rngs::SmallRng};
-use wire::{ClusterConfig, Failpoint, Format, Stage};
+use wire::{ClusterConfig, Failpoint, Format, Share, Stage};
 
 use self::{disk_stall::DiskStall, metrics::Metrics, output::Output, profile::Profiler, wal::Wal};
 use crate::{ArchiveTask, Config, Effect, Identity};
@@ -30,6 +30,8 @@ pub(crate) struct Env {
     /// The only source of randomness, so that a seed replays exactly.
     pub rng: SmallRng,
     pub wal: Wal,
+    /// The bytes of entries that all replicas keep in memory for members that lag.
+    pub kept_log: Share,
     pub disk_stall: DiskStall,
     pub output: Output,
     /// Shards that have ended, and are not freed yet.
@@ -62,6 +64,7 @@ impl Env {
             cluster_config,
             now,
             wal,
+            kept_log: Share::default(),
             disk_stall: DiskStall::default(),
             output: Output::default(),
             garbage: Garbage::default(),

@@ -4,6 +4,9 @@
 //! that finds no room in time is refused. That loses nothing, since its receipts stay in their outbox, and its sender
 //! then makes smaller ones.
 //!
+//! Nor does any delivery find room while the shard holds twice its budget of unarchived records. So an outage of the
+//! archive leaves each shard's memory bounded by its own budget, and not by the sum of all the shards that pay it.
+//!
 //! A delivery rides in the next payment's entry. It gets an entry of its own at once only if a caller waits to settle.
 
 use std::{collections::VecDeque, time::Duration};
@@ -16,6 +19,8 @@ use crate::{context::PendingRequest, env::Env};
 
 /// The credits that may be on their way through the log, in full entries. With two, one is applied while the next is synced.
 const MAX_ENTRIES: usize = 2;
+/// Credits go on until the shard holds this many times the unarchived records at which it refuses new transfers.
+const MAX_ARCHIVE_BUDGETS: u64 = 2;
 /// How long a delivery that no caller waits for may wait for an entry that goes anyway.
 const CREDIT_WITHIN: Duration = Duration::from_millis(10);
 
@@ -35,10 +40,12 @@ impl IncomingDeliveries {
         self.waiting.len()
     }
 
-    /// `awaiting` has the requests that wait for a credit.
-    pub fn advance(&mut self, proposals: &mut Proposals, awaiting: &[PendingRequest], env: &mut Env) {
+    /// `awaiting` has the requests that wait for a credit, and `unarchived` counts the shard's records.
+    pub fn advance(&mut self, proposals: &mut Proposals, awaiting: &[PendingRequest], unarchived: u64, env: &mut Env) {
         // A shard that takes many payments is owed as many credits, which must keep up with them.
         let limit = MAX_ENTRIES * env.config.limits.batch_commands + proposals.len();
+        let room = MAX_ARCHIVE_BUDGETS.saturating_mul(env.config.limits.unarchived_records).saturating_sub(unarchived);
+        let limit = limit.min(room as usize);
         while let Some(request) = self.waiting.pop_front_if(|_| self.unapplied < limit) {
             let Op::Peer(PeerOp::Deliver(delivery)) = &request.op else { unreachable!("it is not a delivery") };
             self.unapplied += delivery.receipts.len();

@@ -48,6 +48,11 @@ impl Node {
         self.replicas.iter().map(|(&id, replica)| (id, replica.group.applied.index, &replica.group.shard))
     }
 
+    /// The bytes of log entries that its replicas hold in memory.
+    pub fn log_bytes(&self) -> usize {
+        self.replicas.values().map(|replica| replica.group.consensus.log_bytes()).sum()
+    }
+
     /// The groups in which a replica here has won an election against others, with the term. It may not serve yet.
     pub fn elections_won(&self) -> impl Iterator<Item = (GroupId, u64)> {
         let groups = self.replicas.values().map(|replica| &replica.group);

@@ -318,6 +318,11 @@ impl World {
         self.hosts[node].process.as_ref().map_or(0, |process| process.backlog())
     }
 
+    /// The bytes of log entries that the node holds in memory.
+    pub fn log_bytes(&self, node: usize) -> usize {
+        self.hosts[node].process.as_ref().map_or(0, |process| process.node.log_bytes())
+    }
+
     /// The names in the node's folder.
     pub fn files(&self, node: usize) -> Vec<String> {
         self.hosts[node].folder.list().expect("a fake folder can always be listed")

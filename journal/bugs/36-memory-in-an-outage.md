@@ -1,0 +1,24 @@
+# Bug 36: memory is not bounded in an outage
+
+## The log that is kept for a dead node
+
+Each replica kept up to 64 MiB of applied entries for a member that lagged. With one node of three dead and 32 shards, a node with `--memory 512MiB` reached 1,006 MiB in two minutes, and was still growing.
+
+All of a node's replicas now share one budget: an eighth of `--memory`, or 72 MiB if that is more. They divide it by the rule that tokens use, so one busy shard can still have its 64 MiB, and an idle replica gives up its part at the next tick.
+Nothing is kept for a member that has been silent for 10 s and is already beyond the log's start, since only a snapshot can help it.
+
+The test is `the_log_that_is_kept_for_a_dead_node_is_an_eighth_of_the_memory_however_many_shards_there_are`, in `crates/sim/tests/memory.rs`. Without the fix its node keeps 839,061 bytes, where 131,072 are allowed.
+
+## Credits beyond the archive's budget
+
+A shard refused new transfers at its budget, and took any delivery. So without the archive, a merchant's shard could grow by the budgets of all the shards that paid it.
+
+A delivery now finds no room once the shard holds twice its budget. It is refused as in any overload, its receipts stay in their outbox, and the outbox's own limit then refuses new transfers to that shard.
+The bound is twice the budget so that a shard which has just stopped its own transfers still settles what it is owed.
+
+The test is `without_the_archive_credits_wait_at_their_senders_once_a_shard_holds_twice_its_budget`, in the same file. Without the fix a shard with a budget of 400 holds 2,101 records.
+
+## What it costs
+
+No format changes. Promise 16 said that credits are never refused, which cannot hold together with bounded memory (promise 12) through an outage of any length. Beyond twice the budget a transfer now commits and does not settle until the archive is back,
+and the audit is refused once a sender holds over 32,768 receipts. A member of a node with many busy shards needs a snapshot after a shorter absence.
