@@ -31,12 +31,12 @@ outlasts a restart without the archive.
 
 ## What it costs
 
-One commit, one empty object and one deletion for each file, and one listing for each new leader or marker. After an unvouched start, requests wait for that listing, for a second at most.
+One commit, one empty object and one deletion for each file, and one listing for each new leader or marker. After an unvouched start, requests wait for that listing. At first they waited for a second at most, which was [bug 3](../bugs/03-doubt-runs-out.md).
 
 ## What it does not cover
 
 - Entries that were never archived. A copy from the last few seconds is not older than the archive.
-- Whatever old folders confirm while the archive is down. To wait for it would make every power cut depend on the store.
+- Whatever old folders confirm after an operator has told them not to wait for the archive.
 
 ## A wrong guess
 

@@ -1046,3 +1046,19 @@ No record that failed before passes now. Nobody but their author has checked the
 - The scripted node of `a_load_funds_each_new_account_once` now answers a look-up, with "no outcome". Its assertions are the same.
 - `spoiled_answers_are_never_taken_for_rejections` has one more kind of spoiled answer, and the TypeScript driver collects garbage twice a second.
 - The calm counts a shard's machines by the nodes' present labels, not by the roster's. They differ only after the new command `relabel`.
+## Old folders no longer serve after a second
+
+Two tests asserted [bug 3](../bugs/03-doubt-runs-out.md): that a shard serves after a power cut although the archive has not answered.
+
+| test | before | now |
+| --- | --- | --- |
+| `disks/power-cut-with-a-silent-archive` | A payment commits after 1 s with a silent archive, and at once with one that fails. | It has no answer after 10 and 30 s, and commits within 3 s of the archive's return. Later restarts need no archive. An operator can overrule the wait. |
+| `old_folders_that_start_without_the_archive_stop_once_it_is_back_and_add_nothing_to_it` | The old folders take 20 payments by themselves. | They first refuse, and status says why. They take the 20 payments after `trust --without-archive`. The rest is unchanged. |
+
+`consensus/tests/interleavings.rs` follows the two steps of vouching: its leaders are cleared at once, and its disks record only what was logged. Its seeds and claims are unchanged.
+
+## The retry of an aborted split
+
+`disks/split-waits-for-every-first-member` expects an operator's retry to begin a second split. That held only because the retry happened to arrive after the first was aborted. Since [bug 3](../bugs/03-doubt-runs-out.md) the abort
+and the route both wait for the archive, and the retry came 0.5 ms before the abort was applied, and rightly shared its refusal. The script now keeps callers away for a second after the power cut, so that the first call times out, and then orders the split again.
+The faults of its nodes are unchanged, and it still expects the abort, the whole second split and the payment within the same four seconds.

@@ -71,6 +71,8 @@ pub enum Ask {
     Assign(Addr, Intent),
     /// Ends in [`Reply::Trusted`].
     Trust(Addr, Prefix),
+    /// Ends in [`Reply::Trusted`].
+    TrustWithoutArchive(Addr, Prefix),
     /// Ends in [`Reply::Audited`].
     Audit,
     /// Ends in [`Reply::Backup`]. The first ask with this number starts one at that node, and repeats ask after it.
@@ -120,7 +122,7 @@ impl Ask {
             Ask::Status(_) => Kind::Status,
             Ask::SetPolicy(_) | Ask::Upgrade(_) | Ask::Assign(..) => Kind::Done,
             Ask::NodeRecords => Kind::NodeRecords,
-            Ask::Trust(..) => Kind::Trusted,
+            Ask::Trust(..) | Ask::TrustWithoutArchive(..) => Kind::Trusted,
             Ask::Audit => Kind::Audited,
             Ask::Backup(..) => Kind::Backup,
             Ask::Tokens(_) | Ask::TokensAfter(_) | Ask::TokenAt(..) => Kind::Tokens,
@@ -151,6 +153,7 @@ impl Ask {
             Ask::Assign(node, Intent::Released) => (Op::Assign(node.clone(), Intent::Released), Some(node)),
             Ask::Assign(node, intent) => (Op::Assign(node, intent), None),
             Ask::Trust(node, prefix) => (Op::Trust(prefix), Some(node)),
+            Ask::TrustWithoutArchive(node, prefix) => (Op::TrustWithoutArchive(prefix), Some(node)),
             Ask::Audit => (Op::Audit, None),
             Ask::Backup(node, request) => (Op::Backup(request), Some(node)),
             Ask::Tokens(node) => (Op::Tokens, node),

@@ -23,7 +23,7 @@ use crate::{
     replay::replay,
     segments::{Head, Segments},
     snapshots,
-    witness::{Run, WitnessState},
+    witness::{BootEnd, Run, WitnessState},
 };
 
 const REJECTED: &str = "rejected-";
@@ -70,7 +70,7 @@ pub struct Opened<F: Folder, T> {
 struct Admitted {
     head: Head,
     run: Run,
-    previous_boot: Option<Boot>,
+    previous_boot: Option<BootEnd>,
     last_record: u64,
     snapshots: Vec<SnapshotId>,
 }
@@ -149,7 +149,8 @@ impl<F: Folder> Disk<F> {
     fn admit<R: Reader>(&self, mut run: Run, mut reader: R) -> Result<(Admitted, R::Output, Standing), Fault> {
         let head = Head::read(&self.folder)?;
         let tail = replay(&self.folder, &head, |write| reader.replay(write))?;
-        let (mut standing, mut previous_boot) = (Standing::Unvouched, Some(tail.run.boot));
+        let (mut standing, mut previous_boot) =
+            (Standing::Unvouched, Some(BootEnd { boot: tail.run.boot, record: tail.record }));
         if let Some(witness_state) = self.witness_state()?
             && witness_state.vouches_for(&head, &tail)?
         {

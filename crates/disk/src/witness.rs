@@ -11,6 +11,7 @@
 //! **A witness judges only its own disk, in its own [`Boot`].** Elsewhere the disk starts another boot, says things that
 //! this witness never hears of, and may be vouched for again by its shards, so it can be neither trusted nor accused.
 //! The one exception is the boot that this one followed: its disk has left that boot, so a log that ends in it is a copy.
+//! That is, unless it goes further than the one that this boot began on, which was then the copy.
 //! Nor is a disk trusted once it has been copied or detached: it may have been away, and then put back as it left.
 
 use std::io;
@@ -38,12 +39,19 @@ impl Run {
     }
 }
 
+/// Where a disk's log ended when a later boot began.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BootEnd {
+    pub boot: Boot,
+    pub record: u64,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct WitnessState {
     pub disk: DiskId,
     pub boot: Boot,
-    /// The boot in which the disk's log ended when this boot began. None for a new disk.
-    pub previous_boot: Option<Boot>,
+    /// None for a new disk.
+    pub previous_boot: Option<BootEnd>,
     pub nonce: u64,
     /// The number of the last record synced.
     pub synced: u64,
@@ -54,8 +62,11 @@ impl WitnessState {
     pub fn read(witness: &impl File) -> io::Result<Option<WitnessState>> {
         match format::read_label(witness, "witness") {
             Ok([disk, nonce, synced, boot]) => {
-                let rest = witness.read_up_to(format::LABEL_BYTES as u64, size_of::<u64>() as u64)?;
-                let previous_boot = format::words(&rest).map(|[word]| Boot(word)).filter(|it| it.0 != boot);
+                let rest = witness.read_up_to(format::LABEL_BYTES as u64, size_of::<[u64; 2]>() as u64)?;
+                // The release before wrote no record, and accused every log of that boot.
+                let end = format::words(&rest).or_else(|| format::words(&rest).map(|[previous]| [previous, u64::MAX]));
+                let end = end.filter(|&[previous, _]| previous != boot);
+                let previous_boot = end.map(|[previous, record]| BootEnd { boot: Boot(previous), record });
                 Ok(Some(WitnessState { disk: DiskId(disk), boot: Boot(boot), previous_boot, nonce, synced }))
             }
             Err(Fault::Stop(crate::Error::Io(error))) => Err(error),
@@ -66,14 +77,16 @@ impl WitnessState {
     /// One small write to memory, which the death of the process cannot tear.
     pub fn write(&self, witness: &impl File) -> io::Result<()> {
         let mut bytes = format::label([self.disk.0, self.nonce, self.synced, self.boot.0]);
-        bytes.extend(self.previous_boot.unwrap_or(self.boot).0.to_le_bytes());
+        let BootEnd { boot, record } = self.previous_boot.unwrap_or(BootEnd { boot: self.boot, record: 0 });
+        bytes.extend([boot.0, record].map(u64::to_le_bytes).as_flattened());
         witness.write(0, &bytes)
     }
 
     /// Whether the witness vouches for this log. It is an error if the witness knows that the log has lost something.
     pub fn vouches_for(&self, head: &Head, tail: &Tail) -> Result<bool, Fault> {
         let Tail { run, record: last_record, .. } = *tail;
-        let reason = if head.disk == self.disk && self.previous_boot == Some(run.boot) {
+        let is_left_behind = self.previous_boot.is_some_and(|end| end.boot == run.boot && last_record <= end.record);
+        let reason = if head.disk == self.disk && is_left_behind {
             "the log ends before the node's last reboot or move: it is an old copy".into()
         } else if (head.disk, run.boot) != (self.disk, self.boot) {
             return Ok(false);

@@ -57,6 +57,7 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         disks_lost(status),
         no_majority(status),
         stranded(status),
+        awaits_archive(status),
         leaderless(status),
         other_versions(status, survey),
         left_behind(status),
@@ -164,6 +165,16 @@ fn stranded(status: &Status) -> Option<Finding> {
     };
     let advice = format!("{first} stop any node whose folder may be an old copy, and run `pennyrail trust`.");
     finding(Severity::Critical, "needs_trust", summary, advice)
+}
+
+fn awaits_archive(status: &Status) -> Option<Finding> {
+    let waiting = shards(status, |shard| shard.state == ShardState::AwaitsArchive)?;
+    let summary = format!(
+        "After a reboot, no payments for {waiting} until the archive shows that the folders are not old copies."
+    );
+    let advice = "Bring the archive back. If that cannot be, and you are sure that no folder has been restored from a \
+                  copy, run `pennyrail trust --without-archive`.";
+    finding(Severity::Critical, "awaits_archive", summary, advice)
 }
 
 fn leaderless(status: &Status) -> Option<Finding> {

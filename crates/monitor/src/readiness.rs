@@ -109,7 +109,7 @@ fn working_leader<'a>(route: &Route, statuses: &'a BTreeMap<Addr, NodeStatus>) -
     let leader = node.replicas.iter().find(|replica| replica.replica == route.leader)?;
     let is_formed = leader.roster.voters.len() >= node.cluster_config?.replicas.into();
     let has_quorum = leader.roster.is_quorum(|voter| !leader.missing.contains(&voter));
-    (leader.role == Role::Leader && is_formed && has_quorum && !leader.outdated).then_some(leader)
+    (leader.role == Role::Leader && is_formed && has_quorum && leader.vouched && !leader.outdated).then_some(leader)
 }
 
 /// Whether every voter that the leader has on this node is there, vouched for, in its term, and keeping up.

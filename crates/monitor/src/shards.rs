@@ -45,6 +45,8 @@ pub enum ShardState {
     Leaderless,
     /// A majority is there, but after a reboot it waits for the rest, or to be trusted.
     Stranded,
+    /// It has a leader, but after a reboot it waits for the archive to show that its folders are not old copies.
+    AwaitsArchive,
     NoMajority,
     /// It was started on old copies of its folders, and lacks entries that the archive has.
     Outdated,
@@ -91,7 +93,9 @@ impl Shard {
         let leaders = replicas.iter().filter(|replica| replica.role == Role::Leader);
         let leader = leaders.max_by_key(|leader| leader.term);
         // An unvouched replica does not follow a leader that was elected without it.
-        let is_unvouched = |voter: &Member| replicas.iter().any(|it| it.replica == voter.replica && !it.vouched);
+        let is_unvouched = |voter: &Member| {
+            replicas.iter().any(|it| it.replica == voter.replica && !it.vouched && it.role != Role::Leader)
+        };
         let is_missing = |voter: &&Member| {
             survey.has_its_disk(voter) != Some(true)
                 || leader.is_some_and(|leader| leader.missing.contains(&voter.replica) || is_unvouched(voter))
@@ -114,6 +118,7 @@ impl Shard {
 
         let state = match leader {
             _ if replicas.iter().any(|replica| replica.outdated) => ShardState::Outdated,
+            Some(leader) if !leader.vouched && !is_sealed => ShardState::AwaitsArchive,
             Some(_) if voters.len() < wanted => ShardState::Forming,
             Some(_) if is_sealed => ShardState::Sealed,
             Some(_) if found < wanted => ShardState::Short,

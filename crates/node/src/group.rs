@@ -1,6 +1,6 @@
 //! One replica's Raft state and shard, and the format of the log entries that connect the two.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc};
 
 use ledger::{Command, GroupId, Shard, Timestamp};
 use routing::Target;
@@ -18,9 +18,6 @@ use crate::{
 const RESPONSIVE_TICKS: u32 = 20;
 /// A voter that is this many entries behind is catching up, and worth waiting for. One further behind is not.
 const CATCHING_UP: Range<u64> = 8..512;
-/// The longest that a shard waits for a silent archive after an unvouched start. It is a fifth of the time that recovery
-/// from a power cut is allowed.
-const DOUBT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The contents of an ordinary log entry.
 #[derive(Serialize, Deserialize)]
@@ -55,28 +52,19 @@ pub(crate) struct Group {
     pub applied: Position,
     /// Commands applied since the group began.
     pub commands: u64,
-    /// When the replica stops being [doubted](Group::is_doubted). None from an unvouched start until it knows a leader.
-    pub doubted_until: Option<Duration>,
 }
 
 impl Group {
     /// The route to this group. None until it has a marker and this replica knows who leads it.
     pub fn route(&self) -> Option<Arc<Route>> {
         let (marker, leader) = (self.shard.marker()?, self.consensus.leader()?);
-        Some(Arc::new(Route { marker, roster: self.consensus.roster().clone(), term: self.consensus.term(), leader }))
+        Some(Arc::new(Route { marker, roster: self.consensus.roster().clone(), term: self.claimed_term(), leader }))
     }
 
-    /// Whether this replica started unvouched, and its group has only just found a leader. All of the group's disks may
-    /// then be old copies.
-    pub fn is_doubted(&self, env: &Env) -> bool {
-        self.doubted_until.is_none_or(|until| env.now < until)
-    }
-
-    /// The doubt runs out from the moment at which there is a leader to settle it.
-    pub fn review_doubt(&mut self, env: &Env) {
-        if self.doubted_until.is_none() && self.consensus.leader().is_some() {
-            self.doubted_until = Some(env.now + DOUBT_TIMEOUT);
-        }
+    /// The term in its route. A leader in doubt claims none, or the route to old copies could outrank the one to the latest
+    /// folders, at every node and caller that is still up when those are put back.
+    pub fn claimed_term(&self) -> u64 {
+        if self.consensus.is_in_doubt() { 0 } else { self.consensus.term() }
     }
 
     pub fn change_roster(&mut self, roster: Roster, cx: &mut Context) {

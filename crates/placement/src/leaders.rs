@@ -37,7 +37,7 @@ pub struct VoterView<'a> {
 #[derive(Clone, Copy)]
 pub struct ArchiveView {
     pub is_reached: bool,
-    /// Whether a caller has lately needed the archive, and gone without.
+    /// Whether a caller has lately needed the archive, and gone without, or the shard cannot serve until it has asked it.
     pub is_missed: bool,
     /// The shard's records that have yet to be archived.
     pub unarchived: u64,

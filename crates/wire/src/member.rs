@@ -143,6 +143,7 @@ impl Roster {
 pub struct Route {
     pub marker: Marker,
     pub roster: Roster,
+    /// 0 while the leader has yet to compare its shard with the archive, after a reboot.
     pub term: u64,
     /// Who led in `term`.
     pub leader: ReplicaId,

@@ -125,6 +125,8 @@ pub enum Op {
     TokenAt(Addr, u64),
     /// `PutToken`, which only the node at this address answers.
     PutTokenAt(Addr, Arc<Token>, NodesDigest),
+    /// `Trusted`: this node's leaders that wait for the archive after a reboot may serve without it. The prefix is as in `Trust`.
+    TrustWithoutArchive(Prefix),
 }
 
 // A payment is moved a dozen times, and no rarer operation may make it larger.
@@ -220,6 +222,7 @@ impl Op {
             }
             Op::SetPolicy(_) | Op::Assign(..) | Op::Trust(_) | Op::PutToken(..) | Op::Backup(_) => None,
             Op::TokensAfter(_) | Op::TokenAt(..) | Op::PutTokenAt(..) => None,
+            Op::TrustWithoutArchive(_) => None,
             Op::Peer(PeerOp::Expect(_) | PeerOp::Import { .. } | PeerOp::Capacity | PeerOp::Keep(_)) => None,
         }
     }

@@ -72,6 +72,7 @@ pub struct ReplicaStatus {
     pub role: Role,
     /// If it leads: the voters that are far behind, or that for a second have been silent or have synced no waiting entry.
     pub missing: Vec<ReplicaId>,
+    /// A leader says no for as long as it has yet to compare its shard with the archive, after a reboot.
     pub vouched: bool,
     /// Whether its shard has been found to be older than the archive, and so serves no more.
     pub outdated: bool,

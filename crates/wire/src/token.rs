@@ -193,9 +193,13 @@ impl Grant {
             Op::Search(Query::Outcome { payer, .. }) => self.has(Scope::Read) || self.may_pay_from(*payer),
             Op::Read(_) | Op::Search(Query::Statement { .. }) => self.has(Scope::Read),
             Op::Status | Op::NodeRecords | Op::Audit => self.has(Scope::Read),
-            Op::Issue { .. } | Op::Split(_) | Op::Merge(_) | Op::SetPolicy(_) | Op::Upgrade(_) | Op::Trust(_) => {
-                self.has(Scope::Admin)
-            }
+            Op::Issue { .. }
+            | Op::Split(_)
+            | Op::Merge(_)
+            | Op::SetPolicy(_)
+            | Op::Upgrade(_)
+            | Op::Trust(_)
+            | Op::TrustWithoutArchive(_) => self.has(Scope::Admin),
             Op::Assign(..) | Op::Backup(_) | Op::Tokens | Op::PutToken(..) => self.has(Scope::Admin),
             Op::TokensAfter(_) | Op::TokenAt(..) | Op::PutTokenAt(..) => self.has(Scope::Admin),
             Op::Peer(_) | Op::Search(Query::RefundMark { .. }) => false,
@@ -227,7 +231,13 @@ impl Op {
     pub fn is_for_recovery(&self) -> bool {
         matches!(
             self,
-            Op::Cluster | Op::Routes | Op::NodeRecords | Op::Status | Op::Trust(_) | Op::Assign(_, Intent::Released)
+            Op::Cluster
+                | Op::Routes
+                | Op::NodeRecords
+                | Op::Status
+                | Op::Trust(_)
+                | Op::TrustWithoutArchive(_)
+                | Op::Assign(_, Intent::Released)
         )
     }
 

@@ -82,6 +82,21 @@ fn a_copy_from_the_previous_boot_is_set_aside() {
     }
 }
 
+#[test]
+fn the_latest_folder_is_not_set_aside_after_a_boot_on_an_old_copy() {
+    let mut machine = Machine::default();
+    let mut first = machine.start();
+    commit(&mut first, 1..=3);
+    let old = machine.folder.copy();
+    commit(&mut first, [4]);
+    machine.lose_power(0);
+    let latest = std::mem::replace(&mut machine.folder, old);
+    commit(&mut machine.start(), 4..=9);
+    assert_eq!(machine.start().standing, Standing::Vouched);
+    machine.folder = latest;
+    assert_unvouched(&machine.start(), &first, 4);
+}
+
 /// The witness cannot tell it from a disk that has since run elsewhere.
 #[test]
 fn a_copy_from_two_boots_ago_is_unvouched() {

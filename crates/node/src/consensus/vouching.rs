@@ -26,7 +26,17 @@
 //!   pre-vote. So every other vote is younger than this run, and cannot predate a later term that the voter forgot.
 //! - An unvouched voter follows only if the winner names its present run. An earlier run may have acknowledged
 //!   entries in this very term.
+//!
+//! All of that assumes that only a minority of the disks are old copies. Only the archive can show otherwise, so:
+//!
+//! **Invariant:** a leader is *in doubt* unless a quorum of its votes came from replicas that are vouched for outright,
+//! and stays so until it has compared its shard with the archive, or an operator has overruled that.
+//!
+//! A unanimous election, and an operator's trust, therefore vouch only *provisionally*. Such a replica votes and follows
+//! like any other, but says in its votes that it is provisional, and logs nothing, so that it is unvouched again after a
+//! restart. It is vouched for outright by a leader that is not in doubt. So no change of leader and no restart ends a doubt.
 
+use bytes::Bytes;
 use raft::{
     StateRole,
     eraftpb::{Message, MessageType},
@@ -35,8 +45,18 @@ use wire::RaftMessage;
 
 use super::Raft;
 
+/// The context of a provisional replica's vote, and of the appends and heartbeats of a leader in doubt. Raft makes nothing
+/// of it in those messages, and neither does the release before this rule.
+const IN_DOUBT: Bytes = Bytes::from_static(b"?");
+
 pub(super) struct Vouching {
     vouched: bool,
+    is_provisional: bool,
+    /// The latest term whose leader is known not to be in doubt.
+    cleared_term: u64,
+    /// Those that have voted for this replica and are vouched for outright, each with the term. A vote that comes after
+    /// the victory counts too.
+    outright_votes: Vec<(u64, u64)>,
     /// A random id for this start of the replica, like an incarnation number. It tells its messages from those of
     /// earlier runs.
     run: u64,
@@ -78,15 +98,53 @@ pub(super) enum Verdict {
 
 impl Vouching {
     pub fn new(vouched: bool, run: u64, full_size: usize) -> Vouching {
-        Vouching { vouched, run, full_size, last_request: None, poll: Poll::default() }
+        Vouching {
+            vouched,
+            is_provisional: false,
+            cleared_term: 0,
+            outright_votes: Vec::new(),
+            run,
+            full_size,
+            last_request: None,
+            poll: Poll::default(),
+        }
     }
 
     pub fn is_vouched(&self) -> bool {
         self.vouched
     }
 
-    pub fn vouch(&mut self) {
-        self.vouched = true;
+    pub fn is_vouched_outright(&self) -> bool {
+        self.vouched && !self.is_provisional
+    }
+
+    pub fn vouch_provisionally(&mut self) {
+        (self.vouched, self.is_provisional) = (true, true);
+    }
+
+    /// Vouches outright for a provisional replica whose leader is not in doubt. Returns whether it did.
+    pub fn confirm(&mut self, raft: &Raft) -> bool {
+        self.is_cleared(raft) && std::mem::take(&mut self.is_provisional)
+    }
+
+    /// Whether the present term has a leader that is known not to be in doubt.
+    pub fn is_cleared(&self, raft: &Raft) -> bool {
+        self.cleared_term == raft.term
+    }
+
+    /// Ends the doubt of this replica, which leads.
+    pub fn clear(&mut self, raft: &Raft) {
+        self.cleared_term = raft.term;
+    }
+
+    /// Clears a leader that needed no unvouched or provisional vote.
+    pub fn review_victory(&mut self, raft: &Raft) {
+        if raft.state == StateRole::Leader && !self.is_cleared(raft) {
+            let others = self.outright_votes.iter().filter(|(term, _)| *term == raft.term).map(|(_, voter)| *voter);
+            if raft.prs().has_quorum(&others.chain(self.is_vouched_outright().then_some(raft.id)).collect()) {
+                self.clear(raft);
+            }
+        }
     }
 
     /// Whether this replica may now be vouched for. An unvouched replica follows only a leader that was elected
@@ -116,6 +174,10 @@ impl Vouching {
             MsgAppend | MsgHeartbeat | MsgTimeoutNow if !self.vouched && envelope.echo != Some(self.run) => {
                 Verdict::Refuse
             }
+            MsgAppend | MsgHeartbeat if message.context != IN_DOUBT => {
+                self.cleared_term = self.cleared_term.max(message.term);
+                Verdict::Step(message)
+            }
             MsgRequestVote if !envelope.vouched && message.term <= raft.term => Verdict::Ignore,
             MsgRequestVote if !self.vouched && envelope.echo != Some(self.run) => Verdict::Ignore,
             MsgRequestVote => {
@@ -123,6 +185,11 @@ impl Vouching {
                 Verdict::Step(message)
             }
             MsgRequestVoteResponse if !message.reject => {
+                let is_outright = envelope.vouched && message.context != IN_DOUBT;
+                if is_outright && message.term == raft.term && envelope.echo == Some(self.run) {
+                    self.outright_votes.retain(|&(term, voter)| term >= raft.term && voter != message.from);
+                    self.outright_votes.push((message.term, message.from));
+                }
                 let asked = raft.state == StateRole::Candidate && message.term == raft.term;
                 if asked && envelope.echo == Some(self.run) {
                     self.count(raft, envelope, message)
@@ -183,6 +250,14 @@ impl Vouching {
                 envelope.echo = self.poll.run_of(message.to);
             }
             _ => {}
+        }
+        let is_in_doubt = match message.msg_type {
+            MsgRequestVoteResponse => self.is_provisional,
+            MsgAppend | MsgHeartbeat => self.cleared_term != message.term,
+            _ => false,
+        };
+        if is_in_doubt {
+            envelope.context = IN_DOUBT;
         }
     }
 }

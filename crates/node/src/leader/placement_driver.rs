@@ -86,9 +86,7 @@ impl Leader {
     pub(super) fn tick_placement(&mut self, group: &mut Group, cx: &mut Context) {
         self.review_moves(group, cx);
         let archive = archive_view(group, cx);
-        if let Some(handover) = leaders::evacuate(&group_view(group, &cx.env), archive, &cx.placement_view().0) {
-            hand_over(handover, group, cx);
-        }
+        evacuate(group, cx);
 
         let Placement { load, scaler, .. } = &mut self.placement;
         // Requests that wait in callers' pauses and in sockets are open too. Little's law gives their number.
@@ -154,6 +152,14 @@ impl Leader {
     }
 }
 
+/// Hands the lead to a follower whose node is fitter for it, if there is one.
+pub(super) fn evacuate(group: &mut Group, cx: &mut Context) {
+    let archive = archive_view(group, cx);
+    if let Some(handover) = leaders::evacuate(&group_view(group, &cx.env), archive, &cx.placement_view().0) {
+        hand_over(handover, group, cx);
+    }
+}
+
 /// Hands the lead to the follower that is furthest on, if this replica leads and any answers.
 pub(crate) fn abdicate(reason: &str, group: &mut Group, cx: &mut Context) {
     if !group.consensus.leads() {
@@ -201,7 +207,7 @@ fn group_view<'a>(group: &'a Group, env: &Env) -> GroupView<'a> {
 fn archive_view(group: &Group, cx: &Context) -> ArchiveView {
     ArchiveView {
         is_reached: cx.archive.is_reached(),
-        is_missed: cx.archive.is_missed(cx.env.now),
+        is_missed: cx.archive.is_missed(cx.env.now) || group.consensus.is_in_doubt(),
         unarchived: group.shard.unarchived(),
     }
 }

@@ -24,7 +24,7 @@ impl Leader {
         let shard = &group.shard;
         // An `Err` is an answer that needs no entry.
         let command = match &request.op {
-            _ if let Some(reason) = self.rollback.objection(group, &cx.env) => Err(Answer::Retry(reason)),
+            _ if let Some(reason) = self.objection(group) => Err(Answer::Retry(reason)),
             // Only a founder's groups are ever short of voters: a replacement is promoted before any leaves.
             _ if group.consensus.roster().voters.len() < cx.env.cluster_config().replicas.into() => {
                 Err(Answer::Retry(Unavailable::TooFewNodes))
@@ -93,6 +93,9 @@ impl Leader {
                 Ok(Step::Import { handoff, parcel }.into())
             }
             Op::Peer(PeerOp::Load(_)) => Err(self.placement.report_load(group, cx)),
+            Op::Peer(PeerOp::Copy { .. }) if !self.rollback.has_passed(shard) => {
+                Err(Answer::Retry(self.rollback.reason_to_wait()))
+            }
             &Op::Peer(PeerOp::Cut { number, .. } | PeerOp::Copy { cut: number, .. }) => Ok(Command::Cut(number)),
             &Op::Peer(PeerOp::EndCopy { backup, .. }) => {
                 self.uploads.end(backup, &mut group.shard);
@@ -117,6 +120,7 @@ impl Leader {
             | Op::NodeRecords
             | Op::Assign(..)
             | Op::Trust(_)
+            | Op::TrustWithoutArchive(_)
             | Op::Peer(PeerOp::Capacity | PeerOp::Keep(_) | PeerOp::CurrenciesOf(_)) => {
                 unreachable!("a leader was given a request that the node itself should have answered")
             }

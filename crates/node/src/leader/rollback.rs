@@ -1,12 +1,12 @@
 //! Notices that a shard has been rolled back: that all of its replicas have started on old copies of their folders,
 //! which vouch for each other. Only the archive still knows better, by its [`ArchiveMark`]s.
 //!
-//! **Invariant:** a leader writes no file until it has compared its shard with the archive's marks, so an outdated
+//! **Invariant:** a leader writes no file and no part of a backup until it has compared its shard with the archive's marks, so an outdated
 //! shard never catches up with them. The verdict is given by a log entry, so a deposed leader, which may rightly be
 //! behind, condemns nothing.
 //!
-//! A shard must serve without its archive. So requests wait for the comparison only after an unvouched start, and
-//! only until the archive has failed, or for as long as the group is [doubted](Group::is_doubted).
+//! A shard must serve without its archive. So requests wait for the comparison only if the leader is
+//! [in doubt](crate::consensus::Consensus::is_in_doubt), and then for as long as it takes: no timer ends a doubt.
 
 use std::time::Duration;
 
@@ -22,8 +22,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(super) struct RollbackCheck {
     state: State,
-    /// Whether this leader's first read of the marks has ended, in any way.
-    has_heard: bool,
+    /// Whether the latest read of the marks failed.
+    has_failed: bool,
 }
 
 enum State {
@@ -61,7 +61,7 @@ impl RollbackCheck {
     /// `marks` is None if they could not be read.
     pub fn read(&mut self, marks: Option<&[ArchiveMark]>, proposals: &mut Proposals, shard: &Shard, env: &Env) {
         let State::Reading(marker) = self.state else { return };
-        self.has_heard = true;
+        self.has_failed = marks.is_none();
         self.state = match marks {
             None => State::Due(env.now + RETRY_INTERVAL),
             Some(marks) if let Some(&ahead) = marks.iter().find(|&&mark| shard.is_behind(mark)) => {
@@ -80,12 +80,23 @@ impl RollbackCheck {
     }
 
     /// Why the shard must take no request now.
-    pub fn objection(&self, group: &Group, env: &Env) -> Option<Unavailable> {
+    pub fn objection(&self, group: &Group) -> Option<Unavailable> {
         if group.shard.is_outdated() {
             return Some(Unavailable::Outdated);
         }
-        let is_waiting = !self.has_heard && group.shard.served().is_some() && group.is_doubted(env);
-        (is_waiting || matches!(self.state, State::Suspect)).then_some(Unavailable::NoOwner)
+        // The receiver of a split has nothing to compare until it has taken its parcels. Its doubt lasts beyond them.
+        let is_waiting = group.consensus.is_in_doubt() && group.shard.served().is_some();
+        (is_waiting || matches!(self.state, State::Suspect)).then(|| self.reason_to_wait())
+    }
+
+    /// What a request that needs the comparison is told until then.
+    pub fn reason_to_wait(&self) -> Unavailable {
+        if self.has_failed { Unavailable::ArchiveUnreadable } else { Unavailable::NoOwner }
+    }
+
+    /// Whether a leader's doubt may end. The giver of a merge has nothing to compare after its seal, and never serves again.
+    pub fn settles_doubt(&self, shard: &Shard) -> bool {
+        self.has_passed(shard) || shard.marker().is_some() && shard.served().is_none()
     }
 
     pub fn has_passed(&self, shard: &Shard) -> bool {

@@ -56,6 +56,7 @@ impl Node {
             (_, Op::Cluster) => Answer::Cluster(self.cluster()),
             (_, Op::NodeRecords) => return self.cx.read_in_turn(token, LongRead::View(caller, View::NodeRecords)),
             (_, &Op::Trust(prefix)) => Answer::Trusted(self.trust(prefix)),
+            (_, &Op::TrustWithoutArchive(prefix)) => Answer::Trusted(self.trust_without_archive(prefix)),
             (_, Op::Peer(PeerOp::Capacity)) => Answer::Capacity(Box::new(self.capacity())),
             _ if self.cx.env.cluster_config.is_none() => Answer::Retry(Unavailable::NoOwner),
             (_, &Op::WhoLeads { key, known }) => return self.take_inquiry(caller, key, known),

@@ -85,6 +85,9 @@ impl Node {
         let is_for_operator = matches!(request.op, Op::Split(_) | Op::Merge(_));
         let can_answer = |shard: &Shard| shard.serves(key) || is_for_operator && shard.marker().is_some();
         if let Some(replica) = local.filter(|replica| replica.leader.is_some() && can_answer(&replica.group.shard)) {
+            if let Some(reason) = replica.leader.as_ref().and_then(|leader| leader.objection(&replica.group)) {
+                return self.cx.env.output.answer(request.caller, Answer::Retry(reason));
+            }
             if let Op::Upgrade(format) = request.op {
                 return self.upgrade(request.caller, format);
             }

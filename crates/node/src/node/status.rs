@@ -74,7 +74,7 @@ impl Replica {
             roster: consensus.roster().clone(),
             role: consensus.role(),
             missing: voters.filter(|&voter| consensus.misses(voter, env)).collect(),
-            vouched: consensus.is_vouched(),
+            vouched: consensus.is_vouched() && !(consensus.leads() && consensus.is_in_doubt()),
             outdated: shard.is_outdated(),
             term: consensus.term(),
             applied: applied.index,

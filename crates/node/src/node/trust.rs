@@ -17,9 +17,21 @@ impl Node {
         };
         let trusted = Vec::from_iter(self.replicas.iter().filter(|(_, it)| needs_trust(it)).map(|(id, _)| *id));
         for id in &trusted {
-            self.replicas.get_mut(id).expect("a replica vanished while it was being looked at").vouch(&mut self.cx.env);
+            self.replicas.get_mut(id).expect("a replica vanished while it was being looked at").group.consensus.vouch();
         }
         trusted.len() as u32
+    }
+
+    /// Lets the leaders under `prefix` that wait for the archive serve without it, and says how many there were.
+    pub(crate) fn trust_without_archive(&mut self, prefix: Prefix) -> u32 {
+        let led = self.replicas.values_mut().filter(|it| it.leader.is_some()).map(|it| &mut it.group);
+        let waiting = led.filter(|it| it.consensus.is_in_doubt() && !it.shard.is_outdated());
+        let mut count = 0;
+        for group in waiting.filter(|it| prefix.contains(it.shard.anchor().0)) {
+            group.consensus.clear_doubt();
+            count += 1;
+        }
+        count
     }
 
     /// Whether another replica of the same group on this node has a later roster in which this one does not vote. This

@@ -75,11 +75,18 @@ pub struct Trust {
     /// Only the shards under this prefix, such as 01
     #[arg(default_value = "")]
     prefix: Prefix,
+    /// Vouch for no disk, but let the shards that wait for the archive serve without it. If their folders are old copies,
+    /// balances can then be spent twice
+    #[arg(long)]
+    without_archive: bool,
 }
 
 impl Action for Trust {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
-        let answers = client.trust(self.prefix).await?;
+        let answers = match self.without_archive {
+            true => client.trust_without_archive(self.prefix).await?,
+            false => client.trust(self.prefix).await?,
+        };
         // Some node is dead, or there would be no need of trust. But if none has done as asked, the command has failed.
         let errors = Vec::from_iter(answers.iter().filter_map(|(_, answer)| answer.as_ref().err()));
         let clearest = errors.iter().min_by_key(|error| matches!(error, Error::Unknown(_)));
@@ -89,17 +96,18 @@ impl Action for Trust {
         let (mut lines, mut nodes) = (Vec::new(), Vec::new());
         for (node, trusted) in answers {
             lines.push(match &trusted {
+                Ok(count) if self.without_archive => format!("{node}: {} may now serve", replicas(*count as usize)),
                 Ok(count) => format!("{node}: {} may now vote", replicas(*count as usize)),
                 Err(Error::Unknown(_)) => format!("{node}: no answer; if it is up, run this again"),
                 Err(error) => format!("{node}: {error}"),
             });
             nodes.push(json!({ "node": node, "trusted": trusted.ok() }));
         }
-        lines.push(
-            "A node trusts only replicas that have had no leader for a second. If `pennyrail status` still asks for \
-             trust, run this again."
-                .into(),
-        );
+        let whom = match self.without_archive {
+            true => "This reaches only shards that have a leader",
+            false => "A node trusts only replicas that have had no leader for a second",
+        };
+        lines.push(format!("{whom}. If `pennyrail status` still asks for trust, run this again."));
         Ok(Report::new(lines.join("\n"), json!({ "nodes": nodes })))
     }
 }

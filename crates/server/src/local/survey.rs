@@ -69,6 +69,9 @@ pub fn shards_at_rest(statuses: &[NodeStatus], replicas: u8) -> Result<Vec<Shard
         if replica.outdated {
             return Err(format!("shard {:?} is older than its archive; see `pennyrail status`", marker.prefix));
         }
+        if !replica.vouched {
+            return Err(format!("shard {:?} waits for the archive; see `pennyrail status`", marker.prefix));
+        }
         if replica.handoff.is_some() {
             return Err(format!("shard {:?} is in a handoff", marker.prefix));
         }

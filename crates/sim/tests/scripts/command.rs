@@ -151,7 +151,7 @@ pub enum Command {
         #[arg(key)]
         until: Option<StageName>,
     },
-    Trust(String),
+    Trust(String, #[arg(key = "without_archive", optional)] bool),
     Drain(String, #[arg(key = "undo", optional)] bool),
     Remove(String),
     /// From their next start, these nodes play a build with such formats.

@@ -99,9 +99,10 @@ impl Theatre {
             }
             Command::Split { prefix, until, wait } => self.hand_off(Ask::Split(prefix.0), *until, patience(wait))?,
             Command::Merge { prefix, until } => self.hand_off(Ask::Merge(prefix.0), *until, SECOND)?,
-            Command::Trust(name) => {
+            Command::Trust(name, without_archive) => {
+                let ask = if *without_archive { Ask::TrustWithoutArchive } else { Ask::Trust };
                 for node in self.cast.nodes(name)? {
-                    self.call(name.clone(), 0, Ask::Trust(Party::Node(node).addr(), Prefix::ROOT), SECOND)?;
+                    self.call(name.clone(), 0, ask(Party::Node(node).addr(), Prefix::ROOT), SECOND)?;
                 }
             }
             Command::Drain(name, undo) => self.assign(name, if *undo { Intent::Serve } else { Intent::Drain })?,

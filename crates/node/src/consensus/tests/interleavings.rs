@@ -241,8 +241,13 @@ impl Group {
             }
         }
         if consensus.is_due_vouching() {
-            consensus.vouch(env);
+            consensus.vouch();
         }
+        // The archive has nothing against any leader here.
+        if consensus.leads() {
+            consensus.clear_doubt();
+        }
+        consensus.confirm_vouching(env);
         env.output.flush(testing::packet);
         for effect in env.output.effects.drain(..) {
             let Effect::Send(_, packet) = effect else { continue };
@@ -260,7 +265,7 @@ impl Group {
         if !env.wal.is_synced(env.wal.latest()) {
             env.wal.flush(false, &mut Vec::new());
             env.wal.synced(env.wal.latest());
-            let (hard_state, vouched) = (consensus.hard_state(), consensus.is_vouched());
+            let (hard_state, vouched) = (consensus.hard_state(), consensus.is_vouched_outright());
             disks.push(Disk { hard_state, entries: consensus.entries_after(GENESIS.index), vouched });
             *is_harmed &= !vouched;
         }

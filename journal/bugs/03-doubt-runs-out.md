@@ -1,0 +1,42 @@
+# Bug 3: an outdated shard serves, because its doubt runs out
+
+## How it showed
+
+Three nodes started on old copies of different ages. The newest was elected, took over a second to bring another up to date, and then confirmed a second payment of the same money, though the
+archive would have answered at once. With the archive down or slow, old copies of any age served until it was back. And a leader that had kept its witness served at once, though both of its votes were unvouched.
+
+## The cause
+
+Requests waited for the archive for one second, counted from when a leader was known. And the doubt belonged to each replica that had started unvouched, not to the election.
+
+## The fix
+
+The timer is gone. A leader is in doubt unless a quorum of its votes came from replicas that are vouched for outright, and only a comparison with the archive, or `pennyrail trust --without-archive`, ends that.
+[Vouching](../../docs/internals/vouching.md#doubt) has the rules.
+
+It is not enough to doubt the winner of a unanimous election, since that election vouches for its voters. Each of these would have ended the doubt:
+
+| way out | what closes it |
+| --- | --- |
+| The leader fails or hands over, and its voters elect another. | They are only provisionally vouched for, and their votes say so. |
+| The nodes restart, now with witnesses. | A provisional replica has logged nothing, and starts unvouched. |
+| `trust` vouches for the voters. | It too is provisional. |
+| The leader replaces its voters with new replicas, or splits. | A leader in doubt does neither. |
+
+A command in the log would have served too, but only after an upgrade. This needs no new format: the mark on a message is in Raft's `context`, which the release before ignores there. A node of that release
+vouches outright as before, so the bug is gone once every node runs this one.
+
+## The tests
+
+- Scripts in `crates/sim/scripts/disks`: `power-cut-with-a-silent-archive`, `doubt-belongs-to-the-election` and `trust-does-not-overrule-the-archive`.
+  `vouched-majority-needs-no-archive` and `one-node-reaches-the-archive` keep the wait from growing.
+- `rollback::old_folders_that_start_without_the_archive_answer_nothing_however_often_they_restart`, on processes.
+
+## What it costs
+
+- After a power cut, or a reboot of most of its machines, a shard does not serve until the archive answers or an operator steps in. That holds for a sealed range that it is about to receive, too.
+- Until then it repairs nothing, and a node that restarts forgets that it was trusted.
+
+## What it does not cover
+
+Old copies that lack nothing which the archive has, such as copies from the last few seconds. Nothing outside the folders knows more than they do.
