@@ -76,6 +76,8 @@ pub enum PeerMessage {
         member: ReplicaId,
         silence: Duration,
     },
+    /// "A restore has replaced this cluster." Since [`Format::REPAIRS`](crate::Format::REPAIRS).
+    Fenced,
 }
 
 /// A message on its way through the overlay, in which nodes forward for each other.

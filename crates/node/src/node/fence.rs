@@ -2,6 +2,11 @@
 //!
 //! **Invariant:** a node that has seen the fence takes in nothing more, and stops only when that is in its log. So it
 //! does not serve after a restart either, though the archive may be out of its reach by then.
+//!
+//! It also tells the other nodes, which may not reach the archive themselves. Nothing can stop a majority that hears from
+//! neither: that is no different from an outage, through which it must serve.
+
+use wire::{Format, PeerMessage};
 
 use crate::{Effect, Node, env::wal::Record};
 
@@ -10,7 +15,12 @@ const STOP_REASON: &str = "stopping for good, because a restore has replaced thi
 
 impl Node {
     pub(super) fn fence(&mut self) {
-        self.is_fenced = true;
+        if std::mem::replace(&mut self.is_fenced, true) {
+            return;
+        }
+        if self.cx.env.format >= Format::REPAIRS {
+            self.cx.hints.nodes().iter().for_each(|node| self.cx.env.output.send(node, PeerMessage::Fenced));
+        }
         self.cx.env.wal.append(&Record::Fenced);
         self.cx.env.wal.after_sync(Effect::Stop(STOP_REASON.into()));
     }
