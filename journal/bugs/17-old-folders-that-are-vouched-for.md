@@ -1,5 +1,50 @@
 # Bug 17: old folders that are vouched for, and a replaced cluster that goes on
 
+## A witness, or `trust`, vouched for an old folder
+
+**How it showed.** These were listed as limits, and no test showed them. Each now has a script in `crates/sim/scripts`. In all of them a payment is committed on two replicas of three. One of
+those two goes back to before it, the other is cut off, and the old folder and the laggard spend the money again. Every script failed with `replicas differ` or `two leaders`.
+
+| case | script | now |
+| --- | --- | --- |
+| A disk or its clone runs elsewhere, and the original returns to a witness that cannot see that (NFS, ZFS, Btrfs, Linux before 5.15) | `disks/clone-ran-elsewhere`, `disks/clone-is-known-to-a-later-member` | fixed |
+| `trust` for a copy from two or more boots ago | `disks/trust-refuses-a-copy-from-an-earlier-boot` | fixed, if a replica that is up has heard of a boot that the copy lacks |
+| A machine is restored with its memory | `known-bugs/machine-restored-with-its-memory` | open |
+| `trust` for a copy from the last boot | `known-bugs/trust-in-a-copy-from-the-last-boot` | open |
+| A clone is given `trust` while a replica is away, and then the original returns | `known-bugs/clone-trusted-elsewhere` | open |
+
+**Cause.** Only the machine's own witness and the operator judged a folder. Its fellows knew more, and were not asked.
+
+**Fix.** [Replicas remember each other's boots](../../docs/internals/vouching.md#when-a-witness-is-wrong-boots), as [witnesses.md](../decisions/witnesses.md#a-disk-that-is-put-back-as-it-left) had proposed.
+The old folder finds out for itself, from the first message of any election, so the rules for counting votes are unchanged. Boots are random and have no order, so each replica numbers its own.
+
+Two designs lost on paper. One number for the whole group, the term of its last unanimous election, would unvouch sound replicas after an election that failed half way. Not vouching at all
+on such storage would make every restart there a reboot, and still miss a clone.
+
+**Tests.** The scripts above. `crates/node/src/consensus/tests/interleavings.rs` now also puts a disk back as any earlier boot left it: without the fix, its run 5,120 commits two entries at one index.
+`sim seeds --faults clones` moves volumes on storage that hides it. There are two planted bugs.
+
+**Cost.** Format 3 has a new message and two new records, and a cluster is not protected until it writes that format. A leader's messages carry about 25 bytes for each member that has been
+through a reboot and is still there. A replica that is known to be an old copy cannot be trusted, so if one of the other two is gone for good, that shard has lost two disks and stops. Status still advises `trust` then, and the command says why it does nothing.
+
+### What no rule can see
+
+In each open case, take the two replicas that can reach each other, with their disks, witnesses and memory. There is a second history in which they hold the very same bytes, and hear the same things from then on.
+
+| case | the harmless history | what the ledger owes in it |
+| --- | --- | --- |
+| restored with its memory | The leader was cut off just before the payment came. | A new leader within a second (promise 8). |
+| `trust` for a copy from the last boot | The power went just before the payment came, and the third node never returns. | Service after `trust` (promise 10). |
+| a trusted clone | The node was only stopped and started, and the third is cut off. | Service, since two of three are vouched for. |
+
+Whatever they do in one history they do in the other. To refuse is to break that promise whenever one node of three is away. Only something outside the pair could tell, and it would have to be written before every answer and read before every
+election: a third acknowledgement, or the archive on the path of each payment. Then one failure would stop the shard. [The archive's marks](../decisions/rollback.md) do catch these cases once the payment has been archived, some seconds later.
+
+The same goes for two old copies that each hold a replica of one roster, with the node that slept since: they are that roster after a power cut. That is why the fault model counts a copy against the roster of its day.
+
+**`trust` by replica id was not built.** The journal had suggested it, for a replica that lies beside its replacement. It would only move the operator's word to another place. If the replacement was placed after the copy was put back,
+the entry that added it was committed without the old replica, so a majority of the others holds all that it has forgotten. If the copy holds both, it is the second open case.
+
 ## A replaced cluster that cannot reach the archive
 
 ### How it showed

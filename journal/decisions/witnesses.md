@@ -37,7 +37,7 @@ The disk and the witness are then, byte for byte, what they would be after a pla
 
 - *Let a witness expire.* That puts a clock into safety. Not built.
 - *Have the other voters remember each replica's latest boot.* This would cover every kind of storage. It needs a new durable field in each
-  vote, and `trust` would go round it, as not every voter hears of that. Not built.
+  vote, and `trust` would go round it, as not every voter hears of that. [Built later](../bugs/17-old-folders-that-are-vouched-for.md), beside the stamp.
 - *Bind the witness to the mount.* A container gets a new mount at each restart, and would never be vouched for. Not built.
 - *Ask the file system.* **Chosen.** The head, which every run replaces, holds its own file's inode, time of birth, device, and the
   number that Linux gives each attachment of a block device. A copied file or a volume that was attached again no longer matches.

@@ -1062,3 +1062,11 @@ Two tests asserted [bug 3](../bugs/03-doubt-runs-out.md): that a shard serves af
 `disks/split-waits-for-every-first-member` expects an operator's retry to begin a second split. That held only because the retry happened to arrive after the first was aborted. Since [bug 3](../bugs/03-doubt-runs-out.md) the abort
 and the route both wait for the archive, and the retry came 0.5 ms before the abort was applied, and rightly shared its refusal. The script now keeps callers away for a second after the power cut, so that the first call times out, and then orders the split again.
 The faults of its nodes are unchanged, and it still expects the abort, the whole second split and the payment within the same four seconds.
+
+## A read that raced a payment after a power cut
+
+`disks/power-cut-with-a-silent-archive` left a payment by alice and a read of alice waiting together, and expected the read to come second. Either order is linearizable, and
+[the boots in Raft's messages](../bugs/17-old-folders-that-are-vouched-for.md) changed which came first. The read that waits is now of another account in that shard, and alice is read once the payment is answered.
+Its faults, its timing and its other lines are the same. **Nobody else has checked this change yet.**
+
+The same fix added a fault to `crates/node/src/consensus/tests/interleavings.rs`, in two new tests. The three older ones draw the same upsets as before, and their replicas now exchange boots.

@@ -43,6 +43,14 @@ fn volumes_may_be_mounted_late_and_moved() {
 }
 
 #[test]
+fn a_disk_may_return_to_a_witness_that_cannot_see_that_it_was_away() {
+    (0..60).into_par_iter().for_each(|seed| {
+        let hint = "to see why: cargo run --release -p sim -- trace --faults clones";
+        seeded::run(Faults::Clones, seed, 0).unwrap_or_else(|failure| panic!("seed {seed}: {failure}\n{hint} {seed}"));
+    });
+}
+
+#[test]
 fn nodes_may_stall_and_lose_packets() {
     (0..40).into_par_iter().for_each(|seed| {
         let hint = "to see why: cargo run --release -p sim -- trace --faults slow";

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use types::{Epoch, GroupId, Handoff, Key, Timestamp, Watermark};
 
 use crate::{
-    Addr, ClusterConfig, ClusterId, Condition, Format, Health, Member, NodeRecord, Op, PacketCounts, PeerOp, Policy,
-    ReplicaId, Request, Response, Roster, Route, Token, TokensVersion,
+    Addr, Boot, ClusterConfig, ClusterId, Condition, Format, Health, Member, NodeRecord, Op, PacketCounts, PeerOp,
+    Policy, ReplicaId, Request, Response, Roster, Route, Token, TokensVersion,
 };
 
 /// What one node has for another in one turn.
@@ -78,6 +78,9 @@ pub enum PeerMessage {
     },
     /// "A restore has replaced this cluster." Since [`Format::REPAIRS`](crate::Format::REPAIRS).
     Fenced,
+    /// From a replica that knows of members that have started unvouched. Since [`Format::REPAIRS`].
+    #[strum(serialize = "raft")]
+    RaftWithBoots(RaftMessage, Arc<[LatestBoot]>),
 }
 
 /// A message on its way through the overlay, in which nodes forward for each other.
@@ -109,7 +112,11 @@ pub enum Payload {
 impl PeerMessage {
     /// Whether it keeps a replica's log or state up to date.
     pub fn is_replication(&self) -> bool {
-        matches!(self, PeerMessage::Snapshot(_)) || matches!(self, PeerMessage::Raft(raft) if !raft.entries.is_empty())
+        matches!(self, PeerMessage::Snapshot(_)) || self.raft().is_some_and(|raft| !raft.entries.is_empty())
+    }
+
+    pub fn raft(&self) -> Option<&RaftMessage> {
+        if let PeerMessage::Raft(raft) | PeerMessage::RaftWithBoots(raft, _) = self { Some(raft) } else { None }
     }
 
     /// Whether it may be large.
@@ -154,6 +161,17 @@ pub struct RaftMessage {
     pub replicated: u64,
     /// Entries that the sender knows to be committed, and has yet to apply.
     pub unapplied: u64,
+}
+
+/// The latest boot in which a replica is known to have started unvouched.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LatestBoot {
+    pub replica: ReplicaId,
+    pub boot: Boot,
+    /// Rises with each of the replica's boots, from 1.
+    pub number: u64,
+    /// The version of a roster that holds the replica. A later one without it shows that this may be forgotten.
+    pub roster: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

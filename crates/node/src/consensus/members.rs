@@ -137,6 +137,7 @@ impl Consensus {
             return Err(Invalid("a roster does not follow from the one before"));
         }
         let old = std::mem::replace(&mut self.roster, roster);
+        self.forget_boots_of_leavers();
         let new = &self.roster;
         let added = new.learners.iter().filter(|learner| !old.learners.contains(learner));
         self.heard.retain(|&replica, _| new.member(replica).is_some());

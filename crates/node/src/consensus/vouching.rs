@@ -41,9 +41,11 @@ use raft::{
     StateRole,
     eraftpb::{Message, MessageType},
 };
+use rand::Rng;
 use wire::RaftMessage;
 
 use super::Raft;
+use crate::env::Env;
 
 /// The context of a provisional replica's vote, and of the appends and heartbeats of a leader in doubt. Raft makes nothing
 /// of it in those messages, and neither does the release before this rule.
@@ -145,6 +147,11 @@ impl Vouching {
                 self.clear(raft);
             }
         }
+    }
+
+    /// Starts another run, unvouched. What this one was granted, it was granted under false pretences.
+    pub fn revoke(&mut self, env: &mut Env) {
+        *self = Vouching::new(false, env.rng.random(), self.full_size);
     }
 
     /// Whether this replica may now be vouched for. An unvouched replica follows only a leader that was elected

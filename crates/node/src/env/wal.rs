@@ -6,7 +6,9 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use wire::{Addr, Boot, ClusterConfig, Create, Format, NodeRecord, Policy, RaftEntry, ReplicaId, SnapshotEnd, Token};
+use wire::{
+    Addr, Boot, ClusterConfig, Create, Format, LatestBoot, NodeRecord, Policy, RaftEntry, ReplicaId, SnapshotEnd, Token,
+};
 
 use crate::{Effect, LogWrite, SnapshotId};
 
@@ -43,6 +45,13 @@ pub(crate) enum Record {
     Fenced,
     /// What follows may be in this format.
     Format(Format),
+    /// The latest boots that this replica knows of its group's members. Since [`Format::REPAIRS`].
+    Boots {
+        replica: ReplicaId,
+        latest: Arc<[LatestBoot]>,
+    },
+    /// This replica is an old copy, whatever its witness says, until it is next vouched for. Since [`Format::REPAIRS`].
+    OldCopy(ReplicaId),
 }
 
 /// Raft's hard state.

@@ -1,7 +1,8 @@
 //! The operator's last resort for a group that can elect nobody: to vouch for a disk on the operator's own word.
 //!
-//! Nothing here can check that the operator is right, so as few replicas as possible are trusted. A group that has a
-//! leader replaces its unvouched replicas instead, and none of those is trusted.
+//! Little here can check that the operator is right, so as few replicas as possible are trusted. A group that has a
+//! leader replaces its unvouched replicas instead, and none of those is trusted. Nor is one that its fellows have shown to
+//! be an old copy.
 
 use ledger::Prefix;
 
@@ -13,6 +14,7 @@ impl Node {
         let needs_trust = |it: &Replica| {
             prefix.contains(it.group.shard.anchor().0)
                 && it.group.consensus.is_stranded(&self.cx.env)
+                && !it.group.consensus.is_old_copy()
                 && !self.is_demoted(it)
         };
         let trusted = Vec::from_iter(self.replicas.iter().filter(|(_, it)| needs_trust(it)).map(|(id, _)| *id));

@@ -10,6 +10,7 @@ use wire::{Addr, Birth, Boot, ClusterConfig, Create, Format, NodeRecord, Policy,
 
 use crate::{
     Replay, SnapshotId, Tokens,
+    consensus::Boots,
     env::wal::{HardState, Record, Saved},
 };
 
@@ -38,6 +39,7 @@ pub struct Recovery {
 pub(crate) struct Recovered {
     pub origin: Create,
     pub vouched_in: Boot,
+    pub boots: Boots,
     pub hard_state: HardState,
     pub entries: VecDeque<RaftEntry>,
     pub snapshot: Option<Saved>,
@@ -54,7 +56,15 @@ pub(crate) enum Loading {
 impl Recovered {
     pub fn new(origin: Create) -> Recovered {
         let (vouched_in, hard_state, entries) = (origin.member.boot, HardState::default(), VecDeque::new());
-        Recovered { origin, vouched_in, hard_state, entries, snapshot: None, loading: Loading::Unread }
+        Recovered {
+            origin,
+            vouched_in,
+            boots: Boots::default(),
+            hard_state,
+            entries,
+            snapshot: None,
+            loading: Loading::Unread,
+        }
     }
 }
 
@@ -101,7 +111,15 @@ impl Recovery {
             }
             Record::Vouched { replica, boot } => {
                 let Some(replica) = self.replicas.get_mut(&replica) else { return };
-                replica.vouched_in = boot;
+                (replica.vouched_in, replica.boots.is_old_copy) = (boot, false);
+            }
+            Record::Boots { replica, latest } => {
+                let Some(replica) = self.replicas.get_mut(&replica) else { return };
+                replica.boots.latest = latest;
+            }
+            Record::OldCopy(replica) => {
+                let Some(replica) = self.replicas.get_mut(&replica) else { return };
+                replica.boots.is_old_copy = true;
             }
             Record::Appended { replica, hard_state, entries } => {
                 let Some(replica) = self.replicas.get_mut(&replica) else { return };

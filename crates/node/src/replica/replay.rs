@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     Damaged,
-    consensus::Position,
+    consensus::{Boots, Position},
     env::wal::{HardState, Saved},
     group::Change,
 };
@@ -30,6 +30,7 @@ pub struct Replay {
 pub struct CaughtUp {
     pub(crate) origin: Create,
     pub(crate) vouched_in: Boot,
+    pub(crate) boots: Boots,
     pub(crate) snapshot: Option<Saved>,
     pub(crate) hard_state: HardState,
     /// The log position of its snapshot, or of its creation if it has none. `roster` is as of this position.
@@ -50,7 +51,7 @@ impl Replay {
     }
 
     pub fn apply(self) -> Result<CaughtUp, Damaged> {
-        let Recovered { origin, vouched_in, hard_state, entries, snapshot, loading } = self.recovered;
+        let Recovered { origin, vouched_in, boots, hard_state, entries, snapshot, loading } = self.recovered;
         let damaged = |problem| Damaged(format!("replica {:?} has {problem}", origin.member.replica));
         let (mut shard, base, mut commands, roster) = match (&snapshot, loading) {
             (Some(Saved { end, .. }), Loading::Whole(shard)) => {
@@ -90,6 +91,7 @@ impl Replay {
         Ok(CaughtUp {
             origin,
             vouched_in,
+            boots,
             snapshot,
             hard_state,
             base,

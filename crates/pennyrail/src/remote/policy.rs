@@ -105,7 +105,10 @@ impl Action for Trust {
         }
         let whom = match self.without_archive {
             true => "This reaches only shards that have a leader",
-            false => "A node trusts only replicas that have had no leader for a second",
+            false => {
+                "A node trusts only replicas that have had no leader for a second, and none that the others have \
+                 shown to be an old copy: such a shard waits for its missing node"
+            }
         };
         lines.push(format!("{whom}. If `pennyrail status` still asks for trust, run this again."));
         Ok(Report::new(lines.join("\n"), json!({ "nodes": nodes })))

@@ -18,7 +18,10 @@ pub fn check(packet: &Packet) -> Result<(), Failure> {
         return Ok(());
     }
     for message in &packet.messages {
-        let PeerMessage::Raft(message) = message else { continue };
+        if matches!(message, PeerMessage::RaftWithBoots(..)) && packet.format < Format::REPAIRS {
+            return Err(Failure::EarlyCommand(packet.format));
+        }
+        let Some(message) = message.raft() else { continue };
         for entry in message.entries.iter().filter(|entry| !entry.changes_roster && !entry.data.is_empty()) {
             let (_, commands): (Timestamp, Vec<Command>) =
                 postcard::from_bytes(&entry.data).expect("a log entry could not be decoded");

@@ -369,7 +369,7 @@ impl World {
     fn send_at(&mut self, departure: Duration, from: Party, to: Party, message: Message) {
         if let (Party::Node(from), Party::Node(to), Message::Packet(packet)) = (from, to, &message) {
             self.count_packet(from, to, packet, self.network.is_cold(departure, from, to));
-            if packet.messages.iter().any(|it| matches!(it, PeerMessage::Raft(raft) if raft.run.is_some())) {
+            if packet.messages.iter().filter_map(PeerMessage::raft).any(|raft| raft.run.is_some()) {
                 self.last_ballot = Some([from, to]);
             }
         }

@@ -72,7 +72,9 @@ impl World {
 fn kinds(message: &PeerMessage) -> impl Iterator<Item = String> + use<> {
     let name: &str = message.into();
     let detail: Option<&str> = match message {
-        PeerMessage::Raft(raft) => (!raft.entries.is_empty()).then_some("entries"),
+        PeerMessage::Raft(raft) | PeerMessage::RaftWithBoots(raft, _) => {
+            (!raft.entries.is_empty()).then_some("entries")
+        }
         PeerMessage::Request(Request { op: Op::Peer(PeerOp::Import { is_sealed: true, .. }), .. }) => {
             Some("sealed_import")
         }

@@ -151,7 +151,8 @@ pub enum Command {
         #[arg(key)]
         until: Option<StageName>,
     },
-    Trust(String, #[arg(key = "without_archive", optional)] bool),
+    /// It is a failure if a harmed replica is trusted, unless the operator does so `blindly`.
+    Trust(String, #[arg(key = "without_archive", optional)] bool, #[arg(key = "blindly", optional)] bool),
     Drain(String, #[arg(key = "undo", optional)] bool),
     Remove(String),
     /// From their next start, these nodes play a build with such formats.
@@ -223,7 +224,9 @@ pub enum Command {
         #[arg(key, optional)]
         peers: usize,
     },
-    BackUp(String),
+    BackUp(String, #[arg(key = "with_memory", optional)] bool),
+    /// These nodes' storage does not show their witnesses that a volume has been away.
+    HideMoves(String),
     /// Heals the faults that this command made, or all; or only the `oldest` of them.
     Heal(Option<String>, #[arg(key = "oldest", optional)] bool),
 

@@ -31,6 +31,25 @@ test_each_path! { in "crates/sim/scripts/failover" as failover => play }
 test_each_path! { in "crates/sim/scripts/slow" as slow => play }
 test_each_path! { in "crates/sim/scripts/overload" as overload => play }
 
+/// In each of these the second payment of the same money breaks an invariant.
+#[test]
+#[should_panic(expected = "command 'pay' failed at line 15")]
+fn known_bug_17_a_machine_that_is_restored_with_its_memory_does_not_vote() {
+    play(Path::new("scripts/known-bugs/machine-restored-with-its-memory"));
+}
+
+#[test]
+#[should_panic(expected = "command 'pay' failed at line 20")]
+fn known_bug_17_a_copy_from_the_last_boot_is_not_trusted() {
+    play(Path::new("scripts/known-bugs/trust-in-a-copy-from-the-last-boot"));
+}
+
+#[test]
+#[should_panic(expected = "command 'pay' failed at line 24")]
+fn known_bug_17_a_disk_whose_clone_was_trusted_does_not_vote() {
+    play(Path::new("scripts/known-bugs/clone-trusted-elsewhere"));
+}
+
 fn play(script: &Path) {
     goldenscript::run(&mut Runner::new(0), script).unwrap();
 }

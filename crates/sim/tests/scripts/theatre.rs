@@ -99,9 +99,12 @@ impl Theatre {
             }
             Command::Split { prefix, until, wait } => self.hand_off(Ask::Split(prefix.0), *until, patience(wait))?,
             Command::Merge { prefix, until } => self.hand_off(Ask::Merge(prefix.0), *until, SECOND)?,
-            Command::Trust(name, without_archive) => {
+            Command::Trust(name, without_archive, blindly) => {
                 let ask = if *without_archive { Ask::TrustWithoutArchive } else { Ask::Trust };
                 for node in self.cast.nodes(name)? {
+                    if *blindly {
+                        self.world.allow_blind_trust(node);
+                    }
                     self.call(name.clone(), 0, ask(Party::Node(node).addr(), Prefix::ROOT), SECOND)?;
                 }
             }
@@ -192,7 +195,11 @@ impl Theatre {
                 let nodes: Vec<_> = nodes.collect::<Option<_>>().ok_or("`count_traffic` must come first")?;
                 said = story::traffic(name, &nodes, kind.as_ref(), *packets, *peers);
             }
-            Command::BackUp(name) => self.cast.nodes(name)?.into_iter().for_each(|node| self.world.back_up(node)),
+            Command::BackUp(name, with_memory) => {
+                let back_up = if *with_memory { World::back_up_with_memory } else { World::back_up };
+                self.cast.nodes(name)?.into_iter().for_each(|node| back_up(&mut self.world, node))
+            }
+            Command::HideMoves(name) => self.cast.nodes(name)?.into_iter().for_each(|node| self.world.hide_moves(node)),
             Command::Heal(kind, oldest) => {
                 let healed =
                     self.faults.extract_if(.., |(made_by, _)| kind.as_ref().is_none_or(|kind| kind == made_by));

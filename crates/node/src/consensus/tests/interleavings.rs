@@ -4,12 +4,12 @@
 //! steps on heartbeats and payments, and does not get there. Here every step is a message, a timeout or a crash, and
 //! any message ever sent can arrive again.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
-use wire::{Boot, ClusterConfig, ClusterId, DiskId, Member};
+use wire::{Boot, ClusterConfig, ClusterId, DiskId, Format, LatestBoot, Member};
 
-use crate::{Config, Effect, consensus::*, env::wal::Wal, testing};
+use crate::{Config, Effect, Identity, consensus::*, env::wal::Wal, testing};
 
 const VOTERS: usize = 3;
 /// With a learner, which keeps changing places with a voter.
@@ -22,7 +22,13 @@ struct Disk {
     hard_state: HardState,
     entries: Vec<RaftEntry>,
     vouched: bool,
+    boot: Boot,
+    boots: Boots,
 }
+
+/// A message, and the boots that go with it.
+#[derive(Clone)]
+struct Sent(RaftMessage, Arc<[LatestBoot]>);
 
 struct Voter {
     consensus: Consensus,
@@ -31,6 +37,10 @@ struct Voter {
     disks: Vec<Disk>,
     /// It was rolled back, and has not been vouched for since. Only one at a time may be.
     is_harmed: bool,
+    /// How each earlier boot left the disk, which that boot's witness would still vouch for.
+    originals: Vec<Disk>,
+    /// It runs on one of those, and has not found that out.
+    is_deceived: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -55,15 +65,17 @@ enum Upset {
     /// With or without its witness.
     Restart,
     RollBack,
+    /// The disk returns to a machine that it has left, just as it left it.
+    PutBack,
 }
 
 struct Group {
     rng: SmallRng,
     voters: Vec<Voter>,
     /// Messages on their way, oldest first; those that wait to be released; and all that there have ever been.
-    pending: Vec<RaftMessage>,
-    delayed: Vec<RaftMessage>,
-    sent: Vec<RaftMessage>,
+    pending: Vec<Sent>,
+    delayed: Vec<Sent>,
+    sent: Vec<Sent>,
     /// By sender and receiver.
     stalled: [[bool; REPLICAS]; REPLICAS],
     committed: BTreeMap<u64, RaftEntry>,
@@ -84,11 +96,13 @@ fn place(replica: ReplicaId) -> usize {
 fn start(voter: usize, replicas: usize, disk: Disk, entropy: u64) -> (Consensus, Env) {
     let config = Config { entropy, ..testing::config(&voter.to_string()) };
     let cluster_config = Some(ClusterConfig::new(ClusterId(0), VOTERS as u8, 0));
-    let mut env = Env::new(config, testing::IDENTITY, cluster_config, Wal::new(0), Duration::ZERO);
+    let identity = Identity { boot: disk.boot, ..testing::IDENTITY };
+    let mut env = Env::new(config, identity, cluster_config, Wal::new(0), Duration::ZERO);
+    env.format = Format::REPAIRS;
     let roster =
         Roster { learners: (VOTERS..replicas).map(member).collect(), ..Roster::of((0..VOTERS).map(member).collect()) };
-    let Disk { hard_state, entries, vouched } = disk;
-    let start = Start { base: GENESIS, roster, hard_state, entries, applied: GENESIS.index, vouched };
+    let Disk { hard_state, entries, vouched, boots, .. } = disk;
+    let start = Start { base: GENESIS, roster, hard_state, entries, applied: GENESIS.index, vouched, boots };
     (Consensus::new(member(voter).replica, start, &mut env), env)
 }
 
@@ -108,9 +122,15 @@ impl Group {
     fn new(seed: u64, replicas: usize) -> Group {
         let mut rng = SmallRng::seed_from_u64(seed);
         let voter = |voter| {
-            let disk = Disk { hard_state: HardState::default(), entries: Vec::new(), vouched: true };
+            let disk = Disk {
+                hard_state: HardState::default(),
+                entries: Vec::new(),
+                vouched: true,
+                boot: Boot(0),
+                boots: Boots::default(),
+            };
             let (consensus, env) = start(voter, replicas, disk.clone(), rng.random());
-            Voter { consensus, env, disks: vec![disk], is_harmed: false }
+            Voter { consensus, env, disks: vec![disk], is_harmed: false, originals: Vec::new(), is_deceived: false }
         };
         let voters = (0..replicas).map(voter).collect();
         let (pending, delayed, sent, stalled, committed) = Default::default();
@@ -136,7 +156,7 @@ impl Group {
         mix.extend(extra);
         let [delaying, upsetting] = [[0.0, 0.1, 0.3], [0.05, 0.1, 0.3]].map(|it| *it.choose(&mut self.rng).unwrap());
         for _ in 0..STEPS {
-            let is_open = |it: &RaftMessage| !self.stalled[place(it.from)][place(it.to)];
+            let is_open = |Sent(it, _): &Sent| !self.stalled[place(it.from)][place(it.to)];
             let voter = match self.pending.iter().position(is_open).filter(|_| !self.rng.random_bool(upsetting)) {
                 Some(next) if self.rng.random_bool(delaying) => {
                     self.delayed.push(self.pending.remove(next));
@@ -164,7 +184,8 @@ impl Group {
     fn upset(&mut self, upset: Upset) -> usize {
         let [me, other] = [0; 2].map(|_| self.rng.random_range(0..self.voters.len()));
         let may_roll_back = (0..self.voters.len()).all(|voter| voter == me || !self.voters[voter].is_harmed);
-        let Voter { consensus, env, disks, is_harmed } = &mut self.voters[me];
+        let Voter { consensus, env, disks, is_harmed, originals, is_deceived } = &mut self.voters[me];
+        let (present, boot) = (disks[disks.len() - 1].clone(), Boot(disks.len() as u64));
         match upset {
             Upset::Timeout if consensus.leads() => {
                 (0..timing::HEARTBEAT_TICKS).for_each(|_| _ = consensus.tick(false, env))
@@ -189,27 +210,34 @@ impl Group {
                 (0..REPLICAS).for_each(|other| self.stalled[other][me] = is_stalled);
             }
             Upset::Release => {
-                let released = self.delayed.extract_if(.., |it| place(it.to) == me && self.rng.random_ratio(2, 3));
+                let released =
+                    self.delayed.extract_if(.., |Sent(it, _)| place(it.to) == me && self.rng.random_ratio(2, 3));
                 self.pending.splice(..0, released);
             }
             Upset::Echo => {
-                let is_wanted = |it: &&RaftMessage| place(it.to) == me && it.term.abs_diff(consensus.term()) <= 1;
+                let is_wanted = |Sent(it, _): &&Sent| place(it.to) == me && it.term.abs_diff(consensus.term()) <= 1;
                 let only_votes: bool = self.rng.random();
-                let echoes = self.sent.iter().filter(is_wanted).filter(|it| it.run.is_some() || !only_votes);
+                let echoes = self.sent.iter().filter(is_wanted).filter(|Sent(it, _)| it.run.is_some() || !only_votes);
                 self.pending.splice(..0, echoes.filter(|_| self.rng.random_ratio(3, 4)).take(8).cloned());
             }
             Upset::Restart => {
-                let present = disks[disks.len() - 1].clone();
-                let vouched = present.vouched && self.rng.random();
-                self.restart(me, Disk { vouched, ..present });
+                let has_rebooted = present.vouched && !self.rng.random::<bool>();
+                originals.extend(has_rebooted.then(|| present.clone()));
+                self.restart(me, if has_rebooted { Disk { vouched: false, boot, ..present } } else { present });
             }
             Upset::RollBack if may_roll_back => {
                 let age = self.rng.random_range(0..disks.len()).min(self.rng.random_range(1..10));
                 let old = disks[disks.len() - 1 - age].clone();
                 *is_harmed = true;
-                self.restart(me, Disk { vouched: false, ..old });
+                self.restart(me, Disk { vouched: false, boot, ..old });
             }
-            Upset::Propose | Upset::Swap | Upset::RollBack => {}
+            Upset::PutBack if may_roll_back && !originals.is_empty() => {
+                let original = originals.swap_remove(self.rng.random_range(0..originals.len()));
+                originals.push(present);
+                (*is_harmed, *is_deceived) = (true, true);
+                self.restart(me, original);
+            }
+            Upset::Propose | Upset::Swap | Upset::RollBack | Upset::PutBack => {}
         }
         me
     }
@@ -220,9 +248,10 @@ impl Group {
         voter.disks.push(disk);
     }
 
-    fn deliver(&mut self, message: RaftMessage) -> usize {
+    fn deliver(&mut self, Sent(message, boots): Sent) -> usize {
         let (from, to) = (member(place(message.from)).addr, place(message.to));
         let Voter { consensus, env, .. } = &mut self.voters[to];
+        consensus.hear_boots(&boots, env);
         consensus.receive(&from, message, env);
         to
     }
@@ -252,7 +281,11 @@ impl Group {
         for effect in env.output.effects.drain(..) {
             let Effect::Send(_, packet) = effect else { continue };
             for message in packet.messages {
-                let PeerMessage::Raft(message) = message else { continue };
+                let message = match message {
+                    PeerMessage::Raft(message) => Sent(message, Arc::default()),
+                    PeerMessage::RaftWithBoots(message, boots) => Sent(message, boots),
+                    _ => continue,
+                };
                 self.pending.push(message.clone());
                 self.sent.push(message);
             }
@@ -261,13 +294,20 @@ impl Group {
     }
 
     fn sync(&mut self, me: usize) {
-        let Voter { consensus, env, disks, is_harmed } = &mut self.voters[me];
+        let Voter { consensus, env, disks, is_harmed, is_deceived, .. } = &mut self.voters[me];
         if !env.wal.is_synced(env.wal.latest()) {
             env.wal.flush(false, &mut Vec::new());
             env.wal.synced(env.wal.latest());
             let (hard_state, vouched) = (consensus.hard_state(), consensus.is_vouched_outright());
-            disks.push(Disk { hard_state, entries: consensus.entries_after(GENESIS.index), vouched });
-            *is_harmed &= !vouched;
+            disks.push(Disk {
+                hard_state,
+                entries: consensus.entries_after(GENESIS.index),
+                vouched,
+                boot: env.identity.boot,
+                boots: consensus.boots.clone(),
+            });
+            *is_deceived &= vouched;
+            *is_harmed &= !vouched || *is_deceived;
         }
     }
 }
@@ -299,4 +339,14 @@ fn no_interleaving_does_so_while_voters_are_swapped() {
 #[test]
 fn no_interleaving_does_so_while_followers_give_up_on_sound_leaders() {
     search(REPLICAS, &[(Upset::Swap, 12), (Upset::Reset, 12)]);
+}
+
+#[test]
+fn no_interleaving_does_so_when_a_disk_returns_to_a_witness_that_vouches_for_it() {
+    search(VOTERS, &[(Upset::Restart, 4), (Upset::PutBack, 4)]);
+}
+
+#[test]
+fn no_interleaving_does_so_when_that_happens_while_voters_are_swapped() {
+    search(REPLICAS, &[(Upset::Swap, 12), (Upset::Restart, 4), (Upset::PutBack, 4)]);
 }

@@ -8,7 +8,7 @@ use wire::{Addr, Note, PeerMessage, ReplicaId, SnapshotEnd, SnapshotSlice};
 use super::File;
 use crate::{
     SnapshotId,
-    consensus::{Position, Start},
+    consensus::{Boots, Position, Start},
     context::Context,
     env::{
         Env,
@@ -160,6 +160,7 @@ impl Replica {
             entries: Vec::new(),
             applied: index,
             vouched: group.consensus.is_vouched(),
+            boots: Boots::default(),
         };
         group.consensus.restart(start, &mut cx.env);
         cx.env.garbage.add(std::mem::replace(&mut group.shard, shard).into_garbage());

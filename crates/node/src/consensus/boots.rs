@@ -1,0 +1,107 @@
+//! Each replica remembers its fellows' latest boots, and so gives away an old copy that a witness has vouched for.
+//!
+//! **Invariant:** once a replica has been vouched for by an election in a later boot, no folder from an earlier one
+//! counts in another election as vouched for.
+//!
+//! A witness cannot always see that its disk, or a clone of it, has run elsewhere. But there the replica started
+//! unvouched, and took part only through a unanimous election. It announces its new boot in its pre-vote, the candidate
+//! passes that on, and so every voter has it on disk before it votes. A leader tells those who join later. Whoever the
+//! old folder then asks for a vote, or is asked by, tells it of a boot that it does not know, before anything is
+//! counted. That proves that it has forgotten something. It is unvouched from then on, and no operator can trust it.
+
+use std::sync::Arc;
+
+use raft::eraftpb::MessageType;
+use wire::{Format, LatestBoot, PeerMessage, RaftMessage, Roster};
+
+use super::Consensus;
+use crate::env::{Env, wal::Record};
+
+/// What a replica knows of its own boots and its fellows'.
+#[derive(Clone, Default)]
+pub(crate) struct Boots {
+    /// One for each member that has ever started unvouched.
+    pub latest: Arc<[LatestBoot]>,
+    /// Whether a fellow has shown this replica to be an old copy, and it has not been vouched for since.
+    pub is_old_copy: bool,
+}
+
+fn has_left(member: &LatestBoot, roster: &Roster) -> bool {
+    roster.version > member.roster && roster.member(member.replica).is_none()
+}
+
+impl Consensus {
+    pub fn is_old_copy(&self) -> bool {
+        self.boots.is_old_copy
+    }
+
+    /// Takes in what the sender of a message knows. Call it before the message is received.
+    pub fn hear_boots(&mut self, heard: &[LatestBoot], env: &mut Env) {
+        for &theirs in heard {
+            let known = self.boots.latest.iter().find(|it| it.replica == theirs.replica);
+            let is_later = known.is_none_or(|known| theirs.number > known.number);
+            // Two copies of one folder give their next boots the same number.
+            let is_rival = known.is_some_and(|known| theirs.number == known.number && theirs.boot != known.boot);
+            if theirs.replica == self.id() && (is_later || is_rival) {
+                self.admit_to_being_old(theirs.number, env);
+            } else if is_later && !has_left(&theirs, &self.roster) {
+                self.note_boot(theirs, env);
+            }
+        }
+    }
+
+    fn admit_to_being_old(&mut self, rivals_number: u64, env: &mut Env) {
+        self.boots.is_old_copy = true;
+        env.wal.append(&Record::OldCopy(self.id()));
+        if self.vouching.is_vouched() {
+            self.vouching.revoke(env);
+            let term = self.term();
+            self.raw.raft.become_follower(term, raft::INVALID_ID);
+        }
+        self.note_own_boot(rivals_number.saturating_add(1), env);
+    }
+
+    /// Makes sure that whatever an unvouched replica says from now on names its present boot.
+    pub(super) fn announce_boot(&mut self, env: &mut Env) {
+        if !self.is_vouched() && env.format >= Format::REPAIRS {
+            let own = self.boots.latest.iter().find(|it| it.replica == self.id());
+            if own.is_none_or(|own| own.boot != env.identity.boot) {
+                self.note_own_boot(own.map_or(0, |own| own.number).saturating_add(1), env);
+            }
+        }
+    }
+
+    fn note_own_boot(&mut self, number: u64, env: &mut Env) {
+        let (replica, boot, roster) = (self.id(), env.identity.boot, self.roster.version);
+        self.note_boot(LatestBoot { replica, boot, number, roster }, env);
+    }
+
+    /// No vote or acknowledgement leaves before this is synced.
+    fn note_boot(&mut self, latest: LatestBoot, env: &mut Env) {
+        let others = self.boots.latest.iter().filter(|it| it.replica != latest.replica);
+        self.boots.latest = others.copied().chain([latest]).collect();
+        self.last_write = env.wal.append(&Record::Boots { replica: self.id(), latest: self.boots.latest.clone() });
+    }
+
+    pub(super) fn forget_boots_of_leavers(&mut self) {
+        let is_kept = |it: &LatestBoot| it.replica == self.id() || !has_left(it, &self.roster);
+        self.boots.latest = self.boots.latest.iter().copied().filter(is_kept).collect();
+    }
+
+    /// The records that a checkpoint writes for these.
+    pub fn restate_boots(&self) -> impl Iterator<Item = Record> + use<> {
+        let (replica, Boots { latest, is_old_copy }) = (self.id(), self.boots.clone());
+        let boots = (!latest.is_empty()).then_some(Record::Boots { replica, latest });
+        boots.into_iter().chain(is_old_copy.then_some(Record::OldCopy(replica)))
+    }
+
+    /// Adds the boots to any message but a follower's answer to its leader, which needs none.
+    pub(super) fn with_boots(&self, kind: MessageType, message: RaftMessage) -> PeerMessage {
+        let is_answer = matches!(kind, MessageType::MsgAppendResponse | MessageType::MsgHeartbeatResponse);
+        if is_answer || self.boots.latest.is_empty() {
+            PeerMessage::Raft(message)
+        } else {
+            PeerMessage::RaftWithBoots(message, self.boots.latest.clone())
+        }
+    }
+}
