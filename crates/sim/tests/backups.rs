@@ -76,3 +76,25 @@ fn a_backup_is_completed_while_shards_split_and_merge_without_a_pause() {
         world.settle().unwrap();
     }
 }
+
+#[test]
+fn a_backup_is_completed_though_every_round_finds_a_new_shard() {
+    const DEPTH: u8 = 4;
+    let mut world = cluster(Formats::OF_THIS_BUILD, 1, DEPTH, 10 * MS, 100 * MS);
+    let (shards, mut steps) = (Vec::from_iter(prefixes(DEPTH)), 0);
+    // Every 50 ms one shard splits, and the halves of another merge.
+    let mut churn = |world: &mut World| {
+        steps += 1;
+        if steps % 25 == 0 {
+            let [splitting, merging] = [0, shards.len() / 2].map(|ahead| shards[(steps / 25 + ahead) % shards.len()]);
+            world.ask(0, Ask::Split(splitting)).unwrap();
+            world.ask(0, Ask::Merge(merging.halves().unwrap()[1])).unwrap();
+        }
+    };
+    for _ in 0..500 {
+        churn(&mut world);
+        world.run_for(2 * MS).unwrap();
+    }
+    back_up(&mut world, 10 * SECOND, churn);
+    world.settle().unwrap();
+}

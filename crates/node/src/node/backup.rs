@@ -7,10 +7,12 @@
 //! A backup goes in rounds, and each asks the owner of every key how its copy stands. Once all are ready, the node draws
 //! a new cut, and asks for that until all have stored it. A cut can miss some keys: they were sealed, or a split or an
 //! election has given them a leader whose copy is not ready. The other copies then go on following their shards' changes
-//! until the next cut. A leader that has seen several cuts lost begins no handoff until the backup ends.
+//! until the next cut. A leader that has seen several cuts lost begins no handoff until the backup ends. New shards may
+//! come so often that the copies are never all ready. So once every key has had a copy that was, each round that finds
+//! another new shard draws a cut too, if only for the leaders to see it lost.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -54,6 +56,10 @@ struct Backup {
     /// The cut that is being asked for, or 0 while the copies get ready. The shards in `stored` have stored it.
     cut: u64,
     stored: BTreeMap<GroupId, ShardCopy>,
+    /// The shards that were still copying in the last round. A cut that was drawn among any is no setback if it is lost.
+    copying: Vec<Prefix>,
+    /// The shards whose copies have been ready in any round.
+    ever_ready: BTreeSet<Prefix>,
     setbacks: u32,
     progress: BackupProgress,
     stage: Stage,
@@ -72,7 +78,7 @@ struct Round {
     trouble: Option<String>,
     /// The prefixes that the shards that answered are serving now.
     heard: Vec<Prefix>,
-    copying: u32,
+    copying: Vec<Prefix>,
     /// The prefixes, in the cut, of the shards that have it and have not stored it yet.
     storing: Vec<Prefix>,
 }
@@ -166,6 +172,8 @@ impl Backup {
             name: BackupName(cx.peers.time(cx.env.now)),
             cut: 0,
             stored: BTreeMap::new(),
+            copying: Vec::new(),
+            ever_ready: BTreeSet::new(),
             setbacks: 0,
             progress: BackupProgress::Copying { ready: 0, shards: cx.hints.routes().spans().count() as u32 },
             stage: Stage::Resting(cx.env.now),
@@ -184,8 +192,8 @@ impl Backup {
         if let Answer::Copy { serves, progress } = answer {
             round.heard.push(serves);
             match *progress {
-                CopyProgress::Copying => round.copying += 1,
-                CopyProgress::Ready => {}
+                CopyProgress::Copying => round.copying.push(serves),
+                CopyProgress::Ready => _ = self.ever_ready.insert(serves),
                 CopyProgress::Storing(marker) => round.storing.push(marker.prefix),
                 CopyProgress::Stored(copy) => _ = self.stored.insert(copy.marker.group, copy),
                 CopyProgress::Failed(reason) => round.trouble = Some(reason),
@@ -207,7 +215,9 @@ impl Backup {
 
     fn end_round(&mut self, round: Round, tokens: &Tokens, cx: &mut Context) -> Result<(), String> {
         let Round { mut trouble, heard, copying, storing, .. } = round;
-        self.progress = BackupProgress::Copying { ready: heard.len() as u32 - copying, shards: heard.len() as u32 };
+        self.progress =
+            BackupProgress::Copying { ready: (heard.len() - copying.len()) as u32, shards: heard.len() as u32 };
+        let were_copying = std::mem::replace(&mut self.copying, copying);
         self.stage = Stage::Resting(cx.env.now + ROUND_INTERVAL);
         let stored = Vec::from_iter(self.stored.values().map(|copy| copy.marker.prefix));
         if gaps(Prefix::ROOT, &stored).is_empty() {
@@ -215,9 +225,11 @@ impl Backup {
             return Ok(());
         }
         if !gaps(Prefix::ROOT, &[stored, storing].concat()).is_empty() {
-            let has_lost_cut = std::mem::take(&mut self.cut) > 0;
+            let has_lost_cut = std::mem::take(&mut self.cut) > 0 && were_copying.is_empty();
             self.stored.clear();
-            if copying == 0 && trouble.is_none() {
+            let has_new_shard = self.copying.iter().any(|shard| !were_copying.contains(shard))
+                && gaps(Prefix::ROOT, &Vec::from_iter(self.ever_ready.iter().copied())).is_empty();
+            if (self.copying.is_empty() || has_new_shard) && trouble.is_none() {
                 // Every answer has brought this node's number up to its shard's, so the next is new to all.
                 cx.cut = (cx.cut + 1).next_multiple_of(BACKUP_CUT_STRIDE);
                 self.cut = cx.cut;
