@@ -47,6 +47,8 @@ pub struct Archive {
     owner: Bytes,
     reader: Reader,
     inherited_days: OnceCell<String>,
+    /// The archives whose fences [led here](Archive::current).
+    predecessors: Vec<Location>,
 }
 
 impl Archive {
@@ -64,7 +66,16 @@ impl Archive {
         let variables = Vec::from_iter(variables);
         let (store, owner) = (location.connect(variables.clone())?, format!("{cluster:016x}\n").into());
         let reader = Reader::new(store.clone(), Ancestors::new(variables.clone()));
-        Ok(Archive { reader, store, location, variables, cluster, owner, inherited_days: OnceCell::new() })
+        Ok(Archive {
+            reader,
+            store,
+            location,
+            variables,
+            cluster,
+            owner,
+            inherited_days: OnceCell::new(),
+            predecessors: Vec::new(),
+        })
     }
 
     /// The id of the cluster that it belongs to.

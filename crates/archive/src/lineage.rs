@@ -6,9 +6,10 @@
 //! | `inherited-days` | the restored cluster | the days of which those archives have files, one folder's name on each line |
 //! | `fence` | a cluster that has been replaced | the id of the cluster that replaced it, and where that one's archive is |
 //!
-//! **Invariant:** of a cluster and all that have replaced it, one at most is not fenced. A fence is created only once, so
-//! the fences form one chain, and a replacement is founded only after it has fenced the end of that chain.
-//! And a file's name means one file: an archive's own files are read first, so none takes the name of one that it inherited.
+//! **Invariant:** of a cluster and all that have replaced it, one at most is not fenced. A fence is created only once, and is
+//! changed only to lead further along, so the fences form one chain, and a replacement is founded only after it has
+//! fenced the end of that chain. And a file's name means one file: an archive's own files are read first, so none takes
+//! the name of one that it inherited.
 
 use std::sync::{Arc, Mutex};
 
@@ -106,7 +107,8 @@ impl Archive {
         let mut archive = Archive::open_with(self.location.clone(), &self.variables).await?;
         while let Some(next) = archive.successor().await? {
             archive.disown(next.cluster).await?;
-            archive = next;
+            archive.predecessors.push(archive.location);
+            archive = Archive { predecessors: archive.predecessors, ..next };
         }
         Ok(archive)
     }
@@ -126,10 +128,21 @@ impl Archive {
     /// Tells this archive's cluster to stop for good. It fails if any other has replaced that cluster.
     pub async fn fence(&self, successor: &Archive) -> Result<(), Error> {
         let fence = format!("{:016x}\n{}\n", successor.cluster, successor.location.absolute()?);
-        if !self.create(&FENCE.into(), fence.into()).await? {
+        if !self.create(&FENCE.into(), fence.clone().into()).await? {
             return Err(Error::Fenced(self.location.clone()));
         }
-        self.disown(successor.cluster).await
+        self.disown(successor.cluster).await?;
+        // Earlier fences now lead straight to the successor (path compression), so that the archive of a restore that was
+        // abandoned can be deleted. One that cannot be changed still leads there, by way of this one.
+        for earlier in self.predecessors.iter().chain(&Ancestors::list(&*successor.store).await?) {
+            if *earlier != self.location
+                && let Ok(store) = self.reader.ancestors.store(earlier)
+                && let Ok(Some(_)) = read_text(&*store, FENCE).await
+            {
+                _ = store.put(&FENCE.into(), fence.clone().into()).await;
+            }
+        }
+        Ok(())
     }
 
     async fn disown(&self, successor: u64) -> Result<(), Error> {

@@ -51,6 +51,8 @@ pub struct Connection {
     /// The only cluster that the caller will use, if it has said.
     cluster: Option<ClusterId>,
     has_asked_cluster: bool,
+    /// It asked before the node had joined one. It is closed once the node has, so that its client asks again.
+    was_told_no_cluster: bool,
     socket: TcpStream,
     tls: Option<Tls>,
     fd: FdPermit,
@@ -93,6 +95,7 @@ impl Connection {
             caller: Caller::Unknown,
             cluster: None,
             has_asked_cluster: false,
+            was_told_no_cluster: false,
             socket,
             tls: auth.tls.as_ref().map(|tls| Tls::server(&tls.frames)).transpose()?,
             fd,
@@ -176,6 +179,7 @@ impl Connection {
             decoded += bytes;
             // A client must learn which cluster it has reached even when its token's rate is spent, so the first question is free.
             let is_free = matches!(request.op, Op::Cluster) && !std::mem::replace(&mut self.has_asked_cluster, true);
+            self.was_told_no_cluster |= is_free && auth.cluster.get().is_none();
             let excess = bytes.saturating_sub(USUAL_REQUEST_BYTES) / EXCESS_BYTES_PER_REQUEST;
             let weight = request.op.weight() + excess as u32;
             let answer =
@@ -246,6 +250,9 @@ impl Connection {
     fn check_cluster(&self, auth: &Auth) -> Result<(), CloseReason> {
         match self.cluster.zip(auth.cluster.get()) {
             Some((wanted, &ours)) if wanted != ours => Err(Answer::Denied(Denial::OtherCluster).into()),
+            _ if self.was_told_no_cluster && auth.cluster.get().is_some() => {
+                Err(Answer::Retry(Unavailable::NoOwner).into())
+            }
             _ => Ok(()),
         }
     }
