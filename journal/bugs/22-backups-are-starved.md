@@ -25,7 +25,7 @@ a copy has endings only for those. Until then a node of the earlier release may 
 That first fix fell short. A cut was drawn only when every copy was ready, and with a split every 50 ms no round found them so: the backup lost no cut, and waited for ever. Now, once every
 key has had a copy that was ready, each round that finds another new shard draws a cut too. The leaders count it as lost, and the backup does not count it as a setback.
 
-**Tests.** `a_backup_is_completed_while_shards_split_and_merge_without_a_pause` and `a_backup_is_completed_though_every_round_finds_a_new_shard`, in `crates/sim/tests/backups.rs`.
+**Test.** `a_backup_is_completed_though_every_round_finds_a_new_shard`, in `crates/sim/tests/backups.rs`. It fails without either half of the fix.
 
 **Cost.** After 8 lost cuts, splits and merges wait for the rest of the backup. That is the time to copy the newest shards and store the cut, or about a minute if a shard then goes down.
 Payments do not wait.

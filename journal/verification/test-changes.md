@@ -1070,3 +1070,7 @@ The faults of its nodes are unchanged, and it still expects the abort, the whole
 Its faults, its timing and its other lines are the same. **Nobody else has checked this change yet.**
 
 The same fix added a fault to `crates/node/src/consensus/tests/interleavings.rs`, in two new tests. The three older ones draw the same upsets as before, and their replicas now exchange boots.
+## A backup among handoffs
+
+`a_backup_is_completed_while_shards_split_and_merge_without_a_pause` came with the first fix of [bug 22](../bugs/22-backups-are-starved.md), and turned out to pass without it: its
+splits and merges came in phases, with lulls between. `a_backup_is_completed_though_every_round_finds_a_new_shard` replaces it, with the same limit of 10 s, and fails without the fix.

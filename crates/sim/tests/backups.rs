@@ -58,26 +58,6 @@ fn a_backup_is_completed_among_500_audits_a_second() {
 }
 
 #[test]
-fn a_backup_is_completed_while_shards_split_and_merge_without_a_pause() {
-    const DEPTH: u8 = 5;
-    // A handoff begins every so many steps, from 20 to 50 times a second.
-    for (seed, every) in (1..).zip([25, 20, 15, 10]) {
-        let mut world = cluster(Formats::OF_THIS_BUILD, seed, DEPTH, 10 * MS, 100 * MS);
-        let merges = prefixes(DEPTH).map(|prefix| Ask::Merge(prefix.halves().unwrap()[1]));
-        let mut handoffs = Vec::from_iter(prefixes(DEPTH).map(Ask::Split).chain(merges)).into_iter().cycle();
-        let mut steps = 0;
-        back_up(&mut world, 10 * SECOND, |world| {
-            steps += 1;
-            if steps % every == 0 {
-                world.ask(0, handoffs.next().unwrap()).unwrap();
-            }
-        });
-        // Every handoff that had to wait is answered.
-        world.settle().unwrap();
-    }
-}
-
-#[test]
 fn a_backup_is_completed_though_every_round_finds_a_new_shard() {
     const DEPTH: u8 = 4;
     let mut world = cluster(Formats::OF_THIS_BUILD, 1, DEPTH, 10 * MS, 100 * MS);
