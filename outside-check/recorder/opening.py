@@ -8,6 +8,7 @@ from recorder.api import each, insist
 
 SUPPLY = 10**15
 WALLET = 1_000_000  # amounts are drawn from a range this wide, so that sums identify transfers
+TRIES = 240  # a client that starts late may fund its accounts during the first fault, which can be a power cut
 
 
 @dataclass
@@ -34,11 +35,11 @@ async def open_world(api):
 
 async def fund(api, code, accounts):
     create = lambda: api.call("currency", "PUT", f"/v1/currencies/{code}", {"supply": SUPPLY})
-    reserve = (await insist(create, (200, 201)))["reserve"]
+    reserve = (await insist(create, (200, 201), TRIES))["reserve"]
 
     async def one(account):
         key = new_key(api.rng)
-        await insist(lambda: api.open(account, code), (200, 201))
-        await insist(lambda: api.transfer(key, reserve, account, WALLET))
+        await insist(lambda: api.open(account, code), (200, 201), TRIES)
+        await insist(lambda: api.transfer(key, reserve, account, WALLET), tries=TRIES)
 
     await each(accounts, one)
