@@ -1074,3 +1074,9 @@ The same fix added a fault to `crates/node/src/consensus/tests/interleavings.rs`
 
 `a_backup_is_completed_while_shards_split_and_merge_without_a_pause` came with the first fix of [bug 22](../bugs/22-backups-are-starved.md), and turned out to pass without it: its
 splits and merges came in phases, with lulls between. `a_backup_is_completed_though_every_round_finds_a_new_shard` replaces it, with the same limit of 10 s, and fails without the fix.
+
+## The outside check lets a starting node put off bad input
+
+Since `5f161a2` a node that has just started takes no token until it knows of every revocation, and answers 503 without looking at the request. Seed 2702 on `81102f2` sent it 11 malformed requests during a power cut, and the judge demanded a 400 for each.
+The judge was wrong to: a node may not read a request whose token it cannot check (G18, G19 and D28), and its rule for tokens already allowed this very answer. Bad input now gets the same allowance and no more:
+only that 503, and only from a node that a stated fault took out, until 2 s after the fault. **This is looser than before for those requests, and nobody but its author has checked it.** Three unit tests mark its edges.

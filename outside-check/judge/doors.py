@@ -28,9 +28,8 @@ def judge(history, verdicts):
             revoked.setdefault(line["id"], line)
     for line in lines["door"] + [line for kind in WITH_TOKENS for line in lines[kind] if "bearer" in line]:
         token, status = line["bearer"]["id"], status_of(line)
-        put_off = status == 503 and "has not heard from the others" in (line["reply"] or {}).get("detail", "")
-        if not status or put_off and any(overlaps(line, fault) for fault in lines["fault"]):
-            continue  # a node that has just started may not know whom to let in, and then lets in nobody
+        if not status or is_put_off_at_the_door(line, lines["fault"]):
+            continue
         scopes = "narrow" if line["action"] in rights.NARROW else "scopes"
         if token is None:
             verdicts.expect("strangers", status == 401, "a stranger was not turned away", line)
@@ -54,6 +53,12 @@ def judge(history, verdicts):
     for change in [*made.values(), *revoked.values()]:
         judge_unconfirmed(change, lines, verdicts)
     judge_limits(lines, verdicts)
+
+
+def is_put_off_at_the_door(line, faults):
+    """A node that has just started may not know whom to let in. It then lets in nobody, and looks at no request."""
+    put_off = line["status"] == 503 and "has not heard from the others" in (line["reply"] or {}).get("detail", "")
+    return put_off and any(overlaps(line, fault) for fault in faults)
 
 
 def died_with_its_machine(line, faults):

@@ -1,6 +1,7 @@
 """Bad input is refused, no node stops by itself, and answers have the form in docs/reference/http.md."""
 
 from ids import key_of
+from judge.doors import is_put_off_at_the_door
 from judge.floods import is_shed
 from judge.verdicts import EXCHANGES
 
@@ -17,7 +18,7 @@ CODES = {
 def judge(history, verdicts):
     lines = history.lines
     for line in lines["nonsense"]:
-        if line["status"]:
+        if line["status"] and not is_put_off_at_the_door(line, lines["fault"]):
             verdicts.expect("input", line["status"] == 400, "bad input did not get a 400", line)
         if line["status"] == 400:
             advised = "with the same key" in line["reply"].get("detail", "")
@@ -29,7 +30,7 @@ def judge(history, verdicts):
             refused = (line["status"], line["reply"].get("code")) == (409, "id_in_future")
             verdicts.expect("input", refused, "a key from the future was not refused", line)
     for line in lines["bad_batch"]:
-        if line["status"] and not is_shed(line, lines["fault"]):
+        if line["status"] and not is_shed(line, lines["fault"]) and not is_put_off_at_the_door(line, lines["fault"]):
             refused = (line["status"], line["reply"].get("code")) == (400, "invalid_batch")
             verdicts.expect("batches", refused, "a malformed batch was not refused", line)
     for line in lines["batch"]:

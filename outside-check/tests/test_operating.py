@@ -152,6 +152,23 @@ class Batches(Case):
         self.ledger.note("batch", 200, {"outcomes": [{"id": "b"}, {"id": "a"}]}, keys=["a", "b"])
         self.breaks("batches")
 
+    def put_off_bad_input(self, down, detail="this node has not heard from the others"):
+        self.ledger.fault("one", [down], 1)
+        for kind in ("nonsense", "bad_batch"):
+            self.ledger.note(kind, 503, {"code": "unavailable", "detail": detail})
+
+    def test_a_node_that_has_just_started_may_look_at_no_input(self):
+        self.put_off_bad_input("n1")
+        self.holds()
+
+    def test_but_not_one_that_stayed_up(self):
+        self.put_off_bad_input("n2")
+        self.breaks("input"), self.breaks("batches")
+
+    def test_nor_for_another_reason(self):
+        self.put_off_bad_input("n1", detail="try again")
+        self.breaks("input"), self.breaks("batches")
+
     def test_a_malformed_batch_that_is_taken(self):
         self.ledger.note("bad_batch", 200, {})
         self.breaks("batches")
