@@ -13,3 +13,4 @@ which cuts links by chance and in either direction at the seals of 120 splits an
 **Cost.** While a sealed range's receiver is silent, its giver sends 20 more parcels a second.
 
 **Still open.** A parcel that is damaged after the seal costs a whole copy, which for a large shard outlasts 2 s.
+`known_bug_28_*` in `crates/sim/tests/scripts/many_seeds.rs` shows it. No fix has been tried. A checksum on each parcel would mend damage on a link, but not in memory.

@@ -7,6 +7,6 @@
 **Fix.** A copy goes on for as long as the member answers its slices at all. A node receives 32 copies at once, and tells the others that nothing is written yet.
 A waiting copy holds one slice. A node stops answering slices once no write to any snapshot has finished for 10 s, which is how a hung disk ends a copy.
 
-**Test.** `a_node_with_many_shards_and_a_slow_disk_catches_up` in `crates/sim/tests/reboot.rs`, which fails without the fix.
+**Test.** `a_node_with_many_shards_and_a_slow_disk_catches_up` in `crates/sim/tests/reboot.rs`, which fails without the fix. In the first case the node now votes in every shard within 30 s.
 
 **Cost.** Each copy takes one more round trip before its window opens. A small shard can wait behind 32 large ones.

@@ -12,7 +12,7 @@ Each new leader counted a dead node's 10 s from zero.
 - A leader reports silent members to its followers, and they report them to the next leader (`crates/node/src/consensus/absences.rs`). A member that has answered since the election is never taken for absent.
 
 **Tests.** `disks/learner-hangs-in-its-copy`, `a_learner_that_stops_in_every_copy_gives_way_to_another_spare`, `crates/sim/tests/distant_spare.rs`, and
-`nodes/repair-outlasts-a-change-of-leader` under 20 seeds. Each fails without its fix.
+`nodes/repair-outlasts-a-change-of-leader` under 20 seeds. Each fails without its fix. Both first cases on real processes now end in a repair.
 
 **Cost.** The report is a new message, so it is sent only from format 3 on: four small ones every 200 ms at most, for each shard with a silent member.
 A learner whose node restarts once is replaced, which takes two more changes of the roster.

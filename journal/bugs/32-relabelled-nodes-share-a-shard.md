@@ -6,6 +6,6 @@
 
 **Fix.** Repairs, moves and copysets go by each node's present record. A follower that shares a machine with another voter is moved, with autoscaling off too. Until then status warns of `shared_machine`.
 
-**Tests.** `nodes/relabelled-voter-moves` and `nodes/repair-goes-by-present-labels`, which fail without the fix. The simulator's last check of every run now goes by present labels too.
+**Tests.** `nodes/relabelled-voter-moves` and `nodes/repair-goes-by-present-labels`, which fail without the fix. The simulator's last check of every run now goes by present labels too. The first case now ends on three machines.
 
 **Cost.** None. Between the restart and the end of the move, the machine does hold two copies.

@@ -87,3 +87,23 @@ fn a_sealed_range_is_served_within_two_seconds_whichever_links_between_the_group
         assert!(output.contains("fare: committed"), "with seed {seed}: {output}");
     });
 }
+
+/// Short handoff (promise 7). The damage costs a whole copy, which `hard-cases/spoiled-after-the-seal` makes in time only
+/// because its shard is small. Here small slices stand for a large shard.
+#[test]
+#[should_panic(expected = "a damaged parcel closed the range for over 2 seconds")]
+fn known_bug_28_a_large_range_whose_closing_parcel_is_damaged_is_served_within_two_seconds() {
+    let is_served = |closing: &str| {
+        let script = format!(
+            "cluster nodes=6 slice_records=4\nopen riders under=1 balance=1000 count=4000\nopen shop under=1\n\
+             hold sealed\nsplit root until=sealed\nrun 10s\nslow_disk all 30ms\n{closing}\n\
+             pay fare riders shop 1 wait=1900ms\n---\n"
+        );
+        goldenscript::generate(&mut Runner::new(0), &script).unwrap().contains("fare: committed")
+    };
+    assert!(is_served("heal hold\nrun 100ms"), "the range is late even with no damage");
+    assert!(
+        is_served("garble\nheal hold\nrun 100ms\nheal garble"),
+        "a damaged parcel closed the range for over 2 seconds"
+    );
+}
