@@ -22,6 +22,8 @@ Adding the term alone passes both tests on processes, and is not enough. The chi
 - `rollback::old_folders_whose_log_ends_in_an_uncommitted_mark_answer_nothing` and `..._do_not_outdate_the_latest_ones` stage the case on processes.
 - `a_mark_that_a_later_leader_overwrote_is_behind_that_leaders_own` and `an_overwritten_mark_is_behind_that_of_a_new_group_whose_terms_have_begun_again`, in `crates/ledger/tests/rules/marks.rs`.
 
+The two tests that first showed it were left unchanged, and all four passed 64 runs of 64, four at a time on four cores.
+
 ## What it costs
 
 Nothing but longer names under `marks/`. No format changes: the number is chosen where the command is proposed. A leader of the earlier release still adds one, so the bug is gone only once every node runs this one.

@@ -32,6 +32,11 @@ vouches outright as before, so the bug is gone once every node runs this one.
   `vouched-majority-needs-no-archive` and `one-node-reaches-the-archive` keep the wait from growing.
 - `rollback::old_folders_that_start_without_the_archive_answer_nothing_however_often_they_restart`, on processes.
 
+## What was tried to break it
+
+With provisional votes counted as outright ones, the second and third script fail; that is now the planted bug `a-second-leader-is-in-no-doubt`. 10,800 seeds of passing faults, volumes, lasting faults,
+disasters, upgrades and single faults passed, and so did 1,500 with sleepers and 300 with a fence. Of 1,000 with `trust`, one ended with an open call of `trust` to a node that had since been destroyed.
+
 ## What it costs
 
 - After a power cut, or a reboot of most of its machines, a shard does not serve until the archive answers or an operator steps in. That holds for a sealed range that it is about to receive, too.
