@@ -1080,3 +1080,7 @@ splits and merges came in phases, with lulls between. `a_backup_is_completed_tho
 Since `5f161a2` a node that has just started takes no token until it knows of every revocation, and answers 503 without looking at the request. Seed 2702 on `81102f2` sent it 11 malformed requests during a power cut, and the judge demanded a 400 for each.
 The judge was wrong to: a node may not read a request whose token it cannot check (G18, G19 and D28), and its rule for tokens already allowed this very answer. Bad input now gets the same allowance and no more:
 only that 503, and only from a node that a stated fault took out, until 2 s after the fault. **This is looser than before for those requests, and nobody but its author has checked it.** Three unit tests mark its edges.
+## The cluster's clock
+
+For [bug 6](../bugs/06-holds-expire-early.md) the clock keeps its peers' readings itself, so the unit tests in `clock.rs` feed it through a new rig. Their spells and expected figures are unchanged.
+The checker is stricter: a hold must last until the later of its stated expiry and its lifetime after it was asked for, and a minority of wrong clocks no longer excuses it in the simulator.

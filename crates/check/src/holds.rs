@@ -4,6 +4,8 @@
 //! each operation a hold is *surely* open, *maybe* open, or closed. What an answer allowed must respect the holds that were
 //! surely open, and what it refused must be explained by those that may have been.
 
+use std::time::Duration;
+
 use ledger::{AccountId, Hold, Outcome, Rejection, TransferId};
 
 use crate::{Promise, Run, Time, Violation, attempts::Fate, mention::Mention, moment::Moment};
@@ -13,7 +15,7 @@ struct Life<'a> {
     id: TransferId,
     amount: u64,
     opening: Moment<'a>,
-    /// It cannot have expired before this. It is zero if its opening was not answered.
+    /// It may not expire before this: its lifetime after it was first asked for, or later if its answer says so.
     expires: Time,
     /// Each operation that may have closed it.
     closers: Vec<Closer<'a>>,
@@ -83,12 +85,11 @@ impl<'a> Life<'a> {
     fn of(at: Moment<'a>, moments: &[Moment<'a>], run: &Run) -> Option<Life<'a>> {
         let fate = opening(at.by)?;
         let id = fate.payment.transfer.id;
-        let expires = match (fate.outcome(), run.start_date) {
-            (Some(Outcome::Held { expires }), Some(start_date)) => {
-                Time(expires.0.saturating_sub(start_date.0).saturating_mul(1000))
-            }
-            _ => Time(0),
-        };
+        let lifetime = Duration::from_secs(fate.payment.terms().opens_hold()?.seconds());
+        let expires = run.start_date.map_or(Time(0), |start_date| {
+            let stated = if let Some(Outcome::Held { expires }) = fate.outcome() { expires } else { start_date };
+            at.start.plus(lifetime).max(Time(stated.0.saturating_sub(start_date.0).saturating_mul(1000)))
+        });
         let closers = moments.iter().filter_map(|&at| match at.by {
             Mention::Release(release) if release.id == id => {
                 Some(Closer { at, is_proven: matches!(release.answer, Some((_, true))) })

@@ -13,7 +13,8 @@ pub struct Run<'a> {
     pub supplies: Vec<(Currency, u64)>,
     /// How far apart two clients' clocks may be. Zero on one machine.
     pub clock_error: Duration,
-    /// The date at time zero, if no node's clock was ever ahead of that. Without it, a hold may expire at any time.
+    /// The date at time zero, if most nodes' clocks were always right and none of those was ahead of it.
+    /// Without it, a hold may expire at any time.
     pub start_date: Option<Timestamp>,
     /// When the clients stopped waiting.
     pub end: Time,

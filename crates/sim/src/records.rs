@@ -24,8 +24,28 @@ impl World {
     pub fn check_records(&mut self, within: Duration) -> Result<(), Failure> {
         self.await_archive(within)?;
         let records = Records::of(self.archived_records().into_iter()).map_err(Failure::Misrecorded)?;
+        self.check_dates(&records)?;
         let wrong = self.calls().iter().find(|call| !records.agree_with(call, self.calls()));
         wrong.map_or(Ok(()), |call| Err(Failure::Misrecorded(format!("the archive disagrees with {call:?}"))))
+    }
+
+    /// No outcome may be dated before the first call for it was made. A hold's lifetime counts from that date.
+    fn check_dates(&self, records: &Records) -> Result<(), Failure> {
+        let mut seen = HashSet::new();
+        for call in self.calls() {
+            let key = match call.ask {
+                Ask::Hold(hold) => (hold.account, hold.id),
+                ref ask if let Some((transfer, ..)) = ask.payment() => (transfer.from, transfer.id),
+                _ => continue,
+            };
+            if seen.insert(key)
+                && let Some((record, earliest)) = records.outcomes.get(&key).zip(self.earliest_date(call.start))
+                && record.at < earliest
+            {
+                return Err(Failure::Misrecorded(format!("{record:?} is dated before {call:?} was made")));
+            }
+        }
+        Ok(())
     }
 
     /// Runs until every record is in the archive.

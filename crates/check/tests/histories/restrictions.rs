@@ -142,6 +142,12 @@ fn held_money_is_kept_until_its_hold_may_have_been_closed() {
 }
 
 #[test]
+fn a_hold_lasts_from_when_it_was_asked_for_whatever_its_answer_says() {
+    breaks(Some(Promise::Held), |it| it.much_later().hold(1, 70, OK).pay(31, None, OK));
+    breaks(Some(Promise::JustRejection), |it| it.much_later().hold(1, 70, OK).pay(5, Some(1), NOT_OPEN));
+}
+
+#[test]
 fn a_hold_is_closed_once() {
     breaks(None, |it| it.hold(1, 70, OK).pay(5, Some(1), OK).pay(5, Some(1), NOT_OPEN).release(1, false));
     breaks(None, |it| it.release(1, false).hold(1, 70, OK).pay(5, Some(1), OK));

@@ -1,87 +1,231 @@
-//! The time by which a node dates entries, forgets ids, and refuses ids that are dated in the future.
+//! The cluster's time, as far as one node can know it.
 //!
-//! No right answer depends on it, but a wrong time refuses good ids or admits bad ones. So a node goes by the median of
-//! its own wall clock and its peers'. One bad time server can step most clocks at once, so the node also keeps
-//! a *trusted* time on its monotonic clock, which follows a step of the median only once that has lasted ten minutes.
-//! Until then ids are admitted up to the later of the two, and a step that is undone leaves no trace.
-//! A node that starts cannot know of such a step, so it inherits the trusted time from its peers if any has one.
+//! **Invariant:** the node knows the time only as an interval, and the true time is inside it while most of the cluster's
+//! clocks are right. Entries and holds are dated by its *latest* end, and holds expire by its *earliest*. So whatever
+//! widens the interval makes a hold last longer, and nothing makes it shorter.
+//!
+//! The interval spans two things. One is the median of the clocks that the node hears, with every clock that agrees with
+//! it. The other is a *trusted* time, which the node keeps on its monotonic clock. Its few peers may all share one wrong
+//! clock, so only a majority of **all** nodes can give it a trusted time or step that, and while any clock disagrees it
+//! asks further nodes for theirs. One bad time server can step most clocks at once, so even their step must last ten
+//! minutes. A node that starts inherits the trusted time from its peers, and its log says what time it was at least.
 //!
 //! Every clock is held as its *origin*: what it would have read when this run's `elapsed` was zero.
 
-use std::time::Duration;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use ledger::Timestamp;
+use wire::Addr;
 
 use crate::Now;
 
-/// Clocks that differ by no more than this agree. A larger change between two reviews is a step.
-const TOLERANCE_MS: u64 = 1_000;
+/// Clocks that differ by no more than this agree. A larger change between two readings is a step.
+const TOLERANCE: Duration = Duration::from_secs(1);
 /// How long the median must hold still to be trusted, in a node that trusts no time yet.
 const TRUST_FIRST_AFTER: Duration = Duration::from_secs(3);
 /// How long it must hold still to replace the trusted time.
 const TRUST_STEP_AFTER: Duration = Duration::from_secs(600);
+/// The most by which one review sets the trusted time back. That outruns the drift of any working clock, but not a queue
+/// that grows, whose packets make every peer look further and further behind.
+const MAX_SLEW: Duration = Duration::from_millis(1);
+/// A reading takes part in the median for this long.
+const READING_TIMEOUT: Duration = Duration::from_secs(3);
+/// It counts towards a majority for this much longer for each node of the cluster, which is the time to ask them all.
+const ASKING_INTERVAL: Duration = Duration::from_millis(200);
+/// A node that has just started cannot tell that all its packets have waited. It allows for as long as a node may be silent.
+const MAX_DELAY: Duration = Duration::from_secs(10);
+/// For this long after a pause, packets are taken to have waited through it, and their clocks are ignored.
+const BACKLOG_TIMEOUT: Duration = Duration::from_millis(100);
 
 pub(crate) struct ClusterClock {
     own: Timestamp,
+    /// When `own` was read.
+    read_at: Duration,
+    ignores_until: Duration,
+    /// The times in the packets that have arrived since. They become readings when the node next reads its own clock:
+    /// by an earlier reading, a pause in between would make their senders look ahead.
+    arrived: Vec<(Addr, Timestamp, Option<Timestamp>)>,
+    readings: BTreeMap<Addr, Reading>,
     /// None until a quorum of clocks has been heard.
     median: Option<Timestamp>,
     /// When the median last stepped, or too few clocks were heard to know it.
     steady_since: Duration,
-    trust: Trust,
+    trusted: Option<Trusted>,
+    /// The median of the times that its peers trust.
+    inherited: Option<Timestamp>,
+    /// The highest time that most clocks have shown, or the peers have trusted, since the node's own clock last stepped.
+    /// Old packets that arrive late cannot take it back.
+    highest: Option<Timestamp>,
+    /// The last trusted time in the log. It is kept until the node trusts another.
+    logged: Option<Timestamp>,
+    /// The interval, as of the last review that heard a quorum.
+    earliest: Option<Timestamp>,
+    latest: Timestamp,
+    /// What `own` was then.
+    own_at_review: Timestamp,
+    /// Whether the last review heard a quorum, and the node has not been paused nor its clock stepped since.
+    is_current: bool,
+    is_disputed: bool,
 }
 
-/// The origins of a peer's wall clock and of its trusted time.
+/// What a node's latest packet said.
 #[derive(Clone, Copy)]
-pub(crate) struct PeerClock {
-    pub wall: Timestamp,
-    pub trusted: Option<Timestamp>,
+struct Reading {
+    wall: Timestamp,
+    trusted: Option<Timestamp>,
+    heard: Duration,
+    /// This node's own origin at that moment.
+    own: Timestamp,
 }
 
 #[derive(Clone, Copy)]
-enum Trust {
-    /// Nothing can break a tie yet. The median is the earlier of the two middle clocks. This is the later, or the time
-    /// that the peers trust if that is later still.
-    Undecided(Timestamp),
-    Trusted(Timestamp),
+struct Trusted {
+    origin: Timestamp,
+    since: Duration,
 }
 
 impl ClusterClock {
-    pub fn new(now: Now) -> ClusterClock {
+    pub fn new(now: Now, logged: Option<Timestamp>) -> ClusterClock {
         let own = now.wall.minus(now.elapsed);
-        ClusterClock { own, median: None, steady_since: now.elapsed, trust: Trust::Undecided(own) }
+        ClusterClock {
+            own,
+            read_at: now.elapsed,
+            ignores_until: now.elapsed,
+            arrived: Vec::new(),
+            readings: BTreeMap::new(),
+            median: None,
+            steady_since: now.elapsed,
+            trusted: None,
+            inherited: None,
+            highest: None,
+            logged: logged.map(|time| time.minus(now.elapsed)),
+            earliest: None,
+            latest: own,
+            own_at_review: own,
+            is_current: false,
+            is_disputed: true,
+        }
     }
 
-    /// Fewer than `quorum` clocks, with its own, decide nothing.
-    pub fn review(&mut self, now: Now, peers: impl Iterator<Item = PeerClock> + Clone, quorum: usize) {
-        self.own = now.wall.minus(now.elapsed);
-        let mut origins = Vec::from_iter(peers.clone().map(|peer| peer.wall).chain([self.own]));
-        if origins.len() < quorum {
-            self.steady_since = now.elapsed;
+    pub fn hear(&mut self, from: &Addr, wall: Timestamp, trusted: Option<Timestamp>) {
+        self.arrived.push((from.clone(), wall, trusted));
+    }
+
+    /// Reads the node's own clock, as every turn must. Returns whether there is news that cannot wait for the next review.
+    pub fn read(&mut self, now: Now) -> bool {
+        let (own, heard) = (now.wall.minus(now.elapsed), now.elapsed);
+        // To a machine that was suspended, its pause looks like a step of its wall clock.
+        let mut has_news = !agree(own, self.own) || heard > self.read_at + TOLERANCE;
+        if has_news {
+            self.readings.clear();
+            (self.is_current, self.ignores_until) = (false, heard + BACKLOG_TIMEOUT);
+        }
+        self.highest = self.highest.filter(|_| agree(own, self.own));
+        (self.own, self.read_at) = (own, heard);
+        for (node, wall, trusted) in self.arrived.drain(..).filter(|_| heard >= self.ignores_until) {
+            let (wall, trusted) = (wall.minus(heard), trusted.map(|time| time.minus(heard)));
+            let before = self.readings.insert(node, Reading { wall, trusted, heard, own });
+            has_news |= !self.is_current || before.is_none_or(|before| !agree(before.wall, wall));
+        }
+        has_news
+    }
+
+    /// Works the interval out afresh. `nodes` are all that are meant to be on. Fewer than `quorum` clocks, with the
+    /// node's own, decide nothing.
+    pub fn review(&mut self, nodes: &BTreeSet<Addr>, quorum: usize) {
+        let (own, now) = (self.own, self.read_at);
+        let timeout = READING_TIMEOUT + ASKING_INTERVAL * nodes.len() as u32;
+        self.readings.retain(|_, reading| now - reading.heard < timeout);
+        let of_own = Reading { wall: own, trusted: None, heard: now, own };
+        let is_recent = |reading: &Reading| now - reading.heard < READING_TIMEOUT;
+        let recent = Vec::from_iter(self.readings.values().copied().filter(is_recent).chain([of_own]));
+        self.is_current = recent.len() >= quorum;
+        if !self.is_current {
+            self.steady_since = now;
             return;
         }
-        origins.sort_unstable();
-        let (earlier, later) = (origins[(origins.len() - 1) / 2], origins[origins.len() / 2]);
-        let median = match self.trust {
-            Trust::Trusted(trusted) if distance(later, trusted) < distance(earlier, trusted) => later,
+        let walls = sorted(recent.iter().map(|reading| reading.wall));
+        let peers_trust = sorted(recent.iter().filter_map(|reading| reading.trusted));
+        let inherited = peers_trust.get(peers_trust.len() / 2).copied();
+        let (earlier, later) = (walls[(walls.len() - 1) / 2], walls[walls.len() / 2]);
+        let mut median = match self.trusted.map(|trusted| trusted.origin).or(inherited) {
+            Some(trusted) if distance(later, trusted) < distance(earlier, trusted) => later,
             _ => earlier,
         };
+
+        // Whatever the nodes that have not been heard would say, the median of all clocks is between these two.
+        let of_nodes = self.readings.iter().filter(|(node, _)| nodes.contains(*node));
+        let all = sorted(of_nodes.map(|(_, reading)| reading.wall).chain([own]));
+        let majority = quorum.max(nodes.len() / 2 + 1);
+        let bounds = all.len().checked_sub(majority).map(|spare| (all[spare], all[majority - 1]));
+        if let Some((lower, upper)) = bounds
+            && !agree(median, median.clamp(lower, upper))
+        {
+            median = median.clamp(lower, upper);
+        }
         if !agree(median, self.median()) {
-            self.steady_since = now.elapsed;
+            self.steady_since = now;
         }
         self.median = Some(median);
+        let is_confirmed = all.iter().filter(|&&wall| agree(wall, median)).count() >= majority;
+        let has_lasted = is_confirmed && now - self.steady_since >= TRUST_STEP_AFTER;
+        self.highest = self.highest.filter(|_| !has_lasted).max(is_confirmed.then_some(median)).max(inherited);
+        self.inherited = inherited;
+        self.review_trust(is_confirmed);
 
-        let inherited = || upper_median(peers.clone().filter_map(|peer| peer.trusted).collect());
-        let steady_for = now.elapsed - self.steady_since;
-        self.trust = match self.trust {
-            Trust::Undecided(_) if agree(earlier, later) && steady_for >= TRUST_FIRST_AFTER => {
-                Trust::Trusted(inherited().unwrap_or(median))
+        let trusted = self.trusted.map(|trusted| trusted.origin).or(inherited);
+        let agreeing = recent.iter().filter(|reading| agree(reading.wall, median));
+        let spans = agreeing.map(|reading| carry(reading.wall, reading.own, own));
+        let (earliest, latest) = spans.fold((median, median), |all, one| (all.0.min(one.0), all.1.max(one.1)));
+        // A packet that has waited makes its sender look behind, so the median alone rules out no later time.
+        let at_most = trusted.or(bounds.map(|(_, upper)| upper)).unwrap_or(walls[walls.len() - 1]);
+        let is_own_backed = peers_trust.iter().chain(&self.highest).chain([&at_most]).any(|&time| agree(time, own));
+        let unrefuted = Some(own).filter(|&own| distance(own, median) <= MAX_DELAY);
+        let until_trusted = self.highest.max(self.logged).max(unrefuted).filter(|_| self.trusted.is_none());
+        let others = [Some(at_most), is_own_backed.then_some(own), until_trusted];
+        self.latest = others.into_iter().flatten().fold(latest, Timestamp::max);
+        self.earliest = match self.trusted {
+            // A time that was believed only briefly, as before a time server had answered, is as likely to be the wrong one.
+            Some(Trusted { since, .. })
+                if is_confirmed && now - self.steady_since > self.steady_since.saturating_sub(since) =>
+            {
+                Some(earliest)
             }
-            Trust::Undecided(_) => Trust::Undecided(inherited().map_or(later, |trusted| trusted.max(later))),
-            Trust::Trusted(trusted) if agree(median, trusted) || steady_for >= TRUST_STEP_AFTER => {
-                Trust::Trusted(median)
-            }
-            trust => trust,
+            Some(Trusted { origin, .. }) => Some(earliest.min(origin)),
+            // Whether the clocks or the log is right, the earlier of the two has passed.
+            None => self.logged.map(|logged| earliest.min(logged)),
         };
+        self.own_at_review = own;
+        self.is_disputed =
+            trusted.or(is_confirmed.then_some(median)).is_none_or(|time| walls.iter().any(|&wall| !agree(wall, time)));
+    }
+
+    /// `is_confirmed` says that most of the cluster's clocks agree with the median.
+    fn review_trust(&mut self, is_confirmed: bool) {
+        let (median, inherited, now) = (self.median(), self.inherited, self.read_at);
+        let steady_for = now - self.steady_since;
+        let afresh = |origin| Some(Trusted { origin, since: now });
+        self.trusted = match self.trusted {
+            Some(Trusted { origin, since }) if agree(median, origin) => {
+                Some(Trusted { origin: median.max(origin.minus(MAX_SLEW)), since })
+            }
+            _ if is_confirmed && steady_for >= TRUST_STEP_AFTER => afresh(median),
+            // All else agrees, so it is this node's monotonic clock that has erred.
+            Some(_) if agree(median, self.own) && inherited.is_some_and(|time| agree(median, time)) => afresh(median),
+            None if steady_for >= TRUST_FIRST_AFTER => {
+                let origin = inherited.or(is_confirmed.then_some(median));
+                origin.filter(|&origin| !self.is_before_the_log(origin)).and_then(afresh)
+            }
+            trusted => trusted,
+        };
+        self.logged = self.logged.filter(|_| self.trusted.is_none());
+    }
+
+    fn is_before_the_log(&self, origin: Timestamp) -> bool {
+        self.logged.is_some_and(|logged| origin.plus(TOLERANCE) < logged)
     }
 
     /// Until there is one, the node goes by its own clock as last read. A reading from before it replayed its log is
@@ -90,41 +234,74 @@ impl ClusterClock {
         self.median.unwrap_or(self.own)
     }
 
+    /// The best guess, for what does no harm if it is early or late.
     pub fn time(&self, elapsed: Duration) -> Timestamp {
         self.median().plus(elapsed)
     }
 
     pub fn trusted_time(&self, elapsed: Duration) -> Option<Timestamp> {
-        match self.trust {
-            Trust::Trusted(trusted) => Some(trusted.plus(elapsed)),
-            Trust::Undecided(_) => None,
-        }
+        self.trusted.map(|trusted| trusted.origin.plus(elapsed))
     }
 
-    /// The latest that the time might be. To refuse every fresh id is worse than to admit one that is early.
-    pub fn latest_time(&self, elapsed: Duration) -> Timestamp {
-        let (Trust::Undecided(other) | Trust::Trusted(other)) = self.trust;
-        self.median().max(other).plus(elapsed)
+    /// The trusted time, or until there is one, what the log has said. None if the peers trust another time.
+    pub fn time_to_log(&self, elapsed: Duration) -> Option<Timestamp> {
+        let is_shared = |&origin: &Timestamp| self.inherited.is_none_or(|time| agree(time, origin));
+        Some(self.trusted.map(|trusted| trusted.origin).filter(is_shared).or(self.logged)?.plus(elapsed))
+    }
+
+    /// A time that has surely passed. None while the node has nothing to hold its clocks against, or has heard too few.
+    pub fn earliest_time(&self, elapsed: Duration) -> Option<Timestamp> {
+        let earliest = self.earliest.filter(|_| self.is_current)?;
+        // A date drops the fraction of its millisecond.
+        Some(carry(earliest, self.own_at_review, self.own).0.plus(elapsed).minus(Duration::from_millis(1)))
+    }
+
+    /// The latest that the time might be. None while the node has heard too few clocks.
+    pub fn latest_time(&self, elapsed: Duration) -> Option<Timestamp> {
+        self.is_current.then(|| carry(self.latest, self.own_at_review, self.own).1.plus(elapsed))
+    }
+
+    /// Whether this date has surely not come yet. If the clocks are behind the log, then nothing says for how long the node
+    /// was off, and to refuse every fresh id is worse than to admit one that is early.
+    pub fn is_in_the_future(&self, date: Timestamp, elapsed: Duration) -> bool {
+        date > self.latest.plus(elapsed) && !self.is_before_the_log(self.median())
+    }
+
+    /// Whether the node should hear more of the cluster's clocks than it does anyway.
+    pub fn is_disputed(&self) -> bool {
+        self.is_disputed
+    }
+
+    pub fn has_heard(&self, node: &Addr) -> bool {
+        self.readings.contains_key(node)
     }
 
     /// How far this node's wall clock is ahead of the trusted time, or of the median if it trusts none.
     pub fn error_ms(&self) -> i64 {
-        let reference = if let Trust::Trusted(trusted) = self.trust { trusted } else { self.median() };
-        self.own.0.wrapping_sub(reference.0) as i64
+        let guess = self.logged.filter(|_| self.is_before_the_log(self.median())).unwrap_or(self.median());
+        self.own.0.wrapping_sub(self.trusted.map_or(guess, |trusted| trusted.origin).0) as i64
     }
 }
 
-fn upper_median(mut times: Vec<Timestamp>) -> Option<Timestamp> {
-    times.sort_unstable();
-    times.get(times.len() / 2).copied()
+/// The earliest and the latest that an origin may be by now. They differ by as much as the node's own origin has moved
+/// since it was taken, because either of the node's two clocks may be the wrong one.
+fn carry(origin: Timestamp, before: Timestamp, own: Timestamp) -> (Timestamp, Timestamp) {
+    let moved = distance(before, own);
+    if own < before { (origin.minus(moved), origin) } else { (origin, origin.plus(moved)) }
 }
 
-fn distance(one: Timestamp, other: Timestamp) -> u64 {
-    one.0.abs_diff(other.0)
+fn sorted(times: impl Iterator<Item = Timestamp>) -> Vec<Timestamp> {
+    let mut times = Vec::from_iter(times);
+    times.sort_unstable();
+    times
+}
+
+fn distance(one: Timestamp, other: Timestamp) -> Duration {
+    Duration::from_millis(one.0.abs_diff(other.0))
 }
 
 fn agree(one: Timestamp, other: Timestamp) -> bool {
-    distance(one, other) <= TOLERANCE_MS
+    distance(one, other) <= TOLERANCE
 }
 
 #[cfg(test)]
@@ -141,28 +318,154 @@ mod tests {
     }
 
     fn among_peers_that_trust(skew: Option<i64>, spells: &[(u64, &[i64])]) -> [i64; 3] {
-        let origin = |skew: &i64| Timestamp((DAWN + skew) as u64);
-        let trusted = skew.as_ref().map(origin);
-        let mut elapsed = Duration::ZERO;
-        let mut clock = ClusterClock::new(Now { elapsed, wall: origin(&spells[0].1[0]) });
-        for (seconds, skews) in spells {
-            for _ in 0..seconds * 5 {
-                elapsed += Duration::from_millis(200);
-                let peers = skews[1..].iter().map(|skew| PeerClock { wall: origin(skew), trusted });
-                clock.review(Now { elapsed, wall: origin(&skews[0]).plus(elapsed) }, peers, 2);
-            }
-        }
-        let error = |time: Timestamp| time.minus(elapsed).0 as i64 - DAWN;
-        [error(clock.time(elapsed)), error(clock.latest_time(elapsed)), clock.error_ms()]
+        let mut rig = Rig::new(spells[0].1[0], 3, None);
+        rig.peers_trust = skew;
+        spells.iter().for_each(|(seconds, skews)| rig.play(*seconds, skews));
+        let (clock, elapsed) = (&rig.clock, rig.elapsed);
+        [rig.error(clock.time(elapsed)), rig.error(clock.latest.plus(elapsed)), clock.error_ms()]
     }
+
+    struct Rig {
+        clock: ClusterClock,
+        elapsed: Duration,
+        nodes: BTreeSet<Addr>,
+        peers_trust: Option<i64>,
+    }
+
+    fn origin(skew: i64) -> Timestamp {
+        Timestamp((DAWN + skew) as u64)
+    }
+
+    impl Rig {
+        fn new(skew: i64, nodes: usize, logged: Option<i64>) -> Rig {
+            let (elapsed, nodes) =
+                (Duration::ZERO, (0..nodes).map(|node| format!("n{node}").as_str().into()).collect());
+            let clock = ClusterClock::new(Now { elapsed, wall: origin(skew) }, logged.map(origin));
+            Rig { clock, elapsed, nodes, peers_trust: None }
+        }
+
+        /// The node hears as many clocks as there are skews. Its own is the first.
+        fn play(&mut self, seconds: u64, skews: &[i64]) {
+            (0..seconds * 5).for_each(|_| self.review_after(Duration::from_millis(200), skews));
+        }
+
+        fn review_after(&mut self, span: Duration, skews: &[i64]) {
+            self.elapsed += span;
+            let (elapsed, time) = (self.elapsed, |skew| origin(skew).plus(self.elapsed));
+            for (node, &skew) in self.nodes.iter().zip(skews).skip(1) {
+                self.clock.hear(node, time(skew), self.peers_trust.map(time));
+            }
+            self.clock.read(Now { elapsed, wall: time(skews[0]) });
+            self.clock.review(&self.nodes, 2);
+        }
+
+        fn error(&self, time: Timestamp) -> i64 {
+            time.minus(self.elapsed).0 as i64 - DAWN
+        }
+
+        /// The errors of its earliest and its latest time.
+        fn interval(&self) -> [Option<i64>; 2] {
+            let (clock, elapsed) = (&self.clock, self.elapsed);
+            [clock.earliest_time(elapsed), clock.latest_time(elapsed)].map(|end| end.map(|time| self.error(time)))
+        }
+    }
+
+    const EXACT: [Option<i64>; 2] = [Some(-1), Some(0)];
 
     #[test]
     fn the_time_that_a_start_took_does_not_set_the_time_back() {
-        let (opened, elapsed) = (Timestamp(DAWN as u64), Duration::ZERO);
-        let mut clock = ClusterClock::new(Now { elapsed, wall: opened });
-        let replayed = opened.plus(Duration::from_millis(700));
-        clock.review(Now { elapsed, wall: replayed }, [].into_iter(), 2);
-        assert_eq!(clock.time(elapsed), replayed);
+        let mut rig = Rig::new(0, 3, None);
+        rig.review_after(Duration::ZERO, &[700]);
+        assert_eq!(rig.clock.time(rig.elapsed), origin(700));
+    }
+
+    #[test]
+    fn the_peers_of_one_node_cannot_step_its_time_however_long_they_agree() {
+        for (wrong, interval) in [(YEAR, [Some(-1), Some(YEAR)]), (-YEAR, [Some(-YEAR - 1), Some(0)])] {
+            let mut rig = Rig::new(0, 9, None);
+            rig.play(5, &[0; 9]);
+            rig.play(1000, &[wrong; 4]);
+            assert_eq!((rig.interval(), rig.clock.is_disputed()), (interval, true));
+            rig.play(1, &[wrong, wrong, wrong, wrong, 0, 0, 0, 0, 0]);
+            assert_eq!(rig.interval(), EXACT);
+        }
+    }
+
+    #[test]
+    fn nor_can_they_give_it_a_time_to_trust() {
+        let mut rig = Rig::new(YEAR, 9, None);
+        rig.play(1000, &[YEAR; 4]);
+        assert_eq!(rig.interval()[0], None);
+        let mut rig = Rig::new(-YEAR, 9, None);
+        rig.play(1000, &[-YEAR, -YEAR, -YEAR, 0]);
+        assert_eq!(rig.interval(), [None, Some(0)]);
+    }
+
+    #[test]
+    fn without_a_majority_the_log_says_what_has_passed() {
+        let mut rig = Rig::new(YEAR, 9, Some(-5000));
+        rig.play(1000, &[YEAR; 4]);
+        assert_eq!(rig.interval()[0], Some(-5001));
+    }
+
+    #[test]
+    fn clocks_that_nearly_agree_widen_the_interval() {
+        let mut rig = Rig::new(0, 9, None);
+        rig.play(5, &[0; 9]);
+        rig.play(5, &[900, 900, 900, 0]);
+        assert_eq!(rig.interval(), [Some(-1), Some(900)]);
+    }
+
+    #[test]
+    fn a_delay_that_grows_does_not_set_the_latest_time_back() {
+        for own in [0, YEAR, -YEAR] {
+            let mut rig = Rig::new(0, 3, None);
+            rig.play(5, &[0; 3]);
+            (0..50).for_each(|step| rig.review_after(Duration::from_millis(200), &[own, -100 * step, -100 * step]));
+            assert!(rig.interval()[1] >= Some(-10), "{:?}", rig.interval());
+        }
+    }
+
+    #[test]
+    fn nor_do_old_packets_that_arrive_before_any_time_is_trusted() {
+        let mut rig = Rig::new(0, 3, None);
+        rig.play(1, &[0, -1500, -1500]);
+        assert_eq!(rig.interval(), [None, Some(0)]);
+        rig.play(1, &[0; 3]);
+        rig.play(1, &[0, -60_000, -60_000]);
+        assert_eq!(rig.interval(), [None, Some(0)]);
+    }
+
+    #[test]
+    fn nothing_is_dated_by_packets_that_waited_while_the_machine_was_suspended() {
+        let mut rig = Rig::new(-8000, 3, None);
+        rig.play(5, &[-8000; 3]);
+        rig.review_after(Duration::ZERO, &[0, -8000, -8000]);
+        assert_eq!(rig.interval(), [None; 2]);
+        rig.peers_trust = Some(0);
+        rig.play(1, &[0; 3]);
+        assert_eq!(rig.interval(), EXACT);
+    }
+
+    #[test]
+    fn a_step_forward_of_every_clock_is_not_taken_to_have_passed_until_it_has_lasted() {
+        let mut rig = Rig::new(0, 3, None);
+        rig.play(1000, &[0; 3]);
+        rig.play(599, &[YEAR; 3]);
+        assert_eq!(rig.interval(), [Some(-1), Some(YEAR)]);
+        rig.play(2, &[YEAR; 3]);
+        assert_eq!(rig.interval(), [Some(YEAR - 1), Some(YEAR)]);
+    }
+
+    #[test]
+    fn clocks_that_are_behind_the_log_refuse_no_id_and_are_not_trusted() {
+        let mut rig = Rig::new(-YEAR, 3, Some(-3_600_000));
+        rig.play(500, &[-YEAR; 3]);
+        assert!(!rig.clock.is_in_the_future(origin(0).plus(rig.elapsed), rig.elapsed));
+        assert_eq!((rig.interval(), rig.clock.error_ms()), ([Some(-YEAR - 1), Some(-3_600_000)], 3_600_000 - YEAR));
+        rig.play(4, &[0; 3]);
+        assert_eq!((rig.interval(), rig.clock.error_ms()), (EXACT, 0));
+        assert!(rig.clock.is_in_the_future(origin(1).plus(rig.elapsed), rig.elapsed));
     }
 
     #[test]

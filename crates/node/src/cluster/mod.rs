@@ -1,6 +1,6 @@
 //! What a node knows about the rest of the cluster: nodes, routes, peers' clocks, tokens, and the overlay.
 
-mod clock;
+pub(crate) mod clock;
 pub(crate) mod gossip;
 pub(crate) mod join;
 pub(crate) mod nodes;

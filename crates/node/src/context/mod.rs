@@ -14,7 +14,7 @@ use wire::{Note, Op, PeerOp, TokenId};
 use self::archive::Archive;
 pub(crate) use self::pending::{Check, HOLD_TIMEOUT, LeaderRpc, LongRead, PendingRequest, RPC_TIMEOUT, RpcTag, View};
 use crate::{
-    cluster::{gossip::Hints, overlay::Overlay, peers::Peers},
+    cluster::{clock::ClusterClock, gossip::Hints, overlay::Overlay, peers::Peers},
     env::Env,
     flow::{
         batching::BatchTimer,
@@ -30,6 +30,7 @@ pub(crate) struct Context {
     pub env: Env,
     pub hints: Hints,
     pub peers: Peers,
+    pub clock: ClusterClock,
     /// This node's open calls to other nodes.
     pub calls: Calls<RpcTag>,
     pub overlay: Overlay,

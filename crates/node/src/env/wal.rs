@@ -5,6 +5,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
+use ledger::Timestamp;
 use serde::{Deserialize, Serialize};
 use wire::{
     Addr, Boot, ClusterConfig, Create, Format, LatestBoot, NodeRecord, Policy, RaftEntry, ReplicaId, SnapshotEnd, Token,
@@ -52,6 +53,8 @@ pub(crate) enum Record {
     },
     /// This replica is an old copy, whatever its witness says, until it is next vouched for. Since [`Format::REPAIRS`].
     OldCopy(ReplicaId),
+    /// The node's trusted time, which has passed whatever the clocks say after a restart. Since format 3.
+    Time(Timestamp),
 }
 
 /// Raft's hard state.
@@ -100,6 +103,10 @@ impl Wal {
     /// The number of the write that holds the latest record, or that will hold it.
     pub fn latest(&self) -> u64 {
         self.issued + u64::from(!self.open.is_empty())
+    }
+
+    pub fn has_open_write(&self) -> bool {
+        !self.open.is_empty()
     }
 
     pub fn is_synced(&self, write: u64) -> bool {

@@ -198,7 +198,8 @@ impl Archiving {
         let Some(forgetting) = self.forgetting.as_mut().filter(|_| self.forgets_in_flight < WINDOW) else {
             return false;
         };
-        match forgetting.step(shard, cx.peers.time(cx.env.now), step_size(excess, self.inflow, &cx.env)) {
+        let Some(time) = cx.clock.latest_time(cx.env.now) else { return false };
+        match forgetting.step(shard, time, step_size(excess, self.inflow, &cx.env)) {
             Some(spans) if spans.is_empty() => {}
             Some(spans) => {
                 proposals.push(Command::Forget(spans), Waiter::Forget);

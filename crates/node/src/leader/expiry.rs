@@ -1,11 +1,12 @@
 //! Proposes the expiry of holds whose time has come.
 //!
 //! **Invariant:** the leader's clock only prompts a command. A hold stays open, and can be captured, until that command is
-//! applied, so every replica agrees on which came first.
+//! applied, so every replica agrees on which came first. The command closes what is due by its entry's date, so it has an
+//! entry of its own, which is dated by the earliest that the time might be.
 
-use ledger::{Command, Shard};
+use ledger::Shard;
 
-use super::proposals::{Proposals, Waiter};
+use super::proposals::Proposals;
 use crate::context::Context;
 
 /// Accounts in one command: about a millisecond's work, so that many holds which expire together delay no payment.
@@ -18,13 +19,11 @@ pub(super) struct Expiry {
 
 impl Expiry {
     pub fn tick(&mut self, proposals: &mut Proposals, shard: &Shard, cx: &Context) {
-        if self.is_outstanding {
-            return;
-        }
-        let accounts = Vec::from_iter(shard.with_expired_holds(cx.peers.time(cx.env.now)).take(MAX_ACCOUNTS));
+        let Some(passed) = cx.clock.earliest_time(cx.env.now).filter(|_| !self.is_outstanding) else { return };
+        let accounts = Vec::from_iter(shard.with_expired_holds(passed).take(MAX_ACCOUNTS));
         if !accounts.is_empty() {
             self.is_outstanding = true;
-            proposals.push(Command::ExpireHolds(accounts), Waiter::Expiry);
+            proposals.expire_holds(accounts, passed);
         }
     }
 

@@ -6,7 +6,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use ledger::{AccountId, Collected, Command};
+use ledger::{AccountId, Collected, Command, Timestamp};
 
 use crate::{
     context::{Context, PendingRequest},
@@ -52,6 +52,8 @@ pub(super) struct Proposals {
     steps: VecDeque<(Command, Waiter)>,
     commands: VecDeque<(Command, Waiter)>,
     reads: Vec<(AccountId, PendingRequest)>,
+    /// Accounts with holds that were due by that time.
+    expired: Option<(Vec<AccountId>, Timestamp)>,
     /// The earliest deadline of any queued command or read. None if nothing is queued.
     due: Option<Duration>,
     in_flight: VecDeque<Proposal>,
@@ -91,6 +93,11 @@ impl Proposals {
         self.len += 1;
     }
 
+    pub fn expire_holds(&mut self, accounts: Vec<AccountId>, passed: Timestamp) {
+        self.expired = Some((accounts, passed));
+        self.len += 1;
+    }
+
     /// This leader's own steps that are not applied yet.
     pub fn own_steps(&self) -> u64 {
         self.own_steps
@@ -112,7 +119,13 @@ impl Proposals {
 
     pub fn propose(&mut self, group: &mut Group, cx: &mut Context) {
         let limit = self.entry_limit(group, &cx.env);
-        let Some(due) = self.due else { return };
+        if let Some((accounts, at)) = self.expired.take_if(|_| limit > 0 && group.consensus.can_propose()) {
+            self.copy.spend(accounts.len() as u64 * CHANGES_PER_COMMAND);
+            let index = group.consensus.propose(encode(&Batch { at, commands: vec![Command::ExpireHolds(accounts)] }));
+            let (proposed, waiters) = (cx.env.now, vec![Waiter::Expiry]);
+            self.in_flight.push_back(Proposal { index, proposed, waiters, reads: Vec::new() });
+        }
+        let (Some(due), Some(at)) = (self.due, cx.clock.latest_time(cx.env.now)) else { return };
         let is_held_back = limit == 0 && self.steps.is_empty() && self.reads.is_empty();
         if is_held_back || self.in_flight.len() >= MAX_IN_FLIGHT || !group.consensus.can_propose() {
             return;
@@ -144,14 +157,13 @@ impl Proposals {
                 Command::Archived(_, Collected { spans, .. }) | Command::Forget(spans) => {
                     spans.iter().map(|span| (span.end - span.start) as usize).sum()
                 }
-                Command::ExpireHolds(accounts) => accounts.len(),
                 Command::Cut(_) | Command::Handoff(_) => 0,
                 _ => 1,
             };
             commands.push(command);
             waiters.push(waiter);
         }
-        let index = group.consensus.propose(encode(&Batch { at: cx.peers.time(cx.env.now), commands }));
+        let index = group.consensus.propose(encode(&Batch { at, commands }));
         self.in_flight.push_back(Proposal {
             index,
             proposed: cx.env.now,

@@ -141,7 +141,7 @@ impl Leader {
         cx: &Context,
     ) -> Option<Unavailable> {
         let (shard, env, mut payees) = (&group.shard, &cx.env, terms.legs(transfer).map(|leg| leg.to.key()));
-        let reason = if transfer.id.date() > cx.peers.latest_time(env.now).plus(FUTURE_TOLERANCE) {
+        let reason = if cx.clock.is_in_the_future(transfer.id.date().minus(FUTURE_TOLERANCE), env.now) {
             Unavailable::FutureId
         } else if terms.opens_hold().is_some() && !has_memory(group, cx) {
             Unavailable::OutOfMemory

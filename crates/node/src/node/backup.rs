@@ -105,7 +105,7 @@ impl Backups {
         {
             // Another node may have taken one, so the archive is asked first.
             self.next_look = cx.env.now + LOOK_INTERVAL.min(every / ATTEMPTS_AN_INTERVAL);
-            cx.env.use_archive(ArchiveTask::FindBackup(cx.peers.time(cx.env.now)));
+            cx.env.use_archive(ArchiveTask::FindBackup(cx.clock.time(cx.env.now)));
         }
     }
 
@@ -156,7 +156,7 @@ impl Backups {
     /// None too if the newest is dated in the future, so that a clock that was once wrong does not stop the schedule.
     fn age(&self, cx: &Context) -> Option<Duration> {
         let BackupName(began) = self.newest?;
-        cx.peers.time(cx.env.now).0.checked_sub(began.0).map(Duration::from_millis)
+        cx.clock.time(cx.env.now).0.checked_sub(began.0).map(Duration::from_millis)
     }
 
     /// The policy's interval, if the newest backup that this node knows of is older.
@@ -169,7 +169,7 @@ impl Backup {
     fn new(request: Option<u64>, cx: &Context) -> Backup {
         Backup {
             request,
-            name: BackupName(cx.peers.time(cx.env.now)),
+            name: BackupName(cx.clock.time(cx.env.now)),
             cut: 0,
             stored: BTreeMap::new(),
             copying: Vec::new(),

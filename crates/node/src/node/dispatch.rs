@@ -93,7 +93,7 @@ impl Node {
             }
             // A retry that the archive answers needs neither its payee nor the log, so a flood of them costs little.
             if let Some((Transfer { from: payer, id, .. }, _)) = request.op.payment()
-                && id.date() < self.cx.peers.time(self.cx.env.now).minus(self.cx.env.config.limits.retry_window)
+                && id.date() < self.cx.clock.time(self.cx.env.now).minus(self.cx.env.config.limits.retry_window)
                 && replica.group.shard.needs_look_up(payer, id, request.absence)
             {
                 return self.cx.search(Query::Outcome { payer, id }, request, &replica.group.shard);

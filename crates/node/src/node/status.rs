@@ -27,7 +27,7 @@ impl Node {
             busy: cx.load.busy.max(self.http.busy),
             http: self.http.clone(),
             pressure: cx.load.pressure(&cx.hints.policy()),
-            clock_error_ms: cx.peers.clock_error_ms(),
+            clock_error_ms: cx.clock.error_ms(),
             archive_trouble: cx.archive.trouble(),
             archive_budget: cx.env.config.limits.unarchived_records,
             lost_files: cx.archive.lost_files.clone(),

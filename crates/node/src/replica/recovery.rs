@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use ledger::{HashSecret, MAX_DEPTH, Restore, Shard};
+use ledger::{HashSecret, MAX_DEPTH, Restore, Shard, Timestamp};
 use wire::{Addr, Birth, Boot, ClusterConfig, Create, Format, NodeRecord, Policy, RaftEntry, ReplicaId};
 
 use crate::{
@@ -28,6 +28,7 @@ pub struct Recovery {
     /// Oldest first.
     pub(crate) node_records: Vec<NodeRecord>,
     pub(crate) policy: Option<(u64, Policy)>,
+    pub(crate) time: Option<Timestamp>,
     pub(crate) tokens: Tokens,
     pub(crate) replicas: BTreeMap<ReplicaId, Recovered>,
     pub(crate) tombstones: BTreeSet<ReplicaId>,
@@ -101,6 +102,7 @@ impl Recovery {
             Record::Policy(version, policy) => self.policy = Some((version, policy)),
             Record::Token(token) => _ = self.tokens.merge(&token),
             Record::Format(format) => self.format = self.format.max(Some(format)),
+            Record::Time(time) => self.time = Some(time),
             Record::Fenced => self.is_fenced = true,
             Record::Created(origin) => {
                 self.replicas.entry(origin.member.replica).or_insert_with(|| Recovered::new(origin));
@@ -190,7 +192,7 @@ fn is_possible(Create { member, roster, birth, .. }: &Create) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use ledger::{Command, Delivery, Key, Prefix, Receipt, Stream, Timestamp};
+    use ledger::{Command, Delivery, Key, Prefix, Receipt, Stream};
     use wire::{ClusterId, Roster};
 
     use super::*;

@@ -128,7 +128,8 @@ pub struct World {
     look_ups: archive::LookUps,
     faults: Vec<(FaultId, Fault)>,
     faults_injected: u64,
-    has_had_wrong_clocks: bool,
+    /// The nodes whose clocks have ever been wrong.
+    wrong_clocks: BTreeSet<usize>,
     harm: Harm,
     invariants: Invariants,
     calls: Vec<Call>,
@@ -184,7 +185,7 @@ impl World {
             rng,
             faults: Vec::new(),
             faults_injected: 0,
-            has_had_wrong_clocks: false,
+            wrong_clocks: BTreeSet::new(),
             harm: Harm::default(),
             invariants: Invariants::default(),
             calls: Vec::new(),

@@ -1,0 +1,48 @@
+//! Does what the [cluster's clock](crate::cluster::clock) needs of a node: reviews it, asks other nodes for their
+//! clocks, and logs the trusted time.
+
+use std::time::Duration;
+
+use wire::{Format, PeerMessage};
+
+use crate::{Node, env::wal::Record};
+
+/// The longest between two records of the trusted time. It is as much as a key may be ahead anyway.
+pub(super) const RECORD_INTERVAL: Duration = Duration::from_secs(10);
+
+impl Node {
+    pub(super) fn review_clock(&mut self) {
+        let cx = &mut self.cx;
+        let quorum = cx.env.cluster_config.map_or(usize::MAX, |cluster| usize::from(cluster.replicas) / 2 + 1);
+        cx.clock.review(cx.hints.nodes(), quorum);
+    }
+
+    /// Runs once in each round of gossip.
+    pub(super) fn keep_time(&mut self) {
+        self.review_clock();
+        let (clock, env) = (&self.cx.clock, &mut self.cx.env);
+        if clock.is_disputed() {
+            let unheard = self.cx.hints.nodes().iter().filter(|it| **it != env.config.addr && !clock.has_heard(it));
+            // Every release answers this at once, and every packet carries its sender's clock.
+            if let Some(node) = unheard.min_by_key(|node| ledger::digest(&(node, env.config.entropy, self.ticks))) {
+                env.output.send(node, PeerMessage::Join);
+            }
+        }
+    }
+
+    /// Runs last in a turn. The record goes early if it can share a write, so that only an idle node syncs for it.
+    pub(super) fn log_time(&mut self) {
+        let (clock, env) = (&self.cx.clock, &mut self.cx.env);
+        let early = if env.wal.has_open_write() { RECORD_INTERVAL * 9 / 10 } else { Duration::ZERO };
+        // A node without replicas dates nothing, and one whose disk hangs must not pile up writes.
+        if env.now + early >= self.next_time_record
+            && env.format >= Format::REPAIRS
+            && !self.replicas.is_empty()
+            && !env.disk_stall.is_suspected()
+            && let Some(time) = clock.time_to_log(env.now)
+        {
+            self.next_time_record = env.now + RECORD_INTERVAL;
+            env.wal.append(&Record::Time(time));
+        }
+    }
+}

@@ -1,0 +1,33 @@
+# 6. Holds expired early
+
+**How it showed.** A hold of two hours was gone in seconds, its money was spent, and its capture got a final `hold_not_open`. There were four triggers:
+one machine's clock stepped ahead; a node led just after it had started with a wrong clock; a node started beside one clock that was behind; and, with every clock right,
+a leader woke from a pause. Entries were also dated before they were sent.
+
+**The cause.** One estimate, the median of the few clocks that a node had heard in 3 seconds, both dated holds and expired them. It errs both ways, and either error shortens a hold:
+behind at the opening, or ahead afterwards. A packet that has waited makes it behind, and a minority of the cluster is often most of one node's peers.
+
+**The fix** is one rule, in `crates/node/src/cluster/clock.rs`. A node knows the time only as an interval. It dates by the latest end, and expires by the earliest.
+
+- The interval spans the median, every clock that agrees with it, and the trusted time. Only a majority of *all* nodes sets or steps the trusted time. While any clock
+  disagrees, a node asks five more a second.
+- `ExpireHolds` closes what is due by its entry's date, so it gets an entry of its own, dated by the earliest end. That needs no new command.
+- Readings from before a pause or a step are dropped, and so are those that waited through it.
+- The event loop read its clock before it read its sockets, so a pause between the two dated a request before it was sent, and made its peers look ahead. It now reads it again for the turn.
+
+**The checker** took a hold's expiry from the ledger's own answer, and any wrong clock excused it. It now counts the lifetime from when the hold was first asked for, and in the simulator
+only a majority of wrong clocks excuses anything. Every seed and script also checks that no outcome is dated before its first call. Without the fix, 400 of the first 539 seeds failed that, and
+`the_checker_finds_no_fault_with_those_holds` fails in the checker.
+
+**The tests** are `crates/sim/tests/hold_clocks.rs`, `hold_lifetimes.rs` and `one_wrong_clock.rs`, and the unit tests in `clock.rs`.
+
+**What it cost.** A hold expires up to 3 seconds late after its leader's node starts, and later while the time is in doubt: [history.md](../../docs/concepts/history.md#wrong-clocks) has the cases.
+A leader that was paused for over a second proposes nothing for 0.1 s. Each round of expiry takes a log entry of its own. One clock that is ahead by under a second dates its peers' entries.
+
+**Attempts to break it.** The first version failed 9 of about 4,000 seeds, in which old packets were repeated to a node that trusted no time yet. So the latest end now keeps the highest time that was ever confirmed.
+Of the next 8,000, one stalled nearly every packet to a node that had just started, so such a node now allows for 10 seconds of delay. In two, a wrong time had been logged, and no hold expired for ten minutes
+after a restart. In seed 21600 too few nodes were left for any to trust a time again. Now a node that trusts none expires holds by the earlier of its clocks and its log.
+
+**What is left.** If every node that is up has just restarted with its clock behind, and the right clocks, though they are most, are all down or cut off, a new hold is short by that much. The log's last time
+bounds that by the length of the outage. Those nodes see just what they would after a shorter outage with right clocks. So the only cure is to open no hold until most of all nodes have been heard, which would
+stop holds after every power cut of a large cluster, and on a healthy shard whenever half of the nodes stay down. The test is `known_bug_06_...` in `hold_clocks.rs`.
