@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use routing::Routes;
 use tokio::time::{Instant, sleep};
 use types::{Handoff, Prefix, Total};
-use wire::{Addr, BackupName, BackupProgress, Format, NodeStatus, Policy, Route, Unavailable};
+use wire::{Addr, BackupName, BackupProgress, Format, NodeStatus, Policy, PolicyEdit, Route, Unavailable};
 
 use crate::{
     Ask, Client, Error, Reply, Unknown,
@@ -92,13 +92,32 @@ impl Client {
         ask!(self, Ask::SetPolicy(policy), Reply::Done)
     }
 
+    /// Changes some of the policy's fields, and returns the policy. Its other fields may trail another change by a moment.
+    pub async fn edit_policy(&self, edit: PolicyEdit) -> Result<Policy, Error> {
+        let status = self.status(None).await?;
+        let policy = edit.applied_to(status.policy);
+        // It is sent even if that node has it already, since it may be on that disk alone.
+        if edit != PolicyEdit::default() {
+            let has_edits = status.format >= Format::REPAIRS;
+            ask!(self, if has_edits { Ask::EditPolicy(Box::new(edit)) } else { Ask::SetPolicy(policy) }, Reply::Done)?;
+        }
+        Ok(policy)
+    }
+
     /// Makes the cluster write the newest format that any node supports, and returns it. **No node can then go back to
     /// a release without that format.** It is refused unless every node that is meant to be on answers, and supports it.
     pub async fn upgrade(&self) -> Result<Format, Error> {
-        let mut newest = Format::FIRST;
-        for node in self.nodes().await?.iter().filter(|node| node.record.intent.is_on()) {
+        let (mut newest, nodes) = (Format::FIRST, self.nodes().await?);
+        for node in nodes.iter().filter(|node| node.record.intent.is_on()) {
             let silent = || Error::Conflict(format!("{} does not answer; start or remove it first", node.record.name));
             newest = newest.max(node.status.as_ref().ok_or_else(silent)?.formats.newest);
+        }
+        // The leader judges by the nodes' records, and has an old one of a node that is cut off from it.
+        if let Some(behind) = nodes.iter().flat_map(|node| &node.status).find(|it| it.formats.newest < newest) {
+            let name = &behind.name;
+            return Err(Error::Conflict(format!(
+                "{name} does not support format {newest}; upgrade or remove it first"
+            )));
         }
         ask!(self, Ask::Upgrade(newest), Reply::Done).map(|()| newest)
     }

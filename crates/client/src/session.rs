@@ -10,7 +10,8 @@ use types::{
     AccountId, Amount, Currency, Hold, Instruction, Prefix, Query, ReceiptId, SetFrozen, Terms, Transfer, TransferId,
 };
 use wire::{
-    Addr, Answer, Denial, Fingerprint, Format, Intent, NodesDigest, Op, Policy, Request, Response, Token, TokenId,
+    Addr, Answer, Denial, Fingerprint, Format, Intent, NodesDigest, Op, Policy, PolicyEdit, Request, Response, Token,
+    TokenId,
 };
 
 use crate::{Commit, Error, Reply, Unknown, reply::Kind};
@@ -63,6 +64,8 @@ pub enum Ask {
     Status(Option<Addr>),
     /// Ends in [`Reply::Done`].
     SetPolicy(Policy),
+    /// Ends in [`Reply::Done`]. The cluster's format must have reached [`Format::REPAIRS`].
+    EditPolicy(Box<PolicyEdit>),
     /// Ends in [`Reply::Done`].
     Upgrade(Format),
     /// Ends in [`Reply::NodeRecords`].
@@ -120,7 +123,7 @@ impl Ask {
             Ask::Split(_) | Ask::Merge(_) => Kind::Begun,
             Ask::Routes(_) => Kind::Routes,
             Ask::Status(_) => Kind::Status,
-            Ask::SetPolicy(_) | Ask::Upgrade(_) | Ask::Assign(..) => Kind::Done,
+            Ask::SetPolicy(_) | Ask::EditPolicy(_) | Ask::Upgrade(_) | Ask::Assign(..) => Kind::Done,
             Ask::NodeRecords => Kind::NodeRecords,
             Ask::Trust(..) | Ask::TrustWithoutArchive(..) => Kind::Trusted,
             Ask::Audit => Kind::Audited,
@@ -148,6 +151,7 @@ impl Ask {
             Ask::Routes(node) => (Op::Routes, node),
             Ask::Status(node) => (Op::Status, node),
             Ask::Upgrade(format) => (Op::Upgrade(format), None),
+            Ask::EditPolicy(edit) => (Op::EditPolicy(edit), None),
             Ask::SetPolicy(policy) => (Op::SetPolicy(policy), None),
             Ask::NodeRecords => (Op::NodeRecords, None),
             Ask::Assign(node, Intent::Released) => (Op::Assign(node.clone(), Intent::Released), Some(node)),

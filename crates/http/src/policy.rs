@@ -81,19 +81,15 @@ impl PolicyChange {
         if self.backup_every_s.flatten().is_some_and(|seconds| !(least..=most).contains(&seconds)) {
             return Err(Problem::invalid(format!("backup_every_s: give seconds, from {least} to {most}, or null")));
         }
-        let old = client.status(None).await?.policy;
-        let new = wire::Policy {
-            autoscale: self.autoscale.unwrap_or(old.autoscale),
-            split_above: self.split_above.unwrap_or(old.split_above),
-            merge_below: self.merge_below.unwrap_or(old.merge_below),
-            merge_after: self.merge_after_s.map_or(old.merge_after, Duration::from_secs_f64),
-            min_nodes: self.min_nodes.unwrap_or(old.min_nodes),
-            backup_every: self.backup_every_s.map_or(old.backup_every, |every| every.map(Duration::from_secs_f64)),
+        let edit = wire::PolicyEdit {
+            autoscale: self.autoscale,
+            split_above: self.split_above,
+            merge_below: self.merge_below,
+            merge_after: self.merge_after_s.map(Duration::from_secs_f64),
+            min_nodes: self.min_nodes,
+            backup_every: self.backup_every_s.map(|every| every.map(Duration::from_secs_f64)),
         };
-        if new != old {
-            client.set_policy(new).await?;
-        }
-        Ok(new.into())
+        Ok(client.edit_policy(edit).await?.into())
     }
 }
 

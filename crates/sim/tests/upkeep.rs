@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use client::{Ask, Reply};
 use sim::{Damage, Fault, Parties, Party, Shape, World};
-use wire::{Intent, NodeStatus, Policy};
+use wire::{Intent, NodeStatus, Policy, PolicyEdit};
 
 const MS: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
@@ -111,5 +111,35 @@ fn a_confirmed_policy_outlasts_the_disk_of_the_node_that_took_it() {
         let policy = Policy { split_above: Some(12_345), ..world.shape().policy };
         order_and_lose(&mut world, taker, Ask::SetPolicy(policy));
         assert_eq!(status(&mut world, (taker + 1) % 5).policy, policy, "n{taker}");
+    }
+}
+
+/// Several callers each set a field of their own at about the same time, while the leader is cut off from the other nodes
+/// at some moment among them. Whichever leader takes an edit, none may undo another.
+#[test]
+fn edits_of_the_policy_that_overlap_all_take_effect() {
+    let edits = [
+        PolicyEdit { min_nodes: Some(3), ..PolicyEdit::default() },
+        PolicyEdit { split_above: Some(Some(12_345)), ..PolicyEdit::default() },
+        PolicyEdit { merge_below: Some(Some(7)), ..PolicyEdit::default() },
+    ];
+    for seed in 0..60 {
+        let mut world = World::new(Shape { clients: edits.len(), ..Shape::plain(5) }, seed, 0).unwrap();
+        world.run_for(3 * SECOND).unwrap();
+        let (_, leader) = world.groups().values().find_map(|group| group.leader).unwrap();
+        let edit = |client: usize, world: &mut World| {
+            world.ask(client, Ask::EditPolicy(Box::new(edits[client]))).unwrap();
+        };
+        edit(0, &mut world);
+        edit(1, &mut world);
+        world.run_for(MS / 10 * seed as u32).unwrap();
+        let cut = Fault::Cut { from: Parties::node(leader), to: Parties::NODES, both_ways: true };
+        let cut = world.inject(cut).unwrap();
+        edit(2, &mut world);
+        world.run_for(3 * SECOND).and_then(|()| world.heal(cut)).and_then(|()| world.run_for(3 * SECOND)).unwrap();
+
+        assert!(world.calls().iter().all(|call| matches!(call.reply, Some((_, Reply::Done(Ok(())))))), "seed {seed}");
+        let wanted = edits.iter().fold(world.shape().policy, |policy, edit| edit.applied_to(policy));
+        (0..5).for_each(|node| assert_eq!(status(&mut world, node).policy, wanted, "seed {seed}, n{node}"));
     }
 }

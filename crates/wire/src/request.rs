@@ -10,7 +10,7 @@ use types::{
 
 use crate::{
     Addr, BackupName, BackupProgress, Boot, ClusterId, Condition, CopyProgress, Denial, DiskId, Fingerprint, Format,
-    Intent, NodeRecord, NodeStatus, NodesDigest, Policy, Route, RouteVersion, Token, TokenId,
+    Intent, NodeRecord, NodeStatus, NodesDigest, Policy, PolicyEdit, Route, RouteVersion, Token, TokenId,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -84,7 +84,7 @@ pub enum Op {
     Cluster,
     /// `Status` of this node.
     Status,
-    /// `Done`, once it is on this node's disk and on another's. Gossip spreads it.
+    /// `Done`, once it is on two disks at least, with those of most voters of the first key's shard. Gossip spreads it.
     SetPolicy(Policy),
     /// `NodeRecords` of every node that has not been removed.
     NodeRecords,
@@ -127,6 +127,8 @@ pub enum Op {
     PutTokenAt(Addr, Arc<Token>, NodesDigest),
     /// `Trusted`: this node's leaders that wait for the archive after a reboot may serve without it. The prefix is as in `Trust`.
     TrustWithoutArchive(Prefix),
+    /// `Done` like `SetPolicy`. It goes to the leader of the first key, and only once the format has reached [`Format::REPAIRS`].
+    EditPolicy(Box<PolicyEdit>),
 }
 
 // A payment is moved a dozen times, and no rarer operation may make it larger.
@@ -155,7 +157,7 @@ pub enum PeerOp {
     Cursors { key: Key, number: u64, streams: Vec<Stream> },
     /// Asks for this node's [`NodeCapacity`].
     Capacity,
-    /// `Done`, once it is on this node's disk.
+    /// `Done`, once it is on this node's disk. If the node has a later order about the same thing, gossip of that comes first.
     Keep(Box<Order>),
     /// `Copy`, from the shard that owns this key. It copies itself for the backup for as long as it is asked.
     /// Nobody has cut 0.
@@ -210,7 +212,7 @@ impl Op {
             Op::Peer(PeerOp::CurrenciesOf(accounts)) => accounts.first().map(|account| account.key()),
             Op::Search(query) => Some(query.account().key()),
             Op::Issue { currency, .. } => Some(AccountId::reserve(*currency).key()),
-            Op::Upgrade(_) => Some(Key(0)),
+            Op::Upgrade(_) | Op::EditPolicy(_) => Some(Key(0)),
             Op::Split(prefix) => Some(prefix.first()),
             // The 1-sibling gives, so it decides.
             Op::Merge(prefix) => Some(prefix.parent().unwrap_or(*prefix).last()),

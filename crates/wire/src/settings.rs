@@ -82,3 +82,41 @@ impl Default for Policy {
         }
     }
 }
+
+/// New values for some of a [`Policy`]'s fields. The others stay as they are.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PolicyEdit {
+    pub autoscale: Option<bool>,
+    pub split_above: Option<Option<u32>>,
+    pub merge_below: Option<Option<u32>>,
+    pub merge_after: Option<Duration>,
+    pub min_nodes: Option<u32>,
+    pub backup_every: Option<Option<Duration>>,
+}
+
+impl PolicyEdit {
+    pub fn applied_to(&self, old: Policy) -> Policy {
+        Policy {
+            autoscale: self.autoscale.unwrap_or(old.autoscale),
+            split_above: self.split_above.unwrap_or(old.split_above),
+            merge_below: self.merge_below.unwrap_or(old.merge_below),
+            merge_after: self.merge_after.unwrap_or(old.merge_after),
+            min_nodes: self.min_nodes.unwrap_or(old.min_nodes),
+            backup_every: self.backup_every.unwrap_or(old.backup_every),
+        }
+    }
+}
+
+/// The edit that replaces every field.
+impl From<Policy> for PolicyEdit {
+    fn from(Policy { autoscale, split_above, merge_below, merge_after, min_nodes, backup_every }: Policy) -> Self {
+        PolicyEdit {
+            autoscale: Some(autoscale),
+            split_above: Some(split_above),
+            merge_below: Some(merge_below),
+            merge_after: Some(merge_after),
+            min_nodes: Some(min_nodes),
+            backup_every: Some(backup_every),
+        }
+    }
+}

@@ -116,6 +116,7 @@ impl Leader {
             | Op::PutTokenAt(..)
             | Op::Status
             | Op::SetPolicy(_)
+            | Op::EditPolicy(_)
             | Op::Upgrade(_)
             | Op::NodeRecords
             | Op::Assign(..)

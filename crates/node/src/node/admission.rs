@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use wire::{Answer, Denial, Intent, Op, PeerOp, Request, Unavailable};
+use wire::{Answer, Denial, Format, Intent, Op, PeerOp, Policy, Relay, Request, Unavailable};
 
 use crate::{
     Node,
@@ -33,6 +33,13 @@ impl Node {
     }
 
     pub(crate) fn admit(&mut self, caller: Caller, Request { relay, token, op, .. }: Request) {
+        // Its caller may not know that only one node takes it.
+        let (op, relay) = match op {
+            Op::SetPolicy(policy) if self.cx.env.format >= Format::REPAIRS => {
+                (Op::EditPolicy(Box::new(policy.into())), Relay::Detour)
+            }
+            op => (op, relay),
+        };
         // Handoffs and deliveries are how an overloaded node gets out of it, so they are refused last.
         let limit = self.cx.env.config.limits.open_requests
             * match op {
@@ -44,6 +51,10 @@ impl Node {
             _ if let Some((transfer, terms)) = op.payment() => terms.validate(transfer).err().map(|invalid| invalid.0),
             Op::Open { account, .. } if account.is_reserve() => Some("that id is kept for a reserve; choose another"),
             Op::SetPolicy(policy) => policy.problem(),
+            Op::EditPolicy(_) if self.cx.env.format < Format::REPAIRS => {
+                Some("that needs format 3; finish the upgrade")
+            }
+            Op::EditPolicy(edit) => edit.applied_to(Policy::default()).problem(),
             Op::Peer(_) if matches!(caller, Caller::Client(..)) => Some("only a node may ask that"),
             _ => None,
         };

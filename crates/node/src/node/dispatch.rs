@@ -91,6 +91,9 @@ impl Node {
             if let Op::Upgrade(format) = request.op {
                 return self.upgrade(request.caller, format);
             }
+            if let Op::EditPolicy(edit) = request.op {
+                return self.edit_policy(request.caller, *edit);
+            }
             // A retry that the archive answers needs neither its payee nor the log, so a flood of them costs little.
             if let Some((Transfer { from: payer, id, .. }, _)) = request.op.payment()
                 && id.date() < self.cx.clock.time(self.cx.env.now).minus(self.cx.env.config.limits.retry_window)

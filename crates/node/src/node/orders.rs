@@ -1,34 +1,75 @@
 //! An operator's orders: a change of a node's record, of the scaling policy, or of the cluster's format.
 //!
-//! **Invariant:** an order is confirmed only once it is on the disks of two nodes, so it outlasts the loss of either.
-//! The only exception is a node that knows of no other.
+//! **Invariant:** an order is confirmed only once it is on the disks of two nodes, so it outlasts the loss of either, and
+//! only if it is later than every order about the same thing that was confirmed before. The only exception is a node that
+//! knows of no other.
 //!
-//! The node that takes an order sends it to a few others at once, and answers when the first of them has synced it.
-//! Gossip spreads it to the rest, whether or not it is ever confirmed.
+//! The *keepers* are the voters of the first key's shard. A majority of them must sync each order, so any two orders meet
+//! at one. A keeper that has a later order says so, and the caller then tries again, with a higher version. Gossip spreads
+//! an order to the other nodes, whether or not it is ever confirmed.
+//!
+//! An edit of the policy must also keep the fields that it does not name. So only that shard's leader makes one: it first
+//! has the present policy kept, which brings any later one to light, and then the edited one. Keepers take a policy only
+//! from their leader, and its version begins with the leader's term, so a deposed leader's edit can undo nothing.
 
 use std::collections::BTreeMap;
 
+use ledger::Key;
 use routing::{Target, Work};
-use wire::{Addr, Answer, Intent, Op, Order, PeerOp, Policy, TokenId};
+use wire::{
+    Addr, Answer, Format, Gossip, Intent, Op, Order, PeerMessage, PeerOp, Policy, PolicyEdit, TokenId, Unavailable,
+};
 
 use crate::{
     Node,
+    cluster::gossip::Hints,
     context::{RPC_TIMEOUT, RpcTag},
     env::output::Caller,
 };
 
+/// A policy's version has its leader's term above this many bits.
+const TERM_SHIFT: u32 = 32;
+
 #[derive(Default)]
 pub(crate) struct Orders {
     next_id: u64,
-    /// Orders that no other node has synced yet. Each has its caller, and the number of nodes that may still answer.
-    copying: BTreeMap<u64, (Caller, usize)>,
-    /// Callers who are told "done" once the log write with that number is synced here.
-    syncing: Vec<(u64, Caller)>,
+    /// Orders that too few keepers have synced yet.
+    copying: BTreeMap<u64, Copying>,
+    /// Callers who are told "done" once the log write with that number is synced here, each with its order.
+    syncing: Vec<(u64, Caller, Order)>,
+}
+
+struct Copying {
+    caller: Caller,
+    order: Order,
+    /// The edit that is made once this policy is known to be the latest.
+    edit: Option<PolicyEdit>,
+    /// How many more keepers must sync it, and how many may still answer.
+    needed: usize,
+    unanswered: usize,
 }
 
 impl Node {
+    /// Replaces the whole policy, as any node may before [`Format::REPAIRS`].
     pub(crate) fn set_policy(&mut self, caller: Caller, policy: Policy) {
-        let version = self.cx.hints.set_policy(policy, &mut self.cx.env);
+        let hints = &mut self.cx.hints;
+        let version = hints.policy_version() + u64::from(policy != hints.policy());
+        hints.adopt_policy((version, policy), &mut self.cx.env);
+        self.copy_order(caller, Order::Policy(version, policy));
+    }
+
+    pub(crate) fn edit_policy(&mut self, caller: Caller, edit: PolicyEdit) {
+        let hints = &self.cx.hints;
+        self.ask_keepers(caller, Order::Policy(hints.policy_version(), hints.policy()), Some(edit));
+    }
+
+    fn make_edit(&mut self, caller: Caller, edit: PolicyEdit) {
+        let (hints, env) = (&mut self.cx.hints, &mut self.cx.env);
+        let first = self.replicas.values().find(|it| it.leader.is_some() && it.group.shard.serves(Key(0)));
+        let Some(first) = first else { return env.output.answer(caller, Answer::Retry(Unavailable::NoOwner)) };
+        let version = (hints.policy_version() + 1).max(first.group.consensus.term() << TERM_SHIFT);
+        let policy = edit.applied_to(hints.policy());
+        hints.adopt_policy((version, policy), env);
         self.copy_order(caller, Order::Policy(version, policy));
     }
 
@@ -47,49 +88,93 @@ impl Node {
 
     /// An order that changed nothing is copied too: it may be the retry of one that is on this disk alone.
     pub(super) fn copy_order(&mut self, caller: Caller, order: Order) {
+        self.ask_keepers(caller, order, None);
+    }
+
+    fn ask_keepers(&mut self, caller: Caller, order: Order, edit: Option<PolicyEdit>) {
         let cx = &mut self.cx;
-        let keepers = cx.hints.keepers(&mut cx.env);
-        if keepers.is_empty() {
-            return self.confirm_once_synced(caller);
-        }
-        let id = self.orders.next_id;
+        let Some((keepers, needed)) = cx.hints.keepers(&cx.env.config.addr) else {
+            return cx.env.output.answer(caller, Answer::Retry(Unavailable::NoOwner));
+        };
+        let (id, unanswered) = (self.orders.next_id, keepers.len());
         self.orders.next_id += 1;
-        self.orders.copying.insert(id, (caller, keepers.len()));
         for keeper in keepers {
             let work = Work { op: Op::Peer(PeerOp::Keep(Box::new(order.clone()))), token: TokenId::NONE };
             let (target, deadline) = (Target::Node(keeper), cx.env.now + RPC_TIMEOUT);
             cx.calls.start_direct(cx.env.now, cx.hints.routes(), work, target, deadline, RpcTag::Order(id));
         }
+        self.advance_order(id, Copying { caller, order, edit, needed, unanswered });
     }
 
     /// Logs an order that another node took.
     pub(crate) fn keep_order(&mut self, caller: Caller, order: Order) {
-        match order {
+        match order.clone() {
             Order::Node(node_record) => self.cx.hints.adopt_node_record(node_record, &mut self.cx.env),
+            Order::Policy(..) if self.cx.env.format >= Format::REPAIRS && self.follows_another_than(&caller) => {
+                return self.cx.env.output.answer(caller, Answer::Retry(Unavailable::NoOwner));
+            }
             Order::Policy(version, policy) => self.cx.hints.adopt_policy((version, policy), &mut self.cx.env),
             // It was logged when the packet arrived.
             Order::Format => {}
         }
-        self.confirm_once_synced(caller);
+        self.orders.syncing.push((self.cx.env.wal.latest(), caller, order));
+    }
+
+    /// Whether this node has a replica of the first key's shard that does not take the caller for its leader.
+    fn follows_another_than(&self, caller: &Caller) -> bool {
+        let first = self.cx.hints.routes().get(Key(0)).and_then(|route| self.replicas.of(route.marker.group));
+        first.is_some_and(|replica| {
+            let consensus = &replica.group.consensus;
+            let leader = consensus.leader().and_then(|leader| consensus.addr_of(leader));
+            !matches!(caller, Caller::Node(from, _) if leader == Some(from))
+        })
     }
 
     pub(crate) fn heard_from_keeper(&mut self, id: u64, answer: Answer) {
-        let Some((caller, unanswered)) = self.orders.copying.remove(&id) else { return };
-        match answer {
-            Answer::Done => self.confirm_once_synced(caller),
-            _ if unanswered > 1 => _ = self.orders.copying.insert(id, (caller, unanswered - 1)),
-            _ => self.cx.env.output.answer(caller, answer),
+        let Some(mut copying) = self.orders.copying.remove(&id) else { return };
+        copying.unanswered -= 1;
+        copying.needed -= usize::from(answer == Answer::Done);
+        if copying.unanswered < copying.needed {
+            return self.cx.env.output.answer(copying.caller, answer);
         }
+        self.advance_order(id, copying);
     }
 
-    fn confirm_once_synced(&mut self, caller: Caller) {
-        self.orders.syncing.push((self.cx.env.wal.latest(), caller));
+    fn advance_order(&mut self, id: u64, copying: Copying) {
+        if copying.needed > 0 {
+            self.orders.copying.insert(id, copying);
+        } else if successor(&copying.order, &self.cx.hints).is_some() {
+            self.cx.env.output.answer(copying.caller, Answer::Retry(Unavailable::NoOwner));
+        } else if let Some(edit) = copying.edit {
+            self.make_edit(copying.caller, edit);
+        } else {
+            self.orders.syncing.push((self.cx.env.wal.latest(), copying.caller, copying.order));
+        }
     }
 
     pub(crate) fn confirm_synced_orders(&mut self) {
         let env = &mut self.cx.env;
-        for (_, caller) in self.orders.syncing.extract_if(.., |(write, _)| env.wal.is_synced(*write)) {
+        for (_, caller, order) in self.orders.syncing.extract_if(.., |(write, ..)| env.wal.is_synced(*write)) {
+            // It goes in the same packet as the answer, so it cannot be lost alone.
+            if let (Caller::Node(node, _), Some(later)) = (&caller, successor(&order, &self.cx.hints)) {
+                env.output.send(node, PeerMessage::Gossip(Box::new(later)));
+            }
             env.output.answer(caller, Answer::Done);
         }
+    }
+}
+
+/// What this node has in place of an order that it has adopted, if it has a later one.
+fn successor(order: &Order, hints: &Hints) -> Option<Gossip> {
+    match order {
+        Order::Node(record) => {
+            let later = hints.node_records().get(&record.addr).filter(|&known| known != record)?;
+            Some(Gossip { node_records: vec![later.clone()], ..Gossip::default() })
+        }
+        &Order::Policy(version, policy) => {
+            let known = (hints.policy_version(), hints.policy());
+            (known != (version, policy)).then(|| Gossip { policy: Some(known), ..Gossip::default() })
+        }
+        Order::Format => None,
     }
 }

@@ -17,6 +17,7 @@ mod logs;
 mod narrow_tokens;
 mod nodes;
 mod overload;
+mod policy;
 mod releases;
 mod revocation;
 mod rollback;

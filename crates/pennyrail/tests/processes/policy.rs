@@ -1,0 +1,35 @@
+//! Changes of the policy, as the command line and the HTTP API make them.
+
+use std::time::Duration;
+
+use http::policy::PolicyChange;
+
+use crate::harness::{Bench, eventually};
+
+#[test]
+fn changes_that_overlap_all_take_effect() {
+    let bench = Bench::start(3);
+    bench.pay(1);
+    for round in 1..=10 {
+        let first = PolicyChange { min_nodes: Some(round), ..PolicyChange::default() };
+        let second = PolicyChange { split_above: Some(Some(100_000 + round)), ..PolicyChange::default() };
+        let (client, other) = (&bench.client, bench.client.clone());
+        let second = bench.runtime.spawn(async move { second.apply(&other).await.is_ok() });
+        assert!(bench.runtime.block_on(first.apply(client)).is_ok() && bench.runtime.block_on(second).unwrap());
+        let has_both = |policy: wire::Policy| (policy.min_nodes, policy.split_above) == (round, Some(100_000 + round));
+        eventually(|| bench.cluster.statuses().iter().all(|status| has_both(status.policy)).then_some(()));
+    }
+}
+
+#[test]
+fn the_repeat_of_a_change_is_not_confirmed_on_one_disk() {
+    let mut bench = Bench::start(3);
+    bench.pay(1);
+    let change = || PolicyChange { min_nodes: Some(2), ..PolicyChange::default() };
+    assert!(bench.runtime.block_on(change().apply(&bench.client)).is_ok());
+    eventually(|| bench.cluster.statuses().iter().all(|status| status.policy.min_nodes == 2).then_some(()));
+    // To the node that is left, this is just how the retry of a change that reached no other would look.
+    bench.cluster.nodes[1..].iter_mut().for_each(|node| node.kill());
+    let hasty = bench.client.with_timeout(Duration::from_secs(2));
+    assert!(bench.runtime.block_on(change().apply(&hasty)).is_err());
+}
