@@ -1,14 +1,14 @@
 //! Checks that an account was frozen just when its callers froze it, and paid only while it was not.
 //!
 //! An account's versions are numbered, so their order is given. Each must have been made by one request that named the
-//! version before it. Each payment must fit a version that is no older than any seen before it, and no newer than any
+//! version before it, and was not refused. Each payment must fit a version that is no older than any seen before it, and no newer than any
 //! seen after it. A capture for no more than its hold is exempt.
 
 use std::time::Duration;
 
 use ledger::{Account, Outcome, Rejection, SetFrozen};
 
-use crate::{Promise, Violation, holds, mention::Mention, moment::Moment};
+use crate::{Promise, Time, Violation, holds, mention::Mention, moment::Moment};
 
 /// The account had this version at this moment.
 struct Sighting<'a> {
@@ -80,7 +80,9 @@ impl Versions<'_> {
     fn may_have_been(&self, version: u64, frozen: Option<bool>, moment: &Moment) -> bool {
         let agrees = |other: bool| frozen.is_none_or(|frozen| frozen == other);
         let makes_it = |(request, change): &(Moment, SetFrozen)| {
-            version.checked_sub(1) == Some(change.version) && agrees(change.frozen) && request.start <= moment.end
+            let was_refused = request.end < Time::NEVER && request.by.found().is_none();
+            let is_asked = version.checked_sub(1) == Some(change.version) && agrees(change.frozen);
+            is_asked && !was_refused && request.start <= moment.end
         };
         let is_made = if version == self.opening.version {
             agrees(self.opening.frozen)

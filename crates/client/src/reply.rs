@@ -196,6 +196,9 @@ pub enum Unknown {
     /// A node sent an answer of the wrong kind for the request.
     #[error("a node's answer did not fit the question")]
     Misunderstood,
+    /// A freeze or a thaw may have been made, but the account has been changed again since.
+    #[error("the account has been changed again, and no longer shows whether this change was made")]
+    Overtaken,
     /// The client's background task has ended, as it does when the runtime shuts down.
     #[error("the client has stopped")]
     Stopped,

@@ -41,7 +41,8 @@ pub enum Ask {
     },
     /// Ends in [`Reply::Read`].
     Read(AccountId),
-    /// Ends in [`Reply::Read`], of the account as the change left it.
+    /// Ends in [`Reply::Read`], of the account as the change left it. The version is read first, and the change is sent only
+    /// if the account has reached the one that it names. So no copy of a change that was refused can ever be applied.
     SetFrozen(SetFrozen),
     /// Ends in [`Reply::Held`].
     Hold(Hold),
@@ -140,7 +141,8 @@ impl Ask {
             Ask::PayWith(instruction, _) => (Op::PayWith(instruction), None),
             Ask::Settle { payee, receipt } => (Op::AwaitCredit { payee, receipt }, None),
             Ask::Read(account) => (Op::Read(account), None),
-            Ask::SetFrozen(change) => (Op::SetFrozen(change), None),
+            // No account reaches this version, so it only reads the version, which needs no other scope this way.
+            Ask::SetFrozen(change) => (Op::SetFrozen(SetFrozen { version: u64::MAX, ..change }), None),
             Ask::Hold(hold) => (Op::pay(hold.into()), None),
             Ask::ReleaseHold(account, id) => (Op::ReadHold { account, id }, None),
             Ask::Search(query) => (Op::Search(query), None),
@@ -193,6 +195,10 @@ enum FollowUp {
     Settling(Settling),
     /// It is sent, with this deadline, if the hold turns out to be open.
     Release(Work, Duration),
+    /// It is sent, with this token and deadline, if the account has reached its version.
+    Change(SetFrozen, TokenId, Duration),
+    /// The change has been sent to an account that was at this version, so any attempt at it may have been applied.
+    Changing(u64),
 }
 
 /// The credits that are awaited after a commit, one after another.
@@ -230,6 +236,8 @@ impl<T: Clone> Session<T> {
         } else if let Ask::ReleaseHold(account, id) = ask {
             follow_up =
                 Some(Box::new(FollowUp::Release(Work { op: Op::ReleaseHold { account, id }, token }, deadline)));
+        } else if let Ask::SetFrozen(change) = ask {
+            follow_up = Some(Box::new(FollowUp::Change(change, token, deadline)));
         }
         let (kind, (op, node)) = (ask.kind(), ask.into_call());
         let target = node.clone().map_or(Target::Owner, Target::Node);
@@ -253,8 +261,23 @@ impl<T: Clone> Session<T> {
                 self.calls.start(now, &self.routes, work, Target::Owner, deadline, pending);
                 return;
             }
+            Some(FollowUp::Change(change, token, deadline))
+                if let Answer::OtherVersion(version) = answer
+                    && version >= change.version =>
+            {
+                // If the account is past that version, it may still recognise the change as one that an earlier call made.
+                let follow_up = (version == change.version).then(|| Box::new(FollowUp::Changing(version)));
+                let (work, pending) =
+                    (Work { op: Op::SetFrozen(change), token }, Pending { tag, kind, started, node, follow_up });
+                self.calls.start(now, &self.routes, work, Target::Owner, deadline, pending);
+                return;
+            }
+            // An account remembers only who made its latest change.
+            Some(FollowUp::Changing(named)) if matches!(answer, Answer::OtherVersion(it) if it > named + 1) => {
+                return self.replies.push((tag, kind.failed(Unknown::Overtaken.into())));
+            }
             Some(FollowUp::Settling(settling)) => Some(settling),
-            Some(FollowUp::Release(..)) | None => None,
+            Some(FollowUp::Release(..) | FollowUp::Change(..) | FollowUp::Changing(_)) | None => None,
         };
         let reply = kind.answered(answer);
         if let Reply::Routes(Ok(routes)) = &reply {

@@ -86,6 +86,13 @@ impl Story {
         self
     }
 
+    fn refuse_thaw(&mut self, version: u64) -> &mut Story {
+        let (start, at) = self.span();
+        let change = SetFrozen { account: self.card.id, frozen: false, version, nonce: start.0 };
+        self.history.freezes.push(Freeze { change, start, answer: Some((at, Some(Err(self.card.version)))) });
+        self
+    }
+
     fn read(&mut self, change: impl FnOnce(&mut Account)) -> &mut Story {
         let (start, at) = self.span();
         change(&mut self.card);
@@ -127,6 +134,14 @@ fn each_version_is_made_once_and_by_a_request() {
     breaks(Some(Promise::Frozen), |it| it.set_frozen(true, 0).read(|card| card.frozen = false));
     breaks(Some(Promise::Frozen), |it| it.set_frozen(true, 0).read(|card| (card.frozen, card.version) = (false, 0)));
     breaks(Some(Promise::Frozen), |it| it.set_frozen(true, 0).read(|card| (card.frozen, card.version) = (false, 2)));
+}
+
+#[test]
+fn a_change_that_was_refused_makes_no_version() {
+    breaks(None, |it| it.refuse_thaw(1).set_frozen(true, 0).read(|_| ()));
+    breaks(Some(Promise::Frozen), |it| {
+        it.refuse_thaw(1).set_frozen(true, 0).read(|card| (card.frozen, card.version) = (false, 2))
+    });
 }
 
 #[test]

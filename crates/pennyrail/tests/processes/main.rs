@@ -9,6 +9,7 @@ mod dashboard;
 mod disks;
 mod fairness;
 mod faulty_disk;
+mod freezes;
 mod harness;
 mod keys;
 mod limits;

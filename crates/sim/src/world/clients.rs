@@ -159,6 +159,7 @@ impl World {
             }
             Reply::Statement(Ok(_)) | Reply::LookedUp(Ok(_)) => return Ok(()),
             Reply::Read(Err(Error::OtherVersion(_))) => Path::OtherVersion,
+            Reply::Read(Err(Error::Unknown(client::Unknown::Overtaken))) => return Ok(()),
             Reply::Settled(Ok(())) => Path::Settled,
             Reply::Begun(Err(Error::Conflict(_))) => Path::HandoffRefused,
             Reply::Trusted(Ok(1..)) => Path::OperatorTrusted,

@@ -1,0 +1,15 @@
+# 16. A 409 to a freeze or a thaw was not final
+
+**How it showed.** A freeze was committed, its leader died, somebody thawed the account, and the node's own retry got 409. And a thaw that named a version which the account had yet to reach got 409,
+but a late copy of it was applied once a freeze had made that version.
+
+**The cause.** The change was sent blind. An account remembers only its latest change, so "another version" could mean "not yet", "never", or "already, and by you".
+
+**The fix** is in `client::Session`, which the HTTP API uses too. It first reads the version, with a change that names one which no account reaches, and so needs no new operation or scope.
+If the account is below the named version, nothing more is sent. If it is past it, no copy can be applied. Either way a 409 is final. If it is at that version the change is sent, and should the account then
+turn out to be two or more versions on, the answer is "unknown".
+
+**The tests** are in `crates/pennyrail/tests/processes/freezes.rs`. The checker no longer lets a request that was refused explain a version.
+
+**What it cost.** A change takes two commits. One that two rivals overtake between those gets 503 where it got 409, and its repeat gets the 409. A caller built with the last release's library still sends blind.
+The Python and TypeScript packages repeat a 503 themselves, and their `Refused` says nothing about earlier attempts, as before.
