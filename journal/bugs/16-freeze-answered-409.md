@@ -9,7 +9,8 @@ but a late copy of it was applied once a freeze had made that version.
 If the account is below the named version, nothing more is sent. If it is past it, no copy can be applied. Either way a 409 is final. If it is at that version the change is sent, and should the account then
 turn out to be two or more versions on, the answer is "unknown".
 
-**The tests** are in `crates/pennyrail/tests/processes/freezes.rs`. The checker no longer lets a request that was refused explain a version.
+**The tests** are in `crates/pennyrail/tests/processes/freezes.rs`. The checker no longer lets a request that was refused explain a version,
+and accepts "unknown" only where a later change was asked for.
 
 **What it cost.** A change takes two commits. One that two rivals overtake between those gets 503 where it got 409, and its repeat gets the 409. A caller built with the last release's library still sends blind.
 The Python and TypeScript packages repeat a 503 themselves, and their `Refused` says nothing about earlier attempts, as before.

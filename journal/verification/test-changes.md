@@ -1084,3 +1084,14 @@ only that 503, and only from a node that a stated fault took out, until 2 s afte
 
 For [bug 6](../bugs/06-holds-expire-early.md) the clock keeps its peers' readings itself, so the unit tests in `clock.rs` feed it through a new rig. Their spells and expected figures are unchanged.
 The checker is stricter: a hold must last until the later of its stated expiry and its lifetime after it was asked for, and a minority of wrong clocks no longer excuses it in the simulator.
+
+## A freeze whose outcome is unknown
+
+The checker wanted an outcome for every freeze. Since [bug 16](../bugs/16-freeze-answered-409.md) one may be told that a later change hides its outcome, as one in seed 335 is. The checker accepts that only if
+another request could have made that later change. In return, a request that was refused no longer explains a version.
+
+## The last line of `nodes/slow-rise`
+
+The script shows that nothing merges or gathers while the load rises, and those lines are unchanged. Its last line also said that no replica had moved by the time that the shards had merged. Once the rise has stopped
+both are allowed, and which comes first turns on the random arrivals: it changed in a draft of the fix for [bug 6](../bugs/06-holds-expire-early.md), changed back, and changed again with that for
+[bug 13](../bugs/13-confirmed-orders-are-lost.md). One replica now gathers 2.6 s before the merge, and the line expects that. It is as exact as it was, and as much a matter of chance.

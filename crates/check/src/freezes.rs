@@ -95,6 +95,11 @@ impl Versions<'_> {
 
     fn check_changes(&self) -> Result<(), Violation> {
         for (at, change) in &self.requests {
+            if matches!(at.by, Mention::Freeze(it) if it.is_overtaken)
+                && !self.may_have_been(change.version + 2, None, at)
+            {
+                return Err(self.broken(Promise::Answered, "hid a change that no other had followed", [at.by]));
+            }
             let Some(seen) = Sighting::of(*at) else { continue };
             if seen.frozen.is_none() && seen.version == change.version {
                 return Err(self.broken(Promise::JustRejection, "refused a change from its own version", [at.by]));

@@ -165,6 +165,8 @@ pub struct Freeze {
     pub start: Time,
     /// When, and the account as the change left it, or else the other version that it had. `None` is "no such account".
     pub answer: Option<(Time, Option<Result<Account, u64>>)>,
+    /// In place of an answer, it was told that a later change hides whether it was made.
+    pub is_overtaken: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

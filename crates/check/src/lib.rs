@@ -56,7 +56,8 @@ pub fn check_in_slices<H: Borrow<History>, E>(
 
         let reads = history.reads.iter().filter(|it| it.answer.is_none() && slice.has_account(it.account));
         let opens = history.opens.iter().filter(|it| it.answer.is_none() && slice.has_account(it.account));
-        let freezes = history.freezes.iter().filter(|it| it.answer.is_none() && slice.has_account(it.change.account));
+        let freezes = history.freezes.iter().filter(|it| it.answer.is_none() && !it.is_overtaken);
+        let freezes = freezes.filter(|it| slice.has_account(it.change.account));
         let releases = history.releases.iter().filter(|it| it.answer.is_none() && slice.has_account(it.account));
         let changes = freezes.map(Mention::Freeze).chain(releases.map(Mention::Release));
         for mention in reads.map(Mention::Read).chain(opens.map(Mention::Open)).chain(changes) {

@@ -82,14 +82,30 @@ impl Story {
         let (start, at) = self.span();
         let change = SetFrozen { account: self.card.id, frozen, version, nonce: start.0 };
         (self.card.frozen, self.card.version) = (frozen, version + 1);
-        self.history.freezes.push(Freeze { change, start, answer: Some((at, Some(Ok(self.card)))) });
+        self.history.freezes.push(Freeze {
+            change,
+            start,
+            answer: Some((at, Some(Ok(self.card)))),
+            is_overtaken: false,
+        });
+        self
+    }
+
+    fn overtaken(&mut self) -> &mut Story {
+        let freeze = self.history.freezes.last_mut().unwrap();
+        (freeze.answer, freeze.is_overtaken) = (None, true);
         self
     }
 
     fn refuse_thaw(&mut self, version: u64) -> &mut Story {
         let (start, at) = self.span();
         let change = SetFrozen { account: self.card.id, frozen: false, version, nonce: start.0 };
-        self.history.freezes.push(Freeze { change, start, answer: Some((at, Some(Err(self.card.version)))) });
+        self.history.freezes.push(Freeze {
+            change,
+            start,
+            answer: Some((at, Some(Err(self.card.version)))),
+            is_overtaken: false,
+        });
         self
     }
 
@@ -142,6 +158,12 @@ fn a_change_that_was_refused_makes_no_version() {
     breaks(Some(Promise::Frozen), |it| {
         it.refuse_thaw(1).set_frozen(true, 0).read(|card| (card.frozen, card.version) = (false, 2))
     });
+}
+
+#[test]
+fn only_a_later_change_excuses_an_unknown_outcome() {
+    breaks(None, |it| it.set_frozen(true, 0).overtaken().set_frozen(false, 1));
+    breaks(Some(Promise::Answered), |it| it.set_frozen(true, 0).overtaken());
 }
 
 #[test]

@@ -229,7 +229,9 @@ impl World {
                         Some((at, &Reply::Read(Err(Error::OtherVersion(version))))) => Some((at, Some(Err(version)))),
                         _ => None,
                     };
-                    history.freezes.push(Freeze { change, start, answer });
+                    let overtaken = Reply::Read(Err(client::Unknown::Overtaken.into()));
+                    let is_overtaken = reply.is_some_and(|(_, reply)| *reply == overtaken);
+                    history.freezes.push(Freeze { change, start, answer, is_overtaken });
                 }
                 Ask::Open(account, currency) => {
                     let answer = reply.map(|(at, reply)| (at, matches!(reply, Reply::Opened(Ok(_)))));
