@@ -45,6 +45,21 @@ The same goes for two old copies that each hold a replica of one roster, with th
 **`trust` by replica id was not built.** The journal had suggested it, for a replica that lies beside its replacement. It would only move the operator's word to another place. If the replacement was placed after the copy was put back,
 the entry that added it was committed without the old replica, so a majority of the others holds all that it has forgotten. If the copy holds both, it is the second open case.
 
+## A torn sector
+
+**How it showed.** The log wrote its last block again with each sync until it was full, and a segment's first records shared a block with its label. A disk that destroys the sector that it is writing when the power goes
+thus lost records that had been acknowledged, or the whole segment. A power cut strikes every replica at once. The simulated disk only kept or dropped new bytes, so no test could see it.
+
+**Fix.** Each sync begins a new block, and so do the first records of a segment that the head already names. Readers already find a record by its salt, whatever lies before it, so the layout is the same. The node counts the empty rest of each block
+towards its next checkpoint, so the log's bound holds. The test is `a_power_cut_that_destroys_the_block_being_written_loses_nothing_that_was_synced`, in `crates/disk/tests/recovery/crashes.rs`.
+
+**Cost.** The log writes no more bytes than before, but keeps them: at least 4 KiB for each sync. A node that syncs 1,000 times a second reaches the 256 MiB of a checkpoint in about a minute, however small its writes.
+What those checkpoints cost in CPU and latency has not been measured.
+
+**What stays open.** A start writes the last sync's records again where they lie, since after a failed sync only the kernel's cache may have them. The `known_bug_17` test beside the other cuts the power just then.
+Skipping that write where the witness has seen the sync would not help after a reboot, and skipping it where there is no witness would bring back the loss that it prevents, in a container that has lost its witness.
+A synced copy of those blocks in a file of their own, which the next start puts back (a doublewrite buffer), would close it. That has not been tried.
+
 ## A replaced cluster that cannot reach the archive
 
 ### How it showed

@@ -1095,3 +1095,8 @@ another request could have made that later change. In return, a request that was
 The script shows that nothing merges or gathers while the load rises, and those lines are unchanged. Its last line also said that no replica had moved by the time that the shards had merged. Once the rise has stopped
 both are allowed, and which comes first turns on the random arrivals: it changed in a draft of the fix for [bug 6](../bugs/06-holds-expire-early.md), changed back, and changed again with that for
 [bug 13](../bugs/13-confirmed-orders-are-lost.md). One replica now gathers 2.6 s before the merge, and the line expects that. It is as exact as it was, and as much a matter of chance.
+
+## The outside check's flipped bits pass over zeros
+
+Since [each sync begins a new block](../bugs/17-old-folders-that-are-vouched-for.md#a-torn-sector), most of a quiet node's log is zeros, where a flipped bit harms nothing. So `corrupt` in `outside-check/faults/node.py`
+moves on from the byte that it draws to the next that is not zero. Its draws are the same. **Nobody else has checked this change yet.**

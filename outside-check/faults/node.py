@@ -112,6 +112,9 @@ class Node:
         path = rng.choice([path for path, size in files.items() if size])
         content = bytearray(path.read_bytes())
         for _ in range(rng.choice((1, 16))):
-            content[rng.randrange(files[path])] ^= 1 << rng.randrange(8)
+            at = rng.randrange(files[path])
+            while not content[at] and at + 1 < files[path]:  # A log leaves the rest of a block empty after each sync.
+                at += 1
+            content[at] ^= 1 << rng.randrange(8)
         path.write_bytes(content)
         return path.name

@@ -101,6 +101,18 @@ impl Memory {
         *state = State { synced_names: names.clone(), names, ..State::default() };
     }
 
+    /// A power cut on a disk that destroys every block that it was writing, whatever that block held before.
+    pub fn lose_power_and_blocks(&self) {
+        for inode in lock(&self.0).names.values() {
+            let Contents { synced, cached, unsynced } = &mut *lock(inode);
+            for (offset, bytes) in cached.drain(..).chain(unsynced.drain(..)) {
+                let (start, end) = (offset - offset % MemoryFile::BLOCK_BYTES, offset + bytes.len());
+                overwrite(synced, start, &vec![0; end.next_multiple_of(MemoryFile::BLOCK_BYTES) - start]);
+            }
+        }
+        self.lose_power(0);
+    }
+
     /// Says which attachment of the volume to a machine this is. The stamp of every file follows it.
     pub fn attach(&self, attachment: u64) {
         lock(&self.0).attachment = attachment;

@@ -6,7 +6,7 @@ use ledger::{Restored, Shard};
 use node::{CaughtUp, Config, Damaged, Identity, Node, Now, Recovery, Replay, SnapshotId, SnapshotWrite};
 use wire::{ClusterConfig, ClusterId, Manifest, Policy};
 
-use crate::{Disk, Error, Fault, Folder, Opened, Reader};
+use crate::{Disk, Error, Fault, File, Folder, Opened, Reader};
 
 /// A replica with fewer entries to replay is replayed on the thread that opens the disk.
 const MIN_ENTRIES_FOR_A_THREAD: usize = 256;
@@ -47,7 +47,12 @@ impl<F: Folder> Disk<F> {
 
     /// Starts the node that the folder holds, or a new one. With `cluster`, a folder of any other is an error.
     pub fn open(self, config: &Config, cluster: Option<ClusterId>, now: Now) -> Result<Opened<F, Node>, Error> {
-        self.open_with(config.entropy, || Start { recovery: Recovery::default(), config, cluster, now })
+        self.open_with(config.entropy, || Start {
+            recovery: Recovery::new(F::File::BLOCK_BYTES as u64),
+            config,
+            cluster,
+            now,
+        })
     }
 }
 

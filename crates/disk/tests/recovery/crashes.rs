@@ -121,3 +121,33 @@ fn the_drills_power_cut_loses_just_what_was_not_synced() {
     machine.disk().lose_unsynced().unwrap();
     assert_eq!(machine.start().node.writes, Vec::from_iter(1..=15));
 }
+
+#[test]
+fn a_power_cut_that_destroys_the_block_being_written_loses_nothing_that_was_synced() {
+    for last in 1..40 {
+        let mut machine = Machine::default();
+        machine.found().unwrap();
+        let mut run = machine.start();
+        commit(&mut run, 1..=last);
+        write(&mut run, last + 1).unwrap();
+        machine.folder.lose_power_and_blocks();
+        machine.lose_power(0);
+        assert_eq!(machine.start().node.writes.last(), Some(&last));
+    }
+}
+
+/// A start writes the last records again, in case only the kernel's cache has them.
+#[test]
+#[should_panic(expected = "a synced write was lost")]
+fn known_bug_17_a_power_cut_that_destroys_a_block_during_a_start_loses_nothing_that_was_synced() {
+    for steps in 0..25 {
+        let mut machine = Machine::default();
+        machine.found().unwrap();
+        commit(&mut machine.start(), 1..=3);
+        machine.folder.fail_after(Some(steps));
+        drop(machine.try_start());
+        machine.folder.lose_power_and_blocks();
+        machine.lose_power(0);
+        assert_eq!(machine.start().node.writes.last(), Some(&3), "a synced write was lost");
+    }
+}

@@ -82,15 +82,23 @@ pub(crate) struct Wal {
     /// The numbers of the last write handed to the driver, and of the last one that it has synced.
     issued: u64,
     synced: u64,
-    /// The bytes written since the last checkpoint began.
+    /// The bytes written since the last checkpoint began, with what each sync has left empty of its last block.
     bytes: u64,
+    block_bytes: u64,
     /// Effects that are held back, each with the write that must be synced first.
     after_sync: VecDeque<(u64, Effect)>,
 }
 
 impl Wal {
-    pub fn new(bytes: u64) -> Wal {
-        Wal { open: Vec::new(), issued: 0, synced: 0, bytes, after_sync: VecDeque::new() }
+    pub fn new(bytes: u64, block_bytes: u64) -> Wal {
+        Wal {
+            open: Vec::new(),
+            issued: 0,
+            synced: 0,
+            bytes,
+            block_bytes: block_bytes.max(1),
+            after_sync: VecDeque::new(),
+        }
     }
 
     /// Returns the number of the write that will hold the record.
@@ -132,6 +140,7 @@ impl Wal {
 
     pub fn synced(&mut self, write: u64) {
         self.synced = self.synced.max(write);
+        self.bytes = self.bytes.next_multiple_of(self.block_bytes);
     }
 
     /// Issues this turn's records as one write, and releases the effects whose writes are now synced.

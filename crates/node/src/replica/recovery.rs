@@ -33,6 +33,8 @@ pub struct Recovery {
     pub(crate) replicas: BTreeMap<ReplicaId, Recovered>,
     pub(crate) tombstones: BTreeSet<ReplicaId>,
     pub(crate) log_bytes: u64,
+    /// Each sync of the log takes whole blocks of this size.
+    pub(crate) block_bytes: u64,
     pub(crate) is_fenced: bool,
 }
 
@@ -70,6 +72,11 @@ impl Recovered {
 }
 
 impl Recovery {
+    /// For a log whose syncs each take whole blocks of this size.
+    pub fn new(block_bytes: u64) -> Recovery {
+        Recovery { block_bytes, ..Recovery::default() }
+    }
+
     pub fn cluster_config(&self) -> Option<ClusterConfig> {
         self.cluster_config
     }
@@ -81,7 +88,7 @@ impl Recovery {
 
     /// Reads one write of the log. Call it for each, oldest first.
     pub fn replay(&mut self, mut write: &[u8]) -> Result<(), Damaged> {
-        self.log_bytes += write.len() as u64;
+        self.log_bytes += (write.len() as u64).next_multiple_of(self.block_bytes.max(1));
         while !write.is_empty() {
             let (record, rest) = postcard::take_from_bytes(write)
                 .map_err(|error| Damaged(format!("a log record is unreadable: {error}")))?;
