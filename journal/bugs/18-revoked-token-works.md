@@ -26,5 +26,9 @@ takes none. While any shard lacks its majority, a revocation takes effect on the
 
 **What was tried to break it.** The tests set two released nodes to join through each other, and put an old folder beside a vouched node that had missed the revocation.
 
-**What is left.** A node that is not enrolled shows status and runs `trust` for a token whose revocation it has not heard of, since it cannot tell that one from its operator's. A running
-node that is cut off from the rest takes the token: the answer names it, unless an operator has removed it. No rule without a clock can stop that node.
+**What is left.** Two parts are open, and each has a `known_bug_18_*` test.
+
+- A node that is not enrolled shows status and runs `trust` for a token whose revocation it has not heard of. Its folder and all that it hears are the same whether that token
+  was revoked or is its operator's, who must be let in after a power cut. Asking for the nodes' secret would close it, but would blind every dashboard and scraper during an outage.
+- A running node that is cut off takes the token. The answer names it, unless an operator has removed it. To that node, nothing has happened, so only a lease could stop it; and to name
+  every removed node would leave no revocation confirmed again. Leaders refuse its payments.

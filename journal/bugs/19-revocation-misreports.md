@@ -6,7 +6,7 @@
 | A node that was cut off gave 404 for a valid token | The client believed one node's list | It asks every node by id, and says so only if a quorum of every shard agrees |
 | With 21 MB of tokens, every revocation failed | It fetched the whole list as one answer, and revoked tokens did not count against the limit | `Op::TokenAt` finds one token, `Op::TokensAfter` gives the list in pages, and every token counts |
 
-Five suspicions were looked into with it.
+Six suspicions were looked into with it.
 
 | suspicion | finding |
 | --- | --- |
@@ -15,6 +15,7 @@ Five suspicions were looked into with it.
 | `POST /v1/tokens` at a stale node has the others make the token | Real. A node that is not enrolled refuses, and the others are told whose request it is |
 | A list of over 64 MiB cannot reach a newcomer | Real, once nodes had taken tokens beyond the limit. A message now has 10,000 at most, and the newcomer asks until it has all |
 | A list over HTTP comes from any one node | True, and harmless now that nodes with one version have one list. Only an enrolled node gives it |
+| A revoked token's idle connections close after more than 2 s | Not reproduced. Both ports look once a second, and in 16 revocations the last of 8 connections closed within 1.02 s |
 
 **The tests.** The last three of `crates/pennyrail/tests/processes/revocation.rs`, and those in `crates/node/src/cluster/tokens.rs`.
 

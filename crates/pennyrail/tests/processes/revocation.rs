@@ -177,6 +177,37 @@ fn after_a_power_cut_a_token_shows_status_and_runs_trust_and_does_nothing_else_u
     said(bench.run(["token", "list", "--timeout", "60s"]));
 }
 
+/// The node cannot tell this token from its operator's, who needs status and `trust` exactly when there is no majority to ask.
+#[test]
+#[should_panic(expected = "a revoked token was shown the status")]
+fn known_bug_18_a_node_that_has_not_enrolled_shows_a_revoked_token_no_status() {
+    let mut bench = Bench::start(4);
+    let ((stolen, id), (busy, idle)) = (stolen_token(&bench), busy_and_idle(&mut bench));
+    let release = format!("POST /v1/nodes/n{}/release", idle[0] + 1);
+    eventually(|| (bench.http(busy[0], &bench.cluster.admin, &release, "").0 == 200).then_some(()));
+    shun(&bench, &busy, &idle);
+    revoke_without(&bench, busy[0], id, &[]);
+    let status = bench.http(idle[0], &stolen, "GET /metrics", "").0;
+    assert!(status != 200, "a revoked token was shown the status");
+}
+
+/// Neither side can tell a node that is cut off from one that has stopped.
+#[test]
+#[should_panic(expected = "GET /v1/tokens was let in")]
+fn known_bug_18_a_node_that_is_removed_while_it_runs_cut_off_takes_no_revoked_token() {
+    let mut bench = Bench::start(4);
+    let ((stolen, id), (busy, idle)) = (stolen_token(&bench), busy_and_idle(&mut bench));
+    let cut_off = Faults { mute_to: Nodes::All, deaf_to: Nodes::All, ..Faults::default() };
+    let node = bench.cluster.nodes[idle[0]].remote();
+    node.set_faults(&Faults { deaf_to_clients: true, ..cut_off.clone() }).unwrap();
+    let remove = format!("DELETE /v1/nodes/n{}", idle[0] + 1);
+    eventually(|| matches!(bench.http(busy[0], &bench.cluster.admin, &remove, "").0, 204 | 404).then_some(()));
+    revoke_without(&bench, busy[0], id, &[]);
+    node.set_faults(&cut_off).unwrap();
+    let status = bench.http(idle[0], &stolen, "GET /v1/tokens", "").0;
+    assert!(status != 200, "GET /v1/tokens was let in, and got {status}");
+}
+
 #[test]
 fn a_restore_does_not_bring_back_a_token_that_was_revoked_after_its_backup() {
     let old = Bench::start(1);
