@@ -8,18 +8,18 @@ use std::{
     thread,
 };
 
-use client::Credentials;
+use client::{Credentials, PayError, Unknown, Wait};
 use ledger::AccountId;
 use serde_json::{Value, json};
 use server::{
     drill::{Faults, Nodes},
     local::ask,
 };
-use wire::{Answer, Fingerprint, Grant, Hello, MAX_FRAME_BYTES, Op, Request, Response, Token};
+use wire::{Answer, Denial, Fingerprint, Grant, Hello, MAX_FRAME_BYTES, Op, Request, Response, Token};
 
 use crate::{
     backups::{archive, back_up, rehearse, said},
-    harness::{Bench, TEST_TIMEOUT, eventually},
+    harness::{Bench, TEST_TIMEOUT, eventually, top_up},
     tokens::{expect, grant},
 };
 
@@ -206,6 +206,27 @@ fn known_bug_18_a_node_that_is_removed_while_it_runs_cut_off_takes_no_revoked_to
     node.set_faults(&cut_off).unwrap();
     let status = bench.http(idle[0], &stolen, "GET /v1/tokens", "").0;
     assert!(status != 200, "GET /v1/tokens was let in, and got {status}");
+}
+
+#[test]
+fn a_client_whose_connections_were_closed_for_its_revoked_token_is_told_why() {
+    let bench = Bench::start(3);
+    let (stolen, id) = stolen_token(&bench);
+    let client = bench.client_with(&stolen);
+    let pay = || bench.runtime.block_on(client.transfer(top_up(), Wait::Settled));
+    pay().and(pay()).unwrap();
+    // A node closes these when it closes the client's.
+    let watchers = Vec::from_iter(bench.cluster.nodes.iter().map(|node| {
+        let (mut socket, mut bytes) = (TcpStream::connect(node.addr.as_str()).unwrap(), Vec::new());
+        wire::encode(&Hello::Client(stolen.secret().clone()), &mut bytes);
+        socket.set_read_timeout(Some(TEST_TIMEOUT)).and_then(|()| socket.write_all(&bytes)).unwrap();
+        socket
+    }));
+    revoke_without(&bench, 0, id, &[]);
+    watchers.into_iter().for_each(|mut socket| _ = socket.read_to_end(&mut Vec::new()).unwrap());
+    for _ in 0..3 {
+        assert_eq!(pay(), Err(PayError::Unknown(Unknown::Denied(Denial::Revoked))));
+    }
 }
 
 #[test]

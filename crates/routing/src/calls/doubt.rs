@@ -12,7 +12,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use types::{Key, Prefix};
-use wire::{Addr, Answer, Op, Request, Response, Route, RouteVersion, TokenId};
+use wire::{Addr, Answer, Denial, Op, Request, Response, Route, RouteVersion, TokenId};
 
 use super::{Call, Calls, retry::SILENCE, throttled::is_paced};
 use crate::{Routes, target::Contacts};
@@ -139,6 +139,15 @@ impl<T> Calls<T> {
             self.doubts.iter().find(|(_, doubt)| doubt.id == id).map(|(&which, doubt)| (which, doubt.last_round));
         if let Some((_, sent)) = inquiry {
             self.health.note_answer(from, sent, None);
+        }
+        // No node will testify to a caller that it turns away, so the calls that wait unsent must go and hear that.
+        if let (Some((which, _)), &Answer::Denied(denial)) = (inquiry, answer) {
+            let doubt = &self.doubts[&which];
+            if from == doubt.leader() {
+                self.change_path(now, routes, which, Path::Direct);
+            } else if doubt.path == Path::Broken && denial == Denial::Revoked {
+                self.change_path(now, routes, which, Path::Via(from.clone()));
+            }
         }
         let &Answer::StillLeads { queueing_ms, jitter_ms } = answer else { return };
         let [queueing, jitter] = [queueing_ms, jitter_ms].map(|ms| Duration::from_millis(ms.into()));
