@@ -23,6 +23,23 @@ Over HTTP, `/v1/shards`, `/v1/nodes`, `/v1/policy` and `/metrics` now ask on the
 
 The first case now has a longest gap of 0.1 s, and no change of leader. The reader gets about 200 such pages a second, and 503 for the rest.
 
+## What other requests cost
+
+One token sent each of these to each of three nodes at its default rate, in one burst a second for 6 s, while another token paid. There were 32 shards, and the nodes and the callers shared three cores. Each is one run.
+
+| request | the busiest node's CPU, in cores | the payer's longest gap |
+| --- | --- | --- |
+| a read, a look-up, a wait for a credit that never comes, or a question about who leads | 0.13 to 0.18 | 0.1 s |
+| routes, status or an audit, in frames | 0.13 to 0.16 | 0.1 s |
+| `/v1/status`, `/v1/shards`, `/v1/nodes`, `/v1/audit`, `/metrics` or `/openapi.json` | 0.17 to 0.42 | 0.2 s |
+| a page of 1,000 entries, in frames and over HTTP | 0.35 and 0.65 | 0.2 s |
+| a refund of no payment | 0.44 | 0.3 s |
+| a payment with seven fees to accounts that do not exist | 0.88 | 0.2 s |
+| a payment with seven fees and the longest reference | 0.99 | 0.4 s |
+
+The last is 240,000 credits a second, which is simply load: a payment counts 1 against the rate whatever its fees. Leaders changed under plain reads and under the last three. In a second run of those four there were 44 changes, and
+placement had logged 40 decisions to even out the leads. We did not trace the rest. Keys that need the archive, and clusters of hundreds of shards, were not measured.
+
 ## What it costs
 
 No format changes. One node gives all readers together about 250 pages of 1,000 entries a second, or 10,000 of 20. A statement whose period lies behind a million entries in memory takes a second, where it took about a quarter of that.

@@ -18,6 +18,19 @@ The bound is twice the budget so that a shard which has just stopped its own tra
 
 The test is `without_the_archive_credits_wait_at_their_senders_once_a_shard_holds_twice_its_budget`, in the same file. Without the fix a shard with a budget of 400 holds 2,101 records.
 
+## On processes
+
+Three nodes with `--memory 512MiB` and 32 shards were sent 15,000 transfers a second. We read their resident memory, and no limit was enforced on it. Each is one run.
+
+| outage | before | now |
+| --- | --- | --- |
+| one node dead for two minutes | 898 MiB and growing, then 1,146 as it caught up | 334 MiB, then 397 |
+| no archive for 165 s, a budget of 50,000, and every shard paying one merchant | not run | 345 MiB and level, with 100,013 records on the merchant's shard. Everything had settled 30 s after the archive's return |
+
+## What is left
+
+A node that is down or draining does not say that it is out of memory, so its shards can still open more accounts than its own limit. The limits of their other replicas bound that. We did not try to mend it.
+
 ## What it costs
 
 No format changes. Promise 16 said that credits are never refused, which cannot hold together with bounded memory (promise 12) through an outage of any length. Beyond twice the budget a transfer now commits and does not settle until the archive is back,
