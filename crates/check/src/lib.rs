@@ -6,6 +6,7 @@ mod existence;
 mod freezes;
 mod history;
 mod holds;
+mod isolation;
 mod matching;
 mod mention;
 mod moment;
@@ -51,6 +52,7 @@ pub fn check_in_slices<H: Borrow<History>, E>(
         let history = load(slice)?;
         let history = history.borrow();
         ranges.go_back_through(history.payments.iter().filter(|payment| slice.has_end(payment, run)));
+        isolation::judge(history, slice, run, &mut verdict);
         let fates = judge_ids(&history.payments, slice, run, &mut verdict);
         gains.absorb(judge_accounts(history, &fates, slice, run, &mut verdict));
 

@@ -12,7 +12,7 @@ use crate::{Outage, Payment, Promise, Run, Time, TimedHandoff, Verdict, Violatio
 
 const LIMIT: Duration = Duration::from_secs(2);
 /// The limit for a majority that has just come back.
-const GRACE: Duration = Duration::from_secs(5);
+pub const GRACE: Duration = Duration::from_secs(5);
 
 struct Write<'a> {
     key: Key,

@@ -22,6 +22,8 @@ pub struct Run<'a> {
     pub shards: Vec<Prefix>,
     pub handoffs: Vec<TimedHandoff>,
     pub outages: Vec<Outage>,
+    /// Whether nothing else hinders the other shards during an outage, such as a flood or a crowded machine.
+    pub owes_isolation: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

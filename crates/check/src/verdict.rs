@@ -22,10 +22,11 @@ pub enum Promise {
     Progress,
     Frozen,
     Held,
+    Isolated,
 }
 
 impl Promise {
-    pub const ALL: [Promise; 12] = [
+    pub const ALL: [Promise; 13] = [
         Promise::Durable,
         Promise::AtMostOnce,
         Promise::SameOutcome,
@@ -38,6 +39,7 @@ impl Promise {
         Promise::Progress,
         Promise::Frozen,
         Promise::Held,
+        Promise::Isolated,
     ];
 }
 
@@ -56,6 +58,7 @@ impl fmt::Display for Promise {
             Promise::Progress => "no range with a majority stalls for 2 seconds",
             Promise::Frozen => "a frozen account pays nothing new, until it is thawed",
             Promise::Held => "held money is kept for its hold, which is closed once",
+            Promise::Isolated => "while a shard is out, the others answer each call within a second",
         })
     }
 }
@@ -95,6 +98,8 @@ pub struct Verdict {
     pub exact_windows: u64,
     /// ...and those too crowded for that, whose count was checked exactly and whose sum only against bounds.
     pub bounded_windows: u64,
+    /// The calls that needed only healthy shards while another was out, if isolation was owed.
+    pub calls_beside_outages: u64,
 }
 
 /// Counts of distinct transfers: attempts with one payer and id count once.
@@ -132,5 +137,6 @@ impl Verdict {
         self.longest_gap = self.longest_gap.max(other.longest_gap);
         self.exact_windows += other.exact_windows;
         self.bounded_windows += other.bounded_windows;
+        self.calls_beside_outages += other.calls_beside_outages;
     }
 }

@@ -57,6 +57,7 @@ pub fn judge(
         shards: watched.markers.iter().map(|marker| marker.prefix).collect(),
         handoffs: picture.handoffs.iter().map(timed).collect(),
         outages,
+        owes_isolation: scenario.expect.isolation,
     };
     let operations = batches.iter().map(|batch| u64::from(batch.operations)).sum();
     let (count, operator, mut unread) = (slices(operations), Operator::new(nodes, credentials)?, Vec::new());

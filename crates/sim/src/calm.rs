@@ -92,6 +92,7 @@ impl World {
             shards: vec![Prefix::ROOT],
             handoffs: self.handoffs().to_vec(),
             outages,
+            owes_isolation: true,
         };
         if let Some(violation) = check::check(&history, &run).violations.into_iter().next() {
             return Err(Failure::History(violation));

@@ -77,6 +77,7 @@ pub fn run(opening: &(dyn Fn(AccountId) -> Option<Account> + Sync)) -> Run<'_> {
         shards: vec![Prefix::ROOT],
         handoffs: Vec::new(),
         outages: Vec::new(),
+        owes_isolation: false,
     }
 }
 

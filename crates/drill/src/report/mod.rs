@@ -176,6 +176,7 @@ impl Report {
             ("splits", splits, scenario.expect.splits),
             ("merges", merges, scenario.expect.merges),
             ("audits", audits, 1),
+            ("calls beside an outage", verdict.calls_beside_outages as usize, scenario.expect.isolation.into()),
         ];
         let unmet = expected.into_iter().filter(|(_, done, wanted)| done < wanted);
         let mut expectations_unmet: Vec<_> =
@@ -277,8 +278,10 @@ fn judgements(
         violations,
     };
     let count = |promise| verdict.broken.get(&promise).copied().unwrap_or(0);
-    let mut promises =
-        Vec::from(Promise::ALL.map(|it| judged(name(it), it.to_string(), count(it), exercised.contains(it))));
+    // Isolation is listed only in a scenario that asks for it.
+    let listed = Promise::ALL.into_iter().filter(|&it| it != Promise::Isolated || verdict.calls_beside_outages > 0);
+    let is_exercised = |it| it == Promise::Isolated || exercised.contains(it);
+    let mut promises = Vec::from_iter(listed.map(|it| judged(name(it), it.to_string(), count(it), is_exercised(it))));
     let checked = verdict.violations.iter().cloned();
     let mut violations: Vec<_> =
         checked.map(|it| Violation { promise: name(it.promise), what: it.what, operations: it.operations }).collect();

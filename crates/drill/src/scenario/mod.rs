@@ -105,6 +105,8 @@ pub struct Expect {
     pub merges: usize,
     /// Exactly so many nodes must call themselves slow, and each must give up its leads.
     pub slow_nodes: Option<usize>,
+    /// Some shard must be out, and meanwhile each call that needs only the others must be answered within a second.
+    pub isolation: bool,
 }
 
 impl Source {
