@@ -26,16 +26,20 @@ impl Client {
 
     /// A map whose spans tile the key space. It may trail the latest split or merge by a moment.
     pub async fn shards(&self) -> Result<Routes, Error> {
+        let map = self.known_shards(self.timeout).await?;
+        if map.covers_every_key() { Ok(map) } else { Err(Unknown::Unavailable(Unavailable::NoOwner).into()) }
+    }
+
+    /// Like `shards`, but after `patience` it gives a map with gaps. Once every node has been restarted, none knows where
+    /// a shard is whose own nodes are all still away.
+    pub(crate) async fn known_shards(&self, patience: Duration) -> Result<Routes, Error> {
         let started = Instant::now();
         loop {
             self.routes(None).await?;
             let map = self.driver.map(self.timeout).await?;
-            if map.is_complete() || map.covers_every_key() && started.elapsed() > SPLIT_ROUTE_TIMEOUT.min(self.timeout)
-            {
+            let patience = if map.covers_every_key() { SPLIT_ROUTE_TIMEOUT.min(patience) } else { patience };
+            if map.is_complete() || started.elapsed() > patience {
                 return Ok(map);
-            }
-            if started.elapsed() > self.timeout {
-                return Err(Unknown::Unavailable(Unavailable::NoOwner).into());
             }
             sleep(ASK_AGAIN).await;
         }

@@ -99,6 +99,12 @@ impl Client {
         if intent == Intent::Removed && node.status.is_some() {
             return Err(Error::Conflict(format!("{} is running; drain it and stop it first", node.record.name)));
         }
+        if intent == Intent::Removed && !self.known_shards(self.timeout).await?.covers_every_key() {
+            let name = &node.record.name;
+            return Err(Error::Conflict(format!(
+                "{name} may hold a shard whose nodes are not known; see `pennyrail status`"
+            )));
+        }
         // A released node may be off already, and only it can answer for a release.
         if (node.record.intent, intent) != (Intent::Released, Intent::Released) {
             ask!(self, Ask::Assign(node.record.addr.clone(), intent), Reply::Done)?;
@@ -110,7 +116,7 @@ impl Client {
         let hasty = self.with_timeout(STATUS_TIMEOUT);
         let asks = node_records.iter().filter(|it| it.intent.is_on()).map(|it| Ask::Status(Some(it.addr.clone())));
         let statuses: Vec<_> = ask_all!(hasty, asks, Reply::Status).map(|status| status.ok().map(|it| *it)).collect();
-        let (routes, mut statuses) = (self.shards().await?, statuses.into_iter());
+        let (routes, mut statuses) = (self.known_shards(STATUS_TIMEOUT.min(self.timeout)).await?, statuses.into_iter());
         let node = |record: NodeRecord| {
             let status = if record.intent.is_on() { statuses.next().flatten() } else { None };
             Node::new(record, status, &routes)

@@ -6,7 +6,7 @@ use serde::Serialize;
 use utoipa::ToSchema;
 use wire::{Condition, Intent, NodeRecord, NodeStatus, Role};
 
-use crate::{Shard, Survey};
+use crate::{Shard, ShardState, Survey};
 
 #[derive(Clone, Debug, Serialize, ToSchema)]
 #[schema(as = NodeStatus)]
@@ -48,7 +48,7 @@ pub enum NodeState {
     Draining,
     /// It has agreed to be switched off, and has not been started since.
     Released,
-    /// It does not answer, and shards still count on it.
+    /// It does not answer, and shards still count on it, or it may hold a shard whose nodes are not known.
     Dead,
     /// It does not answer, and no shard counts on it.
     Off,
@@ -58,8 +58,10 @@ pub enum NodeState {
 pub(crate) fn nodes(survey: &Survey, shards: &[Shard]) -> Vec<Node> {
     let mut votes = HashMap::<&str, usize>::new();
     shards.iter().flat_map(|shard| &shard.replicas).for_each(|name| *votes.entry(name).or_default() += 1);
+    let are_all_placed = shards.iter().all(|shard| shard.state != ShardState::Unknown);
     let node = |node_record: &NodeRecord| {
-        Node::new(node_record, survey.statuses.get(&node_record.addr), *votes.get(&*node_record.name).unwrap_or(&0))
+        let votes = *votes.get(&*node_record.name).unwrap_or(&0);
+        Node::new(node_record, survey.statuses.get(&node_record.addr), votes, are_all_placed)
     };
     let mut nodes: Vec<_> = survey.node_records.iter().map(node).collect();
     nodes.sort_by(|one, other| (one.name.len(), &one.name).cmp(&(other.name.len(), &other.name)));
@@ -67,7 +69,7 @@ pub(crate) fn nodes(survey: &Survey, shards: &[Shard]) -> Vec<Node> {
 }
 
 impl Node {
-    fn new(node_record: &NodeRecord, status: Option<&NodeStatus>, votes: usize) -> Node {
+    fn new(node_record: &NodeRecord, status: Option<&NodeStatus>, votes: usize, are_all_placed: bool) -> Node {
         let held = status.map_or(&[][..], |status| &status.replicas);
         let (replicas, drained) = (held.len().max(votes), node_record.intent == Intent::Drain);
         Node {
@@ -75,7 +77,7 @@ impl Node {
             address: node_record.addr.to_string(),
             state: match (status, replicas) {
                 (None, 0) if node_record.intent == Intent::Released => NodeState::Released,
-                (None, 0) => NodeState::Off,
+                (None, 0) if are_all_placed => NodeState::Off,
                 (None, _) => NodeState::Dead,
                 (_, 0) => NodeState::Idle,
                 _ if drained => NodeState::Draining,

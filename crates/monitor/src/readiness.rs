@@ -70,7 +70,8 @@ async fn check(client: &Client) -> Result<(), NotReady> {
     for route in hints {
         routes.learn(route);
     }
-    if own.cluster_config.is_none() || !routes.covers_every_key() {
+    if own.cluster_config.is_none() || !routes.covers_every_key() && !learn_from_others(client, &own, &mut routes).await
+    {
         return Err(NotReady::NotJoined);
     }
     if own.condition == Condition::Leaving {
@@ -91,6 +92,26 @@ async fn check(client: &Client) -> Result<(), NotReady> {
         let leader = working_leader(route, &leaders).ok_or(NotReady::NoMajority)?;
         votes_under(leader, &own).then_some(()).ok_or(NotReady::NotVoting)
     })
+}
+
+/// Keys with no route may be those of a shard that counts on this node, unless the other nodes have no route either, as when
+/// all of a shard's nodes have stayed away since every node was restarted. Returns whether another could be asked.
+async fn learn_from_others(client: &Client, own: &NodeStatus, routes: &mut Routes) -> bool {
+    let led = routes.spans().map(|(_, route)| route).filter(|route| route.leader().is_some());
+    let voters = led.flat_map(|route| &route.roster.voters).map(|voter| voter.addr.clone());
+    let others = BTreeSet::from_iter(voters.filter(|addr| *addr != own.addr));
+    let mut asking = JoinSet::from_iter(others.into_iter().take(SHARDS_SAMPLED).map(|addr| {
+        let client = client.clone();
+        async move { client.routes(Some(addr)).await }
+    }));
+    let is_alone = asking.is_empty() && routes.spans().any(|(_, route)| route.leader().is_some());
+    while let Some(answer) = asking.join_next().await {
+        if let Ok(Ok(hints)) = answer {
+            hints.into_iter().for_each(|route| _ = routes.learn(route));
+            return true;
+        }
+    }
+    is_alone
 }
 
 /// The statuses of those that answer.

@@ -145,11 +145,16 @@ pub struct Route {
     pub roster: Roster,
     /// 0 while the leader has yet to compare its shard with the archive, after a reboot.
     pub term: u64,
-    /// Who led in `term`.
+    /// Who led in `term`, unless the route is [leaderless](Route::leaderless).
     pub leader: ReplicaId,
 }
 
 impl Route {
+    /// Says only where to ask. It is earlier than any other route of its epoch, and its roster removes no replica.
+    pub fn leaderless(marker: Marker, roster: &Roster) -> Route {
+        Route { marker, roster: Roster { version: 0, ..roster.clone() }, term: 0, leader: ReplicaId(0) }
+    }
+
     pub fn leader(&self) -> Option<&Member> {
         self.roster.member(self.leader)
     }
