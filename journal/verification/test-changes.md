@@ -1100,3 +1100,10 @@ both are allowed, and which comes first turns on the random arrivals: it changed
 
 Since [each sync begins a new block](../bugs/17-old-folders-that-are-vouched-for.md#a-torn-sector), most of a quiet node's log is zeros, where a flipped bit harms nothing. So `corrupt` in `outside-check/faults/node.py`
 moves on from the byte that it draws to the next that is not zero. Its draws are the same. **Nobody else has checked this change yet.**
+## A dead shard no longer fills the room for batches
+
+Three tests filled a limit with calls that waited for a shard in trouble. That such calls fill it was [bug 24](../bugs/24-a-dead-shard-stops-healthy-ones.md). Each now fills it with transfers that are
+refused because the archive is behind, which are retried for as long. Their sizes, limits and claims are the same. **Nobody else has checked these changes yet.**
+
+- `batches_that_would_only_queue_are_refused_at_once` and `one_tokens_unanswered_batches_leave_room_for_anothers`, in `crates/pennyrail/tests/processes`, killed two nodes of three.
+- `a_call_that_was_given_up_in_the_queue_is_never_sent`, in `crates/client/tests/scripted_node.rs`, had its node answer `Crowded`.

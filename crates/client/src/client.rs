@@ -83,8 +83,18 @@ pub(crate) use {ask, ask_all};
 impl Client {
     /// Connects to nobody until the first call. Any one node is seed enough. Must be called inside a tokio runtime.
     pub fn new(seeds: Vec<Addr>, credentials: Credentials) -> Client {
+        Client::spawn(seeds, credentials, false)
+    }
+
+    /// Like [`Client::new`], for a server whose own callers retry. A call that needs a shard which is known to be down
+    /// ends at once, where another client would go on trying until its timeout.
+    pub fn failing_fast(seeds: Vec<Addr>, credentials: Credentials) -> Client {
+        Client::spawn(seeds, credentials, true)
+    }
+
+    fn spawn(seeds: Vec<Addr>, credentials: Credentials, fails_fast: bool) -> Client {
         Client {
-            driver: driver::spawn(seeds.clone(), credentials.clone(), Arc::default()),
+            driver: driver::spawn(seeds.clone(), credentials.clone(), Arc::default(), fails_fast),
             seeds: seeds.into(),
             credentials,
             timeout: DEFAULT_TIMEOUT,
@@ -114,10 +124,10 @@ impl Client {
         Err(failure)
     }
 
-    /// Unlike a clone, it has a task and connections of its own.
+    /// Unlike a clone, it has a task and connections of its own. It never fails fast.
     pub fn twin(&self) -> Client {
         Client {
-            driver: driver::spawn(self.seeds.to_vec(), self.credentials.clone(), self.driver.pin.clone()),
+            driver: driver::spawn(self.seeds.to_vec(), self.credentials.clone(), self.driver.pin.clone(), false),
             ..self.clone()
         }
     }
@@ -127,7 +137,7 @@ impl Client {
         &self.seeds
     }
 
-    /// The calls of this client and its clones that have no answer yet.
+    /// The calls of this client and its clones that have no answer yet, except those that wait for a shard in trouble.
     pub fn unanswered(&self) -> usize {
         self.driver.unanswered()
     }

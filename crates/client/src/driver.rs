@@ -27,6 +27,7 @@ use crate::{
 };
 
 /// No new job starts while this many calls are open. A node holds fewer, and what it refuses is throttled.
+/// Stalled calls do not count, or one shard's outage would hold up the calls for every other.
 const MAX_OPEN_CALLS: usize = 50_000;
 
 /// The length of the driver's two queues. Their senders wait when they are full.
@@ -58,6 +59,8 @@ pub(crate) struct Handle {
     pub pin: Pin,
     /// Queued or open. Whoever sends calls adds them, and the task takes off each that ends.
     unanswered: Arc<AtomicUsize>,
+    /// Those of them that wait for a shard in trouble, as of the task's last pass.
+    stalled: Arc<AtomicUsize>,
 }
 
 impl Handle {
@@ -88,7 +91,7 @@ impl Handle {
     }
 
     pub fn unanswered(&self) -> usize {
-        self.unanswered.load(Relaxed)
+        self.unanswered.load(Relaxed).saturating_sub(self.stalled.load(Relaxed))
     }
 }
 
@@ -104,6 +107,7 @@ struct Driver {
     session: Session<(usize, usize)>,
     batches: Slab<Batch>,
     unanswered: Arc<AtomicUsize>,
+    stalled: Arc<AtomicUsize>,
     credentials: Credentials,
     pin: Pin,
     links: HashMap<Addr, Link>,
@@ -111,15 +115,20 @@ struct Driver {
     heard: mpsc::Sender<(Addr, Heard)>,
 }
 
-pub(crate) fn spawn(seeds: Vec<Addr>, credentials: Credentials, pin: Pin) -> Handle {
+pub(crate) fn spawn(seeds: Vec<Addr>, credentials: Credentials, pin: Pin, fails_fast: bool) -> Handle {
     let (job_sender, jobs) = mpsc::channel(QUEUE_LENGTH);
     let (heard_sender, heard) = mpsc::channel(QUEUE_LENGTH);
-    let handle = Handle { jobs: job_sender, pin: pin.clone(), unanswered: Arc::default() };
+    let handle = Handle { jobs: job_sender, pin: pin.clone(), unanswered: Arc::default(), stalled: Arc::default() };
+    let mut session = Session::new(rand::random(), seeds);
+    if fails_fast {
+        session.fail_fast();
+    }
     let driver = Driver {
         started: Instant::now(),
-        session: Session::new(rand::random(), seeds),
+        session,
         batches: Slab::new(),
         unanswered: handle.unanswered.clone(),
+        stalled: handle.stalled.clone(),
         credentials,
         pin,
         links: HashMap::new(),
@@ -153,6 +162,7 @@ impl Driver {
                 self.start(job);
             }
             self.session.tick(self.now());
+            self.stalled.store(self.session.stalled_calls(), Relaxed);
             self.send_requests();
             self.return_replies();
         }
@@ -163,7 +173,7 @@ impl Driver {
     }
 
     fn has_room(&self) -> bool {
-        self.session.open_calls() < MAX_OPEN_CALLS
+        self.session.open_calls() < MAX_OPEN_CALLS + self.stalled.load(Relaxed)
     }
 
     fn start(&mut self, job: Job) {
@@ -172,6 +182,13 @@ impl Driver {
             // Its caller gave up while it queued, and may have done other things since.
             Job::Calls { asks, deadline, caller, .. } if caller.is_closed() && deadline <= Instant::now() => {
                 self.unanswered.fetch_sub(asks.len(), Relaxed);
+            }
+            // Its time ran out in the queue, behind calls that have since been found to be stalled.
+            Job::Calls { asks, deadline, caller, .. }
+                if self.session.open_calls() >= MAX_OPEN_CALLS && deadline <= Instant::now() =>
+            {
+                self.unanswered.fetch_sub(asks.len(), Relaxed);
+                _ = caller.send(asks.iter().map(|ask| ask.kind().failed(NO_ROOM.into())).collect());
             }
             Job::Calls { token, asks, deadline, caller } => {
                 let (now, deadline) = (self.now(), deadline - self.started);

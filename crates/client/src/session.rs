@@ -217,6 +217,11 @@ impl<T: Clone> Session<T> {
         Session { routes: Routes::default(), calls, replies: Vec::new(), incompatible: BTreeMap::new() }
     }
 
+    /// From now on a call that needs a shard which is known to be down ends at once, and not at its deadline.
+    pub fn fail_fast(&mut self) {
+        self.calls.fail_fast();
+    }
+
     /// Starts a call. Its [`Reply`] carries `tag`, and comes at `deadline` at the latest.
     pub fn start(&mut self, now: Duration, ask: Ask, deadline: Duration, tag: T) {
         self.start_for(TokenId::NONE, now, ask, deadline, tag);
@@ -356,6 +361,11 @@ impl<T: Clone> Session<T> {
     /// How many calls have not ended yet.
     pub fn open_calls(&self) -> usize {
         self.calls.len()
+    }
+
+    /// How many of those wait for a shard that is failing its calls, up to a bound.
+    pub fn stalled_calls(&self) -> usize {
+        self.calls.stalled()
     }
 
     /// The furthest that any leader has lately been said to run behind.

@@ -64,6 +64,20 @@ impl Outcome {
     }
 }
 
+/// Why no transfer has an outcome, if none has and a shard is out. The batch is then refused as a whole. That costs little,
+/// and brings a `Retry-After`, without which a caller might send it again as fast as it is refused.
+fn outage_of_all(results: &[Result<Commit, PayError>]) -> Option<Unknown> {
+    let reason = |result: &Result<Commit, PayError>| match *result {
+        Err(PayError::Unknown(why @ Unknown::Unavailable(Unavailable::NoOwner | Unavailable::Unreachable))) => {
+            Some(why)
+        }
+        Err(PayError::Unknown(Unknown::Silence)) => Some(Unknown::Silence),
+        _ => None,
+    };
+    let reasons: Vec<Unknown> = results.iter().map(reason).collect::<Option<_>>()?;
+    reasons.into_iter().find(|&why| why != Unknown::Silence)
+}
+
 /// Pay many
 ///
 /// Each transfer stands alone: they are not atomic, and may be applied in any order. Only an outcome can be final.
@@ -102,6 +116,9 @@ pub(crate) async fn post_batch(
     }
     let _claim = caller.unanswered_transfers.claim(transfers.len());
     let results = client.transfer_batch(&transfers, wait).await;
+    if let Some(why) = outage_of_all(&results) {
+        return Err(PayError::Unknown(why).into());
+    }
     let outcomes = transfers.into_iter().zip(results).map(|(transfer, result)| Outcome::new(transfer, wait, result));
     Ok(Json(Outcomes { outcomes: outcomes.collect() }))
 }

@@ -50,6 +50,16 @@ impl Routes {
         span.contains(key).then_some(route)
     }
 
+    /// The span that has this key, or else the widest prefix around it for which no route is known.
+    pub(crate) fn span_of(&self, key: Key) -> Prefix {
+        let place = self.spans.partition_point(|(span, _)| span.last() < key);
+        let neighbours = self.spans[place.saturating_sub(1)..].iter().take(2).map(|(span, _)| *span);
+        neighbours.clone().find(|span| span.contains(key)).unwrap_or_else(|| {
+            let depths = neighbours.map(|span| (span.first().0 ^ key.0).leading_zeros() as u8 + 1);
+            Prefix::of(key, depths.max().unwrap_or(0))
+        })
+    }
+
     /// Disjoint prefixes in key order. A prefix is narrower than its route's where a later route hides a part.
     pub fn spans(&self) -> impl ExactSizeIterator<Item = (Prefix, &Arc<Route>)> {
         self.spans.iter().map(|(span, route)| (*span, route))

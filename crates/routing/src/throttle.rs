@@ -5,6 +5,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use types::Prefix;
 use wire::{TokenId, Unavailable};
 
 /// Calls let through after each backoff.
@@ -18,7 +19,7 @@ const MAX_ANSWER_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Whether a refusal for this reason means that more calls would be refused too.
 pub(crate) fn is_full(reason: Unavailable) -> bool {
-    matches!(reason, Unavailable::Overloaded | Unavailable::SearchesFull)
+    matches!(reason, Unavailable::Overloaded | Unavailable::SearchesFull | Unavailable::Unreachable)
 }
 
 /// Which of a node's calls a throttle holds. A node paces and refuses each token by itself, so each has its own queues.
@@ -27,6 +28,8 @@ pub(crate) enum Queue {
     All(TokenId),
     /// Only those that found no room for a search. They queue apart, so that no payment waits behind them.
     Searches(TokenId),
+    /// Only those that it refused because another shard cannot be reached, by their payee's shard if they have a payee.
+    Unreachable(TokenId, Option<Prefix>),
 }
 
 /// One frame at a time: each waits for the answer to the last, and then for the pause that came with that answer.

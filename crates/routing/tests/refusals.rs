@@ -25,6 +25,10 @@ fn an_overloaded_node_is_spared_every_call_but_a_crowded_one_only_that_call() {
 
 #[test]
 fn searches_that_found_no_room_are_sent_again_a_few_at_a_time_until_there_is_some() {
+    assert_sent_again_a_few_at_a_time(Unavailable::SearchesFull);
+}
+
+fn assert_sent_again_a_few_at_a_time(reason: Unavailable) {
     const CALLS: usize = 1000;
     let (deadline, node) = (Duration::from_secs(60), Addr::from("node:1"));
     let (mut calls, mut routes, mut sent) = (Calls::new(1), Routes::default(), 0);
@@ -33,7 +37,7 @@ fn searches_that_found_no_room_are_sent_again_a_few_at_a_time_until_there_is_som
     for now in (0..1200).map(|step| Duration::from_millis(10 * step)) {
         calls.tick(now, &routes);
         for (_, request) in Vec::from_iter(calls.drain()) {
-            let answer = if now.as_secs() < 10 { Answer::Retry(Unavailable::SearchesFull) } else { Answer::Done };
+            let answer = if now.as_secs() < 10 { Answer::Retry(reason) } else { Answer::Done };
             calls.handle(now, &mut routes, &node, Response::new(request.id, answer));
             sent += 1;
         }
@@ -55,4 +59,10 @@ fn a_caller_with_no_route_soon_leaves_a_node_that_knows_no_owner() {
         calls.tick(now, &routes);
         assert_ne!(calls.drain().next().unwrap().0, first);
     }
+}
+
+#[test]
+fn calls_that_are_refused_for_a_dead_shard_are_sent_again_a_few_at_a_time_and_hold_up_no_other() {
+    assert!(next_call_goes_at_once_after(Unavailable::Unreachable));
+    assert_sent_again_a_few_at_a_time(Unavailable::Unreachable);
 }

@@ -27,6 +27,11 @@ impl AccountId {
         AccountId(RESERVES, u32::from(currency).into())
     }
 
+    /// The currency whose reserve this is, if it is one.
+    pub fn reserved_currency(self) -> Option<Currency> {
+        u32::try_from(self.1).ok().filter(|_| self.is_reserve())?.try_into().ok()
+    }
+
     /// Only the ledger opens these.
     pub fn is_reserve(self) -> bool {
         self.0 == RESERVES

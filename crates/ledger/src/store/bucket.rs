@@ -70,6 +70,11 @@ impl Bucket {
         self.accounts.balances.iter().copied().filter(|&(_, sum)| sum > 0)
     }
 
+    pub fn has_account_in(&self, currency: Currency) -> bool {
+        let sum = self.accounts.balances.iter().find(|&&(held, _)| held == currency);
+        sum.is_some_and(|&(_, sum)| sum > 0 || self.accounts.iter().any(|account| account.currency == currency))
+    }
+
     pub fn account_count(&self) -> u64 {
         self.accounts.len() as u64
     }

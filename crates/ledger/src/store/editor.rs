@@ -18,6 +18,7 @@ pub(crate) struct Editor<'a> {
     digest: &'a mut Wrapping<u64>,
     counts: &'a mut Counts,
     streams: &'a mut BTreeSet<Stream>,
+    currencies: &'a mut BTreeSet<Currency>,
     expiries: &'a mut BTreeSet<(Timestamp, usize)>,
     changed: &'a mut Option<Vec<(Place, Change)>>,
 }
@@ -27,9 +28,9 @@ impl Store {
     #[inline(always)]
     pub fn edit(&mut self, key: Key) -> Editor<'_> {
         let number = self.number(key);
-        let Store { secret, buckets, digests, counts, streams, expiries, changed, .. } = self;
+        let Store { secret, buckets, digests, counts, streams, currencies, expiries, changed, .. } = self;
         let bucket = buckets[number].get_or_insert_with(|| Bucket::new(*secret));
-        Editor { key, number, bucket, digest: &mut digests[number], counts, streams, expiries, changed }
+        Editor { key, number, bucket, digest: &mut digests[number], counts, streams, currencies, expiries, changed }
     }
 }
 
@@ -94,6 +95,7 @@ impl Editor<'_> {
     pub fn open(&mut self, account: StoredAccount) -> Found {
         let slot = self.bucket.accounts.push(&account);
         self.counts.accounts += 1;
+        self.currencies.insert(account.currency);
         replace(self.digest, None, Some(account));
         self.note(Part::Account(slot), |_| Change::Account(account));
         Found { key: self.key, slot, account }
@@ -104,6 +106,7 @@ impl Editor<'_> {
         let first = self.bucket.accounts.len() as u32;
         self.bucket.accounts.append(base, rows, accounts);
         self.counts.accounts += accounts.len() as u64;
+        self.currencies.extend(self.bucket.accounts.balances.iter().map(|&(currency, _)| currency));
         for (slot, &account) in (first..).zip(accounts) {
             replace(self.digest, None, Some(account));
             self.note(Part::Account(slot), |_| Change::Account(account));

@@ -38,7 +38,9 @@ pub(crate) use self::{
 };
 use self::{bucket::Part, change::Change};
 pub use self::{garbage::Garbage, terms::max_records_of};
-use crate::{Absence, AccountId, HashSecret, Key, Link, Outbox, Prefix, Record, Stream, Timestamp, TransferId};
+use crate::{
+    Absence, AccountId, Currency, HashSecret, Key, Link, Outbox, Prefix, Record, Stream, Timestamp, TransferId,
+};
 
 /// A place in the store, in the order that a copy walks it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -55,6 +57,8 @@ pub(crate) struct Store {
     /// Apart from the buckets, so that those of any prefix can be added up in microseconds.
     digests: Vec<Wrapping<u64>>,
     streams: BTreeSet<Stream>,
+    /// Of every account that has been in the store, so that no search is made for any other.
+    currencies: BTreeSet<Currency>,
     /// The number of each bucket that has open holds, by its first expiry.
     expiries: BTreeSet<(Timestamp, usize)>,
     counts: Counts,
@@ -97,6 +101,7 @@ impl Store {
             buckets: std::iter::repeat_with(|| None).take(1 << depth).collect(),
             digests: vec![Wrapping(0); 1 << depth],
             streams: BTreeSet::new(),
+            currencies: BTreeSet::new(),
             expiries: BTreeSet::new(),
             counts: Counts::default(),
             changed: None,
@@ -150,6 +155,11 @@ impl Store {
 
     pub fn account(&self, id: AccountId) -> Option<StoredAccount> {
         self.find(id).map(|found| found.account)
+    }
+
+    /// Whether an account under `prefix` holds this currency.
+    pub fn has_account_in(&self, currency: Currency, prefix: Prefix) -> bool {
+        self.currencies.contains(&currency) && self.buckets(prefix).any(|bucket| bucket.has_account_in(currency))
     }
 
     #[inline(always)]

@@ -6,7 +6,7 @@ mod placement_view;
 
 use std::time::Duration;
 
-use ledger::{Absence, GroupId, Mark, Query, Shard};
+use ledger::{Absence, GroupId, Key, Mark, Query, Shard};
 use placement::NodeLoad;
 use routing::{Calls, Target};
 use wire::{Note, Op, PeerOp, TokenId};
@@ -23,6 +23,7 @@ use crate::{
         intake::Intake,
         pacing::Pacing,
         readers::Readers,
+        waits::{Wait, Waits},
     },
 };
 
@@ -42,6 +43,7 @@ pub(crate) struct Context {
     pub budget: Budget,
     pub pacing: Pacing,
     pub readers: Readers<LongRead>,
+    pub waits: Waits,
     /// The highest audit cut that this node has heard of. It spreads like a Lamport clock: see `node::audit`.
     pub cut: u64,
     /// Requests that a replica could not answer after all. They are dispatched again at the end of the turn.
@@ -58,6 +60,16 @@ impl Context {
     pub fn call(&mut self, op: PeerOp, target: Target, tag: RpcTag) {
         let now = self.env.now;
         self.calls.start(now, self.hints.routes(), Op::Peer(op), target, now + RPC_TIMEOUT, tag);
+    }
+
+    /// The group that owns this key, as far as the hints say.
+    pub fn owner(&self, key: Key) -> Option<GroupId> {
+        self.hints.routes().get(key).map(|route| route.marker.group)
+    }
+
+    /// A place for a request that must wait for this shard, unless too many do.
+    pub fn wait_for(&mut self, shard: Option<GroupId>) -> Option<Wait> {
+        self.waits.admit(shard, self.env.config.limits.open_requests)
     }
 
     /// Answers a query, or looks up a transfer's id or a refund's mark, reading the archive if need be.

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use ledger::{Absence, AccountId, Delivery, Findings, GroupId, Handoff, Original, Payee, Transfer, TransferId};
 use wire::{Addr, Claim, Fingerprint, Op, Relay, ReplicaId, TokenId};
 
-use crate::env::output::Caller;
+use crate::{env::output::Caller, flow::waits::Wait};
 
 /// How long a node holds a request that is waiting for an owner or for a credit, before it answers "try again".
 /// The gap after a seal, and a leadership transfer, normally end well within this.
@@ -93,6 +93,7 @@ pub(crate) enum RpcTag {
         /// Whether this node is its gateway, and so answers it together with others.
         is_gathered: bool,
         _claim: Option<Claim>,
+        _wait: Option<Wait>,
     },
     Audit,
     Backup,
@@ -103,11 +104,13 @@ pub(crate) enum RpcTag {
     /// A question to the voter at this address, with which the node is enrolling.
     Enrolment(Addr),
     /// A confirmed read of one account, from its owner.
-    Check(Box<Check>),
+    Check(Box<Check>, Wait),
     /// A lookup of several accounts, which any replica may answer.
-    Checks(Vec<Check>),
+    Checks(Vec<Check>, Wait),
+    /// A question about this reserve, to a node of some other shard.
+    Reserve(AccountId),
     /// A look-up of the payment that this refund names.
-    Original(Box<(Transfer, PendingRequest)>),
+    Original(Box<(Transfer, PendingRequest)>, Wait),
     /// The answer is dropped unless the replica still leads in this term.
     Leader {
         replica: ReplicaId,

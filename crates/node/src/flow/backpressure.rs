@@ -22,9 +22,10 @@ pub(crate) struct Bounds {
 impl Bounds {
     /// Receipts that a shard holds for one other shard. The soft limit is about half a second of deliveries. The hard
     /// limit is that shard's [`Share`] of the outbox, so that one shard's outage leaves room for the others' receipts.
+    /// A merge can leave an outbox with no room at all, so every shard may always have about one full delivery waiting.
     pub fn receipts(in_outbox: u64, limits: &Limits) -> Bounds {
         let free = Share::capacity_for(limits.outbox_receipts as usize).saturating_sub(in_outbox as usize);
-        let hard = Share::max_held(free) as u64;
+        let hard = (Share::max_held(free) as u64).max(limits.outbox_receipts.div_ceil(512));
         Bounds { soft: (limits.outbox_receipts / 32).max(1), hard, silence: Duration::from_millis(500) }
     }
 
@@ -80,8 +81,12 @@ impl Backpressure {
             self.credit = 0;
             None
         } else {
-            self.drained_at.filter(|&at| now < at + bounds.silence).map(|_| self.credit.div_ceil(2))
+            (!self.is_silent(bounds, now)).then(|| self.credit.div_ceil(2))
         }
+    }
+
+    pub fn is_silent(&self, bounds: Bounds, now: Duration) -> bool {
+        self.drained_at.is_none_or(|at| now >= at + bounds.silence)
     }
 
     pub fn spend(&mut self, amount: u64) {

@@ -14,6 +14,7 @@
 //! | [`intake`] | how many requests one turn may take, so that heartbeats keep their time |
 //! | [`readers`] | how many records one turn may walk for statements and lists, and whose come first |
 //! | [`shares`] | how much of a bounded queue one token may hold |
+//! | [`waits`] | how many of the open requests may wait for any one shard |
 //! | [`batching`] | how often to propose an entry |
 
 pub(crate) mod backpressure;
@@ -24,3 +25,4 @@ pub(crate) mod intake;
 pub(crate) mod pacing;
 pub(crate) mod readers;
 pub(crate) mod shares;
+pub(crate) mod waits;

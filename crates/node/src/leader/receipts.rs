@@ -16,7 +16,7 @@ use std::{
 
 use ledger::{Command, Delivery, Key, Marker, Outbox, Prefix, Shard, Stream};
 use routing::Target;
-use wire::{Answer, PeerOp};
+use wire::{Answer, PeerOp, Unavailable};
 
 use super::{
     delivery_rate::DeliveryRate,
@@ -131,13 +131,20 @@ impl ReceiptSender {
         }
     }
 
-    /// Whether a new transfer may add a receipt for this key to an outbox that holds `in_outbox`. If so, it is counted.
-    pub fn admits(&mut self, payee: Key, in_outbox: u64, env: &Env) -> bool {
+    /// Counts a new transfer's receipt for this key, unless it may not be added to an outbox that holds `in_outbox`.
+    pub fn admit(&mut self, payee: Key, in_outbox: u64, env: &Env) -> Result<(), Unavailable> {
         let bounds = Bounds::receipts(in_outbox, &env.config.limits);
-        let Some(prefix) = prefix_of(payee, &self.prefixes) else { return in_outbox < bounds.hard() };
+        let Some(prefix) = prefix_of(payee, &self.prefixes) else {
+            return if in_outbox < bounds.hard() { Ok(()) } else { Err(Unavailable::Unreachable) };
+        };
         let queues = self.streams.values().filter_map(|queues| queues.by_prefix.get(&prefix));
         let backlog = queues.map(|queue| queue.numbers.len() as u64).sum();
-        self.backpressure.entry(prefix).or_default().admits(1, backlog, bounds, env.now)
+        let backpressure = self.backpressure.entry(prefix).or_default();
+        match backpressure.admits(1, backlog, bounds, env.now) {
+            true => Ok(()),
+            false if backpressure.is_silent(bounds, env.now) => Err(Unavailable::Unreachable),
+            false => Err(Unavailable::Crowded),
+        }
     }
 
     pub fn answered(&mut self, delivery: &Delivery, answer: Answer, env: &Env) {

@@ -36,6 +36,12 @@ impl Leader {
             {
                 Err(Answer::Invalid(invalid.to_string()))
             }
+            // Only a repeat could be applied, so nothing else is worth an entry.
+            op if request.is_unanswered()
+                && op.payment().is_some_and(|(it, _)| shard.is_new(it.from, it.id, request.absence)) =>
+            {
+                Err(Answer::Retry(Unavailable::Unreachable))
+            }
             &Op::Pay(transfer) => match self.reason_to_defer(transfer, Terms::NONE, request.absence, group, cx) {
                 Some(reason) => Err(Answer::Retry(reason)),
                 None => Ok(Command::Pay {
@@ -141,13 +147,14 @@ impl Leader {
         group: &Group,
         cx: &Context,
     ) -> Option<Unavailable> {
-        let (shard, env, mut payees) = (&group.shard, &cx.env, terms.legs(transfer).map(|leg| leg.to.key()));
+        let (shard, env) = (&group.shard, &cx.env);
+        let mut others = terms.legs(transfer).map(|leg| leg.to.key()).filter(|&payee| !shard.serves(payee));
         let reason = if cx.clock.is_in_the_future(transfer.id.date().minus(FUTURE_TOLERANCE), env.now) {
             Unavailable::FutureId
         } else if terms.opens_hold().is_some() && !has_memory(group, cx) {
             Unavailable::OutOfMemory
-        } else if payees.any(|payee| !shard.serves(payee) && !self.receipts.admits(payee, shard.receipts(), env)) {
-            Unavailable::Crowded
+        } else if let Some(reason) = others.find_map(|payee| self.receipts.admit(payee, shard.receipts(), env).err()) {
+            reason
         } else if !self.archiving.admits_transfer(terms, shard, env) {
             Unavailable::ArchiveBehind
         } else {

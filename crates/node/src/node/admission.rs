@@ -103,7 +103,7 @@ impl Node {
                 Answer::Holds(currency)
             }
             (_, Op::Peer(PeerOp::CurrenciesOf(accounts))) => self.answer_payee_check(&caller, accounts),
-            _ => match self.waiting.take_place(token, &op, limit) {
+            _ => match self.waiting.take_place(&caller, token, &op, limit) {
                 Ok(claim) => return self.dispatch_new(caller, token, claim, op, relay),
                 Err(reason) => {
                     self.overloaded_until = self.cx.env.now + OVERLOAD_DURATION;

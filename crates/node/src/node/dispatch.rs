@@ -14,7 +14,7 @@ use crate::{
     Node,
     context::{HOLD_TIMEOUT, PendingRequest, RPC_TIMEOUT, RpcTag},
     env::output::Caller,
-    flow::shares::Shares,
+    flow::{shares::Shares, waits::Wait},
     replica::Replica,
 };
 
@@ -24,7 +24,7 @@ const RELAY_ANSWER_INTERVAL: Duration = Duration::from_millis(8);
 #[derive(Default)]
 pub(crate) struct Waiting {
     /// Requests that have nowhere to go just now.
-    requests: Vec<PendingRequest>,
+    requests: Vec<(PendingRequest, Option<Wait>)>,
     /// Requests that have been passed on to another node.
     relayed: usize,
     /// A gateway's answers, which wait for `next_answers` so that each client gets several in a frame.
@@ -33,6 +33,8 @@ pub(crate) struct Waiting {
     /// Roughly how many requests the whole node holds unanswered. The node's own calls do not count.
     open: usize,
     shares: Shares,
+    /// The shares of the look-ups that other nodes ask for.
+    look_ups: Shares,
 }
 
 impl Waiting {
@@ -41,8 +43,20 @@ impl Waiting {
     }
 
     /// Finds room for a request among `limit` open ones. What shards ask of each other belongs to no token's share.
-    pub fn take_place(&mut self, token: TokenId, op: &Op, limit: usize) -> Result<Option<Claim>, Unavailable> {
+    ///
+    /// A refund holds a place while its payment is looked up. So a node's look-up has room beyond the limit, or refunds
+    /// that had filled it would wait for each other.
+    pub fn take_place(
+        &mut self,
+        caller: &Caller,
+        token: TokenId,
+        op: &Op,
+        limit: usize,
+    ) -> Result<Option<Claim>, Unavailable> {
         match op {
+            Op::Search(Query::Outcome { .. }) if !matches!(caller, Caller::Client(..)) => {
+                self.look_ups.claim(token, self.open, 2 * limit).map(Some).ok_or(Unavailable::Overloaded)
+            }
             Op::Peer(_) if self.open < limit => Ok(None),
             Op::Peer(_) => Err(Unavailable::Overloaded),
             _ => self.shares.claim(token, self.open, limit).map(Some).ok_or(Unavailable::Overloaded),
@@ -78,7 +92,7 @@ impl Node {
 
     fn dispatch_to_owner(&mut self, key: Key, mut request: PendingRequest) {
         self.refunds.share_progress(&mut request);
-        let Some(route) = self.cx.hints.routes().get(key) else { return self.waiting.requests.push(request) };
+        let Some(route) = self.cx.hints.routes().get(key) else { return self.await_owner(None, request) };
         let group = route.marker.group;
         let local = self.replicas.of(group);
         // A sealed shard refuses an operator's split or merge. Every other request waits for the new owner.
@@ -113,11 +127,22 @@ impl Node {
             consensus.is_vouched() && consensus.role() == wire::Role::Candidate
         });
         if is_electing || route.leader().is_none_or(|leader| leader.addr == self.cx.env.config.addr) {
-            self.waiting.requests.push(request);
+            self.await_owner(Some(group), request);
         } else if request.relay != Relay::No {
-            self.relay(request, Target::Owner);
+            match self.cx.wait_for(Some(group)) {
+                Some(wait) => self.relay(request, Target::Owner, Some(wait)),
+                None => self.cx.env.output.answer(request.caller, Answer::Retry(Unavailable::Crowded)),
+            }
         } else {
             self.cx.env.output.answer(request.caller, Answer::Redirect(Arc::clone(route)));
+        }
+    }
+
+    /// Holds a request for a moment, in case its shard finds a leader, unless too many wait for that already.
+    fn await_owner(&mut self, shard: Option<GroupId>, request: PendingRequest) {
+        match self.cx.wait_for(shard) {
+            Some(wait) => self.waiting.requests.push((request, Some(wait))),
+            None => self.cx.env.output.answer(request.caller, Answer::Retry(Unavailable::NoOwner)),
         }
     }
 
@@ -127,7 +152,7 @@ impl Node {
             return self.cx.env.output.answer(request.caller, Answer::Routes(vec![route.clone()]));
         }
         let Some(replica) = self.replicas.of(handoff.receiving_group()) else {
-            return self.waiting.requests.push(request);
+            return self.waiting.requests.push((request, None));
         };
         let consensus = &replica.group.consensus;
         // Do not forward to a silent leader. The call would outlast the election, and the range may be sealed all that
@@ -136,8 +161,8 @@ impl Node {
         let leader = leader.and_then(|leader| consensus.addr_of(leader));
         match leader.filter(|&addr| request.relay != Relay::No && *addr != self.cx.env.config.addr) {
             _ if replica.leader.is_some() => self.hand_to_leader(handoff.receiving_group(), request),
-            Some(addr) => self.relay(request, Target::Node(addr.clone())),
-            None => self.waiting.requests.push(request),
+            Some(addr) => self.relay(request, Target::Node(addr.clone()), None),
+            None => self.waiting.requests.push((request, None)),
         }
     }
 
@@ -148,7 +173,7 @@ impl Node {
         leader.take(request, group, &mut self.cx);
     }
 
-    fn relay(&mut self, request: PendingRequest, target: Target) {
+    fn relay(&mut self, request: PendingRequest, target: Target, wait: Option<Wait>) {
         self.waiting.relayed += 1;
         let cx = &mut self.cx;
         let is_gathered = request.relay == Relay::Gateway && request.op.is_routine();
@@ -158,7 +183,7 @@ impl Node {
             Work { op: request.op, token: request.token },
             target,
             cx.env.now + RPC_TIMEOUT,
-            RpcTag::Relay { caller: request.caller, is_gathered, _claim: request.claim },
+            RpcTag::Relay { caller: request.caller, is_gathered, _claim: request.claim, _wait: wait },
         );
         if is_gathered {
             cx.overlay.carry(id);
@@ -182,7 +207,8 @@ impl Node {
     }
 
     pub(crate) fn retry_waiting(&mut self) {
-        std::mem::take(&mut self.waiting.requests).into_iter().for_each(|request| self.dispatch(request));
+        let requests = Vec::from_iter(self.waiting.requests.drain(..).map(|(request, _)| request));
+        requests.into_iter().for_each(|request| self.dispatch(request));
     }
 
     /// Dispatches the requests that replicas have handed back. It runs at the end of each turn, so it also recounts the
@@ -201,7 +227,7 @@ impl Node {
     }
 
     pub(crate) fn expire_waiting(&mut self) {
-        for request in self.waiting.requests.extract_if(.., |request| request.deadline <= self.cx.env.now) {
+        for (request, _) in self.waiting.requests.extract_if(.., |(request, _)| request.deadline <= self.cx.env.now) {
             self.cx.env.output.answer(request.caller, Answer::Retry(Unavailable::NoOwner));
         }
     }

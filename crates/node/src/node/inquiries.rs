@@ -2,16 +2,40 @@
 //!
 //! **Invariant:** the answer rests on evidence. It is a later route, or else this node has heard from the leader since
 //! the question came. Until there is either, the question is held, so the caller learns of an election as it ends.
+//!
+//! Every caller of a shard that has lost its majority asks several times a second, and that could crowd out the other shards
+//! of a node that survives. So a node that is asked by a crowd says when a shard seems lost, and is then left alone for a while.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use ledger::Key;
 use wire::{Answer, Op, PeerMessage, Request, RouteVersion, Unavailable};
 
 use crate::{Node, context::HOLD_TIMEOUT, env::output::Caller};
 
+/// A shard seems lost once questions about it have found no evidence for this long, which is longer than an election takes.
+const LOST_AFTER: Duration = Duration::from_millis(500);
+/// So many such questions a second are a crowd. Fewer cost little, and are better asked again soon.
+const CROWD: f32 = 200.0;
+/// They are forgotten when nobody has asked for this long.
+const FORGET_AFTER: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Inquiries {
+    held: Vec<Inquiry>,
+    /// For the route to each shard, by its lowest key.
+    fruitless: BTreeMap<(Key, RouteVersion), Fruitless>,
+}
+
+/// The questions that have found no evidence, since the last that did.
+struct Fruitless {
+    first: Duration,
+    last: Duration,
+    count: u32,
+}
+
 /// An [`Op::WhoLeads`] that waits for evidence.
-pub(crate) struct Inquiry {
+struct Inquiry {
     caller: Caller,
     key: Key,
     known: RouteVersion,
@@ -24,7 +48,7 @@ impl Node {
         if let Some(answer) = self.answer_from_evidence(key, known, now) {
             return self.cx.env.output.answer(caller, answer);
         }
-        if self.inquiries.len() >= self.cx.env.config.limits.open_requests {
+        if self.inquiries.held.len() >= self.cx.env.config.limits.open_requests {
             let answer = self.answer_from_evidence(key, known, now.saturating_sub(HOLD_TIMEOUT));
             return self.cx.env.output.answer(caller, answer.unwrap_or(Answer::Retry(Unavailable::Crowded)));
         }
@@ -36,18 +60,41 @@ impl Node {
             let request = Request::new(0, false, Op::WhoLeads { key, known });
             self.cx.env.output.send(&leader.addr, PeerMessage::Request(request));
         }
-        self.inquiries.push(Inquiry { caller, key, known, arrival: now });
+        self.inquiries.held.push(Inquiry { caller, key, known, arrival: now });
     }
 
     pub(crate) fn answer_inquiries(&mut self) {
-        for inquiry in std::mem::take(&mut self.inquiries) {
-            let has_expired = self.cx.env.now >= inquiry.arrival + HOLD_TIMEOUT;
-            let answer = self.answer_from_evidence(inquiry.key, inquiry.known, inquiry.arrival);
-            match answer.or(has_expired.then_some(Answer::Retry(Unavailable::NoOwner))) {
-                Some(answer) => self.cx.env.output.answer(inquiry.caller, answer),
-                None => self.inquiries.push(inquiry),
-            }
+        let now = self.cx.env.now;
+        self.inquiries.fruitless.retain(|_, fruitless| now < fruitless.last + FORGET_AFTER);
+        for inquiry in std::mem::take(&mut self.inquiries.held) {
+            let answer = match self.answer_from_evidence(inquiry.key, inquiry.known, inquiry.arrival) {
+                Some(answer) => {
+                    self.route_to(inquiry.key).and_then(|route| self.inquiries.fruitless.remove(&route));
+                    answer
+                }
+                None if now >= inquiry.arrival + HOLD_TIMEOUT => Answer::Retry(self.note_fruitless(&inquiry)),
+                None => {
+                    self.inquiries.held.push(inquiry);
+                    continue;
+                }
+            };
+            self.cx.env.output.answer(inquiry.caller, answer);
         }
+    }
+
+    fn route_to(&self, key: Key) -> Option<(Key, RouteVersion)> {
+        self.cx.hints.routes().get(key).map(|route| (route.marker.prefix.first(), route.version()))
+    }
+
+    /// Gives the reason that the caller is to be told.
+    fn note_fruitless(&mut self, inquiry: &Inquiry) -> Unavailable {
+        let (Some(route), now) = (self.route_to(inquiry.key), self.cx.env.now) else { return Unavailable::NoOwner };
+        let Fruitless { first, last, count } =
+            self.inquiries.fruitless.entry(route).or_insert(Fruitless { first: inquiry.arrival, last: now, count: 0 });
+        (*last, *count) = (now, count.saturating_add(1));
+        let lasted = now - *first;
+        let is_crowd = *count as f32 >= CROWD * lasted.as_secs_f32();
+        if is_crowd && lasted >= LOST_AFTER { Unavailable::Unreachable } else { Unavailable::NoOwner }
     }
 
     /// What this node can say of the leader that `known` names, by what it has heard after `since`.

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
 
 use ledger::{Absence, AccountId, Mark, Original, Query, QueryResult, Transfer, TransferId};
 use routing::{Target, Work};
-use wire::{Answer, Op};
+use wire::{Answer, Op, Unavailable};
 
 use crate::{
     Node,
@@ -73,20 +73,31 @@ impl Refunds {
 
 impl Node {
     pub(crate) fn look_up_original(&mut self, refund: Transfer, payment: TransferId, request: PendingRequest) {
+        let Some(wait) = self.cx.wait_for(self.cx.owner(refund.to.key())) else {
+            return self.cx.env.output.answer(request.caller, Answer::Retry(Unavailable::Crowded));
+        };
         self.refunds.asked += 1;
         let op = Op::Search(Query::Outcome { payer: refund.to, id: payment });
         let (work, cx) = (Work { op, token: request.token }, &mut self.cx);
-        let tag = RpcTag::Original(Box::new((refund, request)));
+        let tag = RpcTag::Original(Box::new((refund, request)), wait);
         let call = cx.calls.start(cx.env.now, cx.hints.routes(), work, Target::Owner, cx.env.now + RPC_TIMEOUT, tag);
         cx.overlay.carry(call);
     }
 
     pub(crate) fn heard_of_original(&mut self, (refund, mut request): (Transfer, PendingRequest), answer: Answer) {
         self.refunds.asked -= 1;
-        request.findings.get_or_insert_default().original = Some(match answer {
+        let original = match answer {
             Answer::Found(QueryResult::Outcome(outcome)) => Original::of(refund, outcome.as_deref()),
+            // The payer's shard is up, so the caller must not take it for dead.
+            Answer::Retry(reason @ (Unavailable::Searching | Unavailable::ArchiveUnreadable)) => {
+                return self.cx.env.output.answer(request.caller, Answer::Retry(reason));
+            }
+            Answer::Retry(Unavailable::SearchesFull | Unavailable::Overloaded | Unavailable::Crowded) => {
+                return self.cx.env.output.answer(request.caller, Answer::Retry(Unavailable::Crowded));
+            }
             _ => Original::Unchecked,
-        });
+        };
+        request.findings.get_or_insert_default().original = Some(original);
         // It arrives afresh, so that a slow archive is not taken for a slow node.
         self.dispatch(PendingRequest { deadline: self.cx.env.now + HOLD_TIMEOUT, ..request });
     }

@@ -31,9 +31,20 @@ impl Node {
             RpcTag::Audit => self.auditor.answered(answer, &mut self.cx),
             RpcTag::Backup => self.backups.answered(answer, &self.tokens, &mut self.cx),
             RpcTag::Nobody => {}
-            RpcTag::Check(check) => self.heard_from_owner(*check, answer),
-            RpcTag::Checks(checks) => self.heard_of_payees(checks, answer),
-            RpcTag::Original(asked) => self.heard_of_original(*asked, answer),
+            RpcTag::Reserve(reserve) => self.heard_of_reserve(reserve, answer),
+            // A request gives up its place among those that wait for a shard, before it may need another.
+            RpcTag::Check(check, wait) => {
+                drop(wait);
+                self.heard_from_owner(*check, answer)
+            }
+            RpcTag::Checks(checks, wait) => {
+                drop(wait);
+                self.heard_of_payees(checks, answer)
+            }
+            RpcTag::Original(asked, wait) => {
+                drop(wait);
+                self.heard_of_original(*asked, answer)
+            }
             RpcTag::Leader { replica, term, rpc } => {
                 let Some(Replica { leader: Some(leader), group, .. }) = self.replicas.get_mut(&replica) else { return };
                 if leader.term() == term {

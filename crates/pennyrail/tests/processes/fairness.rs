@@ -222,10 +222,8 @@ fn a_node_that_was_paused_validates_the_batches_that_waited_for_it() {
 
 #[test]
 fn one_tokens_unanswered_batches_leave_room_for_anothers() {
-    let mut bench = Bench::start(3);
+    let bench = Bench::start_with_a_full_backlog();
     let (greedy, _) = bench.token(grant(&["reserve"], None));
-    // With no majority, whatever the first node takes in stays unanswered, as old keys do with a slow archive.
-    (1..3).for_each(|node| bench.cluster.nodes[node].kill());
     let (body, refused) = (batch(1000), AtomicUsize::new(0));
     thread::scope(|scope| {
         for mut web in Vec::from_iter((0..48).map(|_| bench.web(0, &greedy))) {

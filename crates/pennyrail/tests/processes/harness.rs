@@ -7,12 +7,15 @@ use std::{
     time::{Duration, Instant},
 };
 
-use client::{Client, Commit, Credentials, PayError, Wait};
+use client::{Client, Commit, Credentials, PayError, Unknown, Wait};
 use ledger::{AccountId, Currency, Transfer};
-use server::local::{Cluster, Plan};
+use server::{
+    drill::Faults,
+    local::{Cluster, Plan},
+};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
-use wire::Grant;
+use wire::{Grant, Unavailable};
 
 use crate::web::Web;
 
@@ -43,6 +46,21 @@ impl Bench {
             bench.client.issue(currency(), 1_000_000_000.try_into().unwrap()).await.unwrap();
             bench.client.open(wallet(), currency()).await.unwrap();
         });
+        bench
+    }
+
+    /// One node that takes new transfers in, and keeps trying them in vain: its archive is away, and its budget is spent.
+    pub fn start_with_a_full_backlog() -> Bench {
+        let mut bench = Bench::start(1);
+        let node = &mut bench.cluster.nodes[0];
+        node.kill();
+        node.command.extend(["--archive-budget".into(), "1000".into()]);
+        node.start().unwrap();
+        bench.pay(1);
+        let faults = Faults { without_archive: true, ..Faults::default() };
+        eventually(|| bench.cluster.nodes[0].remote().set_faults(&faults).ok());
+        let is_full = Err(PayError::Unknown(Unknown::Unavailable(Unavailable::ArchiveBehind)));
+        eventually(|| bench.pay_within(300, Duration::from_secs(1)).iter().all(|it| *it == is_full).then_some(()));
         bench
     }
 

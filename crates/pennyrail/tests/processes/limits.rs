@@ -121,10 +121,7 @@ fn a_token_that_sends_batches_too_fast_still_gets_its_rate() {
 
 #[test]
 fn batches_that_would_only_queue_are_refused_at_once() {
-    let mut bench = Bench::start(3);
-    bench.pay(1);
-    // With no majority, whatever the first node takes in stays unanswered.
-    (1..3).for_each(|node| bench.cluster.nodes[node].kill());
+    let bench = Bench::start_with_a_full_backlog();
     let transfer = |_| {
         let Transfer { id, from, to, .. } = top_up();
         json!({ "id": id.to_string(), "from": from.to_string(), "to": to.to_string(), "amount": 1 })

@@ -11,6 +11,7 @@ mod fairness;
 mod faulty_disk;
 mod freezes;
 mod harness;
+mod isolation;
 mod keys;
 mod limits;
 mod links;

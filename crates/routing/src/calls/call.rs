@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use types::Key;
-use wire::{Addr, Op, PeerOp, Relay, Request, Route, TokenId, Unavailable};
+use wire::{Addr, Claim, Op, PeerOp, Relay, Request, Route, TokenId, Unavailable};
 
 use super::{Work, doubt::RouteId};
 use crate::{Routes, Target, throttle::Queue};
@@ -31,8 +31,10 @@ pub(super) struct Call<T> {
     pub timeouts: u8,
     /// Why it was last refused.
     pub reason: Option<Unavailable>,
-    /// The node that gave that reason, if it was `SearchesFull`.
-    pub searches_full: Option<Addr>,
+    /// The node that gave that reason and the call's queue there, if such calls queue apart from the rest.
+    pub apart: Option<(Addr, Queue)>,
+    /// Counts it among the calls that wait for a shard in trouble.
+    pub stall: Option<Claim>,
 }
 
 pub(super) struct Attempt {
@@ -60,7 +62,8 @@ impl<T> Call<T> {
             pauses: 0,
             timeouts: 0,
             reason: None,
-            searches_full: None,
+            apart: None,
+            stall: None,
         }
     }
 
@@ -112,13 +115,29 @@ impl<T> Call<T> {
         matches!(self.op, Op::Peer(PeerOp::CurrencyOf(_) | PeerOp::CurrenciesOf(_)))
     }
 
+    /// Whether it suits any replica, and no longer goes to the leader as such.
+    pub fn is_asking_any_replica(&self) -> bool {
+        self.suits_any_replica() && self.attempt.as_ref().is_some_and(|attempt| attempt.relay == Relay::Detour)
+    }
+
     /// Whether this refusal goes to the caller. A delivery's sender makes a smaller one, where a retry would be as large.
     pub fn ends_with(&self, reason: Unavailable) -> bool {
         reason == Unavailable::Crowded && matches!(self.op, Op::Peer(PeerOp::Deliver(_)))
     }
 
     pub fn queue_at(&self, node: &Addr) -> Queue {
-        if self.searches_full.as_ref() == Some(node) { Queue::Searches(self.token) } else { Queue::All(self.token) }
+        self.apart.as_ref().filter(|(refuser, _)| refuser == node).map_or(Queue::All(self.token), |(_, queue)| *queue)
+    }
+
+    /// The queue for the calls that are refused for this reason, if no other call is to wait behind them.
+    pub fn queue_for(&self, reason: Unavailable, routes: &Routes) -> Option<Queue> {
+        match reason {
+            Unavailable::SearchesFull => Some(Queue::Searches(self.token)),
+            Unavailable::Unreachable => {
+                Some(Queue::Unreachable(self.token, self.op.payment().map(|(it, _)| routes.span_of(it.to.key()))))
+            }
+            _ => None,
+        }
     }
 
     /// Whether an idle node answers it at once. A split or a search takes its own time.

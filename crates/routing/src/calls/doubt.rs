@@ -12,10 +12,13 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use types::{Key, Prefix};
-use wire::{Addr, Answer, Denial, Op, Request, Response, Route, RouteVersion, TokenId};
+use wire::{Addr, Answer, Denial, Op, Request, Response, Route, RouteVersion, TokenId, Unavailable};
 
 use super::{Call, Calls, retry::SILENCE, throttled::is_paced};
-use crate::{Routes, target::Contacts};
+use crate::{
+    Routes,
+    target::{Contacts, voters},
+};
 
 /// After this many rounds an outage is no mere election, and they come half as often.
 const QUICK_ROUNDS: usize = 8;
@@ -23,6 +26,10 @@ const QUICK_ROUNDS: usize = 8;
 /// A node that owes an answer is not asked again for this long. It is most likely slow, and a crowd's repeated questions
 /// would keep it so.
 const REPEAT_AFTER: Duration = Duration::from_secs(1);
+
+/// A node that has said that a shard is lost is not asked about it again for this long. Ten thousand callers then
+/// leave it most of its time. The shard's other nodes are asked as before, so its return is seldom noticed later for that.
+const WITNESS_REST: Duration = Duration::from_secs(3);
 
 /// A doubt that no call has needed for this long is dropped.
 const FORGET_AFTER: Duration = Duration::from_secs(30);
@@ -34,11 +41,14 @@ pub(super) struct Doubt {
     id: u64,
     key: Key,
     route: Arc<Route>,
+    pub began: Duration,
     pub path: Path,
     /// Since when some call has had no word from the end of that path.
     quiet_since: Option<Duration>,
     /// When each node was last asked. The call that started the doubt counts as a question to the leader.
     asked: BTreeMap<Addr, Duration>,
+    /// The nodes that have said that the shard is lost, and when each may be asked again.
+    witnesses: BTreeMap<Addr, Duration>,
     rounds: usize,
     last_round: Duration,
     pub next_round: Duration,
@@ -61,6 +71,17 @@ impl Doubt {
     /// The connection to `node` has broken, so it owes no answer.
     pub fn forget_question(&mut self, node: &Addr) {
         self.asked.remove(node);
+    }
+
+    /// Whether `node` is to hear nothing about this shard just now. Once there is a witness, no outsider need be asked.
+    pub fn spares(&self, node: &Addr, now: Duration) -> bool {
+        let is_resting = |until: &Duration| now < *until;
+        let is_outsider = || !voters(Some(&self.route)).any(|voter| voter == node);
+        self.witnesses.get(node).is_some_and(is_resting) || self.witnesses.values().any(is_resting) && is_outsider()
+    }
+
+    fn question(&self) -> Request {
+        Request::new(self.id, false, Op::WhoLeads { key: self.key, known: self.route.version() })
     }
 
     pub fn next_hop(&self) -> &Addr {
@@ -88,9 +109,11 @@ impl<T> Calls<T> {
                 id,
                 key,
                 route,
+                began: now,
                 path: Path::Direct,
                 quiet_since: None,
                 asked,
+                witnesses: BTreeMap::new(),
                 rounds: 0,
                 last_round: now,
                 next_round: now,
@@ -121,24 +144,33 @@ impl<T> Calls<T> {
         let owes_answer = |node: &Addr| {
             doubt.asked.get(node).is_some_and(|&asked| self.health.of(node).heard < asked && now < asked + REPEAT_AFTER)
         };
-        let informant = informant.filter(|node| !owes_answer(node));
+        let informant = informant.filter(|node| !owes_answer(node) && !doubt.spares(node, now));
         doubt.asked.extend(informant.map(|node| (node.clone(), now)));
         let leader = Some(doubt.leader()).filter(|&leader| doubt.path != Path::Direct && Some(leader) != informant);
-        let leader = leader.filter(|&leader| !is_paced(&self.throttles, leader));
-        for node in informant.into_iter().chain(leader) {
-            let op = Op::WhoLeads { key: doubt.key, known: doubt.route.version() };
-            self.outgoing.push((node.clone(), Request::new(doubt.id, false, op)));
-        }
+        let leader = leader.filter(|&leader| !is_paced(&self.throttles, leader) && !doubt.spares(leader, now));
+        self.outgoing.extend(informant.into_iter().chain(leader).map(|node| (node.clone(), doubt.question())));
         (doubt.rounds, doubt.last_round) = (doubt.rounds + 1, now);
         doubt.next_round = now + patience.max(if doubt.rounds < QUICK_ROUNDS { SILENCE } else { 2 * SILENCE });
+        // A witness is asked about all of its lost shards in one frame.
+        if let Some(witness) = informant.filter(|node| doubt.witnesses.remove(*node).is_some()).cloned() {
+            for doubt in self.doubts.values_mut() {
+                if doubt.witnesses.remove(&witness).is_some() {
+                    doubt.asked.insert(witness.clone(), now);
+                    self.outgoing.push((witness.clone(), doubt.question()));
+                }
+            }
+        }
     }
 
     /// Takes a response that is for no open call, and so may be for an inquiry.
     pub(super) fn hear_testimony(&mut self, now: Duration, routes: &Routes, from: &Addr, id: u64, answer: &Answer) {
         let inquiry =
             self.doubts.iter().find(|(_, doubt)| doubt.id == id).map(|(&which, doubt)| (which, doubt.last_round));
-        if let Some((_, sent)) = inquiry {
+        if let Some((which, sent)) = inquiry {
             self.health.note_answer(from, sent, None);
+            if let (Answer::Retry(Unavailable::Unreachable), Some(doubt)) = (answer, self.doubts.get_mut(&which)) {
+                doubt.witnesses.insert(from.clone(), now + WITNESS_REST);
+            }
         }
         // No node will testify to a caller that it turns away, so the calls that wait unsent must go and hear that.
         if let (Some((which, _)), &Answer::Denied(denial)) = (inquiry, answer) {
@@ -155,6 +187,7 @@ impl<T> Calls<T> {
         let pause = queueing.min(Response::MAX_PAUSE);
         self.health.note_lag(now, pause);
         let Some((which, _)) = inquiry else { return };
+        self.note_leader(now, routes, self.doubts[&which].key);
         let doubt = &self.doubts[&which];
         let (leader, is_broken) = (doubt.leader().clone(), doubt.path == Path::Broken);
         let quiet_since = doubt.quiet_since.filter(|&since| self.health.of(doubt.next_hop()).heard <= since);

@@ -5,12 +5,14 @@
 //!
 //! It holds because a call has one owner. It is in `open`, under its timer, or else a step has taken it out, and each
 //! step either ends it or hands it to `park`. `send` chooses a node, `retry` deals with all that is not an answer,
-//! `throttled` with an overloaded node, `gateway` with a way round it, and `doubt` with a leader that may have failed.
+//! `throttled` with an overloaded node, `gateway` with a way round it, `doubt` with a leader that may have failed, and
+//! `outage` with a shard that keeps failing.
 
 mod call;
 mod doubt;
 mod gateway;
 mod gathering;
+mod outage;
 mod retry;
 mod send;
 mod spill;
@@ -20,12 +22,13 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use types::Key;
-use wire::{Addr, Answer, Op, Relay, Request, Response, TokenId, Unavailable};
+use wire::{Addr, Answer, Op, Relay, Request, Response, Share, TokenId, Unavailable};
 
 use self::{
     call::Call,
     doubt::{Doubt, RouteId},
     gathering::Gathering,
+    outage::{Outage, OutageId},
     spill::Spill,
 };
 use crate::{
@@ -54,6 +57,11 @@ pub struct Calls<T> {
     open: TimerQueue<Box<Call<T>>>,
     health: PeerHealth,
     doubts: BTreeMap<RouteId, Doubt>,
+    outages: BTreeMap<OutageId, Outage>,
+    outages_reviewed: Duration,
+    /// The calls that their own shard has refused for another's sake.
+    deferred: Share,
+    fails_fast: bool,
     next_early_inquiry: Duration,
     /// The leader that the last early inquiry was about.
     slow_leader: Option<Addr>,
@@ -80,6 +88,10 @@ impl<T> Calls<T> {
             open: TimerQueue::new(),
             health: PeerHealth::default(),
             doubts: BTreeMap::new(),
+            outages: BTreeMap::new(),
+            outages_reviewed: Duration::ZERO,
+            deferred: Share::default(),
+            fails_fast: false,
             next_early_inquiry: Duration::ZERO,
             slow_leader: None,
             next_route_fetch: Duration::ZERO,
@@ -115,7 +127,7 @@ impl<T> Calls<T> {
         if call.may_gather() {
             self.review_gathering(now, routes);
         }
-        self.send(now, routes, call);
+        self.begin(now, routes, call);
         id
     }
 
@@ -132,7 +144,7 @@ impl<T> Calls<T> {
         let mut call = self.new_call(work.into(), target, deadline, tag);
         call.may_relay = false;
         let id = call.id;
-        self.send(now, routes, call);
+        self.begin(now, routes, call);
         id
     }
 
@@ -146,9 +158,15 @@ impl<T> Calls<T> {
     ) -> Option<(T, Answer)> {
         let is_new_frame = self.health.hear(now, from);
         if let Answer::Redirect(route) = &response.answer {
-            routes.learn(route.clone());
+            // The outages that this ends are then reviewed at the next tick, which is due at once.
+            if routes.learn(route.clone()) {
+                self.outages_reviewed = Duration::ZERO;
+            }
         }
         let Some(call) = self.open.remove(response.id) else {
+            if let Answer::Routes(fetched) = &response.answer {
+                fetched.iter().for_each(|route| _ = routes.learn(route.clone()));
+            }
             self.review_doubts(now, routes);
             self.hear_testimony(now, routes, from, response.id, &response.answer);
             return None;
@@ -174,7 +192,12 @@ impl<T> Calls<T> {
         let pause_ms = self.review_pause(now, from, &call, response.pause_ms);
         self.pace(now, from, call.token, pause_ms);
         let queue = call.queue_at(from);
-        let has_room = !matches!(response.answer, Answer::Retry(reason) if is_full(reason));
+        let has_room = match response.answer {
+            // The node took the call in before it found that another shard was needed.
+            Answer::Retry(Unavailable::Unreachable) => matches!(queue, Queue::All(_)),
+            Answer::Retry(reason) => !is_full(reason),
+            _ => true,
+        };
         let mut ended = None;
         match response.answer {
             Answer::Redirect(_) => self.redirected(now, routes, from, call),
@@ -185,6 +208,7 @@ impl<T> Calls<T> {
                 } else if let Some(which) = call.route_id().filter(|_| !self.doubts.is_empty() && call.is_for(from)) {
                     self.end_doubt(now, routes, which);
                 }
+                self.note_life(now, routes, &call);
                 self.fetch_route(now, routes, from, &call);
                 ended = Some((call.tag, answer));
             }
@@ -208,9 +232,8 @@ impl<T> Calls<T> {
 
     /// Brings a call's deadline forward to `now`.
     pub fn give_up(&mut self, now: Duration, id: u64) {
-        if let Some(mut call) = self.open.remove(id) {
-            call.deadline = now;
-            self.park(now, call);
+        if let Some(call) = self.open.remove(id) {
+            self.abandon(now, call);
         }
     }
 
@@ -225,13 +248,14 @@ impl<T> Calls<T> {
                 self.wake(now, routes, call);
             }
         }
+        self.review_outages(now, routes);
         self.retry_throttled(now, routes);
         expired
     }
 
     pub fn next_tick(&self) -> Option<Duration> {
         let trials = self.throttles.values().map(Throttle::due);
-        trials.chain(self.open.next_due()).min()
+        trials.chain(self.next_outage_review()).chain(self.open.next_due()).min()
     }
 
     /// The requests to send.
@@ -255,6 +279,20 @@ impl<T> Calls<T> {
     fn new_call(&mut self, work: Work, target: Target, deadline: Duration, tag: T) -> Box<Call<T>> {
         self.last_id += 1;
         Box::new(Call::new(self.last_id, work, target, deadline, tag))
+    }
+
+    fn begin(&mut self, now: Duration, routes: &Routes, mut call: Box<Call<T>>) {
+        if self.is_hopeless(now, routes, &mut call) {
+            call.reason = Some(Unavailable::NoOwner);
+            return self.abandon(now, call);
+        }
+        self.send(now, routes, call);
+    }
+
+    /// The call ends at the next tick.
+    fn abandon(&mut self, now: Duration, mut call: Box<Call<T>>) {
+        call.deadline = now;
+        self.park(now, call);
     }
 
     fn find(&self, is_wanted: impl Fn(&Call<T>) -> bool) -> Vec<u64> {

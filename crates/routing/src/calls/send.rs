@@ -1,6 +1,6 @@
 //! Where a call's next attempt goes, and whether a throttle lets it.
 
-use std::time::Duration;
+use std::{cmp::Reverse, time::Duration};
 
 use wire::{Addr, Relay};
 
@@ -18,12 +18,17 @@ use crate::{
 impl<T> Calls<T> {
     pub(super) fn send(&mut self, now: Duration, routes: &Routes, mut call: Box<Call<T>>) {
         call.follow(routes);
+        if self.hold(now, routes, &mut call) {
+            call.attempt = None;
+            return self.park(call.deadline, call);
+        }
         if let Some(gateway) = self.gateway(now, routes, &call) {
             return self.send_to(now, gateway, Relay::Gateway, call);
         }
         let Some((node, relay)) = self.destination(routes, &call) else { return self.pause(now, BACKOFF, call) };
         if let Some((&which, doubt)) = call.route_id().and_then(|which| self.doubts.get_key_value(&which)) {
-            let is_stranded = doubt.path == Path::Broken && call.is_for(&node);
+            let is_stranded =
+                (doubt.path == Path::Broken || doubt.spares(&node, now)) && call.is_for(&node) && relay == Relay::No;
             // A call that goes straight to the leader is its own inquiry.
             if is_stranded || !call.is_for(&node) {
                 self.inquire(now, routes, which);
@@ -58,9 +63,15 @@ impl<T> Calls<T> {
             (Target::Owner, Some(leader)) => match call.route_id().and_then(|which| self.doubts.get(&which)) {
                 Some(doubt) if call.may_relay && doubt.next_hop() != leader => (doubt.next_hop(), true),
                 // It need not wait for an election, and must not wait for a majority.
-                Some(_) if call.may_relay && call.suits_any_replica() => {
-                    let followers = voters(call.route.as_ref()).filter(|voter| *voter != leader);
-                    (followers.max_by_key(|voter| self.health.of(voter).heard).unwrap_or(leader), true)
+                Some(doubt) if call.may_relay && call.suits_any_replica() => {
+                    // Each is asked in turn, the last heard first. The leader may be the only one that is left, but
+                    // what it said before it was doubted is no sign of that.
+                    let heard = |voter: &Addr| {
+                        Some(self.health.of(voter).heard).filter(|&heard| voter != leader || heard >= doubt.began)
+                    };
+                    let mut replicas = Vec::from_iter(voters(call.route.as_ref()));
+                    replicas.sort_by_key(|voter| Reverse(heard(voter)));
+                    (turn.checked_rem(replicas.len()).map_or(leader, |place| replicas[place]), true)
                 }
                 _ => (leader, false),
             },
@@ -69,6 +80,7 @@ impl<T> Calls<T> {
     }
 
     pub(super) fn send_to(&mut self, now: Duration, node: Addr, relay: Relay, mut call: Box<Call<T>>) {
+        self.follow_with_queue(now, &node, &mut call);
         if !self.admit(now, &node, &call) {
             call.attempt = None;
             return self.park(call.deadline, call);

@@ -29,6 +29,20 @@ impl<T> Calls<T> {
         self.send_to(now, node.clone(), Relay::No, call);
     }
 
+    /// Another node has refused this call for a dead shard's sake, and `node` would too. So it is queued there at once, or
+    /// a new leader would be sent all that had gathered during the outage.
+    pub(super) fn follow_with_queue(&mut self, now: Duration, node: &Addr, call: &mut Call<T>) {
+        let Some((refuser, queue @ Queue::Unreachable(..))) = call.apart.as_mut() else { return };
+        if refuser != node {
+            *refuser = node.clone();
+            self.throttles.entry((node.clone(), *queue)).or_insert_with(|| {
+                let mut throttle = Throttle::default();
+                throttle.refused(now, |backoffs| backoff(OVERLOAD_BACKOFF, backoffs, &mut self.rng));
+                throttle
+            });
+        }
+    }
+
     /// Takes the pause that `node` asks for before the next frame. Zero ends its pacing.
     pub(super) fn pace(&mut self, now: Duration, node: &Addr, token: TokenId, pause_ms: u16) {
         if pause_ms > 0 || !self.throttles.is_empty() {

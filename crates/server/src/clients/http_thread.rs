@@ -65,7 +65,7 @@ impl HttpThread {
             .on_thread_unpark(move || lock(&at_start).working_since = Some(Instant::now()))
             .build()?;
         let (handle, lag) = (runtime.handle().clone(), LagMonitor::default());
-        let client = runtime.block_on(async { Client::new(vec![node.clone()], credentials.clone()) });
+        let client = runtime.block_on(async { Client::failing_fast(vec![node.clone()], credentials.clone()) });
         runtime.spawn(lag.clone().beat());
         thread::Builder::new().name("http".into()).spawn(move || runtime.block_on(std::future::pending::<()>()))?;
         Ok(HttpThread { runtime: handle, client, lag, handshakes: Handshakes::new(), meter })

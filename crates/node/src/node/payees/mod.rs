@@ -13,8 +13,9 @@ mod popular;
 use std::collections::{BTreeMap, VecDeque};
 
 use ledger::{Account, AccountId, Currency, HashSecret, Payee};
+use rand::seq::IteratorRandom;
 use routing::Target;
-use wire::{Answer, PeerOp};
+use wire::{Answer, PeerOp, Unavailable};
 
 use self::{cache::Cache, popular::Popular};
 use crate::{
@@ -34,6 +35,8 @@ pub(crate) struct Payees {
     pub unchecked: Vec<Check>,
     /// Checks that other nodes have been asked.
     asked: usize,
+    /// Whether another shard's node has been asked about a reserve whose own shard cannot be reached.
+    is_asking_around: bool,
     /// Popular payees that others have told of, on their way into the cache.
     heard: VecDeque<(AccountId, Currency)>,
     cache: Cache,
@@ -42,9 +45,9 @@ pub(crate) struct Payees {
 
 impl Payees {
     pub fn new(capacity: usize, secret: HashSecret) -> Payees {
-        let (unchecked, asked, heard) = Default::default();
+        let (unchecked, asked, is_asking_around, heard) = Default::default();
         let (cache, popular) = (Cache::new(capacity, secret), Popular::new(capacity / POPULAR_SHARE, secret));
-        Payees { unchecked, asked, heard, cache, popular }
+        Payees { unchecked, asked, is_asking_around, heard, cache, popular }
     }
 
     pub fn open_requests(&self) -> usize {
@@ -76,24 +79,58 @@ impl Node {
 
         let mut by_owner: BTreeMap<_, Vec<Check>> = BTreeMap::new();
         for ((account, request), cached) in checks.into_iter().zip(cached) {
-            match cached.or_else(|| held.next()?) {
+            match cached.or_else(|| held.next()?).or_else(|| self.deduce_reserve(account)) {
                 Some(currency) => self.resume((account, request), Payee::Holds(currency)),
-                None => {
-                    let owner = self.cx.hints.routes().get(account.key()).map(|route| route.marker.group);
-                    by_owner.entry(owner).or_default().push((account, request));
-                }
+                None => by_owner.entry(self.cx.owner(account.key())).or_default().push((account, request)),
             }
         }
-        for checks in by_owner.into_values() {
+        for (owner, mut checks) in by_owner {
+            let room = self.cx.waits.room(owner, self.cx.env.config.limits.open_requests);
+            checks.drain(room.min(checks.len())..).for_each(|check| self.refuse_check(check));
+            if checks.is_empty() {
+                continue;
+            }
+            let wait = self.cx.waits.claim(owner, checks.len());
             self.payees.asked += checks.len();
             let accounts = checks.iter().map(|&(account, _)| account).collect();
-            self.cx.call(PeerOp::CurrenciesOf(accounts), Target::Owner, RpcTag::Checks(checks));
+            self.cx.call(PeerOp::CurrenciesOf(accounts), Target::Owner, RpcTag::Checks(checks, wait));
+        }
+    }
+
+    /// Any account in a currency shows that its reserve exists, so the reserve's shard need not be up.
+    fn deduce_reserve(&mut self, account: AccountId) -> Option<Currency> {
+        let currency = account.reserved_currency()?;
+        self.replicas.values().find(|replica| replica.group.shard.has_account_in(currency))?;
+        self.payees.cache.insert(account, currency);
+        Some(currency)
+    }
+
+    /// This node has no account in the currency, and the reserve's shard is silent. Another shard may have one, so a random
+    /// shard's leader is asked, for the sake of the caller's retry.
+    fn ask_around(&mut self, reserve: AccountId) {
+        let cx = &mut self.cx;
+        let others = cx.hints.routes().spans().filter(|(span, _)| !span.contains(reserve.key()));
+        let leaders = others.filter_map(|(_, route)| Some(&route.leader()?.addr));
+        if !self.payees.is_asking_around
+            && let Some(node) = leaders.filter(|&node| *node != cx.env.config.addr).choose(&mut cx.env.rng).cloned()
+        {
+            self.payees.is_asking_around = true;
+            cx.call(PeerOp::CurrenciesOf(vec![reserve]), Target::Node(node), RpcTag::Reserve(reserve));
+        }
+    }
+
+    pub(crate) fn heard_of_reserve(&mut self, reserve: AccountId, answer: Answer) {
+        self.payees.is_asking_around = false;
+        if let Answer::Currencies { held, popular } = answer {
+            held.into_iter().flatten().for_each(|currency| _ = self.payees.cache.insert(reserve, currency));
+            self.payees.learn(popular);
         }
     }
 
     /// Answers another node's question. An account that is asked about repeatedly counts as popular.
     pub(crate) fn answer_payee_check(&mut self, asker: &Caller, accounts: &[AccountId]) -> Answer {
-        let held = self.currencies_held_here(accounts);
+        let held = accounts.iter().zip(self.currencies_held_here(accounts));
+        let held = Vec::from_iter(held.map(|(&account, held)| held.or_else(|| self.deduce_reserve(account))));
         let Payees { cache, popular, .. } = &mut self.payees;
         cache.prefetch(accounts.iter().copied());
         for (&account, currency) in accounts.iter().zip(&held).filter_map(|(id, held)| Some((id, (*held)?))) {
@@ -149,11 +186,20 @@ impl Node {
     }
 
     fn ask_owner(&mut self, check: Check) {
+        let Some(wait) = self.cx.wait_for(self.cx.owner(check.0.key())) else { return self.refuse_check(check) };
         self.payees.asked += 1;
-        self.cx.call(PeerOp::CurrencyOf(check.0), Target::Owner, RpcTag::Check(Box::new(check)));
+        self.cx.call(PeerOp::CurrencyOf(check.0), Target::Owner, RpcTag::Check(Box::new(check), wait));
+    }
+
+    /// Too many requests wait for the account's shard already.
+    fn refuse_check(&mut self, (_, request): Check) {
+        self.cx.env.output.answer(request.caller, Answer::Retry(Unavailable::Crowded));
     }
 
     fn resume(&mut self, (account, mut request): Check, payee: Payee) {
+        if payee == Payee::Unchecked && account.is_reserve() {
+            self.ask_around(account);
+        }
         request.learn(account, payee);
         self.dispatch(request);
     }

@@ -1,0 +1,168 @@
+//! One shard of two is out, and the other must not suffer for it (isolation of failures, promise 9).
+
+use std::{
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    thread,
+    time::{Duration, Instant},
+};
+
+use client::{Credentials, Wait};
+use ledger::{AccountId, Transfer};
+
+use crate::harness::{Bench, TEST_TIMEOUT, assert_fails, currency, eventually, top_up};
+
+/// The reserve's shard, and another that has no node in common with it.
+struct Pair {
+    bench: Bench,
+    /// Each shard's nodes.
+    healthy: Vec<usize>,
+    doomed: Vec<usize>,
+    /// An account of each, which nobody has paid.
+    neighbour: AccountId,
+    stranger: AccountId,
+}
+
+impl Pair {
+    fn start() -> Pair {
+        let mut bench = Bench::start(6);
+        let reserve = AccountId::reserve(currency()).key();
+        // A node that is slow to answer may be passed over. The shards then share a node, and the split is made again.
+        let (prefix, [healthy, doomed]) = eventually(|| {
+            bench.cluster.split_to(2, TEST_TIMEOUT).unwrap();
+            let mut shards = bench.cluster.wait_until_serving(TEST_TIMEOUT).unwrap();
+            shards.sort_by_key(|shard| !shard.marker.prefix.contains(reserve));
+            let [healthy, doomed] = [&shards[0], &shards[1]].map(|shard| {
+                let votes =
+                    |node: &usize| shard.roster.voters.iter().any(|it| it.addr == bench.cluster.nodes[*node].addr);
+                Vec::from_iter((0..6).filter(votes))
+            });
+            if healthy.iter().any(|node| doomed.contains(node)) {
+                _ = bench.runtime.block_on(bench.client.merge(shards[0].marker.prefix));
+                return None;
+            }
+            Some((shards[0].marker.prefix, [healthy, doomed]))
+        });
+        let [neighbour, stranger] = [true, false].map(|is_near| {
+            let account = (1..).map(AccountId::from).find(|it| prefix.contains(it.key()) == is_near).unwrap();
+            bench.runtime.block_on(bench.client.open(account, currency())).unwrap();
+            account
+        });
+        Pair { bench, healthy, doomed, neighbour, stranger }
+    }
+
+    fn kill(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        nodes.into_iter().for_each(|node| self.bench.cluster.nodes[node].kill());
+    }
+
+    fn start_again(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        for node in nodes {
+            self.bench.cluster.nodes[node].start().unwrap();
+            eventually(|| self.bench.cluster.nodes[node].remote().status().ok());
+        }
+    }
+
+    fn get(&self, path: &str) -> (u16, serde_json::Value) {
+        self.bench.http(self.healthy[0], &self.bench.cluster.admin, &format!("GET {path}"), "")
+    }
+
+    fn wait_until_ready(&self) {
+        for &node in &self.healthy {
+            eventually(|| (self.bench.http(node, &Credentials::default(), "GET /readyz", "").0 == 200).then_some(()));
+        }
+    }
+
+    fn pay(&self, to: AccountId) {
+        self.bench.runtime.block_on(self.bench.client.transfer(Transfer { to, ..top_up() }, Wait::Committed)).unwrap();
+    }
+
+    /// With the address of a node that is up.
+    fn run(&self, args: &[&str]) -> std::process::Output {
+        let node = self.bench.cluster.nodes[self.healthy[0]].addr.as_str();
+        self.bench.run(args.iter().chain(&["--node", node]))
+    }
+}
+
+#[test]
+fn calls_that_wait_for_a_dead_shard_take_none_of_a_clients_room_for_others() {
+    let mut pair = Pair::start();
+    pair.kill(pair.doomed.clone());
+    let (client, stranger) = (pair.bench.client.with_timeout(Duration::MAX), pair.stranger);
+    pair.bench.runtime.spawn(async move { client.account_batch(&vec![stranger; 60_000]).await });
+    thread::sleep(Duration::from_secs(1));
+    pair.pay(pair.neighbour);
+    // This is the count by which batches are refused over HTTP.
+    eventually(|| (pair.bench.client.unanswered() == 0).then_some(()));
+}
+
+/// Each would otherwise hold its connection, and its place among the transfers of batches, for five seconds.
+#[test]
+fn requests_that_need_a_shard_which_is_known_to_be_down_are_refused_at_once_until_it_is_back() {
+    let mut pair = Pair::start();
+    pair.kill(pair.doomed.clone());
+    let (reserve, stranger) = (AccountId::reserve(currency()), pair.stranger);
+    let send = |pair: &Pair, [from, to]: [AccountId; 2]| {
+        let transfer = format!(r#"{{"id": "{}", "from": "{from}", "to": "{to}", "amount": 1}}"#, top_up().id);
+        let (body, sent) = (format!(r#"{{"wait": "committed", "transfers": [{transfer}]}}"#), Instant::now());
+        let (status, answer) =
+            pair.bench.http(pair.healthy[0], &pair.bench.cluster.admin, "POST /v1/transfers/batch", &body);
+        (status, answer["outcomes"][0]["status"].as_u64(), sent.elapsed())
+    };
+    for accounts in [[stranger, reserve], [reserve, stranger]] {
+        let (is_refused, began) = (AtomicBool::new(false), Instant::now());
+        thread::scope(|scope| {
+            for _ in 0..3 {
+                scope.spawn(|| {
+                    while !is_refused.load(Relaxed) && began.elapsed() < TEST_TIMEOUT {
+                        let (status, _, wait) = send(&pair, accounts);
+                        is_refused.fetch_or(status == 503 && wait < Duration::from_secs(1), Relaxed);
+                    }
+                });
+            }
+        });
+        assert!(is_refused.into_inner(), "no transfer of {accounts:?} was refused within a second");
+    }
+    pair.start_again(pair.doomed.clone());
+    eventually(|| (send(&pair, [reserve, stranger]).1 == Some(201)).then_some(()));
+    eventually(|| matches!(send(&pair, [stranger, reserve]).1, Some(201 | 422)).then_some(()));
+}
+
+#[test]
+fn after_every_node_has_restarted_a_shard_without_a_majority_is_found_and_paid() {
+    let mut pair = Pair::start();
+    let applied_at = |node: &usize| {
+        let replicas = pair.bench.cluster.nodes[*node].remote().status().map(|it| it.replicas).unwrap_or_default();
+        replicas.iter().map(|replica| replica.applied).max()
+    };
+    // A restarted replica applies only what its own log says was committed, which trails by a write.
+    let survivor = pair.doomed[0];
+    for _ in 0..2 {
+        let before = eventually(|| applied_at(&survivor));
+        pair.bench.runtime.block_on(pair.bench.client.open(pair.stranger, currency())).unwrap();
+        eventually(|| applied_at(&survivor).filter(|&applied| applied > before));
+    }
+    pair.bench.cluster.nodes[survivor].stop().unwrap();
+    pair.kill(0..6);
+    pair.start_again(pair.healthy.clone().into_iter().chain([survivor]));
+
+    pair.wait_until_ready();
+    let shards = eventually(|| Some(pair.get("/v1/shards")).filter(|(status, _)| *status == 200)).1;
+    assert_eq!(shards["shards"].as_array().map(Vec::len), Some(2), "{shards}");
+    pair.pay(pair.stranger);
+}
+
+#[test]
+fn after_every_node_has_restarted_the_absent_nodes_of_a_lost_shard_are_not_disowned() {
+    let mut pair = Pair::start();
+    pair.kill(0..6);
+    pair.start_again(pair.healthy.clone());
+    pair.wait_until_ready();
+    pair.pay(pair.neighbour);
+
+    let status = eventually(|| Some(pair.get("/v1/status")).filter(|(status, _)| *status == 200)).1;
+    let findings = status["findings"].to_string();
+    assert!(findings.contains("no_majority") && findings.contains("node_dead"), "{findings}");
+    assert!(!findings.contains("node_off"), "{findings}");
+    eventually(|| pair.run(&["nodes"]).status.success().then_some(()));
+    let name = &pair.bench.cluster.nodes[pair.doomed[0]].name;
+    assert_fails(&pair.run(&["remove", name]), "may hold a shard whose nodes are not known");
+}

@@ -1,0 +1,27 @@
+# 24. A dead shard stops healthy ones
+
+**How it showed.** While one shard was out and its callers retried, payments within a healthy shard waited for seconds and got 503, from 2,000 calls a second on. Batches were refused too.
+
+**Cause.** Nothing knew that a shard was down, and every budget was shared. A payee check or a refund's look-up held one of a node's open requests for a second. The refusals that followed
+throttled all of the caller's calls to that node. A transfer held its connection, and its place among a node's 35,000, for 5 s. And each of a crowd asked the survivors who led, four times a second.
+
+**Fix.** One design, which [flow control](../../docs/internals/flow-control.md#one-shards-outage) describes: a share for each shard at the node, a circuit breaker in every caller (nodes are callers too),
+and a queue of their own for the calls that are refused for a dead shard's sake. A node that a crowd asks about a lost shard [is left alone](../../docs/internals/failover.md#callers-ask-a-follower) for 3 s.
+
+**Tests.** `crates/sim/tests/isolation.rs` and `dead_shards.rs` are the first cases. `crates/sim/tests/long_outage.rs` has a shard out for two minutes, with two nodes gone or three, across a merge and a restart
+of every node. `crates/pennyrail/tests/processes/isolation.rs` has the library's room and the HTTP server. The checker has a new rule (`crates/check/src/isolation.rs`), which judges that test and
+`scenarios/dead-shards.toml`. A drill must ask for the rule, since a flood or a crowded machine would break it too.
+
+**Cost.** No format has changed. Over HTTP, a request may be refused for up to a second after its shard is back. A node holds at most 8,192 requests for one other shard, so a larger burst of
+uncached payees or refunds is partly told to try again.
+
+**What broke the first versions.**
+
+- At a merge, the calls that had gathered in a minute were all sent to the new leader, and their refusals then kept the caller's other calls waiting for 6 s. The long outage showed it. The queue now follows the leader.
+- Held calls were forgotten if a new route ended their outage and no timer was due. Many seeds showed it.
+- A caller that sent a refused batch again at once was now refused at once, and so spun, 40,000 transfers a second. A batch of which nothing has an outcome now gets one 503, with its `Retry-After`.
+
+**What is left.** On four small machines, two of them dead and the others three quarters busy, 10,000 callers still congest the survivors: each must ask whether a shard is back.
+In an outage of 5 s, 464 of 9,963 healthy payments had waited over 2 s, and now none does. But in one of 20 s, about one in a hundred waits over a second, and the longest 2.1 s.
+`known_bug_24_saturated_survivors_answer_within_a_second_while_a_crowd_calls_the_dead_shards` shows it. Speaking up only under congestion was worse, since the nodes then stayed congested.
+Asking the former leader in the first round, and speaking up after 300 ms, each gained little, and were dropped.

@@ -1,0 +1,13 @@
+# 29. Many refunds at once block their own look-ups
+
+**How it showed.** Of 50,000 refunds that were sent at once, none was paid for 16 s, with no fault. The same token's plain payments waited too.
+
+**Cause.** A refund keeps its place among its token's open requests while its payment is looked up. The look-up needed a second place in the same share, and was refused.
+
+**Fix.** Refunds that wait for one shard take at most half of the places, as [all that waits for another shard](24-a-dead-shard-stops-healthy-ones.md) does. And a look-up that a node asks for has room
+of its own, up to twice the limit, which tokens share by the usual rule. So the second place is never behind the first. No new operation was needed.
+
+**Tests.** `crates/sim/tests/many_refunds.rs`.
+
+**Cost.** Refunds beyond 8,192 for one shard are told to try again. The archive's reads still bound the rate: on a crowded machine 90,000 old refunds over HTTP took 23 to 38 s
+in three runs, against 20 s in one run before, but the other caller was stopped for 0.8 s and not 5.6. No format has changed.
