@@ -1096,6 +1096,9 @@ The script shows that nothing merges or gathers while the load rises, and those 
 both are allowed, and which comes first turns on the random arrivals: it changed in a draft of the fix for [bug 6](../bugs/06-holds-expire-early.md), changed back, and changed again with that for
 [bug 13](../bugs/13-confirmed-orders-are-lost.md). One replica now gathers 2.6 s before the merge, and the line expects that. It is as exact as it was, and as much a matter of chance.
 
+It changed once more with the fix for [bug 24](../bugs/24-a-dead-shard-stops-healthy-ones.md). So the last line no longer says which came first, as no document promises either. It still expects one shard, on exactly
+three nodes. **Nobody else has checked this change yet.**
+
 ## The outside check's flipped bits pass over zeros
 
 Since [each sync begins a new block](../bugs/17-old-folders-that-are-vouched-for.md#a-torn-sector), most of a quiet node's log is zeros, where a flipped bit harms nothing. So `corrupt` in `outside-check/faults/node.py`

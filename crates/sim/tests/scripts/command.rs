@@ -186,6 +186,9 @@ pub enum Command {
         at_most: Option<usize>,
         #[arg(key)]
         replicas_each: Option<usize>,
+        /// For a script in which it is chance whether any has moved.
+        #[arg(key, optional)]
+        ignoring_moves: bool,
     },
     /// Prints the depth and epoch of each shard that serves, where it is chance which they are.
     Shards,

@@ -44,10 +44,16 @@ impl Story {
         }
     }
 
-    pub fn nodes(&mut self, at_most: Option<usize>, replicas_each: Option<usize>, world: &World) -> String {
+    pub fn nodes(
+        &mut self,
+        at_most: Option<usize>,
+        replicas_each: Option<usize>,
+        ignores_moves: bool,
+        world: &World,
+    ) -> String {
         let mut counts = Vec::from_iter(world.nodes().map(|node| world.replicas(node).len()));
         counts.sort_unstable_by(|a, b| b.cmp(a));
-        let is_still = !std::mem::take(&mut self.has_created);
+        let is_still = !std::mem::take(&mut self.has_created) && !ignores_moves;
         if at_most.is_none() && replicas_each.is_none() {
             return format!("replicas: {counts:?}{}\n", if is_still { ", and none has moved" } else { "" });
         }

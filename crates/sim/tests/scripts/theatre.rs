@@ -145,7 +145,9 @@ impl Theatre {
                 let open = self.world.handoffs().iter().filter(|it| it.ended == check::Time::NEVER);
                 said = format!("copies: {}\n", open.count());
             }
-            &Command::Nodes { at_most, replicas_each } => said = self.story.nodes(at_most, replicas_each, &self.world),
+            &Command::Nodes { at_most, replicas_each, ignoring_moves } => {
+                said = self.story.nodes(at_most, replicas_each, ignoring_moves, &self.world)
+            }
             Command::Run(span) => self.run_until(**span, |_| false)?,
             Command::SkipTo(name) => self.world.skip_to(self.sent(name)?.transfer.id.date())?,
             Command::AwaitBallot(from, to) => {
