@@ -143,3 +143,42 @@ fn edits_of_the_policy_that_overlap_all_take_effect() {
         (0..5).for_each(|node| assert_eq!(status(&mut world, node).policy, wanted, "seed {seed}, n{node}"));
     }
 }
+
+/// The taker hears nothing of a drain and its undoing. The keepers' answers to its own drain are the first that it hears.
+#[test]
+fn a_drain_that_a_stale_node_confirms_takes_effect() {
+    for seed in 0..8 {
+        let mut world = cluster(seed);
+        let idle = Vec::from_iter(world.nodes().filter(|node| world.replicas(*node).is_empty()));
+        let (stale, target) = (idle[0], Party::Node(idle[1]).addr());
+        let voter = world.nodes().find(|node| !idle.contains(node)).unwrap();
+        let deaf =
+            world.inject(Fault::Cut { from: Parties::NODES, to: Parties::node(stale), both_ways: false }).unwrap();
+        // A client turns first to the node that it heard last.
+        for intent in [Intent::Drain, Intent::Serve] {
+            status(&mut world, voter);
+            assert_eq!(ask(&mut world, Ask::Assign(target.clone(), intent)), Reply::Done(Ok(())));
+        }
+        world.run_for(500 * MS).unwrap();
+        status(&mut world, stale);
+        world.heal(deaf).unwrap();
+        assert_eq!(ask(&mut world, Ask::Assign(target.clone(), Intent::Drain)), Reply::Done(Ok(())));
+
+        world.run_for(3 * SECOND).unwrap();
+        let Reply::NodeRecords(Ok(records)) = ask(&mut world, Ask::NodeRecords) else { panic!("no records") };
+        assert_eq!(records.iter().find(|record| record.addr == target).unwrap().intent, Intent::Drain, "seed {seed}");
+    }
+}
+
+/// Before format 3 the library can only read the policy and write the whole of it back, as the last release's always does.
+#[test]
+#[should_panic(expected = "a confirmed change was undone")]
+fn known_bug_13_changes_that_write_the_whole_policy_and_overlap_both_take_effect() {
+    let mut world = cluster(0);
+    let read = status(&mut world, 0).policy;
+    let changes = [Policy { min_nodes: 3, ..read }, Policy { split_above: Some(12_345), ..read }];
+    changes.into_iter().for_each(|policy| assert_eq!(ask(&mut world, Ask::SetPolicy(policy)), Reply::Done(Ok(()))));
+    world.run_for(SECOND).unwrap();
+    let Policy { min_nodes, split_above, .. } = status(&mut world, 0).policy;
+    assert_eq!((min_nodes, split_above), (3, Some(12_345)), "a confirmed change was undone");
+}
