@@ -24,6 +24,10 @@ on such storage would make every restart there a reboot, and still miss a clone.
 **Tests.** The scripts above. `crates/node/src/consensus/tests/interleavings.rs` now also puts a disk back as any earlier boot left it: without the fix, its run 5,120 commits two entries at one index.
 `sim seeds --faults clones` moves volumes on storage that hides it. There are two planted bugs.
 
+**A bug in the first version.** Seed 3175 of `--faults trust` put one copy back twice, so that two boots had one number, and each fellow kept the one that it had heard first. The copy was vouched for by an election, heard of its
+rival only afterwards, and could then not be trusted when another disk was destroyed. A fellow that hears of both now passes on that the number is contested, so the copy learns that before it votes. The test is
+`a_candidate_tells_an_old_copy_of_a_rival_boot_that_only_a_third_replica_knew`. A rival's packet that no voter has seen by then can still cost the replica its vote, until it is replaced or vouched for again.
+
 **Cost.** Format 3 has a new message and two new records, and a cluster is not protected until it writes that format. A leader's messages carry about 25 bytes for each member that has been
 through a reboot and is still there. A replica that is known to be an old copy cannot be trusted, so if one of the other two is gone for good, that shard has lost two disks and stops. Status still advises `trust` then, and the command says why it does nothing.
 

@@ -1062,6 +1062,7 @@ Two tests asserted [bug 3](../bugs/03-doubt-runs-out.md): that a shard serves af
 `disks/split-waits-for-every-first-member` expects an operator's retry to begin a second split. That held only because the retry happened to arrive after the first was aborted. Since [bug 3](../bugs/03-doubt-runs-out.md) the abort
 and the route both wait for the archive, and the retry came 0.5 ms before the abort was applied, and rightly shared its refusal. The script now keeps callers away for a second after the power cut, so that the first call times out, and then orders the split again.
 The faults of its nodes are unchanged, and it still expects the abort, the whole second split and the payment within the same four seconds.
+The script's author has read the change, and agrees.
 
 ## A read that raced a payment after a power cut
 

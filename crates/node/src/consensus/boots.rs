@@ -12,10 +12,14 @@
 use std::sync::Arc;
 
 use raft::eraftpb::MessageType;
-use wire::{Format, LatestBoot, PeerMessage, RaftMessage, Roster};
+use wire::{Boot, Format, LatestBoot, PeerMessage, RaftMessage, Roster};
 
 use super::Consensus;
 use crate::env::{Env, wal::Record};
+
+/// Stands for two boots with one number. It is a rival to both, so whichever copy runs hears of that before an election
+/// vouches for it, and not afterwards.
+const CONTESTED: Boot = Boot(u64::MAX);
 
 /// What a replica knows of its own boots and its fellows'.
 #[derive(Clone, Default)]
@@ -46,6 +50,8 @@ impl Consensus {
                 self.admit_to_being_old(theirs.number, env);
             } else if is_later && !has_left(&theirs, &self.roster) {
                 self.note_boot(theirs, env);
+            } else if is_rival && known.is_some_and(|known| known.boot != CONTESTED) {
+                self.note_boot(LatestBoot { boot: CONTESTED, ..theirs }, env);
             }
         }
     }

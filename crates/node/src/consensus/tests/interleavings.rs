@@ -350,3 +350,26 @@ fn no_interleaving_does_so_when_a_disk_returns_to_a_witness_that_vouches_for_it(
 fn no_interleaving_does_so_when_that_happens_while_voters_are_swapped() {
     search(REPLICAS, &[(Upset::Swap, 12), (Upset::Restart, 4), (Upset::PutBack, 4)]);
 }
+
+/// Otherwise it would be vouched for first, and only then hear of its rival from the third replica, and lose its vote again.
+#[test]
+fn a_candidate_tells_an_old_copy_of_a_rival_boot_that_only_a_third_replica_knew() {
+    let rebooted = |voter, boot| {
+        let (hard_state, entries, boots) = Default::default();
+        let (mut consensus, mut env) =
+            start(voter, VOTERS, Disk { hard_state, entries, vouched: false, boot: Boot(boot), boots }, 0);
+        consensus.tick(false, &mut env);
+        (consensus, env)
+    };
+    let ((mut copy, mut copys_env), (rival, _)) = (rebooted(0, 1), rebooted(0, 2));
+    let (mut candidate, mut env) = rebooted(1, 3);
+    candidate.hear_boots(&copy.boots.latest, &mut env);
+    candidate.hear_boots(&rival.boots.latest, &mut env);
+    copy.hear_boots(&candidate.boots.latest, &mut copys_env);
+    assert!(copy.is_old_copy());
+
+    copy.boots.is_old_copy = false;
+    copy.hear_boots(&rival.boots.latest, &mut copys_env);
+    copy.hear_boots(&candidate.boots.latest, &mut copys_env);
+    assert!(!copy.is_old_copy(), "the same rival was held against it twice");
+}
