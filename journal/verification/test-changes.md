@@ -1111,3 +1111,8 @@ refused because the archive is behind, which are retried for as long. Their size
 
 - `batches_that_would_only_queue_are_refused_at_once` and `one_tokens_unanswered_batches_leave_room_for_anothers`, in `crates/pennyrail/tests/processes`, killed two nodes of three.
 - `a_call_that_was_given_up_in_the_queue_is_never_sent`, in `crates/client/tests/scripted_node.rs`, had its node answer `Crowded`.
+
+## The `trust` seeds destroyed a node that owed an answer
+
+Seed 3092 of the new `--faults trust` was stuck on a call of `trust` to a node that was down, and was then destroyed. Nothing can answer that. In this family alone, a node's disk is now not harmed while such a call to it is open.
+The `sleepers` seeds, which have the same faults and no such calls, are unchanged. **Nobody else has checked this change yet.**
