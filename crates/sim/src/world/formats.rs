@@ -5,30 +5,27 @@ use wire::{Format, Formats, Packet, PeerMessage};
 
 use crate::Failure;
 
-/// The format that introduced a command.
-fn since(command: &Command) -> Format {
-    match command {
+/// The format that introduced a message, or the latest command that it carries.
+fn since(message: &PeerMessage) -> Format {
+    let own = match message {
+        PeerMessage::Absent { .. } | PeerMessage::Fenced | PeerMessage::RaftWithBoots(..) => Format::REPAIRS,
+        _ => Format::FIRST,
+    };
+    let entries = message.raft().into_iter().flat_map(|message| &message.entries);
+    let commands = entries.filter(|entry| !entry.changes_roster && !entry.data.is_empty()).flat_map(|entry| {
+        postcard::from_bytes::<(Timestamp, Vec<Command>)>(&entry.data).expect("a log entry could not be decoded").1
+    });
+    let since = |command| match command {
         Command::AcknowledgeGaps { .. } => Format::ACKNOWLEDGED_GAPS,
         _ => Format::FIRST,
-    }
+    };
+    commands.map(since).fold(own, Format::max)
 }
 
 pub fn check(packet: &Packet) -> Result<(), Failure> {
-    if packet.format >= Formats::OF_THIS_BUILD.newest {
-        return Ok(());
-    }
-    for message in &packet.messages {
-        if matches!(message, PeerMessage::RaftWithBoots(..)) && packet.format < Format::REPAIRS {
-            return Err(Failure::EarlyCommand(packet.format));
-        }
-        let Some(message) = message.raft() else { continue };
-        for entry in message.entries.iter().filter(|entry| !entry.changes_roster && !entry.data.is_empty()) {
-            let (_, commands): (Timestamp, Vec<Command>) =
-                postcard::from_bytes(&entry.data).expect("a log entry could not be decoded");
-            if commands.iter().any(|command| since(command) > packet.format) {
-                return Err(Failure::EarlyCommand(packet.format));
-            }
-        }
+    let is_old = packet.format < Formats::OF_THIS_BUILD.newest;
+    if is_old && packet.messages.iter().any(|message| since(message) > packet.format) {
+        return Err(Failure::EarlyCommand(packet.format));
     }
     Ok(())
 }

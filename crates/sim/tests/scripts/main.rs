@@ -50,6 +50,13 @@ fn known_bug_17_a_disk_whose_clone_was_trusted_does_not_vote() {
     play(Path::new("scripts/known-bugs/clone-trusted-elsewhere"));
 }
 
+#[test]
+#[should_panic(expected = "fare: no answer yet")]
+fn known_bug_52_a_shard_serves_after_a_power_cut_though_the_archive_is_away() {
+    let script = include_str!("../../scripts/known-bugs/power-cut-without-the-archive");
+    assert_eq!(goldenscript::generate(&mut Runner::new(0), script).unwrap(), script);
+}
+
 fn play(script: &Path) {
     goldenscript::run(&mut Runner::new(0), script).unwrap();
 }
