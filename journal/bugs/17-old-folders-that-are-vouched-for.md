@@ -28,6 +28,9 @@ on such storage would make every restart there a reboot, and still miss a clone.
 rival only afterwards, and could then not be trusted when another disk was destroyed. A fellow that hears of both now passes on that the number is contested, so the copy learns that before it votes. The test is
 `a_candidate_tells_an_old_copy_of_a_rival_boot_that_only_a_third_replica_knew`. A rival's packet that no voter has seen by then can still cost the replica its vote, until it is replaced or vouched for again.
 
+Seed 5509 of the same family showed that `trust` also vouched for a replica that had applied its own removal. It could not vote, so no harm came of that. It is now passed over, which
+`a_replica_that_has_applied_its_own_removal_is_not_trusted` checks.
+
 **Cost.** Format 3 has a new message and two new records, and a cluster is not protected until it writes that format. A leader's messages carry about 25 bytes for each member that has been
 through a reboot and is still there. A replica that is known to be an old copy cannot be trusted, so if one of the other two is gone for good, that shard has lost two disks and stops. Status still advises `trust` then, and the command says why it does nothing.
 

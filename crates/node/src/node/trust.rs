@@ -15,6 +15,7 @@ impl Node {
             prefix.contains(it.group.shard.anchor().0)
                 && it.group.consensus.is_stranded(&self.cx.env)
                 && !it.group.consensus.is_old_copy()
+                && it.group.consensus.roster().member(it.group.consensus.id()).is_some()
                 && !self.is_demoted(it)
         };
         let trusted = Vec::from_iter(self.replicas.iter().filter(|(_, it)| needs_trust(it)).map(|(id, _)| *id));
@@ -116,6 +117,20 @@ mod tests {
             node.cx.env.now += Duration::from_secs(2);
             assert_eq!(node.trust(Prefix::ROOT), 0);
         }
+    }
+
+    /// With no leader there is no route on which it could leave.
+    #[test]
+    fn a_replica_that_has_applied_its_own_removal_is_not_trusted() {
+        let listed = roster(1, [2, 3, 4], Some(1));
+        let create = Create { member: member(1), ..replica(1, listed) };
+        let data = encode(&roster(2, [2, 3, 4], None)).into();
+        let entries = vec![RaftEntry { term: 2, index: 2, data, changes_roster: true }];
+        let hard_state = HardState { term: 2, vote: 0, commit: 2 };
+        let mut node =
+            start([Record::Created(create), Record::Appended { replica: ReplicaId(1), hard_state, entries }]);
+        node.cx.env.now += Duration::from_secs(2);
+        assert_eq!((node.trust(Prefix::ROOT), node.status().replicas.len()), (0, 1));
     }
 
     #[test]
