@@ -46,3 +46,19 @@ impl Node {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use crate::{Event, Now, Recovery, testing};
+
+    #[test]
+    fn a_node_that_is_sent_its_own_packet_does_not_count_its_clock_twice() {
+        let joined = Recovery { cluster_config: Some(testing::CLUSTER), ..Recovery::default() };
+        let (mut node, now) = (testing::start(testing::config("n1"), joined).unwrap(), Now::default());
+        for (from, has_quorum) in [("n1", false), ("n2", true)] {
+            node.handle(now, Event::Packet(from.into(), testing::packet(Vec::new())));
+            node.turn(now).for_each(drop);
+            assert_eq!(node.cx.clock.latest_time(now.elapsed).is_some(), has_quorum);
+        }
+    }
+}
