@@ -26,9 +26,21 @@ takes none. While any shard lacks its majority, a revocation takes effect on the
 
 **What was tried to break it.** The tests set two released nodes to join through each other, and put an old folder beside a vouched node that had missed the revocation.
 
-**What is left.** Two parts are open, and each has a `known_bug_18_*` test.
+A second reader then broke it in three ways. Each now has a test in the same file, which fails without its fix.
 
-- A node that is not enrolled shows status and runs `trust` for a token whose revocation it has not heard of. Its folder and all that it hears are the same whether that token
-  was revoked or is its operator's, who must be let in after a power cut. Asking for the nodes' secret would close it, but would blind every dashboard and scraper during an outage.
+| attack | fix |
+| --- | --- |
+| A revoked admin's token ran `trust` on a folder from before its revocation, which can undo payments | Every node lists `revoked/` when it starts. Until it has, it takes either kind of `trust` only with the nodes' secret |
+| A revoker with stale routes counted a majority of a roster that had changed, while the present majority was silent and could enrol a newcomer | It asks the nodes that confirmed for their replicas, and counts by the latest of those rosters |
+| At an unconfirmed node, HTTP's admin routes used the nodes' secret, so the thief split shards, set the policy and revoked other tokens through nodes that knew | They pass the token on, as payments do. A token that revokes itself is the exception |
+
+That costs a listing at each start, and a status from each node for a revocation that any node has missed. Such a revocation is answered 503 if it meets a range between its seal and its activation. Recovery without the archive needs the nodes' secret.
+The same reader found [bug 53](53-a-node-hears-its-own-clock.md).
+
+**What is left.** Two parts are open, and each has `known_bug_18_*` tests.
+
+- A node that is not enrolled shows status to a token whose revocation neither a peer nor the archive has told it of, and runs `trust` for one whose revocation never reached the archive. All that it can reach is then the same
+  whether that token was revoked or is its operator's. Always asking for the nodes' secret would close it, but would blind every dashboard in an outage, and would put a secret that cannot be revoked into each routine recovery.
+  To confirm a revocation only once it is archived would close `trust`, but none could then be confirmed in an outage of the archive.
 - A running node that is cut off takes the token. The answer names it, unless an operator has removed it. To that node, nothing has happened, so only a lease could stop it; and to name
   every removed node would leave no revocation confirmed again. Leaders refuse its payments.

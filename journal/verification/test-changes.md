@@ -1116,3 +1116,10 @@ refused because the archive is behind, which are retried for as long. Their size
 
 Seed 3092 of the new `--faults trust` was stuck on a call of `trust` to a node that was down, and was then destroyed. Nothing can answer that. In this family alone, a node's disk is now not harmed while such a call to it is open.
 The `sleepers` seeds, which have the same faults and no such calls, are unchanged. **Nobody else has checked this change yet.**
+
+## `trust` without the archive needs the nodes' secret
+
+A node that has not reached the archive no longer takes `trust` from a token, which [may have been revoked](../bugs/18-revoked-token-works.md). **Nobody else has checked these changes yet.**
+
+- `overrule` in `crates/pennyrail/tests/processes/rollback.rs`, and the outside check's scene `merged_away_and_trusted`, give the nodes' secret in place of the admin's token. Their claims are the same.
+- A node now also learns revocations from the archive. So that they still test enrolment, the tests of released nodes and of an old folder in `revocation.rs` keep revocations from reaching it.

@@ -94,7 +94,10 @@ async def merged_away_and_trusted(stage):
     with stage.without_archive():
         await stage.start(away, *old)
         await sleep(4)
+        # Without the archive, only the nodes' secret may run `trust`.
+        admin, stage.token = stage.token, (stage.folder / "keys/node/secret").read_text().strip()
         await stage.command("trust", "1")
+        stage.token = admin
         await spend_again(stage, [away], accounts, 6)
 
 

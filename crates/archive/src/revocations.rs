@@ -1,5 +1,5 @@
 //! The revoked tokens: empty objects under `revoked/`, each named for a token's fingerprint. A backup has the tokens as they
-//! were at its cut, and these keep a restore from bringing back one that was revoked later.
+//! were at its cut, and these keep a restore, or an old copy of a node's folder, from bringing back one that was revoked later.
 
 use std::collections::BTreeSet;
 
@@ -13,14 +13,14 @@ use crate::{Archive, Error};
 const FOLDER: &str = "revoked";
 
 impl Archive {
-    /// Stores those that the archive does not have yet.
-    pub async fn write_revocations(&self, revoked: &[Fingerprint]) -> Result<(), Error> {
+    /// Stores those that the archive does not have yet, and returns those that it had.
+    pub async fn write_revocations(&self, revoked: &[Fingerprint]) -> Result<BTreeSet<Fingerprint>, Error> {
         self.verify().await?;
         let stored = self.own_revocations().await?;
         for fingerprint in revoked.iter().filter(|fingerprint| !stored.contains(fingerprint)) {
             self.create(&format!("{FOLDER}/{}", hex::encode(fingerprint.0)).into(), Bytes::new()).await?;
         }
-        Ok(())
+        Ok(stored)
     }
 
     /// What this archive's cluster has revoked, and what every cluster that has replaced it has, unless that one's

@@ -11,7 +11,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use routing::Routes;
 use tokio::task::JoinSet;
-use wire::{Addr, Format, Grant, NodesDigest, Roster, Secret, Token, Unavailable};
+use wire::{Addr, Format, Grant, NodesDigest, Roster, Route, Secret, Token, Unavailable};
 
 use crate::{
     Ask, Client, Error, Reply, Unknown,
@@ -41,16 +41,12 @@ struct Audience {
 
 impl Audience {
     fn some_shard_agrees(&self, silent: &[Addr]) -> bool {
-        self.routes.spans().any(|(_, route)| has_quorum(&route.roster, silent))
-    }
-
-    fn every_shard_agrees(&self, silent: &[Addr]) -> bool {
-        self.routes.is_complete() && self.routes.spans().all(|(_, route)| has_quorum(&route.roster, silent))
+        self.routes.spans().any(|(_, route)| has_quorum(&route.roster, |node| !silent.contains(node)))
     }
 }
 
-fn has_quorum(roster: &Roster, silent: &[Addr]) -> bool {
-    roster.is_quorum(|voter| roster.member(voter).is_some_and(|member| !silent.contains(&member.addr)))
+fn has_quorum(roster: &Roster, agrees: impl Fn(&Addr) -> bool) -> bool {
+    roster.is_quorum(|voter| roster.member(voter).is_some_and(|member| agrees(&member.addr)))
 }
 
 impl Client {
@@ -81,11 +77,8 @@ impl Client {
         let audience = self.audience().await?;
         let Some(token) = self.find(id, &audience).await? else { return Ok(None) };
         let spread = self.spread(Token { revoked: true, ..Token::clone(&token) }, &audience).await?;
-        if !audience.every_shard_agrees(&spread.unconfirmed) {
-            return Err(match spread.unconfirmed {
-                silent if silent.is_empty() => Unknown::Unavailable(Unavailable::NoOwner).into(),
-                silent => Error::Unconfirmed(silent),
-            });
+        if !spread.unconfirmed.is_empty() && !self.every_shard_agrees(&audience, &spread.unconfirmed).await {
+            return Err(Error::Unconfirmed(spread.unconfirmed));
         }
         Ok(Some(spread))
     }
@@ -101,6 +94,23 @@ impl Client {
         let listed = NodesDigest::of(&nodes);
         nodes.extend(routes.spans().flat_map(|(_, route)| route.roster.members()).map(|member| member.addr.clone()));
         Ok(Audience { routes, nodes, listed, format })
+    }
+
+    /// Whether the nodes that have answered are a majority of every shard. Routes may be stale, so it goes by the rosters
+    /// that their own replicas have now. No roster is left behind until one of any such majority has seen it change.
+    async fn every_shard_agrees(&self, audience: &Audience, silent: &[Addr]) -> bool {
+        let asks =
+            audience.nodes.iter().filter(|node| !silent.contains(node)).map(|node| Ask::Status(Some(node.clone())));
+        let (mut routes, mut answered) = (Routes::default(), BTreeSet::new());
+        for status in ask_all!(self.with_timeout(CONFIRM_TIMEOUT), asks, Reply::Status).flatten() {
+            answered.insert(status.addr);
+            for replica in status.replicas {
+                let Some(marker) = replica.marker else { continue };
+                routes.learn(Arc::new(Route { marker, roster: replica.roster, term: 0, leader: replica.replica }));
+            }
+        }
+        let agrees = |node: &Addr| answered.contains(node) && !silent.contains(node);
+        routes.is_complete() && routes.spans().all(|(_, route)| has_quorum(&route.roster, agrees))
     }
 
     /// Asks every node, and goes on as soon as one knows the token.
@@ -131,7 +141,7 @@ impl Client {
                 }
             }
         }
-        if audience.every_shard_agrees(&silent) { Ok(None) } else { Err(clearest(errors)) }
+        if self.every_shard_agrees(audience, &silent).await { Ok(None) } else { Err(clearest(errors)) }
     }
 
     async fn spread(&self, token: Token, audience: &Audience) -> Result<Spread, Error> {

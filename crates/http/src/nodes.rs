@@ -1,6 +1,6 @@
 //! The cluster's nodes: listing, draining, releasing and removing them.
 
-use axum::{Json, extract::State, http::StatusCode};
+use axum::{Json, http::StatusCode};
 use client::{Client, NodeState};
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -89,7 +89,10 @@ pub(crate) async fn list(CallersClient(client): CallersClient) -> Result<Json<No
         (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
-pub(crate) async fn drain(State(client): State<Client>, name: Segment) -> Result<(StatusCode, Json<Node>), Problem> {
+pub(crate) async fn drain(
+    CallersClient(client): CallersClient,
+    name: Segment,
+) -> Result<(StatusCode, Json<Node>), Problem> {
     Ok((StatusCode::ACCEPTED, Json(assign(&client, &name?, Intent::Drain).await?)))
 }
 
@@ -103,7 +106,7 @@ pub(crate) async fn drain(State(client): State<Client>, name: Segment) -> Result
         (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
-pub(crate) async fn undrain(State(client): State<Client>, name: Segment) -> Result<Json<Node>, Problem> {
+pub(crate) async fn undrain(CallersClient(client): CallersClient, name: Segment) -> Result<Json<Node>, Problem> {
     Ok(Json(assign(&client, &name?, Intent::Serve).await?))
 }
 
@@ -120,7 +123,7 @@ pub(crate) async fn undrain(State(client): State<Client>, name: Segment) -> Resu
         (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
-pub(crate) async fn release(State(client): State<Client>, name: Segment) -> Result<Json<Node>, Problem> {
+pub(crate) async fn release(CallersClient(client): CallersClient, name: Segment) -> Result<Json<Node>, Problem> {
     Ok(Json(assign(&client, &name?, Intent::Released).await?))
 }
 
@@ -135,6 +138,6 @@ pub(crate) async fn release(State(client): State<Client>, name: Segment) -> Resu
         (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
-pub(crate) async fn remove(State(client): State<Client>, name: Segment) -> Result<StatusCode, Problem> {
+pub(crate) async fn remove(CallersClient(client): CallersClient, name: Segment) -> Result<StatusCode, Problem> {
     assign(&client, &name?, Intent::Removed).await.map(|_| StatusCode::NO_CONTENT)
 }

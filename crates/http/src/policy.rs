@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use axum::{Json, extract::State};
+use axum::Json;
 use client::Client;
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
@@ -116,7 +116,7 @@ pub(crate) async fn get_policy(CallersClient(client): CallersClient) -> Result<J
         (status = "default", description = "An error", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
-pub(crate) async fn patch_policy(State(client): State<Client>, body: Body) -> Result<Json<Policy>, Problem> {
+pub(crate) async fn patch_policy(CallersClient(client): CallersClient, body: Body) -> Result<Json<Policy>, Problem> {
     let change: PolicyChange = parse::object(&body?, r#"{"split_above": 20000, "merge_below": null}"#)?;
     change.apply(&client).await.map(Json)
 }

@@ -1,7 +1,6 @@
 //! Listing, splitting and merging shards.
 
-use axum::{Json, extract::State, http::StatusCode};
-use client::Client;
+use axum::{Json, http::StatusCode};
 
 use crate::{Body, Problem, guard::CallersClient, parse, problem::MEDIA_TYPE, view};
 
@@ -29,7 +28,10 @@ pub async fn list(CallersClient(client): CallersClient) -> Result<Json<view::Sha
         (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
-pub async fn split(State(client): State<Client>, body: Body) -> Result<(StatusCode, Json<view::Handoff>), Problem> {
+pub async fn split(
+    CallersClient(client): CallersClient,
+    body: Body,
+) -> Result<(StatusCode, Json<view::Handoff>), Problem> {
     let handoff = client.split(parse::prefix(&body?)?).await?;
     Ok((StatusCode::ACCEPTED, Json(handoff.into())))
 }
@@ -44,7 +46,10 @@ pub async fn split(State(client): State<Client>, body: Body) -> Result<(StatusCo
         (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
-pub async fn merge(State(client): State<Client>, body: Body) -> Result<(StatusCode, Json<view::Handoff>), Problem> {
+pub async fn merge(
+    CallersClient(client): CallersClient,
+    body: Body,
+) -> Result<(StatusCode, Json<view::Handoff>), Problem> {
     let handoff = client.merge(parse::prefix(&body?)?).await?;
     Ok((StatusCode::ACCEPTED, Json(handoff.into())))
 }

@@ -7,9 +7,15 @@ use client::{Client, Spread};
 use ledger::{AccountId, Amount};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-use wire::{Grant, Op, Scope};
+use wire::{Grant, Op, Scope, TokenId};
 
-use crate::{Body, Problem, Segment, guard::Caller, parse, problem::MEDIA_TYPE, schema};
+use crate::{
+    Body, Problem, Segment,
+    guard::{Caller, CallersClient},
+    parse,
+    problem::MEDIA_TYPE,
+    schema,
+};
 
 pub const DEFAULT_CONNECTIONS: u32 = 1_000;
 pub const DEFAULT_RATE: u32 = 10_000;
@@ -153,7 +159,7 @@ pub(crate) async fn post_token(
         (status = "default", description = "An error", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
-pub(crate) async fn get_tokens(State(client): State<Client>) -> Result<Json<Tokens>, Problem> {
+pub(crate) async fn get_tokens(CallersClient(client): CallersClient) -> Result<Json<Tokens>, Problem> {
     Ok(Json(list(&client).await?))
 }
 
@@ -167,6 +173,13 @@ pub(crate) async fn get_tokens(State(client): State<Client>) -> Result<Json<Toke
         (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
-pub(crate) async fn delete_token(State(client): State<Client>, id: Segment) -> Result<Json<TokenChange>, Problem> {
-    Ok(Json(revoke(&client, &id?).await?))
+pub(crate) async fn delete_token(
+    State(client): State<Client>,
+    caller: Caller,
+    id: Segment,
+) -> Result<Json<TokenChange>, Problem> {
+    let id = id?;
+    // A token that revokes itself would be refused by each node that had already heard.
+    let is_own = u64::from_str_radix(&id, 16).is_ok_and(|id| TokenId::of(id) == caller.id);
+    Ok(Json(revoke(&if is_own { client } else { client.on_behalf_of(&caller) }, &id).await?))
 }

@@ -173,7 +173,7 @@ fn awaits_archive(status: &Status) -> Option<Finding> {
         "After a reboot, no payments for {waiting} until the archive shows that the folders are not old copies."
     );
     let advice = "Bring the archive back. If that cannot be, and you are sure that no folder has been restored from a \
-                  copy, run `pennyrail trust --without-archive`.";
+                  copy, run `pennyrail trust --without-archive` with the nodes' secret as its token.";
     finding(Severity::Critical, "awaits_archive", summary, advice)
 }
 

@@ -1,6 +1,6 @@
 //! The node's sans-I/O interface: events in and effects out. The server and the simulator are its two drivers.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use ledger::{ArchiveMark, Contents, Excerpt, FileId, GroupId, Query, Timestamp, Wanted};
@@ -107,7 +107,7 @@ pub enum ArchiveTask {
     WriteManifest(Box<Manifest>),
     /// The newest complete backup that began no later than this.
     FindBackup(Timestamp),
-    /// Notes that the tokens with these fingerprints are revoked.
+    /// Notes that the tokens with these fingerprints are revoked, and finds which others are.
     WriteRevocations(Vec<Fingerprint>),
     /// Reads parts of files, for the search with this query.
     Read {
@@ -132,7 +132,8 @@ pub enum ArchiveResult {
     PartWritten(PartId, Result<(), String>),
     ManifestWritten(Result<(), String>),
     BackupFound(Result<Option<BackupName>, String>),
-    RevocationsWritten(Result<(), String>),
+    /// With those that the archive had before.
+    RevocationsWritten(Result<BTreeSet<Fingerprint>, String>),
     /// An excerpt for each part, in order. None if any of them could not be read.
     Read(Query, Option<Vec<Excerpt>>),
     /// The files that the driver now knows to be missing or damaged. This is the result of no task.

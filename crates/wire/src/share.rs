@@ -21,11 +21,16 @@ pub struct TokenId(pub u32);
 impl TokenId {
     /// For a node's own requests, and for a client's until the node that reads them fills in the connection's token.
     pub const NONE: TokenId = TokenId(0);
+
+    /// That of the token with this [`Fingerprint::id`].
+    pub fn of(id: u64) -> TokenId {
+        TokenId((id as u32).max(1))
+    }
 }
 
 impl From<Fingerprint> for TokenId {
     fn from(fingerprint: Fingerprint) -> TokenId {
-        TokenId((fingerprint.id() as u32).max(1))
+        TokenId::of(fingerprint.id())
     }
 }
 

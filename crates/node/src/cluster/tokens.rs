@@ -11,7 +11,12 @@
 //! at each node named, the caller reaches every node that accepts tokens, or learns which one does not answer: see
 //! `node::enrolment`. The list is left out if the caller already has the same one.
 
-use std::{collections::BTreeMap, ops::Bound, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Bound,
+    sync::Arc,
+    time::Duration,
+};
 
 use rand::Rng;
 use wire::{Addr, Answer, Fingerprint, Format, NodesDigest, PeerMessage, Response, Token, TokenId, TokensVersion};
@@ -55,6 +60,8 @@ pub struct Tokens {
     archived: usize,
     archiving: Option<usize>,
     next_archiving: Duration,
+    /// The revocations that the archive had when it last answered. None until it has, in this run.
+    listed: Option<BTreeSet<Fingerprint>>,
 }
 
 impl Tokens {
@@ -136,10 +143,11 @@ impl Tokens {
         let was_revoked = self.with_id(id).next().is_some_and(|known| known.revoked);
         let is_disputed = self.known.get(&token.fingerprint).is_some_and(|known| known.grant != token.grant);
         let revoke = |token: &Arc<Token>| Arc::new(Token { revoked: true, ..Token::clone(token) });
-        if (token.revoked || is_disputed) && !was_revoked {
+        let is_listed = self.listed.as_ref().is_some_and(|listed| listed.contains(&token.fingerprint));
+        if (token.revoked || is_disputed || is_listed) && !was_revoked {
             Vec::from_iter(self.with_id(id).map(revoke)).into_iter().for_each(|other| self.keep(other, env));
         }
-        self.keep(if was_revoked { revoke(&token) } else { token }, env);
+        self.keep(if was_revoked || is_listed { revoke(&token) } else { token }, env);
     }
 
     fn keep(&mut self, token: Arc<Token>, env: &mut Env) {
@@ -201,21 +209,33 @@ impl Tokens {
         env.output.answer(caller, refusal);
     }
 
-    /// Writes the revocations to the archive, unless it has them all. A restore from an earlier backup finds them there.
-    pub(crate) fn archive(&mut self, env: &mut Env) {
-        let revocations = self.version.changes as usize - self.known.len();
-        if revocations > self.archived && self.archiving.is_none() && env.now >= self.next_archiving {
+    /// Whether this node has the revocations that had reached the archive when it started.
+    pub(crate) fn has_listed_archive(&self) -> bool {
+        self.listed.is_some()
+    }
+
+    /// Lists the archive's revocations, and after that writes any new ones there. A restore from an earlier backup finds
+    /// them, and so does a node on an old copy of its folder. The first task writes nothing, since the store may be full.
+    pub(crate) fn archive(&mut self, may_write: bool, env: &mut Env) {
+        let is_first = self.listed.is_none();
+        let revocations = if may_write && !is_first { self.version.changes as usize - self.known.len() } else { 0 };
+        if (is_first || revocations > self.archived) && self.archiving.is_none() && env.now >= self.next_archiving {
             self.archiving = Some(revocations);
             let revoked = self.all().filter(|token| token.revoked).map(|token| token.fingerprint);
-            env.use_archive(ArchiveTask::WriteRevocations(revoked.collect()));
+            env.use_archive(ArchiveTask::WriteRevocations(revoked.take(revocations).collect()));
         }
     }
 
-    pub(crate) fn archived(&mut self, is_written: bool, env: &Env) {
-        match self.archiving.take().filter(|_| is_written) {
-            Some(revocations) => self.archived = revocations,
-            None => self.next_archiving = env.now + ARCHIVE_RETRY_INTERVAL,
-        }
+    /// `listed` is none if the task has failed.
+    pub(crate) fn archived(&mut self, listed: Option<BTreeSet<Fingerprint>>, env: &mut Env) {
+        let Some((revocations, listed)) = self.archiving.take().zip(listed) else {
+            self.next_archiving = env.now + ARCHIVE_RETRY_INTERVAL;
+            return;
+        };
+        let missed = listed.iter().filter_map(|fingerprint| self.known.get(fingerprint)).filter(|it| !it.revoked);
+        let missed = Vec::from_iter(missed.cloned());
+        (self.archived, self.listed) = (revocations, Some(listed));
+        missed.into_iter().for_each(|token| self.learn(token, env));
     }
 }
 

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use wire::{Answer, Denial, Format, Intent, Op, PeerOp, Policy, Relay, Request, Unavailable};
+use wire::{Answer, Denial, Format, Intent, Op, PeerOp, Policy, Relay, Request, TokenId, Unavailable};
 
 use crate::{
     Node,
@@ -14,6 +14,9 @@ use crate::{
 
 /// A node counts as overloaded for this long after it has had to refuse a request.
 const OVERLOAD_DURATION: Duration = Duration::from_secs(2);
+
+const TRUST_NEEDS_SECRET: &str = "without the archive, nothing shows that the token has not been revoked; put the nodes' \
+                                  secret, from `node/secret` in the credentials, in PENNYRAIL_TOKEN";
 
 impl Node {
     pub fn is_overloaded(&self) -> bool {
@@ -66,6 +69,15 @@ impl Node {
             (_, Op::Routes) => return self.cx.read_in_turn(token, LongRead::View(caller, View::Routes)),
             (_, Op::Cluster) => Answer::Cluster(self.cluster()),
             (_, Op::NodeRecords) => return self.cx.read_in_turn(token, LongRead::View(caller, View::NodeRecords)),
+            // Trust is given when the folders may be old, and then only the archive remembers a revocation.
+            (_, Op::Trust(_) | Op::TrustWithoutArchive(_))
+                if self.has_credentials() && token != TokenId::NONE && !self.tokens.has_listed_archive() =>
+            {
+                match self.cx.archive.trouble() {
+                    None => Answer::Retry(Unavailable::NoOwner),
+                    Some(_) => Answer::Conflict(TRUST_NEEDS_SECRET.into()),
+                }
+            }
             (_, &Op::Trust(prefix)) => Answer::Trusted(self.trust(prefix)),
             (_, &Op::TrustWithoutArchive(prefix)) => Answer::Trusted(self.trust_without_archive(prefix)),
             (_, Op::Peer(PeerOp::Capacity)) => Answer::Capacity(Box::new(self.capacity())),

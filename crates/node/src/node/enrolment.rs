@@ -67,9 +67,13 @@ impl Node {
         !matches!(self.enrolment, Enrolment::Asking(_))
     }
 
+    pub(super) fn has_credentials(&self) -> bool {
+        !matches!(self.enrolment, Enrolment::Needless)
+    }
+
     /// It must run before the node puts its record back in service.
     pub(super) fn end_lapsed_enrolment(&mut self) {
-        if !matches!(self.enrolment, Enrolment::Needless) && !self.cx.hints.intent(&self.cx.env.config.addr).is_on() {
+        if self.has_credentials() && !self.cx.hints.intent(&self.cx.env.config.addr).is_on() {
             self.enrolment = Enrolment::Asking(Asking::default());
         }
     }

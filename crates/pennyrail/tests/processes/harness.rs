@@ -120,9 +120,18 @@ impl Bench {
 
     /// Runs a command as the admin.
     pub fn run(&self, args: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Output {
+        self.run_as(self.cluster.admin.secret().reveal(), args)
+    }
+
+    /// Runs a command with the nodes' secret for its token.
+    pub fn run_as_nodes(&self, args: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Output {
+        self.run_as(&std::fs::read_to_string(self.cluster.authority.node().join("secret")).unwrap(), args)
+    }
+
+    pub fn run_as(&self, token: &str, args: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Output {
         let ca = self.cluster.admin.tls().map(|_| ("PENNYRAIL_CA", self.cluster.authority.ca()));
         let mut command = Command::new(PROGRAM);
-        command.env("PENNYRAIL_TOKEN", self.cluster.admin.secret().reveal()).envs(ca);
+        command.env("PENNYRAIL_TOKEN", token).envs(ca);
         command.env("PENNYRAIL_NODE", self.cluster.nodes[0].addr.as_str()).args(args).output().unwrap()
     }
 

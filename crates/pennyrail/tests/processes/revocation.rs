@@ -8,7 +8,7 @@ use std::{
     thread,
 };
 
-use client::{Credentials, PayError, Unknown, Wait};
+use client::{Client, Credentials, Error, PayError, Unknown, Wait};
 use ledger::AccountId;
 use serde_json::{Value, json};
 use server::{
@@ -19,7 +19,7 @@ use wire::{Answer, Denial, Fingerprint, Grant, Hello, MAX_FRAME_BYTES, Op, Reque
 
 use crate::{
     backups::{archive, back_up, rehearse, said},
-    harness::{Bench, TEST_TIMEOUT, eventually, top_up},
+    harness::{Bench, TEST_TIMEOUT, assert_fails, eventually, top_up},
     tokens::{expect, grant},
 };
 
@@ -28,6 +28,16 @@ fn stolen_token(bench: &Bench) -> (Credentials, u64) {
     let (stolen, id) = bench.token(grant(&["admin"], None));
     expect(bench, &[(&stolen, 200)]);
     (stolen, id)
+}
+
+/// Keeps revocations from reaching the archive, so that a node can hear of them only from another.
+fn block_the_archives_list(bench: &Bench) {
+    fs::write(archive(bench).join("revoked"), "").unwrap();
+}
+
+fn wait_until_archived(bench: &Bench) {
+    let is_noted = |file: io::Result<fs::DirEntry>| file.unwrap().file_name().len() == 64;
+    eventually(|| fs::read_dir(archive(bench).join("revoked")).ok()?.any(is_noted).then_some(()));
 }
 
 fn revoke(bench: &Bench, node: usize, id: u64) -> (u16, Value) {
@@ -68,6 +78,7 @@ fn shun(bench: &Bench, those: &[usize], these: &[usize]) {
 #[test]
 fn released_nodes_take_no_token_that_was_revoked_meanwhile_and_do_not_convince_each_other() {
     let mut bench = Bench::start(5);
+    block_the_archives_list(&bench);
     let ((stolen, id), (busy, idle)) = (stolen_token(&bench), busy_and_idle(&mut bench));
     for node in &idle {
         let release = format!("POST /v1/nodes/n{}/release", node + 1);
@@ -95,6 +106,7 @@ fn released_nodes_take_no_token_that_was_revoked_meanwhile_and_do_not_convince_e
 #[test]
 fn an_old_folder_and_a_node_that_missed_the_revocation_are_no_majority() {
     let mut bench = Bench::start(3);
+    block_the_archives_list(&bench);
     let (stolen, id) = stolen_token(&bench);
     let (data, old) = (bench.cluster.nodes[2].data.clone(), bench.dir.path().join("old"));
     bench.cluster.nodes[2].kill();
@@ -177,6 +189,109 @@ fn after_a_power_cut_a_token_shows_status_and_runs_trust_and_does_nothing_else_u
     said(bench.run(["token", "list", "--timeout", "60s"]));
 }
 
+fn start_and_wait(bench: &mut Bench) {
+    bench.cluster.nodes[0].start().unwrap();
+    eventually(|| TcpStream::connect(bench.cluster.nodes[0].addr.as_str()).ok());
+}
+
+/// A cluster of one node, which is stopped on a copy of its folder from before that token's revocation.
+fn roll_back_a_revocation(is_archived: bool) -> (Bench, Credentials) {
+    let mut bench = Bench::start(1);
+    if !is_archived {
+        block_the_archives_list(&bench);
+    }
+    let (stolen, id) = stolen_token(&bench);
+    let (data, old) = (bench.cluster.nodes[0].data.clone(), bench.dir.path().join("old"));
+    bench.cluster.nodes[0].kill();
+    assert!(Command::new("cp").arg("-a").args([&data, &old]).status().unwrap().success());
+    bench.cluster.nodes[0].start().unwrap();
+    expect(&bench, &[(&stolen, 200)]);
+    revoke_without(&bench, 0, id, &[]);
+    if is_archived {
+        wait_until_archived(&bench);
+    }
+    bench.cluster.nodes[0].lose_power().unwrap();
+    fs::remove_dir_all(&data).and_then(|()| fs::rename(&old, &data)).unwrap();
+    (bench, stolen)
+}
+
+#[test]
+fn a_revoked_token_cannot_trust_an_old_folder_and_without_the_archive_only_the_nodes_secret_can() {
+    let (mut bench, stolen) = roll_back_a_revocation(true);
+    let commands = [["trust", "--timeout=60s", "--json"], ["trust", "--timeout=60s", "--without-archive"]];
+    start_and_wait(&mut bench);
+    assert_fails(&bench.run_as(stolen.secret().reveal(), commands[1]), "revoked");
+    bench.cluster.nodes[0].kill();
+
+    let (here, away) = (archive(&bench), bench.dir.path().join("away"));
+    fs::rename(&here, &away).unwrap();
+    start_and_wait(&mut bench);
+    for command in commands {
+        assert_fails(&bench.run(command), "the nodes' secret");
+        assert!(bench.run_as_nodes(command).status.success());
+    }
+}
+
+/// Nothing that the node can reach differs from a cluster in which the token is its operator's.
+#[test]
+#[should_panic(expected = "a revoked token ran trust")]
+fn known_bug_18_a_token_whose_revocation_never_reached_the_archive_cannot_trust_an_old_folder() {
+    let (mut bench, stolen) = roll_back_a_revocation(false);
+    start_and_wait(&mut bench);
+    let trust = bench.run_as(stolen.secret().reveal(), ["trust", "--timeout=60s"]);
+    assert!(!trust.status.success(), "a revoked token ran trust");
+}
+
+/// Makes a node deaf and mute to all others.
+fn isolate(bench: &Bench, node: usize, deaf_to_clients: bool) {
+    let faults = Faults { mute_to: Nodes::All, deaf_to: Nodes::All, deaf_to_clients, ..Faults::default() };
+    bench.cluster.nodes[node].remote().set_faults(&faults).unwrap();
+}
+
+#[test]
+fn a_majority_of_a_roster_that_has_since_changed_confirms_no_revocation() {
+    let mut bench = Bench::start(5);
+    let ((_, id), (busy, idle)) = (stolen_token(&bench), busy_and_idle(&mut bench));
+    let (stale, spare) = (bench.cluster.nodes[idle[0]].addr.clone(), bench.cluster.nodes[idle[1]].addr.clone());
+    let seeded = || bench.runtime.block_on(async { Client::new(vec![stale.clone()], bench.cluster.admin.clone()) });
+    eventually(|| {
+        let routes = bench.runtime.block_on(seeded().routes(Some(stale.clone()))).ok()?;
+        (routes.first()?.roster.voters.len() == 3 && !routes[0].roster.is_changing()).then_some(())
+    });
+    isolate(&bench, idle[0], false);
+    let (client, drain) = (seeded(), format!("POST /v1/nodes/n{}/drain", busy[2] + 1));
+    eventually(|| (bench.http(busy[0], &bench.cluster.admin, &drain, "").0 == 202).then_some(()));
+    eventually(|| {
+        let roster = bench.cluster.nodes[busy[0]].remote().status().ok()?.replicas.pop()?.roster;
+        (!roster.is_changing() && roster.voters.iter().any(|voter| voter.addr == spare)).then_some(())
+    });
+
+    // These two are now a majority, and could enrol a newcomer.
+    [busy[1], idle[1]].into_iter().for_each(|node| bench.cluster.nodes[node].kill());
+    let revoked = bench.runtime.block_on(client.with_timeout(TEST_TIMEOUT).revoke_token(id));
+    assert!(matches!(revoked, Err(Error::Unconfirmed(_) | Error::Unknown(_))), "{revoked:?}");
+}
+
+#[test]
+fn the_http_port_of_an_unconfirmed_node_gives_a_revoked_token_no_power_over_the_others() {
+    let mut bench = Bench::start(4);
+    let ((stolen, id), (busy, idle)) = (stolen_token(&bench), busy_and_idle(&mut bench));
+    let (other, other_id) = stolen_token(&bench);
+    eventually(|| (bench.http(idle[0], &stolen, "GET /v1/tokens", "").0 == 200).then_some(()));
+    isolate(&bench, idle[0], true);
+    revoke_without(&bench, busy[0], id, &[idle[0]]);
+    isolate(&bench, idle[0], false);
+    for (request, body) in [
+        ("POST /v1/shards/split", r#"{"prefix": ""}"#),
+        ("PATCH /v1/policy", r#"{"min_nodes": 4}"#),
+        (&format!("DELETE /v1/tokens/{other_id:016x}"), ""),
+    ] {
+        let (status, answer) = bench.http(idle[0], &stolen, request, body);
+        assert!(matches!(status, 401 | 503), "{request} got {status} {answer}");
+    }
+    eventually(|| (bench.http(busy[0], &other, "GET /v1/tokens", "").0 == 200).then_some(()));
+}
+
 /// The node cannot tell this token from its operator's, who needs status and `trust` exactly when there is no majority to ask.
 #[test]
 #[should_panic(expected = "a revoked token was shown the status")]
@@ -235,8 +350,7 @@ fn a_restore_does_not_bring_back_a_token_that_was_revoked_after_its_backup() {
     let (stolen, id) = stolen_token(&old);
     let name = back_up(&old);
     revoke_without(&old, 0, id, &[]);
-    let is_noted = |file: io::Result<fs::DirEntry>| file.unwrap().file_name().len() == 64;
-    eventually(|| fs::read_dir(archive(&old).join("revoked")).ok()?.any(is_noted).then_some(()));
+    wait_until_archived(&old);
 
     let new = rehearse(&old, &name, 1);
     assert_eq!(new.http(0, &stolen, "GET /v1/tokens", "").0, 401);

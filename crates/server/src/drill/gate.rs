@@ -65,7 +65,7 @@ impl Gate {
                     ArchiveResult::PartWritten(part, _) => ArchiveResult::PartWritten(part, cut),
                     ArchiveResult::ManifestWritten(_) => ArchiveResult::ManifestWritten(cut),
                     ArchiveResult::BackupFound(_) => ArchiveResult::BackupFound(cut.map(|()| None)),
-                    ArchiveResult::RevocationsWritten(_) => ArchiveResult::RevocationsWritten(cut),
+                    ArchiveResult::RevocationsWritten(had) => ArchiveResult::RevocationsWritten(cut.and(had)),
                     lost @ ArchiveResult::Lost(_) => lost,
                 }))
             }

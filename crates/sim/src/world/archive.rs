@@ -143,7 +143,7 @@ impl World {
                 ArchiveResult::ManifestWritten(result)
             }
             // The simulated nodes have no credentials, so there is no token to keep.
-            ArchiveTask::WriteRevocations(_) => ArchiveResult::RevocationsWritten(result),
+            ArchiveTask::WriteRevocations(_) => ArchiveResult::RevocationsWritten(result.map(|()| Default::default())),
             ArchiveTask::FindBackup(until) => {
                 let newest = self.backups.manifests.range(..=BackupName(until)).next_back();
                 ArchiveResult::BackupFound(result.map(|()| newest.map(|(&name, _)| name)))
