@@ -1123,3 +1123,7 @@ A node that has not reached the archive no longer takes `trust` from a token, wh
 
 - `overrule` in `crates/pennyrail/tests/processes/rollback.rs`, and the outside check's scene `merged_away_and_trusted`, give the nodes' secret in place of the admin's token. Their claims are the same.
 - A node now also learns revocations from the archive. So that they still test enrolment, the tests of released nodes and of an old folder in `revocation.rs` keep revocations from reaching it.
+## A drill tells a range that could not be read from lost money
+
+The checker no longer reports the accounts of a range that cannot be read as lost, nor the sum of the others as wrong. Such a run still fails, under `answered`.
+With every range readable, nothing changed. `peak-failover.toml` now allows a failover 1 s, not 2.

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use ledger::{Account, AccountId, Currency, Outcome, Rejection};
 
-use crate::{Open, Promise, Time, Violation, mention::Mention};
+use crate::{Open, Promise, Run, Time, Violation, mention::Mention};
 
 /// Whether the answer says that the account exists, if it says either.
 fn says_exists(mention: Mention) -> Option<bool> {
@@ -35,13 +35,14 @@ fn says_exists(mention: Mention) -> Option<bool> {
     }
 }
 
-/// Gives the states in which the account began and ended, or `None` if it never existed.
+/// Gives the state in which the account began, and the one in which it ended if that could be read. `None` if it is not
+/// known to have existed.
 pub fn judge<'a>(
     id: AccountId,
-    opening: Option<Account>,
     mentions: impl Iterator<Item = Mention<'a>> + Clone,
-    clock_error: Duration,
-) -> Result<Option<(Account, Account)>, Violation> {
+    run: &Run,
+) -> Result<Option<(Account, Option<Account>)>, Violation> {
+    let (opening, clock_error) = ((run.opening)(id), run.clock_error);
     let saying = |exists| mentions.clone().filter(move |mention| says_exists(*mention) == Some(exists));
     let first_seen = saying(true).min_by_key(|mention| mention.span().1);
     let seen_by = first_seen.map_or(Time::NEVER, |mention| mention.span().1.plus(clock_error));
@@ -57,8 +58,10 @@ pub fn judge<'a>(
         return Ok(None);
     }
     let last = mentions.clone().find(|mention| matches!(mention, Mention::Final(_))).and_then(Mention::found);
-    let last = last.ok_or_else(|| broken(Promise::Durable, "was not found in the end", None))?;
-    let began = opening.unwrap_or(Account::new(id, last.currency, 0, 0));
+    if last.is_none() && run.is_readable(id) {
+        return Err(broken(Promise::Durable, "was not found in the end", None));
+    }
+    let Some(began) = opening.or(last.map(|last| Account::new(id, last.currency, 0, 0))) else { return Ok(None) };
 
     let opens_it =
         |mention| matches!(mention, Mention::Open(open) if open.currency == began.currency && open.start <= seen_by);

@@ -66,7 +66,9 @@ pub fn check_in_slices<H: Borrow<History>, E>(
             verdict.report(Violation::new(Promise::Answered, "a request was left unanswered".into(), [mention]));
         }
     }
-    gains.judge(&mut verdict);
+    if run.unreadable.is_empty() {
+        gains.judge(&mut verdict);
+    }
     totals::judge_audits(audits, run, &mut verdict);
     let mut all = ranges.finish();
     all.absorb(verdict);
@@ -130,15 +132,15 @@ fn judge_accounts(history: &History, fates: &[Fate], slice: Slice, run: &Run, ve
         for violation in fees.chain(refunds::judge(mentions.clone(), run.clock_error).err()) {
             verdict.report(violation);
         }
-        match existence::judge(id, (run.opening)(id), mentions.clone(), run.clock_error) {
+        match existence::judge(id, mentions.clone(), run) {
             Ok(Some((opening, last))) => {
-                gains.add(opening, last);
+                last.into_iter().for_each(|last| gains.add(opening, last));
                 let restrictions = [
                     freezes::judge(opening, mentions.clone(), run.clock_error),
                     holds::judge(id, mentions.clone(), run),
                 ];
                 restrictions.into_iter().filter_map(Result::err).for_each(|violation| verdict.report(violation));
-                Timeline::new(opening, mentions, run.clock_error).judge(verdict);
+                Timeline::new(opening, mentions, run).judge(verdict);
             }
             Ok(None) => {}
             Err(violation) => verdict.report(violation),

@@ -24,6 +24,14 @@ pub struct Run<'a> {
     pub outages: Vec<Outage>,
     /// Whether nothing else hinders the other shards during an outage, such as a flood or a crowded machine.
     pub owes_isolation: bool,
+    /// The ranges that could not be read in the end. Their accounts are judged only by what was seen of them before.
+    pub unreadable: Vec<Prefix>,
+}
+
+impl Run<'_> {
+    pub fn is_readable(&self, account: AccountId) -> bool {
+        !self.unreadable.iter().any(|prefix| prefix.contains(account.key()))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -5,12 +5,10 @@
 //! that was answered, is a *window*: so many changes, of such a sum, made between two times. Credits carry no
 //! sequence number, and [`matching`] looks for a way to fill the windows with them.
 
-use std::time::Duration;
-
 use ledger::{Account, Amount, Outcome, Rejection};
 
 use crate::{
-    Promise, Time, Verdict, Violation,
+    Promise, Run, Time, Verdict, Violation,
     matching::{self, Change, Window},
     mention::Mention,
 };
@@ -48,8 +46,9 @@ pub struct Timeline<'a> {
 }
 
 impl<'a> Timeline<'a> {
-    /// One of the mentions must be the final read.
-    pub fn new(opening: Account, mentions: impl Iterator<Item = Mention<'a>>, clock_error: Duration) -> Self {
+    /// One of the mentions must be the final read, unless the account could not be read.
+    pub fn new(opening: Account, mentions: impl Iterator<Item = Mention<'a>>, run: &Run) -> Self {
+        let clock_error = run.clock_error;
         let Account { sequence, balance, .. } = opening;
         let mut sightings = vec![Sighting { sequence, balance, start: Time(0), end: Time(0), debit: false, by: None }];
         let mut unnumbered = Vec::new();
@@ -87,10 +86,16 @@ impl<'a> Timeline<'a> {
                     amount: if matches!(by, Mention::Payer(_)) { -(amount as i64) } else { amount as i64 },
                     start,
                     end: fate.settled.plus(clock_error),
-                    certain: outcome.is_some(),
+                    // Its receipt may still be in a shard that is gone.
+                    certain: outcome.is_some()
+                        && (fate.settled < Time::NEVER || run.is_readable(fate.payment.transfer.from)),
                     by,
                 }),
             }
+        }
+        if !run.is_readable(opening.id) {
+            let last_start = sightings.iter().map(|sighting| sighting.start).max();
+            unnumbered.iter_mut().for_each(|it| it.certain &= Some(it.end) < last_start);
         }
         sightings.sort_by_key(|sighting| sighting.sequence);
         Timeline { opening, sightings, unnumbered }

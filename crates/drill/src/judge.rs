@@ -5,6 +5,7 @@ use std::{sync::Mutex, thread, time::Duration};
 use anyhow::{Context, Result, ensure};
 use check::{History, Promise, Run, Slice, Time, TimedHandoff};
 use client::Credentials;
+use ledger::{AccountId, Prefix};
 use rayon::prelude::*;
 use sysinfo::System;
 use wire::Stage;
@@ -48,7 +49,7 @@ pub fn judge(
     // Only the drill's own nodes are known to share its clock.
     let is_skew = |event: &Event| matches!(event.action, Action::Fault { fault: Fault::Clock { .. }, .. });
     let has_true_clocks = watched.usage.is_some() && !scenario.events.iter().any(is_skew);
-    let run = Run {
+    let mut run = Run {
         opening: &book.opening(),
         supplies: vec![(book.currency, SUPPLY.get())],
         clock_error,
@@ -58,9 +59,10 @@ pub fn judge(
         handoffs: picture.handoffs.iter().map(timed).collect(),
         outages,
         owes_isolation: scenario.expect.isolation,
+        unreadable: Vec::new(),
     };
     let operations = batches.iter().map(|batch| u64::from(batch.operations)).sum();
-    let (count, operator, mut unread) = (slices(operations), Operator::new(nodes, credentials)?, Vec::new());
+    let (count, operator) = (slices(operations), Operator::new(nodes, credentials)?);
     eprintln!("Checking {operations} operations{}", if count > 1 { format!(" in {count} slices") } else { "".into() });
     let expected = operations.min(3 * operations / u64::from(count)) as usize;
     let (verdict, tally) = thread::scope(|scope| {
@@ -74,24 +76,43 @@ pub fn judge(
                 end,
             )
         });
-        let verdict = check::check_in_slices(&run, count, &watched.audits.answered, |slice| {
-            let mut history = history(&batches, slice, &run, expected).context("a history is damaged")?;
-            let (finals, unanswered) = operator.read_all(slice.touched(&history));
-            history.finals = finals;
-            unread.extend(unanswered);
-            anyhow::Ok(history)
-        });
+        let verdict = loop {
+            let verdict = check::check_in_slices(&run, count, &watched.audits.answered, |slice| {
+                let mut history = history(&batches, slice, &run, expected).map_err(Unchecked::Damaged)?;
+                let readable = slice.touched(&history).into_iter().filter(|&id| run.is_readable(id));
+                history.finals = operator.read_all(readable.collect()).map_err(Unchecked::Unread)?;
+                Ok(history)
+            });
+            match verdict {
+                Ok(verdict) => break Ok(verdict),
+                Err(Unchecked::Damaged(error)) => break Err(error.context("a history is damaged")),
+                Err(Unchecked::Unread(id)) => run.unreadable.push(lost_range(id, &run)),
+            }
+        };
         (verdict, tally.join().expect("it does not panic"))
     });
     let mut verdict = verdict?;
-    if !unread.is_empty() {
-        let (promise, what) = (Promise::Answered, format!("{} of the final reads got no answer", unread.len()));
-        let operations = unread.iter().take(10).map(|id| format!("read of {id}, whose key is {}", id.key())).collect();
-        verdict.violations.push(check::Violation { promise, what, operations });
+    if !run.unreadable.is_empty() {
+        let (promise, ranges) = (Promise::Answered, &run.unreadable);
+        let what = format!("the accounts under {ranges:?} could not be read in the end, so the money was not added up");
+        verdict.violations.insert(0, check::Violation { promise, what, operations: Vec::new() });
         *verdict.broken.entry(promise).or_default() += 1;
     }
     let findings = Findings { verdict, tally, picture, outages: run.outages, watched };
     Ok(Report::new(&scenario, &source, findings))
+}
+
+/// Why a check was broken off.
+enum Unchecked {
+    Damaged(anyhow::Error),
+    /// This account's final read got no answer.
+    Unread(AccountId),
+}
+
+/// The range that has lost its majority for good, and holds this account. If there is none, any read may be as slow.
+fn lost_range(account: AccountId, run: &Run) -> Prefix {
+    let lost = run.outages.iter().find(|outage| outage.until == Time::NEVER && outage.prefix.contains(account.key()));
+    lost.map_or(Prefix::ROOT, |outage| outage.prefix)
 }
 
 /// A missing part would look like money out of nowhere, so every part of one run must be there, once.

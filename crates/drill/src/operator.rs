@@ -2,10 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::Arc,
     thread,
     time::{Duration, Instant},
 };
@@ -149,45 +146,37 @@ impl Operator {
         Ok(())
     }
 
-    /// Gives the accounts that were found, and the ids that got no answer.
-    pub fn read_all(&self, mut ids: Vec<AccountId>) -> (Vec<Account>, Vec<AccountId>) {
-        // In order of key, a shard that does not answer spoils only its own batches.
+    /// Gives the accounts that were found. It gives up at the first read that gets no answer, and names that account.
+    pub fn read_all(&self, mut ids: Vec<AccountId>) -> Result<Vec<Account>, AccountId> {
+        // In order of key, each batch is for few shards.
         ids.sort_by_cached_key(|id| id.key());
-        let (bar, has_failed) = (progress_bar("Reading accounts", ids.len() as u64), Arc::new(AtomicBool::new(false)));
-        let read = self.block_on(async {
+        let bar = progress_bar("Reading accounts", ids.len() as u64);
+        let found = self.block_on(async {
             let clients: Vec<_> = (0..bulk_clients()).map(|_| self.client.twin()).collect();
             let (share, mut reads) = (ids.len().div_ceil(clients.len() * READ_WINDOW).max(1), JoinSet::new());
             for (ids, client) in ids.chunks(share).zip(clients.iter().cycle()) {
-                reads.spawn(read_share(client.clone(), ids.to_vec(), bar.clone(), has_failed.clone()));
+                reads.spawn(read_share(client.clone(), ids.to_vec(), bar.clone()));
             }
-            reads.join_all().await
+            let mut found = Vec::with_capacity(ids.len());
+            while let Some(share) = reads.join_next().await {
+                found.extend(share.expect("a task that read accounts panicked")?);
+            }
+            Ok(found)
         });
         finish(&bar);
-        let (found, unanswered): (Vec<_>, Vec<_>) = read.into_iter().unzip();
-        (found.concat(), unanswered.concat())
+        found
     }
 }
 
-async fn read_share(
-    client: Client,
-    ids: Vec<AccountId>,
-    bar: ProgressBar,
-    has_failed: Arc<AtomicBool>,
-) -> (Vec<Account>, Vec<AccountId>) {
-    let (mut found, mut unanswered) = (Vec::with_capacity(ids.len()), Vec::new());
+async fn read_share(client: Client, ids: Vec<AccountId>, bar: ProgressBar) -> Result<Vec<Account>, AccountId> {
+    let mut found = Vec::with_capacity(ids.len());
     for batch in ids.chunks(READ_BATCH) {
-        // Once the run has failed, there is no point in waiting long for each batch.
-        let client = client.with_timeout(if has_failed.load(Relaxed) { TIMEOUT / 20 } else { TIMEOUT });
-        for (answer, id) in client.account_batch(batch).await.into_iter().zip(batch) {
-            match answer {
-                Ok(account) => found.extend(account),
-                Err(_) => unanswered.push(*id),
-            }
+        for (answer, &id) in client.account_batch(batch).await.into_iter().zip(batch) {
+            found.extend(answer.map_err(|_| id)?);
         }
-        has_failed.fetch_or(!unanswered.is_empty(), Relaxed);
         bar.inc(batch.len() as u64);
     }
-    (found, unanswered)
+    Ok(found)
 }
 
 fn bulk_clients() -> usize {

@@ -93,6 +93,7 @@ impl World {
             handoffs: self.handoffs().to_vec(),
             outages,
             owes_isolation: true,
+            unreadable: Vec::new(),
         };
         if let Some(violation) = check::check(&history, &run).violations.into_iter().next() {
             return Err(Failure::History(violation));

@@ -87,6 +87,25 @@ fn a_lost_credit() {
     }
 }
 
+/// Account 1 cannot be read in the end. What was seen of it before still counts.
+#[test]
+fn an_account_that_cannot_be_read_is_not_lost() {
+    let (gone, opening) = (AccountId::from(1), |id| Shape::SMALL.opening(id));
+    let run = Run { unreadable: vec![ledger::Prefix::of(gone.key(), 32)], ..model::run(&opening) };
+    let broken = |history: &History| {
+        let finals = history.finals.iter().filter(|account| account.id != gone).copied().collect();
+        Vec::from_iter(model::check_both_ways(&History { finals, ..history.clone() }, &run).broken.into_keys())
+    };
+    for seed in 0..200 {
+        let mut history = generate(Shape::SMALL, seed);
+        assert_eq!(broken(&history), [], "seed {seed}");
+        let stale = *last_state(&mut history, gone);
+        pay_late(&mut history);
+        read_at(&mut history, LATE.0 + 11, stale);
+        assert_eq!(broken(&history), [Promise::Linearizable], "seed {seed}");
+    }
+}
+
 #[test]
 fn a_lost_account() {
     caught(Promise::Durable, |history| history.finals.retain(|account| account.id != 3.into()));

@@ -48,7 +48,15 @@ pub fn check_both_ways(history: &History, run: &Run) -> Verdict {
     let is_all_answered = history.payments.iter().all(|payment| payment.answered() < run.end);
     let end = last.filter(|_| is_all_answered).unwrap_or(run.end);
     let (supplies, shards) = (run.supplies.clone(), run.shards.clone());
-    let run = &Run { end, supplies, shards, handoffs: run.handoffs.clone(), outages: run.outages.clone(), ..*run };
+    let run = &Run {
+        end,
+        supplies,
+        shards,
+        handoffs: run.handoffs.clone(),
+        outages: run.outages.clone(),
+        unreadable: run.unreadable.clone(),
+        ..*run
+    };
     for count in [2, 7] {
         let sliced = check::check_in_slices(run, count, &history.audits, |slice| {
             let mut part = history.clone();
@@ -78,6 +86,7 @@ pub fn run(opening: &(dyn Fn(AccountId) -> Option<Account> + Sync)) -> Run<'_> {
         handoffs: Vec::new(),
         outages: Vec::new(),
         owes_isolation: false,
+        unreadable: Vec::new(),
     }
 }
 

@@ -219,8 +219,7 @@ fn check(operator: &Operator, book: &Book, logs: Vec<Log>) -> Result<()> {
 
     let ids: Vec<_> = (0..book.numbers(Pool::Reserve).start).map(|number| book.id(number)).collect();
     let opening: Vec<_> = ids.iter().copied().filter_map(book.opening()).collect();
-    let (mut closing, unanswered) = operator.read_all(ids);
-    ensure!(unanswered.is_empty(), "{} accounts could not be read", unanswered.len());
+    let mut closing = operator.read_all(ids).map_err(|id| anyhow::anyhow!("account {id} could not be read"))?;
     closing.sort_unstable_by_key(|account| account.id);
     reconcile::check(&opening, logs.into_iter().flat_map(|log| log.payments).collect(), &closing)
 }

@@ -17,6 +17,8 @@ use crate::{
 const WINDOW: Duration = Duration::from_secs(2);
 /// A transfer that was due this much before the fault may still have been caught by it.
 const IN_FLIGHT: Duration = Duration::from_millis(100);
+/// Fast failover (promise 8), in milliseconds.
+const MAX_WAIT_MS: f64 = 1_000.0;
 
 pub struct Failover {
     at: Time,
@@ -35,6 +37,14 @@ pub struct FailedOver {
     pub own_ms: Percentiles,
     pub others_ms: Percentiles,
     pub others_before_ms: Percentiles,
+}
+
+impl FailedOver {
+    /// What to say, if it took longer than is promised.
+    pub fn lateness(&self) -> Option<String> {
+        let FailedOver { at, own_ms: Percentiles { max, .. }, .. } = self;
+        (*max > MAX_WAIT_MS).then(|| format!("the failover at {at:.1} s kept a payment waiting for {max:.0} ms"))
+    }
 }
 
 impl Failover {

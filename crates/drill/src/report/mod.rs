@@ -177,10 +177,14 @@ impl Report {
             ("merges", merges, scenario.expect.merges),
             ("audits", audits, 1),
             ("calls beside an outage", verdict.calls_beside_outages as usize, scenario.expect.isolation.into()),
+            ("failovers", tally.failovers.len(), scenario.expect.failover.into()),
         ];
         let unmet = expected.into_iter().filter(|(_, done, wanted)| done < wanted);
         let mut expectations_unmet: Vec<_> =
             unmet.map(|(what, done, wanted)| format!("{done} {what} of {wanted}")).collect();
+        let failovers = Vec::from_iter(tally.failovers.iter().map(|failover| failover.report(&watched.log)));
+        expectations_unmet
+            .extend(failovers.iter().filter(|_| scenario.expect.failover).filter_map(FailedOver::lateness));
         let slow_nodes = slow_nodes(&watched.log);
         if let Some(wanted) = scenario.expect.slow_nodes {
             let led_nothing = slow_nodes.iter().filter(|node| node.leads_gone.is_some()).count();
@@ -254,7 +258,7 @@ impl Report {
             server_peak_rss_mb: watched.usage.as_ref().map(|usage| (usage.peak_rss_bytes >> 20) as f64),
             generator_lag_ms: tally.lag.in_ms(),
             events,
-            failovers: tally.failovers.iter().map(|failover| failover.report(&watched.log)).collect(),
+            failovers,
             backups,
             slow_nodes,
             handoffs,

@@ -107,6 +107,8 @@ pub struct Expect {
     pub slow_nodes: Option<usize>,
     /// Some shard must be out, and meanwhile each call that needs only the others must be answered within a second.
     pub isolation: bool,
+    /// Some leader must fail, and no payment of its shards may then wait over a second.
+    pub failover: bool,
 }
 
 impl Source {

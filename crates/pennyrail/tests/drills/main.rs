@@ -152,6 +152,31 @@ fn a_missed_event_or_an_unmet_expectation_fails_the_drill() {
 }
 
 #[test]
+fn a_drill_ends_when_a_shard_is_gone_for_good_and_calls_no_money_lost() {
+    let dir = tempfile::tempdir().unwrap();
+    let (load, _) = SHORT.split_once("[[event]]").unwrap();
+    let load = load.replace("duration = 12", "duration = 4").replace("splits = 1\nmerges = 1", "");
+    let scenario = load.replace("nodes = 5", "nodes = 6") + "[[event]]\nat = 2\ndo = 'kill'\non = 'followers:1'";
+    fs::write(dir.path().join("gone.toml"), scenario).unwrap();
+    let report = report(dir.path(), "gone.toml", false);
+
+    assert!(report["violations"][0]["what"].as_str().unwrap().contains("could not be read"), "{report}");
+    let promises = report["promises"].as_array().unwrap().iter();
+    let broken = Vec::from_iter(promises.filter(|it| it["held"] != true).map(|it| it["promise"].as_str().unwrap()));
+    assert!(broken.iter().all(|promise| ["answered", "progress", "tidy"].contains(promise)), "{broken:?}");
+}
+
+#[test]
+fn a_failover_of_over_a_second_fails_a_drill_that_expects_better() {
+    let dir = tempfile::tempdir().unwrap();
+    let (load, _) = SHORT.split_once("[[event]]").unwrap();
+    let load = load.replace("duration = 12", "duration = 5").replace("splits = 1\nmerges = 1", "failover = true");
+    fs::write(dir.path().join("late.toml"), load + "[[event]]\nat = 1\ndo = 'pause'\non = 'all'\nfor = 1.5").unwrap();
+    let unmet = report(dir.path(), "late.toml", false)["expectations_unmet"].to_string();
+    assert!(unmet.contains("kept a payment waiting"), "{unmet}");
+}
+
+#[test]
 fn more_clients_than_a_node_can_hold_are_refused_with_what_to_do() {
     let dir = tempfile::tempdir().unwrap();
     fs::write(dir.path().join("crowd.toml"), SHORT.replace("count = 20\n", "count = 700\n")).unwrap();
