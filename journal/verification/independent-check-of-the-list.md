@@ -55,8 +55,9 @@ Each was made once, except where a commit has a row of its own. From `d26efaa` o
 | `b417cc3` | `wide` and `hostility`, on the same cores as each other and as three scenes | 482,194 | Time only: stalls of up to 2.9 s, 8,023 late calls, 3,508 hurt by a hostile token, 517 slow credits, 325 late keys, 16 audits, 6 hang-ups, and 3 calms that were never whole. The stream across a cut link had nothing acknowledged in its first 3 s |
 | `b417cc3` | `strain` | 175,578 | 2 batches of a flood waited over 10 s |
 | `b417cc3` | seed 2702 with `--wide --wallet --rate 400 --faults cut_between_leaders isolate`, alone on the six cores, as a control | 46,449 transfers | Nothing |
+| `b417cc3` | seed 2710 with `--rate 400 --faults tide_and_crashes flood_split`, alone on the six cores | 131,004 transfers, and 4.5 million in the flood | Nothing |
 
-**`floods` was not run at all, and `tides` only before the fixes.** Nor has `all` been run as one command, so its length on a quiet machine is an estimate: 15 to 20 minutes on 32 cores.
+**Of `floods` and `tides`, only one episode each was run on the fixed code.** Nor has `all` been run as one command, so its length on a quiet machine is an estimate: 15 to 20 minutes on 32 cores.
 
 ## The scenes fail on `c61c1d0`
 
@@ -66,7 +67,7 @@ Three hold on it: `receiver_lost_before_the_seal` and `power_cut_without_archive
 
 ## Each promise
 
-The figures are checks. The second column of verdicts has the rows above from `d26efaa` to `a0d5a00`, and the last has `wide`, `hostility` and `strain`. On the fixed code nothing exercised B10, B12, B13, B14, B15, B19, D3, D32.
+The figures are checks. The second column of verdicts has the rows above from `d26efaa` to `a0d5a00`, and the last has `wide`, `hostility` and `strain`. On the fixed code nothing exercised B12 to B15, B19 or D32. B10 and D3 were tried only by seed 2710, which is in no column, and held in its 3 checks.
 
 | promise | scenes on `c61c1d0` | while the fixes landed | scenes on `b417cc3` | runs on `b417cc3` |
 | --- | --- | --- | --- | --- |
