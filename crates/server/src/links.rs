@@ -478,6 +478,18 @@ mod tests {
         pair.beat_until_dialled();
     }
 
+    /// A leader may fail just then, and its followers have a second to elect another.
+    #[test]
+    fn a_link_is_dialled_again_about_half_a_second_after_its_cut_has_healed_at_the_latest() {
+        let (mut pair, began) = (Pair::new(), Instant::now());
+        drop_incoming((&pair.listener).into(), 100).unwrap();
+        pair.beat(began);
+        pair.beat(began + Duration::from_millis(475));
+        assert!(pair.links.connections.is_empty(), "the dial that was lost is still waited for");
+        pair.beat(began + Duration::from_millis(525));
+        assert_eq!(pair.links.connections.len(), 1);
+    }
+
     #[test]
     fn a_node_that_cannot_be_dialled_is_reached_through_the_connection_that_it_opened() {
         let (mut pair, began) = (Pair::new(), Instant::now());

@@ -28,6 +28,9 @@ const SEALED_BYTES: usize = 128 << 10;
 const NAME_BYTES: usize = 1 << 10;
 
 pub const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
+/// A dial that has had no answer in the longest round trip at which a shard works is begun again. The kernel would
+/// repeat it only after a second, so a link would stay down for that long after a cut had healed.
+const DIAL_TIMEOUT: Duration = Duration::from_millis(450);
 const SEND_TIMEOUT: Duration = Duration::from_secs(2);
 /// A connection belongs to the overlay once it has carried nothing else for this long, which is several heartbeats.
 const OVERLAY_AFTER: Duration = Duration::from_millis(200);
@@ -138,7 +141,10 @@ impl PeerConnection {
     }
 
     pub fn is_overdue(&self, now: Instant) -> bool {
-        self.opening.is_some_and(|deadline| now >= deadline)
+        let is_unanswered = || {
+            matches!(self.origin, Origin::Dialled(at) if now >= at + DIAL_TIMEOUT) && self.socket.peer_addr().is_err()
+        };
+        self.opening.is_some_and(|deadline| now >= deadline || is_unanswered())
     }
 
     pub fn has_input(&self) -> bool {
