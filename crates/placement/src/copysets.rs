@@ -6,7 +6,8 @@
 //! **Invariant:** placing a group on one of the copysets leaves them all as they were. So leaders that split at the
 //! same moment agree on them, with no coordinator and nothing stored. They follow from the routes and the list of nodes:
 //! 1. Each group's voters are a copyset, oldest shard first, unless one of them is in a copyset already.
-//! 2. The other nodes are taken in address order, as many at a time as a group has voters, on different machines.
+//! 2. The other nodes are taken in address order, as many at a time as a group has voters, on different machines. In a
+//!    large cluster the order is that of a hash, since neighbouring addresses may share a rack or a host.
 //! 3. Each node that is left over joins one of those copysets.
 //!
 //! Each shard also has a **home** in them, found as in linear hashing. Shards are numbered in the order in which even
@@ -14,7 +15,7 @@
 
 use std::collections::BTreeSet;
 
-use ledger::Prefix;
+use ledger::{Prefix, mix};
 use wire::{Addr, Intent};
 
 use crate::View;
@@ -56,8 +57,12 @@ impl<'a> Copysets<'a> {
         }
 
         let node = |addr: &'a Addr| Node { addr, machine: &view.records[addr].machine };
+        let mut free = Vec::from_iter(free);
+        if view.is_large() {
+            free.sort_by_cached_key(|addr| addr.as_str().bytes().fold(0, |hash, byte| mix(hash ^ u64::from(byte))));
+        }
         while let Some(set) = on_different_machines(replicas, free.iter().map(|addr| node(addr))) {
-            set.iter().for_each(|node| _ = free.remove(node.addr));
+            free.retain(|&addr| set.iter().all(|node| node.addr != addr));
             sets.push(set);
         }
         if let Some((_, others)) = sets.split_first_mut() {
@@ -128,6 +133,17 @@ mod tests {
         assert_eq!(sets(&it), ["hbe", "acdk", "fgij"]);
         it.world.drain("a");
         assert_eq!(sets(&it), ["hbe", "cdf", "gijk"]);
+    }
+
+    /// In address order, two of every three pairs of neighbours would.
+    #[test]
+    fn in_a_large_cluster_neighbouring_addresses_seldom_share_a_copyset() {
+        let (mut it, nodes) = (Fixture::new(), Vec::from_iter('\u{100}'..'\u{178}'));
+        it.world.join(&String::from_iter(&nodes));
+        let sets = sets(&it);
+        let shares = |pair: &&[char]| sets.iter().any(|set| pair.iter().all(|&node| set.contains(node)));
+        let sharing = nodes.windows(2).filter(shares).count();
+        assert!(sharing < nodes.len() / 10, "{sharing} pairs of neighbours share a copyset");
     }
 
     #[test]
