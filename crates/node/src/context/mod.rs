@@ -4,9 +4,9 @@ pub(crate) mod archive;
 mod pending;
 mod placement_view;
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use ledger::{Absence, GroupId, Key, Mark, Query, Shard};
+use ledger::{Absence, AccountId, Currency, GroupId, Key, Mark, Query, Shard};
 use placement::NodeLoad;
 use routing::{Calls, Target};
 use wire::{Note, Op, PeerOp, TokenId};
@@ -48,6 +48,8 @@ pub(crate) struct Context {
     pub cut: u64,
     /// Requests that a replica could not answer after all. They are dispatched again at the end of the turn.
     pub returned: Vec<PendingRequest>,
+    /// The payees of receipts that leaders have taken over in this turn, for the cache. Their shard may be out of reach.
+    pub inherited_payees: BTreeMap<AccountId, Currency>,
 }
 
 impl Context {

@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use ledger::{Command, Delivery, Key, Marker, Outbox, Prefix, Shard, Stream};
+use ledger::{AccountId, Command, Currency, Delivery, Key, Marker, Outbox, Prefix, Shard, Stream};
 use routing::Target;
 use wire::{Answer, PeerOp, Unavailable};
 
@@ -54,6 +54,8 @@ pub(super) struct ReceiptSender {
 struct StreamQueues {
     /// Every receipt up to this number is in its queue, or credited.
     sorted: u64,
+    /// Receipts up to this number were written before this leader took the stream over.
+    inherited: u64,
     by_prefix: BTreeMap<Prefix, DeliveryQueue>,
     /// The queues that may have something to send. Among a thousand shards, nearly all of the others are empty.
     pending: BTreeSet<Prefix>,
@@ -91,7 +93,7 @@ impl ReceiptSender {
         let own = Stream(group.shard.anchor().0);
         self.streams.retain(|&stream, queues| {
             let Some(outbox) = group.shard.outbox(stream) else { return stream == own };
-            if queues.sort(outbox, &self.prefixes) {
+            if queues.sort(outbox, &self.prefixes, &mut cx.inherited_payees) {
                 cx.env.wake_by(cx.env.now);
             }
             queues.pending.retain(|&prefix| {
@@ -127,7 +129,9 @@ impl ReceiptSender {
         self.prefixes = hints.routes().spans().map(|(prefix, _)| prefix).collect();
         self.backpressure.retain(|&prefix, _| is_among(prefix, &self.prefixes));
         for stream in shard.outboxes().map(|(stream, _)| stream).chain([Stream(shard.anchor().0)]) {
-            self.streams.entry(stream).or_default().divide(&self.prefixes);
+            let inherited = shard.outbox(stream).map_or(0, Outbox::last);
+            let queues = self.streams.entry(stream).or_insert(StreamQueues { inherited, ..StreamQueues::default() });
+            queues.divide(&self.prefixes);
         }
     }
 
@@ -175,7 +179,7 @@ impl StreamQueues {
     }
 
     /// Returns whether more are left. A receipt for a key with no route yet is picked up with the next layout.
-    fn sort(&mut self, outbox: &Outbox, prefixes: &[Prefix]) -> bool {
+    fn sort(&mut self, outbox: &Outbox, prefixes: &[Prefix], payees: &mut BTreeMap<AccountId, Currency>) -> bool {
         if self.sorted == outbox.last() {
             return false;
         }
@@ -189,6 +193,7 @@ impl StreamQueues {
                     queue.numbers.push_back(receipt.number);
                     queue.rate.count(receipt.to);
                     self.pending.insert(prefix);
+                    payees.extend((receipt.number <= self.inherited).then_some((receipt.to, receipt.currency)));
                 }
             }
         }

@@ -57,6 +57,13 @@ fn known_bug_52_a_shard_serves_after_a_power_cut_though_the_archive_is_away() {
     assert_eq!(goldenscript::generate(&mut Runner::new(0), script).unwrap(), script);
 }
 
+#[test]
+#[should_panic(expected = "second: no answer yet")]
+fn known_bug_45_a_new_leader_pays_a_dead_shards_account_that_the_old_one_knew() {
+    let script = include_str!("../../scripts/known-bugs/new-leader-forgets-its-payees");
+    assert_eq!(goldenscript::generate(&mut Runner::new(0), script).unwrap(), script);
+}
+
 fn play(script: &Path) {
     goldenscript::run(&mut Runner::new(0), script).unwrap();
 }

@@ -37,7 +37,7 @@ pub(crate) struct Payees {
     asked: usize,
     /// Whether another shard's node has been asked about a reserve whose own shard cannot be reached.
     is_asking_around: bool,
-    /// Popular payees that others have told of, on their way into the cache.
+    /// Popular payees that others have told of, and those of inherited receipts, on their way into the cache.
     heard: VecDeque<(AccountId, Currency)>,
     cache: Cache,
     popular: Popular,
@@ -54,13 +54,14 @@ impl Payees {
         self.unchecked.len() + self.asked
     }
 
-    fn learn(&mut self, payees: Vec<(AccountId, Currency)>) {
+    fn learn(&mut self, payees: impl IntoIterator<Item = (AccountId, Currency)>) {
         self.heard.extend(payees.into_iter().take(MAX_HEARD - self.heard.len()));
     }
 }
 
 impl Node {
     pub(crate) fn check_payees(&mut self) {
+        self.payees.learn(std::mem::take(&mut self.cx.inherited_payees));
         let Payees { heard, cache, .. } = &mut self.payees;
         heard.drain(..heard.len().min(CACHED_PER_TURN)).for_each(|(id, currency)| _ = cache.insert(id, currency));
         // A transfer with fees comes back for each of its payees.
