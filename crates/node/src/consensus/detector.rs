@@ -36,6 +36,8 @@ pub(super) struct Detector {
     countdown: Option<(usize, u64)>,
     /// The last term in which this replica was a candidate beside a better one.
     outranked_in: u64,
+    /// A rival with an equal log and a lower id, which asked for a pre-vote while this replica did, and the term that both want.
+    lost_tie_to: Option<(u64, u64)>,
     /// Whether this node is known to be slow, and so would make a poor leader.
     is_slow: bool,
 }
@@ -48,6 +50,7 @@ impl Detector {
             early_request: None,
             countdown: None,
             outranked_in: 0,
+            lost_tie_to: None,
             is_slow: false,
         }
     }
@@ -89,7 +92,12 @@ impl Consensus {
             MessageType::MsgRequestPreVote if self.leader().is_some() => {
                 self.detector.early_request = Some((message.clone(), env.now));
             }
-            MessageType::MsgRequestPreVote => self.make_way_for(message),
+            MessageType::MsgRequestPreVote => {
+                if self.is_tied_with(message) && message.from < self.raw.raft.id && self.vouching.is_vouched() {
+                    self.detector.lost_tie_to = Some((message.from, message.term));
+                }
+                self.make_way_for(message)
+            }
             MessageType::MsgRequestVote => self.prepare_runoff(message),
             _ => {}
         }
@@ -133,6 +141,20 @@ impl Consensus {
             let can_win = self.raw.raft.raft_log.is_up_to_date(rival.index, rival.log_term);
             *ticks = if can_win { STAGGER_TICKS.max(*ticks) } else { 0 };
         }
+    }
+
+    /// Over a long round trip, the winner of a tie hears its rival too late to ignore it, and grants its pre-vote. So the
+    /// loser ignores that grant, once, and campaigns again if no leader has come in another round trip.
+    pub(super) fn gives_way_at(&mut self, grant: &Message) -> bool {
+        let (raft, detector) = (&self.raw.raft, &mut self.detector);
+        let gives_way = grant.msg_type == MessageType::MsgRequestPreVoteResponse
+            && !grant.reject
+            && raft.state == StateRole::PreCandidate
+            && detector.lost_tie_to.take_if(|tie| *tie == (grant.from, grant.term)).is_some();
+        if gives_way {
+            detector.countdown = Some((raft.election_elapsed + STAGGER_TICKS, raft.term));
+        }
+        gives_way
     }
 
     /// Two candidates in one term may split the vote. Each sees the other's request, so both know it at once, and agree

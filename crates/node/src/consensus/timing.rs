@@ -79,12 +79,14 @@ impl Consensus {
     /// the vote. So if their logs are equal, the one with the lower id ignores the other. It does so only for a few
     /// ticks, since it may be unable to win itself.
     pub(super) fn wins_tie_against(&self, rival: &Message) -> bool {
+        self.is_tied_with(rival) && self.raw.raft.election_elapsed < STAGGER_TICKS && self.raw.raft.id < rival.from
+    }
+
+    pub(super) fn is_tied_with(&self, rival: &Message) -> bool {
         let (raft, log) = (&self.raw.raft, &self.raw.raft.raft_log);
         rival.msg_type == MessageType::MsgRequestPreVote
             && raft.state == StateRole::PreCandidate
-            && raft.election_elapsed < STAGGER_TICKS
             && (rival.term, rival.log_term, rival.index) == (raft.term + 1, log.last_term(), log.last_index())
-            && raft.id < rival.from
     }
 
     /// Steps down if no majority has been heard from lately. This replaces Raft's own CheckQuorum, whose period equals

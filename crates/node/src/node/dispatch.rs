@@ -226,8 +226,18 @@ impl Node {
             with_leaders + self.cx.readers.len() + with_payees + self.waiting.requests.len() + self.waiting.relayed;
     }
 
+    /// A replica that has just won its election serves after one more round trip, so its requests are held twice as long.
     pub(crate) fn expire_waiting(&mut self) {
-        for (request, _) in self.waiting.requests.extract_if(.., |(request, _)| request.deadline <= self.cx.env.now) {
+        let (now, routes) = (self.cx.env.now, self.cx.hints.routes());
+        let has_just_won = |key| {
+            let local = routes.get(key).and_then(|route| self.replicas.of(route.marker.group));
+            local.is_some_and(|replica| replica.group.consensus.leads() && replica.leader.is_none())
+        };
+        let has_expired = |(request, _): &mut (PendingRequest, _)| {
+            request.deadline + HOLD_TIMEOUT <= now
+                || request.deadline <= now && !request.op.key().is_some_and(has_just_won)
+        };
+        for (request, _) in self.waiting.requests.extract_if(.., has_expired) {
             self.cx.env.output.answer(request.caller, Answer::Retry(Unavailable::NoOwner));
         }
     }

@@ -49,6 +49,8 @@ pub(super) struct Doubt {
     asked: BTreeMap<Addr, Duration>,
     /// The nodes that have said that the shard is lost, and when each may be asked again.
     witnesses: BTreeMap<Addr, Duration>,
+    /// Whether the last node that answered had not heard from the leader either, and expected an election.
+    is_seconded: bool,
     rounds: usize,
     last_round: Duration,
     pub next_round: Duration,
@@ -114,6 +116,7 @@ impl<T> Calls<T> {
                 quiet_since: None,
                 asked,
                 witnesses: BTreeMap::new(),
+                is_seconded: false,
                 rounds: 0,
                 last_round: now,
                 next_round: now,
@@ -140,16 +143,21 @@ impl<T> Calls<T> {
         let patience = self.patience(now);
         let Some(doubt) = self.doubts.get_mut(&which).filter(|doubt| doubt.next_round <= now) else { return };
         let contacts = Contacts { routes, seeds: &self.seeds, health: &self.health };
-        let informant = contacts.informant(Some(&doubt.route), doubt.id as u16 as usize, doubt.rounds);
         let owes_answer = |node: &Addr| {
             doubt.asked.get(node).is_some_and(|&asked| self.health.of(node).heard < asked && now < asked + REPEAT_AFTER)
         };
-        let informant = informant.filter(|node| !owes_answer(node) && !doubt.spares(node, now));
+        let informant_at = |turn| contacts.informant(Some(&doubt.route), doubt.id as u16 as usize, turn);
+        // During an election no round is spent on passing over the silent leader, which has two turns in a row at most.
+        let is_idle =
+            |&turn: &usize| informant_at(turn).is_some_and(|node| node == doubt.leader() && owes_answer(node));
+        let turn =
+            doubt.rounds + (doubt.rounds..).take(2).take_while(|turn| doubt.is_seconded && is_idle(turn)).count();
+        let informant = informant_at(turn).filter(|node| !owes_answer(node) && !doubt.spares(node, now));
         doubt.asked.extend(informant.map(|node| (node.clone(), now)));
         let leader = Some(doubt.leader()).filter(|&leader| doubt.path != Path::Direct && Some(leader) != informant);
         let leader = leader.filter(|&leader| !is_paced(&self.throttles, leader) && !doubt.spares(leader, now));
         self.outgoing.extend(informant.into_iter().chain(leader).map(|node| (node.clone(), doubt.question())));
-        (doubt.rounds, doubt.last_round) = (doubt.rounds + 1, now);
+        (doubt.rounds, doubt.last_round) = (turn + 1, now);
         doubt.next_round = now + patience.max(if doubt.rounds < QUICK_ROUNDS { SILENCE } else { 2 * SILENCE });
         // A witness is asked about all of its lost shards in one frame.
         if let Some(witness) = informant.filter(|node| doubt.witnesses.remove(*node).is_some()).cloned() {
@@ -164,8 +172,10 @@ impl<T> Calls<T> {
 
     /// Takes a response that is for no open call, and so may be for an inquiry.
     pub(super) fn hear_testimony(&mut self, now: Duration, routes: &Routes, from: &Addr, id: u64, answer: &Answer) {
-        let inquiry =
-            self.doubts.iter().find(|(_, doubt)| doubt.id == id).map(|(&which, doubt)| (which, doubt.last_round));
+        let inquiry = self.doubts.iter_mut().find(|(_, doubt)| doubt.id == id).map(|(&which, doubt)| {
+            doubt.is_seconded = *answer == Answer::Retry(Unavailable::NoOwner);
+            (which, doubt.last_round)
+        });
         if let Some((which, sent)) = inquiry {
             self.health.note_answer(from, sent, None);
             if let (Answer::Retry(Unavailable::Unreachable), Some(doubt)) = (answer, self.doubts.get_mut(&which)) {
