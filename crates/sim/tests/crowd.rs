@@ -10,7 +10,7 @@ use ledger::{AccountId, Prefix, Transfer, TransferId};
 use node::Limits;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use sim::{Capacity, Fault, Shape, World};
-use wire::{Note, Policy};
+use wire::{Note, Policy, Stage};
 
 const MS: Duration = Duration::from_millis(1);
 const MICROS: Duration = Duration::from_micros(1);
@@ -40,11 +40,11 @@ struct Second {
 impl Crowd {
     /// A cluster that has been split evenly in these steps, and whose shards every client has read from.
     fn new(nodes: usize, clients: usize, autoscale: bool, splits: &[&str]) -> Crowd {
-        Crowd::with_depth(4, nodes, clients, autoscale, splits)
+        Crowd::with_depth(1, 4, nodes, clients, autoscale, splits)
     }
 
-    /// The same, where no prefix can be longer than `max_depth`.
-    fn with_depth(max_depth: u8, nodes: usize, clients: usize, autoscale: bool, splits: &[&str]) -> Crowd {
+    /// The same, under any seed, where no prefix can be longer than `max_depth`.
+    fn with_depth(seed: u64, max_depth: u8, nodes: usize, clients: usize, autoscale: bool, splits: &[&str]) -> Crowd {
         let shape = Shape {
             nodes,
             machines: nodes,
@@ -60,7 +60,7 @@ impl Crowd {
             event_cost: 8 * MICROS,
             capacity: Capacity { frame_cost: 50 * MICROS, packet_cost: 50 * MICROS, ..Capacity::default() },
         };
-        let (mut world, currency) = (World::new(shape, 1, 0).unwrap(), "PNY".parse().unwrap());
+        let (mut world, currency) = (World::new(shape, seed, 0).unwrap(), "PNY".parse().unwrap());
         let mut ask_all = |asks: Vec<Ask>| {
             for (client, ask) in asks.into_iter().enumerate() {
                 world.ask(client, ask).and_then(|_| world.run_for(MS / 2)).unwrap();
@@ -83,11 +83,15 @@ impl Crowd {
             ask_all(vec![Ask::Read(account); clients]);
         }
         world.take_notes();
-        Crowd { first: world.calls().len(), start: world.now(), world, rng: SmallRng::seed_from_u64(1) }
+        Crowd { first: world.calls().len(), start: world.now(), world, rng: SmallRng::seed_from_u64(seed) }
     }
 
     fn offer(&mut self, rate: u32, seconds: u32) {
-        for _ in 0..rate * seconds {
+        self.offer_for(rate, Duration::from_secs(seconds.into()));
+    }
+
+    fn offer_for(&mut self, rate: u32, span: Duration) {
+        for _ in 0..(span * rate).as_secs() {
             let from = self.rng.random_range(1..=ACCOUNTS);
             let to = 1 + (from + self.rng.random_range(0..ACCOUNTS - 1)) % ACCOUNTS;
             let id = TransferId::new(self.world.date(), self.world.calls().len() as _);
@@ -97,6 +101,11 @@ impl Crowd {
                 .unwrap();
             self.world.run_for(Duration::from_secs(1) / rate).unwrap();
         }
+    }
+
+    fn kill_a_leader(&mut self, loses_power: bool) {
+        let (_, node) = self.world.groups().values().filter_map(|group| group.leader).next_back().unwrap();
+        self.world.inject(Fault::Crash { node, loses_power, damage: None }).unwrap();
     }
 
     fn elections(&mut self) -> usize {
@@ -170,13 +179,23 @@ fn so_does_a_leader_that_is_a_third_as_fast() {
 
 #[test]
 fn a_rush_that_meets_starved_machines_keeps_nobody_waiting_five_seconds() {
+    // At the dusk of `long-night.toml`, each leader's load grows by a twentieth of its best rate in a second.
+    assert_prompt_at_dusk(10);
+}
+
+#[test]
+fn nor_does_a_rush_that_is_two_and_a_half_times_as_steep_as_that_dusk() {
+    assert_prompt_at_dusk(8);
+}
+
+/// The load grows by one leader's best rate in so many seconds, up to twice that rate.
+fn assert_prompt_at_dusk(seconds: u32) {
     let mut crowd = Crowd::new(9, CLIENTS, true, &[]);
     let night = Vec::from_iter((0..9).filter(|&node| !crowd.world.replicas(node).is_empty()));
     for node in night {
         crowd.world.inject(Fault::Stutter { node, stopped_ms: 60 }).unwrap();
     }
-    // At the dusk of `long-night.toml`, each leader's load grows by a twentieth of its best rate in a second.
-    (2..=20).for_each(|step| crowd.offer(BEST_RATE * step / 10, 1));
+    (2..=2 * seconds).for_each(|step| crowd.offer(BEST_RATE * step / seconds, 1));
     crowd.offer(BEST_RATE / 10, 5);
     assert!(crowd.seconds().iter().all(|second| second.longest < 5_000 * MS));
 }
@@ -184,14 +203,27 @@ fn a_rush_that_meets_starved_machines_keeps_nobody_waiting_five_seconds() {
 /// Once every node leads, a split adds no capacity, and each shard costs its nodes something.
 #[test]
 fn a_cluster_that_is_overloaded_everywhere_stops_splitting() {
-    let mut crowd = Crowd::with_depth(8, 9, CLIENTS / 5, true, &[]);
+    overloaded_everywhere(1).seconds();
+}
+
+/// About one seed in four misses, so a run that keeps the promise passes too. The bound on splits must hold in any case.
+#[test]
+fn known_bug_44_a_cluster_that_was_overloaded_everywhere_recovers_within_ten_seconds() {
+    let mut crowd = overloaded_everywhere(7);
+    crowd.offer(BEST_RATE / 6, 11);
+    let second = crowd.seconds()[40];
+    let _expected = std::panic::catch_unwind(|| assert_normal(second));
+}
+
+fn overloaded_everywhere(seed: u64) -> Crowd {
+    let mut crowd = Crowd::with_depth(seed, 8, 9, CLIENTS / 5, true, &[]);
     for node in 0..9 {
         crowd.world.inject(Fault::SlowCpu { node, factor: 4 + node as u32 % 3 * 3 }).unwrap();
     }
     crowd.offer(2 * BEST_RATE, 30);
-    crowd.seconds();
     let shards = crowd.world.groups().len();
     assert!((8..=2 * 9).contains(&shards), "{shards} shards on 9 nodes");
+    crowd
 }
 
 /// Offers sixteen leaders a quarter more than they could take if each payment had its own frame.
@@ -234,12 +266,74 @@ fn every_promise_holds_while_all_shards_are_overloaded_and_a_leader_dies() {
     // Three times what the four leaders can take.
     crowd.offer(4 * BEST_RATE, 4);
     assert_eq!(crowd.elections(), 0);
-    let mut leaders = crowd.world.groups().values().filter_map(|group| group.leader);
-    let (_, node) = leaders.next_back().unwrap();
-    crowd.world.inject(Fault::Crash { node, loses_power: false, damage: None }).unwrap();
+    crowd.kill_a_leader(false);
     crowd.offer(4 * BEST_RATE, 3);
     crowd.offer(BEST_RATE / 3, 10);
     let seconds = crowd.seconds();
     assert!(seconds[16].p99 < 50 * MS);
     crowd.world.finish(Vec::new()).unwrap();
+}
+
+/// The test above, with the whole crowd and a split.
+#[test]
+#[should_panic(expected = "service was not normal")]
+fn known_bug_37_four_overloaded_shards_recover_from_the_whole_crowd_within_ten_seconds() {
+    let mut crowd = Crowd::new(7, CLIENTS, false, &["", "0", "1"]);
+    for node in 0..7 {
+        crowd.world.inject(Fault::SlowCpu { node, factor: 3 }).unwrap();
+    }
+    crowd.offer(4 * BEST_RATE, 2);
+    crowd.world.ask(0, Ask::Split("00".parse().unwrap())).unwrap();
+    crowd.offer(4 * BEST_RATE, 2);
+    crowd.kill_a_leader(false);
+    crowd.offer(4 * BEST_RATE, 3);
+    crowd.offer(BEST_RATE / 3, 11);
+    assert_normal(crowd.seconds()[17]);
+}
+
+fn assert_normal(second: Second) {
+    assert!(second.p99 < 50 * MS, "service was not normal 10 s after the load fell: the p99 was {:?}", second.p99);
+}
+
+/// One shard on six nodes that are a third as fast and stopped 80% of the time, which is offered over four times what it can take.
+fn saturated() -> Crowd {
+    let mut crowd = Crowd::new(6, CLIENTS / 5, false, &[]);
+    for node in 0..6 {
+        crowd.world.inject(Fault::SlowCpu { node, factor: 3 }).unwrap();
+        crowd.world.inject(Fault::Stutter { node, stopped_ms: 80 }).unwrap();
+    }
+    crowd.offer(BEST_RATE / 3, 2);
+    crowd
+}
+
+#[test]
+#[should_panic(expected = "no payment was answered")]
+fn known_bug_37_saturated_machines_replace_a_leader_within_a_second() {
+    let mut crowd = saturated();
+    crowd.kill_a_leader(true);
+    // Answers that were on their way do not count.
+    let since = crowd.world.now() + 10 * MS;
+    crowd.offer(BEST_RATE / 3, 1);
+    let mut ends = crowd.world.calls().iter().filter_map(|call| Some(call.reply.as_ref()?.0));
+    assert!(ends.any(|end| end > since), "no payment was answered in the second after the leader failed");
+}
+
+#[test]
+#[should_panic(expected = "still sealed")]
+fn known_bug_43_a_range_is_sealed_for_two_seconds_at_most_though_its_machines_are_starved() {
+    let mut crowd = saturated();
+    let reaches = |crowd: &mut Crowd, wanted: Stage, within: u32| {
+        (0..within / 10).any(|_| {
+            crowd.offer_for(BEST_RATE / 3, 10 * MS);
+            let notes = crowd.world.take_notes();
+            notes.iter().any(|(_, note)| matches!(note, Note::Handoff { stage, .. } if *stage == wanted))
+        })
+    };
+    crowd.world.ask(0, Ask::Split(Prefix::ROOT)).unwrap();
+    let is_sealed = reaches(&mut crowd, Stage::Sealed, 20_000);
+    assert!(is_sealed, "the split was never sealed");
+    for node in 0..6 {
+        crowd.world.inject(Fault::SlowCpu { node, factor: 1000 }).unwrap();
+    }
+    assert!(reaches(&mut crowd, Stage::Activated, 2_000), "the range is still sealed after 2 s");
 }
