@@ -164,7 +164,7 @@ pub enum Error {
     #[error("there is no such currency; create it first")]
     UnknownCurrency,
     /// The audit could not count these shards.
-    #[error("the shards {0:?} could not be reached, or are behind with their credits; audit again once they serve")]
+    #[error("the shards {0:?} could not be reached in time; audit again once they serve")]
     Unaudited(Vec<Prefix>),
     /// A revocation is in force on every node that answered, but these did not, and some shard has no majority without them.
     #[error(

@@ -6,7 +6,10 @@
 //!
 //! **Invariant:** a copy's slices, up to the ending of a cut, give the shard exactly as it was when it took that cut.
 
-use std::{collections::BTreeSet, ops::RangeInclusive};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
 use bytes::Bytes;
 
@@ -158,8 +161,8 @@ impl Shard {
 }
 
 fn audit(shards: &[Shard]) -> Vec<Total> {
-    let sums = Vec::from_iter(shards.iter().filter_map(Shard::sums));
-    let mut tally = Tally::new(&sums);
+    let sums = Vec::from_iter(shards.iter().filter_map(|shard| Some(shard.count()?.listed())));
+    let mut tally = Tally::new(&sums, BTreeMap::new());
     shards.iter().zip(&sums).for_each(|(shard, sums)| tally.judge(sums.marker, &shard.cursors));
     tally.totals().expect("a shard's cursors were left out of an audit")
 }

@@ -14,19 +14,18 @@ use std::{
     sync::Arc,
 };
 
-use crate::{Cursors, Shard, Stream, Sums, Unacknowledged};
+use crate::{Currency, Cursors, Outbox, Shard, Stream, Sums, Unacknowledged};
 
 /// How many cuts a shard keeps: enough for a few audits at once. An audit that finds its cut gone starts again.
 const KEPT_CUTS: usize = 4;
-
-/// A shard with more unacknowledged receipts keeps no cut, as copying that would hold up payments.
-const MAX_RECEIPTS: usize = 1 << 15;
 
 /// What one shard served. Frozen and staged records are left out, so a cut that catches a range between its seal and
 /// its activation lacks those keys, and another must be taken.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Cut {
+    /// It lists no receipts. There may be millions, so they stay in the pages that `outboxes` shares with the shard.
     pub sums: Arc<Sums>,
+    outboxes: Vec<(Stream, Outbox)>,
     cursors: Cursors,
 }
 
@@ -34,6 +33,43 @@ impl Cut {
     /// All the shards together hold a cursor for every pair of them, so an audit asks only for those that it needs.
     pub fn cursors(&self, streams: &[Stream]) -> Cursors {
         self.cursors.of(streams)
+    }
+
+    /// How many receipts were unacknowledged.
+    pub fn receipts(&self) -> u64 {
+        self.outboxes.iter().map(|(_, outbox)| outbox.len() as u64).sum()
+    }
+
+    /// The streams of those receipts.
+    pub fn streams(&self) -> Vec<Stream> {
+        self.outboxes.iter().map(|&(stream, _)| stream).collect()
+    }
+
+    /// The sums, with each of those receipts.
+    pub fn listed(&self) -> Sums {
+        Sums { receipts: self.unacknowledged().collect(), ..Sums::clone(&self.sums) }
+    }
+
+    /// Adds up those that are not credited, by the cursors that their payees' shards have in the same cut.
+    pub fn in_flight(&self, cursors: &Cursors) -> BTreeMap<Currency, u64> {
+        let mut sums = BTreeMap::<_, u64>::new();
+        for receipt in self.unacknowledged().filter(|receipt| receipt.is_in_flight(cursors)) {
+            let sum = sums.entry(receipt.currency).or_default();
+            *sum = sum.saturating_add(receipt.amount.get());
+        }
+        sums
+    }
+
+    fn unacknowledged(&self) -> impl Iterator<Item = Unacknowledged> {
+        self.outboxes.iter().flat_map(|&(stream, ref outbox)| {
+            outbox.after(0).map(move |it| Unacknowledged {
+                stream,
+                number: it.number,
+                payee: it.to.key(),
+                currency: it.currency,
+                amount: it.amount,
+            })
+        })
     }
 }
 
@@ -57,7 +93,7 @@ impl Shard {
         self.cuts.number
     }
 
-    /// None if it served nothing then, had too long a backlog, or has not kept it.
+    /// None if it served nothing then, or has not kept it.
     pub fn cut(&self, number: u64) -> Option<&Cut> {
         self.cuts.kept.iter().find(|(numbers, _)| numbers.contains(&number)).map(|(_, cut)| cut)
     }
@@ -74,30 +110,19 @@ impl Shard {
         }
     }
 
-    fn count(&self) -> Option<Cut> {
-        if self.outboxes().map(|(_, outbox)| outbox.len()).sum::<usize>() > MAX_RECEIPTS {
-            return None;
-        }
-        Some(Cut { sums: Arc::new(self.sums()?), cursors: self.cursors.clone() })
-    }
-
     /// Reads each bucket's running sums, and no account. None unless it serves.
-    pub(crate) fn sums(&self) -> Option<Sums> {
+    pub(crate) fn count(&self) -> Option<Cut> {
         let (prefix, marker) = self.served().zip(self.marker())?;
         let (mut supplies, mut balances) = (Vec::new(), BTreeMap::new());
         for bucket in self.store.buckets(prefix) {
             supplies.extend(bucket.supplies.iter().map(|(&currency, &supply)| (currency, supply)));
             bucket.balances().for_each(|(currency, sum)| *balances.entry(currency).or_default() += sum);
         }
-        let receipts = self.outboxes().flat_map(|(stream, outbox)| {
-            outbox.after(0).map(move |it| Unacknowledged {
-                stream,
-                number: it.number,
-                payee: it.to.key(),
-                currency: it.currency,
-                amount: it.amount,
-            })
-        });
-        Some(Sums { marker, supplies, balances, receipts: receipts.collect() })
+        let outboxes = self.outboxes().filter(|(_, outbox)| outbox.len() > 0);
+        Some(Cut {
+            sums: Arc::new(Sums { marker, supplies, balances, receipts: Vec::new() }),
+            outboxes: outboxes.map(|(stream, outbox)| (stream, outbox.share())).collect(),
+            cursors: self.cursors.clone(),
+        })
     }
 }

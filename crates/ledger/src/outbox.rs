@@ -3,25 +3,25 @@
 //! They are written in order and nearly all leave within milliseconds, so they are kept in pages of neighbours, where
 //! either costs a bit and no search. Those for a shard that is down stay behind, and must not keep their pages' room.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use crate::{Receipt, Terms};
 
 /// How many receipt numbers one page covers.
 const PAGE: u64 = u64::BITS as u64;
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, PartialEq, Eq)]
 pub struct Outbox {
     pub(crate) last: u64,
-    /// No page is empty.
-    pages: BTreeMap<u64, Page>,
+    /// No page is empty. Those that a cut shares are copied on write.
+    pages: BTreeMap<u64, Arc<Page>>,
     len: usize,
     /// By number, for the receipts that have any.
     pub(crate) terms: BTreeMap<u64, Box<Terms>>,
 }
 
 /// Each mask has a bit for each number.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct Page {
     /// In ascending order.
     receipts: Vec<Receipt>,
@@ -64,9 +64,14 @@ impl Outbox {
         self.len
     }
 
+    /// Its receipts as they are now, without their terms. This copies no page.
+    pub(crate) fn share(&self) -> Outbox {
+        Outbox { pages: self.pages.clone(), terms: BTreeMap::new(), ..*self }
+    }
+
     /// Returns the receipt that had this number before, if any.
     pub(crate) fn insert(&mut self, receipt: Receipt) -> Option<Receipt> {
-        let page = self.pages.entry(receipt.number / PAGE).or_default();
+        let page = Arc::make_mut(self.pages.entry(receipt.number / PAGE).or_default());
         let (old, place, bit) = (page.get(receipt.number).copied(), page.place(receipt.number), bit(receipt.number));
         if page.stored & bit == 0 {
             page.receipts.insert(place, receipt);
@@ -81,6 +86,7 @@ impl Outbox {
     pub(crate) fn remove(&mut self, number: u64) -> Option<Receipt> {
         let page = self.pages.get_mut(&(number / PAGE))?;
         let old = *page.get(number)?;
+        let page = Arc::make_mut(page);
         page.open &= !bit(number);
         if page.open == 0 {
             self.pages.remove(&(number / PAGE));

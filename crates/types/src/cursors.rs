@@ -76,6 +76,14 @@ impl Cursors {
         Cursors(streams.iter().filter_map(|&stream| Some((stream, self.0.get(&stream)?.clone()))).collect())
     }
 
+    /// Raises each cursor to at least the other's.
+    pub(crate) fn include(&mut self, other: &Cursors) {
+        for (&stream, others) in &other.0 {
+            let steps = self.0.entry(stream).or_default();
+            *steps = steps.combine(others, u64::max);
+        }
+    }
+
     /// Takes over the cursors of keys that had none here.
     pub fn adopt(&mut self, other: &Cursors) {
         for (&stream, theirs) in &other.0 {

@@ -25,6 +25,13 @@ pub struct Unacknowledged {
     pub amount: Amount,
 }
 
+impl Unacknowledged {
+    /// `cursors` must be those of the payee's shard, in the same cut.
+    pub fn is_in_flight(&self, cursors: &Cursors) -> bool {
+        cursors.get(self.stream, self.payee) < self.number
+    }
+}
+
 /// One currency, over the whole ledger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Total {
@@ -44,19 +51,28 @@ impl Total {
 
 /// An audit's totals so far. An unacknowledged receipt is in flight unless its payee's cursor has passed it in the same
 /// cut, so the totals are complete only once the payees' shards have shown their cursors.
+///
+/// A shard with a long *backlog* of receipts does not list them. It is shown every shard's cursors, and adds them up itself.
 pub struct Tally {
     totals: BTreeMap<Currency, Total>,
     /// The receipts that are still in doubt, by their payees' shards.
     in_doubt: BTreeMap<Marker, Vec<Unacknowledged>>,
+    /// The backlogs that are still to be added up, with their streams, and those streams' cursors so far.
+    backlogs: BTreeMap<Marker, Vec<Stream>>,
+    cursors: Cursors,
 }
 
 impl Tally {
     /// Adds up the sums of cuts with one number, each from another group, that cover every key.
-    pub fn new<'a>(cuts: impl IntoIterator<Item = &'a Sums>) -> Tally {
+    pub fn new<'a>(cuts: impl IntoIterator<Item = &'a Sums>, backlogs: BTreeMap<Marker, Vec<Stream>>) -> Tally {
         let mut cuts: Vec<_> = cuts.into_iter().collect();
         cuts.sort_by_key(|cut| cut.marker.prefix.first());
-        let mut tally = Tally { totals: BTreeMap::new(), in_doubt: BTreeMap::new() };
+        let mut tally =
+            Tally { totals: BTreeMap::new(), in_doubt: BTreeMap::new(), backlogs, cursors: Cursors::default() };
         for cut in &cuts {
+            if !tally.backlogs.is_empty() {
+                tally.in_doubt.entry(cut.marker).or_default();
+            }
             for &(currency, supply) in &cut.supplies {
                 tally.add(currency, |total| &mut total.supply, supply.get());
             }
@@ -77,6 +93,7 @@ impl Tally {
         self.in_doubt.iter().map(|(&owner, receipts)| {
             let mut streams: Vec<_> = receipts.iter().map(|receipt| receipt.stream).collect();
             streams.dedup();
+            streams.extend(self.backlogs.values().flatten());
             (owner, streams)
         })
     }
@@ -84,15 +101,29 @@ impl Tally {
     /// Takes the answer to one of those questions, which must come from the same cut.
     pub fn judge(&mut self, owner: Marker, cursors: &Cursors) {
         for receipt in self.in_doubt.remove(&owner).unwrap_or_default() {
-            if cursors.get(receipt.stream, receipt.payee) < receipt.number {
+            if receipt.is_in_flight(cursors) {
                 self.add(receipt.currency, |total| &mut total.in_flight, receipt.amount.get());
             }
         }
+        self.backlogs.values().for_each(|streams| self.cursors.include(&cursors.of(streams).clipped(owner.prefix)));
     }
 
-    /// None while any question is open.
+    /// The shards that have yet to add up their backlogs, each with the cursors that it needs. Those are complete once
+    /// no question is open.
+    pub fn backlogs(&self) -> impl Iterator<Item = (Marker, Cursors)> {
+        self.backlogs.iter().map(|(&owner, streams)| (owner, self.cursors.of(streams)))
+    }
+
+    /// Takes what is in flight of one of those backlogs.
+    pub fn add_backlog(&mut self, owner: Marker, in_flight: &BTreeMap<Currency, u64>) {
+        if self.backlogs.remove(&owner).is_some() {
+            in_flight.iter().for_each(|(&currency, &sum)| self.add(currency, |total| &mut total.in_flight, sum));
+        }
+    }
+
+    /// None while any question or backlog is open.
     pub fn totals(&self) -> Option<Vec<Total>> {
-        self.in_doubt.is_empty().then(|| self.totals.values().copied().collect())
+        (self.in_doubt.is_empty() && self.backlogs.is_empty()).then(|| self.totals.values().copied().collect())
     }
 
     fn add(&mut self, currency: Currency, column: fn(&mut Total) -> &mut u64, amount: u64) {

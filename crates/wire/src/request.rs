@@ -1,6 +1,6 @@
 //! Requests and their answers. Every request is safe to send again, to any node.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use types::{
@@ -164,6 +164,8 @@ pub enum PeerOp {
     Copy { key: Key, backup: BackupName, cut: u64 },
     /// `Done`: the backup needs no more of that copy.
     EndCopy { key: Key, backup: BackupName },
+    /// `InFlight` by these cursors, from the shard that owns this key, which has answered `Backlog` for that cut.
+    InFlight { key: Key, number: u64, cursors: Cursors },
 }
 
 /// The result of an operator's order, as the node that took it has logged it.
@@ -218,7 +220,9 @@ impl Op {
             Op::Merge(prefix) => Some(prefix.parent().unwrap_or(*prefix).last()),
             Op::Peer(PeerOp::Deliver(delivery)) => Some(delivery.prefix.first()),
             Op::Peer(PeerOp::Load(key) | PeerOp::Cut { key, .. } | PeerOp::Cursors { key, .. }) => Some(*key),
-            Op::Peer(PeerOp::Copy { key, .. } | PeerOp::EndCopy { key, .. }) => Some(*key),
+            Op::Peer(PeerOp::Copy { key, .. } | PeerOp::EndCopy { key, .. } | PeerOp::InFlight { key, .. }) => {
+                Some(*key)
+            }
             Op::Routes | Op::Cluster | Op::Status | Op::NodeRecords | Op::Audit | Op::Tokens | Op::WhoLeads { .. } => {
                 None
             }
@@ -328,6 +332,14 @@ pub enum Answer {
         was_open: bool,
     },
     HoldIsOpen,
+    /// In place of `Cut` from format 3 on, if there are too many receipts to list. They are of these streams.
+    Backlog {
+        serves: Prefix,
+        sums: Arc<Sums>,
+        streams: Vec<Stream>,
+    },
+    /// What is not credited of that backlog, with the shard's marker in that cut. None if it does not have the cut.
+    InFlight(Option<Box<(Marker, BTreeMap<Currency, u64>)>>),
 }
 
 // Likewise, no rarer answer may make a payment's larger.

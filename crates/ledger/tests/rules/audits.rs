@@ -13,16 +13,26 @@ fn one_in_flight() -> (Shard, Shard) {
     (lower, upper)
 }
 
-/// What is in flight in this cut, and the excess.
+/// What is in flight in this cut, and the excess. They must be the same whether or not the receipts are listed.
 fn audit_of<const N: usize>(number: u64, mut shards: [&mut Shard; N]) -> (u64, i128) {
     shards.iter_mut().for_each(|shard| _ = shard.run(Command::Cut(number)).unwrap());
     let cuts = || shards.iter().map(|shard| shard.cut(number).unwrap());
-    let mut tally = Tally::new(cuts().map(|cut| &*cut.sums));
-    for (owner, streams) in Vec::from_iter(tally.questions()) {
-        assert_eq!(tally.totals(), None);
-        tally.judge(owner, &cuts().find(|cut| cut.sums.marker == owner).unwrap().cursors(&streams));
-    }
-    let [total] = tally.totals().unwrap()[..] else { panic!("one currency") };
+    let cut_of = |owner| cuts().find(|cut| cut.sums.marker == owner).unwrap();
+    let listed = Tally::new(&Vec::from_iter(cuts().map(Cut::listed)), [].into());
+    let backlogs = cuts().map(|cut| (cut.sums.marker, cut.streams())).collect();
+    let [listed, unlisted] = [listed, Tally::new(cuts().map(|cut| &*cut.sums), backlogs)].map(|mut tally| {
+        for (owner, streams) in Vec::from_iter(tally.questions()) {
+            assert_eq!(tally.totals(), None);
+            tally.judge(owner, &cut_of(owner).cursors(&streams));
+        }
+        for (owner, cursors) in Vec::from_iter(tally.backlogs()) {
+            assert_eq!(tally.totals(), None);
+            tally.add_backlog(owner, &cut_of(owner).in_flight(&cursors));
+        }
+        tally.totals().unwrap()
+    });
+    assert_eq!(listed, unlisted);
+    let [total] = listed[..] else { panic!("one currency") };
     assert_eq!((total.currency, total.supply), (pny(), SUPPLY));
     (total.in_flight, total.excess())
 }

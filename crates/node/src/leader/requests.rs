@@ -6,17 +6,21 @@
 
 use std::time::Duration;
 
-use ledger::{Absence, Applied, Command, Giving, Payee, Query, Refusal, Step, Terms, Transfer};
-use wire::{Answer, Note, Op, PeerOp, Stage, Unavailable};
+use ledger::{Absence, Applied, Command, Cut, Giving, Payee, Prefix, Query, Refusal, Step, Terms, Transfer};
+use wire::{Answer, Format, Note, Op, PeerOp, Stage, Unavailable};
 
 use super::{Leader, proposals::Waiter};
 use crate::{
     context::{Context, LongRead, PendingRequest},
+    env::Env,
     group::Group,
 };
 
 /// A new id that is dated further ahead is refused. Once it was forgotten, fresh ids of its date would need the archive.
 const FUTURE_TOLERANCE: Duration = Duration::from_secs(10);
+
+/// An audit is sent a list of a cut's receipts up to the outbox's limit divided by this, which is about a megabyte.
+const LISTED_SHARE: u64 = 60;
 
 impl Leader {
     /// Takes a request that the routes say this shard owns. Ownership is checked for real when the entry is applied.
@@ -109,6 +113,9 @@ impl Leader {
             }
             Op::Peer(PeerOp::Cursors { number, streams, .. }) => {
                 Err(Answer::Cursors(shard.cut(*number).map(|cut| (cut.sums.marker, cut.cursors(streams)))))
+            }
+            Op::Peer(PeerOp::InFlight { number, cursors, .. }) => {
+                Err(Answer::InFlight(shard.cut(*number).map(|cut| (cut.sums.marker, cut.in_flight(cursors)).into())))
             }
             Op::Routes
             | Op::Cluster
@@ -254,9 +261,7 @@ fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Gro
             Answer::Routes(group.route().into_iter().collect())
         }
         (Ok(Applied::Done), &Op::Peer(PeerOp::Cut { key, number })) => match group.shard.served() {
-            Some(serves) if serves.contains(key) => {
-                Answer::Cut { serves, sums: group.shard.cut(number).map(|cut| cut.sums.clone()) }
-            }
+            Some(serves) if serves.contains(key) => report_cut(serves, group.shard.cut(number), &cx.env),
             _ => return cx.returned.push(request),
         },
         (Ok(Applied::Done), Op::Peer(PeerOp::Copy { .. })) => return cx.returned.push(request),
@@ -276,4 +281,16 @@ fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Gro
         (Err(refusal), _) => Answer::Conflict(refusal.to_string()),
     };
     cx.env.output.answer(request.caller, answer);
+}
+
+fn report_cut(serves: Prefix, cut: Option<&Cut>, env: &Env) -> Answer {
+    match cut {
+        Some(cut) if cut.receipts() <= env.config.limits.outbox_receipts / LISTED_SHARE => {
+            Answer::Cut { serves, sums: Some(cut.listed().into()) }
+        }
+        Some(cut) if env.format >= Format::REPAIRS => {
+            Answer::Backlog { serves, sums: cut.sums.clone(), streams: cut.streams() }
+        }
+        _ => Answer::Cut { serves, sums: None },
+    }
 }

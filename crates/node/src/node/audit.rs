@@ -9,11 +9,12 @@
 //! An audit goes in rounds, and each asks the owner of every key. The first asks for cut 0, which nobody has. That
 //! brings this node's number up to every shard's, so the next cut is a new one, and it finds a shard that cannot be
 //! reached before any other has been put to work. Rounds follow until one's cuts cover every key. The
-//! audit then asks the payees' shards for the cursors that tell which of the unacknowledged receipts are in flight.
+//! audit then asks the payees' shards for the cursors that tell which of the unacknowledged receipts are in flight. A shard
+//! with too many to list is shown those cursors, and answers with a sum.
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use ledger::{GroupId, Prefix, Sums, Tally};
+use ledger::{GroupId, Prefix, Stream, Sums, Tally};
 use routing::{Routes, Target};
 use wire::{Answer, Claim, PeerOp, TokenId, Unavailable};
 
@@ -24,7 +25,7 @@ use crate::{
 };
 
 /// An audit gives up after this many rounds. A round fails only if it meets a sealed range, the end of a merge, a
-/// replica restored from a snapshot, or a long backlog of receipts.
+/// replica restored from a snapshot, or before format 3 a long backlog of receipts.
 const MAX_ROUNDS: u32 = 8;
 /// The most callers with one token that may wait for the next audit.
 const MAX_CALLERS: usize = 1024;
@@ -51,9 +52,11 @@ struct Round {
     has_failed: bool,
     /// The prefixes that the shards that answered are serving now.
     heard: Vec<Prefix>,
-    cuts: BTreeMap<GroupId, Arc<Sums>>,
+    /// A cut that has too many receipts to list comes with their streams.
+    cuts: BTreeMap<GroupId, (Arc<Sums>, Option<Vec<Stream>>)>,
     /// Made once the cuts cover every key.
     tally: Option<Tally>,
+    has_asked_for_backlogs: bool,
 }
 
 impl Auditor {
@@ -95,9 +98,20 @@ impl Audit {
             if let Some(totals) = tally.totals() {
                 return Some(Answer::Audited(totals));
             }
-            tally.questions().map(|(owner, _)| owner.prefix).collect()
+            if tally.questions().next().is_some() {
+                tally.questions().map(|(owner, _)| owner.prefix).collect()
+            } else if std::mem::replace(&mut round.has_asked_for_backlogs, true) {
+                tally.backlogs().map(|(owner, _)| owner.prefix).collect()
+            } else {
+                for (owner, cursors) in tally.backlogs() {
+                    let question = PeerOp::InFlight { key: owner.prefix.first(), number: round.number, cursors };
+                    cx.call(question, Target::Owner, RpcTag::Audit);
+                    round.open_calls += 1;
+                }
+                return None;
+            }
         } else {
-            let uncut = gaps(Prefix::ROOT, &Vec::from_iter(round.cuts.values().map(|cut| cut.marker.prefix)));
+            let uncut = gaps(Prefix::ROOT, &Vec::from_iter(round.cuts.values().map(|(cut, _)| cut.marker.prefix)));
             let unheard = gaps(Prefix::ROOT, &round.heard);
             if uncut.is_empty() {
                 round.ask_for_cursors(cx);
@@ -130,7 +144,9 @@ impl Round {
     }
 
     fn ask_for_cursors(&mut self, cx: &mut Context) {
-        let tally = Tally::new(std::mem::take(&mut self.cuts).values().map(Arc::as_ref));
+        let cuts = std::mem::take(&mut self.cuts);
+        let backlogs = cuts.values().filter_map(|(sums, streams)| Some((sums.marker, streams.clone()?))).collect();
+        let tally = Tally::new(cuts.values().map(|(sums, _)| &**sums), backlogs);
         for (owner, streams) in tally.questions() {
             let question = PeerOp::Cursors { key: owner.prefix.first(), number: self.number, streams };
             cx.call(question, Target::Owner, RpcTag::Audit);
@@ -144,8 +160,13 @@ impl Round {
         match (answer, &mut self.tally) {
             (Answer::Cut { serves, sums }, _) => {
                 self.heard.push(serves);
-                self.cuts.extend(sums.map(|sums| (sums.marker.group, sums)));
+                self.cuts.extend(sums.map(|sums| (sums.marker.group, (sums, None))));
             }
+            (Answer::Backlog { serves, sums, streams }, _) => {
+                self.heard.push(serves);
+                self.cuts.insert(sums.marker.group, (sums, Some(streams)));
+            }
+            (Answer::InFlight(Some(sums)), Some(tally)) => tally.add_backlog(sums.0, &sums.1),
             // After a merge the key's new owner answers with its own marker, so the old owner's receipts stay in doubt.
             (Answer::Cursors(Some((owner, cursors))), Some(tally)) => tally.judge(owner, &cursors),
             _ => self.has_failed = true,
