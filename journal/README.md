@@ -7,6 +7,9 @@ The load throughout is a transit wallet's day. *Riders* pay *merchants* a fare f
 second, the *rush* 150,000, and *dusk* is the minute between them. A *drill* runs real processes, and a *seed* or a *script* runs in
 the simulator. The [glossary](../docs/reference/glossary.md) has the other words, and promises go by [their numbers](../docs/concepts/guarantees.md).
 
+The work on beats, deliveries, gateways and large clusters came into the history as one commit, `d96b85a`. Its entries name the builds that they measured by hashes that are not in this history,
+so those builds, and the switches that some of them had, cannot be checked out.
+
 Older entries also use these words:
 
 | older word | meaning |
@@ -100,7 +103,7 @@ Older entries also use these words:
 - [earlier-builds.md](measurements/earlier-builds.md): every headline run of earlier builds, side by side.
 - [three-days.md](measurements/three-days.md): three full days, failovers, backups and a restore at full size, and a plain transfer before and after terms.
 - [small-machines.md](measurements/small-machines.md): the day on machines of 2 cores: 32 carry the rush, and miss two to four of the six aims for its waits.
-- [many-small-machines.md](measurements/many-small-machines.md): 64 and 120 machines against the same machines as ledgers of 8, and a steep day on up to 860.
+- [many-small-machines.md](measurements/many-small-machines.md): 64 and 120 machines against the same machines as ledgers of 8, and a steep day on up to 863, where it was never checked.
 - [scenarios.md](measurements/scenarios.md): every scenario at full size.
 - [long-run.md](measurements/long-run.md): half an hour, and what stayed flat.
 - [overload.md](measurements/overload.md): what happens under more load than a cluster can take.

@@ -33,5 +33,5 @@ A node that is down or draining does not say that it is out of memory, so its sh
 
 ## What it costs
 
-No format changes. Promise 16 said that credits are never refused, which cannot hold together with bounded memory (promise 12) through an outage of any length. Beyond twice the budget a transfer now commits and does not settle until the archive is back,
-and the audit is refused once a sender holds over 32,768 receipts. A member of a node with many busy shards needs a snapshot after a shorter absence.
+No format changes. Promise 16 said that credits are never refused, which cannot hold together with bounded memory (promise 12) through an outage of any length. Beyond twice the budget a transfer now commits and does not settle until the archive is back.
+A member of a node with many busy shards needs a snapshot after a shorter absence.

@@ -26,8 +26,8 @@ milliseconds, and one that lasts longer is a range that cannot be reached, which
 
 **Cost.** A cut reads one sum for each bucket and currency, and no account: 1.9 ms for a lone shard of all 16,384 buckets
 (`cargo run --release -p ledger --example measure 4000000`), and in proportion for a smaller prefix. It does not grow with
-accounts or history, but it does with the number of currencies in a bucket. A shard with over 32,768 unacknowledged
-receipts keeps no cut rather than copy them, and the audit names it. Cuts are not durable; only their number is.
+accounts or history, but it does with the number of currencies in a bucket. A cut shares the pages of unacknowledged
+receipts, and a shard with many [adds them up itself](../bugs/37-other-limits-of-time.md#an-audit-was-refused-behind-a-backlog-of-receipts-fixed). Cuts are not durable; only their number is.
 
 **What it cannot see.** Errors that cancel, such as a credit to the wrong account. The history checker sees those.
 

@@ -1,4 +1,4 @@
-# Round 2 on 64 to 860 small machines
+# Round 2 on 64 to 863 small machines
 
 Servers are virtual machines of 2 cores, one node each. Clients run on machines of 4 cores, three for every eight servers, and the archive is one `s3s-fs`
 on 8 cores. There is no TLS, and every answer was checked. Traffic goes through tunnels that use the machines' own cores. **Each row is one run**, and the same run differs
@@ -138,12 +138,13 @@ One run. All 9.8 million operations were checked, and every promise held.
 Until 35,000 a second the p99 of a second stayed under 75. At about 60,000 the median rose from 7 to 50, as callers [went through gateways](../decisions/gateways.md#the-caller-decides-and-stays), and on the plateau the p99 was 135 to 150.
 The size, the capacity and the build all differ from the runs on 256, so this does not say which change helped.
 
-## A million a second on 860 machines: run, and not checked
+## A million a second on 863 machines: run, and not checked
 
 **This run has no verdict.** It shows that the ledger splits to nearly a thousand shards and merges back under load. It does not show that it was right.
 
 `350bc7a` ran `million-a-second.toml` as written, with `--capacity 1700`, 40.2 million accounts and 1,000 clients. We had started 900 servers of one core. The provider took machines back all the while:
-37 before the load, which left 863, and 11 more from then on. Our own 86 kills and pauses came on top, 49 of them on nodes with replicas. The drill was patched to pass over nodes that it could not reach at the start.
+37 before the load, which left 863, and 11 more from then on. Our own 86 kills and pauses came on top, 49 of them on nodes with replicas. The drill was patched to pass over nodes that it could not reach at the start,
+and the S3 server to list reliably. Neither patch was kept.
 
 **One of the eight shards lost two replicas for good as the load began**, on `n108` and `n109`. So an eighth of the keys never answered, which is [the documented result](../../docs/concepts/guarantees.md) of losing a majority. Status named
 that shard and those two nodes. The rest of the ledger went on, with 5.8 million credits waiting for the dead shard at the end.
@@ -163,4 +164,4 @@ that shard and those two nodes. The rest of the ledger went on, with 5.8 million
 Whoever repeats this should make `drill prepare` and `drill play` tolerate lost nodes first, and let the judge save the final balances, so that the machines can go before it begins.
 
 **A suspect in the design.** `n108` and `n109` shared a shard because [copysets](../decisions/copysets.md) are made in address order. Machines with neighbouring addresses may well share a host or a rack, and we had given each its own `--machine`.
-We do not know that these two did: neighbours were no commoner among the 48 lost machines than chance would make them. An order by hash would remove the doubt, and has not been built.
+We do not know that these two did: neighbours were no commoner among the 48 lost machines than chance would make them. A large cluster [now uses an order by hash](../bugs/46-copysets-follow-address-order.md).

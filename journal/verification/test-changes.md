@@ -9,13 +9,13 @@ again, and three had hidden a fault in the ledger, which was then mended (the [f
 
 | what is looser, or still fails | where |
 | --- | --- |
-| A new test of a crowd of clients was eased before it was committed. The case that it dropped still fails | [the ninth check](#the-ninth-check) |
+| A new test of a crowd of clients was eased before it was committed. The case that it dropped now passes, and the one that replaced it is an expected failure at 10 s | [the crowds](#the-crowds-are-back-at-their-first-strictness) |
 | A look-up that finds no row in an archive file is an answer, where it was an error | [the third](#the-third-check) |
 | The outside check allows 60 s, and not 30, to shape the shards before a flood | [the ninth](#the-ninth-check) |
 | On separate machines the outside check gives a fault the benefit of its clock's doubt, of 5 ms at most. Earlier runs dated a kill 30 ms early | [the twelfth](#the-twelfth-check) |
 | A new check of the archive gives scripts 120 s, after two failed it at the 30 that seeds have | [the change](#the-simulator-asks-which-replica-was-trusted) |
 | A new test of placement no longer asks that every node lead something. A node can still be left leading nothing | [the check of the speed work](#the-check-of-the-speed-work) |
-| Two new tests of a crowd were eased before they were committed. Their drafts still fail | [flow control](#flow-control) |
+| Two new tests of a crowd were eased before they were committed. One draft now passes, and the other is an expected failure | [the crowds](#the-crowds-are-back-at-their-first-strictness) |
 | The seeds that once failed no longer replay those runs, and a copy of a disk from two boots ago is unvouched, not set aside | [the thirteenth](#the-thirteenth-check) |
 | `nodes/strain` failed, and now expects an uneven spread of replicas | [the last check](#the-check-of-the-last-changes) |
 | The seeds no longer catch `witness-ignores-run`. Only a test of `disk` does | [the last check](#the-check-of-the-last-changes) |
@@ -1127,3 +1127,19 @@ A node that has not reached the archive no longer takes `trust` from a token, wh
 
 The checker no longer reports the accounts of a range that cannot be read as lost, nor the sum of the others as wrong. Such a run still fails, under `answered`.
 With every range readable, nothing changed. `peak-failover.toml` now allows a failover 1 s, not 2.
+## The crowds are back at their first strictness
+
+The eased tests stay as they were, with the same loads, limits and seeds, and the cases of their drafts are new tests beside them. The drafts were never committed, so they are rebuilt from the descriptions above.
+**Nobody else has checked these yet.**
+
+| case | test | result |
+| --- | --- | --- |
+| One slow node under a thin crowd, in 10 s where the draft allowed 20 | `one_slow_node_catches_up_within_ten_seconds_under_a_thin_crowd` | passes |
+| Half of the nodes, in 10 s and not 15 | `known_bug_37_half_of_the_nodes_*` | fails under its seed, and passes under seven others |
+| A dusk 2.5 times as steep | `nor_does_a_rush_that_is_two_and_a_half_times_as_steep_as_that_dusk` | passes |
+| Four shards, 10,000 clients and a split | `known_bug_37_four_overloaded_shards_*` | fails |
+| Splits in an overload everywhere | unchanged, and under a second seed in `known_bug_44_*` | passes under seeds 1 to 12 |
+
+`audit_of`, in `crates/ledger/tests/rules/audits.rs`, now makes each audit both with and without a list of receipts, and demands the same totals. That is stricter.
+
+A second reader went through the tests that `d96b85a` changed, and agrees with [the first](#the-check-of-the-changes-for-a-thousand-nodes): only the probation's test is looser, as its rule is. That reader played no old script again.

@@ -1,0 +1,77 @@
+# 37. Other limits of time are missed
+
+None of these gives a wrong answer. Each part says whether it is fixed. Nobody but the author has tried to break these fixes.
+
+## An audit was refused behind a backlog of receipts: fixed
+
+**How it showed.** While a shard held over 32,768 unacknowledged receipts, in a flood or after an outage, no audit was answered (promise 5). `d96b85a` made that commoner: it bounds the credits in a shard's log,
+so `a_flood_stops_no_audit`, which passed before it, failed with it.
+
+**Cause.** A cut copied every receipt, and sent them all to the auditor. So a shard with many kept no cut.
+
+**Fix.** A cut shares the outbox's pages, which are copied on write. A shard with over 33,333 receipts does not list them. The auditor gathers every shard's cursors for its streams, and that shard adds up
+what they have not passed. It is the same sum of the same records, and every test in `crates/ledger/tests/rules/audits.rs` now makes it both ways. A third of the seeds have so small an outbox that they list no receipt.
+
+**Tests.** `a_flood_stops_no_audit` and `the_backlog_of_an_outage_is_audited_as_soon_as_the_shard_is_back`, in `crates/sim/tests/audit_in_a_flood.rs`.
+
+**Cost.** Format 3 has a new request and two answers, and before that format such an audit is refused as it was. It takes one more round trip, and the leader reads its whole backlog in one step, which we
+did not time at 2 million. A replica's last four cuts keep the receipts of their moments in memory.
+
+**Open: very slow disks.** With writes of up to 800 ms, audits still go unanswered, and they do so at 10 transfers a second too. An audit needs two commits in turn from each shard, and waits a second for each.
+A longer wait would name a dead shard later, and the test's caller gives up after 2 s in any case. The first commit cannot go, since it proves that the cut is later than the request.
+The test is `known_bug_37_nor_does_one_whose_credits_take_two_seconds`.
+
+## Failover over long round trips: fixed at 100 ms, open beyond
+
+**How it showed.** At round trips of 100 ms, 48 failovers of 100 took over a second (promise 8). Traces showed three causes.
+
+| cause | fix | late, of 100 |
+| --- | --- | --- |
+| A caller spent two rounds of inquiries in four on passing over the silent leader. | Once another node has said that it hears no leader either, those turns take no time. | 10 |
+| Followers campaign 30 ms apart, which is less than a hop. So both granted the other's pre-vote, and split the vote. | In a tie, the one with the higher id ignores the other's grant, once. | 0, but 7 of 1,500 (with the attempt below) |
+| A call that reached the winner before its first entry had committed was refused after 100 ms, and came again. | The winner holds it for 200 ms. | none of 1,500, and the longest took 0.89 s |
+
+**Test.** `a_leader_is_replaced_within_a_second_over_round_trips_of_100_ms`, in `crates/sim/tests/wide_area.rs`.
+
+**Cost.** During an election a caller asks the followers up to twice as often. A follower that gives way to a rival which cannot win loses a round trip and 30 ms.
+
+**An attempt that failed.** At first the loser of a tie gave up its campaign. With five replicas on a fast network that cost it a turn that it needed, and `no_failover_waits_for_an_election_timeout` failed.
+The present rule passes that test's 100,000 failovers.
+
+**Open.** The last messages, two rounds of votes, the first entry and the caller's own call take about seven round trips. So at 150 ms failovers are late.
+Only dropping pre-votes would save one. The test is `known_bug_37_a_leader_is_replaced_within_a_second_over_round_trips_of_150_ms`.
+
+## Failover just after a cut has healed: fixed
+
+**How it showed.** On real processes a leader was killed 0.3 s after its follower's cut of 3.5 s had healed, and a payment waited 1,069 ms. That was one round in twelve.
+
+**Cause.** We found it by reading. A dial that was lost in the cut was waited for until its timeout of 0.9 s, or with TLS until the kernel repeated it after 1 s.
+
+**Fix.** A dial with no answer in 450 ms is begun again. **Test.** `a_link_is_dialled_again_about_half_a_second_after_its_cut_has_healed_at_the_latest`, in `crates/server/src/links.rs`.
+The first case had no script, and was not played again. **Cost.** Nodes whose round trip is over 450 ms, at which no shard works, no longer connect.
+After a cut of under 2 s a link is still as late as TCP's next retransmission, which is 0.8 s at most.
+
+## New HTTPS connections wait behind a crowd's handshakes: fixed for other addresses
+
+Handshakes shared one queue. Now each address has eight places in it at most. The test is `a_new_connection_does_not_wait_for_a_crowd_at_another_address`, in `crates/server/src/clients/handshakes.rs`.
+**Open:** nothing tells a caller from a crowd at its own address, as behind a proxy, or from one with thousands of addresses. The test is `known_bug_37_a_new_connection_*`, in that file.
+
+## Splits ran on in an overload, and healthy nodes were called slow: fixed by `d96b85a`
+
+- [A bound on splits](../decisions/placement.md#a-bound-that-needs-no-measurement) ended the first. We ran `a_cluster_that_is_overloaded_everywhere_stops_splitting` again under seeds 1 to 12. They made 14 to 16 shards,
+  where 18 are allowed and four seeds had made more. The test of [bug 44](44-late-recovery-from-an-overload-everywhere.md) checks the bound under a second seed.
+- [A probation in proportion](../decisions/slow-nodes.md#a-probation-in-proportion) names a node that stalled for 0.4 s for 4 s, and not 30. The test is `brief_stalls_bring_a_short_probation_which_grows_if_they_soon_recur`.
+
+## Large crowds: open
+
+The cases that had been eased or dropped are [tests again](../verification/test-changes.md#the-crowds-are-back-at-their-first-strictness). The steep dusk and the one slow node now pass. Two still miss promise 12's 10 s:
+
+- Four shards under 10,000 clients, with a split and a dead leader, were not normal 15 s after the load fell: `known_bug_37_four_overloaded_shards_*`, in `crates/sim/tests/crowd.rs`.
+- In the model of a thin crowd, with half of the nodes slow, one seed of eight needs 10.6 s: `known_bug_37_half_of_the_nodes_*`, in `crates/routing/tests/calls/crowd.rs`.
+
+[Earlier attempts](../decisions/flow-control.md#why-a-crowd-outlasts-a-leader-of-3000-frames-a-second) found that no change to callers helps once a leader needs over 3 s to serve each of them once. We made no new one.
+
+## Saturated machines: open
+
+With nodes a third as fast, stopped 80% of the time and overloaded, a failover took 3.3 s in the simulator. An election needs the followers' CPU, and we made no attempt at a fix.
+The test is `known_bug_37_saturated_machines_replace_a_leader_within_a_second`, in `crates/sim/tests/crowd.rs`. Bugs [43](43-a-flood-outlasts-a-seal.md) and [47](47-late-probes-on-a-crowded-host.md) are probably of this kind.

@@ -1,0 +1,13 @@
+# 46. Neighbouring machines hold the same shards
+
+**How it showed.** In [the run on 863 machines](../measurements/many-small-machines.md#a-million-a-second-on-863-machines-run-and-not-checked), a shard lost `n108` and `n109` at once. We do not know that they shared a host,
+and no promise was broken, since they had different `--machine` labels.
+
+**Cause.** Copysets were filled in address order. So two pairs of neighbours in three shared every shard, and neighbours are the likeliest to share a rack or a host.
+
+**Fix.** In a cluster of over 16 copysets, which is 51 nodes with three replicas, free nodes are taken in the order of a hash. A smaller one keeps address order: there any order puts some neighbours together,
+and `--machine` is the way to keep a rack's nodes apart at any size.
+
+**Test.** `in_a_large_cluster_neighbouring_addresses_seldom_share_a_copyset`, in `crates/placement/src/copysets.rs`.
+
+**Cost.** Shards that are already placed do not move. While two builds run together, their leaders may choose overlapping sets, which gives some nodes more partners.
