@@ -4,10 +4,11 @@
 //! counts in another election as vouched for.
 //!
 //! A witness cannot always see that its disk, or a clone of it, has run elsewhere. But there the replica started
-//! unvouched, and took part only through a unanimous election. It announces its new boot in its pre-vote, the candidate
-//! passes that on, and so every voter has it on disk before it votes. A leader tells those who join later. Whoever the
-//! old folder then asks for a vote, or is asked by, tells it of a boot that it does not know, before anything is
-//! counted. That proves that it has forgotten something. It is unvouched from then on, and no operator can trust it.
+//! unvouched, and took part only through a unanimous election. It names its new boot in its pre-vote, or in its own request
+//! for votes. Every request passes on all that the candidate knows, so every voter has it on disk before it votes. A leader
+//! tells those who join later. Whoever the old folder then asks for a vote, or is asked by, tells it of a boot that it does
+//! not know, before anything is counted. That proves that it has forgotten something. It is unvouched from then on, and no
+//! operator can trust it.
 
 use std::sync::Arc;
 
@@ -67,9 +68,10 @@ impl Consensus {
         self.note_own_boot(rivals_number.saturating_add(1), env);
     }
 
-    /// Makes sure that whatever an unvouched replica says from now on names its present boot.
+    /// Makes sure that whatever a replica that started unvouched says from now on names its present boot. It is called only
+    /// once a fellow has been heard, or an old copy could count past its later boots by rebooting alone.
     pub(super) fn announce_boot(&mut self, env: &mut Env) {
-        if !self.is_vouched() && env.format >= Format::REPAIRS {
+        if !self.is_vouched_outright() && env.format >= Format::REPAIRS {
             let own = self.boots.latest.iter().find(|it| it.replica == self.id());
             if own.is_none_or(|own| own.boot != env.identity.boot) {
                 self.note_own_boot(own.map_or(0, |own| own.number).saturating_add(1), env);

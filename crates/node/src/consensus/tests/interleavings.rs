@@ -358,7 +358,7 @@ fn a_candidate_tells_an_old_copy_of_a_rival_boot_that_only_a_third_replica_knew(
         let (hard_state, entries, boots) = Default::default();
         let (mut consensus, mut env) =
             start(voter, VOTERS, Disk { hard_state, entries, vouched: false, boot: Boot(boot), boots }, 0);
-        consensus.tick(false, &mut env);
+        consensus.announce_boot(&mut env);
         (consensus, env)
     };
     let ((mut copy, mut copys_env), (rival, _)) = (rebooted(0, 1), rebooted(0, 2));
