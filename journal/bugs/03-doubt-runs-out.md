@@ -37,9 +37,17 @@ vouches outright as before, so the bug is gone once every node runs this one.
 With provisional votes counted as outright ones, the second and third script fail; that is now the planted bug `a-second-leader-is-in-no-doubt`. 10,800 seeds of passing faults, volumes, lasting faults,
 disasters, upgrades and single faults passed, and so did 1,500 with sleepers and 300 with a fence. Of 1,000 with `trust`, one ended with an open call of `trust` to a node that had since been destroyed.
 
+**A second reader found a hole.** The sealed giver of a merge was cleared without a comparison. Copy every folder at that moment, let the merged shard split again, and pay only in the upper half. Put back, the
+receiver passed for its own keys, took the closing parcel, and served the upper half's old balances until it had read the marks again. Such a giver now compares its frozen keys, and sends nothing if they have moved on.
+It cannot call itself outdated, since the latest giver is rightly behind its receiver, so status says `awaits_archive` for those keys. The test is `old_copies_of_a_sealed_merge_serve_no_key_that_the_archive_has_seen_change`
+in `crates/sim/tests/rollback.rs`, which read 100 for a spent balance without this.
+
+That reader also ran 2,000 simulated rollbacks of every folder of 3 to 6 nodes, copied at a random stage of a split, a merge or a payment, with a slow or failing archive, restarts and `trust`. No read was stale.
+The searches of `consensus/tests/interleavings.rs` passed with the leaders of three terms in four left in doubt.
+
 ## What it costs
 
-- After a power cut, or a reboot of most of its machines, a shard does not serve until the archive answers or an operator steps in. That holds for a sealed range that it is about to receive, too.
+- After a power cut, or a reboot of most of its machines, a shard does not serve until the archive answers or an operator steps in. That holds for a sealed range that it is about to receive, or to merge away, too.
 - Until then it repairs nothing, and a node that restarts forgets that it was trusted.
 
 ## What it does not cover

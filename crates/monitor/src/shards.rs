@@ -118,7 +118,7 @@ impl Shard {
 
         let state = match leader {
             _ if replicas.iter().any(|replica| replica.outdated) => ShardState::Outdated,
-            Some(leader) if !leader.vouched && !is_sealed => ShardState::AwaitsArchive,
+            Some(leader) if !leader.vouched && prefix == route.marker.prefix => ShardState::AwaitsArchive,
             Some(_) if voters.len() < wanted => ShardState::Forming,
             Some(_) if is_sealed => ShardState::Sealed,
             Some(_) if found < wanted => ShardState::Short,

@@ -43,8 +43,16 @@ impl Shard {
 
     /// Whether any key that it serves has yet to reach the mark. That is true of a replica that merely lags, too.
     pub fn is_behind(&self, mark: ArchiveMark) -> bool {
-        let shared = self.served().and_then(|served| served.intersection(mark.prefix));
-        shared.is_some_and(|shared| self.cursors.lowest(MARKS, shared) < mark.number)
+        self.served().is_some_and(|served| self.lacks(served, mark))
+    }
+
+    /// Whether it has sealed all of its keys for a merge, and one of them has since reached the mark elsewhere.
+    pub fn is_overtaken(&self, mark: ArchiveMark) -> bool {
+        self.served().is_none() && self.marker().is_some_and(|marker| self.lacks(marker.prefix, mark))
+    }
+
+    fn lacks(&self, keys: Prefix, mark: ArchiveMark) -> bool {
+        keys.intersection(mark.prefix).is_some_and(|shared| self.cursors.lowest(MARKS, shared) < mark.number)
     }
 
     /// Whether its log has been shown to lack what the archive holds. It then refuses every command, for ever.

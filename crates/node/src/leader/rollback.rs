@@ -33,6 +33,9 @@ enum State {
     Reading(Marker),
     /// The shard is behind one, and a `Compare` is on its way through the log.
     Suspect,
+    /// It is the sealed giver of a merge, and its keys have moved on. So a sound receiver needs nothing more from it, and an
+    /// old copy of the receiver must not get them: it may have passed for its own keys already.
+    Overtaken,
     /// The shard was behind none while it had this marker. The archive may still hold these marks of its keys.
     Passed(Marker, Vec<ArchiveMark>),
 }
@@ -46,11 +49,11 @@ impl Default for State {
 impl RollbackCheck {
     /// Reads the marks when a leader begins, and again whenever keys may have come to it from another shard.
     pub fn tick(&mut self, group: &Group, env: &mut Env) {
-        let Some(marker) = group.shard.served().and(group.shard.marker()) else { return };
+        let Some(marker) = group.shard.marker() else { return };
         let is_due = match self.state {
             State::Due(at) => env.now >= at,
             State::Passed(passed, _) => passed != marker,
-            State::Reading(_) | State::Suspect => false,
+            State::Reading(_) | State::Suspect | State::Overtaken => false,
         };
         if is_due {
             env.use_archive(ArchiveTask::ReadMarks(group.id));
@@ -68,6 +71,7 @@ impl RollbackCheck {
                 proposals.push(Command::Compare(ahead), Waiter::Compare);
                 State::Suspect
             }
+            Some(marks) if marks.iter().any(|&mark| shard.is_overtaken(mark)) => State::Overtaken,
             Some(marks) => {
                 State::Passed(marker, marks.iter().copied().filter(|mark| marker.prefix.covers(mark.prefix)).collect())
             }
@@ -92,11 +96,6 @@ impl RollbackCheck {
     /// What a request that needs the comparison is told until then.
     pub fn reason_to_wait(&self) -> Unavailable {
         if self.has_failed { Unavailable::ArchiveUnreadable } else { Unavailable::NoOwner }
-    }
-
-    /// Whether a leader's doubt may end. The giver of a merge has nothing to compare after its seal, and never serves again.
-    pub fn settles_doubt(&self, shard: &Shard) -> bool {
-        self.has_passed(shard) || shard.marker().is_some() && shard.served().is_none()
     }
 
     pub fn has_passed(&self, shard: &Shard) -> bool {

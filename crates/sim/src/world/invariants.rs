@@ -36,6 +36,8 @@ pub struct Invariants {
     leaders: FxHashMap<(GroupId, u64), usize>,
     /// The run of a node that won each term.
     winners: FxHashMap<(GroupId, u64), u64>,
+    /// Whether every disk has been put back. Logs may then differ, and only the archive bounds what the nodes may do.
+    pub are_void: bool,
 }
 
 impl Invariants {
@@ -46,6 +48,9 @@ impl Invariants {
         shards: impl Iterator<Item = (ReplicaId, u64, &'a Shard)>,
         coverage: &mut Coverage,
     ) -> Result<(), Failure> {
+        if self.are_void {
+            return Ok(());
+        }
         for (replica, index, shard) in shards {
             let waiting = || shard.taking().map(|taking| taking.handoff().receiving_group());
             let Some(group) = shard.marker().map(|marker| marker.group).or_else(waiting) else { continue };
@@ -67,7 +72,7 @@ impl Invariants {
     }
 
     pub fn observe_leader(&mut self, group: GroupId, term: u64, node: usize) -> Result<(), Failure> {
-        if *self.leaders.entry((group, term)).or_insert(node) != node {
+        if *self.leaders.entry((group, term)).or_insert(node) != node && !self.are_void {
             return Err(Failure::TwoLeaders { group, term });
         }
         if let Some(known) = self.groups.get_mut(&group) {
@@ -78,7 +83,7 @@ impl Invariants {
 
     /// Not even the same replica may win a term again: it may have forgotten what it wrote in it.
     pub fn observe_victory(&mut self, group: GroupId, term: u64, run: u64) -> Result<(), Failure> {
-        if *self.winners.entry((group, term)).or_insert(run) != run {
+        if *self.winners.entry((group, term)).or_insert(run) != run && !self.are_void {
             return Err(Failure::TwoLeaders { group, term });
         }
         Ok(())
