@@ -40,3 +40,7 @@ cargo run --release -p sim -- seeds 0..100000 --faults trust
 **Cost.** No change of format. A split begins to copy only when the slowest of its new replicas has synced once. If one of their nodes fails in those milliseconds, the split is aborted, where it
 used to go on with two. After a power cut, a folder that is older than its replica counts as a wiped one, so the shard waits for `trust`, where it used to elect by itself.
 A node of the last release still has the bug, and a split whose receiver it leads does not wait.
+
+**What was tried to break it.** A second reader went through the ways back for a retired roster on paper: beside provisional votes, the boots of bug 17, a clone that holds the tombstone, and the routes with no leader
+that replicas now publish at their start. None elects anybody, and such a route repeats only a committed marker, with a roster that removes nobody. 1,200 further seeds each of `sleepers` and `trust` revived nothing.
+One ended with a hold that did not expire, which is a matter of the cluster's clock.

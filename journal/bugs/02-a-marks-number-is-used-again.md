@@ -24,6 +24,14 @@ Adding the term alone passes both tests on processes, and is not enough. The chi
 
 The two tests that first showed it were left unchanged, and all four passed 64 runs of 64, four at a time on four cores.
 
+## What was tried to break it
+
+Both tests of the ledger fail when the number is the highest plus one again, and the second fails with the term alone. A restore keeps each shard's epoch, so the numbers still grow after it.
+The [search of bug 3](03-doubt-runs-out.md#what-was-tried-to-break-it) copied folders at random steps, and found no old copy that passed for the latest.
+
+On processes, a cluster that the earlier release had founded and marked went on with each of the eight mixes of the two releases, through a power cut and a change of mix. With this release on all nodes, its
+old folders were then outdated every time, and its latest ones served again.
+
 ## What it costs
 
 Nothing but longer names under `marks/`. No format changes: the number is chosen where the command is proposed. A leader of the earlier release still adds one, so the bug is gone only once every node runs this one.

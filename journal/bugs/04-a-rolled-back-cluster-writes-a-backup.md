@@ -19,6 +19,10 @@ Since [bug 3](03-doubt-runs-out.md) the old folders serve only if an operator ha
 
 `rollback::old_folders_that_start_without_the_archive_add_no_backup_to_it`.
 
+## What was tried to break it
+
+A second reader looked for other ways to a part of a backup, and found none: a sealed giver copies nothing, and a new marker needs a new comparison. Nothing was run for this but the test, in a loop.
+
 ## What it costs
 
 A backup waits for one listing of the marks after each change of leader or marker.

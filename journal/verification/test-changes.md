@@ -1017,11 +1017,11 @@ three fixtures that named format 1 name the newest. Nothing else in them changed
 ## The number of a mark after a merge
 
 `a_merge_hides_no_old_half_behind_its_siblings_higher_number` expected the next mark to be 5, one more than the higher sibling's. Since [bug 2](../bugs/02-a-marks-number-is-used-again.md) each
-epoch's numbers begin afresh, above all earlier ones. The test still expects one exact number, and now also that it is above each of the sibling's. Its other claims are unchanged.
+epoch's numbers begin afresh, above all earlier ones. The test still expects one exact number, and now also that it is above each of the sibling's. Its other claims are unchanged. **A second reader has checked it: it is as strict.**
 
 ## A split that is refused is given up at once
 
-The fix for [bug 1](../bugs/01-retired-shard-comes-back.md) touched two tests. **Nobody else has checked these changes yet.**
+The fix for [bug 1](../bugs/01-retired-shard-comes-back.md) touched two tests. **A second reader has checked both: they are as strict.** In the first, only the count that shows that the race was met looks more often.
 
 - `a_node_that_is_chosen_as_it_is_released_either_refuses_or_stays_empty`, in `crates/sim/tests/release.rs`, shows that it has met its race by finding the released node in a roster.
   It looked once, after 200 ms, and such a split is now gone by then. It looks at every step of those 200 ms instead. Its seeds, timing and claims are the same.
@@ -1057,18 +1057,20 @@ Two tests asserted [bug 3](../bugs/03-doubt-runs-out.md): that a shard serves af
 
 `consensus/tests/interleavings.rs` follows the two steps of vouching: its leaders are cleared at once, and its disks record only what was logged. Its seeds and claims are unchanged.
 
+**A second reader has checked all three.** The first two asserted the bug, and now require silence where they required service, and then the same service. The third is as strict, but never leaves a leader in doubt, which only scripts and seeds do.
+
 ## The retry of an aborted split
 
 `disks/split-waits-for-every-first-member` expects an operator's retry to begin a second split. That held only because the retry happened to arrive after the first was aborted. Since [bug 3](../bugs/03-doubt-runs-out.md) the abort
 and the route both wait for the archive, and the retry came 0.5 ms before the abort was applied, and rightly shared its refusal. The script now keeps callers away for a second after the power cut, so that the first call times out, and then orders the split again.
 The faults of its nodes are unchanged, and it still expects the abort, the whole second split and the payment within the same four seconds.
-The script's author has read the change, and agrees.
+The script's author has read the change, and agrees. So does a second reader: the split that is ordered again has 3 s, and the payment 1 s.
 
 ## A read that raced a payment after a power cut
 
 `disks/power-cut-with-a-silent-archive` left a payment by alice and a read of alice waiting together, and expected the read to come second. Either order is linearizable, and
 [the boots in Raft's messages](../bugs/17-old-folders-that-are-vouched-for.md) changed which came first. The read that waits is now of another account in that shard, and alice is read once the payment is answered.
-Its faults, its timing and its other lines are the same. **Nobody else has checked this change yet.**
+Its faults, its timing and its other lines are the same. **A second reader has checked it: it is as strict**, since a read of that shard must still wait, and alice must still have 70.
 
 The same fix added a fault to `crates/node/src/consensus/tests/interleavings.rs`, in two new tests. The three older ones draw the same upsets as before, and their replicas now exchange boots.
 ## A backup among handoffs
@@ -1143,3 +1145,10 @@ The eased tests stay as they were, with the same loads, limits and seeds, and th
 `audit_of`, in `crates/ledger/tests/rules/audits.rs`, now makes each audit both with and without a list of receipts, and demands the same totals. That is stricter.
 
 A second reader went through the tests that `d96b85a` changed, and agrees with [the first](#the-check-of-the-changes-for-a-thousand-nodes): only the probation's test is looser, as its rule is. That reader played no old script again.
+The `sleepers` seeds, which have the same faults and no such calls, are unchanged. **A second reader has checked it.** The old seed was wrong, as was one that put an old copy under a call that was still being repeated, which is
+outside the fault model. No claim is eased: every call must still be answered. The family only loses the harm that would have struck such a node meanwhile.
+
+## A boot is numbered later
+
+`a_candidate_tells_an_old_copy_of_a_rival_boot_that_only_a_third_replica_knew` had its replicas number their boots by a tick, which [no longer does that](../bugs/17-old-folders-that-are-vouched-for.md). It calls `announce_boot`
+instead, with the same claims. **Nobody else has checked this change yet.**
