@@ -31,7 +31,7 @@ use crate::{
     Peers, View,
     params::{
         CONTROL_PROBES, DEGRADED_AFTER, HEALTH_PERIOD, HEALTH_SAMPLES, LOSS_MARGIN, LOSS_WINDOW, LOSSY_PROBES,
-        MAX_PROBATION, MIN_LINK_PACKETS, MIN_LOSS, MIN_STALLED, PROBATION_FACTOR, SLOW_FACTOR,
+        MAX_PROBATION, MIN_LINK_PACKETS, MIN_LOSS, MIN_STALLED, ONSET_WINDOW, PROBATION_FACTOR, SLOW_FACTOR,
     },
 };
 
@@ -95,6 +95,10 @@ impl HealthMonitor {
     pub fn sample(&mut self, sample: HealthSample, leads: bool, peers: &dyn Peers, now: Duration) {
         for (peer, counts) in sample.links {
             self.links.entry(peer).or_default().outgoing.push_back((now, counts));
+        }
+        for (peer, link) in &mut self.links {
+            // A peer that writes without probing no longer sees the loss that its last probe told of.
+            link.incoming.take_if(|(at, _)| peers.report(peer).is_some_and(|it| it.heard > *at + HEALTH_PERIOD));
         }
         self.links.retain(|_, link| link.keep_recent(now));
         self.probing_since = self.links.values().any(Link::is_lossy).then(|| self.probing_since.unwrap_or(now));
@@ -202,7 +206,8 @@ impl Link {
     }
 
     fn is_lossy(&self) -> bool {
-        self.directions(Duration::ZERO).any(|counts| LossBounds::of(counts).low >= MIN_LOSS)
+        let latest = self.outgoing.back().map(|(at, _)| self.outgoing(at.saturating_sub(ONSET_WINDOW)));
+        self.directions(Duration::ZERO).chain(latest).any(|counts| LossBounds::of(counts).low >= MIN_LOSS)
     }
 
     fn outgoing(&self, since: Duration) -> PacketCounts {
@@ -265,6 +270,14 @@ mod tests {
         it.view().condition
     }
 
+    /// One period, in which the probes of "b" and "c" say that a tenth of what they sent was lost.
+    fn probed(it: &mut Fixture) -> Condition {
+        for peer in ["b", "c"] {
+            it.world.node.health.hear_probe(&peer.into(), PacketCounts { sent: 100, lost: 10 }, it.now);
+        }
+        run(it, HEALTH_PERIOD, losing(&[("b", 0), ("c", 0)]), HEALTHY)
+    }
+
     fn follower() -> Fixture {
         let mut it = Fixture::new();
         it.world.node.recount([].into_iter());
@@ -322,10 +335,24 @@ mod tests {
     #[test]
     fn loss_on_the_way_in_is_learned_from_probes() {
         let mut it = follower();
-        for peer in ["b", "c"] {
-            it.world.node.health.hear_probe(&peer.into(), PacketCounts { sent: 100, lost: 10 }, it.now);
-        }
-        assert_eq!(run(&mut it, 5 * HEALTH_PERIOD, losing(&[("b", 0), ("c", 0)]), HEALTHY), Condition::Slow);
+        (0..4).for_each(|_| _ = probed(&mut it));
+        assert_eq!(probed(&mut it), Condition::Slow);
+    }
+
+    #[test]
+    fn a_peer_that_has_stopped_probing_tells_of_no_more_loss() {
+        let mut it = follower();
+        probed(&mut it);
+        assert_eq!(run(&mut it, LOSS_WINDOW, losing(&[("b", 0), ("c", 0)]), HEALTHY), Condition::Fit);
+    }
+
+    #[test]
+    fn probing_begins_before_the_packets_from_before_the_loss_are_forgotten() {
+        let mut it = follower();
+        let link = |sent, lost| HealthSample { stalled: 0.0, links: vec![("b".into(), PacketCounts { sent, lost })] };
+        run(&mut it, LOSS_WINDOW, link(200, 0), HEALTHY);
+        run(&mut it, ONSET_WINDOW, link(10, 1), HEALTHY);
+        assert!(!it.world.node.health.probes(&it.view()).is_empty());
     }
 
     #[test]

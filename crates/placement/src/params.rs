@@ -51,7 +51,10 @@ pub const MIN_STALLED: f32 = 0.2;
 pub const MIN_LOSS: f32 = 0.02;
 /// Packet loss is measured over this span.
 pub const LOSS_WINDOW: Duration = Duration::from_secs(1);
-/// A link that has carried fewer packets in that span says nothing about loss. Probes add 100 a second.
+/// Probing also begins on the loss in this shorter span. A link that loses packets carries far fewer, so those that it carried
+/// while it was well would hide the loss for most of a [`LOSS_WINDOW`].
+pub const ONSET_WINDOW: Duration = Duration::from_millis(400);
+/// A link that has carried fewer packets in a [`LOSS_WINDOW`] says nothing about loss. Probes add 100 a second.
 pub const MIN_LINK_PACKETS: u32 = 50;
 /// A count of lost packets is taken to be off by this many, by chance. It keeps quiet links from proving anything.
 pub const LOSS_MARGIN: f32 = 2.0;

@@ -161,6 +161,21 @@ fn a_slow_leader_soon_leads_nothing_and_latency_returns_to_normal() {
     }
 }
 
+/// About one seed in forty takes longer, since every report and the handover itself cross links that keep stalling.
+#[test]
+#[should_panic(expected = "it still leads")]
+fn known_bug_57_a_leader_whose_links_stall_gives_up_its_only_shard_in_time_under_every_seed() {
+    for seed in 0..1000 {
+        let mut cluster = Cluster::new(3, 1, seed).with_accounts();
+        cluster.p99(SECOND);
+        let node = cluster.world.nodes().max_by_key(|node| cluster.leads(*node)).unwrap();
+        let (fault, limit) = slow_faults(node)[2];
+        cluster.world.inject(fault).unwrap();
+        cluster.flood_until(1_000, limit, |it| it.leads(node) == 0);
+        assert_eq!(cluster.leads(node), 0, "it still leads, with seed {seed}");
+    }
+}
+
 #[test]
 fn no_node_is_slow_when_all_have_the_same_trouble() {
     for (seed, (nodes, shards)) in (0..).zip([(3, 1), (3, 6), (6, 8), (8, 8)]) {

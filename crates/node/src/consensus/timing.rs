@@ -37,11 +37,13 @@ impl Timing {
     }
 
     /// Overrides the timeout that Raft draws from the thread's generator, which no seed could replay.
-    fn set_election_timeout(&mut self, raft: &mut Raft, env: &mut Env) {
+    fn set_election_timeout(&mut self, raft: &mut Raft, is_slow: bool, env: &mut Env) {
         if raft.leader_id != raft::INVALID_ID {
             self.last_term_with_leader = raft.term;
         } else if raft.election_elapsed == 0 {
-            let backoff = ((raft.term - self.last_term_with_leader) as usize).clamp(1, MAX_BACKOFF);
+            // A slow node's messages come late, so its followers may outwait it. It must not win back the lead that it lost.
+            let least = if is_slow { 2 } else { 1 };
+            let backoff = ((raft.term - self.last_term_with_leader) as usize).clamp(least, MAX_BACKOFF);
             self.election_ticks = env.rng.random_range(ELECTION_TICKS) * backoff;
         }
         raft.set_randomized_election_timeout(self.election_ticks);
@@ -63,7 +65,7 @@ impl Consensus {
             // Forget the leader and restart the election timer, so that this replica never campaigns.
             raft.become_follower(raft.term, raft::INVALID_ID);
         }
-        self.timing.set_election_timeout(raft, env);
+        self.timing.set_election_timeout(raft, is_slow, env);
         (self.raw.tick() | self.tick_detector(is_slow, env)) && self.role() == Role::Candidate
     }
 
