@@ -31,3 +31,17 @@ after a restart. In seed 21600 too few nodes were left for any to trust a time a
 **What is left.** If every node that is up has just restarted with its clock behind, and the right clocks, though they are most, are all down or cut off, a new hold is short by that much. The log's last time
 bounds that by the length of the outage. Those nodes see just what they would after a shorter outage with right clocks. So the only cure is to open no hold until most of all nodes have been heard, which would
 stop holds after every power cut of a large cluster, and on a healthy shard whenever half of the nodes stay down. The test is `known_bug_06_...` in `hold_clocks.rs`.
+
+**What was tried to break it.** A second reader ran 400 random stories on 3 to 24 nodes, each with 240 holds that were opened from the first moment after a fault: a minority of clocks that stepped, restarted, ran at the wrong rate
+or stood still, and restarts of every node. It measured how short and how long each hold was, and whether it expired. That, and stories written by hand, found these holes. Each test is in `hold_clocks.rs`, and failed before its fix.
+
+| hole | fix | test |
+| --- | --- | --- |
+| One machine that ran most of the nodes was a majority, so its clock could expire a hold. | A majority needs most machines too. | `a_machine_that_runs_most_nodes_cannot_expire_a_hold`, `nor_can_it_shorten_one` |
+| Machines that were frozen with both clocks stopped kept a trusted time that was behind, and opened short holds ten seconds later still. | The latest end includes the clock of any peer whose trusted time agrees with it. | `machines_whose_clocks_stood_still_...` |
+| A node asked again only when a reading had lapsed, so it kept losing its majority, and a minority's clocks dated holds an hour ahead. | In a dispute it also renews its oldest reading. | `a_minority_that_stays_ahead_...` |
+| If no two clocks were within a second, nothing was trusted, and holds expired late by the outage, or never. | A time that most clocks are beyond has passed. | `holds_expire_though_no_two_clocks_agree` |
+| A leader whose wall clock was wrong, and whose monotonic clock ran at the wrong rate, kept its wrong trusted time. | It takes its peers' time if most clocks confirm that. | `holds_expire_though_both_clocks_...` |
+
+Of the 400 stories, 17 had short holds before, and 2 after: by 0.3 s, in the first 0.2 s after a freeze. A frozen shard that has heard no other node since cannot know that any time has passed, so that remains,
+as the second `known_bug_06_...`. [Bug 54](54-clocks-ahead-lengthen-holds.md) and [bug 55](55-holds-wait-for-most-nodes.md) are the price of the rule.

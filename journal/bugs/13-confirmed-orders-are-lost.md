@@ -14,3 +14,12 @@ Behind the first and the third was one cause: an order was kept by any one voter
 
 **What is left.** In a cluster that still writes format 2, changes of policy that overlap can undo each other as before, since its older nodes know no other way. Callers of the last release's library still write the whole policy: see `known_bug_13_...` in `upkeep.rs`.
 A new voter learns earlier orders only by gossip, so two orders could miss each other if most voters were replaced between them and no gossip reached the newcomers.
+
+**What was tried to break it.** A second reader found two more ways to lose a confirmed order. Both tests are in `upkeep.rs`, and failed before their fixes.
+
+- A node that had missed an order, and came back with a new label or release, published a record with the same version or a higher one, and its old intent. Now a change of intent raises the version to the next multiple of 65,536,
+  and other changes add one: `a_node_that_returns_changed_does_not_undo_an_order_that_it_never_heard`. Nodes of the last release still add one for both.
+- A voter that had been wiped still counted as a keeper, so two majorities could meet at a node that had forgotten the first order. From format 3 it counts only with a replica that is vouched for:
+  `a_voter_that_has_lost_its_disk_vouches_for_no_order`. So after a power cut, orders wait until the first shard's replicas are vouched for.
+
+Replacing most voters between two orders was only reasoned about: the newcomers would have to take a whole replica from nodes that have the order, and none of their gossip. No guide asks for an order while the first shard has no majority.

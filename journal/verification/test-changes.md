@@ -1087,11 +1087,13 @@ only that 503, and only from a node that a stated fault took out, until 2 s afte
 
 For [bug 6](../bugs/06-holds-expire-early.md) the clock keeps its peers' readings itself, so the unit tests in `clock.rs` feed it through a new rig. Their spells and expected figures are unchanged.
 The checker is stricter: a hold must last until the later of its stated expiry and its lifetime after it was asked for, and a minority of wrong clocks no longer excuses it in the simulator.
+A second reader compared the old unit tests with the new, row by row, and the checker's diff: both claims hold.
 
 ## A freeze whose outcome is unknown
 
 The checker wanted an outcome for every freeze. Since [bug 16](../bugs/16-freeze-answered-409.md) one may be told that a later change hides its outcome, as one in seed 335 is. The checker accepts that only if
 another request could have made that later change. In return, a request that was refused no longer explains a version.
+A second reader agrees. The old rule demanded an answer that the account can no longer give, and the new excuse covers that case alone.
 
 ## The last line of `nodes/slow-rise`
 
@@ -1152,3 +1154,16 @@ outside the fault model. No claim is eased: every call must still be answered. T
 
 `a_candidate_tells_an_old_copy_of_a_rival_boot_that_only_a_third_replica_knew` had its replicas number their boots by a tick, which [no longer does that](../bugs/17-old-folders-that-are-vouched-for.md). It calls `announce_boot`
 instead, with the same claims. **Nobody else has checked this change yet.**
+
+## The last line of `nodes/slow-rise`, under many seeds
+
+The old line was wrong. Of 20 seeds it failed under 8 on `c61c1d0`, and under 7 on `883505f`, always and only in the words "and none has moved". Every other line held under every seed, on both. A reader who did not change it ran these.
+
+## Probes that go on, and an operator who removes destroyed nodes
+
+**Nobody else has checked these changes yet.**
+
+- `loss_on_the_way_in_is_learned_from_probes` sent one probe, and expected it to make the node slow half a second later, although its peers wrote on without probing. That was [bug 56](../bugs/56-slow-after-a-shared-loss.md).
+  The peers now probe in each of the five periods, as real ones do. The counts and the verdict are the same.
+- Before it waits for the last holds to expire, the simulator now removes destroyed nodes if they are half of the nodes or machines. **This is looser for those runs**, about 2 in 12,000 of which showed
+  [bug 55](../bugs/55-holds-wait-for-most-nodes.md). That bug has its own expected failure. The holds must still expire within the same 30 s, and no other run is excused anything.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use client::{Ask, Reply};
-use sim::{Damage, Fault, Parties, Party, Shape, World};
+use sim::{Damage, Fault, FaultId, Parties, Party, Shape, World};
 use wire::{Intent, NodeStatus, Policy, PolicyEdit};
 
 const MS: Duration = Duration::from_millis(1);
@@ -181,4 +181,60 @@ fn known_bug_13_changes_that_write_the_whole_policy_and_overlap_both_take_effect
     world.run_for(SECOND).unwrap();
     let Policy { min_nodes, split_above, .. } = status(&mut world, 0).policy;
     assert_eq!((min_nodes, split_above), (3, Some(12_345)), "a confirmed change was undone");
+}
+
+fn intent_of(world: &mut World, node: usize) -> Intent {
+    let Reply::NodeRecords(Ok(records)) = ask(world, Ask::NodeRecords) else { panic!("no records") };
+    records.iter().find(|record| record.addr == Party::Node(node).addr()).unwrap().intent
+}
+
+fn assign(world: &mut World, node: usize, intent: Intent) {
+    assert_eq!(ask(world, Ask::Assign(Party::Node(node).addr(), intent)), Reply::Done(Ok(())));
+}
+
+fn kill(world: &mut World, node: usize, damage: Option<Damage>) -> FaultId {
+    world.inject(Fault::Crash { node, loses_power: false, damage }).unwrap()
+}
+
+/// The node is off when the order is given. It returns with a new label, and publishes that before it hears of the order.
+#[test]
+fn a_node_that_returns_changed_does_not_undo_an_order_that_it_never_heard() {
+    for (before, after, restarts) in [(Intent::Drain, Intent::Serve, 1), (Intent::Serve, Intent::Drain, 2)] {
+        let mut world = cluster(0);
+        let node = world.nodes().find(|node| world.replicas(*node).is_empty()).unwrap();
+        assign(&mut world, node, before);
+        world.run_for(SECOND).unwrap();
+        let cut = world.inject(Fault::Cut { from: Parties::node(node), to: Parties::NODES, both_ways: true }).unwrap();
+        let mut outage = kill(&mut world, node, None);
+        assign(&mut world, node, after);
+        for restart in 0..restarts {
+            world.relabel(node, 10 + restart);
+            world.heal(outage).and_then(|()| world.run_for(SECOND)).unwrap();
+            outage = kill(&mut world, node, None);
+        }
+        world.heal(outage).and_then(|()| world.heal(cut)).and_then(|()| world.run_for(3 * SECOND)).unwrap();
+        assert_eq!(intent_of(&mut world, node), after);
+    }
+}
+
+/// Two voters keep a drain that no other node hears of. One stops, and the other loses its disk. The undoing must then wait
+/// for the first, since the third voter and the empty one would both take it for done already.
+#[test]
+fn a_voter_that_has_lost_its_disk_vouches_for_no_order() {
+    let mut world = cluster(0);
+    let (voters, idle): (Vec<_>, Vec<_>) = world.nodes().partition(|node| !world.replicas(*node).is_empty());
+    let rest = Parties::NODES.without(Parties::node(voters[0])).without(Parties::node(voters[1]));
+    let cut = world.inject(Fault::Cut { from: Parties::NODES.without(rest), to: rest, both_ways: true }).unwrap();
+    status(&mut world, voters[0]);
+    assign(&mut world, idle[0], Intent::Drain);
+    let (outage, wipe) = (kill(&mut world, voters[0], None), kill(&mut world, voters[1], Some(Damage::Wipe)));
+    world.heal(wipe).and_then(|()| world.heal(cut)).and_then(|()| world.run_for(3 * SECOND)).unwrap();
+
+    let call = world.ask(0, Ask::Assign(Party::Node(idle[0]).addr(), Intent::Serve)).unwrap();
+    world.run_for(3 * SECOND).unwrap();
+    assert!(!matches!(world.calls()[call].reply, Some((_, Reply::Done(Ok(()))))), "the undoing was confirmed");
+    world.heal(outage).and_then(|()| world.run_for(10 * SECOND)).unwrap();
+    assign(&mut world, idle[0], Intent::Serve);
+    world.run_for(SECOND).unwrap();
+    assert_eq!(intent_of(&mut world, idle[0]), Intent::Serve);
 }

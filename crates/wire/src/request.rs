@@ -158,6 +158,7 @@ pub enum PeerOp {
     /// Asks for this node's [`NodeCapacity`].
     Capacity,
     /// `Done`, once it is on this node's disk. If the node has a later order about the same thing, gossip of that comes first.
+    /// From [`Format::REPAIRS`] it is `Conflict` instead, if the node has it but may have lost earlier orders.
     Keep(Box<Order>),
     /// `Copy`, from the shard that owns this key. It copies itself for the backup for as long as it is asked.
     /// Nobody has cut 0.

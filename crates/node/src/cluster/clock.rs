@@ -6,14 +6,16 @@
 //!
 //! The interval spans two things. One is the median of the clocks that the node hears, with every clock that agrees with
 //! it. The other is a *trusted* time, which the node keeps on its monotonic clock. Its few peers may all share one wrong
-//! clock, so only a majority of **all** nodes can give it a trusted time or step that, and while any clock disagrees it
-//! asks further nodes for theirs. One bad time server can step most clocks at once, so even their step must last ten
-//! minutes. A node that starts inherits the trusted time from its peers, and its log says what time it was at least.
+//! clock, so only a majority of **all** nodes, on most of the machines, can give it a trusted time or step that. While any
+//! clock disagrees it asks further nodes for theirs.
+//! One bad time server can step most clocks at once, so even their step must last ten minutes. A node that starts inherits
+//! the trusted time from its peers, and its log says what time it was at least.
 //!
 //! Every clock is held as its *origin*: what it would have read when this run's `elapsed` was zero.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
@@ -39,6 +41,36 @@ const ASKING_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_DELAY: Duration = Duration::from_secs(10);
 /// For this long after a pause, packets are taken to have waited through it, and their clocks are ignored.
 const BACKLOG_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// Whose clocks there are to hear.
+pub(crate) struct Census<'a> {
+    /// All that are meant to be on.
+    pub nodes: &'a BTreeSet<Addr>,
+    /// How many machines they run on. The nodes of one machine share its clock.
+    pub machines: usize,
+    pub own_machine: Arc<str>,
+    pub machine_of: &'a dyn Fn(&Addr) -> Option<Arc<str>>,
+    /// Fewer clocks than this, with the node's own, decide nothing.
+    pub quorum: usize,
+}
+
+/// A node's origin, and its machine if that is known.
+type Vote = (Timestamp, Option<Arc<str>>);
+
+impl Census<'_> {
+    /// The origin of the vote that completes a majority, both of the nodes and of the machines.
+    fn deciding<'v>(&self, votes: impl Iterator<Item = &'v Vote>) -> Option<Timestamp> {
+        let (majority, mut machines) = (self.quorum.max(self.nodes.len() / 2 + 1), BTreeSet::new());
+        (1..).zip(votes).find_map(|(count, (origin, machine))| {
+            machines.extend(machine);
+            (count >= majority && machines.len() > self.machines / 2).then_some(*origin)
+        })
+    }
+
+    fn confirms(&self, votes: &[Vote], origin: Timestamp) -> bool {
+        self.deciding(votes.iter().filter(|vote| agree(vote.0, origin))).is_some()
+    }
+}
 
 pub(crate) struct ClusterClock {
     own: Timestamp,
@@ -133,16 +165,15 @@ impl ClusterClock {
         has_news
     }
 
-    /// Works the interval out afresh. `nodes` are all that are meant to be on. Fewer than `quorum` clocks, with the
-    /// node's own, decide nothing.
-    pub fn review(&mut self, nodes: &BTreeSet<Addr>, quorum: usize) {
-        let (own, now) = (self.own, self.read_at);
+    /// Works the interval out afresh.
+    pub fn review(&mut self, census: &Census) {
+        let (own, now, nodes) = (self.own, self.read_at, census.nodes);
         let timeout = READING_TIMEOUT + ASKING_INTERVAL * nodes.len() as u32;
         self.readings.retain(|_, reading| now - reading.heard < timeout);
         let of_own = Reading { wall: own, trusted: None, heard: now, own };
         let is_recent = |reading: &Reading| now - reading.heard < READING_TIMEOUT;
         let recent = Vec::from_iter(self.readings.values().copied().filter(is_recent).chain([of_own]));
-        self.is_current = recent.len() >= quorum;
+        self.is_current = recent.len() >= census.quorum;
         if !self.is_current {
             self.steady_since = now;
             return;
@@ -157,10 +188,10 @@ impl ClusterClock {
         };
 
         // Whatever the nodes that have not been heard would say, the median of all clocks is between these two.
-        let of_nodes = self.readings.iter().filter(|(node, _)| nodes.contains(*node));
-        let all = sorted(of_nodes.map(|(_, reading)| reading.wall).chain([own]));
-        let majority = quorum.max(nodes.len() / 2 + 1);
-        let bounds = all.len().checked_sub(majority).map(|spare| (all[spare], all[majority - 1]));
+        let mut all = self.votes(census, |reading| Some(reading.wall));
+        all.push((own, Some(census.own_machine.clone())));
+        all.sort_unstable_by_key(|vote| vote.0);
+        let bounds = census.deciding(all.iter().rev()).zip(census.deciding(all.iter()));
         if let Some((lower, upper)) = bounds
             && !agree(median, median.clamp(lower, upper))
         {
@@ -170,10 +201,14 @@ impl ClusterClock {
             self.steady_since = now;
         }
         self.median = Some(median);
-        let is_confirmed = all.iter().filter(|&&wall| agree(wall, median)).count() >= majority;
+        let is_confirmed = census.confirms(&all, median);
         let has_lasted = is_confirmed && now - self.steady_since >= TRUST_STEP_AFTER;
         self.highest = self.highest.filter(|_| !has_lasted).max(is_confirmed.then_some(median)).max(inherited);
         self.inherited = inherited;
+        // Their logs do not gainsay what they trust, so it is this node's log that is wrong.
+        if self.is_before_the_log(median) && census.confirms(&self.votes(census, |reading| reading.trusted), median) {
+            self.logged = None;
+        }
         self.review_trust(is_confirmed);
 
         let trusted = self.trusted.map(|trusted| trusted.origin).or(inherited);
@@ -185,7 +220,10 @@ impl ClusterClock {
         let is_own_backed = peers_trust.iter().chain(&self.highest).chain([&at_most]).any(|&time| agree(time, own));
         let unrefuted = Some(own).filter(|&own| distance(own, median) <= MAX_DELAY);
         let until_trusted = self.highest.max(self.logged).max(unrefuted).filter(|_| self.trusted.is_none());
-        let others = [Some(at_most), is_own_backed.then_some(own), until_trusted];
+        // If both of this machine's clocks have stood still, then only a peer whose two clocks have run on can tell.
+        let is_sure = |reading: &&Reading| reading.trusted.is_some_and(|time| agree(time, reading.wall));
+        let ran_on = recent.iter().filter(is_sure).map(|reading| reading.wall).max();
+        let others = [Some(at_most), is_own_backed.then_some(own), until_trusted, ran_on];
         self.latest = others.into_iter().flatten().fold(latest, Timestamp::max);
         self.earliest = match self.trusted {
             // A time that was believed only briefly, as before a time server had answered, is as likely to be the wrong one.
@@ -195,12 +233,22 @@ impl ClusterClock {
                 Some(earliest)
             }
             Some(Trusted { origin, .. }) => Some(earliest.min(origin)),
-            // Whether the clocks or the log is right, the earlier of the two has passed.
-            None => self.logged.map(|logged| earliest.min(logged)),
+            // Whether the clocks or the log is right, the earlier of the two has passed. So has a time that most clocks are
+            // beyond, even if no two of them agree.
+            None => {
+                let lower = bounds.filter(|_| now - self.steady_since >= TRUST_FIRST_AFTER).map(|(lower, _)| lower);
+                self.logged.max(lower).map(|passed| earliest.min(passed))
+            }
         };
         self.own_at_review = own;
-        self.is_disputed =
-            trusted.or(is_confirmed.then_some(median)).is_none_or(|time| walls.iter().any(|&wall| !agree(wall, time)));
+        let agreed = trusted.or(is_confirmed.then_some(median)).filter(|_| !self.is_before_the_log(median));
+        let mut heard = self.readings.values().map(|reading| reading.wall).chain([own]);
+        self.is_disputed = agreed.is_none_or(|time| heard.any(|wall| !agree(wall, time)));
+    }
+
+    fn votes(&self, census: &Census, origin: impl Fn(&Reading) -> Option<Timestamp>) -> Vec<Vote> {
+        let of_nodes = self.readings.iter().filter(|(node, _)| census.nodes.contains(*node));
+        of_nodes.filter_map(|(node, reading)| Some((origin(reading)?, (census.machine_of)(node)))).collect()
     }
 
     /// `is_confirmed` says that most of the cluster's clocks agree with the median.
@@ -214,7 +262,9 @@ impl ClusterClock {
             }
             _ if is_confirmed && steady_for >= TRUST_STEP_AFTER => afresh(median),
             // All else agrees, so it is this node's monotonic clock that has erred.
-            Some(_) if agree(median, self.own) && inherited.is_some_and(|time| agree(median, time)) => afresh(median),
+            Some(_) if (is_confirmed || agree(median, self.own)) && inherited.is_some_and(|it| agree(median, it)) => {
+                afresh(median)
+            }
             None if steady_for >= TRUST_FIRST_AFTER => {
                 let origin = inherited.or(is_confirmed.then_some(median));
                 origin.filter(|&origin| !self.is_before_the_log(origin)).and_then(afresh)
@@ -274,6 +324,12 @@ impl ClusterClock {
 
     pub fn has_heard(&self, node: &Addr) -> bool {
         self.readings.contains_key(node)
+    }
+
+    /// The node whose reading is next to lapse, unless all are recent.
+    pub fn stalest(&self) -> Option<&Addr> {
+        let (node, reading) = self.readings.iter().min_by_key(|(_, reading)| reading.heard)?;
+        (self.read_at - reading.heard >= READING_TIMEOUT).then_some(node)
     }
 
     /// How far this node's wall clock is ahead of the trusted time, or of the median if it trusts none.
@@ -356,7 +412,14 @@ mod tests {
                 self.clock.hear(node, time(skew), self.peers_trust.map(time));
             }
             self.clock.read(Now { elapsed, wall: time(skews[0]) });
-            self.clock.review(&self.nodes, 2);
+            let (nodes, machine_of) = (&self.nodes, &|node: &Addr| Some(node.as_str().into()));
+            self.clock.review(&Census {
+                nodes,
+                machines: nodes.len(),
+                own_machine: "n0".into(),
+                machine_of,
+                quorum: 2,
+            });
         }
 
         fn error(&self, time: Timestamp) -> i64 {

@@ -14,6 +14,15 @@ use wire::{Addr, Answer, Intent, Member, NodeRecord, Unavailable};
 use super::gossip::Hints;
 use crate::env::Env;
 
+/// A change of intent raises a record's version to the next multiple of this, and any other change adds one. So a node that
+/// has missed an order cannot outbid it by publishing a new label or release.
+const INTENT_STEP: u64 = 1 << 16;
+
+/// The version of the record that follows `known` with this intent.
+fn next_version(known: &NodeRecord, intent: Intent) -> u64 {
+    (known.version | if intent == known.intent { 0 } else { INTENT_STEP - 1 }).saturating_add(1)
+}
+
 impl Hints {
     pub fn intent(&self, node: &Addr) -> Intent {
         self.node_records().get(node).map_or(Intent::Serve, |node_record| node_record.intent)
@@ -44,7 +53,8 @@ impl Hints {
             formats: config.formats,
         };
         if known != Some(&node_record) {
-            self.adopt_node_record(NodeRecord { version: node_record.version.saturating_add(1), ..node_record }, env);
+            let version = known.map_or(1, |known| next_version(known, node_record.intent));
+            self.adopt_node_record(NodeRecord { version, ..node_record }, env);
         }
     }
 
@@ -88,7 +98,7 @@ impl Hints {
         objection.map_or_else(
             || {
                 self.adopt_node_record(
-                    NodeRecord { version: node_record.version.saturating_add(1), intent, ..node_record },
+                    NodeRecord { version: next_version(&node_record, intent), intent, ..node_record },
                     env,
                 );
                 Answer::Done

@@ -114,7 +114,7 @@ impl Node {
         let (Enrolment::Asking(asking), cx) = (&mut self.enrolment, &mut self.cx) else { return };
         let Some(voter) = asking.voters.get_mut(&addr) else { return };
         match answer {
-            Answer::Done => return ask(addr, Op::NodeRecords, cx),
+            Answer::Done | Answer::Conflict(_) => return ask(addr, Op::NodeRecords, cx),
             Answer::NodeRecords(records) => {
                 // It may have a later record, which says that this node is off.
                 let is_kept = voter.offered.as_ref().is_some_and(|offered| records.contains(offered));

@@ -6,7 +6,7 @@
 //!
 //! The *keepers* are the voters of the first key's shard. A majority of them must sync each order, so any two orders meet
 //! at one. A keeper that has a later order says so, and the caller then tries again, with a higher version. Gossip spreads
-//! an order to the other nodes, whether or not it is ever confirmed.
+//! an order to the other nodes, whether or not it is ever confirmed. A voter whose folder may be empty or old does not count.
 //!
 //! An edit of the policy must also keep the fields that it does not name. So only that shard's leader makes one: it first
 //! has the present policy kept, which brings any later one to light, and then the edited one. Keepers take a policy only
@@ -35,8 +35,8 @@ pub(crate) struct Orders {
     next_id: u64,
     /// Orders that too few keepers have synced yet.
     copying: BTreeMap<u64, Copying>,
-    /// Callers who are told "done" once the log write with that number is synced here, each with its order.
-    syncing: Vec<(u64, Caller, Order)>,
+    /// Callers who are answered once the log write with that number is synced here, each with its order and its answer.
+    syncing: Vec<(u64, Caller, Order, Answer)>,
 }
 
 struct Copying {
@@ -92,8 +92,8 @@ impl Node {
     }
 
     fn ask_keepers(&mut self, caller: Caller, order: Order, edit: Option<PolicyEdit>) {
-        let cx = &mut self.cx;
-        let Some((keepers, needed)) = cx.hints.keepers(&cx.env.config.addr) else {
+        let (remembers, cx) = (!self.may_have_lost_orders(), &mut self.cx);
+        let Some((keepers, needed)) = cx.hints.keepers(&cx.env.config.addr, remembers) else {
             return cx.env.output.answer(caller, Answer::Retry(Unavailable::NoOwner));
         };
         let (id, unanswered) = (self.orders.next_id, keepers.len());
@@ -117,7 +117,21 @@ impl Node {
             // It was logged when the packet arrived.
             Order::Format => {}
         }
-        self.orders.syncing.push((self.cx.env.wal.latest(), caller, order));
+        // Nodes of the last release would pass that answer on to the operator, as if it were final.
+        let answer = if self.cx.env.format >= Format::REPAIRS && self.may_have_lost_orders() {
+            Answer::Conflict("this node may have lost earlier orders".into())
+        } else {
+            Answer::Done
+        };
+        self.orders.syncing.push((self.cx.env.wal.latest(), caller, order, answer));
+    }
+
+    /// Whether this node is named as a voter of the first key's shard, but has no replica of it that is vouched for.
+    fn may_have_lost_orders(&self) -> bool {
+        self.cx.hints.routes().get(Key(0)).is_some_and(|route| {
+            route.roster.voters.iter().any(|voter| voter.addr == self.cx.env.config.addr)
+                && self.replicas.of(route.marker.group).is_none_or(|replica| !replica.group.consensus.is_vouched())
+        })
     }
 
     /// Whether this node has a replica of the first key's shard that does not take the caller for its leader.
@@ -135,6 +149,7 @@ impl Node {
         copying.unanswered -= 1;
         copying.needed -= usize::from(answer == Answer::Done);
         if copying.unanswered < copying.needed {
+            let answer = if let Answer::Conflict(_) = answer { Answer::Retry(Unavailable::NoOwner) } else { answer };
             return self.cx.env.output.answer(copying.caller, answer);
         }
         self.advance_order(id, copying);
@@ -148,18 +163,18 @@ impl Node {
         } else if let Some(edit) = copying.edit {
             self.make_edit(copying.caller, edit);
         } else {
-            self.orders.syncing.push((self.cx.env.wal.latest(), copying.caller, copying.order));
+            self.orders.syncing.push((self.cx.env.wal.latest(), copying.caller, copying.order, Answer::Done));
         }
     }
 
     pub(crate) fn confirm_synced_orders(&mut self) {
         let env = &mut self.cx.env;
-        for (_, caller, order) in self.orders.syncing.extract_if(.., |(write, ..)| env.wal.is_synced(*write)) {
+        for (_, caller, order, answer) in self.orders.syncing.extract_if(.., |(write, ..)| env.wal.is_synced(*write)) {
             // It goes in the same packet as the answer, so it cannot be lost alone.
             if let (Caller::Node(node, _), Some(later)) = (&caller, successor(&order, &self.cx.hints)) {
                 env.output.send(node, PeerMessage::Gossip(Box::new(later)));
             }
-            env.output.answer(caller, Answer::Done);
+            env.output.answer(caller, answer);
         }
     }
 }

@@ -3,9 +3,9 @@
 
 use std::time::Duration;
 
-use wire::{Format, PeerMessage};
+use wire::{Addr, Format, PeerMessage};
 
-use crate::{Node, env::wal::Record};
+use crate::{Node, cluster::clock::Census, env::wal::Record};
 
 /// The longest between two records of the trusted time. It is as much as a key may be ahead anyway.
 pub(super) const RECORD_INTERVAL: Duration = Duration::from_secs(10);
@@ -14,7 +14,9 @@ impl Node {
     pub(super) fn review_clock(&mut self) {
         let cx = &mut self.cx;
         let quorum = cx.env.cluster_config.map_or(usize::MAX, |cluster| usize::from(cluster.replicas) / 2 + 1);
-        cx.clock.review(cx.hints.nodes(), quorum);
+        let (hints, own_machine) = (&cx.hints, cx.env.config.machine.clone());
+        let machine_of = &|node: &Addr| Some(hints.node_records().get(node)?.machine.clone());
+        cx.clock.review(&Census { nodes: hints.nodes(), machines: hints.machines(), own_machine, machine_of, quorum });
     }
 
     /// Runs once in each round of gossip.
@@ -23,8 +25,9 @@ impl Node {
         let (clock, env) = (&self.cx.clock, &mut self.cx.env);
         if clock.is_disputed() {
             let unheard = self.cx.hints.nodes().iter().filter(|it| **it != env.config.addr && !clock.has_heard(it));
+            let unheard = unheard.min_by_key(|node| ledger::digest(&(node, env.config.entropy, self.ticks)));
             // Every release answers this at once, and every packet carries its sender's clock.
-            if let Some(node) = unheard.min_by_key(|node| ledger::digest(&(node, env.config.entropy, self.ticks))) {
+            for node in unheard.into_iter().chain(clock.stalest().filter(|it| self.cx.hints.nodes().contains(*it))) {
                 env.output.send(node, PeerMessage::Join);
             }
         }
@@ -34,10 +37,9 @@ impl Node {
     pub(super) fn log_time(&mut self) {
         let (clock, env) = (&self.cx.clock, &mut self.cx.env);
         let early = if env.wal.has_open_write() { RECORD_INTERVAL * 9 / 10 } else { Duration::ZERO };
-        // A node without replicas dates nothing, and one whose disk hangs must not pile up writes.
+        // A node whose disk hangs must not pile up writes. One without replicas may be given some, and its peers ask it the time.
         if env.now + early >= self.next_time_record
             && env.format >= Format::REPAIRS
-            && !self.replicas.is_empty()
             && !env.disk_stall.is_suspected()
             && let Some(time) = clock.time_to_log(env.now)
         {
