@@ -1167,3 +1167,7 @@ The old line was wrong. Of 20 seeds it failed under 8 on `c61c1d0`, and under 7 
   The peers now probe in each of the five periods, as real ones do. The counts and the verdict are the same.
 - Before it waits for the last holds to expire, the simulator now removes destroyed nodes if they are half of the nodes or machines. **This is looser for those runs**, about 2 in 12,000 of which showed
   [bug 55](../bugs/55-holds-wait-for-most-nodes.md). That bug has its own expected failure. The holds must still expire within the same 30 s, and no other run is excused anything.
+## The fuzzer follows the fixes of bugs 8 and 17
+
+`no_mutation_of_a_valid_input_panics` failed on its own seeds. Its second node could not join, since nothing said whose the archive is, and its resealing took the padding between two syncs
+for a record. The rig now answers that question, and resealing finds each record by its salt. The inputs, their number and the assertions are the same.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use disk::{Disk, Memory, Opened, Sizes};
 use ledger::Timestamp;
-use node::{ClientId, Config, Effect, Event, Limits, Node, Now};
+use node::{ArchiveResult, ArchiveTask, ClientId, Config, Effect, Event, Limits, Node, Now};
 use wire::{ClusterConfig, ClusterId, Op, Policy, Request};
 
 pub const MAX_DEPTH: u8 = 3;
@@ -88,6 +88,9 @@ impl Rig {
             Effect::TrimLog => log.trim(),
             Effect::Snapshot(id, write) => {
                 snapshots.write(id, write).unwrap().into_iter().for_each(|event| node.handle(self.now, event));
+            }
+            Effect::Archive(cluster, ArchiveTask::FindOwner) => {
+                node.handle(self.now, Event::Archive(ArchiveResult::Owner(Some(cluster))))
             }
             Effect::Stop(reason) => panic!("the node stopped: {reason}"),
             _ => {}

@@ -85,11 +85,15 @@ fn disk(input: &[u8], change: fn(&mut [u8])) -> Disk<Memory> {
 }
 
 /// A label's checksum comes first and covers 44 bytes. A record's comes last, after a header of 32 and its body.
+/// A record starts with a salt, which is the label's third word in a log and its second in a snapshot. Padding lies between syncs.
 fn reseal(file: &mut [u8]) {
     let Some((label, mut rest)) = file.split_first_chunk_mut::<48>() else { return };
     let checksum = crc32fast::hash(&label[4..]);
     label[..4].copy_from_slice(&checksum.to_le_bytes());
-    while let Some(&shape) = rest.get(24..).and_then(<[u8]>::first_chunk) {
+    let salt = if label[32..40] == [0; 8] { &label[24..32] } else { &label[32..40] };
+    while let Some(start) = rest.windows(8).position(|word| word == salt) {
+        rest = &mut rest[start..];
+        let Some(&shape) = rest.get(24..).and_then(<[u8]>::first_chunk) else { return };
         let Some((record, after)) = rest.split_at_mut_checked(36 + (u64::from_le_bytes(shape) >> 1) as usize) else {
             return;
         };
