@@ -43,4 +43,4 @@ A node of the last release still has the bug, and a split whose receiver it lead
 
 **What was tried to break it.** A second reader went through the ways back for a retired roster on paper: beside provisional votes, the boots of bug 17, a clone that holds the tombstone, and the routes with no leader
 that replicas now publish at their start. None elects anybody, and such a route repeats only a committed marker, with a roster that removes nobody. 1,200 further seeds each of `sleepers` and `trust` revived nothing.
-One ended with a hold that did not expire, which is a matter of the cluster's clock.
+One ended with a hold that did not expire, which seems to be a matter of the cluster's clock. With the first two rules of the fix taken out, all six scripts fail, and so does the test of the empty replica.

@@ -33,6 +33,7 @@ Seed 5509 of the same family showed that `trust` also vouched for a replica that
 
 **What was tried to break it.** A second reader rebooted an old copy twice while it was cut off. It numbered each boot, so it seemed later than the boot that its fellow remembered, was trusted, and spent a balance again.
 A replica now numbers a boot only once it has heard from a fellow, and so after it has been told what it lacks. The script is `disks/trust-refuses-a-copy-that-has-rebooted-alone`. With that, 1,200 further seeds of `clones` passed.
+The test of seed 5509 fails without its fix.
 
 **Cost.** Format 3 has a new message and two new records, and a cluster is not protected until it writes that format. A leader's messages carry about 25 bytes for each member that has been
 through a reboot and is still there. A replica that is known to be an old copy cannot be trusted, so if one of the other two is gone for good, that shard has lost two disks and stops. Status still advises `trust` then, and the command says why it does nothing.

@@ -1057,7 +1057,8 @@ Two tests asserted [bug 3](../bugs/03-doubt-runs-out.md): that a shard serves af
 
 `consensus/tests/interleavings.rs` follows the two steps of vouching: its leaders are cleared at once, and its disks record only what was logged. Its seeds and claims are unchanged.
 
-**A second reader has checked all three.** The first two asserted the bug, and now require silence where they required service, and then the same service. The third is as strict, but never leaves a leader in doubt, which only scripts and seeds do.
+**A second reader has checked all three.** The first two asserted the bug, and now require silence where they required service, and then the same service. The third has its old claims, but **had become weaker by chance**: its runs now take other courses, and
+the planted bug `vouched-before-it-has-caught-up` first showed in run 23,071, beyond the 20,000. `a_voter_is_not_vouched_for_until_it_holds_an_entry_of_the_winner` now stages that rule, and fails with that bug.
 
 ## The retry of an aborted split
 

@@ -373,3 +373,33 @@ fn a_candidate_tells_an_old_copy_of_a_rival_boot_that_only_a_third_replica_knew(
     copy.hear_boots(&candidate.boots.latest, &mut copys_env);
     assert!(!copy.is_old_copy(), "the same rival was held against it twice");
 }
+
+/// The searches need some 50,000 runs to make two leaders of this.
+#[test]
+fn a_voter_is_not_vouched_for_until_it_holds_an_entry_of_the_winner() {
+    let mut group = Group::new(0, VOTERS);
+    for voter in 0..VOTERS {
+        group.restart(voter, Disk { vouched: false, ..group.voters[voter].disks[0].clone() });
+    }
+    group.voters[0].consensus.campaign();
+    for are_entries_lost in [true, false] {
+        for _ in 0..4 * timing::HEARTBEAT_TICKS {
+            for voter in 0..VOTERS {
+                group.advance(voter).unwrap();
+                group.sync(voter);
+                group.advance(voter).unwrap();
+            }
+            for message in std::mem::take(&mut group.pending) {
+                if !are_entries_lost || message.0.entries.is_empty() {
+                    group.deliver(message);
+                }
+            }
+            let Voter { consensus, env, .. } = &mut group.voters[0];
+            if consensus.leads() {
+                consensus.tick(false, env);
+            }
+        }
+        let follower = &group.voters[1].consensus;
+        assert_eq!((follower.leader(), follower.is_vouched()), (Some(member(0).replica), !are_entries_lost));
+    }
+}
