@@ -45,9 +45,9 @@ These runs shared a machine of 32 cores whose load average was 55 to 140, so the
 | | this one | 110 | 31 s | not in 9 s | passed |
 | `starved-night.toml` | this one, and twice nearly so | 90 to 140 | 41 to 46 s | not in 8 s | **failed** three times: stalls of 3 to 4 s |
 
-**So the gain is not shown on real processes, and `starved-night.toml` has never passed.** From a load average of 70 on, the drill's own clients ran a second or more late. In the last run the
+**So the gain is not shown on real processes, and `starved-night.toml` did not pass on that machine.** From a load average of 70 on, the drill's own clients ran a second or more late. In the last run the
 event loops got about 2% of a core: one pass that applied a step of a handoff ran for 5 to 17 ms and took 300 to 700, and that cost its node the lead. Steps are bounded
-in records and not in time, which is the next thing to mend. Both scenarios are owed a run on a quiet machine.
+in records and not in time, which is the next thing to mend. Both scenarios later passed [on a quiet machine](#on-a-quiet-machine).
 
 ## What we tried on the way
 

@@ -102,7 +102,7 @@ We have not shown why. Two suspects are next, each with a control to run:
 - Diversion starts too late. A node paces only for a queue in its own sockets, and here the p99 is over 100 ms before that.
 - Once the overlay takes over 120 ms, gateways send their calls again directly, and after 480 ms so do callers. That may keep a slow spell going.
 
-A review found one more weakness by reading. A caller remembers one gateway, so if a different relay that paces it dies silently, its queued calls can wait up to 4 s.
+A review found one more weakness by reading. A caller remembers one gateway, so if a different relay that paces it dies silently, its queued calls can wait up to 4 s. That [has been mended](../bugs/34-callers-pause-as-long-as-the-outage.md#behind-a-dead-relay).
 
 ### The caller decides, and stays
 

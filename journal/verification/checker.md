@@ -34,8 +34,7 @@ has no reachable replica does not count as waiting, but the other writes of its 
 - Anything across accounts but the total. None is promised: a receipt arrives when it arrives.
 - A stale read that is no staler than the bound on clock error, or than the time from the read's due start.
 - Money moved between two accounts that no operation touched. The audit sees it only if the total changes.
-- That an id called too old had been held for the whole retry window. It checks that a newer id could have raised the floor.
-- A hold that expires early, in a run in which any clock was wrong. Nor which holds make up the amount that a read shows as held: it checks only the bounds.
+- A hold that expires early, in a run in which half of the clocks or more were wrong, or the date was made to jump. Nor which holds make up the amount that a read shows as held: it checks only the bounds.
 - A hold that is opened beyond the funds, unless a read or a debit follows while it is open. Its answer shows no balance.
 - Whether money was lost in a range that cannot be read in the end. The run then fails, and says so.
 - One write that starves while its range answers others, unless it is never answered, or another shard is out and the run is judged for isolation.

@@ -5,7 +5,7 @@ disk may cause one.
 
 libFuzzer works on stable Rust with a few compiler flags, so `crates/fuzz/run [SECONDS]` needs only a C++ compiler. The
 seeds are not files in the repo: each run makes them from two real nodes that pay, split, merge and checkpoint, so they
-never go stale. `cargo test -p fuzz` mutates the same seeds blindly, 10,000 inputs for each target.
+never go stale. `cargo test -p fuzz` mutates the same seeds blindly, 20,000 inputs for each target.
 
 `crates/fuzz/run 240` on `9aa4987`, one crowded core for each target:
 

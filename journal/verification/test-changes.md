@@ -11,13 +11,12 @@ again, and three had hidden a fault in the ledger, which was then mended (the [f
 | --- | --- |
 | A new test of a crowd of clients was eased before it was committed. The case that it dropped now passes, and the one that replaced it is an expected failure at 10 s | [the crowds](#the-crowds-are-back-at-their-first-strictness) |
 | A look-up that finds no row in an archive file is an answer, where it was an error | [the third](#the-third-check) |
-| The outside check allows 60 s, and not 30, to shape the shards before a flood | [the ninth](#the-ninth-check) |
 | On separate machines the outside check gives a fault the benefit of its clock's doubt, of 5 ms at most. Earlier runs dated a kill 30 ms early | [the twelfth](#the-twelfth-check) |
-| A new check of the archive gives scripts 120 s, after two failed it at the 30 that seeds have | [the change](#the-simulator-asks-which-replica-was-trusted) |
-| A new test of placement no longer asks that every node lead something. A node can still be left leading nothing | [the check of the speed work](#the-check-of-the-speed-work) |
+| Scripts that shrink the archive's steps have 120 s for its check, where the others and the seeds have 30 | [bug 39](../bugs/39-eased-tests-and-unexplained-runs.md) |
+| Splits for load can leave a node leading nothing. The draft that asked otherwise is an expected failure | [bug 39](../bugs/39-eased-tests-and-unexplained-runs.md) |
 | Two new tests of a crowd were eased before they were committed. One draft now passes, and the other is an expected failure | [the crowds](#the-crowds-are-back-at-their-first-strictness) |
 | The seeds that once failed no longer replay those runs, and a copy of a disk from two boots ago is unvouched, not set aside | [the thirteenth](#the-thirteenth-check) |
-| `nodes/strain` failed, and now expects an uneven spread of replicas | [the last check](#the-check-of-the-last-changes) |
+| `many-seeds/strain` may end unevenly under 7 seeds of 20. Its first form, with no such allowance, is an expected failure | [bug 39](../bugs/39-eased-tests-and-unexplained-runs.md) |
 | The seeds no longer catch `witness-ignores-run`. Only a test of `disk` does | [the last check](#the-check-of-the-last-changes) |
 | A node that is slow for a moment has a probation of 4 s, and not 30 | [the check for a thousand nodes](#the-check-of-the-changes-for-a-thousand-nodes) |
 
@@ -1172,3 +1171,11 @@ The old line was wrong. Of 20 seeds it failed under 8 on `c61c1d0`, and under 7 
 
 `no_mutation_of_a_valid_input_panics` failed on its own seeds. Its second node could not join, since nothing said whose the archive is, and its resealing took the padding between two syncs
 for a record. The rig now answers that question, and resealing finds each record by its salt. The inputs, their number and the assertions are the same.
+
+## The other eased tests are back at their first strictness
+
+[Bug 39](../bugs/39-eased-tests-and-unexplained-runs.md) has a row for each. All of these changes ask more, or add a test. **Nobody else has checked them yet.**
+
+- Scripts have 30 s for their records to reach the archive, and not 120, unless they set `slice_records`.
+- The outside check has 30 s to shape the shards before a flood, and not 60. The riders of `two-days.toml` have their first balances.
+- `strained_nodes_share_their_replicas_evenly` and `splits_for_load_give_even_leads_and_few_partners` now share their runs or their steps with an expected failure. Their seeds and claims are the same.

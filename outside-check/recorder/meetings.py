@@ -19,7 +19,7 @@ MEETINGS = {
     "flood_out_of_handoffs": ("moving", "far", ["merge", "split"] * SECONDS, 3),
     "flood_into_handoffs": ("far", "moving", ["merge", "split"] * SECONDS, 3),
 }
-SHAPING = 60  # seconds. The documents give a copy no limit, but call one stuck after that long
+SHAPING = 30  # seconds. With no fault and no flood, a few handoffs take about one each
 CALM = 18  # after a flood: the 10 s that it may take to recover, and 8 in which to show that it has
 
 

@@ -234,21 +234,40 @@ fn large_layouts_give_even_leads_and_few_partners() {
     }
 }
 
+/// Nodes, shards, and the payments a second that split one shard into those.
+const SPLITS_FOR_LOAD: [(usize, u32, u32); 3] = [(15, 16, 2_400), (12, 16, 9_600), (15, 32, 4_800)];
+
+fn split_for_load(nodes: usize, shards: u32, rate: u32, seed: u64) -> Cluster {
+    let mut cluster = Cluster::new(nodes, 1, seed).with_accounts();
+    let policy = Policy { split_above: Some(rate / shards * 3 / 2), merge_below: Some(0), ..Policy::default() };
+    cluster.world.ask(0, Ask::SetPolicy(policy)).unwrap();
+    while cluster.shards().len() < shards as usize {
+        assert!(cluster.world.now() < 90 * SECOND, "the splits do not finish");
+        cluster.flood_until(rate, SECOND, |_| false);
+    }
+    cluster.flood_until(rate, 5 * SECOND, |_| false);
+    cluster
+}
+
 #[test]
 fn splits_for_load_give_even_leads_and_few_partners() {
-    for (nodes, shards, rate) in [(15, 16, 2_400), (12, 16, 9_600), (15, 32, 4_800)] {
-        let mut cluster = Cluster::new(nodes, 1, 1).with_accounts();
-        let policy = Policy { split_above: Some(rate / shards * 3 / 2), merge_below: Some(0), ..Policy::default() };
-        cluster.world.ask(0, Ask::SetPolicy(policy)).unwrap();
-        while cluster.shards().len() < shards as usize {
-            assert!(cluster.world.now() < 90 * SECOND, "the splits do not finish");
-            cluster.flood_until(rate, SECOND, |_| false);
-        }
-        cluster.flood_until(rate, 5 * SECOND, |_| false);
+    for (nodes, shards, rate) in SPLITS_FOR_LOAD {
+        let cluster = split_for_load(nodes, shards, rate, 1);
         let (leads, partners) = (cluster.range(Cluster::leads), cluster.range(Cluster::partners));
         let shards = cluster.shards().len();
         println!("{shards} on {nodes} by autoscaling: leads {leads:?}, partners {partners:?}");
         assert_eq!((leads.1, partners.1), (shards.div_ceil(nodes), 2));
+    }
+}
+
+/// Under about half of the seeds one copyset ends with two shards for its three nodes. This stops at the first such seed.
+#[test]
+#[should_panic(expected = "a node leads nothing")]
+fn known_bug_39_splits_for_load_leave_every_node_a_lead() {
+    let (nodes, shards, rate) = SPLITS_FOR_LOAD[0];
+    for seed in 1..=40 {
+        let leads = split_for_load(nodes, shards, rate, seed).range(Cluster::leads);
+        assert!(leads.0 > 0, "a node leads nothing, with seed {seed}");
     }
 }
 

@@ -13,14 +13,17 @@ use std::{error::Error, path::Path, time::Duration};
 use check::{Outage, Time};
 use goldenscript::Context;
 use ledger::Prefix;
+use node::Limits;
 use test_each_file::test_each_path;
 
 use crate::{command::Command, theatre::Theatre};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
-/// Some scripts leave 70,000 records to steps so small that a shard archives 1,000 a second.
-const ARCHIVED_WITHIN: Duration = Duration::from_secs(120);
+/// As long as a seeded run has for its records to reach the archive.
+const ARCHIVED_WITHIN: Duration = Duration::from_secs(30);
+/// For a script that sets `slice_records`. Some leave 70,000 records to steps so small that a shard archives 1,000 a second.
+const ARCHIVED_IN_SMALL_STEPS_WITHIN: Duration = Duration::from_secs(120);
 
 test_each_path! { in "crates/sim/scripts/hard-cases" as hard_cases => play }
 test_each_path! { in "crates/sim/scripts/traps" as traps => play }
@@ -93,9 +96,11 @@ impl goldenscript::Runner for Runner {
     fn end_script(&mut self) -> Result<()> {
         let always = Outage { prefix: Prefix::ROOT, from: Time(0), until: Time::NEVER, total: true };
         let world = &mut self.theatre.as_mut().ok_or("the script is empty")?.world;
+        let has_small_steps = world.shape().limits.slice_records < Limits::default().slice_records;
+        let within = if has_small_steps { ARCHIVED_IN_SMALL_STEPS_WITHIN } else { ARCHIVED_WITHIN };
         Ok(world
             .finish(vec![always])
-            .and_then(|()| world.check_records(ARCHIVED_WITHIN))
+            .and_then(|()| world.check_records(within))
             .map_err(|failure| failure.to_string())?)
     }
 }

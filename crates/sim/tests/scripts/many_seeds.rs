@@ -1,24 +1,58 @@
 //! Scripts whose output is partly chance, so that one seed would pass or fail them by luck.
 
-use std::time::Duration;
+use std::{sync::LazyLock, time::Duration};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rayon::prelude::*;
 
 use crate::Runner;
 
+const STRAIN: &str = include_str!("../../scripts/many-seeds/strain");
+
+fn play_strain(seed: u64) -> String {
+    goldenscript::generate(&mut Runner::new(seed), STRAIN).unwrap()
+}
+
+/// Its outputs under the first twenty seeds, which two tests read.
+static STRAIN_OUTPUTS: LazyLock<Vec<String>> = LazyLock::new(|| (0..20).into_par_iter().map(play_strain).collect());
+
 /// Replicas leave a node only while it is strained, and that depends on who leads. So about one run in five ends a
 /// single move short of the script's even spread. Every other line must be as written, under every seed.
 #[test]
 fn strained_nodes_share_their_replicas_evenly() {
-    let script = include_str!("../../scripts/many-seeds/strain");
-    let is_even = |&seed: &u64| {
-        let output = goldenscript::generate(&mut Runner::new(seed), script).unwrap();
-        assert_eq!(output.replace("[3, 2, 2, 2, 2, 1]", "[2, 2, 2, 2, 2, 2]"), script, "with seed {seed}");
-        output == script
-    };
-    let even = (0..20).into_par_iter().filter(is_even).count();
+    for (seed, output) in STRAIN_OUTPUTS.iter().enumerate() {
+        assert_eq!(output.replace("[3, 2, 2, 2, 2, 1]", "[2, 2, 2, 2, 2, 2]"), STRAIN, "with seed {seed}");
+    }
+    let even = STRAIN_OUTPUTS.iter().filter(|output| *output == STRAIN).count();
     assert!(even >= 13, "the spread was even under only {even} seeds of 20");
+}
+
+/// The same with no allowance. Twenty seeds could all end evenly by chance, so it goes on until one does not.
+#[test]
+#[should_panic(expected = "the spread is uneven")]
+fn known_bug_39_strained_nodes_share_their_replicas_evenly_under_every_seed() {
+    for (seed, output) in STRAIN_OUTPUTS.iter().cloned().chain((20..100).map(play_strain)).enumerate() {
+        assert!(output == STRAIN, "the spread is uneven with seed {seed}: {output}");
+    }
+}
+
+/// The shop's late refunds of `hard-cases/slow-refund`, sent at one moment by two callers. Which of them wins is chance.
+#[test]
+fn of_two_late_refunds_that_race_through_a_slow_archive_exactly_one_is_paid() {
+    let script = "cluster nodes=3 retry_window=1s\nopen ann under=1 balance=500\nopen shop under=0 balance=500\n\
+        split root\npay fare ann shop 30\nflood shop ann rate=10 for=6s oldest=6s\nrun 4s\n\
+        name all replicas root\nslow_archive all 4s\n\
+        pay one shop ann 30 refund_of=fare age=9s wait=0s\n\
+        pay two shop ann 30 refund_of=fare age=9s client=1 wait=0s\nrun 60s\nread shop\n---\n";
+    (0..20).into_par_iter().for_each(|seed| {
+        let output = goldenscript::generate(&mut Runner::new(seed), script).unwrap();
+        let is_won_by = |winner: &str, loser: &str| {
+            output.contains(&format!("{winner}: committed as entry 63 of the payer, leaving 440"))
+                && output.contains(&format!("{loser}: rejected, as its payment had been refunded"))
+        };
+        assert!(is_won_by("one", "two") || is_won_by("two", "one"), "with seed {seed}: {output}");
+        assert!(output.ends_with("shop: balance 440\n"), "with seed {seed}: {output}");
+    });
 }
 
 /// Which shards split is partly chance. But the backlog must drain, whoever leads them.
