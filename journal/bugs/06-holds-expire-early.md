@@ -45,3 +45,5 @@ or stood still, and restarts of every node. It measured how short and how long e
 
 Of the 400 stories, 17 had short holds before, and 2 after: by 0.3 s, in the first 0.2 s after a freeze. A frozen shard that has heard no other node since cannot know that any time has passed, so that remains,
 as the second `known_bug_06_...`. [Bug 54](54-clocks-ahead-lengthen-holds.md) and [bug 55](55-holds-wait-for-most-nodes.md) are the price of the rule.
+
+Eight bugs were planted in `clock.rs`, one for each of its main rules, and one in the checker. The unit tests caught each, and each of the fix's new unit tests failed at least once.

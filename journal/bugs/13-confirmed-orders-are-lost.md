@@ -23,3 +23,6 @@ A new voter learns earlier orders only by gossip, so two orders could miss each 
   `a_voter_that_has_lost_its_disk_vouches_for_no_order`. So after a power cut, orders wait until the first shard's replicas are vouched for.
 
 Replacing most voters between two orders was only reasoned about: the newcomers would have to take a whole replica from nodes that have the order, and none of their gossip. No guide asks for an order while the first shard has no majority.
+
+`edits_of_the_policy_that_overlap_all_take_effect` failed when edits wrote a stale policy, but still passed without the first round, the term in the version, or the keepers' check of their leader. Those rules are sound, and now have tests
+that fail without each: `a_new_leader_that_missed_an_edit_does_not_undo_it` and `the_late_edit_of_a_deposed_leader_neither_undoes_nor_is_undone`.

@@ -14,3 +14,7 @@ and accepts "unknown" only where a later change was asked for.
 
 **What it cost.** A change takes two commits. One that two rivals overtake between those gets 503 where it got 409, and its repeat gets the 409. A caller built with the last release's library still sends blind.
 The Python and TypeScript packages repeat a 503 themselves, and their `Refused` says nothing about earlier attempts, as before.
+
+**What was tried to break it.** A second reader went through each answer to the read and to the change, and found no way to a 409 that is not final. The case that first showed the bug still gets its 409 on `c61c1d0`.
+Now its leader dies during the read, so its staging finds no freeze. Left to go on, its request got 200, and made one change, in 3 runs of 3. The second test in `freezes.rs` stages the loss of the change's own answer.
+With either of the checker's two new rules removed, that rule's test fails.

@@ -238,3 +238,77 @@ fn a_voter_that_has_lost_its_disk_vouches_for_no_order() {
     world.run_for(SECOND).unwrap();
     assert_eq!(intent_of(&mut world, idle[0]), Intent::Serve);
 }
+
+fn min_nodes() -> PolicyEdit {
+    PolicyEdit { min_nodes: Some(3), ..PolicyEdit::default() }
+}
+
+fn split_above() -> PolicyEdit {
+    PolicyEdit { split_above: Some(Some(12_345)), ..PolicyEdit::default() }
+}
+
+/// Three nodes and two clients. Gives the leader too.
+fn trio(seed: u64) -> (World, usize) {
+    let mut world = World::new(Shape { clients: 2, ..Shape::plain(3) }, seed, 0).unwrap();
+    world.run_for(3 * SECOND).unwrap();
+    let (_, leader) = world.groups().values().find_map(|group| group.leader).unwrap();
+    (world, leader)
+}
+
+fn assert_both_edits_took_effect(world: &mut World, seed: u64) {
+    world.run_for(5 * SECOND).unwrap();
+    assert!(world.calls().iter().all(|call| matches!(call.reply, Some((_, Reply::Done(Ok(())))))), "seed {seed}");
+    let wanted = split_above().applied_to(min_nodes().applied_to(world.shape().policy));
+    (0..3).for_each(|node| assert_eq!(world.status(node).unwrap().policy, wanted, "seed {seed}, n{node}"));
+}
+
+#[test]
+fn a_new_leader_that_missed_an_edit_does_not_undo_it() {
+    for seed in 0..20 {
+        let (mut world, leader) = trio(seed);
+        let deaf = Parties::node((leader + 1 + seed as usize % 2) % 3);
+        let cut = world.inject(Fault::Cut { from: Parties::NODES, to: deaf, both_ways: false }).unwrap();
+        assert_eq!(ask(&mut world, Ask::EditPolicy(Box::new(split_above()))), Reply::Done(Ok(())));
+        world.run_for(20 * MS).and_then(|()| world.heal(cut)).unwrap();
+        let outage = kill(&mut world, leader, None);
+        assert_eq!(ask(&mut world, Ask::EditPolicy(Box::new(min_nodes()))), Reply::Done(Ok(())));
+        world.heal(outage).unwrap();
+        assert_both_edits_took_effect(&mut world, seed);
+    }
+}
+
+/// Runs until one of these nodes makes an edit, and then holds up all that it writes to the others, from that very step.
+fn stall_at_its_edit(world: &mut World, nodes: &[usize], edit: PolicyEdit) -> FaultId {
+    let (wanted, deadline) = (edit.applied_to(world.shape().policy), world.now() + 2 * SECOND);
+    loop {
+        let stall =
+            |&node: &usize| world.inject(Fault::Stall { from: Parties::node(node), to: Parties::NODES }).unwrap();
+        let mut stalls = Vec::from_iter(nodes.iter().map(stall));
+        assert!(world.step(deadline).unwrap(), "the edit was not made");
+        let editor = nodes.iter().position(|&node| world.status(node).unwrap().policy == wanted);
+        let kept = editor.map(|place| stalls.remove(place));
+        stalls.into_iter().for_each(|fault| world.heal(fault).unwrap());
+        if let Some(fault) = kept {
+            return fault;
+        }
+    }
+}
+
+/// A leader's edit is held up until its successor has made another. It arrives just before that one, or just after.
+#[test]
+fn the_late_edit_of_a_deposed_leader_neither_undoes_nor_is_undone() {
+    for seed in 0..20 {
+        let (mut world, leader) = trio(seed);
+        world.ask(0, Ask::EditPolicy(Box::new(split_above()))).unwrap();
+        let old = stall_at_its_edit(&mut world, &[leader], split_above());
+        // The first caller cannot ask again, so the successor learns nothing of its edit.
+        let mute = Fault::Cut { from: Party::Client(0).into(), to: Parties::NODES, both_ways: false };
+        let mute = world.inject(mute).unwrap();
+        world.ask(1, Ask::EditPolicy(Box::new(min_nodes()))).unwrap();
+        let new = stall_at_its_edit(&mut world, &[(leader + 1) % 3, (leader + 2) % 3], min_nodes());
+        for fault in if seed % 2 == 0 { [old, new, mute] } else { [new, old, mute] } {
+            world.heal(fault).and_then(|()| world.run_for(10 * MS)).unwrap();
+        }
+        assert_both_edits_took_effect(&mut world, seed);
+    }
+}
