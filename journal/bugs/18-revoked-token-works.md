@@ -35,7 +35,11 @@ A second reader then broke it in three ways. Each now has a test in the same fil
 | At an unconfirmed node, HTTP's admin routes used the nodes' secret, so the thief split shards, set the policy and revoked other tokens through nodes that knew | They pass the token on, as payments do. A token that revokes itself is the exception |
 
 That costs a listing at each start, and a status from each node for a revocation that any node has missed. Such a revocation is answered 503 if it meets a range between its seal and its activation. Recovery without the archive needs the nodes' secret.
-The same reader found [bug 53](53-a-node-hears-its-own-clock.md).
+These attacks on real processes broke nothing. Beside a dead shard, each survivor and a newcomer took tokens within half a second, also after a restart of all and after a power cut. So did a node that restarted, and a newcomer,
+while 24 callers made tokens at three nodes, and a node that started during a power cut without the archive. At each step of a rolling upgrade from the last release, a revocation was in force on every node.
+The first case of the joining node now stops in its set-up, which waits for the newcomer to take the token. Made to wait only for it to join, it holds here, and still fails on the last release.
+A roster that changes between a revocation and an enrolment was only reasoned about: the change needs a voter that has the revocation, whose packets make the others ask for it, so it leaves a gap of one round trip in which that voter must be cut off.
+The outside check's scene `revocation_and_recovery`, whose node reaches the archive, now holds. The same reader found [bug 53](53-a-node-hears-its-own-clock.md).
 
 **What is left.** Two parts are open, and each has `known_bug_18_*` tests.
 

@@ -23,3 +23,6 @@ Six suspicions were looked into with it.
 learn tokens in different orders exchange whole lists in both directions, where it was one.
 
 **What was tried to break it.** The tests put 12,000 revoked decoys of 100 payees each, and choose ids whose XORs match.
+A second reader found that stale routes could [confirm a revocation](18-revoked-token-works.md), and that the relay could [stop a node](53-a-node-hears-its-own-clock.md). Both are fixed. "No such token" now goes by the present rosters too,
+and was still given at each step of a rolling upgrade.
+The first case of the long list now loses its connections half way, as a flooder does since [bug 20](20-frames-that-hang-a-node.md). Made to go on from there, it revoked the token at every node.

@@ -29,3 +29,8 @@ The first cases now give a longest gap of 0.1 s, and a peak of 317 MiB, of which
 
 No format changes. A node's operation from a client is still answered `Forbidden`, but its connection now closes, since the rest of the frame cannot be found. In a frame of over 64 KiB or 4,096 requests,
 valid requests may be carried out before a malformed one is reached. Each request stands alone, and the error never said anything of the others.
+
+## What was tried to break it
+
+A second reader sent valid frames over TLS, one behind another, with 4,096, 4,097, 8,192, 12,000 and 120,000 requests each, some in pieces of 977 bytes. Every request was answered, so no backlog is left waiting for more bytes.
+By reading, HTTP and the library check a payment's terms and a token's grant before they send them, so no caller can make a node's shared connection close with a long request.

@@ -43,3 +43,8 @@ placement had logged 40 decisions to even out the leads. We did not trace the re
 ## What it costs
 
 No format changes. One node gives all readers together about 250 pages of 1,000 entries a second, or 10,000 of 20. A statement whose period lies behind a million entries in memory takes a second, where it took about a quarter of that.
+
+## What was tried to break it
+
+A second reader flooded three nodes with long statements through 49 splits and merges. Each of 1,483 other statements showed every payment that had been confirmed before it began.
+`/healthz` needs no token, and shares the nodes' own place in the queue. With 200 connections asking it of two nodes, which answered about 200 a second, a third restarted and took tokens within 0.4 s.

@@ -13,3 +13,4 @@ Wherever text names an earlier transfer or hold, it is read as a `UsedKey`, whic
 While the last release leads a shard, that shard still takes such keys.
 
 **What was tried to break it.** The second test retries the old payment, which must be replayed and not refused.
+A second reader read the path of a key that is below its payer's floor, which is refused only after its look-up has found nothing, and found no fault.

@@ -29,7 +29,16 @@ Three nodes with `--memory 512MiB` and 32 shards were sent 15,000 transfers a se
 
 ## What is left
 
-A node that is down or draining does not say that it is out of memory, so its shards can still open more accounts than its own limit. The limits of their other replicas bound that. We did not try to mend it.
+A node that is down or draining does not say that it is out of memory, so its shards can still open more accounts than its own limit. The limits of their other replicas bound that. It is not mended.
+A leader knows neither a silent node's limit nor what other shards give it, and to refuse new accounts whenever a member is silent would let one dead node stop them. A draining node could say so only with a new condition,
+which callers of the last release could not read in its status. `known_bug_36_a_small_node_that_is_down_is_given_no_more_accounts_than_it_can_hold` shows it.
+
+## What was tried to break it
+
+A second reader looked for snapshots that repeat because a replica's share of the log is small. In the simulator, a node of eight shards was stopped for 25 s under load, with 1 MiB and with 256 KiB of memory.
+On links of 1 MB/s it took one snapshot for each shard, and caught up in 3.3 s, as fast as from the log. At 700 KB/s it took 22 s, still with one each.
+At 500 KB/s it took 17 snapshots, and at 400 KB/s none, and in neither had it caught up after a minute; from the log it did, in 20 s. The likely cause is that slices sent again fill such a link.
+The server drops those, in `crates/server/src/net/bulk_limit.rs`, and the simulator does not. That was not tried on real processes.
 
 ## What it costs
 

@@ -11,3 +11,4 @@
 **What it cost.** Nothing.
 
 **What was tried to break it.** The test pays three times, so that later calls meet the doubt that the first has left.
+A second reader also paid with the leader killed, with it deaf, and with only one follower left. Each call was denied within half a second.

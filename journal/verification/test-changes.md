@@ -1030,11 +1030,12 @@ The fix for [bug 1](../bugs/01-retired-shard-comes-back.md) touched two tests. *
 ## A refund may name any UUID
 
 `a_bad_term_is_named` in `crates/http/src/parse.rs` required a 400 for a `refund_of` of version 4. That was [bug 23](../bugs/23-keys-that-are-not-uuidv7.md): such a payment could exist, and could not be refunded.
-The row now sends text that is no UUID, and still requires a 400 that names the field.
+The row now sends text that is no UUID, and still requires a 400 that names the field. A second reader found it as strict: the same field is refused by name, and `keys.rs` covers the key that is now taken.
 
 ## A node has caught up once it has had the peer's version
 
 `only_the_changes_are_sent_and_only_a_node_that_had_the_rest_has_then_caught_up` read a flag that [enrolment](../bugs/18-revoked-token-works.md) has replaced. It has the same cases, and now asks `Tokens::includes`.
+A second reader found it as strict, and found that the other changes to existing tests for bugs 18 to 21, 23, 34, 36 and 42 only add cases or share helpers.
 
 ## The outside check counts a hold from its request
 

@@ -138,3 +138,31 @@ fn without_the_archive_credits_wait_at_their_senders_once_a_shard_holds_twice_it
     // Every credit arrives once the archive is back.
     world.finish(Vec::new()).unwrap();
 }
+
+/// How many accounts a node holds that has room for 40, after 100 were asked for.
+fn accounts_on_a_small_node(is_down_meanwhile: bool) -> u64 {
+    let mut world = cluster(Limits::default(), Capacity::default());
+    world.set_limits(Limits { max_accounts: 40, ..Limits::default() });
+    let stop = world.inject(Fault::Stop(2)).unwrap();
+    world.run_for(1000 * MS).unwrap();
+    if !is_down_meanwhile {
+        world.heal(stop).and_then(|()| world.run_for(2000 * MS)).unwrap();
+    }
+    for account in RIDERS..100 {
+        world.ask(0, Ask::Open(account.into(), "PNY".parse().unwrap())).and_then(|_| world.run_for(50 * MS)).unwrap();
+    }
+    world.heal(stop).and_then(|()| world.run_for(2000 * MS)).unwrap();
+    world.replicas(2)[0].accounts
+}
+
+#[test]
+fn a_small_node_that_is_up_is_given_no_more_accounts_than_it_can_hold() {
+    assert!((40..45).contains(&accounts_on_a_small_node(false)));
+}
+
+#[test]
+#[should_panic(expected = "over its limit")]
+fn known_bug_36_a_small_node_that_is_down_is_given_no_more_accounts_than_it_can_hold() {
+    let accounts = accounts_on_a_small_node(true);
+    assert!(accounts < 45, "the node holds {accounts} accounts, which is over its limit");
+}

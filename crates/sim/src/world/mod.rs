@@ -278,6 +278,11 @@ impl World {
         self.hosts[node].label = Some(machine);
     }
 
+    /// Nodes that start from now on have these.
+    pub fn set_limits(&mut self, limits: Limits) {
+        self.shape.limits = limits;
+    }
+
     pub fn machine(&self, node: usize) -> usize {
         self.hosts[node].label.unwrap_or(node % self.shape.machines)
     }
