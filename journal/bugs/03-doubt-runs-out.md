@@ -45,6 +45,9 @@ in `crates/sim/tests/rollback.rs`, which read 100 for a spent balance without th
 That reader also ran 2,000 simulated rollbacks of every folder of 3 to 6 nodes, copied at a random stage of a split, a merge or a payment, with a slow or failing archive, restarts and `trust`. No read was stale.
 The searches of `consensus/tests/interleavings.rs` passed with the leaders of three terms in four left in doubt.
 
+A third reader saw the test of the sealed merge fail without its fix, and looked for a sound giver that would now wait for ever. Two scripts ran under 20 seeds each. A giver that was cut off, overtaken and rebooted answered nothing,
+and was deleted within 3 s of the healing. A sealed merge with marks in the archive finished within 3 s of a power cut, or of the archive's return.
+
 ## What it costs
 
 - After a power cut, or a reboot of most of its machines, a shard does not serve until the archive answers or an operator steps in. That holds for a sealed range that it is about to receive, or to merge away, too.

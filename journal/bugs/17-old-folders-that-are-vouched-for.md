@@ -33,6 +33,8 @@ Seed 5509 of the same family showed that `trust` also vouched for a replica that
 
 **What was tried to break it.** A second reader rebooted an old copy twice while it was cut off. It numbered each boot, so it seemed later than the boot that its fellow remembered, was trusted, and spent a balance again.
 A replica now numbers a boot only once it has heard from a fellow, and so after it has been told what it lacks. The script is `disks/trust-refuses-a-copy-that-has-rebooted-alone`. With that, 1,200 further seeds of `clones` passed.
+A third reader saw that script fail without the fix, and played three variants under 20 seeds each: the copy is trusted in each of its lonely boots, it hears its fellow but is not heard, and the reverse. Each time it was refused
+once it had met its fellow, and the balance was spent once.
 The test of seed 5509 fails without its fix.
 
 **Cost.** Format 3 has a new message and two new records, and a cluster is not protected until it writes that format. A leader's messages carry about 25 bytes for each member that has been
