@@ -45,6 +45,12 @@ impl<T> TimerQueue<T> {
         self.items.values().map(|(_, item)| item)
     }
 
+    /// The items that are due by `time`, some of them more than once. The others cost nothing.
+    pub fn due_by(&self, time: Duration) -> impl Iterator<Item = &T> {
+        let listed = self.instants.range(..=time).flat_map(|(at, due)| due.ids.iter().map(move |id| (at, id)));
+        listed.filter_map(|(at, id)| self.items.get(id).filter(|(due, _)| due == at).map(|(_, item)| item))
+    }
+
     pub fn next_due(&self) -> Option<Duration> {
         self.instants.keys().next().copied()
     }
@@ -85,6 +91,8 @@ impl<T> TimerQueue<T> {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use rand::{Rng, SeedableRng, rngs::SmallRng};
 
     use super::*;
@@ -102,6 +110,8 @@ mod tests {
                 let earliest = model.values().min().copied().filter(|&earliest| earliest <= at);
                 assert_eq!(timer_queue.pop_due(at).map(|id| model.remove(&id).unwrap()), earliest);
             }
+            let due = model.iter().filter(|(_, due)| **due <= at).map(|(id, _)| id);
+            assert_eq!(BTreeSet::from_iter(timer_queue.due_by(at)), BTreeSet::from_iter(due));
             assert_eq!((timer_queue.len(), timer_queue.next_due()), (model.len(), model.values().min().copied()));
         }
     }

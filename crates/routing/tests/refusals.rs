@@ -1,6 +1,6 @@
 //! Which refusals hold up a caller's other calls to the same node.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use routing::{Calls, Routes, Target};
 use wire::{Addr, Answer, Op, Response, Unavailable};
@@ -65,4 +65,27 @@ fn a_caller_with_no_route_soon_leaves_a_node_that_knows_no_owner() {
 fn calls_that_are_refused_for_a_dead_shard_are_sent_again_a_few_at_a_time_and_hold_up_no_other() {
     assert!(next_call_goes_at_once_after(Unavailable::Unreachable));
     assert_sent_again_a_few_at_a_time(Unavailable::Unreachable);
+}
+
+/// Dials fail all through an outage, while the calls that wait for it pile up. Only the quickest dial is judged, and
+/// against the work of this same machine, so a busy one passes too.
+#[test]
+fn a_failed_dial_does_not_look_through_the_calls_that_are_held() {
+    const HELD: u32 = 100_000;
+    let (now, deadline, node) = (Duration::ZERO, Duration::from_secs(60), Addr::from("node:1"));
+    let (mut calls, mut routes) = (Calls::new(1), Routes::default());
+    let refused = calls.start(now, &routes, Op::Audit, Target::Node(node.clone()), deadline, ());
+    calls.handle(now, &mut routes, &node, Response::new(refused, Answer::Retry(Unavailable::Overloaded)));
+    let began = Instant::now();
+    (0..HELD).for_each(|_| _ = calls.start(now, &routes, Op::Audit, Target::Node(node.clone()), deadline, ()));
+    let one_start = began.elapsed() / HELD;
+    assert_eq!(calls.drain().count(), 1);
+
+    let dial = |_| {
+        let began = Instant::now();
+        calls.unreachable(now, &routes, &node);
+        began.elapsed()
+    };
+    let quickest = (0..100).map(dial).min().unwrap();
+    assert!(quickest < 100 * one_start, "a failed dial took {quickest:?}, and a call's start {one_start:?}");
 }

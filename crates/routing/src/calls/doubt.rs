@@ -234,7 +234,7 @@ impl<T> Calls<T> {
         }
         if !matches!((old, &new), (Path::Via(_), Path::Direct)) {
             let can_move = |call: &Call<T>| call.may_relay || new == Path::Direct;
-            for id in self.find(|call| call.route_id() == Some(which) && call.is_asking(&old_hop) && can_move(call)) {
+            for id in self.find_asking(&old_hop, |call| call.route_id() == Some(which) && can_move(call)) {
                 let call = self.take(id);
                 self.resend(now, routes, call);
             }

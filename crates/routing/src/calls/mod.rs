@@ -18,7 +18,10 @@ mod send;
 mod spill;
 mod throttled;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use types::Key;
@@ -55,6 +58,8 @@ impl From<Op> for Work {
 pub struct Calls<T> {
     /// Boxed, because calls are large and move often.
     open: TimerQueue<Box<Call<T>>>,
+    /// No call that has an attempt has a later timer.
+    attempts_due_by: Duration,
     health: PeerHealth,
     doubts: BTreeMap<RouteId, Doubt>,
     outages: BTreeMap<OutageId, Outage>,
@@ -86,6 +91,7 @@ impl<T> Calls<T> {
         let last_id = rng.random::<u64>() >> 1;
         Calls {
             open: TimerQueue::new(),
+            attempts_due_by: Duration::ZERO,
             health: PeerHealth::default(),
             doubts: BTreeMap::new(),
             outages: BTreeMap::new(),
@@ -224,7 +230,7 @@ impl<T> Calls<T> {
     pub fn unreachable(&mut self, now: Duration, routes: &Routes, node: &Addr) {
         self.leave_gateway(now, routes, node);
         self.doubts.values_mut().for_each(|doubt| doubt.forget_question(node));
-        for id in self.find(|call| call.is_asking(node)) {
+        for id in self.find_asking(node, |_| true) {
             let call = self.take(id);
             self.hung_up(now, routes, node, call);
         }
@@ -299,12 +305,21 @@ impl<T> Calls<T> {
         self.open.items().filter(|call| is_wanted(call)).map(|call| call.id).collect()
     }
 
+    /// Passes over the calls that are held until their deadlines. An outage leaves very many, and dials fail all through it.
+    fn find_asking(&self, node: &Addr, is_wanted: impl Fn(&Call<T>) -> bool) -> BTreeSet<u64> {
+        let asking = self.open.due_by(self.attempts_due_by).filter(|call| call.is_asking(node));
+        asking.filter(|call| is_wanted(call)).map(|call| call.id).collect()
+    }
+
     fn take(&mut self, id: u64) -> Box<Call<T>> {
         self.open.remove(id).expect("an open call is missing from the timer queue")
     }
 
     fn park(&mut self, until: Duration, mut call: Box<Call<T>>) {
         call.timer = until.min(call.deadline);
+        if call.attempt.is_some() {
+            self.attempts_due_by = self.attempts_due_by.max(call.timer);
+        }
         self.open.insert(call.id, call.timer, call);
     }
 }
