@@ -26,6 +26,7 @@ In an outage of 5 s, 464 of 9,963 healthy payments had waited over 2 s, and now 
 `known_bug_24_saturated_survivors_answer_within_a_second_while_a_crowd_calls_the_dead_shards` shows it. Speaking up only under congestion was worse, since the nodes then stayed congested.
 Asking the former leader in the first round, and speaking up after 300 ms, each gained little, and were dropped.
 
-**The scenario has not been run at the rush's rate.** With `--scale 6` (15,600 calls a second, and twelve nodes with their callers on four crowded cores) it broke the new rule: 29,161 healthy calls waited over
-a second, and the callers' own lag reached 15 s. The healthy p99 rose with the backlog, from 45 ms to 255 at 85 s. A drill's callers never give up, so over a million calls were waiting. The likely cause, which was not confirmed,
-is that `Calls::unreachable` looks through every open call whenever a dial fails. A caller with the library's timeout holds only 5 s of calls. No test shows this yet.
+**A caller's own backlog slowed its other calls: fixed.** With `--scale 6` (15,600 calls a second, and twelve nodes with their callers on four crowded cores) the scenario broke the new rule: 29,161 healthy calls waited over
+a second. A drill's callers never give up, so over a million calls were waiting, and `Calls::unreachable` looked through them all whenever a dial failed. In a second run, on six crowded cores, that was 48% of a caller's
+profile, and the healthy p99 reached 4.2 s. It now looks only at the calls whose timers are near, as those of all attempts are. The same drill on those cores then passed, in one run, with a healthy p99 of 0.49 s at worst.
+The test is `a_failed_dial_does_not_look_through_the_calls_that_are_held`, in `crates/routing/tests/refusals.rs`, which fails without the fix. The scenario has still not been run at the rush's rate.

@@ -33,6 +33,7 @@ One breach is counted against every promise that its verdict [bears on](../../ou
 
 The 45 s are in no document. A claim of steady progress was tried in their place, but `c61c1d0` met that too, so it was less strict and was dropped. Given time, both builds paid every refund once:
 `c61c1d0` in about 50 s and `b417cc3` in about 160, in one run each on crowded cores. So this scene shows a slow rate, and does not show bug 29's standstill.
+[Side by side](../bugs/29-refunds-block-their-own-look-ups.md), the fixed code was the faster in three pairs of three.
 
 **Most runs also broke promises of time**, as the next table says. The recorder itself woke up to 1.5 s late in some, so the crowding is a likely cause. That is not proved, and these breaches stand until the runs are repeated on a quiet machine.
 

@@ -1040,7 +1040,9 @@ A second reader found it as strict, and found that the other changes to existing
 ## The outside check counts a hold from its request
 
 The judge took a hold's end from the `expires_at` in its answer, and excused early expiry whenever two nodes' clocks were wrong. Now a hold must last as long as was asked, from its first request, and the wrong clocks of a minority of machines excuse nothing.
-No record that failed before passes now. Nobody but their author has checked these two changes.
+No record that failed before passes now. 
+**A second reader found both stricter.** The earliest expiry can only be later than it was, and the excuse for wrong clocks covers fewer faults.
+
 ## A load looks its keys up, and a node's label can change
 
 - The scripted node of `a_load_funds_each_new_account_once` now answers a look-up, with "no outcome". Its assertions are the same.
@@ -1083,7 +1085,14 @@ splits and merges came in phases, with lulls between. `a_backup_is_completed_tho
 
 Since `5f161a2` a node that has just started takes no token until it knows of every revocation, and answers 503 without looking at the request. Seed 2702 on `81102f2` sent it 11 malformed requests during a power cut, and the judge demanded a 400 for each.
 The judge was wrong to: a node may not read a request whose token it cannot check (G18, G19 and D28), and its rule for tokens already allowed this very answer. Bad input now gets the same allowance and no more:
-only that 503, and only from a node that a stated fault took out, until 2 s after the fault. **This is looser than before for those requests, and nobody but its author has checked it.** Three unit tests mark its edges.
+only that 503, and only from a node that a stated fault took out, until 2 s after the fault. **This is looser than before for those requests.** Three unit tests mark its edges.
+
+**A second reader found it rightly looser.** The old rule demanded what G19 forbids. Only `Problem::not_enrolled` has that text, a success or any other 503 is still a breach, and the rule for tokens is as it was.
+Like that rule, it does not ask whether the fault restarted the node, so it would also excuse this answer from one that was only paused or cut off.
+
+The same reader checked three changes that had no entry. A late client now tries 240 times, and not 20, to fund its accounts. That is set-up: every try is still recorded and judged, and no limit of the judge's changed.
+`close_books` was cut in two, and does the same steps in the same order. `refunds_all_at_once` and `requests_that_waited` were given more load.
+
 ## The cluster's clock
 
 For [bug 6](../bugs/06-holds-expire-early.md) the clock keeps its peers' readings itself, so the unit tests in `clock.rs` feed it through a new rig. Their spells and expected figures are unchanged.
@@ -1108,7 +1117,11 @@ three nodes. **Nobody else has checked this change yet.**
 ## The outside check's flipped bits pass over zeros
 
 Since [each sync begins a new block](../bugs/17-old-folders-that-are-vouched-for.md#a-torn-sector), most of a quiet node's log is zeros, where a flipped bit harms nothing. So `corrupt` in `outside-check/faults/node.py`
-moves on from the byte that it draws to the next that is not zero. Its draws are the same. **Nobody else has checked this change yet.**
+moves on from the byte that it draws to the next that is not zero. Its draws are the same.
+
+**A second reader found it as strict, and ran it** (`--seed 2711 --rate 200 --faults corrupt corrupt corrupt`). The node found the damage all three times, twice in a log and once in `head`, and set its folder aside.
+No answer was wrong. One calm was never whole, since status called another node slow, at a load average of over 100. What is lost is a flip of a zero byte inside a record, which the same checksum covers.
+
 ## A dead shard no longer fills the room for batches
 
 Three tests filled a limit with calls that waited for a shard in trouble. That such calls fill it was [bug 24](../bugs/24-a-dead-shard-stops-healthy-ones.md). Each now fills it with transfers that are
@@ -1127,6 +1140,7 @@ The `sleepers` seeds, which have the same faults and no such calls, are unchange
 A node that has not reached the archive no longer takes `trust` from a token, which [may have been revoked](../bugs/18-revoked-token-works.md). **Nobody else has checked these changes yet.**
 
 - `overrule` in `crates/pennyrail/tests/processes/rollback.rs`, and the outside check's scene `merged_away_and_trusted`, give the nodes' secret in place of the admin's token. Their claims are the same.
+  A second reader found the scene as strict: with the admin's token its `trust` would now be refused, and would try nothing.
 - A node now also learns revocations from the archive. So that they still test enrolment, the tests of released nodes and of an old folder in `revocation.rs` keep revocations from reaching it.
 ## A drill tells a range that could not be read from lost money
 
