@@ -56,6 +56,13 @@ After a cut of under 2 s a link is still as late as TCP's next retransmission, w
 Handshakes shared one queue. Now each address has eight places in it at most. The test is `a_new_connection_does_not_wait_for_a_crowd_at_another_address`, in `crates/server/src/clients/handshakes.rs`.
 **Open:** nothing tells a caller from a crowd at its own address, as behind a proxy, or from one with thousands of addresses. The test is `known_bug_37_a_new_connection_*`, in that file.
 
+**What was tried to break it.** The outside check's `hostility` episodes, with seed 2708, on six cores at load averages of 40 to 140. Its attackers and its honest callers share one address, so it meets the open part.
+
+- It fails on `c61c1d0` too. With two stampedes on each build at the same time, 480 calls were late on `c61c1d0` and 463 on the fixed code.
+- In a run with `slowness` too, before this fix, all 272 late calls were at the attacked node, during the two attacks that open many connections. The flood of old keys hurt nobody.
+- With the attackers moved to another address, in a copy of the check, none of 22,498 honest calls was late, and the slowest probe took 1.24 s.
+- A starved node takes a crowd's handshakes in turn, so nearly all of 3,000 can miss their 10 s together. Both builds did that.
+
 ## Splits ran on in an overload, and healthy nodes were called slow: fixed by `d96b85a`
 
 - [A bound on splits](../decisions/placement.md#a-bound-that-needs-no-measurement) ended the first. We ran `a_cluster_that_is_overloaded_everywhere_stops_splitting` again under seeds 1 to 12. They made 14 to 16 shards,
