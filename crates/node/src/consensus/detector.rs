@@ -38,6 +38,8 @@ pub(super) struct Detector {
     outranked_in: u64,
     /// A rival with an equal log and a lower id, which asked for a pre-vote while this replica did, and the term that both want.
     lost_tie_to: Option<(u64, u64)>,
+    /// The last term for which this replica gave way to such a rival.
+    gave_way_for: u64,
     /// Whether this node is known to be slow, and so would make a poor leader.
     is_slow: bool,
 }
@@ -51,6 +53,7 @@ impl Detector {
             countdown: None,
             outranked_in: 0,
             lost_tie_to: None,
+            gave_way_for: 0,
             is_slow: false,
         }
     }
@@ -144,14 +147,17 @@ impl Consensus {
     }
 
     /// Over a long round trip, the winner of a tie hears its rival too late to ignore it, and grants its pre-vote. So the
-    /// loser ignores that grant, once, and campaigns again if no leader has come in another round trip.
+    /// loser ignores that grant, and campaigns again if no leader has come in another round trip. It does so once for each
+    /// term, since a rival that cannot reach a majority goes on asking.
     pub(super) fn gives_way_at(&mut self, grant: &Message) -> bool {
         let (raft, detector) = (&self.raw.raft, &mut self.detector);
         let gives_way = grant.msg_type == MessageType::MsgRequestPreVoteResponse
             && !grant.reject
             && raft.state == StateRole::PreCandidate
+            && detector.gave_way_for < grant.term
             && detector.lost_tie_to.take_if(|tie| *tie == (grant.from, grant.term)).is_some();
         if gives_way {
+            detector.gave_way_for = grant.term;
             detector.countdown = Some((raft.election_elapsed + STAGGER_TICKS, raft.term));
         }
         gives_way
