@@ -47,22 +47,29 @@ impl Cut {
 
     /// The sums, with each of those receipts.
     pub fn listed(&self) -> Sums {
-        Sums { receipts: self.unacknowledged().collect(), ..Sums::clone(&self.sums) }
+        Sums { receipts: self.unacknowledged(None).collect(), ..Sums::clone(&self.sums) }
     }
 
-    /// Adds up those that are not credited, by the cursors that their payees' shards have in the same cut.
-    pub fn in_flight(&self, cursors: &Cursors) -> BTreeMap<Currency, u64> {
-        let mut sums = BTreeMap::<_, u64>::new();
-        for receipt in self.unacknowledged().filter(|receipt| receipt.is_in_flight(cursors)) {
-            let sum = sums.entry(receipt.currency).or_default();
-            *sum = sum.saturating_add(receipt.amount.get());
+    /// Looks at up to `limit` more of them, and adds up those that are not credited, by the cursors that their payees'
+    /// shards have in the same cut. Returns whether none is left.
+    pub fn add_up(&self, in_flight: &mut InFlight, cursors: &Cursors, limit: usize) -> bool {
+        let mut receipts = self.unacknowledged(in_flight.last);
+        for receipt in receipts.by_ref().take(limit) {
+            in_flight.last = Some((receipt.stream, receipt.number));
+            if receipt.is_in_flight(cursors) {
+                let sum = in_flight.sums.entry(receipt.currency).or_default();
+                *sum = sum.saturating_add(receipt.amount.get());
+            }
         }
-        sums
+        receipts.next().is_none()
     }
 
-    fn unacknowledged(&self) -> impl Iterator<Item = Unacknowledged> {
-        self.outboxes.iter().flat_map(|&(stream, ref outbox)| {
-            outbox.after(0).map(move |it| Unacknowledged {
+    /// Those that come after this one.
+    fn unacknowledged(&self, last: Option<(Stream, u64)>) -> impl Iterator<Item = Unacknowledged> + use<'_> {
+        let outboxes = self.outboxes.iter().skip_while(move |(stream, _)| last.is_some_and(|last| last.0 != *stream));
+        outboxes.flat_map(move |&(stream, ref outbox)| {
+            let after = last.filter(|last| last.0 == stream).map_or(0, |(_, number)| number);
+            outbox.after(after).map(move |it| Unacknowledged {
                 stream,
                 number: it.number,
                 payee: it.to.key(),
@@ -71,6 +78,13 @@ impl Cut {
             })
         })
     }
+}
+
+/// What is in flight of one cut's receipts, as far as they have been [added up](Cut::add_up).
+#[derive(Default)]
+pub struct InFlight {
+    last: Option<(Stream, u64)>,
+    pub sums: BTreeMap<Currency, u64>,
 }
 
 #[derive(Default)]

@@ -21,7 +21,7 @@ mod store;
 
 pub use backup::{BACKUP_CUT_STRIDE, BackupCut, BackupSlice, Restored};
 pub use command::{Applied, Command, Findings, Payee, Refusal, Step};
-pub use cut::Cut;
+pub use cut::{Cut, InFlight};
 pub use handoff::{Giving, Taking};
 pub use history::{
     Absence, ArchiveMark, Collected, Collecting, Contents, Excerpt, Fold, Forgetting, Link, Progress, Row, Rows,

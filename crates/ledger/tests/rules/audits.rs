@@ -27,7 +27,10 @@ fn audit_of<const N: usize>(number: u64, mut shards: [&mut Shard; N]) -> (u64, i
         }
         for (owner, cursors) in Vec::from_iter(tally.backlogs()) {
             assert_eq!(tally.totals(), None);
-            tally.add_backlog(owner, &cut_of(owner).in_flight(&cursors));
+            let (cut, mut in_flight) = (cut_of(owner), InFlight::default());
+            let steps = (1..).find(|_| cut.add_up(&mut in_flight, &cursors, 1)).unwrap();
+            assert_eq!(cut.receipts().max(1), steps, "a step looks at one receipt");
+            tally.add_backlog(owner, &in_flight.sums);
         }
         tally.totals().unwrap()
     });
@@ -90,6 +93,22 @@ fn frozen_and_staged_records_are_not_counted() {
     let (_, mut upper) = begin_split(&mut lower, 3);
     finish(&mut lower, &mut upper);
     assert_eq!(audit_of(3, [&mut lower, &mut upper]), (30, 0));
+}
+
+#[test]
+fn a_shard_with_two_streams_counts_each_receipt_once() {
+    let (first, second, payee) = (under("00", 0), under("01", 0), under("1", 0));
+    let mut lowest = funded(&[first, second, payee]);
+    let mut upper = split(&mut lowest, 2);
+    let mut middle = split(&mut lowest, 3);
+    for id in 10..13 {
+        lowest.pay(transfer(id, first, payee, 1)).unwrap();
+        middle.pay(transfer(id, second, payee, 10)).unwrap();
+    }
+    upper.run(Command::Deliver(middle.delivery("1").into())).unwrap();
+    middle.pay(transfer(13, second, payee, 20)).unwrap();
+    merge(middle, &mut lowest);
+    assert_eq!(audit_of(1, [&mut lowest, &mut upper]), (23, 0));
 }
 
 #[test]

@@ -114,9 +114,7 @@ impl Leader {
             Op::Peer(PeerOp::Cursors { number, streams, .. }) => {
                 Err(Answer::Cursors(shard.cut(*number).map(|cut| (cut.sums.marker, cut.cursors(streams)))))
             }
-            Op::Peer(PeerOp::InFlight { number, cursors, .. }) => {
-                Err(Answer::InFlight(shard.cut(*number).map(|cut| (cut.sums.marker, cut.in_flight(cursors)).into())))
-            }
+            Op::Peer(PeerOp::InFlight { .. }) => return self.backlog_sums.push(request),
             Op::Routes
             | Op::Cluster
             | Op::WhoLeads { .. }
