@@ -118,3 +118,40 @@ fn the_others_answer_within_a_second_while_a_shard_has_only_its_leader() {
 fn the_others_answer_within_a_second_while_a_shard_has_no_node() {
     serve_beside_a_shard_that_has_lost(3);
 }
+
+/// A new leader learns the dead shard's accounts from the receipts that wait for them, however many those are.
+#[test]
+fn a_new_leader_at_once_pays_every_account_that_was_paid_in_the_outage() {
+    let (mut world, currency) = (World::new(Shape::plain(6), 1, 0).unwrap(), "PNY".parse::<Currency>().unwrap());
+    let reserve = AccountId::reserve(currency);
+    let is_elsewhere = |key| Prefix::of(key, 1) != Prefix::of(reserve.key(), 1);
+    let shops = Vec::from_iter((1..).map(AccountId::from).filter(|shop| is_elsewhere(shop.key())).take(60_000));
+    for ask in [Ask::Issue(currency, 1_000_000.try_into().unwrap()), Ask::Split(Prefix::ROOT)] {
+        world.ask(0, ask).and_then(|_| world.settle()).unwrap();
+    }
+    let for_each_shop = |world: &mut World, call: &dyn Fn(&mut World, AccountId)| {
+        for shops in shops.chunks(100) {
+            shops.iter().for_each(|&shop| call(world, shop));
+            world.run_for(5 * MS).unwrap();
+        }
+        world.run_for(500 * MS).unwrap();
+    };
+    for_each_shop(&mut world, &|world, shop| _ = world.ask(0, Ask::Open(shop, currency)).unwrap());
+    let pay_each = |world: &mut World| for_each_shop(world, &|world, shop| _ = pay(world, reserve, shop, 1, None));
+    pay_each(&mut world);
+
+    let serves = |group: &sim::Group| group.serving.is_some_and(|it| it.prefix.contains(reserve.key()));
+    let (&payers, group) = world.groups().iter().find(|(_, group)| serves(group)).unwrap();
+    let (_, leader) = group.leader.unwrap();
+    let crash = |world: &mut World, node| _ = world.inject(Fault::Crash { node, loses_power: false, damage: None });
+    let others = Vec::from_iter(world.nodes().filter(|&node| world.replicas(node).iter().all(|it| it.group != payers)));
+    others.into_iter().for_each(|node| crash(&mut world, node));
+    pay_each(&mut world);
+    crash(&mut world, leader);
+
+    let calls = world.calls().len();
+    shops.iter().step_by(1000).for_each(|&shop| _ = pay(&mut world, reserve, shop, 1, None));
+    world.run_for(1000 * MS).unwrap();
+    let unpaid = world.calls()[calls..].iter().filter(|call| call.paid().is_none()).count();
+    assert_eq!(unpaid, 0, "so many of 60 payments were not made within a second");
+}

@@ -48,7 +48,7 @@ pub(crate) struct Context {
     pub cut: u64,
     /// Requests that a replica could not answer after all. They are dispatched again at the end of the turn.
     pub returned: Vec<PendingRequest>,
-    /// The payees of receipts that leaders have taken over in this turn, for the cache. Their shard may be out of reach.
+    /// The payees of receipts that leaders have taken over, on their way into the cache. Their shard may be out of reach.
     pub inherited_payees: BTreeMap<AccountId, Currency>,
 }
 

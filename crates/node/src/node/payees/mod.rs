@@ -29,6 +29,8 @@ const POPULAR_SHARE: usize = 8;
 /// Popular payees are cached a few in each turn, since each may touch a fresh page. More than so many are dropped.
 const CACHED_PER_TURN: usize = 16;
 const MAX_HEARD: usize = 1 << 17;
+/// Payments may be waiting for the payees of inherited receipts, so turns follow at once until all of those are cached.
+const INHERITED_PER_TURN: usize = 256;
 
 pub(crate) struct Payees {
     /// The checks that this turn's requests need.
@@ -37,7 +39,7 @@ pub(crate) struct Payees {
     asked: usize,
     /// Whether another shard's node has been asked about a reserve whose own shard cannot be reached.
     is_asking_around: bool,
-    /// Popular payees that others have told of, and those of inherited receipts, on their way into the cache.
+    /// Popular payees that others have told of, on their way into the cache.
     heard: VecDeque<(AccountId, Currency)>,
     cache: Cache,
     popular: Popular,
@@ -54,15 +56,19 @@ impl Payees {
         self.unchecked.len() + self.asked
     }
 
-    fn learn(&mut self, payees: impl IntoIterator<Item = (AccountId, Currency)>) {
+    fn learn(&mut self, payees: Vec<(AccountId, Currency)>) {
         self.heard.extend(payees.into_iter().take(MAX_HEARD - self.heard.len()));
     }
 }
 
 impl Node {
     pub(crate) fn check_payees(&mut self) {
-        self.payees.learn(std::mem::take(&mut self.cx.inherited_payees));
         let Payees { heard, cache, .. } = &mut self.payees;
+        let inherited = std::iter::from_fn(|| self.cx.inherited_payees.pop_first());
+        inherited.take(INHERITED_PER_TURN).for_each(|(id, currency)| _ = cache.insert(id, currency));
+        if !self.cx.inherited_payees.is_empty() {
+            self.cx.env.wake_by(self.cx.env.now);
+        }
         heard.drain(..heard.len().min(CACHED_PER_TURN)).for_each(|(id, currency)| _ = cache.insert(id, currency));
         // A transfer with fees comes back for each of its payees.
         while !self.payees.unchecked.is_empty() {
