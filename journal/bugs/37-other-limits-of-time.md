@@ -1,6 +1,6 @@
 # 37. Other limits of time are missed
 
-None of these gives a wrong answer. Each part says whether it is fixed. Nobody but the author has tried to break these fixes.
+None of these gives a wrong answer. Each part says whether it is fixed. Somebody else has [tried to break the fixes](#what-was-tried-to-break-it), and mended two.
 
 ## An audit was refused behind a backlog of receipts: fixed
 
@@ -14,8 +14,8 @@ what they have not passed. It is the same sum of the same records, and every tes
 
 **Tests.** `a_flood_stops_no_audit` and `the_backlog_of_an_outage_is_audited_as_soon_as_the_shard_is_back`, in `crates/sim/tests/audit_in_a_flood.rs`.
 
-**Cost.** Format 3 has a new request and two answers, and before that format such an audit is refused as it was. It takes one more round trip, and the leader reads its whole backlog in one step, which we
-did not time at 2 million. A replica's last four cuts keep the receipts of their moments in memory.
+**Cost.** Format 3 has a new request and two answers, and before that format such an audit is refused as it was. It takes one more round trip, and about 0.1 s of the leader's time for 2 million
+receipts. A replica's last four cuts keep the receipts of their moments in memory, until later audits or backups replace them. That is 144 MB for a full outbox, and four times as much if no two cuts share any.
 
 **Open: very slow disks.** With writes of up to 800 ms, audits still go unanswered, and they do so at 10 transfers a second too. An audit needs two commits in turn from each shard, and waits a second for each.
 A longer wait would name a dead shard later, and the test's caller gives up after 2 s in any case. The first commit cannot go, since it proves that the cut is later than the request.
@@ -28,7 +28,7 @@ The test is `known_bug_37_nor_does_one_whose_credits_take_two_seconds`.
 | cause | fix | late, of 100 |
 | --- | --- | --- |
 | A caller spent two rounds of inquiries in four on passing over the silent leader. | Once another node has said that it hears no leader either, those turns take no time. | 10 |
-| Followers campaign 30 ms apart, which is less than a hop. So both granted the other's pre-vote, and split the vote. | In a tie, the one with the higher id ignores the other's grant, once. | 0, but 7 of 1,500 (with the attempt below) |
+| Followers campaign 30 ms apart, which is less than a hop. So both granted the other's pre-vote, and split the vote. | In a tie, the one with the higher id ignores the other's grant, once for each term. | 0, but 7 of 1,500 (with the attempt below) |
 | A call that reached the winner before its first entry had committed was refused after 100 ms, and came again. | The winner holds it for 200 ms. | none of 1,500, and the longest took 0.89 s |
 
 **Test.** `a_leader_is_replaced_within_a_second_over_round_trips_of_100_ms`, in `crates/sim/tests/wide_area.rs`.
@@ -82,3 +82,25 @@ The cases that had been eased or dropped are [tests again](../verification/test-
 
 With nodes a third as fast, stopped 80% of the time and overloaded, a failover took 3.3 s in the simulator. An election needs the followers' CPU, and we made no attempt at a fix.
 The test is `known_bug_37_saturated_machines_replace_a_leader_within_a_second`, in `crates/sim/tests/crowd.rs`. Bugs [43](43-a-flood-outlasts-a-seal.md) and [47](47-late-probes-on-a-crowded-host.md) are probably of this kind.
+
+## What was tried to break it
+
+**The audit gave no wrong sum.** We ran 150 seeds of 5 s, with two currencies and an audit every 25 ms from two callers, among 1,246 handoffs, crashes, pauses, distant nodes and lost or repeated packets.
+A shard listed 10 or 50 receipts at most, so that one cut had shards of both kinds, and a fifth of the seeds stayed at format 2. All 29,757 audits that were answered added up, and 243 were refused.
+Those seeds took no backup. A backup's cut is made apart from the audit's, and its check lists every receipt.
+
+**But its sum held up the leader: fixed.** In an optimised build on a busy machine, 2 million receipts took 83 to 136 ms in one step, and followers give up on a leader after 110 ms. A leader now looks at 16,384 in a turn
+(`crates/node/src/leader/backlog_sums.rs`). `audit_of` adds up one receipt at a time, and counts the steps, also in the new `a_shard_with_two_streams_counts_each_receipt_once`. Taking such a cut took 7 ms, and freeing it 8.
+
+**Giving way could keep a shard without a leader: fixed.** We ran 100 failovers each with three and five replicas, with none or one more dead, and with a link cut one way or both, at round trips of 2 to 250 ms.
+With two of five dead and a cut between two others, only the third can win. It gave way each time that a rival asked again, which the rival did for ever.
+
+| the longest of 100 such elections | at 40 ms | at 100 ms | at 100 ms, cut one way |
+| --- | --- | --- | --- |
+| never giving way, as before the fix | 1 s | 2 s | 2 s |
+| giving way at each tie | 4 s | 15 s | none was elected in 20 s |
+| giving way once for each term | 2 s | 2 s | 2 s |
+
+The cases without a cut keep their gain. The test is `the_only_replica_that_can_win_is_elected_whatever_ties_it_loses`, in `crates/sim/tests/wide_area.rs`, and it fails without the limit.
+
+The new dial and the turns of handshakes were only read, and nothing was found.

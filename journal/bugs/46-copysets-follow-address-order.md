@@ -11,3 +11,6 @@ and `--machine` is the way to keep a rack's nodes apart at any size.
 **Test.** `in_a_large_cluster_neighbouring_addresses_seldom_share_a_copyset`, in `crates/placement/src/copysets.rs`.
 
 **Cost.** Shards that are already placed do not move. While two builds run together, their leaders may choose overlapping sets, which gives some nodes more partners.
+
+**What was tried to break it.** A second reader ran nothing new. The order depends on each address alone, so leaders still agree, and placing a group on a copyset still leaves the others as they were.
+When a cluster passes 51 nodes its free nodes are grouped afresh, and leaders that count differently may overlap, as two builds may.

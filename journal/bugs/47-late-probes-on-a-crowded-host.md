@@ -6,4 +6,5 @@
 
 **Open.** The seed has passed twice since, on quiet machines, which explains nothing. We did not crowd a machine like that again.
 
-**Test.** None shows this failure. The nearest is that of [saturated machines](37-other-limits-of-time.md#saturated-machines-open), which breaks the same promise for want of CPU.
+**Test.** `known_bug_47_payments_at_one_starved_node_are_answered_within_a_second`, in `crates/pennyrail/tests/processes/starved.rs`, gives one follower of a sound shard the share of time that a thread had on that host.
+Payments over HTTP there took over a second in 16 runs of 20. That shows the symptom, and does not prove the cause: the test starves the whole node, while in seed 31 the event loop was on time.

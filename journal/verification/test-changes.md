@@ -1149,7 +1149,9 @@ With every range readable, nothing changed. `peak-failover.toml` now allows a fa
 ## The crowds are back at their first strictness
 
 The eased tests stay as they were, with the same loads, limits and seeds, and the cases of their drafts are new tests beside them. The drafts were never committed, so they are rebuilt from the descriptions above.
-**Nobody else has checked these yet.**
+**A second reader has checked them.** The older tests draw the same loads under the same seeds, with the same claims. The new ones match the descriptions: a step of an eighth is 2.5 times the dusk's twentieth.
+The tests of half of the nodes and of bug 44 tolerate a pass, since a change of the draws flips them. So they cannot report that their bug is gone, and they guard only what is asserted outside that tolerance, which is the bound on splits.
+When the reader ran them, the first still missed, at 10.6 s. **That of bug 44 kept the promise under its seed, so at present it does not show its bug.**
 
 | case | test | result |
 | --- | --- | --- |
@@ -1159,7 +1161,8 @@ The eased tests stay as they were, with the same loads, limits and seeds, and th
 | Four shards, 10,000 clients and a split | `known_bug_37_four_overloaded_shards_*` | fails |
 | Splits in an overload everywhere | unchanged, and under a second seed in `known_bug_44_*` | passes under seeds 1 to 12 |
 
-`audit_of`, in `crates/ledger/tests/rules/audits.rs`, now makes each audit both with and without a list of receipts, and demands the same totals. That is stricter.
+`audit_of`, in `crates/ledger/tests/rules/audits.rs`, now makes each audit both with and without a list of receipts, and demands the same totals. That is stricter. The second reader agrees, and then had it add up one receipt at a time and count the steps.
+That only adds a claim, and nobody else has checked it.
 
 A second reader went through the tests that `d96b85a` changed, and agrees with [the first](#the-check-of-the-changes-for-a-thousand-nodes): only the probation's test is looser, as its rule is. That reader played no old script again.
 The `sleepers` seeds, which have the same faults and no such calls, are unchanged. **A second reader has checked it.** The old seed was wrong, as was one that put an old copy under a call that was still being repeated, which is

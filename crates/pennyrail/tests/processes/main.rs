@@ -27,6 +27,7 @@ mod samples;
 mod schema;
 mod signals;
 mod sockets;
+mod starved;
 mod status;
 mod tokens;
 mod up;

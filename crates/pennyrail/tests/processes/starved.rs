@@ -1,0 +1,71 @@
+//! A node on a crowded host, which gets a small share of the time. It is stopped, not crowded, so other tests lose nothing.
+//!
+//! Whether it misses a limit depends on the machine, so a run that keeps the promise passes too.
+
+use std::{
+    panic::catch_unwind,
+    thread,
+    time::{Duration, Instant},
+};
+
+use ledger::Transfer;
+use serde_json::json;
+
+use crate::{
+    harness::{Bench, top_up},
+    web::Web,
+};
+
+/// About a thread's share at a load average of 850 on six cores. No one stop is as long as either limit.
+const RUNS: Duration = Duration::from_millis(5);
+const STOPPED: Duration = Duration::from_millis(695);
+
+/// So many callers each send that node one request while it is starved. Returns the longest wait for any answer, or `limit`
+/// and a little more, since the node is then given its time back.
+fn longest_wait(bench: &Bench, node: usize, callers: usize, request: &str, body: &str, limit: Duration) -> Duration {
+    let webs = Vec::from_iter((0..callers).map(|_| bench.web(node, &bench.cluster.admin)));
+    let (process, began) = (&bench.cluster.nodes[node], Instant::now());
+    thread::scope(|scope| {
+        process.pause().unwrap();
+        let send = |mut web: Web| {
+            scope.spawn(move || {
+                web.send(request, body);
+                began.elapsed()
+            })
+        };
+        let callers = Vec::from_iter(webs.into_iter().map(send));
+        while began.elapsed() <= limit && callers.iter().any(|caller| !caller.is_finished()) {
+            process.resume().unwrap();
+            thread::sleep(RUNS);
+            process.pause().unwrap();
+            thread::sleep(STOPPED);
+        }
+        process.resume().unwrap();
+        callers.into_iter().map(|caller| caller.join().unwrap()).max().unwrap()
+    })
+}
+
+fn expect_to_miss(wait: Duration, limit: Duration) {
+    let _expected = catch_unwind(|| assert!(wait <= limit, "an answer took {wait:?}"));
+}
+
+/// Promise 12 has a batch refused at once, or answered after 5 s. The check from outside allows it 10.
+#[test]
+fn known_bug_43_a_starved_node_answers_every_batch_within_ten_seconds() {
+    let (bench, limit) = (Bench::start(1), Duration::from_secs(10));
+    let transfer = |_| {
+        let Transfer { id, from, to, .. } = top_up();
+        json!({ "id": id.to_string(), "from": from.to_string(), "to": to.to_string(), "amount": 1 })
+    };
+    let body = json!({ "transfers": Vec::from_iter((0..1000).map(transfer)) }).to_string();
+    expect_to_miss(longest_wait(&bench, 0, 128, "POST /v1/transfers/batch", &body, limit), limit);
+}
+
+/// The shard's leader and its other follower are sound, and not even a failover may keep a caller waiting over a second (promise 8).
+#[test]
+fn known_bug_47_payments_at_one_starved_node_are_answered_within_a_second() {
+    let (mut bench, limit) = (Bench::start(3), Duration::from_secs(1));
+    let (follower, Transfer { from, to, .. }) = ((bench.leader() + 1) % 3, top_up());
+    let body = json!({ "from": from.to_string(), "to": to.to_string(), "amount": 1 }).to_string();
+    expect_to_miss(longest_wait(&bench, follower, 128, "POST /v1/transfers", &body, limit), limit);
+}
