@@ -1151,7 +1151,8 @@ With every range readable, nothing changed. `peak-failover.toml` now allows a fa
 The eased tests stay as they were, with the same loads, limits and seeds, and the cases of their drafts are new tests beside them. The drafts were never committed, so they are rebuilt from the descriptions above.
 **A second reader has checked them.** The older tests draw the same loads under the same seeds, with the same claims. The new ones match the descriptions: a step of an eighth is 2.5 times the dusk's twentieth.
 The tests of half of the nodes and of bug 44 tolerate a pass, since a change of the draws flips them. So they cannot report that their bug is gone, and they guard only what is asserted outside that tolerance, which is the bound on splits.
-When the reader ran them, the first still missed, at 10.6 s. **That of bug 44 kept the promise under its seed, so at present it does not show its bug.**
+When the reader ran them, the first still missed, at 10.6 s. That of bug 44 kept the promise under its seed, 7, and so showed nothing. Four of six other seeds missed, with a p99 of 0.9 s,
+and the test now has the first of them, 2. Nobody else has checked that change.
 
 | case | test | result |
 | --- | --- | --- |

@@ -206,10 +206,10 @@ fn a_cluster_that_is_overloaded_everywhere_stops_splitting() {
     overloaded_everywhere(1).seconds();
 }
 
-/// About one seed in four misses, so a run that keeps the promise passes too. The bound on splits must hold in any case.
+/// Only some seeds miss, so a run that keeps the promise passes too. The bound on splits must hold in any case.
 #[test]
 fn known_bug_44_a_cluster_that_was_overloaded_everywhere_recovers_within_ten_seconds() {
-    let mut crowd = overloaded_everywhere(7);
+    let mut crowd = overloaded_everywhere(2);
     crowd.offer(BEST_RATE / 6, 11);
     let second = crowd.seconds()[40];
     let _expected = std::panic::catch_unwind(|| assert_normal(second));
