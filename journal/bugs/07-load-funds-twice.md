@@ -18,3 +18,12 @@ A later load in the same currency looks earlier keys up, so it may need the arch
 A load with nothing left to fund still draws 1 from the reserve, and returns it. A load that an earlier release left unfinished is guarded only by the read, as before.
 
 **Designs that were dropped.** A fixed date for every key sends each payment of a long load to the archive. Fresh distributors for each run fence the old run, but cannot tell when its credits have arrived.
+
+**What was tried to break it.** One hole was found. A run whose reserve had nothing to spare failed with "the reserve has only 0 left" if an earlier run's payments arrived after it had looked them up.
+The test of a killed load slept for 3 s, and so never met that. A load now looks again before it blames the reserve. The test is `a_load_that_is_run_again_needs_no_money_for_the_accounts_that_late_payments_have_funded`, which fails without that.
+
+These held, on three processes with a retry window of 0.1 s, splits and merges throughout, and exact supplies: four equal loads of 100,000 at once, eight small ones at once, and a load killed twelve times.
+Loads that run at once take each other's money and must draw again, so the four took 33 s, against 6 for the first to end. None failed to end, but nothing bounds their rounds.
+A frozen distributor, or a hold on one, stops the load with an error, and it finishes once that is gone. With the archive away, a currency's first load ran, and a later one failed after 60 s, and finished when the archive was back.
+A token of 1,000 requests a second finished a load that looked up 20,000 keys. `a_load_is_finished_after_a_restore_that_lost_a_part_of_it` covers a restore, and `backups lost`.
+By reading, the keys' old dates close no gap among a bucket's later dates, and no query uses a key's date.

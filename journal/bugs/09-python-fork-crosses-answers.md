@@ -11,3 +11,5 @@ and both packages ignore one that names another.
 Both fail without the fix. The first case now shows 0 in 20 forks.
 
 **Cost.** One more header in a rejection.
+
+**What was tried to break it.** The test of forks ran 20 times on busy cores. The pool was read for a way to share a socket or a deadline between forks or threads, and none was found.

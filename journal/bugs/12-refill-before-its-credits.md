@@ -8,4 +8,8 @@
 
 **Test.** `a_refill_whose_credits_do_not_arrive_is_no_success` in `crates/client/tests/scripted_node.rs`, which fails without the fix.
 
-**Cost.** None. As before, a refill that is repeated while credits are in flight leaves those cashiers with too much, until the next refill.
+**What was tried to break it.** Each refill that was repeated while credits were held up drew their money again, and the 503 invites a repeat. So a long partition could empty the reserve, and the
+refill that at last succeeded left the cashier with several times its balance. Now a cashier that exists is first paid 1. The rest follows once that has arrived, behind any earlier credit, and the balance has been read again.
+The other cashiers are still refilled. The test is `a_refill_that_is_repeated_while_credits_are_held_up_draws_their_money_once`.
+
+**Cost.** A refill reads each cashier twice and pays it up to twice, and counts twice as much against a token's rate. Refills that run at the same moment can still leave a cashier with too much or too little, until the next.

@@ -9,3 +9,5 @@
 **Test.** `commands::a_payment_or_a_hold_whose_result_is_never_printed_has_printed_its_key`, which fails without the fix.
 
 **Cost.** One more line on standard error, unless `--key` is given.
+
+**What was tried to break it.** Its test ran 20 times on busy cores.

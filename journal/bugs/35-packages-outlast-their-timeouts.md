@@ -13,3 +13,5 @@ connect, handshake, write and read only the time that its attempt has left. Both
 three fail, and the first hangs in TypeScript. The three first cases now pass.
 
 **Cost.** The Python package depends on httpcore in place of httpx, which does not let a caller wrap its sockets. The look-up of a host's name is still bounded only by the system's resolver.
+
+**What was tried to break it.** Its tests ran 20 times on busy cores, in both languages. Both transports were read, and nothing was found.

@@ -285,9 +285,9 @@ impl SlowLedger {
 
 /// The first run gets no answer from its `cut`th payment on, and those payments arrive just before the second run's `late`th.
 /// Gives the accounts that hold money, once everything has arrived.
-async fn load_twice(cut: usize, late: usize, first_again: u64) -> HashMap<AccountId, u64> {
+async fn load_twice(cut: usize, late: usize, first_again: u64, supply: u64) -> HashMap<AccountId, u64> {
     let currency = "PNY".parse().unwrap();
-    let reserve = Account::new(AccountId::reserve(currency), currency, 100, 1);
+    let reserve = Account::new(AccountId::reserve(currency), currency, supply, 1);
     let ledger = Arc::new(Mutex::new(SlowLedger { accounts: [(reserve.id, reserve)].into(), ..Default::default() }));
     for (is_first, accounts) in [(true, 1..5), (false, first_again..5)] {
         let (ledger, mut payments) = (ledger.clone(), 0);
@@ -322,8 +322,55 @@ async fn a_load_that_is_run_again_funds_each_account_once_however_late_its_first
         expected.insert(AccountId::reserve("PNY".parse().unwrap()), 100 - 7 * (5 - first_again));
         for cut in 1..=10 {
             for late in 1..=16 {
-                assert_eq!(load_twice(cut, late, first_again).await, expected, "cut at {cut}, late at {late}");
+                assert_eq!(load_twice(cut, late, first_again, 100).await, expected, "cut at {cut}, late at {late}");
             }
         }
     }
+}
+
+#[tokio::test]
+async fn a_load_that_is_run_again_needs_no_money_for_the_accounts_that_late_payments_have_funded() {
+    let expected = HashMap::from_iter((1..5).map(|number| (AccountId::from(number), 7)));
+    for cut in 1..=10 {
+        for late in 1..=3 {
+            assert_eq!(load_twice(cut, late, 1, 4 * 7).await, expected, "cut at {cut}, late at {late}");
+        }
+    }
+}
+
+/// The credits to one cashier are held up. They arrive in order, as a stream's do.
+#[tokio::test]
+async fn a_refill_that_is_repeated_while_credits_are_held_up_draws_their_money_once() {
+    const SUPPLY: u64 = 1 << 20;
+    let currency = "PNY".parse().unwrap();
+    let (reserve, cashiers) = (AccountId::reserve(currency), Vec::from_iter(AccountId::cashiers(currency)));
+    let accounts = [(reserve, Account::new(reserve, currency, SUPPLY, 1))].into();
+    let ledger = Arc::new(Mutex::new(SlowLedger { accounts, ..Default::default() }));
+    let (is_cut, cut_off) = (Arc::new(AtomicBool::new(true)), cashiers[0]);
+    let node = node({
+        let (ledger, is_cut) = (ledger.clone(), is_cut.clone());
+        move |op| {
+            let mut ledger = ledger.lock().unwrap();
+            match op {
+                Op::AwaitCredit { payee, .. } if payee == cut_off && is_cut.load(Relaxed) => {
+                    return Some(Answer::Invalid("cut off".into()));
+                }
+                Op::AwaitCredit { payee, receipt } if payee == cut_off => {
+                    (0..receipt.number as usize).for_each(|number| ledger.credit(number));
+                }
+                _ => {}
+            }
+            Some(ledger.answer(op))
+        }
+    });
+    let client = Client::new(vec![node.await], Credentials::default()).with_timeout(Duration::from_secs(60));
+    let balance = |id| ledger.lock().unwrap().accounts[&id].balance;
+    for level in [90, 90, 100] {
+        assert!(client.refill_cashiers(currency, level).await.is_err());
+        assert!(cashiers[1..].iter().all(|&cashier| balance(cashier) == level));
+    }
+    assert!(SUPPLY - balance(reserve) <= 1024 * 100, "a cashier's money was drawn twice");
+    is_cut.store(false, Relaxed);
+    client.refill_cashiers(currency, 100).await.unwrap();
+    assert_eq!((balance(cut_off), balance(reserve)), (100, SUPPLY - 1024 * 100));
 }

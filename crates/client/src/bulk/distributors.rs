@@ -60,9 +60,14 @@ impl Distributors {
         let (reserve, total) = (AccountId::reserve(self.currency), owed.into_iter().sum::<u128>());
         let amount = |sum: u128| Amount::try_from(u64::try_from(sum).ok()?).ok();
         loop {
-            let Pipes { inflows, .. } = self.empty(client).await?;
+            let pipes = self.empty(client).await?;
             let funds = client.account(reserve).await.map_err(|error| BulkError::Open(reserve, error))?;
             let funds = funds.map_or(0, |reserve| reserve.balance);
+            // Another run may have drawn on the reserve just now.
+            if total > funds.into() && self.empty(client).await? != pipes {
+                continue;
+            }
+            let inflows = pipes.inflows;
             // Even with nothing owed the key is used up, in case an earlier run's draw is still on its way.
             let draw = amount(total.max(1)).filter(|_| total <= funds.into()).ok_or(BulkError::ReserveEmpty(funds))?;
             let share = |(&series, sum)| Some((series, amount(sum)?));

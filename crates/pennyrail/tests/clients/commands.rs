@@ -1,6 +1,6 @@
 //! The command line.
 
-use std::{fs::File, process::Output, time::Duration};
+use std::{fs::File, process::Output};
 
 use serde_json::Value;
 
@@ -65,8 +65,6 @@ fn a_load_that_was_killed_can_be_finished_with_not_a_penny_to_spare() {
     first.kill().unwrap();
     first.wait().unwrap();
 
-    // Lets what it had sent land.
-    std::thread::sleep(Duration::from_secs(3));
     up.says(&load);
     assert_eq!(up.says("balance reserve:PNY"), "0 PNY\n");
     assert!((1..=ACCOUNTS).step_by(997).all(|account| up.balance(account) == 3));
