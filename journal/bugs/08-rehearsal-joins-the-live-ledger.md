@@ -17,5 +17,9 @@ An archive that is out of reach or unclaimed is no evidence: a rehearsal's node 
 **Cost.** Joining takes one read of the archive and one more round trip. **A new or wiped node does not join while it cannot reach the archive**, so during an outage a repair can use
 only the spares that have joined already. Machines that share no archive no longer form a cluster. No format has changed.
 
-**What is left.** A member that restarts with another cluster's archive can take a replica until its first check has ended, or for as long as that archive does not answer. It cannot
-wait for the check, since shards must split and be repaired while the archive is down. Such a node has the live cluster's own folder, which no step of a rehearsal gives it.
+**What was tried to break it.** A member that restarted with another cluster's archive took replicas until its first check had ended. It now takes none until then, which is 5 s at most if the store hangs.
+The test is `a_member_takes_no_replica_before_its_archive_has_been_checked`, in `crates/node/src/cluster/join.rs`, which fails without that. A node that was wiped while the archive was away waited, said so, and joined when the archive was back.
+
+**What is left.** If that other archive does not answer, the member takes replicas until it does. It cannot tell that from an outage of its own archive, in which shards must split and be repaired.
+Remembering the last `--archive` that passed would narrow this, but not close it, since a mount or a name can lead elsewhere. That has not been tried. Such a node has the live cluster's own folder, which no step of a rehearsal gives it.
+The test is `known_bug_08_*`, in the same file.

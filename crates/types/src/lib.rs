@@ -25,7 +25,7 @@ pub use hold::{Hold, HoldTerm, Lifetime};
 pub use key::{Key, Prefix};
 pub use marker::{Epoch, GroupId, Handoff, Marker, Parcel, Receiver};
 pub use period::{Day, Period};
-pub use query::{Bookmark, FileId, Page, Place, Query, QueryResult};
+pub use query::{Bookmark, FileId, Page, Place, Query, QueryResult, Stamp};
 pub use receipt::{Delivery, Receipt, ReceiptId, Stream, Watermark};
 pub use record::{Entry, Fact, Record};
 pub use terms::{Fee, Instruction, Reference, Terms};

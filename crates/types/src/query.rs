@@ -1,6 +1,10 @@
 //! Questions about an account's history, and their answers.
 
-use std::{fmt, num::NonZeroU64, str::FromStr};
+use std::{
+    fmt,
+    num::{NonZeroU16, NonZeroU64},
+    str::FromStr,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -43,10 +47,41 @@ pub struct Bookmark {
 /// Where the shard or the archive keeps an entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Place {
-    /// This position in the bucket's history has the entry, or the one after it.
+    /// This position in the bucket's history has the entry, or the one after it. In a cursor it may have a stamp.
     Bucket(u64),
     /// So has this file.
     Archive(FileId),
+}
+
+/// A hash of the last entry that a page has passed. A restored ledger uses the lost entries' sequence numbers and positions
+/// again, so only this tells their cursors from its own. It is kept in the top bits of a position, which are otherwise zero.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stamp(NonZeroU16);
+
+impl Stamp {
+    const SHIFT: u32 = u64::BITS - u16::BITS;
+
+    /// Cursors depend on this: it can never change.
+    pub fn of(record: &Record) -> Stamp {
+        let id = u128::from(record.transfer.id);
+        let hash = mix(mix(mix(record.at.0) ^ (id >> 64) as u64) ^ id as u64);
+        Stamp(NonZeroU16::new(hash as u16).unwrap_or(NonZeroU16::MIN))
+    }
+}
+
+impl Place {
+    pub fn stamped(self, Stamp(stamp): Stamp) -> Place {
+        match self {
+            Place::Bucket(position) => Place::Bucket(position | u64::from(stamp.get()) << Stamp::SHIFT),
+            Place::Archive(_) => self,
+        }
+    }
+
+    /// The place alone, and the stamp if it had one.
+    pub fn unstamped(self) -> (Place, Option<Stamp>) {
+        let Place::Bucket(bits) = self else { return (self, None) };
+        (Place::Bucket(bits % (1 << Stamp::SHIFT)), NonZeroU16::new((bits >> Stamp::SHIFT) as u16).map(Stamp))
+    }
 }
 
 /// Names one file of the archive. A file is written once and never replaced.

@@ -10,7 +10,7 @@ use super::{
     seek::{Seek, Start},
 };
 use crate::{
-    AccountId, Bookmark, FileId, Invalid, Key, Page, Period, Place, Query, QueryResult, Record, Refusal, Shard,
+    AccountId, Bookmark, FileId, Invalid, Key, Page, Period, Place, Query, QueryResult, Record, Refusal, Shard, Stamp,
     Timestamp, TransferId,
 };
 
@@ -66,6 +66,8 @@ struct Draft {
     outside: Option<Timestamp>,
     /// The bucket's catalogue, as it was when the search left the shard.
     catalogue: Box<[Link]>,
+    /// The stamp that the entry before the page must have, until that entry has been seen.
+    unproven: Option<Stamp>,
 }
 
 const BROKEN: Invalid = Invalid("the cursor is not one that this account's statement gave, or the archive is damaged");
@@ -122,6 +124,15 @@ impl Shard {
             return Err(BROKEN);
         }
 
+        let (mut place, mut unproven) = first.place.unstamped();
+        if let (Place::Bucket(position), Some(stamp)) = (place, unproven) {
+            match held(position as u32, first.sequence + 1) {
+                Some((_, stored)) if Stamp::of(&stored.record()) == stamp => unproven = None,
+                None if position < bucket.header.archived => {}
+                _ => return Err(LOST),
+            }
+        }
+
         let limit = limit.clamp(1, Query::MAX_LIMIT);
         let mut draft = Draft {
             found: Vec::new(),
@@ -131,22 +142,25 @@ impl Shard {
             period,
             outside: None,
             catalogue: bucket.catalogue[..].into(),
+            unproven,
         };
-        let (mut place, mut skipped) = (first.place, 0);
-        while let (Place::Bucket(position), false) = (place, draft.is_done() || skipped == MAX_SKIPPED) {
+        let (mut last, mut skipped) = (None, 0);
+        while let (Place::Bucket(position), None, false) = (place, unproven, draft.is_done() || skipped == MAX_SKIPPED)
+        {
             let by_later = || held(held(position as u32, draft.sequence + 1)?.1.previous(), draft.sequence);
             let Some((position, stored)) = held(position as u32, draft.sequence).or_else(by_later) else { break };
             draft.add(bucket.history.record(position, &stored))?;
             skipped += u32::from(draft.outside.is_some());
-            place = Place::Bucket(position);
+            (place, last) = (Place::Bucket(position), Some(stored));
         }
+        let stamped = || last.map_or(place, |stored| place.stamped(Stamp::of(&stored.record())));
         *cost += skipped + ENTRY_COST * draft.found.len() as u32;
         let unfilled = draft.limit - draft.found.len();
         let goal = match place {
-            _ if draft.is_done() => return Ok(draft.finish(place)),
+            _ if draft.is_done() => return Ok(draft.finish(stamped())),
             // The catalogue does not lead to the entries that come next, so the next page goes on in memory.
             Place::Bucket(position) if skipped == MAX_SKIPPED && position > bucket.header.archived => {
-                return Ok(draft.finish(place));
+                return Ok(draft.finish(stamped()));
             }
             Place::Bucket(position) if draft.outside.is_some() => draft.seek(Start::Position(position)),
             Place::Archive(file) => Goal::Entries(draft, file),
@@ -247,6 +261,11 @@ impl Search {
             }
             (Goal::Position(draft, position, _), [Excerpt::Fork(fork)]) => draft.towards(position, fork)?,
             (Goal::Entries(mut draft, file), [Excerpt::Rows(rows)]) => {
+                if let Some(stamp) = draft.unproven.take()
+                    && !rows.last().is_some_and(|row| Stamp::of(&row.record) == stamp)
+                {
+                    return Err(LOST);
+                }
                 let (previous, next) = (rows.first().ok_or(BROKEN)?.previous, draft.sequence);
                 for row in rows.iter().rev().filter(|row| row.record.sequence() != Some(next + 1)) {
                     draft.add(row.record.clone())?;

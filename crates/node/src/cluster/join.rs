@@ -111,3 +111,41 @@ impl Joining {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use ledger::{Epoch, GroupId, Key};
+    use wire::{Birth, Create, Member, ReplicaId, Roster};
+
+    use super::*;
+    use crate::{ArchiveResult, Event, Now, Recovery, env::wal::encode, testing};
+
+    /// Whether a member that has restarted, and has had these results of its checks, takes a replica.
+    fn takes_a_replica(checks: impl IntoIterator<Item = ArchiveResult>) -> bool {
+        let mut recovery = Recovery::default();
+        recovery.replay(&encode(&Record::Joined(testing::CLUSTER))).unwrap();
+        let mut node = testing::start(testing::config("n1"), recovery).unwrap();
+        checks.into_iter().for_each(|result| node.handle(Now::default(), Event::Archive(result)));
+        let (disk, boot) = (testing::IDENTITY.disk, testing::IDENTITY.boot);
+        let member =
+            Member { replica: ReplicaId(1), name: "n1".into(), addr: "n1".into(), machine: "n1".into(), disk, boot };
+        let (roster, birth) = (Roster::of(vec![member.clone()]), Birth::Blank { anchor: Key(0), epoch: Epoch(1) });
+        let create = PeerMessage::Create(Box::new(Create { member, group: GroupId(1), roster, birth }));
+        node.handle(Now::default(), Event::Packet("n2".into(), testing::packet(vec![create])));
+        !node.status().replicas.is_empty()
+    }
+
+    #[test]
+    fn a_member_takes_no_replica_before_its_archive_has_been_checked() {
+        let (foreign, down) = (|| ArchiveResult::Foreign(String::new()), ArchiveResult::Checked(Err(String::new())));
+        assert!(!takes_a_replica([]) && !takes_a_replica([foreign()]) && !takes_a_replica([foreign(), down]));
+        assert!(takes_a_replica([ArchiveResult::Checked(Ok(()))]));
+    }
+
+    /// The archive is another cluster's, but has not answered since the start.
+    #[test]
+    #[should_panic(expected = "it has taken a replica")]
+    fn known_bug_08_a_member_takes_no_replica_while_another_clusters_archive_is_silent() {
+        assert!(!takes_a_replica([ArchiveResult::Checked(Err("timed out".into()))]), "it has taken a replica");
+    }
+}
