@@ -21,4 +21,9 @@ came to 5,573,580 more than the supply. And a statement's cursor from after the 
 
 **Cost.** In a restored cluster, each archived page after the first takes two more reads, and one for each level of the catalogue. `lost` holds the lost credits in memory too. No format has changed.
 
-**What is left.** A cursor from after the cut that names a place in memory is not recognised. It shows only the new cluster's true entries, from that sequence number down.
+**What was tried to break it.** A cursor from after the cut that named a place in memory was not refused. It led to the new cluster's entries of the same numbers, so a caller's pages did not join up.
+From format 3 such a cursor has a 16-bit hash of the entry before it, in the top bits of its position, and is refused unless the ledger has that entry. So one in 65,535 is still taken, as is any that was given in format 2.
+Those show only the new cluster's true entries. The test is `a_cursor_that_names_a_place_in_memory_is_refused_after_a_restore_only_if_it_is_from_after_the_cut`, which fails without the hash.
+
+`backups lost` was once suspected of listing a payment that was not lost. [The test was wrong](../verification/test-changes.md#a-retry-that-is-replayed-by-its-own-first-attempt).
+In over 30 restores of a backup taken under load and handoffs, the list was exactly the payments that a look-up did not find.

@@ -14,3 +14,5 @@ simpler, but would have stopped archiving, and in the end payments, whenever the
 
 **Cost.** A restored cluster's first file, and every file of a day that an ancestor has too, waits until the ancestors can be read, and takes two more requests for each of them.
 Each uncached read of an ancestor's file takes one more request. A restored archive has one more small object, which earlier releases ignore.
+
+**What was tried to break it.** The change was read, and nothing was found. Only its own tests were run, and a load whose earlier keys were in an ancestor.

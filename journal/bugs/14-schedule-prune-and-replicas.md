@@ -20,9 +20,11 @@ Tests: `a_backup_named_by_a_clock_that_is_behind_is_not_pruned_for_an_earlier_on
 
 ## A restore turns 5 replicas into 3
 
-`init --replicas` had a default of 3, which replaced the manifest's number. The default of a restore is now the manifest's, and it prints the number. `up --restore`, which is only ever
-a rehearsal on one machine, still makes 3 at most.
+`init --replicas` had a default of 3, which replaced the manifest's number. The default of a restore is now the manifest's, and it prints the number.
 
 Test: `a_restore_keeps_the_number_of_replicas_unless_it_is_given_another`.
 
 All the tests are in `crates/pennyrail/tests/processes/backups.rs`. No format has changed, and nothing is slower but `prune`, which lists each backup once more.
+
+**What was tried to break it.** `up --restore` still made 3 replicas at most. It now makes as many as the backup has, and starts that many nodes unless it is given `--nodes`.
+The test is `a_rehearsal_on_one_machine_has_as_many_replicas_as_the_backup`, which fails without that. The schedule and `prune` were read, and nothing was found.

@@ -29,3 +29,5 @@ key has had a copy that was ready, each round that finds another new shard draws
 
 **Cost.** After 8 lost cuts, splits and merges wait for the rest of the backup. That is the time to copy the newest shards and store the cut, or about a minute if a shard then goes down.
 Payments do not wait.
+
+**What was tried to break it.** Only its own tests were run again, and over 30 backups of real processes among splits and merges, each of which completed and was restored.

@@ -10,3 +10,5 @@ used it too, against promise 23 (one live ledger). A review suspected it, and th
 **Test.** `a_client_that_met_a_node_before_it_joined_keeps_to_that_nodes_cluster`, in `crates/pennyrail/tests/processes/backups.rs`.
 
 **Cost.** One more connection for such a client.
+
+**What was tried to break it.** The change was read, and nothing was found.

@@ -14,3 +14,6 @@ If one cannot be written, it still leads there by the longer way. The guide now 
 **Cost.** A replacement makes two more requests for each earlier archive, and waits for those that do not answer.
 
 **What is left.** If the *latest* replacement's archive has been deleted, nothing can fence it, and the operator must still make sure that it has stopped.
+
+**What was tried to break it.** Eight restores raced, in `restores_that_race_leave_one_cluster_unfenced_and_every_fence_leads_to_it`, and it held. By reading, a slow restore can point an earlier fence back at itself after
+a later one has moved it on. The chain is then only longer, and if that archive is deleted, the next restore stops with an error.

@@ -1198,3 +1198,18 @@ for a record. The rig now answers that question, and resealing finds each record
 - Scripts have 30 s for their records to reach the archive, and not 120, unless they set `slice_records`.
 - The outside check has 30 s to shape the shards before a flood, and not 60. The riders of `two-days.toml` have their first balances.
 - `strained_nodes_share_their_replicas_evenly` and `splits_for_load_give_even_leads_and_few_partners` now share their runs or their steps with an expected failure. Their seeds and claims are the same.
+## A retry that is replayed by its own first attempt
+
+`a_backup_under_load_and_handoffs_restores_all_that_was_confirmed_before_it` failed once, at a load average of 150: a payment that `backups lost` listed was `replayed` when it was sent to the restored cluster.
+The test was wrong, since a client that sends a payment again after a change of leader gets `replayed` too. With the other nodes paused for 1.5 s during the retries, four runs of six had 1,700 to 2,900 such answers, each for a payment
+that a look-up had just failed to find. The test now looks every payment up first. It must be found exactly if it is not listed, each that is found must be replayed, and the wallet must still end with each credited once.
+
+`a_load_that_was_killed_can_be_finished_with_not_a_penny_to_spare` no longer sleeps for 3 s before its second run, which is stricter. **Nobody else has checked these two changes yet.**
+
+## Tests that the fixes of backups and tools changed
+
+Somebody who wrote none of these changes read them. **Each is as strict as before.**
+
+- Two unit tests, in `node/audit.rs` and `cluster/tokens.rs`, join through `testing::join`, which gives the archive's owner before the same welcome. Their claims are the same.
+- A test in `crates/ledger/tests/rules/backups.rs` passes a stride of 1 to `start_backup`, which gives every cut an ending, as it had.
+- [The load's scripted node](#a-load-looks-its-keys-up-and-a-nodes-label-can-change) only answers one more question, and the spoiled answers are one more.

@@ -10,7 +10,7 @@ use crate::{
     serve::{Whereabouts, cluster_id},
 };
 
-const REPLICAS: u8 = 3;
+pub const REPLICAS: u8 = 3;
 
 #[derive(clap::Args)]
 pub struct Args {

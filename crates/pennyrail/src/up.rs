@@ -13,7 +13,7 @@ use anyhow::{Result, bail, ensure};
 use server::local::{Cluster, NotReady, Plan};
 use wire::Policy;
 
-use crate::restore;
+use crate::{init::REPLICAS, restore};
 
 const NODES: u16 = 3;
 const BASE_PORT: u16 = 7100;
@@ -27,7 +27,7 @@ pub struct Args {
     /// The cluster's folder. If it has held one before, that one starts again
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
-    /// Processes [default: 3]
+    /// Processes [default: 3, or as many as the backup has copies of each shard]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     nodes: Option<u16>,
     /// Shards that a new cluster starts with
@@ -49,11 +49,14 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Result<()> {
         let stop = server::stop_signal()?;
+        let replicas = self.replicas()?;
+        let nodes = self.nodes.unwrap_or(NODES.max(replicas.into()));
         let mut cluster = Cluster::start(&Plan {
+            replicas,
             base_port: Some(self.base_port.unwrap_or(BASE_PORT)),
             archive: self.archive.clone(),
             restore: self.source.get(),
-            ..Plan::new(std::env::current_exe()?, self.data.clone(), self.nodes.unwrap_or(NODES).into())
+            ..Plan::new(std::env::current_exe()?, self.data.clone(), nodes.into())
         })?;
         let (nodes, base_port) = (cluster.nodes.len(), cluster.base_port());
         ensure!(
@@ -80,6 +83,13 @@ impl Args {
             thread::sleep(POLL);
         }
         Ok(())
+    }
+
+    /// How many copies of each shard a new cluster has, if it has the nodes for them.
+    fn replicas(&self) -> Result<u8> {
+        let Some((name, from)) = self.source.get().filter(|_| !Cluster::is_in(&self.data)) else { return Ok(REPLICAS) };
+        let manifest = async { archive::Archive::open(from).await?.manifest(name).await };
+        Ok(tokio::runtime::Runtime::new()?.block_on(manifest)?.cluster_config.replicas)
     }
 
     /// Safe to repeat.

@@ -88,6 +88,11 @@ pub struct Cluster {
 pub struct NotReady(String);
 
 impl Cluster {
+    /// Whether a cluster has been founded in this folder.
+    pub fn is_in(dir: &Path) -> bool {
+        !matches!(Layout::read(dir), Ok(None))
+    }
+
     /// Starts the nodes. If `plan.dir` has held a cluster, it is that one again, with the nodes and ports that it had.
     pub fn start(plan: &Plan) -> Result<Cluster> {
         let (dir, lock) = data_folder::lock(&plan.dir)?;
