@@ -30,3 +30,10 @@ Asking the former leader in the first round, and speaking up after 300 ms, each 
 a second. A drill's callers never give up, so over a million calls were waiting, and `Calls::unreachable` looked through them all whenever a dial failed. In a second run, on six crowded cores, that was 48% of a caller's
 profile, and the healthy p99 reached 4.2 s. It now looks only at the calls whose timers are near, as those of all attempts are. The same drill on those cores then passed, in one run, with a healthy p99 of 0.49 s at worst.
 The test is `a_failed_dial_does_not_look_through_the_calls_that_are_held`, in `crates/routing/tests/refusals.rs`, which fails without the fix. The scenario has still not been run at the rush's rate.
+
+**What was tried to break it.** A crowd found one hole. When all of a shard's nodes were up but cut from each other, each said that it was lost, and each was then left alone for 3 s. So callers
+waited 2.9 s after the cut had healed. A caller now never spares a majority of the voters, and so the shard's other nodes are asked more often in such an outage.
+`a_crowd_soon_finds_a_shard_whose_nodes_had_all_called_it_lost` in `dead_shards.rs` fails without that.
+
+The rest held. A payee's shard was killed, paused, isolated, or kept away after a power cut of every node, for 50 lengths from 0.1 to 5 s, under transfers to uncached accounts. One second after its return a new payee was confirmed
+within a second, and every held call ended. A shard whose syncs took up to 3 s went on confirming payees. These runs were in the simulator, where only nodes fail fast: the HTTP server's path was read, not attacked.

@@ -11,3 +11,6 @@ Any account in a currency now proves that currency. A node that has none, and ca
 **Tests.** The scripts `failover/last-replica-confirms-payees`, `failover/opens-without-the-reserve` and `failover/empty-shard-opens-without-the-reserve`, and two tests in `crates/sim/tests/isolation.rs`.
 
 **Cost.** A set of currencies in each replica's memory. No format has changed.
+
+**What was tried to break it.** The runs in [bug 24](24-a-dead-shard-stops-healthy-ones.md) check payees through each kind of outage. By reading: a currency is deduced only from an applied account in a served range,
+never a staged one, and a check that fails gives no final answer.

@@ -14,3 +14,7 @@ Logging the routes was rejected. It would name the absent nodes, but a wrong rou
 
 **Cost.** No format has changed: earlier nodes and clients already allow for a route whose leader is not in its roster. With none of a shard's nodes up after a full restart, `GET /v1/shards`
 still gets a 503, since its answer must cover every key. Status lists those keys.
+
+**What was tried to break it.** Every node lost its power and one shard's nodes stayed away, for 50 lengths of time. A payee on it was confirmed within two seconds of its return. By reading: a leaderless route's marker has been applied,
+so it can hide only a route of an earlier epoch, and its roster's version is below every replica's, so it deletes none. Two leaderless routes of one epoch are equal, though, so a node keeps the first that it hears.
+That may be a long-absent replica's roster, until the shard has a leader. That was not staged.

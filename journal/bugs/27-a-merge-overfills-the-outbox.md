@@ -10,3 +10,5 @@ without a new message, receipts go on arriving after the check, and a merge adds
 **Tests.** The script `overload/merge-keeps-to-the-receipt-budget`, and `crates/sim/tests/long_outage.rs`.
 
 **Cost.** If very many shards are out at once, an outbox can pass 2.25 million by 3,907 for each.
+
+**What was tried to break it.** It was only read. The floor adds at most 3,907 receipts for each destination, and does not depend on how the outbox came to be full.

@@ -14,3 +14,14 @@ which cuts links by chance and in either direction at the seals of 120 splits an
 
 **Still open.** A parcel that is damaged after the seal costs a whole copy, which for a large shard outlasts 2 s.
 `known_bug_28_*` in `crates/sim/tests/scripts/many_seeds.rs` shows it. No fix has been tried. A checksum on each parcel would mend damage on a link, but not in memory.
+
+**What was tried to break it.** Two holes were found, and both are mended.
+
+- A seal with over 2 MiB of changes makes several parcels, and only the last took the detour, so the range stayed unserved. All that may be missing now go. `hard-cases/giver-cut-off-with-a-large-seal` shows it.
+- On links of 100 megabits, such a parcel held up the heartbeats to a follower. While the receiver was away, the giver's other half had 11 elections in 5 s. Detours are now paced to 10 MB a second, and wait while the
+  receiver answers. `hard-cases/detours-on-slow-links` shows it. The price is that a seal of many megabytes can outlast 2 s if it needs the detour.
+
+The detour held in clusters of 16 and 30 nodes with seven shards, and when the giver's or the receiver's leader was killed at 30 moments within 300 ms of it. The giver was also cut off at 300 moments of a split under load, so that some splits aborted and some ended.
+
+The first pacing sent even small parcels one to a turn, which delayed them by 100 ms on a swamped node. In `known_bug_44_*` it also shifted the run of seed 7 to 19 groups, over that test's bound of 18, where seven other seeds gave 14 to 16.
+Half a megabyte now goes at once. Why that run made so many groups was not traced, so another shift may pass the bound again.

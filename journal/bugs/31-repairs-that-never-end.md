@@ -16,3 +16,8 @@ Each new leader counted a dead node's 10 s from zero.
 
 **Cost.** The report is a new message, so it is sent only from format 3 on: four small ones every 200 ms at most, for each shard with a silent member.
 A learner whose node restarts once is replaced, which takes two more changes of the roster.
+
+**What was tried to break it.** One hole was found. A learner that got on, but always needed over 500 ms, was neither promoted nor given up, though another spare was idle. Once five of its rounds have been no shorter than the one before, it is now
+given up. If the group is short of a voter and comes back to that node, it is promoted. The last two tests in `distant_spare.rs` fail without that. A move towards such a node copies the shard again and again, at a low priority.
+
+Stale reports of absence replaced nobody. Each voter in turn was killed or paused for up to 9 s, and the leader too within 10 to 1,200 ms of its return, in 240 runs, and no replica moved.

@@ -9,3 +9,6 @@
 **Tests.** `nodes/relabelled-voter-moves` and `nodes/repair-goes-by-present-labels`, which fail without the fix. The simulator's last check of every run now goes by present labels too. The first case now ends on three machines.
 
 **Cost.** None. Between the restart and the end of the move, the machine does hold two copies.
+
+**What was tried to break it.** Three of five nodes were given one label under four shards, with autoscaling on. In eight runs the moves ended within 90 s, and none followed in the next 120.
+`it_warns_while_one_machine_holds_two_copies` in `crates/pennyrail/tests/processes/status.rs` now covers the finding, where there is nowhere to move to.

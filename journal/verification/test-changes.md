@@ -1013,6 +1013,8 @@ and in 48 reports a shape that is not there. The new one reaches it in all, with
 
 This build no longer writes format 1. So every format that `nodes/upgrade` and `disks/old-founder-takes-no-upgrade` name is one higher, and
 three fixtures that named format 1 name the newest. Nothing else in them changed.
+A second reader compared both scripts line by line, and agrees: they are as strict.
+
 ## The number of a mark after a merge
 
 `a_merge_hides_no_old_half_behind_its_siblings_higher_number` expected the next mark to be 5, one more than the higher sibling's. Since [bug 2](../bugs/02-a-marks-number-is-used-again.md) each
@@ -1048,6 +1050,9 @@ No record that failed before passes now.
 - The scripted node of `a_load_funds_each_new_account_once` now answers a look-up, with "no outcome". Its assertions are the same.
 - `spoiled_answers_are_never_taken_for_rejections` has one more kind of spoiled answer, and the TypeScript driver collects garbage twice a second.
 - The calm counts a shard's machines by the nodes' present labels, not by the roster's. They differ only after the new command `relabel`.
+
+A second reader agrees: no assertion was removed or loosened. `distant_spare.rs` has since had its helper split in two, with the same runs and claims.
+
 ## Old folders no longer serve after a second
 
 Two tests asserted [bug 3](../bugs/03-doubt-runs-out.md): that a shard serves after a power cut although the archive has not answered.
@@ -1112,7 +1117,7 @@ both are allowed, and which comes first turns on the random arrivals: it changed
 [bug 13](../bugs/13-confirmed-orders-are-lost.md). One replica now gathers 2.6 s before the merge, and the line expects that. It is as exact as it was, and as much a matter of chance.
 
 It changed once more with the fix for [bug 24](../bugs/24-a-dead-shard-stops-healthy-ones.md). So the last line no longer says which came first, as no document promises either. It still expects one shard, on exactly
-three nodes. **Nobody else has checked this change yet.**
+three nodes. A second reader found that weaker by that one claim, which was chance, and added one that is not: in five more seconds under the same load, no replica moves.
 
 ## The outside check's flipped bits pass over zeros
 
@@ -1125,7 +1130,7 @@ No answer was wrong. One calm was never whole, since status called another node 
 ## A dead shard no longer fills the room for batches
 
 Three tests filled a limit with calls that waited for a shard in trouble. That such calls fill it was [bug 24](../bugs/24-a-dead-shard-stops-healthy-ones.md). Each now fills it with transfers that are
-refused because the archive is behind, which are retried for as long. Their sizes, limits and claims are the same. **Nobody else has checked these changes yet.**
+refused because the archive is behind, which are retried for as long. Their sizes, limits and claims are the same. A second reader agrees: only the staging changed, and the two tests of real processes now have one node.
 
 - `batches_that_would_only_queue_are_refused_at_once` and `one_tokens_unanswered_batches_leave_room_for_anothers`, in `crates/pennyrail/tests/processes`, killed two nodes of three.
 - `a_call_that_was_given_up_in_the_queue_is_never_sent`, in `crates/client/tests/scripted_node.rs`, had its node answer `Crowded`.

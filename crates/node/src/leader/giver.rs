@@ -6,11 +6,11 @@
 //!
 //! The range is unserved from the seal to the activation: two commits and one hop. To keep it so, the giver seals
 //! only straight after a full round trip through both logs, with little left to send. If its leader then loses its links to the
-//! receiver, other nodes pass the closing parcel on, and gossip brings the news of the activation.
+//! receiver, other nodes pass the last parcels on, and gossip brings the news of the activation.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use ledger::{Giving, Handoff, Receiver, Step};
+use ledger::{Giving, Handoff, Parcel, Receiver, Step};
 use rand::seq::IteratorRandom;
 use routing::{Routes, Target};
 use wire::{Addr, Answer, Birth, Create, Note, Op, PeerMessage, PeerOp, ReplicaId, Roster, Stage};
@@ -40,6 +40,10 @@ const WINDOW: u64 = 8;
 const SEALED_PARCEL_SLICES: u32 = 8;
 /// How long a closing parcel goes unanswered before it is sent through another node, and then through the next.
 const DETOUR_AFTER: Duration = Duration::from_millis(150);
+/// Detours share their links with heartbeats, so large parcels are paced to this rate.
+const DETOUR_BYTES_PER_MS: usize = 10_000;
+/// So much goes at once, since a busy node's next turn may be long in coming.
+const DETOUR_BURST_BYTES: usize = 512 << 10;
 
 pub(crate) fn stage(giving: &Giving) -> Stage {
     match giving {
@@ -68,8 +72,11 @@ pub(super) struct Giver {
     is_receiver_booked: bool,
     heard_at: Duration,
     next_call: Duration,
-    /// When the closing parcel was first sent or last took a detour, and how many it has taken.
-    closed_at: Option<Duration>,
+    /// What the present detour has yet to send: through which node, to which, and what.
+    detour: VecDeque<(Addr, Addr, Parcel)>,
+    /// When more of it is due, or else the next detour. None until the closing parcel has been sent.
+    next_detour: Option<Duration>,
+    /// How many have begun.
     detours: usize,
 }
 
@@ -124,7 +131,8 @@ impl Giver {
             is_receiver_booked: false,
             heard_at: now,
             next_call: now,
-            closed_at: None,
+            detour: VecDeque::new(),
+            next_detour: None,
             detours: 0,
         }
     }
@@ -199,14 +207,30 @@ impl Giver {
         self.send_detour(giving, group, cx);
     }
 
-    /// Sends the closing parcel to each of the receiver's voters, through each follower in turn and then through some outsider.
+    /// Sends the closing parcel, and any before it that may be missing, to each of the receiver's voters. They go through
+    /// each follower in turn and then through some outsider.
     fn send_detour(&mut self, giving: &Giving, group: &Group, cx: &mut Context) {
-        let closing = giving.parcels().back().filter(|parcel| parcel.closes && parcel.number < self.sent);
-        let Some(parcel) = closing else { return };
-        if !cx.env.is_due(*self.closed_at.get_or_insert(cx.env.now) + DETOUR_AFTER) {
+        if !giving.parcels().back().is_some_and(|parcel| parcel.closes && parcel.number < self.sent) {
             return;
         }
-        self.closed_at = Some(cx.env.now);
+        let due = *self.next_detour.get_or_insert(cx.env.now + DETOUR_AFTER);
+        if !cx.env.is_due(due) {
+            return;
+        }
+        if self.detour.is_empty() && cx.env.is_due(self.heard_at + DETOUR_AFTER) {
+            self.plan_detour(giving, group, cx);
+        }
+        let mut bytes = 0;
+        while let Some((via, member, parcel)) = self.detour.pop_front_if(|_| bytes < DETOUR_BURST_BYTES) {
+            bytes += parcel.contents.len();
+            let pause = Duration::from_millis((bytes / DETOUR_BYTES_PER_MS) as u64);
+            self.next_detour = Some(cx.env.now + if self.detour.is_empty() { pause.max(DETOUR_AFTER) } else { pause });
+            let op = PeerOp::Import { handoff: self.handoff.into(), parcel: parcel.into(), is_sealed: true };
+            Overlay::send_through(&via, member, Op::Peer(op), &mut cx.env);
+        }
+    }
+
+    fn plan_detour(&mut self, giving: &Giving, group: &Group, cx: &mut Context) {
         let (members, voters) = (receiver_members(giving, cx.hints.routes()), &group.consensus.roster().voters);
         let is_outsider = |node: &&Addr| !members.contains(node) && voters.iter().all(|voter| voter.addr != **node);
         let outsider = cx.hints.nodes().iter().filter(is_outsider).choose(&mut cx.env.rng);
@@ -215,8 +239,8 @@ impl Giver {
         let Some(via) = self.detours.checked_rem(ways.len()).map(|turn| ways[turn]) else { return };
         self.detours += 1;
         for member in members.iter() {
-            let op = PeerOp::Import { handoff: self.handoff.into(), parcel: parcel.clone().into(), is_sealed: true };
-            Overlay::send_through(via, member.clone(), Op::Peer(op), &mut cx.env);
+            let missing = giving.parcels().iter().filter(|parcel| parcel.number >= self.imported);
+            self.detour.extend(missing.map(|parcel| (via.clone(), member.clone(), parcel.clone())));
         }
     }
 

@@ -9,6 +9,7 @@
 //! knows nothing of it, removes its learner.
 //!
 //! A learner whose copy has failed would start from nothing again, so it is given up, and another node is tried first.
+//! So is one that stays behind, unless the group is short of a voter and has no other node left to try.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -23,6 +24,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// A learner may be promoted once it has needed no longer than this for all that was committed. A count of entries would
 /// shut out one that is only far away.
 const MAX_LEARNER_LAG: Duration = Duration::from_millis(500);
+/// A learner will never get closer once so many of its rounds have taken as long as the one before.
+const MAX_SETBACKS: u32 = 5;
 
 /// A sound voter, and the replica that is to take its place.
 pub(super) struct Move {
@@ -37,6 +40,9 @@ struct Round {
     /// The commit index when the round began.
     goal: u64,
     began: Duration,
+    /// How long the round before took.
+    last_length: Duration,
+    setbacks: u32,
 }
 
 /// The nodes of the learners that have been given up since the last promotion.
@@ -44,14 +50,15 @@ struct Round {
 pub(super) struct Shunned(Vec<Addr>);
 
 impl Shunned {
-    /// Makes a choice among the other nodes. If there is none, every node gets another chance.
+    /// Makes a choice among the other nodes. If there is none, every node gets another chance, and only the one
+    /// that is chosen stays on the list.
     pub fn choose(
         &mut self,
         answers: &[NodeCapacity],
         choose: impl Fn(&[NodeCapacity]) -> Option<NodeCapacity>,
     ) -> Option<NodeCapacity> {
         let others = Vec::from_iter(answers.iter().filter(|node| !self.0.contains(&node.addr)).cloned());
-        choose(&others).or_else(|| choose(answers).inspect(|_| self.0.clear()))
+        choose(&others).or_else(|| choose(answers).inspect(|node| self.0 = vec![node.addr.clone()]))
     }
 }
 
@@ -154,17 +161,28 @@ impl Repair {
             || group.consensus.stall(learner.replica, env) > env.config.limits.replace_after
     }
 
-    /// Whether the learner has just ended a short round.
-    fn has_caught_up(&mut self, learner: &Member, group: &Group, env: &Env) -> bool {
+    /// Whether the learner gets on, but no faster than the log does, as when its disk is very slow.
+    fn stays_behind(&self, learner: &Member) -> bool {
+        self.round.as_ref().is_some_and(|it| it.learner == learner.replica && it.setbacks >= MAX_SETBACKS)
+    }
+
+    /// Whether the learner has just ended a short round. One that `must_do` may have ended a long one, if it stays behind.
+    fn has_caught_up(&mut self, learner: &Member, must_do: bool, group: &Group, env: &Env) -> bool {
         let progress = group.consensus.progress(learner.replica);
         if !progress.has_started || progress.needs_snapshot {
             return false;
         }
-        let ended = self.round.take_if(|it| it.learner != learner.replica || it.goal <= progress.matched);
-        let goal = progress.matched + progress.entries_behind;
-        self.round.get_or_insert(Round { learner: learner.replica, goal, began: env.now });
-        progress.entries_behind == 0
-            || ended.is_some_and(|it| it.learner == learner.replica && env.now - it.began <= MAX_LEARNER_LAG)
+        let (goal, began) = (progress.matched + progress.entries_behind, env.now);
+        self.round.take_if(|it| it.learner != learner.replica);
+        let first = Round { learner: learner.replica, goal, began, last_length: Duration::MAX, setbacks: 0 };
+        let round = self.round.get_or_insert(first);
+        if round.goal > progress.matched {
+            return false;
+        }
+        let length = env.now - round.began;
+        let is_setback = length > MAX_LEARNER_LAG && length >= round.last_length;
+        *round = Round { goal, began, last_length: length, setbacks: round.setbacks + u32::from(is_setback), ..*round };
+        progress.entries_behind == 0 || length <= MAX_LEARNER_LAG || must_do && self.stays_behind(learner)
     }
 
     fn next_roster(&mut self, may_place: bool, group: &Group, cx: &mut Context) -> Option<(Roster, String)> {
@@ -196,12 +214,14 @@ impl Repair {
                 let reason = format!("remove the learner on {}: it is replaced or not needed", learner.name);
                 return Some((without(roster, learner), reason));
             }
-            if self.is_lost(learner, group, &cx.env) || self.is_stuck(learner, group, &cx.env) {
+            let must_do = is_short && self.shunned.0.contains(&learner.addr);
+            let is_too_slow = !must_do && self.stays_behind(learner);
+            if is_too_slow || self.is_lost(learner, group, &cx.env) || self.is_stuck(learner, group, &cx.env) {
                 self.shunned.0.push(learner.addr.clone());
                 let reason = format!("remove the learner on {}: it is lost, or makes no progress", learner.name);
                 return Some((without(roster, learner), reason));
             }
-            if !self.has_caught_up(learner, group, &cx.env)
+            if !self.has_caught_up(learner, must_do, group, &cx.env)
                 || !group.is_responsive(learner, &cx.env)
                 || moved.is_some() && !all_answer(group, &cx.env)
             {

@@ -388,3 +388,21 @@ fn the_metrics_count_each_transfer_once_and_have_all_that_the_alerts_name() {
     assert!(named.len() > 10);
     named.into_iter().chain(reasons).for_each(|name| assert!(served.contains(name), "{name} is not in\n{page}"));
 }
+
+/// With three nodes there is nowhere to move a copy to, so the finding lasts until the label is mended.
+#[test]
+fn it_warns_while_one_machine_holds_two_copies() {
+    let mut bench = Bench::start(3);
+    let relabel = |bench: &mut Bench, machine: &str| {
+        let node = &mut bench.cluster.nodes[1];
+        node.kill();
+        let flag = node.command.iter().position(|word| word == "--machine").unwrap();
+        node.command[flag + 1] = machine.into();
+        node.start().unwrap();
+    };
+    relabel(&mut bench, "n1");
+    let ill = expect(&bench, &["shared_machine"]);
+    assert_eq!(ill["findings"][0]["summary"], "Nodes with the same --machine hold two copies of shard *.");
+    relabel(&mut bench, "n2");
+    expect(&bench, &[]);
+}

@@ -28,7 +28,7 @@ const QUICK_ROUNDS: usize = 8;
 const REPEAT_AFTER: Duration = Duration::from_secs(1);
 
 /// A node that has said that a shard is lost is not asked about it again for this long. Ten thousand callers then
-/// leave it most of its time. The shard's other nodes are asked as before, so its return is seldom noticed later for that.
+/// leave it most of its time. The shard's other nodes are asked as before, so its return is noticed no later for that.
 const WITNESS_REST: Duration = Duration::from_secs(3);
 
 /// A doubt that no call has needed for this long is dropped.
@@ -80,6 +80,14 @@ impl Doubt {
         let is_resting = |until: &Duration| now < *until;
         let is_outsider = || !voters(Some(&self.route)).any(|voter| voter == node);
         self.witnesses.get(node).is_some_and(is_resting) || self.witnesses.values().any(is_resting) && is_outsider()
+    }
+
+    /// Lets `node` rest, unless a majority of the voters would then be resting. They could elect a leader unseen.
+    fn note_witness(&mut self, node: &Addr, now: Duration) {
+        let resting = voters(Some(&self.route)).filter(|voter| *voter == node || self.spares(voter, now));
+        if resting.count() <= self.route.roster.voters.len() / 2 {
+            self.witnesses.insert(node.clone(), now + WITNESS_REST);
+        }
     }
 
     fn question(&self) -> Request {
@@ -179,7 +187,7 @@ impl<T> Calls<T> {
         if let Some((which, sent)) = inquiry {
             self.health.note_answer(from, sent, None);
             if let (Answer::Retry(Unavailable::Unreachable), Some(doubt)) = (answer, self.doubts.get_mut(&which)) {
-                doubt.witnesses.insert(from.clone(), now + WITNESS_REST);
+                doubt.note_witness(from, now);
             }
         }
         // No node will testify to a caller that it turns away, so the calls that wait unsent must go and hear that.

@@ -44,7 +44,11 @@ impl Parties {
     }
 
     pub fn contains(self, party: Party) -> bool {
-        self.0 & Parties::from(party).0 != 0
+        match party {
+            // A crowd's further clients cannot be named one by one.
+            Party::Client(16..) => self.0 & Parties::CLIENTS.0 == Parties::CLIENTS.0,
+            _ => self.0 & Parties::from(party).0 != 0,
+        }
     }
 
     pub fn without(self, other: Parties) -> Parties {
