@@ -1042,7 +1042,7 @@ A second reader found it as strict, and found that the other changes to existing
 ## The outside check counts a hold from its request
 
 The judge took a hold's end from the `expires_at` in its answer, and excused early expiry whenever two nodes' clocks were wrong. Now a hold must last as long as was asked, from its first request, and the wrong clocks of a minority of machines excuse nothing.
-No record that failed before passes now. 
+No record that failed before passes now.
 **A second reader found both stricter.** The earliest expiry can only be later than it was, and the excuse for wrong clocks covers fewer faults.
 
 ## A load looks its keys up, and a node's label can change
@@ -1081,10 +1081,12 @@ The script's author has read the change, and agrees. So does a second reader: th
 Its faults, its timing and its other lines are the same. **A second reader has checked it: it is as strict**, since a read of that shard must still wait, and alice must still have 70.
 
 The same fix added a fault to `crates/node/src/consensus/tests/interleavings.rs`, in two new tests. The three older ones draw the same upsets as before, and their replicas now exchange boots.
+
 ## A backup among handoffs
 
 `a_backup_is_completed_while_shards_split_and_merge_without_a_pause` came with the first fix of [bug 22](../bugs/22-backups-are-starved.md), and turned out to pass without it: its
 splits and merges came in phases, with lulls between. `a_backup_is_completed_though_every_round_finds_a_new_shard` replaces it, with the same limit of 10 s, and fails without the fix.
+A second reader found no loss: the old test was never in a release, and the new one orders a split and a merge every 50 ms until the backup is complete. That reader did not run it without the fix.
 
 ## The outside check lets a starting node put off bad input
 
@@ -1138,26 +1140,32 @@ refused because the archive is behind, which are retried for as long. Their size
 ## The `trust` seeds destroyed a node that owed an answer
 
 Seed 3092 of the new `--faults trust` was stuck on a call of `trust` to a node that was down, and was then destroyed. Nothing can answer that. In this family alone, a node's disk is now not harmed while such a call to it is open.
-The `sleepers` seeds, which have the same faults and no such calls, are unchanged. **Nobody else has checked this change yet.**
+The `sleepers` seeds, which have the same faults and no such calls, are unchanged. **A second reader has checked it.** The old seed was wrong, as was one that put an old copy under a call that was still being repeated, which is
+outside the fault model. No claim is eased: every call must still be answered. The family only loses the harm that would have struck such a node meanwhile.
 
 ## `trust` without the archive needs the nodes' secret
 
-A node that has not reached the archive no longer takes `trust` from a token, which [may have been revoked](../bugs/18-revoked-token-works.md). **Nobody else has checked these changes yet.**
+A node that has not reached the archive no longer takes `trust` from a token, which [may have been revoked](../bugs/18-revoked-token-works.md).
+**A second reader found the tests of real processes as strict.** `overrule` changes only its token, and a new test requires that the admin's is refused. Without the blocked list, the other two could pass with no enrolment.
 
 - `overrule` in `crates/pennyrail/tests/processes/rollback.rs`, and the outside check's scene `merged_away_and_trusted`, give the nodes' secret in place of the admin's token. Their claims are the same.
   A second reader found the scene as strict: with the admin's token its `trust` would now be refused, and would try nothing.
 - A node now also learns revocations from the archive. So that they still test enrolment, the tests of released nodes and of an old folder in `revocation.rs` keep revocations from reaching it.
+
 ## A drill tells a range that could not be read from lost money
 
 The checker no longer reports the accounts of a range that cannot be read as lost, nor the sum of the others as wrong. Such a run still fails, under `answered`.
 With every range readable, nothing changed. `peak-failover.toml` now allows a failover 1 s, not 2.
+
+**A second reader agrees.** Each new allowance needs an unreadable range, the simulator names none, and a drill that names one always fails. The scenario only gains a limit.
+
 ## The crowds are back at their first strictness
 
 The eased tests stay as they were, with the same loads, limits and seeds, and the cases of their drafts are new tests beside them. The drafts were never committed, so they are rebuilt from the descriptions above.
 **A second reader has checked them.** The older tests draw the same loads under the same seeds, with the same claims. The new ones match the descriptions: a step of an eighth is 2.5 times the dusk's twentieth.
 The tests of half of the nodes and of bug 44 tolerate a pass, since a change of the draws flips them. So they cannot report that their bug is gone, and they guard only what is asserted outside that tolerance, which is the bound on splits.
 When the reader ran them, the first still missed, at 10.6 s. That of bug 44 kept the promise under its seed, 7, and so showed nothing. Four of six other seeds missed, with a p99 of 0.9 s,
-and the test now has the first of them, 2. Nobody else has checked that change.
+and the test now has the first of them, 2. A third reader agrees with all of this: only the seed changed, towards one that fails, and the bound on splits is still asserted.
 
 | case | test | result |
 | --- | --- | --- |
@@ -1168,16 +1176,20 @@ and the test now has the first of them, 2. Nobody else has checked that change.
 | Splits in an overload everywhere | unchanged, and under a second seed in `known_bug_44_*` | passes under seeds 1 to 12 |
 
 `audit_of`, in `crates/ledger/tests/rules/audits.rs`, now makes each audit both with and without a list of receipts, and demands the same totals. That is stricter. The second reader agrees, and then had it add up one receipt at a time and count the steps.
-That only adds a claim, and nobody else has checked it.
+That only adds a claim, as a third reader confirms.
 
 A second reader went through the tests that `d96b85a` changed, and agrees with [the first](#the-check-of-the-changes-for-a-thousand-nodes): only the probation's test is looser, as its rule is. That reader played no old script again.
-The `sleepers` seeds, which have the same faults and no such calls, are unchanged. **A second reader has checked it.** The old seed was wrong, as was one that put an old copy under a call that was still being repeated, which is
-outside the fault model. No claim is eased: every call must still be answered. The family only loses the harm that would have struck such a node meanwhile.
 
 ## A boot is numbered later
 
 `a_candidate_tells_an_old_copy_of_a_rival_boot_that_only_a_third_replica_knew` had its replicas number their boots by a tick, which [no longer does that](../bugs/17-old-folders-that-are-vouched-for.md). It calls `announce_boot`
-instead, with the same claims. **Nobody else has checked this change yet.**
+instead, with the same claims. **A second reader found it as strict:** that call is all that the test needed of the tick.
+
+## Every folder can go back in the simulator
+
+`World::exchange_all_folders` is new. From then on, its world no longer checks that logs agree, that a term has one leader, or that a node trusts its folder, since none of that holds when every disk is old.
+**A second reader found that it loosens no existing test.** Nothing else turns those checks off, and only the two new tests of `crates/sim/tests/rollback.rs` call it. They judge balances themselves, and the first reads 100 for a spent
+balance when its fix is taken out.
 
 ## The last line of `nodes/slow-rise`, under many seeds
 
@@ -1185,31 +1197,39 @@ The old line was wrong. Of 20 seeds it failed under 8 on `c61c1d0`, and under 7 
 
 ## Probes that go on, and an operator who removes destroyed nodes
 
-**Nobody else has checked these changes yet.**
-
 - `loss_on_the_way_in_is_learned_from_probes` sent one probe, and expected it to make the node slow half a second later, although its peers wrote on without probing. That was [bug 56](../bugs/56-slow-after-a-shared-loss.md).
   The peers now probe in each of the five periods, as real ones do. The counts and the verdict are the same.
 - Before it waits for the last holds to expire, the simulator now removes destroyed nodes if they are half of the nodes or machines. **This is looser for those runs**, about 2 in 12,000 of which showed
   [bug 55](../bugs/55-holds-wait-for-most-nodes.md). That bug has its own expected failure. The holds must still expire within the same 30 s, and no other run is excused anything.
+
+**A second reader found the first rightly changed, and the second looser, as it says.** The old probe's input now has a test of its own, which requires the opposite verdict. The removal excuses a little more than bug 55:
+it does not ask whether the survivors have restarted. It comes only after the faults, and does nothing to a hold that expires early.
+
 ## The fuzzer follows the fixes of bugs 8 and 17
 
 `no_mutation_of_a_valid_input_panics` failed on its own seeds. Its second node could not join, since nothing said whose the archive is, and its resealing took the padding between two syncs
 for a record. The rig now answers that question, and resealing finds each record by its salt. The inputs, their number and the assertions are the same.
 
+**A second reader found it as strict**, and checked both offsets of the salt against `crates/disk`. A wrong one would have resealed nothing, with no test failing. A record whose salt is mutated is no longer resealed, but the disk refuses it
+whatever its checksum.
+
 ## The other eased tests are back at their first strictness
 
-[Bug 39](../bugs/39-eased-tests-and-unexplained-runs.md) has a row for each. All of these changes ask more, or add a test. **Nobody else has checked them yet.**
+[Bug 39](../bugs/39-eased-tests-and-unexplained-runs.md) has a row for each. All of these changes ask more, or add a test. **A second reader agrees**, and ran the scripts, which pass. The outside check and `two-days.toml` were only read.
 
 - Scripts have 30 s for their records to reach the archive, and not 120, unless they set `slice_records`.
 - The outside check has 30 s to shape the shards before a flood, and not 60. The riders of `two-days.toml` have their first balances.
 - `strained_nodes_share_their_replicas_evenly` and `splits_for_load_give_even_leads_and_few_partners` now share their runs or their steps with an expected failure. Their seeds and claims are the same.
+
 ## A retry that is replayed by its own first attempt
 
 `a_backup_under_load_and_handoffs_restores_all_that_was_confirmed_before_it` failed once, at a load average of 150: a payment that `backups lost` listed was `replayed` when it was sent to the restored cluster.
 The test was wrong, since a client that sends a payment again after a change of leader gets `replayed` too. With the other nodes paused for 1.5 s during the retries, four runs of six had 1,700 to 2,900 such answers, each for a payment
 that a look-up had just failed to find. The test now looks every payment up first. It must be found exactly if it is not listed, each that is found must be replayed, and the wallet must still end with each credited once.
 
-`a_load_that_was_killed_can_be_finished_with_not_a_penny_to_spare` no longer sleeps for 3 s before its second run, which is stricter. **Nobody else has checked these two changes yet.**
+`a_load_that_was_killed_can_be_finished_with_not_a_penny_to_spare` no longer sleeps for 3 s before its second run, which is stricter.
+
+**A second reader agrees with both.** The old test of the backup was wrong. The look-ups pin the list of lost payments in both directions, as `replayed` did. It no longer asks that a lost payment's answer say `replayed: false`, which nothing promises after a resend.
 
 ## Tests that the fixes of backups and tools changed
 
