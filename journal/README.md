@@ -79,6 +79,12 @@ Older entries also use these words:
 - [slow-nodes.md](decisions/slow-nodes.md): finding a slow node by signals that leading does not cause.
 - [dependencies.md](decisions/dependencies.md): what we build on, and the traps in `raft`.
 
+## The bugs of the first release
+
+[bugs/](bugs) has one file for each bug of `c61c1d0` (1 to 39, worst first), and for each that was found while those were fixed: how it showed, its cause, its fix, its test, and what was tried to break the fix.
+Those that are still open are in [the README](../README.md#known-issues). Together the fixes cost no throughput that we could measure: `pennyrail bench --shards 4 --accounts 10000000` made
+53,000 to 63,000 transfers a second with them, and 55,000 to 63,000 without, in three runs each. Its nodes took about 4% more memory.
+
 ## The evidence
 
 - [checker.md](verification/checker.md): checking every operation without a search, and what that cannot see.

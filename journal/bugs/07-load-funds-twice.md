@@ -14,6 +14,7 @@ another `--first`, or run beside another, pays nobody twice either. Draws on the
 payments, and lets those arrive at each payment of the next. `commands::loads_that_overlap_and_run_at_once_fund_each_account_once` uses real processes. Both fail without the fix, and both first cases now pass.
 
 **Cost.** Accounts are funded in the order of their ids, not of their keys, which suits the nodes' caches less. A load's keys are dated by the payee's id, before 2005, so the archive lists them as late keys.
+`pennyrail bench --shards 4 --accounts 10000000` opened its accounts in 28 to 33 s with all of the fixes, and in 23 to 26 s at `d96b85a` (three runs each, in turn, on 32 cores).
 A later load in the same currency looks earlier keys up, so it may need the archive, and is slow for ids that lie between those of an earlier load.
 A load with nothing left to fund still draws 1 from the reserve, and returns it. A load that an earlier release left unfinished is guarded only by the read, as before.
 

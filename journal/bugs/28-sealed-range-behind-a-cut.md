@@ -20,6 +20,7 @@ which cuts links by chance and in either direction at the seals of 120 splits an
 - A seal with over 2 MiB of changes makes several parcels, and only the last took the detour, so the range stayed unserved. All that may be missing now go. `hard-cases/giver-cut-off-with-a-large-seal` shows it.
 - On links of 100 megabits, such a parcel held up the heartbeats to a follower. While the receiver was away, the giver's other half had 11 elections in 5 s. Detours are now paced to 10 MB a second, and wait while the
   receiver answers. `hard-cases/detours-on-slow-links` shows it. The price is that a seal of many megabytes can outlast 2 s if it needs the detour.
+  That is by reasoning: the script of the large seal still passed with four times its load and slices.
 
 The detour held in clusters of 16 and 30 nodes with seven shards, and when the giver's or the receiver's leader was killed at 30 moments within 300 ms of it. The giver was also cut off at 300 moments of a split under load, so that some splits aborted and some ended.
 
