@@ -12,6 +12,24 @@ sudo outside-check/check.py all /tmp/check --older PROGRAM   # a release build o
 **Every run here was made on a shared and very busy machine.** The check had six of its 32 cores, often with two clusters to a core, and compilers ran on those cores too. The load average was 30 to 170.
 That can break a promise of time. It cannot excuse a wrong answer.
 
+## The repeat after the last fix
+
+On `1aca129`, whose ledger code is the last. CI and a search of seeds shared the 32 cores for most of it, at a load average of 20 to 110. **No run or scene that ended found money lost, doubled or misreported.**
+
+| what | result |
+| --- | --- |
+| all 41 scenes: 112,180 requests, 141 faults | 40 held. `power_cut_without_archive` broke G10 and D17, which is bug 52. |
+| `wide`, `strain`, and `upgrade` from `c61c1d0` | Held. |
+| `backups`, `upkeep`, `tides`, `floods` | Broke G7 and G8, and `upkeep` B6 too, with waits of up to 3.1 s. Each breach that we looked at, in all four clusters, fell in the same five seconds, at a load average of 88. We take that for the host. |
+| `backups` and `upkeep` once more, at a load average of up to 32 | Held. `tides` and `floods` were not repeated. |
+| `hostility` | Broke G7, G8, G12 and D29 both times, and at first B11 and G9 too. A hostile token hurt 74 calls, and then 18, with waits of up to 3 s. That is probably [bug 37](../bugs/37-other-limits-of-time.md)'s handshakes from one address. |
+| `round` | **No verdict.** A shard stayed without a leader after a power cut with one old folder, which is [bug 58](../bugs/58-a-power-cut-with-a-copy-older-than-its-replica.md). Later faults then took two of its disks, so the books could not be closed. |
+
+On the same commit, 100,000 seeds of `--faults sleepers` passed. Of the 56 first cases on real processes, 53 no longer show their bug, and three cannot be staged any more: one each of bugs 16, 18 and 19.
+Not run on it: the planted bugs, long searches of the other kinds of seed, the scenarios at full size, and the README's two commands on two cores.
+
+The rest of this file is from while the fixes were landing.
+
 ## What was added
 
 - **[Scenes](../../outside-check/README.md#scenes)** stage the requests and faults behind the known bugs, each on a secured cluster of real processes. Most have the clients of a run beside them, and all have their money judged as a run's is.

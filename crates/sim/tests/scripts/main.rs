@@ -67,6 +67,13 @@ fn known_bug_45_a_new_leader_pays_a_dead_shards_account_that_the_old_one_knew() 
     assert_eq!(goldenscript::generate(&mut Runner::new(0), script).unwrap(), script);
 }
 
+#[test]
+#[should_panic(expected = "fare: no answer yet")]
+fn known_bug_58_a_shard_serves_after_a_power_cut_though_one_folder_is_older_than_its_replica() {
+    let script = include_str!("../../scripts/known-bugs/power-cut-with-a-copy-older-than-its-replica");
+    assert_eq!(goldenscript::generate(&mut Runner::new(0), script).unwrap(), script);
+}
+
 fn play(script: &Path) {
     goldenscript::run(&mut Runner::new(0), script).unwrap();
 }
